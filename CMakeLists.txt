@@ -1,0 +1,20 @@
+cmake_minimum_required(VERSION 3.25)
+project(tidemark LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+
+include(cmake/compiler.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/modules.cmake)
+
+# Listed in dependency order: a module links only modules above it.
+foreach(module base model format storage lifecycle net replication catalog cluster cql server cli)
+  add_subdirectory(src/${module})
+endforeach()
+
+enable_testing()
+add_subdirectory(tests/unit)
+add_subdirectory(tests/simulation)

@@ -1,0 +1,15 @@
+# Compiler and linker flags shared by all targets.
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+set(CMAKE_CXX_COMPILER_LAUNCHER ccache)
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -Wno-maybe-uninitialized -Wno-restrict
+                    -fno-omit-frame-pointer "-ffile-prefix-map=${CMAKE_SOURCE_DIR}/=")
+add_link_options(-fuse-ld=mold)
+
+set(TIDEMARK_SANITIZER "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
+if(TIDEMARK_SANITIZER)
+  add_compile_options(-fsanitize=${TIDEMARK_SANITIZER} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${TIDEMARK_SANITIZER})
+endif()

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/scheduler.h"
+
+namespace tidemark {
+
+enum class ApplyResult : uint8_t { kApplied, kFenced };
+
+enum class FlushUrgency : uint8_t {
+  kLazy,       // Waits for the store's next flush, which its own size and age limits trigger.
+  kImmediate,  // Starts a flush.
+};
+
+struct SnapshotChunk {
+  std::string data;
+  std::string next_cursor;  // Empty after the last chunk.
+};
+
+// One event loop's handle on the node's data. Mutations, read requests and read results are opaque here; `model`
+// defines them. Only the loop that owns a shard passes its id. No method blocks on the disk, and callbacks run on that
+// loop. Applied data is volatile until a flush; after a crash, any subset of the unflushed mutations remains.
+class ReplicaStore {
+ public:
+  virtual ~ReplicaStore() = default;
+
+  // Merges `mutation` atomically; every later read sees it. Commutative and idempotent. Returns kFenced, having
+  // changed nothing, if the mutation's store has a drop fence in this shard.
+  virtual ApplyResult apply_mutation(ShardId shard_id, std::string_view mutation) = 0;
+
+  // Whether apply_mutation would return kFenced.
+  [[nodiscard]] virtual bool is_fenced(ShardId shard_id, std::string_view mutation) = 0;
+
+  // Reads one consistent view. May call `on_done` inside the call; copies `request` otherwise. Returns
+  // FailedPrecondition if the store is fenced, InvalidArgument for a malformed request and DataLoss on corruption.
+  virtual void read_rows(ShardId shard_id, std::string_view request, Callback<absl::StatusOr<std::string>> on_done) = 0;
+
+  // Exports about `max_bytes` of the shard's records, tombstones and fences from `cursor`, which is empty for the first
+  // chunk. A chunk reflects at least the mutations applied before its call.
+  virtual void export_chunk(ShardId shard_id, std::string cursor, size_t max_bytes,
+                            Callback<absl::StatusOr<SnapshotChunk>> on_done) = 0;
+
+  // Merges the `data` of another replica's chunk into the shard.
+  virtual void import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) = 0;
+
+  // Replaces the shard's replication checkpoint. It survives a crash only if all mutations applied to the shard and all
+  // imports completed before this call do.
+  virtual void put_checkpoint(ShardId shard_id, std::string_view checkpoint) = 0;
+
+  // Returns the checkpoint that was found at start-up, or an empty string.
+  [[nodiscard]] virtual std::string get_checkpoint(ShardId shard_id) = 0;
+
+  // Calls `on_flushed`, never inside the call, once everything that this loop stored before the call is durable.
+  virtual void wait_for_flush(FlushUrgency urgency, Task on_flushed) = 0;
+
+  // No mutation with a version at or below `horizon` will be applied to the shard again, so tombstones up to it may be
+  // purged together with the data that they cover.
+  virtual void set_purge_horizon(ShardId shard_id, ClockMicros horizon) = 0;
+
+  // True while flushes or compactions are too far behind or the disk is full; the caller then refuses new writes.
+  [[nodiscard]] virtual bool is_overloaded() const = 0;
+};
+
+}  // namespace tidemark

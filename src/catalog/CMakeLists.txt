@@ -1,0 +1,1 @@
+tidemark_add_module(catalog tidemark_model tidemark_replication)

@@ -1,0 +1,1 @@
+tidemark_add_module(cluster tidemark_catalog tidemark_format)

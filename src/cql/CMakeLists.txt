@@ -1,0 +1,1 @@
+tidemark_add_module(cql tidemark_model tidemark_catalog)

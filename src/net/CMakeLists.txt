@@ -1,0 +1,1 @@
+tidemark_add_module(net tidemark_base)

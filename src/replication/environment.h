@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "base/log.h"
+#include "base/replica_store.h"
+#include "base/scheduler.h"
+#include "base/transport.h"
+
+namespace tidemark::replication {
+
+// The node that holds a shard's replica in each region.
+using Placement = std::array<NodeId, kReplicaCount>;
+
+struct Options {
+  Duration request_timeout = std::chrono::milliseconds(1800);
+  Duration status_interval = std::chrono::milliseconds(500);
+  // The shortest wait for the home replica's receipt before a write is also sent to the other replicas.
+  Duration min_hedge_delay = std::chrono::milliseconds(4);
+  // How long a restarted replica waits for its second peer to confirm that its disk is current.
+  Duration witness_timeout = std::chrono::milliseconds(1000);
+  // Origins refuse versions that are older than this.
+  Duration closed_timestamp_lag = std::chrono::seconds(10);
+  // Origins refuse versions that are further ahead of their clock than this.
+  Duration max_version_lead = std::chrono::seconds(1);
+  // Beyond this size, the log is no longer retained for lagging peers, which then take a snapshot.
+  uint64_t log_cap_bytes = uint64_t{16} << 30;
+  // Per loop: bytes of entries that only their origin holds.
+  size_t max_pending_bytes = size_t{64} << 20;
+  // The size of a catch-up or snapshot message, and the granularity of the log index.
+  size_t transfer_chunk_bytes = size_t{4} << 20;
+  // Per loop.
+  size_t max_concurrent_snapshots = 8;
+};
+
+// Everything that replication on one event loop uses. The references must outlive the ShardHost.
+struct Environment {
+  NodeId node_id{};
+  RegionIndex region = 0;
+  Scheduler& scheduler;
+  Transport& transport;
+  Log& log;
+  ReplicaStore& store;
+  // Reads the version clock; returns nullopt while it is not synchronized.
+  std::function<std::optional<ClockMicros>()> read_clock;
+  // Reports that the disk is old or corrupt. The host has stopped; the node must set its data aside and start empty.
+  std::function<void(const std::string& reason)> report_lost_disk;
+  Options options;
+};
+
+}  // namespace tidemark::replication

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+
+#include "base/ids.h"
+#include "base/scheduler.h"
+
+namespace tidemark::replication {
+
+// The values are part of the wire format.
+enum class Outcome : uint8_t {
+  kSuccess = 0,
+  kFenced = 1,       // The store was dropped or truncated: refresh the descriptor and retry.
+  kUnavailable = 2,  // Too few replicas are reachable. A write was not logged anywhere.
+  kOverloaded = 3,   // A write was not logged anywhere.
+  kTimeout = 4,      // A write may or may not take effect.
+};
+
+struct WriteRequest {
+  std::string mutation;
+  // The clock reading in the mutation's version. Zero for mutations of system stores and for drop fences, whose
+  // versions are not clock readings; those are exempt from closed timestamps, and kSuccess for them also means that
+  // two replicas have applied them.
+  ClockMicros version_micros = 0;
+};
+
+struct WriteResult {
+  Outcome outcome = Outcome::kTimeout;
+  // On success: the highest version clock reading of the replicas that logged the write, taken during the request.
+  ClockMicros replica_clock_micros = 0;
+};
+
+enum class ReadLevel : uint8_t {
+  kLocal,   // From the nearest replica that covers this node's read floor.
+  kStrong,  // Sees every write that was acknowledged before the call.
+};
+
+struct ReadResult {
+  Outcome outcome = Outcome::kTimeout;
+  std::string rows;  // The result of ReplicaStore::read_rows.
+};
+
+// Selects the ShardService on the replica. The values are part of the wire format.
+enum class ServiceId : uint8_t { kPaxos = 0, kCatalog = 1, kScrub = 2 };
+inline constexpr size_t kServiceCount = 3;
+
+struct CallRequest {
+  RegionIndex replica = 0;
+  ServiceId service_id{};
+  std::string payload;
+  Duration timeout{};
+};
+
+struct CallReply {
+  // Changes whenever a replica of the shard is replaced. Replies form a quorum only if their epochs are equal.
+  uint64_t epoch = 0;
+  std::string payload;
+};
+
+// The entry node's interface to all shards, bound to one event loop. Each callback runs exactly once, on that loop,
+// possibly inside the call.
+class ShardClient {
+ public:
+  virtual ~ShardClient() = default;
+
+  // Succeeds once the mutation is durable on two replicas. Later reads through this node see it.
+  virtual void write_mutation(ShardId shard_id, WriteRequest request, Callback<WriteResult> on_done) = 0;
+
+  virtual void read_rows(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done) = 0;
+
+  // Sends one request to one replica's service, which may receive it more than once. Fails with Unavailable if the
+  // replica is unreachable or does not vote yet, and with DeadlineExceeded after request.timeout.
+  virtual void call_replica(ShardId shard_id, CallRequest request, Callback<absl::StatusOr<CallReply>> on_done) = 0;
+};
+
+// What a service may do on the replica that received a call. Valid for the lifetime of the ShardHost.
+class LocalReplica {
+ public:
+  virtual ~LocalReplica() = default;
+
+  [[nodiscard]] virtual ShardId get_shard_id() const = 0;
+
+  // Logs `mutation` on this replica only, applies it, then calls `on_done`. Snapshots include it, so a rebuilt replica
+  // holds the merge of both other replicas' local records, and an intact one may receive them too.
+  virtual void write_local(std::string mutation, Task on_done) = 0;
+
+  // Reads this replica's store, without a read floor.
+  virtual void read_local(std::string_view request, Callback<absl::StatusOr<std::string>> on_done) = 0;
+};
+
+// Handles calls on the loop that owns the shard, while the replica votes.
+class ShardService {
+ public:
+  virtual ~ShardService() = default;
+
+  // `payload` is valid only during the call. Destroying `reply` without calling it lets the caller time out.
+  virtual void handle_call(LocalReplica& replica, NodeId caller_id, std::string_view payload,
+                           Callback<std::string> reply) = 0;
+};
+
+}  // namespace tidemark::replication

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "replication/environment.h"
+#include "replication/shard_client.h"
+
+namespace tidemark::replication {
+
+enum class ReplicaPhase : uint8_t {
+  kRecovering,  // Replaying the log.
+  kJoining,     // The disk is new: founding the shard, or rebuilding from both peers.
+  kVerifying,   // Waiting for the peers to confirm that the disk is current.
+  kActive,      // Votes and answers.
+};
+
+struct ReplicaStatus {
+  ShardId shard_id{};
+  ReplicaPhase phase{};
+  // Per stream: the sequence up to which every entry is applied. Equal on all replicas once they have converged.
+  std::array<uint64_t, kReplicaCount> applied{};
+  size_t pending_entry_count = 0;
+  // How long this replica has lacked entries that a peer reported.
+  Duration lag{};
+  bool is_receiving_snapshot = false;
+  ClockMicros purge_horizon = 0;
+};
+
+// Runs replication for the shards that one event loop owns: the entry node's side for all of them, and the replica's
+// side for those placed on this node. Performs no I/O except through `Environment`. Not thread-safe, and must outlive
+// the scheduler's last task. As a ShardClient it accepts only its own shards.
+class ShardHost : public ShardClient {
+ public:
+  // `placements` has one element for each shard that this loop owns.
+  static std::unique_ptr<ShardHost> create_host(Environment environment,
+                                                const std::map<ShardId, Placement>& placements);
+
+  // Call before start_recovery. `service` must outlive the host.
+  virtual void register_service(ServiceId service_id, ShardService& service) = 0;
+
+  // Replays the log, calls `on_recovered`, then contacts the peers. Requests are accepted at any time.
+  virtual void start_recovery(Task on_recovered) = 0;
+
+  // Handles a Protocol::kReplication message for one of this loop's shards. Ignores a malformed message.
+  virtual void handle_message(NodeId sender_id, ShardId shard_id, std::string_view message) = 0;
+
+  // While draining, the replicas refuse new writes as origins, so that entry nodes use other replicas.
+  virtual void set_draining(bool is_draining) = 0;
+
+  [[nodiscard]] virtual std::vector<ReplicaStatus> get_replica_statuses() const = 0;
+};
+
+}  // namespace tidemark::replication

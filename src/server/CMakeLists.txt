@@ -1,0 +1,1 @@
+tidemark_add_module(server tidemark_lifecycle tidemark_net tidemark_cluster tidemark_cql)

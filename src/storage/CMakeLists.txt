@@ -1,0 +1,1 @@
+tidemark_add_module(storage tidemark_model tidemark_format)
