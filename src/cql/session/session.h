@@ -1,0 +1,101 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/scheduler.h"
+#include "cql/session/session_options.h"
+#include "cql/session/topology.h"
+
+namespace tidemark::catalog {
+class Catalog;
+}
+
+namespace tidemark::cql {
+
+class Database;
+class ClientState;
+struct LoopState;
+struct NodeState;
+
+// What all event loops of a node share: the texts of prepared statements, quota counters and the password hashing
+// threads. Thread-safe. Must outlive every SessionHost.
+class SessionService {
+ public:
+  explicit SessionService(SessionOptions options);
+  ~SessionService();
+
+ private:
+  friend class SessionHost;
+  std::unique_ptr<NodeState> state_;
+};
+
+// The references must outlive the SessionHost, and belong to its event loop.
+struct SessionEnvironment {
+  Scheduler& scheduler;
+  Database& database;
+  catalog::Catalog& catalog;
+  // Runs a task on the event loop. Called from other threads, never after the SessionHost's destructor has returned.
+  std::function<void(Task)> post_task;
+};
+
+// What the sessions of one event loop share: compiled statements, tenant queues and event subscriptions. Used on that
+// loop only. Destroy it after its Sessions, and only once the loop runs no further callbacks.
+class SessionHost {
+ public:
+  SessionHost(SessionService& service, SessionEnvironment environment, std::shared_ptr<const Topology> topology);
+  ~SessionHost();
+
+  // Replaces the topology, and sends the differences as events to the sessions that registered for them.
+  void update_topology(std::shared_ptr<const Topology> topology);
+
+ private:
+  friend class Session;
+  std::unique_ptr<LoopState> state_;
+};
+
+enum class Admission : uint8_t {
+  kAccept,
+  // Statements get an Overloaded error and are not executed, while handshakes and heartbeats still work. For bytes
+  // that waited in the socket while the node was stalled, and for a node that is draining.
+  kRefuse,
+};
+
+// The CQL native protocol for one client connection, without I/O. Used on its host's event loop only. It may be
+// destroyed at any time outside its own calls: running requests finish, and their responses are discarded.
+class Session {
+ public:
+  // `on_change` is called when output becomes available, is_accepting_input() becomes true or is_finished() becomes
+  // true. It may be called inside receive_bytes, and must not call or destroy the session: defer a task instead, which
+  // also lets one write carry many responses.
+  Session(SessionHost& host, Task on_change);
+  ~Session();
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+
+  // Consumes all of `bytes`, which may end inside a frame and need not outlive the call.
+  void receive_bytes(std::string_view bytes, Admission admission = Admission::kAccept);
+
+  // Clears `buffer` and swaps it with the pending output. Call it only when the previous output has been written, so
+  // that a client that does not read is subject to backpressure.
+  void take_output(std::string& buffer);
+
+  [[nodiscard]] bool has_output() const;
+
+  // False while too many requests or output bytes are pending, and after a fatal protocol error. The caller then stops
+  // reading from the socket.
+  [[nodiscard]] bool is_accepting_input() const;
+
+  // True after a fatal protocol error, once no request is running: write the remaining output, then close.
+  [[nodiscard]] bool is_finished() const;
+
+  // Whether a request awaits its response. A draining node closes a connection once this and has_output() are false.
+  [[nodiscard]] bool has_pending_requests() const;
+
+ private:
+  ClientState* client_;  // Deleted by the destructor or, if later, by the last pending request.
+};
+
+}  // namespace tidemark::cql
