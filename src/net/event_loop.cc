@@ -1,0 +1,207 @@
+#include "net/event_loop.h"
+
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <future>
+
+#include "base/check.h"
+
+namespace tidemark::net {
+namespace {
+
+// A sleeping loop wakes at least this often, so that a longer gap between iterations proves a stall.
+constexpr Duration kMaxSleep = EventLoop::kStallThreshold / 2;
+constexpr int kMaxEventsPerPoll = 256;
+// Deferred tasks may defer further tasks. After this many rounds the loop polls again, so they cannot starve I/O.
+constexpr int kMaxDeferredRounds = 4;
+constexpr size_t kMaxThreadNameLength = 15;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<EventLoop>> EventLoop::create_loop() {
+  FileDescriptor epoll(::epoll_create1(EPOLL_CLOEXEC));
+  FileDescriptor wake_event(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  FileDescriptor timer(::timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK));
+  if (!epoll.is_valid() || !wake_event.is_valid() || !timer.is_valid()) {
+    return absl::ErrnoToStatus(errno, "cannot create an event loop");
+  }
+  return std::unique_ptr<EventLoop>(new EventLoop(std::move(epoll), std::move(wake_event), std::move(timer)));
+}
+
+EventLoop::EventLoop(FileDescriptor epoll, FileDescriptor wake_event, FileDescriptor timer)
+    : epoll_(std::move(epoll)),
+      wake_event_(std::move(wake_event)),
+      timer_(std::move(timer)),
+      iteration_time_(std::chrono::steady_clock::now()),
+      random_(uint64_t{std::random_device()()} << 32 | std::random_device()()),
+      read_buffer_(new char[kReadBufferBytes]) {
+  // Edge-triggered: each write and each expiry is a new event, so neither descriptor is ever read.
+  control_descriptor(EPOLL_CTL_ADD, wake_event_.get_value(), EPOLLIN | EPOLLET, nullptr);
+  control_descriptor(EPOLL_CTL_ADD, timer_.get_value(), EPOLLIN | EPOLLET, nullptr);
+}
+
+EventLoop::~EventLoop() { stop_thread(); }
+
+void EventLoop::start_thread(const std::string& thread_name) {
+  iteration_time_ = get_time();
+  thread_ = std::thread([this, name = thread_name.substr(0, kMaxThreadNameLength)] {
+    ::pthread_setname_np(::pthread_self(), name.c_str());
+    while (!is_stopping_) run_iteration();
+  });
+}
+
+void EventLoop::stop_thread() {
+  if (thread_.joinable()) {
+    post_task([this] { is_stopping_ = true; });
+    thread_.join();
+  }
+  // Destructors of tasks may add tasks, so the containers are detached first.
+  const TimerQueue timers = std::exchange(timers_, {});
+  const std::vector<Task> deferred_tasks = std::exchange(deferred_tasks_, {});
+  std::vector<Task> posted_tasks;
+  const std::lock_guard lock(posted_mutex_);
+  posted_tasks.swap(posted_tasks_);
+}
+
+void EventLoop::schedule_task(Duration delay, Task task) { timers_.add_timer(get_time() + delay, std::move(task)); }
+
+void EventLoop::post_task(Task task) { post_tasks({&task, 1}); }
+
+void EventLoop::run_task_and_wait(Task task) {
+  std::promise<void> completion;
+  const std::future<void> result = completion.get_future();
+  post_task([&task, completion = std::move(completion)]() mutable {
+    task();
+    completion.set_value();
+  });
+  result.wait();
+}
+
+void EventLoop::post_tasks(std::span<Task> tasks) {
+  {
+    const std::lock_guard lock(posted_mutex_);
+    std::move(tasks.begin(), tasks.end(), std::back_inserter(posted_tasks_));
+    has_posted_tasks_.store(true);
+  }
+  // Sequentially consistent with prepare_to_sleep: either the loop sees the tasks or this thread sees it sleep.
+  if (is_sleeping_.load() && is_sleeping_.exchange(false)) ::eventfd_write(wake_event_.get_value(), 1);
+}
+
+void EventLoop::send_task(EventLoop& target, Task task) {
+  auto outbox =
+      std::find_if(outboxes_.begin(), outboxes_.end(), [&](const Outbox& other) { return other.target == &target; });
+  if (outbox == outboxes_.end()) outbox = outboxes_.insert(outbox, {.target = &target});
+  outbox->tasks.push_back(std::move(task));
+}
+
+void EventLoop::add_descriptor(int descriptor, uint32_t events, EventHandler& handler) {
+  control_descriptor(EPOLL_CTL_ADD, descriptor, events, &handler);
+}
+
+void EventLoop::modify_descriptor(int descriptor, uint32_t events, EventHandler& handler) {
+  control_descriptor(EPOLL_CTL_MOD, descriptor, events, &handler);
+}
+
+void EventLoop::remove_descriptor(int descriptor, EventHandler& handler) {
+  control_descriptor(EPOLL_CTL_DEL, descriptor, 0, nullptr);
+  for (ReadyEvent& event : ready_events_) {
+    if (event.handler == &handler) event.handler = nullptr;
+  }
+}
+
+void EventLoop::control_descriptor(int operation, int descriptor, uint32_t events, EventHandler* handler) {
+  epoll_event event{.events = events, .data = {.ptr = handler}};
+  TIDEMARK_CHECK(::epoll_ctl(epoll_.get_value(), operation, descriptor, &event) == 0,
+                 "epoll_ctl failed: operation={} descriptor={} errno={}", operation, descriptor, errno);
+}
+
+void EventLoop::cancel_flush(Flushable& output) {
+  std::replace(flush_requests_.begin(), flush_requests_.end(), &output, static_cast<Flushable*>(nullptr));
+}
+
+uint64_t EventLoop::get_stall_count() const {
+  return stall_count_ + (get_time() - iteration_time_ > kStallThreshold ? 1 : 0);
+}
+
+void EventLoop::run_iteration() {
+  poll_descriptors();
+  for (const ReadyEvent& event : ready_events_) {
+    if (event.handler != nullptr) event.handler->handle_events(event.events);
+  }
+  ready_events_.clear();
+  run_posted_tasks();
+  timers_.run_due_timers(iteration_time_);
+  run_deferred_tasks();
+  flush_outputs();
+}
+
+void EventLoop::poll_descriptors() {
+  std::array<epoll_event, kMaxEventsPerPoll> events;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  const int timeout_ms = prepare_to_sleep() ? -1 : 0;
+  const int event_count = ::epoll_wait(epoll_.get_value(), events.data(), kMaxEventsPerPoll, timeout_ms);
+  TIDEMARK_CHECK(event_count >= 0 || errno == EINTR, "epoll_wait failed: errno={}", errno);
+  is_sleeping_.store(false, std::memory_order_relaxed);
+  const MonotonicTime now = get_time();
+  if (now - std::exchange(iteration_time_, now) > kStallThreshold) ++stall_count_;
+  for (int index = 0; index < event_count; ++index) {
+    ready_events_.push_back({static_cast<EventHandler*>(events[index].data.ptr), events[index].events});
+  }
+}
+
+// Returns false if there is work to do. The timer descriptor is set only when it has expired or would expire too late,
+// whereas a timeout argument of epoll_wait would program a kernel timer for every sleep.
+bool EventLoop::prepare_to_sleep() {
+  if (!deferred_tasks_.empty() || !flush_requests_.empty()) return false;
+  const MonotonicTime deadline = std::min(timers_.get_next_deadline(), iteration_time_ + kMaxSleep);
+  if (deadline < armed_deadline_ || armed_deadline_ <= iteration_time_) {
+    if (deadline <= get_time()) return false;
+    const auto seconds = std::chrono::floor<std::chrono::seconds>(deadline.time_since_epoch());
+    const itimerspec setting{.it_value = {seconds.count(), (deadline.time_since_epoch() - seconds).count()}};
+    TIDEMARK_CHECK(::timerfd_settime(timer_.get_value(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0,
+                   "timerfd_settime failed: errno={}", errno);
+    armed_deadline_ = deadline;
+  }
+  is_sleeping_.store(true);
+  return !has_posted_tasks_.load();
+}
+
+void EventLoop::run_posted_tasks() {
+  if (!has_posted_tasks_.load()) return;
+  {
+    const std::lock_guard lock(posted_mutex_);
+    running_tasks_.swap(posted_tasks_);
+    has_posted_tasks_.store(false, std::memory_order_relaxed);
+  }
+  for (Task& task : running_tasks_) task();
+  running_tasks_.clear();
+}
+
+void EventLoop::run_deferred_tasks() {
+  for (int round = 0; round < kMaxDeferredRounds && !deferred_tasks_.empty(); ++round) {
+    running_tasks_.swap(deferred_tasks_);
+    for (Task& task : running_tasks_) task();
+    running_tasks_.clear();
+  }
+}
+
+void EventLoop::flush_outputs() {
+  // A flush may request further flushes, which wait for the next iteration.
+  const size_t request_count = flush_requests_.size();
+  for (size_t index = 0; index < request_count; ++index) {
+    if (Flushable* output = std::exchange(flush_requests_[index], nullptr)) output->flush_output();
+  }
+  flush_requests_.erase(flush_requests_.begin(), flush_requests_.begin() + static_cast<ptrdiff_t>(request_count));
+  for (Outbox& outbox : outboxes_) {
+    if (outbox.tasks.empty()) continue;
+    outbox.target->post_tasks(outbox.tasks);
+    outbox.tasks.clear();
+  }
+}
+
+}  // namespace tidemark::net

@@ -1,0 +1,138 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <random>
+#include <span>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/scheduler.h"
+#include "net/file_descriptor.h"
+#include "net/timer_queue.h"
+
+namespace tidemark::net {
+
+// Receives the readiness events of one descriptor, on the loop that watches it.
+class EventHandler {
+ public:
+  virtual ~EventHandler() = default;
+
+  // `events` is a set of EPOLL* flags.
+  virtual void handle_events(uint32_t events) = 0;
+};
+
+// Output that is accumulated during an iteration of the loop and written at its end.
+class Flushable {
+ public:
+  virtual ~Flushable() = default;
+
+  virtual void flush_output() = 0;
+};
+
+// One thread around epoll. An iteration runs descriptor events, posted tasks, due timers and deferred tasks, in that
+// order, and then flushes output. Unless a method says otherwise, it is called on the loop's thread, or while that
+// thread is not running.
+class EventLoop final : public Scheduler {
+ public:
+  // A loop that has not polled its descriptors for this long counts as stalled.
+  static constexpr Duration kStallThreshold = std::chrono::seconds(1);
+
+  // Fails if the process is out of descriptors.
+  static absl::StatusOr<std::unique_ptr<EventLoop>> create_loop();
+
+  // Stops the thread.
+  ~EventLoop() override;
+
+  // Both are called by the loop's owner, on another thread. stop_thread returns after the current iteration and
+  // destroys the tasks that have not run; tasks posted later are destroyed with the loop.
+  void start_thread(const std::string& thread_name);
+  void stop_thread();
+
+  [[nodiscard]] MonotonicTime get_time() const override { return std::chrono::steady_clock::now(); }
+  void schedule_task(Duration delay, Task task) override;
+  void defer_task(Task task) override { deferred_tasks_.push_back(std::move(task)); }
+  uint64_t generate_random() override { return random_(); }
+
+  // Thread-safe. Runs `task` on this loop; the tasks of one thread run in call order. Makes a system call only if the
+  // loop sleeps.
+  void post_task(Task task);
+
+  // Called on another thread. Runs `task` on this loop and waits for it. The loop's thread must be running.
+  void run_task_and_wait(Task task);
+
+  // Runs `task` on `target`, in call order. All tasks of one iteration for one target share one lock and one wake-up.
+  void send_task(EventLoop& target, Task task);
+
+  // Level-triggered. `handler` receives no event after remove_descriptor, which precedes its destruction.
+  void add_descriptor(int descriptor, uint32_t events, EventHandler& handler);
+  void modify_descriptor(int descriptor, uint32_t events, EventHandler& handler);
+  void remove_descriptor(int descriptor, EventHandler& handler);
+
+  // Calls output.flush_output() once at the end of this iteration, unless cancel_flush is called first.
+  void request_flush(Flushable& output) { flush_requests_.push_back(&output); }
+  void cancel_flush(Flushable& output);
+
+  // The start of the current iteration. Cheaper than get_time.
+  [[nodiscard]] MonotonicTime get_iteration_time() const { return iteration_time_; }
+
+  // Increases whenever the loop was stalled, also during the current iteration.
+  [[nodiscard]] uint64_t get_stall_count() const;
+
+  // Scratch space for reads, shared by all handlers of this loop.
+  [[nodiscard]] std::span<char> get_read_buffer() const { return {read_buffer_.get(), kReadBufferBytes}; }
+
+ private:
+  static constexpr size_t kReadBufferBytes = size_t{256} << 10;
+
+  struct ReadyEvent {
+    EventHandler* handler = nullptr;
+    uint32_t events = 0;
+  };
+  struct Outbox {
+    EventLoop* target = nullptr;
+    std::vector<Task> tasks;
+  };
+
+  EventLoop(FileDescriptor epoll, FileDescriptor wake_event, FileDescriptor timer);
+
+  void run_iteration();
+  void poll_descriptors();
+  bool prepare_to_sleep();
+  void run_posted_tasks();
+  void run_deferred_tasks();
+  void flush_outputs();
+  void post_tasks(std::span<Task> tasks);
+  void control_descriptor(int operation, int descriptor, uint32_t events, EventHandler* handler);
+
+  FileDescriptor epoll_;
+  FileDescriptor wake_event_;
+  FileDescriptor timer_;
+  std::thread thread_;
+  bool is_stopping_ = false;
+  MonotonicTime iteration_time_;
+  MonotonicTime armed_deadline_;
+  uint64_t stall_count_ = 0;
+  TimerQueue timers_;
+  std::vector<ReadyEvent> ready_events_;
+  std::vector<Task> deferred_tasks_;
+  std::vector<Task> running_tasks_;
+  std::vector<Flushable*> flush_requests_;
+  std::vector<Outbox> outboxes_;
+  std::mt19937_64 random_;
+  std::unique_ptr<char[]>
+      read_buffer_;  // NOLINT(modernize-avoid-c-arrays): uninitialized, so untouched pages are free.
+
+  // Shared with other threads, on a separate cache line.
+  alignas(64) std::mutex posted_mutex_;
+  std::vector<Task> posted_tasks_;  // Guarded by posted_mutex_.
+  std::atomic<bool> has_posted_tasks_ = false;
+  std::atomic<bool> is_sleeping_ = false;
+};
+
+}  // namespace tidemark::net

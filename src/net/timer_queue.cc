@@ -1,0 +1,27 @@
+#include "net/timer_queue.h"
+
+namespace tidemark::net {
+
+void TimerQueue::add_timer(MonotonicTime deadline, Task task) {
+  if (free_task_indexes_.empty()) {
+    free_task_indexes_.push_back(tasks_.size());
+    tasks_.emplace_back();
+  }
+  const size_t task_index = free_task_indexes_.back();
+  free_task_indexes_.pop_back();
+  tasks_[task_index] = std::move(task);
+  heap_.push({.deadline = deadline, .sequence = next_sequence_++, .task_index = task_index});
+}
+
+void TimerQueue::run_due_timers(MonotonicTime now) {
+  const uint64_t sequence_limit = next_sequence_;
+  while (!heap_.empty() && heap_.top().deadline <= now && heap_.top().sequence < sequence_limit) {
+    const size_t task_index = heap_.top().task_index;
+    heap_.pop();
+    Task task = std::move(tasks_[task_index]);
+    free_task_indexes_.push_back(task_index);
+    task();
+  }
+}
+
+}  // namespace tidemark::net
