@@ -1,0 +1,87 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "model/record.h"
+#include "model/row_key.h"
+#include "model/store_name.h"
+#include "model/version.h"
+
+// A mutation is a string that holds atomic changes to one partition of one store (docs/formats/records.md).
+namespace tidemark {
+
+// Encodes a mutation. All changes share the version that stamp_mutation sets, so their order does not matter and a
+// delete beats a write, as in a Cassandra batch. A row may be begun several times. Arguments are copied.
+class MutationBuilder {
+ public:
+  MutationBuilder(const StoreName& store_name, std::string_view partition_key);
+
+  void delete_partition();
+  void delete_range(const ClusteringRange& range);
+
+  // Selects the row that the methods below change.
+  void begin_row(std::string_view clustering_key);
+  void begin_static_row();
+
+  // As begin_row, but the changes carry the nonzero `version` instead of the mutation's. For system stores.
+  void begin_versioned_row(std::string_view clustering_key, const Version& version);
+
+  void delete_row();
+
+  // A nonzero `ttl_seconds` makes the cell expire that long after the clock reading of its version.
+  void set_row_marker(uint32_t ttl_seconds = 0);
+  void set_cell(AttributeId attribute_id, std::string_view value, uint32_t ttl_seconds = 0);
+
+  // Deletes a value, or a whole collection including the elements that this mutation writes.
+  void delete_cell(AttributeId attribute_id);
+
+  // Deletes the elements of a collection that earlier mutations wrote; those of this mutation remain.
+  void overwrite_collection(AttributeId attribute_id);
+
+  // Elements are returned in the byte order of `element_key`.
+  void set_element(AttributeId attribute_id, std::string_view element_key, std::string_view value,
+                   uint32_t ttl_seconds = 0);
+  void delete_element(AttributeId attribute_id, std::string_view element_key);
+
+  // Adds a list element whose key derives from the version, so it follows (or precedes) the elements of all earlier
+  // mutations. The elements that one mutation appends, and those that it prepends, are returned in call order.
+  void append_list_element(AttributeId attribute_id, std::string_view value, uint32_t ttl_seconds = 0);
+  void prepend_list_element(AttributeId attribute_id, std::string_view value, uint32_t ttl_seconds = 0);
+
+  [[nodiscard]] size_t get_size_bytes() const { return bytes_.size(); }
+
+  // Returns the mutation, with the zero version. The builder must not be used afterwards.
+  std::string finish_mutation() { return std::move(bytes_); }
+
+ private:
+  std::string bytes_;
+};
+
+// Sets the nonzero version of a well-formed mutation in constant time.
+void stamp_mutation(std::string& mutation, const Version& version);
+
+// Returns the stamped mutation that permanently fences `store_name` in the shard to which it is written. Its own store
+// is kFenceStore.
+std::string make_fence_mutation(const StoreName& store_name);
+
+struct MutationHeader {
+  Version version;
+  StoreName store_name;
+  std::string_view partition_key;
+};
+
+// Decodes the header in constant time. Returns nullopt if it is malformed.
+std::optional<MutationHeader> read_mutation_header(std::string_view mutation);
+
+// Returns the store that the mutation fences, or nullopt if it is not a fence mutation.
+std::optional<StoreName> get_fenced_store(const MutationHeader& header);
+
+// Returns InvalidArgument if `mutation` is malformed, has an unsupported store format or exceeds a key size limit.
+absl::Status validate_mutation(std::string_view mutation);
+
+}  // namespace tidemark

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <limits>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "model/row_key.h"
+#include "model/store_name.h"
+#include "model/token.h"
+
+namespace tidemark {
+
+inline constexpr uint32_t kNoRowLimit = std::numeric_limits<uint32_t>::max();
+
+// Selects one page of live rows from one store in one shard. model/read_result.h decodes the answer.
+struct ReadRequest {
+  StoreName store_name;
+
+  // The partition to read. If absent, the shard's partitions in [first_token, last_token] are read in token order.
+  std::optional<std::string> partition_key;
+  Token first_token = std::numeric_limits<Token>::min();
+  Token last_token = std::numeric_limits<Token>::max();
+
+  // The rows to read in each partition: ascending and disjoint, also if `is_reversed`. No ranges: all rows. Use
+  // make_row_range for a complete primary key, also in a table without clustering columns.
+  absl::InlinedVector<ClusteringRange, 1> ranges;
+  bool is_reversed = false;  // Descending clustering order within each partition.
+
+  bool reads_static_cells = false;
+
+  // With `reads_static_cells`: a partition with live static cells and no selected live row yields one row.
+  bool returns_static_only_rows = false;
+
+  // The previous page's resume position, or empty. It may come from a client: it cannot widen the selection.
+  std::string resume_position;
+
+  // A page ends at the first of these limits, which are nonzero. It may then be short or empty and still have a resume
+  // position. `byte_limit` is exceeded by at most one row. `dead_row_limit` bounds the stored rows and partitions
+  // that are examined without yielding a live row.
+  uint32_t row_limit = kNoRowLimit;
+  uint32_t byte_limit = uint32_t{1} << 20;
+  uint32_t dead_row_limit = 10000;
+
+  uint32_t partition_row_limit = kNoRowLimit;  // Nonzero. Counted across pages.
+
+  ClockMicros now_micros = 0;  // The entry node's time, at which expiry is evaluated.
+
+  bool operator==(const ReadRequest&) const = default;
+};
+
+std::string encode_read_request(const ReadRequest& request);
+
+// Returns InvalidArgument for malformed bytes, a zero limit, and ranges that overlap or descend. Drops empty ranges,
+// except that one remains if all are empty.
+absl::StatusOr<ReadRequest> decode_read_request(std::string_view bytes);
+
+}  // namespace tidemark

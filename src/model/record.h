@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "model/store_name.h"
+#include "model/version.h"
+
+// The encoded state of one row. Only RecordReader and RecordWriter know the bytes (docs/formats/records.md).
+namespace tidemark {
+
+// Any value except kRowMarkerId.
+using AttributeId = uint32_t;
+
+// The cell that an INSERT writes to keep its row alive without attributes. It is the last cell of a record.
+inline constexpr AttributeId kRowMarkerId = std::numeric_limits<AttributeId>::max();
+
+// The value of an attribute, or one element of a collection. A cell that is not an element covers the elements of its
+// attribute up to its version, so a collection deletion is an ordinary tombstone.
+struct Cell {
+  AttributeId attribute_id = 0;
+  bool is_element = false;
+  bool is_tombstone = false;
+  std::string_view element_key;
+  std::string_view value;
+  Version version;
+  ClockMicros expiry_micros = 0;  // The cell is dead from this time on. Zero: no TTL.
+
+  bool operator==(const Cell&) const = default;
+};
+
+// Decodes a record without copying. Cells are ordered by (attribute_id, is_element, element_key). An empty string is a
+// record without cells.
+class RecordReader {
+ public:
+  explicit RecordReader(std::string_view record);
+
+  // Returns false after the last cell and on malformed bytes. The views in `cell` point into the record.
+  bool read_cell(Cell& cell);
+
+  [[nodiscard]] StoreFormat get_format() const { return format_; }
+
+  // The highest version in the record.
+  [[nodiscard]] const Version& get_stamp() const { return stamp_; }
+
+  // The version of the row tombstone, or the zero version.
+  [[nodiscard]] const Version& get_delete_version() const { return delete_version_; }
+
+  [[nodiscard]] bool is_ok() const { return reader_.is_ok(); }
+
+ private:
+  ByteReader reader_;
+  StoreFormat format_ = kPlainStoreFormat;
+  Version stamp_;
+  Version delete_version_;
+};
+
+// Appends the record that holds `cells` and a row tombstone at `delete_version` (zero: none). `cells` may be in any
+// order and may repeat or cover each other; they are reordered.
+void append_record(std::string& output, StoreFormat format, const Version& delete_version, std::span<Cell> cells);
+
+// Replaces `output` with the least upper bound of `records`: the highest row tombstone, and the highest version of
+// each cell that no tombstone covers. A tombstone covers its own version. At equal versions a tombstone wins, then the
+// later expiry, then the greater value. Commutative, associative and idempotent, byte for byte; needs no schema.
+// Returns false if a record is malformed. `output` must not alias `records`.
+[[nodiscard]] bool merge_records(std::span<const std::string_view> records, std::string& output);
+
+}  // namespace tidemark

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+
+namespace tidemark {
+
+// Selects the record encoding of a store.
+using StoreFormat = uint8_t;
+inline constexpr StoreFormat kPlainStoreFormat = 1;
+inline constexpr StoreFormat kMaxStoreFormat = kPlainStoreFormat;
+
+// Table ids below this value name system stores, whose versions are not clock readings and which are never purged.
+inline constexpr uint64_t kFirstUserTableId = 256;
+
+// Names the data of one generation of one table.
+struct StoreName {
+  uint64_t table_id = 0;
+  uint32_t generation = 0;
+  StoreFormat format = kPlainStoreFormat;
+
+  auto operator<=>(const StoreName&) const = default;
+
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const StoreName& name) {
+    return Hash::combine(std::move(hash), name.table_id, name.generation, name.format);
+  }
+};
+
+inline constexpr StoreName kFenceStore{.table_id = 1};
+inline constexpr StoreName kDescriptorStore{.table_id = 2};
+inline constexpr StoreName kAcceptorStore{.table_id = 3};
+
+constexpr bool is_system_store(const StoreName& name) { return name.table_id < kFirstUserTableId; }
+
+constexpr bool is_supported_store_format(StoreFormat format) {
+  return format >= kPlainStoreFormat && format <= kMaxStoreFormat;
+}
+
+inline constexpr size_t kStoreNameBytes = 13;
+
+// Appends kStoreNameBytes bytes that sort as the names do.
+void append_store_name(std::string& output, const StoreName& name);
+StoreName read_store_name(ByteReader& reader);
+
+// Returns the versioned on-disk name, such as "00000000000004d2-g2-f1".
+std::string format_store_name(const StoreName& name);
+
+// The inverse of format_store_name. Returns InvalidArgument for any other text.
+absl::StatusOr<StoreName> parse_store_name(std::string_view text);
+
+}  // namespace tidemark

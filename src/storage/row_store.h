@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "base/scheduler.h"
+#include "storage/store_handle.h"
+
+namespace tidemark::storage {
+
+struct RowStoreOptions {
+  std::filesystem::path directory;
+
+  // True creates an empty store, unless `directory` already holds one. False requires an existing store.
+  bool creates_if_missing = false;
+
+  // Bounds the write buffers, memtables and caches together. Memory is allocated on use.
+  size_t memory_budget_bytes = size_t{512} << 20;
+
+  size_t loop_count = 1;
+  size_t worker_count = 4;  // The most threads that serve reads that wait for the disk.
+
+  // Applied data is flushed at most about this long after a lazy wait_for_flush.
+  Duration max_flush_delay = std::chrono::seconds(30);
+
+  // Called on any thread, possibly several times, with DataLoss when stored data is corrupt, and with another code when
+  // the store has failed permanently, as after a failed fsync.
+  std::function<void(const absl::Status&)> on_failure;
+};
+
+struct RowStoreStatistics {
+  uint64_t disk_bytes = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t pending_compaction_bytes = 0;
+};
+
+// A node's rows: one RocksDB instance that all event loops share. Thread-safe. Closing it does not flush.
+class RowStore {
+ public:
+  // Blocks on the disk. Returns DataLoss if a file is missing or corrupt.
+  static absl::StatusOr<std::unique_ptr<RowStore>> open_store(RowStoreOptions options);
+
+  // Destroy all handles first.
+  virtual ~RowStore() = default;
+
+  // Returns the handle of one loop. May be called on any thread. `post_task` is thread-safe and runs its task on that
+  // loop; it and `scheduler` must remain usable until the handle is destroyed. Destroy the handle on its loop or after
+  // the loop has stopped; the destructor waits for the handle's background work and drops pending callbacks.
+  virtual std::unique_ptr<StoreHandle> create_handle(Scheduler& scheduler, std::function<void(Task)> post_task) = 0;
+
+  [[nodiscard]] virtual RowStoreStatistics get_statistics() const = 0;
+};
+
+}  // namespace tidemark::storage

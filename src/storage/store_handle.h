@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/replica_store.h"
+#include "model/store_name.h"
+
+namespace tidemark::storage {
+
+// Selects the partitions of a shard whose live data is hashed. Cursors are those of DigestResult.
+struct DigestRequest {
+  std::string start_cursor;  // Empty: the start of the shard.
+  std::string end_cursor;    // Exclusive. Empty: the end of the shard.
+
+  // The digest stops after about this many stored bytes. To compare replicas, limit one of them, and pass its
+  // next_cursor to the others as `end_cursor` without a limit.
+  size_t max_bytes = SIZE_MAX;
+
+  ClockMicros now_micros = 0;  // Expiry is evaluated at this time, which must not precede any purge horizon.
+};
+
+// Independent of tombstones, of purging and of fenced stores' data. Includes fences and descriptors, but not
+// kAcceptorStore, which legitimately differs between replicas.
+struct DigestResult {
+  uint64_t digest = 0;  // A sum modulo 2^64 over rows, so the digests of adjacent ranges add up.
+  uint64_t row_count = 0;
+  std::string next_cursor;  // Empty if the selection is exhausted.
+
+  bool operator==(const DigestResult&) const = default;
+};
+
+// A ReplicaStore with the operations that the table lifecycle and `verify` need. The contract of ReplicaStore applies.
+// The callbacks of these methods never run inside the call.
+class StoreHandle : public ReplicaStore {
+ public:
+  [[nodiscard]] virtual bool is_store_fenced(ShardId shard_id, const StoreName& store_name) = 0;
+
+  // Lists the user stores that have any record in the shard, fenced or not, in ascending order. Costs one seek each.
+  virtual void list_stores(ShardId shard_id, Callback<absl::StatusOr<std::vector<StoreName>>> on_done) = 0;
+
+  // Removes all records of the store from the shard. Idempotent. Durable after the next wait_for_flush.
+  virtual void reclaim_store(ShardId shard_id, const StoreName& store_name) = 0;
+
+  // Removes everything that the shard holds: records, fences, system stores, checkpoint and purge horizon. Durable after
+  // the next wait_for_flush.
+  virtual void clear_shard(ShardId shard_id) = 0;
+
+  virtual void compute_digest(ShardId shard_id, DigestRequest request,
+                              Callback<absl::StatusOr<DigestResult>> on_done) = 0;
+};
+
+struct ChunkStores {
+  std::vector<StoreName> written_stores;  // The user stores that have records in the chunk.
+  std::vector<StoreName> fenced_stores;   // The stores that the chunk fences.
+};
+
+// Inspects SnapshotChunk::data. Returns DataLoss if its checksum does not match.
+absl::StatusOr<ChunkStores> list_chunk_stores(std::string_view chunk_data);
+
+}  // namespace tidemark::storage
