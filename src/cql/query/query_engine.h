@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <absl/types/span.h>
+
+#include <memory>
+
+#include "base/scheduler.h"
+#include "cql/query/database.h"
+#include "cql/query/statement.h"
+#include "cql/query/table_schema.h"
+
+namespace tidemark::catalog {
+class Catalog;
+}
+
+namespace tidemark::cql {
+
+using ResultCallback = Callback<absl::StatusOr<QueryResult>>;
+
+// Plans and executes DML statements on one event loop. Each callback runs exactly once, on that loop, possibly inside
+// the call. Errors carry a code and details (cql/error.h). The constructor's arguments must outlive the engine, and the
+// engine must outlive the loop's last task.
+class QueryEngine {
+ public:
+  QueryEngine(Scheduler& scheduler, Database& database, catalog::Catalog& catalog);
+  ~QueryEngine();
+
+  // Makes `table` readable through QueryOptions::virtual_rows. Its keyspace is then never looked up in the catalog.
+  void register_virtual_table(std::shared_ptr<const TableSchema> table);
+
+  // Resolves the statement's tables, columns and types. Reads the catalog strongly before it reports an unknown name.
+  void prepare_statement(const std::shared_ptr<Statement>& statement, Callback<absl::Status> on_done);
+
+  // Prepares `statement` first if necessary.
+  void execute_statement(const std::shared_ptr<Statement>& statement, const QueryOptions& options,
+                         ResultCallback on_done);
+
+  // Executes a BATCH message. With kUnprepared, the error's details hold the decimal index of the stale entry.
+  void execute_batch(BatchKind kind, absl::Span<const BatchEntry> entries, Consistency consistency,
+                     ResultCallback on_done);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tidemark::cql
