@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+namespace tidemark::format {
+
+// Numbers a complete set of on-disk and wire encodings. Zero is not a format.
+using FormatVersion = uint32_t;
+
+// This binary's entry in releases.toml.
+inline constexpr std::string_view kReleaseName = "0.1";
+inline constexpr FormatVersion kOldestFormat = 1;
+inline constexpr FormatVersion kNewestFormat = 1;
+
+constexpr bool is_format_supported(FormatVersion format) { return format >= kOldestFormat && format <= kNewestFormat; }
+
+// One encoding that a format introduced.
+struct FeatureDefinition {
+  std::string_view name;
+  FormatVersion first_format = 0;
+  std::string_view first_release;  // The oldest release that reads it.
+  bool is_required = true;         // False if a binary that does not know the feature may still use the data.
+};
+
+// The features that this binary reads.
+std::span<const FeatureDefinition> get_known_features();
+
+}  // namespace tidemark::format

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace tidemark::storage {
+
+// The largest batch that a log accepts.
+inline constexpr size_t kMaxLogBatchBytes = size_t{1} << 30;
+
+struct LogOptions {
+  // A new segment holds a quarter of the retained bytes, within these bounds, or one larger group.
+  uint64_t min_segment_bytes = uint64_t{2} << 20;
+  uint64_t max_segment_bytes = uint64_t{64} << 20;
+  // A small write that reaches unwritten space is extended by this many zeros, so that the following writes change no
+  // file metadata.
+  size_t zero_fill_bytes = size_t{256} << 10;
+  // Released segments that are kept for reuse while the log is busy.
+  size_t max_spare_segments = 8;
+  // The log is overloaded while the volume has less free space, which leaves room for flushes of the row store.
+  uint64_t min_free_bytes = uint64_t{256} << 20;
+  // The log is overloaded while more bytes await a sync.
+  size_t max_queued_bytes = size_t{128} << 20;
+};
+
+}  // namespace tidemark::storage
