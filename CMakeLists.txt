@@ -16,5 +16,6 @@ foreach(module base model format storage lifecycle net replication catalog clust
 endforeach()
 
 enable_testing()
+add_subdirectory(tests/support)
 add_subdirectory(tests/unit)
 add_subdirectory(tests/simulation)

@@ -1,0 +1,49 @@
+# Entry points for building, running and testing Tidemark on Debian 12. docs/development.md describes them.
+
+JOBS ?= $(shell nproc)
+# Every pytest worker runs a cluster of several processes.
+PYTEST_WORKERS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+PYTHON := build/venv/bin/python
+
+.NOTPARALLEL:
+.PHONY: build packages python-environment test unit-test cluster-test lint test-asan test-tsan clean
+
+build: packages build/release/build.ninja
+	ninja -C build/release -j $(JOBS) tidemark
+
+packages:
+	@scripts/install_packages.sh
+
+build/release/build.ninja:
+	cmake -G Ninja -B build/release
+
+python-environment: build/venv/requirements.txt
+
+build/venv/requirements.txt: scripts/requirements.txt
+	scripts/install_packages.sh python3-venv
+	/usr/bin/python3 -m venv build/venv
+	$(PYTHON) -m pip install --quiet --disable-pip-version-check --requirement $<
+	cp $< $@
+
+test: unit-test cluster-test
+
+unit-test: packages build/release/build.ninja
+	ninja -C build/release -j $(JOBS)
+	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
+
+cluster-test: build python-environment
+	$(PYTHON) -m pytest --numprocesses $(PYTEST_WORKERS) --dist loadfile --durations 10 $(PYTEST_ARGUMENTS)
+
+lint: packages build/release/build.ninja
+	ninja -C build/release -j $(JOBS)
+	scripts/lint.sh
+
+test-asan: SANITIZER := address,undefined
+test-tsan: SANITIZER := thread
+test-asan test-tsan: test-%: packages
+	cmake -G Ninja -B build/$* -DTIDEMARK_SANITIZER=$(SANITIZER)
+	ninja -C build/$* -j $(JOBS)
+	ctest --test-dir build/$* --parallel $(JOBS) --output-on-failure
+
+clean:
+	rm -rf build

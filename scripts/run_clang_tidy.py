@@ -1,0 +1,58 @@
+"""Runs clang-tidy on source files in parallel, skipping those that passed before with identical input.
+
+A file's input is its preprocessed text, comments included, plus .clang-tidy and the clang-tidy version.
+"""
+
+import hashlib
+import json
+import os
+import shlex
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
+BUILD_DIRECTORY = ROOT_DIRECTORY / "build/release"
+CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "tidemark-clang-tidy"
+
+
+def compute_input_digest(compile_command: str, configuration: bytes) -> str:
+    arguments = shlex.split(compile_command)
+    output_index = arguments.index("-o")
+    del arguments[output_index : output_index + 2]
+    preprocessed = subprocess.run([*arguments, "-E", "-P", "-C"], cwd=BUILD_DIRECTORY, capture_output=True)
+    return hashlib.sha256(configuration + preprocessed.stdout + preprocessed.stderr).hexdigest()
+
+
+def check_file(path: Path, compile_command: str, configuration: bytes) -> bool:
+    """Returns whether `path` has no findings, and prints those that it has."""
+    marker_path = CACHE_DIRECTORY / compute_input_digest(compile_command, configuration)
+    if marker_path.exists():
+        return True
+    # g++ reports compiler warnings during the build; -w silences clang's.
+    command = ["clang-tidy", "--quiet", "--extra-arg=-w", "-p", str(BUILD_DIRECTORY), str(path)]
+    result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    if result.returncode != 0:
+        print(result.stdout, flush=True)
+        return False
+    marker_path.touch()
+    return True
+
+
+def main() -> int:
+    entries = json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text())
+    compile_commands = {Path(entry["file"]).resolve(): entry["command"] for entry in entries}
+    paths = [Path(argument).resolve() for argument in sys.argv[1:]]
+    for path in paths:
+        if path not in compile_commands:
+            sys.exit(f"{path} is not part of the build in {BUILD_DIRECTORY}; build first")
+    configuration = (ROOT_DIRECTORY / ".clang-tidy").read_bytes() + subprocess.check_output(["clang-tidy", "--version"])
+    CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        results = list(executor.map(lambda path: check_file(path, compile_commands[path], configuration), paths))
+    return 0 if all(results) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+namespace tidemark::cli {
+
+// Runs `action` when `command` is selected. If it fails, its message goes to stderr as one line that starts with
+// "error: ", and the process exits with status 1.
+//
+// Options must outlive parsing, so a subcommand keeps them in a shared_ptr that `action` captures.
+void set_command_action(CLI::App& command, std::function<absl::Status()> action);
+
+// Each function adds one subcommand to `app` and is defined in NAME_command.cc.
+
+}  // namespace tidemark::cli

@@ -1,0 +1,34 @@
+#include <csignal>
+#include <cstdio>
+#include <exception>
+
+#include "cli/command.h"
+
+namespace tidemark::cli {
+namespace {
+
+int run_command_line(int argument_count, char** arguments) {
+  CLI::App app("Tidemark: a sharded, multi-writer, three-region database that speaks CQL", "tidemark");
+  app.require_subcommand(1);
+
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace tidemark::cli
+
+int main(int argument_count, char** arguments) {
+  // A write to a closed socket returns EPIPE instead of ending the process.
+  std::signal(SIGPIPE, SIG_IGN);
+  try {
+    return tidemark::cli::run_command_line(argument_count, arguments);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "error: %s\n", error.what());
+    return 1;
+  }
+}
