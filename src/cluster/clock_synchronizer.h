@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/scheduler.h"
+#include "base/transport.h"
+#include "cluster/version_clock.h"
+
+namespace tidemark::cluster {
+
+// The name of the state file that holds a time server's ceiling.
+inline constexpr const char* kCeilingFileName = "clock-ceiling";
+
+// The references must outlive the ClockSynchronizer. All functions are called on its loop.
+struct ClockEnvironment {
+  NodeId node_id{};
+  std::vector<NodeId> time_server_ids;  // get_time_server_ids(record).
+  Scheduler& scheduler;
+  Transport& transport;
+  VersionClock& clock;
+  // What persist_ceiling stored last, or empty if the file is missing or corrupt.
+  std::string stored_ceiling;
+  // Durably stores the bytes, then calls the task on this loop. A time server calls it twice a second.
+  std::function<void(std::string, Task)> persist_ceiling;
+  std::function<ClockMicros()> read_wall_time = read_wall_clock;
+};
+
+// Keeps a node's VersionClock synchronized, and serves time if the node is a time server. Performs no I/O except
+// through the environment. Not thread-safe, and must outlive the scheduler's last task.
+class ClockSynchronizer {
+ public:
+  // Starts polling the time servers.
+  static std::unique_ptr<ClockSynchronizer> start_synchronizer(ClockEnvironment environment);
+
+  virtual ~ClockSynchronizer() = default;
+
+  // Handles a Protocol::kClock message, which is routed to shard 0. Ignores a malformed one.
+  virtual void handle_message(NodeId sender_id, std::string_view message) = 0;
+
+  // Whether the clock assigns versions and, on a time server, also counts toward the other nodes' majorities.
+  [[nodiscard]] virtual bool is_ready() const = 0;
+};
+
+}  // namespace tidemark::cluster

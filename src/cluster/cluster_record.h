@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <array>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "cluster/cluster.pb.h"
+#include "replication/environment.h"
+
+namespace tidemark::cluster {
+
+inline constexpr uint32_t kMaxNodeId = (1U << 22) - 1;
+inline constexpr size_t kMaxMemberCount = 4096;
+
+// Returns revision 1 of a cluster's record, in the oldest format. It depends on nothing but the arguments, and not on
+// the order of `members`, so all founding members compute the same record and cluster id. Within a region, the numbers
+// of shards per node differ by at most one. Returns InvalidArgument as validate_record does.
+absl::StatusOr<ClusterRecord> create_founding_record(std::string cluster_name,
+                                                     const std::array<std::string, kReplicaCount>& region_names,
+                                                     std::vector<Member> members);
+
+// Returns InvalidArgument unless the record has three distinct regions, members with distinct ids and valid addresses,
+// and one replica of every shard in each region. The functions below require a valid record.
+absl::Status validate_record(const ClusterRecord& record);
+
+// Parses and validates the result of ClusterRecord::SerializeAsString.
+absl::StatusOr<ClusterRecord> decode_record(std::string_view bytes);
+
+// Returns FailedPrecondition, naming the release that is needed, unless this binary supports the active format.
+absl::Status check_active_format(const ClusterRecord& record);
+
+// Returns nullptr if `node_id` is not a member.
+const Member* find_member(const ClusterRecord& record, NodeId node_id);
+
+replication::Placement get_placement(const ClusterRecord& record, ShardId shard_id);
+
+std::vector<NodeId> get_time_server_ids(const ClusterRecord& record);
+
+}  // namespace tidemark::cluster

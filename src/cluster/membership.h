@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/scheduler.h"
+#include "base/transport.h"
+#include "cluster/cluster_record.h"
+
+namespace tidemark::cluster {
+
+// The name of the state file that holds the serialized cluster record.
+inline constexpr const char* kRecordFileName = "cluster-record";
+
+// The references must outlive the Membership. All functions are called on its loop.
+struct MembershipEnvironment {
+  NodeId node_id{};
+  Scheduler& scheduler;
+  Transport& transport;
+  // Durably stores the serialized record, then calls the task on this loop. Calls complete in order.
+  std::function<void(std::string, Task)> persist_record;
+  // The record (then already durable) or the set of live members has changed.
+  std::function<void()> on_change;
+  // The cluster has activated a format that this binary does not support. The node must exit with this error.
+  std::function<void(const absl::Status&)> on_unsupported_format;
+};
+
+// Spreads the cluster record and the members' liveness by gossip: each round, one exchange with a random member of this
+// region and sometimes one with another region. Performs no I/O except through the environment. Not thread-safe, and
+// must outlive the scheduler's last task. Liveness is advisory: it informs drivers and operators, and no quorum.
+class Membership {
+ public:
+  // `record` is valid, durable and lists environment.node_id.
+  Membership(MembershipEnvironment environment, ClusterRecord record);
+
+  void start_gossip();
+
+  // Handles a Protocol::kGossip message, which is routed to shard 0. Ignores a malformed one.
+  void handle_message(NodeId sender_id, std::string_view message);
+
+  // Adopts a record that the cluster has decided, unless this node has that revision or a later one.
+  void adopt_record(ClusterRecord record);
+
+  // The reference is valid until the next on_change.
+  [[nodiscard]] const ClusterRecord& get_record() const { return record_; }
+
+  // False once no member has heard from `node_id` for several rounds. Members count as live at start-up.
+  [[nodiscard]] bool is_live(NodeId node_id) const;
+
+ private:
+  struct Liveness {
+    MonotonicTime last_heard_time;
+    bool was_heard = false;  // False: last_heard_time is when this node learned of the member, and is not gossiped.
+    bool is_live = true;
+  };
+
+  void index_members();
+  void run_round();
+  void send_gossip(NodeId node_id, bool is_reply, bool includes_record);
+  void record_contact(NodeId node_id, MonotonicTime time);
+  void update_liveness();
+
+  MembershipEnvironment environment_;
+  ClusterRecord record_;
+  uint64_t adopted_revision_ = 0;  // Above record_.revision() while a newer record is being persisted.
+  std::map<NodeId, Liveness> liveness_;
+  std::vector<NodeId> local_peer_ids_;
+  std::vector<NodeId> remote_peer_ids_;
+  MonotonicTime last_round_time_;
+};
+
+}  // namespace tidemark::cluster

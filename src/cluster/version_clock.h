@@ -1,0 +1,110 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "base/ids.h"
+#include "base/scheduler.h"
+#include "model/version.h"
+
+namespace tidemark::cluster {
+
+// The most by which a time server's clock, slewing included, gains or loses against any node's hardware clock.
+inline constexpr int64_t kMaxRateErrorPpm = 500;
+
+// Reads CLOCK_MONOTONIC_RAW, which NTP daemons neither step nor slew.
+MonotonicTime read_hardware_clock();
+
+// Reads CLOCK_REALTIME.
+ClockMicros read_wall_clock();
+
+// Bounds on a clock: it read between `earliest` and `latest` at hardware time `anchor_time`. They widen at
+// kMaxRateErrorPpm, and hold from `anchor_time` until `expiry_time`.
+struct ClockBounds {
+  MonotonicTime anchor_time;
+  MonotonicTime expiry_time;
+  ClockMicros earliest = 0;
+  ClockMicros latest = 0;
+
+  [[nodiscard]] ClockMicros get_earliest(MonotonicTime now) const;
+  [[nodiscard]] ClockMicros get_latest(MonotonicTime now) const;
+};
+
+// A node's view of the cluster time, which is the median of the time servers' clocks; see docs/clock.md. A write's
+// version is an upper bound on the cluster time at its start, and its acknowledgement waits until a lower bound has
+// passed the version, so a write that starts later on any node gets a higher version (P6).
+//
+// One ClockSynchronizer publishes the bounds. All other methods are thread-safe and take no lock; each costs one
+// reading of the hardware clock.
+class VersionClock {
+ public:
+  explicit VersionClock(std::function<MonotonicTime()> read_hardware_time = read_hardware_clock)
+      : read_hardware_time_(std::move(read_hardware_time)) {}
+
+  // For closed timestamps, acknowledgements and TTL: a lower bound on the cluster time that never decreases, also
+  // across restarts. Returns nullopt until the first synchronization, and keeps running when the bounds expire.
+  [[nodiscard]] std::optional<ClockMicros> read_clock() const;
+
+  // The current width of the bounds, or nullopt if there are none and no version can be assigned.
+  [[nodiscard]] std::optional<Duration> get_uncertainty() const;
+
+  [[nodiscard]] MonotonicTime get_hardware_time() const { return read_hardware_time_(); }
+
+  // The last published bounds, which may have expired. All members are zero before the first synchronization.
+  [[nodiscard]] ClockBounds get_bounds() const;
+
+  // Reports that the bounds were contradicted. No version is assigned until the synchronizer has new samples.
+  void report_contradiction() { is_contradicted_.store(true, std::memory_order_relaxed); }
+  [[nodiscard]] bool is_contradicted() const { return is_contradicted_.load(std::memory_order_relaxed); }
+
+  // For the synchronizer only.
+  void publish_bounds(const ClockBounds& bounds);
+  // For the synchronizer only: expires the bounds and clears the contradiction.
+  void revoke_bounds();
+
+ private:
+  struct Snapshot {
+    ClockBounds bounds;
+    ClockMicros reading_floor = 0;
+  };
+  static constexpr size_t kSnapshotWordCount = sizeof(Snapshot) / sizeof(uint64_t);
+
+  [[nodiscard]] Snapshot load_snapshot() const;
+  void store_snapshot(const Snapshot& snapshot);
+
+  const std::function<MonotonicTime()> read_hardware_time_;
+  // A sequence lock around snapshot_words_: odd during a store.
+  std::atomic<uint64_t> sequence_ = 0;
+  std::array<std::atomic<uint64_t>, kSnapshotWordCount> snapshot_words_{};
+  std::atomic<bool> is_contradicted_ = false;
+};
+
+struct AssignedVersion {
+  Version version;
+  MonotonicTime assignment_time;  // Of the hardware clock.
+};
+
+// Assigns the versions of one event loop's writes. Not thread-safe.
+class VersionAssigner {
+ public:
+  // `boot_id` is Log::get_boot_id(), and `loop_index` is below 1024. `clock` must outlive the assigner.
+  VersionAssigner(VersionClock& clock, NodeId node_id, uint32_t boot_id, size_t loop_index);
+
+  // Call once for each write, after it has arrived. The versions of one assigner increase strictly. Returns nullopt
+  // while no majority of the time servers has answered recently: try again shortly, then answer Unavailable.
+  std::optional<AssignedVersion> assign_version();
+
+  // Call when the write has succeeded, with WriteResult::replica_clock_micros. Returns how long the acknowledgement
+  // must still wait, which is normally zero. Returns nullopt if the write's order cannot be guaranteed, because this
+  // node's hardware clock had stopped or the bounds have expired: answer WriteTimeout.
+  std::optional<Duration> get_acknowledgement_delay(const AssignedVersion& assigned, ClockMicros replica_clock_micros);
+
+ private:
+  VersionClock& clock_;
+  Version last_version_;
+};
+
+}  // namespace tidemark::cluster

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+#include "cluster/address.h"
+#include "cluster/cluster_record.h"
+#include "cql/session/session_options.h"
+
+namespace tidemark::server {
+
+using cluster::Address;
+
+// The table [tls]. All three keys are set or none. With them, the CQL and admin listeners use TLS, and peers use mutual
+// TLS with certificates that `ca_file` signed.
+struct TlsConfig {
+  std::string ca_file;           // ca_file = "ca.pem"
+  std::string certificate_file;  // certificate_file = "node.pem"
+  std::string private_key_file;  // private_key_file = "node.key"
+
+  [[nodiscard]] bool is_enabled() const { return !ca_file.empty(); }
+};
+
+// A node's validated configuration. The comments give the TOML keys; docs/configuration.md is the reference. Relative
+// paths are resolved against the directory of the file.
+struct Config {
+  NodeId node_id{};                             // node_id = 1 (required)
+  std::string data_directory;                   // data_directory = "data" (required)
+  size_t loop_count = 0;                        // loop_count = 4 (default: the usable cores; never zero after parsing)
+  size_t memory_limit_bytes = size_t{2} << 30;  // memory_limit_mib = 2048
+  uint64_t log_cap_bytes = uint64_t{16} << 30;  // log_cap_mib = 16384
+
+  // The listeners. Each defaults to the address of this node's entry in [[cluster.members]]. The member's addresses are
+  // the advertised ones, which others dial, so set these keys where a proxy or NAT makes the two differ.
+  Address cql_address;    // cql_address = "127.0.0.1:9042"
+  Address peer_address;   // peer_address = "127.0.0.1:7000"
+  Address admin_address;  // admin_address = "127.0.0.1:7080"
+
+  // The table [cluster], identical on all founding members:
+  //   name = "production"
+  //   regions = ["east", "west", "europe"]
+  //   [[cluster.members]], once for each founding member:
+  //     node_id = 1, region = "east", cql_address = "...", peer_address = "...", admin_address = "..."
+  // It has no members if `seeds` is set.
+  cluster::ClusterRecord founding_record;
+  // [cluster] seeds = ["10.0.0.1:7080"]: the admin addresses from which a member without a stored cluster record
+  // fetches it. Replaces `name`, `regions` and `members`, and requires the three listener keys.
+  std::vector<Address> seeds;
+
+  // [authentication] superuser_name = "admin", superuser_password = "..."; the table enables authentication.
+  // [quotas] max_requests_per_second, max_tables_per_keyspace, max_connections, max_prepared_mib.
+  cql::SessionOptions session;
+
+  TlsConfig tls;
+
+  // [admin] token = "...": the same on all nodes. If set, every admin request but /health and /ready must present it.
+  std::string admin_token;
+};
+
+// Returns InvalidArgument with one line that names the file and the offending key. Requires [authentication], [tls] and
+// the admin token unless every listener is on loopback.
+absl::StatusOr<Config> load_config(const std::string& path);
+
+// As load_config, for `text` as the contents of the file at `path`.
+absl::StatusOr<Config> parse_config(std::string_view text, const std::string& path);
+
+}  // namespace tidemark::server
