@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/scheduler.h"
+#include "catalog/paxos/messages.pb.h"
+#include "catalog/paxos/register_key.h"
+#include "model/row_key.h"
+#include "replication/shard_client.h"
+
+namespace tidemark::catalog {
+
+// What an updater decides to write.
+struct RegisterChange {
+  std::string value;
+  bool is_counted = false;
+  // If set, the update fails with ResourceExhausted while the partition has this many other counted records.
+  std::optional<uint32_t> max_counted_records;
+};
+
+// Returns the change, nullopt for none, or the error of the update. It may run several times, also on stale records,
+// but the update ends only on the result of its last run, and that run saw current records. `parent` is the empty
+// record unless the update names a parent.
+using RegisterUpdater = std::function<absl::StatusOr<std::optional<RegisterChange>>(const RegisterRecord& current,
+                                                                                    const RegisterRecord& parent)>;
+
+struct RegisterUpdate {
+  RegisterKey key;
+  // Optional: another register of the partition, on which the change depends (see list_children).
+  std::string parent_name;
+  RegisterUpdater updater;
+};
+
+struct UpdateResult {
+  bool is_changed = false;
+  RegisterRecord record;  // At least as recent as the change.
+};
+
+struct RegisterRow {
+  RegisterKey key;
+  RegisterRecord record;
+};
+
+struct RegisterPage {
+  std::vector<RegisterRow> rows;
+  std::string next_cursor;  // Empty after the last page.
+};
+
+using RecordCallback = Callback<absl::StatusOr<RegisterRecord>>;
+using UpdateCallback = Callback<absl::StatusOr<UpdateResult>>;
+
+// Reads and updates linearizable registers from one event loop. Each (key, revision) is one instance of single-decree
+// Paxos among the replicas of the key's shard, whose loops must have a PaxosService. The decided record is published
+// as an ordinary row whose version is the revision, and no revision is proposed before the previous one is published.
+//
+// A cheap value: copy it freely. Each callback runs exactly once, possibly inside the call. Unavailable means that
+// nothing changed; after DeadlineExceeded an update may still take effect, at most once.
+class RegisterClient {
+ public:
+  RegisterClient(Scheduler& scheduler, replication::ShardClient& shard_client)
+      : scheduler_(&scheduler), shard_client_(&shard_client) {}
+
+  // Yields revision 0 for a register that was never written.
+  void read_register(const RegisterKey& key, replication::ReadLevel level, RecordCallback on_done) const;
+
+  // Strongly reads one page of the registers whose names are in `names`, from `partition`, or from all partitions of
+  // `shard_id` if it is absent.
+  void list_registers(ShardId shard_id, std::optional<std::string> partition, ClusteringRange names, std::string cursor,
+                      Callback<absl::StatusOr<RegisterPage>> on_done) const;
+
+  // Applies the updater atomically and at most once. Without contention it takes three round trips between the two
+  // nearest replicas, plus one from the caller to the replica in region 0.
+  void update_register(RegisterUpdate update, UpdateCallback on_done) const;
+
+  // Decides `revision`, unless it is decided, by completing a proposal or by rewriting the unchanged value. Afterwards
+  // no update that was proposed for it can still take effect. `revision - 1` must be published.
+  void settle_revision(RegisterKey key, uint64_t revision, UpdateCallback on_done) const;
+
+  // Lists the other registers of the parent's partition that were ever proposed. `parent_revision` must be published.
+  // An update that depends on an earlier revision of the parent either is listed, or never takes effect; settling the
+  // next revision of a listed register ends it.
+  void list_children(RegisterKey parent_key, uint64_t parent_revision,
+                     Callback<absl::StatusOr<std::vector<std::string>>> on_done) const;
+
+  [[nodiscard]] Scheduler& get_scheduler() const { return *scheduler_; }
+  [[nodiscard]] replication::ShardClient& get_shard_client() const { return *shard_client_; }
+
+ private:
+  Scheduler* scheduler_;
+  replication::ShardClient* shard_client_;
+};
+
+}  // namespace tidemark::catalog
