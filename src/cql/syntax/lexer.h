@@ -22,7 +22,7 @@ enum class TokenKind : uint8_t {
   kUuid,
   kHex,       // 0xCAFE
   kDuration,  // 1h30m or P0001-02-03T04:05:06. Other ISO 8601 forms, such as P1D, are kWord.
-  kSymbol,    // Punctuation, or one of <= >= != += -=
+  kSymbol,    // Punctuation, or one of <= >= != += -= ..
 };
 
 struct Token {

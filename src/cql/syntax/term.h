@@ -26,20 +26,20 @@ enum class TermKind : uint8_t {
   kUuid,
   kHex,
   kDuration,
-  kMarker,     // `text` is the name of :name, or empty.
-  kList,       // [children]
-  kSet,        // {children}; also the empty {}.
-  kMap,        // {children[0]: children[1], ...}
-  kTuple,      // (children); also one parenthesized term.
-  kUserType,   // {children[0]: children[1], ...}, where each key is a kColumn that names a field.
-  kCall,       // text(children); an operator is a call named "+", "-", "*", "/" or "%".
-  kTypeHint,   // (type) children[0]
-  kCast,       // CAST(children[0] AS type)
-  kColumn,     // The identifier `text`.
-  kField,      // children[0].text
-  kElement,    // children[0][children[1]]
-  kSlice,      // children[0][children[1]..children[2]], with kWildcard for an omitted bound.
-  kWildcard,   // The * of count(*).
+  kMarker,    // `text` is the name of :name, or empty.
+  kList,      // [children]
+  kSet,       // {children}; also the empty {}.
+  kMap,       // {children[0]: children[1], ...}
+  kTuple,     // (children); also one parenthesized term.
+  kUserType,  // {children[0]: children[1], ...}, where each key is a kColumn that names a field.
+  kCall,      // text(children); an operator is a call named "+", "-", "*", "/" or "%".
+  kTypeHint,  // (type) children[0]
+  kCast,      // CAST(children[0] AS type)
+  kColumn,    // The identifier `text`.
+  kField,     // children[0].text
+  kElement,   // children[0][children[1]]
+  kSlice,     // children[0][children[1]..children[2]], with kWildcard for an omitted bound.
+  kWildcard,  // The * of count(*).
 };
 
 // An expression: a value, or a selector if it contains columns.
@@ -55,6 +55,11 @@ TypeSyntax parse_type_syntax(TokenCursor& cursor);
 
 // Parses one expression. Numbers its bind markers from `marker_count`, which it advances.
 Term parse_term(TokenCursor& cursor, size_t& marker_count);
+
+bool is_operator_call(const Term& term);
+
+// Whether `term` is count(*) or count(1).
+bool is_row_count_call(const Term& term);
 
 // Returns `term` as CQL source text, for result column names and error messages.
 std::string format_term(const Term& term);

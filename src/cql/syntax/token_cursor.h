@@ -12,6 +12,7 @@ namespace tidemark::cql {
 
 // The deepest nesting of terms and types.
 inline constexpr int kMaxNestingDepth = 32;
+inline constexpr size_t kMaxIdentifierBytes = 65535;
 
 struct QualifiedName {
   std::string keyspace;  // Empty if the statement does not name one.

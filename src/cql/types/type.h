@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -59,6 +60,10 @@ struct Type {
 };
 using TypePtr = std::shared_ptr<const Type>;
 
+// `name` is a lower-case built-in type name, such as "int" or "map".
+std::optional<TypeKind> find_type_kind(std::string_view name);
+std::string_view get_type_name(TypeKind kind);
+
 // `kind` must be scalar. The result does not own the static instance, so copying it touches no shared counter.
 const TypePtr& get_scalar_type(TypeKind kind);
 // `kind` is kList, kSet, kMap or kTuple.
@@ -70,8 +75,9 @@ TypePtr make_user_type(std::string keyspace, std::string name, std::vector<std::
 using UserTypeResolver = absl::FunctionRef<absl::StatusOr<TypePtr>(const QualifiedName& name)>;
 
 // Checks `syntax` as the type of a column. Refuses counter, vector, custom and non-frozen user types, non-frozen nested
-// collections, and durations in set elements or map keys.
-absl::StatusOr<TypePtr> resolve_type(const TypeSyntax& syntax, UserTypeResolver resolve_user_type);
+// collections, and durations in set elements or map keys. `is_frozen` implies frozen<>, as for a user type's field.
+absl::StatusOr<TypePtr> resolve_type(const TypeSyntax& syntax, UserTypeResolver resolve_user_type,
+                                     bool is_frozen = false);
 
 // Returns the CQL spelling, as in system_schema.columns: "frozen<map<text, int>>", "frozen<address>".
 std::string format_type(const Type& type);

@@ -1,0 +1,241 @@
+#include "cql/types/type.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/status_macros.h"
+#include "cql/error.h"
+#include "cql/types/wire.h"
+
+namespace tidemark::cql {
+namespace {
+
+struct TypeName {
+  std::string_view name;
+  TypeKind kind;
+};
+
+// The first name of a kind is its canonical one.
+constexpr TypeName kTypeNames[] = {
+    {"ascii", TypeKind::kAscii},     {"bigint", TypeKind::kBigint},     {"blob", TypeKind::kBlob},
+    {"boolean", TypeKind::kBoolean}, {"decimal", TypeKind::kDecimal},   {"double", TypeKind::kDouble},
+    {"float", TypeKind::kFloat},     {"int", TypeKind::kInt},           {"timestamp", TypeKind::kTimestamp},
+    {"uuid", TypeKind::kUuid},       {"text", TypeKind::kText},         {"varchar", TypeKind::kText},
+    {"varint", TypeKind::kVarint},   {"timeuuid", TypeKind::kTimeuuid}, {"inet", TypeKind::kInet},
+    {"date", TypeKind::kDate},       {"time", TypeKind::kTime},         {"smallint", TypeKind::kSmallint},
+    {"tinyint", TypeKind::kTinyint}, {"duration", TypeKind::kDuration}, {"list", TypeKind::kList},
+    {"map", TypeKind::kMap},         {"set", TypeKind::kSet},           {"tuple", TypeKind::kTuple}};
+
+// Bounds on a type with its user types expanded. The depth leaves room for the frozen<> of each level.
+constexpr size_t kMaxTypeNodeCount = 4096;
+constexpr int kMaxTypeDepth = kMaxNestingDepth / 2 - 1;
+
+bool is_within_limits(const Type& type, int depth, size_t& node_count) {
+  return depth <= kMaxTypeDepth && ++node_count <= kMaxTypeNodeCount &&
+         std::all_of(type.parameters.begin(), type.parameters.end(),
+                     [&](const TypePtr& parameter) { return is_within_limits(*parameter, depth + 1, node_count); });
+}
+
+absl::Status check_parameters(TypeKind kind, const std::vector<TypePtr>& parameters) {
+  const size_t expected_count = kind == TypeKind::kMap ? 2 : kind < TypeKind::kList ? 0 : 1;
+  if (kind == TypeKind::kTuple ? parameters.empty() : parameters.size() != expected_count) {
+    return make_error(ErrorCode::kSyntaxError,
+                      fmt::format("Type {} cannot have {} parameters", get_type_name(kind), parameters.size()));
+  }
+  for (const TypePtr& parameter : parameters) {
+    if (parameter->is_multi_cell()) {
+      return make_invalid_error("Non-frozen collections are not allowed inside collections: {}",
+                                format_type(*parameter));
+    }
+  }
+  if ((kind == TypeKind::kSet || kind == TypeKind::kMap) && contains_duration(*parameters[0])) {
+    return make_invalid_error("Durations are not allowed {}", kind == TypeKind::kSet ? "inside sets" : "as map keys");
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<TypePtr> resolve_nested_type(const TypeSyntax& syntax, UserTypeResolver resolver, bool is_frozen) {
+  const std::string& name = syntax.name.name;
+  const bool is_builtin = !syntax.is_quoted && syntax.name.keyspace.empty();
+  if (is_builtin && name == "counter") return make_unsupported_error("The counter type");
+  if (is_builtin && name == "frozen" && syntax.parameters.size() == 1) {
+    TIDEMARK_ASSIGN_OR_RETURN(TypePtr type, resolve_nested_type(syntax.parameters[0], resolver, true));
+    if (type->is_scalar()) {
+      return make_invalid_error("frozen<> is only allowed on collections, tuples, and user-defined types (got {})",
+                                format_type(*type));
+    }
+    return type;
+  }
+  const std::optional<TypeKind> kind = is_builtin ? find_type_kind(name) : std::nullopt;
+  if (!kind) {
+    if (!syntax.parameters.empty()) {
+      return make_error(ErrorCode::kSyntaxError, fmt::format("Type {} cannot have parameters", name));
+    }
+    TIDEMARK_ASSIGN_OR_RETURN(TypePtr type, resolver(syntax.name));
+    if (!is_frozen) return make_unsupported_error("A non-frozen user type", fmt::format("use frozen<{}>", name));
+    return type;
+  }
+  is_frozen = is_frozen || kind == TypeKind::kTuple;
+  std::vector<TypePtr> parameters;
+  for (const TypeSyntax& parameter : syntax.parameters) {
+    TIDEMARK_ASSIGN_OR_RETURN(parameters.emplace_back(), resolve_nested_type(parameter, resolver, is_frozen));
+  }
+  TIDEMARK_RETURN_IF_ERROR(check_parameters(*kind, parameters));
+  return parameters.empty() ? get_scalar_type(*kind) : make_composite_type(*kind, std::move(parameters), is_frozen);
+}
+
+std::string spell_type(const Type& type, bool includes_definitions) {
+  if (type.is_scalar()) return std::string(get_type_name(type.kind));
+  std::string text;
+  const bool is_user_type = type.kind == TypeKind::kUserType;
+  if (is_user_type && !includes_definitions) return "frozen<" + quote_identifier(type.name) + ">";
+  for (size_t index = 0; index < type.parameters.size(); ++index) {
+    if (index > 0) text += ", ";
+    if (is_user_type) text += quote_identifier(type.field_names[index]) + " ";
+    text += spell_type(*type.parameters[index], includes_definitions);
+  }
+  text = is_user_type ? fmt::format("{}.{}{{{}}}", quote_identifier(type.keyspace), quote_identifier(type.name), text)
+                      : fmt::format("{}<{}>", get_type_name(type.kind), text);
+  return type.is_frozen ? "frozen<" + text + ">" : text;
+}
+
+// Parses the spelling of encode_type. The result is meaningful only if the cursor has no error.
+TypePtr parse_encoded_type(TokenCursor& cursor, int depth, bool is_frozen) {
+  if (depth > 2 * kMaxNestingDepth) cursor.fail_expecting("a shallower type");
+  if (cursor.is_symbol(".", 1)) {
+    QualifiedName name = cursor.parse_qualified_name();
+    std::vector<std::string> field_names;
+    std::vector<TypePtr> field_types;
+    cursor.expect_symbol("{");
+    do {
+      field_names.push_back(cursor.parse_identifier());
+      field_types.push_back(parse_encoded_type(cursor, depth + 1, true));
+    } while (cursor.accept_symbol(","));
+    cursor.expect_symbol("}");
+    return make_user_type(name.keyspace, name.name, std::move(field_names), std::move(field_types));
+  }
+  const bool is_wrapper = cursor.is_keyword("frozen");
+  const std::optional<TypeKind> kind = find_type_kind(decode_token(cursor.take_token()));
+  if (!kind && !is_wrapper) cursor.fail_expecting("a type");
+  std::vector<TypePtr> parameters;
+  if (cursor.accept_symbol("<")) {
+    do {
+      parameters.push_back(parse_encoded_type(cursor, depth + 1, true));
+    } while (cursor.accept_symbol(","));
+    cursor.expect_symbol(">");
+  }
+  if (is_wrapper && parameters.size() == 1) return parameters[0];
+  if (!kind || !cursor.is_ok() || !check_parameters(*kind, parameters).ok()) {
+    cursor.fail_expecting("type parameters");
+    return get_scalar_type(TypeKind::kBlob);
+  }
+  if (parameters.empty()) return get_scalar_type(*kind);
+  return make_composite_type(*kind, std::move(parameters), is_frozen || kind == TypeKind::kTuple);
+}
+
+}  // namespace
+
+std::optional<TypeKind> find_type_kind(std::string_view name) {
+  for (const TypeName& entry : kTypeNames) {
+    if (entry.name == name) return entry.kind;
+  }
+  return std::nullopt;
+}
+
+std::string_view get_type_name(TypeKind kind) {
+  for (const TypeName& entry : kTypeNames) {
+    if (entry.kind == kind) return entry.name;
+  }
+  return "user type";
+}
+
+const TypePtr& get_scalar_type(TypeKind kind) {
+  struct ScalarTypes {
+    std::array<Type, static_cast<size_t>(TypeKind::kDuration) + 1> types;
+    std::array<TypePtr, static_cast<size_t>(TypeKind::kDuration) + 1> pointers;
+  };
+  static const ScalarTypes* const kScalars = [] {
+    auto* scalars = new ScalarTypes;
+    for (size_t index = 0; index < scalars->types.size(); ++index) {
+      scalars->types[index].kind = static_cast<TypeKind>(index);
+      scalars->pointers[index] = TypePtr(TypePtr(), &scalars->types[index]);
+    }
+    return scalars;
+  }();
+  return kScalars->pointers.at(static_cast<size_t>(kind));
+}
+
+TypePtr make_composite_type(TypeKind kind, std::vector<TypePtr> parameters, bool is_frozen) {
+  return std::make_shared<const Type>(Type{kind, is_frozen, std::move(parameters)});
+}
+
+TypePtr make_user_type(std::string keyspace, std::string name, std::vector<std::string> field_names,
+                       std::vector<TypePtr> field_types) {
+  return std::make_shared<const Type>(Type{TypeKind::kUserType, true, std::move(field_types), std::move(keyspace),
+                                           std::move(name), std::move(field_names)});
+}
+
+absl::StatusOr<TypePtr> resolve_type(const TypeSyntax& syntax, UserTypeResolver resolve_user_type, bool is_frozen) {
+  TIDEMARK_ASSIGN_OR_RETURN(TypePtr type, resolve_nested_type(syntax, resolve_user_type, is_frozen));
+  size_t node_count = 0;
+  if (!is_within_limits(*type, 0, node_count)) {
+    return make_invalid_error("Type exceeds the nesting limit of {} or the limit of {} component types", kMaxTypeDepth,
+                              kMaxTypeNodeCount);
+  }
+  return type;
+}
+
+std::string format_type(const Type& type) { return spell_type(type, false); }
+
+std::string encode_type(const Type& type) { return spell_type(type, true); }
+
+absl::StatusOr<TypePtr> decode_type(std::string_view text) {
+  if (const auto kind = find_type_kind(text); kind && *kind < TypeKind::kList) return get_scalar_type(*kind);
+  TokenCursor cursor(text);
+  TypePtr type = parse_encoded_type(cursor, 0, false);
+  if (!cursor.finish_statement().ok()) return absl::DataLossError(fmt::format("cannot decode the type '{}'", text));
+  return type;
+}
+
+void append_type_option(std::string& output, const Type& type) {
+  if (type.kind == TypeKind::kDuration) {
+    append_big_endian<uint16_t>(output, 0);
+    append_short_bytes(output, "org.apache.cassandra.db.marshal.DurationType");
+    return;
+  }
+  append_big_endian(output, static_cast<uint16_t>(type.kind));
+  if (type.kind == TypeKind::kUserType) {
+    append_short_bytes(output, type.keyspace);
+    append_short_bytes(output, type.name);
+  }
+  if (type.kind >= TypeKind::kUserType) append_big_endian(output, static_cast<uint16_t>(type.parameters.size()));
+  for (size_t index = 0; index < type.parameters.size(); ++index) {
+    if (type.kind == TypeKind::kUserType) append_short_bytes(output, type.field_names[index]);
+    append_type_option(output, *type.parameters[index]);
+  }
+}
+
+bool is_same_type(const Type& left, const Type& right) {
+  return left.kind == right.kind && left.name == right.name && left.field_names == right.field_names &&
+         std::equal(left.parameters.begin(), left.parameters.end(), right.parameters.begin(), right.parameters.end(),
+                    [](const TypePtr& first, const TypePtr& second) { return is_same_type(*first, *second); });
+}
+
+bool contains_duration(const Type& type) {
+  return type.kind == TypeKind::kDuration ||
+         std::any_of(type.parameters.begin(), type.parameters.end(),
+                     [](const TypePtr& child) { return contains_duration(*child); });
+}
+
+absl::Status check_key_type(const Type& type, std::string_view column_name) {
+  if (type.is_multi_cell()) {
+    return make_invalid_error("Invalid non-frozen collection type {} for PRIMARY KEY column '{}'", format_type(type),
+                              column_name);
+  }
+  if (contains_duration(type)) {
+    return make_invalid_error("duration type is not supported for PRIMARY KEY column '{}'", column_name);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace tidemark::cql
