@@ -1,1 +1,1 @@
-tidemark_add_module(net tidemark_base)
+tidemark_add_module(net tidemark_format OpenSSL::SSL OpenSSL::Crypto)

@@ -125,10 +125,6 @@ void EventLoop::cancel_flush(Flushable& output) {
   std::replace(flush_requests_.begin(), flush_requests_.end(), &output, static_cast<Flushable*>(nullptr));
 }
 
-uint64_t EventLoop::get_stall_count() const {
-  return stall_count_ + (get_time() - iteration_time_ > kStallThreshold ? 1 : 0);
-}
-
 void EventLoop::run_iteration() {
   poll_descriptors();
   for (const ReadyEvent& event : ready_events_) {
@@ -148,7 +144,12 @@ void EventLoop::poll_descriptors() {
   TIDEMARK_CHECK(event_count >= 0 || errno == EINTR, "epoll_wait failed: errno={}", errno);
   is_sleeping_.store(false, std::memory_order_relaxed);
   const MonotonicTime now = get_time();
-  if (now - std::exchange(iteration_time_, now) > kStallThreshold) ++stall_count_;
+  if (now - std::exchange(iteration_time_, now) > kStallThreshold) {
+    stalled_poll_count_ = 2;  // This poll may have preceded the stall, or been interrupted by it.
+  } else if (stalled_poll_count_ > 0 && !was_poll_full_) {
+    --stalled_poll_count_;
+  }
+  was_poll_full_ = event_count == kMaxEventsPerPoll;
   for (int index = 0; index < event_count; ++index) {
     ready_events_.push_back({static_cast<EventHandler*>(events[index].data.ptr), events[index].events});
   }
@@ -157,7 +158,7 @@ void EventLoop::poll_descriptors() {
 // Returns false if there is work to do. The timer descriptor is set only when it has expired or would expire too late,
 // whereas a timeout argument of epoll_wait would program a kernel timer for every sleep.
 bool EventLoop::prepare_to_sleep() {
-  if (!deferred_tasks_.empty() || !flush_requests_.empty()) return false;
+  if (!deferred_tasks_.empty() || !flush_requests_.empty() || stalled_poll_count_ > 0) return false;
   const MonotonicTime deadline = std::min(timers_.get_next_deadline(), iteration_time_ + kMaxSleep);
   if (deadline < armed_deadline_ || armed_deadline_ <= iteration_time_) {
     if (deadline <= get_time()) return false;

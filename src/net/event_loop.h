@@ -81,8 +81,11 @@ class EventLoop final : public Scheduler {
   // The start of the current iteration. Cheaper than get_time.
   [[nodiscard]] MonotonicTime get_iteration_time() const { return iteration_time_; }
 
-  // Increases whenever the loop was stalled, also during the current iteration.
-  [[nodiscard]] uint64_t get_stall_count() const;
+  // True from a stall, also one during the current iteration, until every descriptor that became ready during the
+  // stall has been handled once.
+  [[nodiscard]] bool is_stalled() const {
+    return stalled_poll_count_ > 0 || get_time() - iteration_time_ > kStallThreshold;
+  }
 
   // Scratch space for reads, shared by all handlers of this loop.
   [[nodiscard]] std::span<char> get_read_buffer() const { return {read_buffer_.get(), kReadBufferBytes}; }
@@ -117,7 +120,8 @@ class EventLoop final : public Scheduler {
   bool is_stopping_ = false;
   MonotonicTime iteration_time_;
   MonotonicTime armed_deadline_;
-  uint64_t stall_count_ = 0;
+  int stalled_poll_count_ = 0;  // The iterations that still handle events from a stall, the current one included.
+  bool was_poll_full_ = false;
   TimerQueue timers_;
   std::vector<ReadyEvent> ready_events_;
   std::vector<Task> deferred_tasks_;

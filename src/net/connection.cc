@@ -1,0 +1,150 @@
+#include "net/connection.h"
+
+#include <sys/epoll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+
+namespace tidemark::net {
+namespace {
+
+constexpr size_t kMaxRetainedBufferBytes = size_t{512} << 10;
+// A backlog of this size may have closed the receive window, so that more stale bytes follow from the sender's buffers.
+constexpr ssize_t kFullWindowBytes = ssize_t{32} << 10;
+constexpr Duration kSenderBacklogGrace = std::chrono::milliseconds(500);
+
+}  // namespace
+
+void reset_buffer(std::string& buffer) {
+  buffer.clear();
+  if (buffer.capacity() > kMaxRetainedBufferBytes) buffer.shrink_to_fit();
+}
+
+Connection::Connection(FileDescriptor socket, std::unique_ptr<TlsSession> tls)
+    : socket_(std::move(socket)), tls_(std::move(tls)) {}
+
+Connection::~Connection() { detach_from_loop(); }
+
+void Connection::attach_to_loop(EventLoop& loop, ConnectionHandler& handler) {
+  loop_ = &loop;
+  handler_ = &handler;
+  registered_events_ = EPOLLIN;
+  loop.add_descriptor(socket_.get_value(), registered_events_, *this);
+  request_flush();
+}
+
+void Connection::detach_from_loop() {
+  if (loop_ == nullptr) return;
+  if (std::exchange(is_flush_requested_, false)) loop_->cancel_flush(*this);
+  std::exchange(loop_, nullptr)->remove_descriptor(socket_.get_value(), *this);
+}
+
+void Connection::request_flush() {
+  if (loop_ != nullptr && !std::exchange(is_flush_requested_, true)) loop_->request_flush(*this);
+}
+
+void Connection::set_reading_paused(bool is_paused) {
+  if (loop_ == nullptr || std::exchange(is_reading_paused_, is_paused) == is_paused) return;
+  if (is_paused) {
+    pause_time_ = loop_->get_iteration_time();
+  } else if (loop_->get_iteration_time() - pause_time_ > EventLoop::kStallThreshold) {
+    int queued_bytes = 0;
+    is_resuming_late_ = ::ioctl(socket_.get_value(), FIONREAD, &queued_bytes) == 0 && queued_bytes > 0;
+  }
+  update_events();
+}
+
+void Connection::close_connection(absl::Status reason) {
+  close_reason_.Update(std::move(reason));
+  request_flush();
+}
+
+void Connection::shut_down_output() {
+  is_shutting_down_ = true;
+  request_flush();
+}
+
+void Connection::handle_events(uint32_t events) {
+  if ((events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0 && close_reason_.ok()) read_input();
+  if ((events & EPOLLOUT) != 0) request_flush();
+}
+
+void Connection::read_input() {
+  const std::span<char> buffer = loop_->get_read_buffer();
+  const ssize_t size_bytes = ::recv(socket_.get_value(), buffer.data(), buffer.size(), 0);
+  if (size_bytes < 0) {
+    if (errno != EAGAIN && errno != EINTR) close_connection(absl::ErrnoToStatus(errno, "cannot receive"));
+    return;
+  }
+  if (size_bytes == 0) {
+    close_connection(absl::UnavailableError("the other side closed the connection"));
+    return;
+  }
+  if (std::exchange(is_resuming_late_, false) || loop_->is_stalled()) {
+    const Duration grace = size_bytes >= kFullWindowBytes ? kSenderBacklogGrace : Duration::zero();
+    stale_input_deadline_ = std::max(stale_input_deadline_, loop_->get_iteration_time() + grace);
+  }
+  deliver_input({buffer.data(), static_cast<size_t>(size_bytes)});
+}
+
+void Connection::deliver_input(std::string_view bytes) {
+  if (tls_ == nullptr) {
+    handler_->handle_input(bytes);
+    return;
+  }
+  const bool was_established = tls_->is_established();
+  absl::Status status = tls_->decrypt_bytes(bytes, plaintext_);
+  if (!plaintext_.empty()) handler_->handle_input(plaintext_);
+  reset_buffer(plaintext_);
+  if (!status.ok()) close_connection(std::move(status));
+  if (!was_established || tls_->has_pending_output()) request_flush();
+}
+
+void Connection::flush_output() {
+  // is_flush_requested_ stays set meanwhile, so that the handler's requests are absorbed by this flush.
+  const bool was_blocked = get_unsent_bytes() > 0;
+  if (was_blocked) write_output();
+  if (get_unsent_bytes() == 0) {
+    refill_output();
+    write_output();
+  }
+  is_flush_requested_ = false;
+  if (!close_reason_.ok()) {
+    detach_from_loop();
+    handler_->handle_close(absl::Status(close_reason_));  // A copy, because the handler may destroy this.
+    return;
+  }
+  if (get_unsent_bytes() == 0 && std::exchange(is_shutting_down_, false)) ::shutdown(socket_.get_value(), SHUT_WR);
+  update_events();
+}
+
+void Connection::refill_output() {
+  if (tls_ == nullptr) {
+    handler_->take_output(output_);
+    return;
+  }
+  if (tls_->is_established()) handler_->take_output(plaintext_);
+  close_reason_.Update(tls_->encrypt_bytes(plaintext_, output_));
+  reset_buffer(plaintext_);
+}
+
+void Connection::write_output() {
+  if (output_.empty()) return;
+  const ssize_t size_bytes = ::send(socket_.get_value(), &output_[sent_bytes_], get_unsent_bytes(), MSG_NOSIGNAL);
+  if (size_bytes < 0) {
+    if (errno != EAGAIN && errno != EINTR) close_reason_.Update(absl::ErrnoToStatus(errno, "cannot send"));
+    return;
+  }
+  sent_bytes_ += static_cast<size_t>(size_bytes);
+  if (get_unsent_bytes() > 0) return;
+  reset_buffer(output_);
+  sent_bytes_ = 0;
+}
+
+void Connection::update_events() {
+  const uint32_t events = (is_reading_paused_ ? 0U : EPOLLIN) | (get_unsent_bytes() > 0 ? EPOLLOUT : 0U);
+  if (std::exchange(registered_events_, events) != events) loop_->modify_descriptor(socket_.get_value(), events, *this);
+}
+
+}  // namespace tidemark::net

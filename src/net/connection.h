@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "net/event_loop.h"
+#include "net/file_descriptor.h"
+#include "net/tls.h"
+
+namespace tidemark::net {
+
+// The protocol above a Connection. Only handle_close may destroy the connection.
+class ConnectionHandler {
+ public:
+  virtual ~ConnectionHandler() = default;
+
+  // Consumes all of `bytes`, which are valid only during the call.
+  virtual void handle_input(std::string_view bytes) = 0;
+
+  // Swaps the empty `buffer` with the pending output. Called after request_flush, once all earlier output is written.
+  virtual void take_output(std::string& buffer) = 0;
+
+  // The last call. The owner destroys the connection, here or later.
+  virtual void handle_close(const absl::Status& reason) = 0;
+};
+
+// A TCP connection, optionally under TLS, that reads at most once and writes at most once per iteration of its event
+// loop. It is created detached, and is used only on the loop to which it is attached.
+class Connection final : private EventHandler, private Flushable {
+ public:
+  // `tls` is null for plaintext.
+  Connection(FileDescriptor socket, std::unique_ptr<TlsSession> tls);
+  ~Connection() override;
+
+  void attach_to_loop(EventLoop& loop, ConnectionHandler& handler);
+
+  // Afterwards another thread may attach the connection. Not called inside a call of the handler.
+  void detach_from_loop();
+
+  // Takes the handler's output at the end of this iteration, or when the socket has room again.
+  void request_flush();
+
+  // While paused, the kernel's buffers apply backpressure to the sender.
+  void set_reading_paused(bool is_paused);
+
+  // Calls handle_close at the end of this iteration, after one attempt to write the pending output.
+  void close_connection(absl::Status reason);
+
+  // Sends a FIN after the pending output. handle_close follows when the other side has closed too.
+  void shut_down_output();
+
+  // Whether the bytes passed to handle_input may have waited in a socket buffer while the loop was stalled, or while
+  // reading was paused for as long as a stall.
+  [[nodiscard]] bool is_input_stale() const { return loop_->get_iteration_time() <= stale_input_deadline_; }
+
+  // Output that was taken from the handler but is not in the kernel yet.
+  [[nodiscard]] size_t get_unsent_bytes() const { return output_.size() - sent_bytes_; }
+
+  [[nodiscard]] int get_descriptor() const { return socket_.get_value(); }
+
+ private:
+  void handle_events(uint32_t events) override;
+  void flush_output() override;
+  void read_input();
+  void deliver_input(std::string_view bytes);
+  void refill_output();
+  void write_output();
+  void update_events();
+
+  FileDescriptor socket_;
+  std::unique_ptr<TlsSession> tls_;
+  EventLoop* loop_ = nullptr;
+  ConnectionHandler* handler_ = nullptr;
+  std::string output_;  // As it goes on the wire.
+  size_t sent_bytes_ = 0;
+  std::string plaintext_;  // Scratch space under TLS.
+  absl::Status close_reason_;
+  MonotonicTime stale_input_deadline_;
+  MonotonicTime pause_time_;
+  uint32_t registered_events_ = 0;
+  bool is_flush_requested_ = false;
+  bool is_reading_paused_ = false;
+  bool is_resuming_late_ = false;
+  bool is_shutting_down_ = false;
+};
+
+// Clears `buffer`, and frees its memory if a large message made it grow.
+void reset_buffer(std::string& buffer);
+
+}  // namespace tidemark::net

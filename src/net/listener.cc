@@ -1,0 +1,48 @@
+#include "net/listener.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <system_error>
+
+namespace tidemark::net {
+namespace {
+
+constexpr int kMaxAcceptsPerEvent = 16;
+constexpr Duration kExhaustionPause = std::chrono::milliseconds(500);
+
+}  // namespace
+
+Listener::Listener(EventLoop& loop, FileDescriptor socket, Callback<FileDescriptor> on_accept)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      on_accept_(std::move(on_accept)),
+      self_(std::make_shared<Listener*>(this)) {
+  loop_.add_descriptor(socket_.get_value(), EPOLLIN, *this);
+}
+
+Listener::~Listener() { loop_.remove_descriptor(socket_.get_value(), *this); }
+
+void Listener::handle_events(uint32_t /*events*/) {
+  for (int attempt = 0; attempt < kMaxAcceptsPerEvent; ++attempt) {
+    FileDescriptor socket(::accept4(socket_.get_value(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket.is_valid()) {
+      if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) pause_accepting(errno);
+      return;
+    }
+    on_accept_(std::move(socket));
+  }
+}
+
+// The connection stays in the backlog, so a level-triggered loop would spin.
+void Listener::pause_accepting(int error_number) {
+  spdlog::warn("cannot accept a connection: error={:?}", std::generic_category().message(error_number));
+  loop_.modify_descriptor(socket_.get_value(), 0, *this);
+  loop_.schedule_task(kExhaustionPause, [this, self = std::weak_ptr(self_)] {
+    if (!self.expired()) loop_.modify_descriptor(socket_.get_value(), EPOLLIN, *this);
+  });
+}
+
+}  // namespace tidemark::net

@@ -1,0 +1,129 @@
+#include "net/peer/peer_connection.h"
+
+#include <algorithm>
+
+#include "base/status_macros.h"
+#include "net/peer/hello.pb.h"
+
+namespace tidemark::net {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+constexpr size_t kMaxHelloBytes = size_t{64} << 10;
+constexpr Duration kHandshakeTimeout = 3s;
+// Added to two round trips. Covers a retransmission of the ping and one of the pong.
+constexpr Duration kSilenceMargin = 600ms;
+// A new connection recovers sooner than one whose retransmission timer has backed off.
+constexpr Duration kSilenceTimeout = 3s;
+constexpr Duration kIdleTimeout = 15s;
+constexpr Duration kRoundTripInterval = 2s;
+
+}  // namespace
+
+PeerConnection::PeerConnection(FileDescriptor socket, std::unique_ptr<TlsSession> tls)
+    : connection_(std::move(socket), std::move(tls)), parser_(kMaxHelloBytes) {}
+
+void PeerConnection::attach_to_loop(EventLoop& loop, PeerConnectionObserver& observer) {
+  loop_ = &loop;
+  observer_ = &observer;
+  connection_.attach_to_loop(loop, *this);
+}
+
+void PeerConnection::send_hello(const Hello& hello) {
+  send_frame({.type = FrameType::kHello, .payload = hello.SerializeAsString()});
+}
+
+void PeerConnection::send_frame(const Frame& frame) {
+  append_frame(output_, frame);
+  owes_keepalive_ = false;
+  connection_.request_flush();
+}
+
+void PeerConnection::send_encoded_frames(std::string_view frames) {
+  output_.append(frames);
+  connection_.request_flush();
+}
+
+void PeerConnection::send_ping() {
+  is_ping_outstanding_ = true;
+  unanswered_tick_count_ = 0;
+  ping_time_ = loop_->get_time();
+  send_frame({.type = FrameType::kPing});
+}
+
+void PeerConnection::handle_tick(bool is_in_use) {
+  if (!is_established_) {
+    if (++handshake_tick_count_ * kTickInterval > kHandshakeTimeout) {
+      connection_.close_connection(absl::DeadlineExceededError("the handshake timed out"));
+    }
+    return;
+  }
+  const Duration quiet_time = quiet_tick_count_++ * kTickInterval;
+  if (is_ping_outstanding_) {
+    check_silence();
+  } else if (is_in_use) {
+    if (quiet_time >= kTickInterval || loop_->get_iteration_time() - ping_time_ >= kRoundTripInterval) send_ping();
+  } else if (quiet_time >= kIdleTimeout) {
+    connection_.close_connection(absl::CancelledError("the connection is idle"));
+  }
+  // The sender's ping may be queued behind a long transfer, so the receiver reports progress unasked.
+  if (owes_keepalive_) send_frame({.type = FrameType::kKeepalive});
+}
+
+void PeerConnection::check_silence() {
+  const Duration silence = ++unanswered_tick_count_ * kTickInterval - 2 * round_trip_;
+  is_silent_ = silence > kSilenceMargin;
+  if (silence > kSilenceTimeout) connection_.close_connection(absl::DeadlineExceededError("the peer is silent"));
+}
+
+void PeerConnection::handle_input(std::string_view bytes) {
+  quiet_tick_count_ = 0;
+  unanswered_tick_count_ = 0;
+  is_silent_ = false;
+  absl::Status status = parser_.parse_frames(bytes, [this](const Frame& frame) { return handle_frame(frame); });
+  if (!status.ok()) connection_.close_connection(std::move(status));
+  if (parser_.has_partial_frame()) owes_keepalive_ = true;
+}
+
+absl::Status PeerConnection::handle_frame(const Frame& frame) {
+  if (!is_established_) return handle_first_frame(frame);
+  if (frame.type < FrameType::kHello) {
+    observer_->handle_message(frame);
+  } else if (frame.type == FrameType::kPing) {
+    if (get_queued_bytes() > 4 * kMaxMessageBytes)
+      return absl::ResourceExhaustedError("the peer pings but never reads");
+    send_frame({.type = FrameType::kPong});
+  } else if (frame.type == FrameType::kPong) {
+    handle_pong();
+  }
+  return absl::OkStatus();
+}
+
+absl::Status PeerConnection::handle_first_frame(const Frame& frame) {
+  Hello hello;
+  if (frame.type != FrameType::kHello ||
+      !hello.ParseFromArray(frame.payload.data(), static_cast<int>(frame.payload.size()))) {
+    return absl::InvalidArgumentError("the first frame is not a valid hello");
+  }
+  TIDEMARK_RETURN_IF_ERROR(observer_->handle_hello(*this, hello));
+  is_established_ = true;
+  parser_.set_max_payload_bytes(kMaxMessageBytes);
+  return absl::OkStatus();
+}
+
+// Falls quickly and rises slowly, because delays such as a retransmission or a pause only ever add to a sample.
+void PeerConnection::handle_pong() {
+  if (!std::exchange(is_ping_outstanding_, false)) return;
+  const Duration sample = loop_->get_time() - ping_time_;
+  if (round_trip_ == Duration::zero() || sample < round_trip_ / 2) {
+    round_trip_ = sample;
+  } else if (sample < round_trip_) {
+    round_trip_ -= (round_trip_ - sample) / 2;
+  } else {
+    round_trip_ += std::min<Duration>(sample - round_trip_, round_trip_ + 1ms) / 8;
+  }
+}
+
+}  // namespace tidemark::net

@@ -1,0 +1,63 @@
+#include "net/peer/peer_directory.h"
+
+#include <fmt/format.h>
+
+#include "base/status_macros.h"
+#include "net/peer/hello.pb.h"
+
+namespace tidemark::net {
+
+void PeerDirectory::set_addresses(absl::flat_hash_map<NodeId, SocketAddress> addresses) {
+  const std::lock_guard lock(mutex_);
+  addresses_.swap(addresses);
+}
+
+std::optional<SocketAddress> PeerDirectory::find_address(NodeId node_id) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = addresses_.find(node_id);
+  if (entry == addresses_.end()) return std::nullopt;
+  return entry->second;
+}
+
+Hello PeerDirectory::make_hello(NodeId recipient_id) const {
+  Hello hello;
+  hello.set_cluster_id(identity_.cluster_id);
+  hello.set_sender_id(to_underlying(identity_.node_id));
+  hello.set_recipient_id(to_underlying(recipient_id));
+  hello.set_release(std::string(format::kReleaseName));
+  hello.set_oldest_format(format::kOldestFormat);
+  hello.set_newest_format(format::kNewestFormat);
+  hello.set_manifest(format::encode_manifest(identity_.get_manifest()));
+  return hello;
+}
+
+absl::Status PeerDirectory::check_hello(const Hello& hello) const {
+  const uint32_t node_id = to_underlying(identity_.node_id);
+  if (hello.cluster_id() != identity_.cluster_id) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} belongs to cluster {:016x}, but node {} to cluster {:016x}", hello.sender_id(),
+                    hello.cluster_id(), node_id, identity_.cluster_id));
+  }
+  if (hello.recipient_id() != node_id || hello.sender_id() == node_id || hello.sender_id() == 0) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} expected node {} but reached node {}", hello.sender_id(), hello.recipient_id(), node_id));
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(const format::Manifest manifest, format::decode_manifest(hello.manifest()));
+  if (const absl::Status status = format::check_manifest(manifest); !status.ok()) {
+    return absl::FailedPreconditionError(fmt::format("node {} cannot read the messages of node {}: {:?}", node_id,
+                                                     hello.sender_id(), std::string(status.message())));
+  }
+  if (!hello.refusal().empty()) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} refused the connection: {:?}", hello.sender_id(), hello.refusal()));
+  }
+  const format::FormatVersion active_format = identity_.get_manifest().active_format;
+  if (active_format < hello.oldest_format() || active_format > hello.newest_format()) {
+    return absl::FailedPreconditionError(
+        fmt::format("node {} writes format {}, but node {} (release {:?}) reads formats {} to {}", node_id,
+                    active_format, hello.sender_id(), hello.release(), hello.oldest_format(), hello.newest_format()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace tidemark::net

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/status/status.h>
+
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "format/manifest.h"
+#include "net/socket_address.h"
+#include "net/tls.h"
+
+namespace tidemark::net {
+
+class Hello;
+
+struct PeerIdentity {
+  uint64_t cluster_id = 0;
+  NodeId node_id{};
+  SocketAddress listen_address;             // Connections are dialled from its host.
+  const TlsContext* tls_context = nullptr;  // Null for plaintext.
+  // Returns the data directory's current manifest. Thread-safe.
+  std::function<format::Manifest()> get_manifest;
+};
+
+// What the transports of all event loops share: this node's identity and its peers' addresses. Thread-safe.
+class PeerDirectory {
+ public:
+  explicit PeerDirectory(PeerIdentity identity) : identity_(std::move(identity)) {}
+
+  [[nodiscard]] const PeerIdentity& get_identity() const { return identity_; }
+
+  // Replaces all addresses. Applies to later connection attempts.
+  void set_addresses(absl::flat_hash_map<NodeId, SocketAddress> addresses);
+
+  [[nodiscard]] std::optional<SocketAddress> find_address(NodeId node_id) const;
+
+  [[nodiscard]] Hello make_hello(NodeId recipient_id) const;
+
+  // Returns FailedPrecondition if `hello` is a refusal, comes from another cluster, is meant for another node, or if
+  // either node cannot read the other's active format. The message is meaningful on both nodes.
+  [[nodiscard]] absl::Status check_hello(const Hello& hello) const;
+
+ private:
+  const PeerIdentity identity_;
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<NodeId, SocketAddress> addresses_;  // Guarded by mutex_.
+};
+
+}  // namespace tidemark::net

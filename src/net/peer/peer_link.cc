@@ -1,0 +1,154 @@
+#include "net/peer/peer_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/status_macros.h"
+#include "net/peer/hello.pb.h"
+#include "net/socket.h"
+
+namespace tidemark::net {
+namespace {
+
+using std::chrono_literals::operator""ms;
+
+constexpr int kInUseTickCount = 1200ms / PeerConnection::kTickInterval;
+constexpr int kExpiryTickCount = 15'000ms / PeerConnection::kTickInterval;
+constexpr Duration kMinRedialDelay = 10ms;
+constexpr Duration kMaxRedialDelay = 400ms;
+// A message of any size is accepted while fewer bytes are queued.
+constexpr size_t kMaxLiveQueueBytes = size_t{64} << 20;
+constexpr size_t kMaxBulkQueueBytes = size_t{16} << 20;
+
+}  // namespace
+
+PeerLink::PeerLink(LinkEnvironment& environment, NodeId node_id, Channel channel)
+    : environment_(environment), node_id_(node_id), channel_(channel), unused_tick_count_(kInUseTickCount) {}
+
+bool PeerLink::send_frame(const Frame& frame) {
+  record_use();
+  const size_t queued_bytes = sending_ != nullptr ? sending_->get_queued_bytes() : pending_frames_.size();
+  if (is_down() || queued_bytes >= (channel_ == Channel::kLive ? kMaxLiveQueueBytes : kMaxBulkQueueBytes)) return false;
+  if (sending_ != nullptr) {
+    sending_->send_frame(frame);
+  } else {
+    append_frame(pending_frames_, frame);
+  }
+  return true;
+}
+
+LinkStatus PeerLink::get_status() {
+  record_use();
+  if (sending_ != nullptr && sending_->get_round_trip() != Duration::zero()) round_trip_ = sending_->get_round_trip();
+  if (is_down()) return {.state = LinkState::kDown, .round_trip = round_trip_};
+  return {.state = sending_ != nullptr ? LinkState::kUp : LinkState::kUnknown, .round_trip = round_trip_};
+}
+
+void PeerLink::record_use() {
+  unused_tick_count_ = 0;
+  if (sending_ == nullptr) [[unlikely]] {
+    dial_peer();
+  }
+}
+
+bool PeerLink::is_in_use() const { return unused_tick_count_ < kInUseTickCount; }
+
+bool PeerLink::is_expired() const { return connections_.empty() && unused_tick_count_ >= kExpiryTickCount; }
+
+void PeerLink::handle_tick() {
+  for (const auto& connection : connections_) connection->handle_tick(connection.get() == sending_ && is_in_use());
+  unused_tick_count_ = std::min(unused_tick_count_ + 1, kExpiryTickCount);
+}
+
+void PeerLink::dial_peer() {
+  if (sending_ != nullptr || dialling_ != nullptr || redial_timer_ != nullptr) return;
+  if (const absl::Status status = open_connection(); !status.ok()) handle_dial_failure(status);
+}
+
+absl::Status PeerLink::open_connection() {
+  const PeerIdentity& identity = environment_.directory.get_identity();
+  const std::optional<SocketAddress> address = environment_.directory.find_address(node_id_);
+  if (!address) return absl::NotFoundError("the node's address is unknown");
+  TIDEMARK_ASSIGN_OR_RETURN(FileDescriptor socket, open_connecting_socket(identity.listen_address, *address));
+  auto tls = identity.tls_context != nullptr ? identity.tls_context->create_session(TlsRole::kClient) : nullptr;
+  dialling_ = connections_.emplace_back(std::make_unique<PeerConnection>(std::move(socket), std::move(tls))).get();
+  dialling_->attach_to_loop(environment_.loop, *this);
+  Hello hello = environment_.directory.make_hello(node_id_);
+  hello.set_loop_index(environment_.loop_index);
+  hello.set_is_bulk_channel(channel_ == Channel::kBulk);
+  dialling_->send_hello(hello);
+  return absl::OkStatus();
+}
+
+void PeerLink::handle_dial_failure(const absl::Status& reason) {
+  if (sending_ != nullptr) return;
+  has_failed_ = true;
+  pending_frames_ = std::string();
+  if (reason.code() != logged_failure_.code()) {
+    logged_failure_ = reason;
+    spdlog::warn("peer link is down: node_id={} loop_index={} reason={:?}", to_underlying(node_id_),
+                 environment_.loop_index, std::string(reason.message()));
+  }
+  redial_delay_ = std::clamp(2 * redial_delay_, kMinRedialDelay, kMaxRedialDelay);
+  redial_timer_ = std::make_shared<PeerLink*>(this);
+  environment_.loop.schedule_task(redial_delay_, [this, timer = std::weak_ptr(redial_timer_)] {
+    if (timer.expired()) return;
+    redial_timer_.reset();
+    if (unused_tick_count_ < kExpiryTickCount) dial_peer();
+  });
+}
+
+absl::Status PeerLink::handle_hello(PeerConnection& connection, const Hello& hello) {
+  TIDEMARK_RETURN_IF_ERROR(environment_.directory.check_hello(hello));
+  if (NodeId{hello.sender_id()} != node_id_) {
+    return absl::FailedPreconditionError(fmt::format("the address belongs to node {}", hello.sender_id()));
+  }
+  dialling_ = nullptr;
+  offer_connection(connection, /*is_dialled_locally=*/true);
+  return absl::OkStatus();
+}
+
+void PeerLink::adopt_connection(std::unique_ptr<PeerConnection> connection) {
+  connection->attach_to_loop(environment_.loop, *this);
+  connection->send_hello(environment_.directory.make_hello(node_id_));
+  offer_connection(*connections_.emplace_back(std::move(connection)), /*is_dialled_locally=*/false);
+}
+
+// When both nodes dial at once, both prefer the connection of the lower id, so that TCP acknowledgements travel with
+// the replies. The other connection becomes idle and closes.
+void PeerLink::offer_connection(PeerConnection& connection, bool is_dialled_locally) {
+  const bool is_preferred = is_dialled_locally == (environment_.directory.get_identity().node_id < node_id_);
+  if (sending_ != nullptr && !sending_->is_silent() && is_sending_preferred_ && !is_preferred) return;
+  sending_ = &connection;
+  is_sending_preferred_ = is_preferred;
+  has_failed_ = false;
+  redial_delay_ = {};
+  redial_timer_.reset();
+  connection.send_ping();
+  connection.send_encoded_frames(std::exchange(pending_frames_, {}));
+  if (!std::exchange(logged_failure_, {}).ok()) {
+    spdlog::info("peer link is up: node_id={} loop_index={}", to_underlying(node_id_), environment_.loop_index);
+  }
+}
+
+void PeerLink::handle_close(PeerConnection& connection, const absl::Status& reason) {
+  const bool was_dialling = &connection == dialling_;
+  const bool was_sending = &connection == sending_;
+  const bool was_silent = connection.is_silent();
+  std::erase_if(connections_, [&](const auto& other) { return other.get() == &connection; });
+  if (was_dialling) {
+    dialling_ = nullptr;
+    handle_dial_failure(reason);
+  } else if (was_sending) {
+    // After a reset the state is kUnknown and messages are queued, so a successful redial fails no request.
+    sending_ = nullptr;
+    if (was_silent) {
+      handle_dial_failure(reason);
+    } else if (is_in_use()) {
+      dial_peer();
+    }
+  }
+}
+
+}  // namespace tidemark::net

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/transport.h"
+#include "net/peer/peer_connection.h"
+#include "net/peer/peer_directory.h"
+
+namespace tidemark::net {
+
+// What the links of one event loop share.
+struct LinkEnvironment {
+  EventLoop& loop;
+  uint32_t loop_index = 0;
+  const PeerDirectory& directory;
+  Callback<NodeId, const Frame&> deliver_message;
+};
+
+// One channel from one event loop to one node. Sends on one connection, dialled by either side, and receives on all of
+// them. Dials on first use, and again after a failure for as long as it is in use.
+class PeerLink final : private PeerConnectionObserver {
+ public:
+  PeerLink(LinkEnvironment& environment, NodeId node_id, Channel channel);
+
+  // Returns false if the link is down or its queue is full.
+  bool send_frame(const Frame& frame);
+
+  LinkStatus get_status();
+
+  // Takes over a detached connection whose hello was accepted, and replies to it.
+  void adopt_connection(std::unique_ptr<PeerConnection> connection);
+
+  // Called every PeerConnection::kTickInterval.
+  void handle_tick();
+
+  // Whether the link has no connection and has not been used for a while.
+  [[nodiscard]] bool is_expired() const;
+
+ private:
+  absl::Status handle_hello(PeerConnection& connection, const Hello& hello) override;
+  void handle_message(const Frame& frame) override { environment_.deliver_message(node_id_, frame); }
+  void handle_close(PeerConnection& connection, const absl::Status& reason) override;
+
+  void record_use();
+  [[nodiscard]] bool is_in_use() const;
+  [[nodiscard]] bool is_down() const { return sending_ != nullptr ? sending_->is_silent() : has_failed_; }
+  void dial_peer();
+  absl::Status open_connection();
+  void handle_dial_failure(const absl::Status& reason);
+  void offer_connection(PeerConnection& connection, bool is_dialled_locally);
+
+  LinkEnvironment& environment_;
+  const NodeId node_id_;
+  const Channel channel_;
+  std::vector<std::unique_ptr<PeerConnection>> connections_;
+  PeerConnection* sending_ = nullptr;  // Established.
+  PeerConnection* dialling_ = nullptr;
+  std::string pending_frames_;  // Queued while the state is kUnknown.
+  Duration round_trip_{};
+  Duration redial_delay_{};
+  absl::Status logged_failure_;
+  int unused_tick_count_;
+  bool has_failed_ = false;
+  bool is_sending_preferred_ = false;
+  std::shared_ptr<PeerLink*> redial_timer_;  // Set while a redial is scheduled; the timer holds it weakly.
+};
+
+}  // namespace tidemark::net

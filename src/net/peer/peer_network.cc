@@ -1,0 +1,137 @@
+#include "net/peer/peer_network.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+
+#include "base/check.h"
+#include "net/peer/peer_acceptor.h"
+#include "net/peer/peer_link.h"
+
+namespace tidemark::net {
+namespace {
+
+// Messages that wait for one loop after another loop received or sent them. Further ones are dropped.
+constexpr size_t kMaxForwardedBytes = size_t{128} << 20;
+
+}  // namespace
+
+class PeerNetwork::LoopTransport final : public Transport {
+ public:
+  LoopTransport(PeerNetwork& network, EventLoop& loop, uint32_t loop_index)
+      : network_(network),
+        environment_{
+            .loop = loop,
+            .loop_index = loop_index,
+            .directory = network.directory_,
+            .deliver_message = [this](NodeId sender_id, const Frame& frame) { receive_message(sender_id, frame); }} {}
+
+  bool send_message(const Route& route, std::string_view message) override {
+    TIDEMARK_CHECK(message.size() <= kMaxMessageBytes, "protocol={} message_bytes={}", to_underlying(route.protocol),
+                   message.size());
+    const Frame frame{.type = FrameType{to_underlying(route.protocol)}, .shard_id = route.shard_id, .payload = message};
+    if (is_local_node(route.node_id)) return forward_message(route.node_id, frame);
+    return get_link(route.node_id, route.channel).send_frame(frame);
+  }
+
+  LinkStatus get_link_status(NodeId node_id) override {
+    if (is_local_node(node_id)) return {.state = LinkState::kUp};
+    return get_link(node_id, Channel::kLive).get_status();
+  }
+
+  void adopt_connection(AcceptedConnection accepted) {
+    get_link(accepted.sender_id, accepted.channel).adopt_connection(std::move(accepted.connection));
+  }
+
+  [[nodiscard]] EventLoop& get_loop() const { return environment_.loop; }
+
+ private:
+  [[nodiscard]] bool is_local_node(NodeId node_id) const {
+    return node_id == network_.directory_.get_identity().node_id;
+  }
+
+  [[nodiscard]] LoopTransport& get_owner(ShardId shard_id) const {
+    return *network_.transports_[to_underlying(shard_id) % network_.transports_.size()];
+  }
+
+  PeerLink& get_link(NodeId node_id, Channel channel) {
+    std::unique_ptr<PeerLink>& link = links_[uint64_t{to_underlying(node_id)} << 1 | to_underlying(channel)];
+    if (link == nullptr) [[unlikely]] {
+      link = std::make_unique<PeerLink>(environment_, node_id, channel);
+      if (links_.size() == 1) schedule_tick();
+    }
+    return *link;
+  }
+
+  void schedule_tick() {
+    get_loop().schedule_task(PeerConnection::kTickInterval, [this] {
+      for (const auto& [key, link] : links_) link->handle_tick();
+      absl::erase_if(links_, [](const auto& entry) { return entry.second->is_expired(); });
+      if (!links_.empty()) schedule_tick();
+    });
+  }
+
+  void receive_message(NodeId sender_id, const Frame& frame) {
+    if (&get_owner(frame.shard_id) == this) {
+      deliver_message(sender_id, frame);
+    } else {
+      forward_message(sender_id, frame);
+    }
+  }
+
+  void deliver_message(NodeId sender_id, const Frame& frame) const {
+    network_.handle_message_({.loop_index = environment_.loop_index,
+                              .sender_id = sender_id,
+                              .protocol = Protocol{to_underlying(frame.type)},
+                              .shard_id = frame.shard_id,
+                              .payload = frame.payload});
+  }
+
+  // Delivers a copy on the owning loop, after this call has returned.
+  bool forward_message(NodeId sender_id, const Frame& frame) {
+    LoopTransport& owner = get_owner(frame.shard_id);
+    if (owner.forwarded_bytes_.load(std::memory_order_relaxed) >= kMaxForwardedBytes) return false;
+    owner.forwarded_bytes_.fetch_add(kFrameHeaderBytes + frame.payload.size(), std::memory_order_relaxed);
+    Task task = [&owner, sender_id, type = frame.type, shard_id = frame.shard_id,
+                 payload = std::string(frame.payload)] {
+      owner.forwarded_bytes_.fetch_sub(kFrameHeaderBytes + payload.size(), std::memory_order_relaxed);
+      owner.deliver_message(sender_id, {.type = type, .shard_id = shard_id, .payload = payload});
+    };
+    if (&owner == this) {
+      get_loop().defer_task(std::move(task));
+    } else {
+      get_loop().send_task(owner.get_loop(), std::move(task));
+    }
+    return true;
+  }
+
+  PeerNetwork& network_;
+  LinkEnvironment environment_;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<PeerLink>> links_;  // A tick is scheduled unless it is empty.
+  alignas(64) std::atomic<size_t> forwarded_bytes_ = 0;
+};
+
+PeerNetwork::PeerNetwork(PeerIdentity identity, const std::vector<EventLoop*>& loops,
+                         std::function<void(const IncomingMessage&)> handle_message)
+    : directory_(std::move(identity)), handle_message_(std::move(handle_message)) {
+  for (EventLoop* loop : loops) {
+    transports_.push_back(std::make_unique<LoopTransport>(*this, *loop, transports_.size()));
+  }
+}
+
+PeerNetwork::~PeerNetwork() = default;
+
+void PeerNetwork::start_accepting(FileDescriptor listening_socket) {
+  EventLoop& loop = transports_.front()->get_loop();
+  acceptor_ = std::make_unique<PeerAcceptor>(
+      loop, directory_, std::move(listening_socket), [this, &loop](AcceptedConnection accepted) {
+        LoopTransport& owner = *transports_[accepted.sender_loop_index % transports_.size()];
+        loop.send_task(owner.get_loop(), [&owner, accepted = std::move(accepted)]() mutable {
+          owner.adopt_connection(std::move(accepted));
+        });
+      });
+}
+
+Transport& PeerNetwork::get_transport(size_t loop_index) { return *transports_[loop_index]; }
+
+}  // namespace tidemark::net

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "base/transport.h"
+#include "net/event_loop.h"
+#include "net/peer/peer_directory.h"
+
+namespace tidemark::net {
+
+class PeerAcceptor;
+
+struct IncomingMessage {
+  size_t loop_index = 0;  // The loop that owns the shard, on which the handler runs.
+  NodeId sender_id{};
+  Protocol protocol{};  // Possibly one that this release does not know.
+  ShardId shard_id{};
+  std::string_view payload;  // Valid only during the call.
+};
+
+// A node's connections to its peers: one Transport per event loop, and the listener. Loop i connects to the peer's loop
+// i % its loop count, so a message changes threads only if the nodes' loop counts differ. Create it before the loops
+// start, and destroy it after they have stopped.
+class PeerNetwork {
+ public:
+  // `handle_message` is called on all loops concurrently.
+  PeerNetwork(PeerIdentity identity, const std::vector<EventLoop*>& loops,
+              std::function<void(const IncomingMessage&)> handle_message);
+  ~PeerNetwork();
+
+  // Called once, on the first loop.
+  void start_accepting(FileDescriptor listening_socket);
+
+  [[nodiscard]] PeerDirectory& get_directory() { return directory_; }
+  [[nodiscard]] Transport& get_transport(size_t loop_index);
+
+ private:
+  class LoopTransport;
+
+  PeerDirectory directory_;
+  const std::function<void(const IncomingMessage&)> handle_message_;
+  std::vector<std::unique_ptr<LoopTransport>> transports_;
+  std::unique_ptr<PeerAcceptor> acceptor_;
+};
+
+}  // namespace tidemark::net
