@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/status.h>
 
 #include <cstdint>
@@ -80,6 +81,14 @@ std::optional<MutationHeader> read_mutation_header(std::string_view mutation);
 
 // Returns the store that the mutation fences, or nullopt if it is not a fence mutation.
 std::optional<StoreName> get_fenced_store(const MutationHeader& header);
+
+// Receives one record of a partition. `clustering_key` is empty unless `kind` is kRow. The views end with the call.
+using RecordConsumer =
+    absl::FunctionRef<void(RecordKind kind, std::string_view clustering_key, std::string_view record)>;
+
+// Converts `mutation` to the records to merge, in its store's format. Returns false, possibly after some calls of
+// `consume_record`, if it is malformed or the format is unsupported. Not reentrant.
+[[nodiscard]] bool expand_mutation(std::string_view mutation, RecordConsumer consume_record);
 
 // Returns InvalidArgument if `mutation` is malformed, has an unsupported store format or exceeds a key size limit.
 absl::Status validate_mutation(std::string_view mutation);

@@ -29,7 +29,7 @@ struct ReadRequest {
   // The rows to read in each partition: ascending and disjoint, also if `is_reversed`. No ranges: all rows. Use
   // make_row_range for a complete primary key, also in a table without clustering columns.
   absl::InlinedVector<ClusteringRange, 1> ranges;
-  bool is_reversed = false;  // Descending clustering order within each partition.
+  bool is_reversed = false;  // Descending clustering order. Requires `partition_key`.
 
   bool reads_static_cells = false;
 

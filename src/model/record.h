@@ -59,6 +59,24 @@ class RecordReader {
   Version delete_version_;
 };
 
+// Appends one record to a string. A record without cells and without a row tombstone is encoded as no bytes.
+class RecordWriter {
+ public:
+  // `output` must not be used until finish_record. `size_hint_bytes` avoids reallocation.
+  RecordWriter(std::string& output, StoreFormat format, const Version& delete_version, size_t size_hint_bytes);
+
+  // Cells must ascend strictly and must not be covered. The cell's views must not point into `output`.
+  void append_cell(const Cell& cell);
+
+  void finish_record();
+
+ private:
+  std::string& output_;
+  size_t start_offset_;
+  size_t end_offset_;  // `output_` is longer until finish_record.
+  Version stamp_;
+};
+
 // Appends the record that holds `cells` and a row tombstone at `delete_version` (zero: none). `cells` may be in any
 // order and may repeat or cover each other; they are reordered.
 void append_record(std::string& output, StoreFormat format, const Version& delete_version, std::span<Cell> cells);
@@ -68,5 +86,8 @@ void append_record(std::string& output, StoreFormat format, const Version& delet
 // later expiry, then the greater value. Commutative, associative and idempotent, byte for byte; needs no schema.
 // Returns false if a record is malformed. `output` must not alias `records`.
 [[nodiscard]] bool merge_records(std::span<const std::string_view> records, std::string& output);
+
+// Returns whether `record` is well-formed, with ascending cells of which none is covered.
+[[nodiscard]] bool is_valid_record(std::string_view record);
 
 }  // namespace tidemark

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -9,6 +10,13 @@ namespace tidemark {
 // Clustering keys are opaque strings that sort bytewise; a table without clustering columns uses the empty string.
 inline constexpr size_t kMaxPartitionKeyBytes = 65535;
 inline constexpr size_t kMaxClusteringKeyBytes = size_t{256} * 1024;
+
+// The records of a partition, in their stored order. The values are part of the storage format.
+enum class RecordKind : uint8_t {
+  kPartitionTombstones = 0,  // See model/partition_tombstones.h.
+  kStaticRow = 1,
+  kRow = 2,
+};
 
 // The clustering keys in [start, end). The default value holds every key.
 struct ClusteringRange {

@@ -1,0 +1,223 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <forward_list>
+#include <vector>
+
+#include "model/big_endian.h"
+#include "model/mutation.h"
+#include "model/mutation_operation.h"
+#include "model/partition_tombstones.h"
+
+namespace tidemark {
+namespace {
+
+constexpr ClockMicros kMicrosPerSecond = 1'000'000;
+
+// A thread keeps its decoding buffers between mutations unless one mutation exceeded this size.
+constexpr size_t kMaxRetainedBytes = size_t{64} * 1024;
+
+MutationHeader read_header(ByteReader& reader) {
+  return {.version = read_version(reader), .store_name = read_store_name(reader), .partition_key = reader.read_sized()};
+}
+
+struct DecodingBuffers {
+  std::vector<Cell> cells;
+  std::string record;
+};
+
+class MutationDecoder {
+ public:
+  MutationDecoder(std::string_view mutation, RecordConsumer consume_record, DecodingBuffers& buffers)
+      : reader_(mutation), header_(read_header(reader_)), consume_record_(consume_record), buffers_(buffers) {}
+
+  bool decode_operations() {
+    if (!is_supported_store_format(header_.store_name.format)) return false;
+    buffers_.cells.clear();
+    while (!reader_.is_at_end()) decode_operation(static_cast<MutationOperation>(reader_.read_fixed<uint8_t>()));
+    finish_row();
+    if (deletes_partition_ || !range_tombstones_.empty()) {
+      emit_record(RecordKind::kPartitionTombstones, {}, deletes_partition_ ? header_.version : Version{},
+                  range_tombstones_);
+    }
+    return reader_.is_ok();
+  }
+
+ private:
+  void decode_operation(MutationOperation operation) {
+    switch (operation) {
+      case MutationOperation::kDeletePartition:
+        deletes_partition_ = true;
+        return;
+      case MutationOperation::kDeleteRange:
+        return decode_range_tombstone();
+      case MutationOperation::kBeginRow:
+        return begin_row(RecordKind::kRow, reader_.read_sized());
+      case MutationOperation::kBeginStaticRow:
+        return begin_row(RecordKind::kStaticRow, {});
+      case MutationOperation::kBeginVersionedRow:
+        begin_row(RecordKind::kRow, reader_.read_sized());
+        row_version_ = read_version(reader_);
+        return;
+      default:
+        if (!has_row_) return reader_.set_failed();
+        return decode_row_operation(operation);
+    }
+  }
+
+  void decode_row_operation(MutationOperation operation) {
+    if (operation == MutationOperation::kDeleteRow) {
+      deletes_row_ = true;
+      return;
+    }
+    Cell& cell = buffers_.cells.emplace_back();
+    cell.version = row_version_;
+    if (operation == MutationOperation::kSetRowMarker) {
+      cell.attribute_id = kRowMarkerId;
+      return read_expiry(cell);
+    }
+    cell.attribute_id = read_number(kRowMarkerId - 1);
+    switch (operation) {
+      case MutationOperation::kSetCell:
+        break;
+      case MutationOperation::kOverwriteCollection:
+        cell.version = get_previous_version(row_version_);
+        [[fallthrough]];
+      case MutationOperation::kDeleteCell:
+        cell.is_tombstone = true;
+        break;
+      case MutationOperation::kDeleteElement:
+        cell.is_tombstone = true;
+        [[fallthrough]];
+      case MutationOperation::kSetElement:
+        cell.is_element = true;
+        cell.element_key = reader_.read_sized();
+        break;
+      case MutationOperation::kAppendListElement:
+      case MutationOperation::kPrependListElement:
+        cell.is_element = true;
+        cell.element_key = make_list_key(operation == MutationOperation::kAppendListElement);
+        break;
+      default:
+        return reader_.set_failed();
+    }
+    if (cell.is_tombstone) return;
+    cell.value = reader_.read_sized();
+    read_expiry(cell);
+  }
+
+  uint32_t read_number(uint32_t max_value) {
+    const uint64_t value = reader_.read_varint();
+    if (value > max_value) reader_.set_failed();
+    return static_cast<uint32_t>(value);
+  }
+
+  void read_expiry(Cell& cell) {
+    const uint32_t ttl_seconds = read_number(UINT32_MAX);
+    if (ttl_seconds != 0) cell.expiry_micros = row_version_.clock_micros + ttl_seconds * kMicrosPerSecond;
+  }
+
+  // Prepended keys precede appended keys and descend with the version.
+  std::string_view make_list_key(bool is_append) {
+    const uint64_t mask = is_append ? 0 : UINT64_MAX;
+    std::string& key = element_keys_.emplace_front(1, static_cast<char>(is_append));
+    append_big_endian(key, row_version_.clock_micros ^ mask);
+    append_big_endian(key, static_cast<uint32_t>(row_version_.logical_counter ^ mask));
+    append_big_endian(key, row_version_.writer_id ^ mask);
+    append_big_endian(key, list_element_count_++);
+    return key;
+  }
+
+  void decode_range_tombstone() {
+    const std::string_view start = reader_.read_sized();
+    std::string& key = element_keys_.emplace_front();
+    append_range_tombstone_key(key, start, reader_.read_sized());
+    range_tombstones_.push_back(
+        {.is_element = true, .is_tombstone = true, .element_key = key, .version = header_.version});
+  }
+
+  void begin_row(RecordKind kind, std::string_view clustering_key) {
+    finish_row();
+    has_row_ = true;
+    row_kind_ = kind;
+    clustering_key_ = clustering_key;
+    row_version_ = header_.version;
+  }
+
+  void finish_row() {
+    if (!has_row_) return;
+    emit_record(row_kind_, clustering_key_, deletes_row_ ? row_version_ : Version{}, buffers_.cells);
+    buffers_.cells.clear();
+    deletes_row_ = false;
+  }
+
+  void emit_record(RecordKind kind, std::string_view clustering_key, const Version& delete_version,
+                   std::span<Cell> cells) {
+    if (!reader_.is_ok()) return;
+    buffers_.record.clear();
+    append_record(buffers_.record, header_.store_name.format, delete_version, cells);
+    if (!buffers_.record.empty()) consume_record_(kind, clustering_key, buffers_.record);
+  }
+
+  ByteReader reader_;
+  MutationHeader header_;
+  RecordConsumer consume_record_;
+  DecodingBuffers& buffers_;
+
+  bool deletes_partition_ = false;
+  std::vector<Cell> range_tombstones_;
+  std::forward_list<std::string> element_keys_;  // Owns the keys that the mutation does not contain.
+  uint32_t list_element_count_ = 0;
+
+  bool has_row_ = false;
+  bool deletes_row_ = false;
+  RecordKind row_kind_ = RecordKind::kRow;
+  std::string_view clustering_key_;
+  Version row_version_;
+};
+
+}  // namespace
+
+std::optional<MutationHeader> read_mutation_header(std::string_view mutation) {
+  ByteReader reader(mutation);
+  const MutationHeader header = read_header(reader);
+  if (!reader.is_ok()) return std::nullopt;
+  return header;
+}
+
+std::optional<StoreName> get_fenced_store(const MutationHeader& header) {
+  if (header.store_name != kFenceStore || header.partition_key.size() != kStoreNameBytes) return std::nullopt;
+  ByteReader reader(header.partition_key);
+  return read_store_name(reader);
+}
+
+bool expand_mutation(std::string_view mutation, RecordConsumer consume_record) {
+  thread_local DecodingBuffers retained_buffers;
+  DecodingBuffers temporary_buffers;
+  return MutationDecoder(mutation, consume_record,
+                         mutation.size() > kMaxRetainedBytes ? temporary_buffers : retained_buffers)
+      .decode_operations();
+}
+
+absl::Status validate_mutation(std::string_view mutation) {
+  size_t max_clustering_key_bytes = 0;
+  const auto measure_key = [&](RecordKind, std::string_view clustering_key, std::string_view) {
+    max_clustering_key_bytes = std::max(max_clustering_key_bytes, clustering_key.size());
+  };
+  const std::optional<MutationHeader> header = read_mutation_header(mutation);
+  if (!header || header->store_name.table_id == 0 || !expand_mutation(mutation, measure_key)) {
+    return absl::InvalidArgumentError(
+        fmt::format("mutation of {} bytes is malformed or has an unsupported store format", mutation.size()));
+  }
+  if (header->partition_key.size() > kMaxPartitionKeyBytes) {
+    return absl::InvalidArgumentError(fmt::format("partition key of {} bytes exceeds the limit of {} bytes",
+                                                  header->partition_key.size(), kMaxPartitionKeyBytes));
+  }
+  if (max_clustering_key_bytes > kMaxClusteringKeyBytes) {
+    return absl::InvalidArgumentError(fmt::format("clustering key of {} bytes exceeds the limit of {} bytes",
+                                                  max_clustering_key_bytes, kMaxClusteringKeyBytes));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace tidemark

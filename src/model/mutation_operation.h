@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+
+namespace tidemark {
+
+// The first byte of each change in a mutation. The values are part of the log and wire formats.
+enum class MutationOperation : uint8_t {
+  kDeletePartition = 1,
+  kDeleteRange = 2,
+  kBeginRow = 3,
+  kBeginStaticRow = 4,
+  kBeginVersionedRow = 5,
+  kDeleteRow = 6,
+  kSetRowMarker = 7,
+  kSetCell = 8,
+  kDeleteCell = 9,
+  kOverwriteCollection = 10,
+  kSetElement = 11,
+  kDeleteElement = 12,
+  kAppendListElement = 13,
+  kPrependListElement = 14,
+};
+
+}  // namespace tidemark

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <limits>
+#include <string>
+#include <string_view>
+
+#include "model/record.h"
+
+// Derives what reads, snapshots and purging need from a record. Each function replaces `output`, which must not alias
+// `record`. `covering_version` is the highest partition or range tombstone over the row, or the zero version.
+namespace tidemark {
+
+enum class Liveness : uint8_t { kDead, kLive, kMalformed };
+
+inline bool is_live_cell(const Cell& cell, const Version& covering_version, ClockMicros now_micros) {
+  return !cell.is_tombstone && cell.version > covering_version &&
+         (cell.expiry_micros == 0 || cell.expiry_micros > now_micros);
+}
+
+// Outputs the record of the live cells, without the row marker. The row is live if any cell or its marker is.
+Liveness extract_live_cells(std::string_view record, const Version& covering_version, ClockMicros now_micros,
+                            std::string& output);
+
+// Outputs `record` merged with a row tombstone at `covering_version`. Returns false if it is malformed.
+[[nodiscard]] bool cover_record(std::string_view record, const Version& covering_version, std::string& output);
+
+// Outputs `record` without the tombstones whose clock reading, and the cells whose expiry, is at most `horizon`.
+// `record` must be the merge of everything stored for its key. Returns false if it is malformed.
+[[nodiscard]] bool purge_record(std::string_view record, ClockMicros horizon, std::string& output);
+
+inline constexpr ClockMicros kNeverPurged = std::numeric_limits<ClockMicros>::max();
+
+// Returns the lowest horizon at which purging the well-formed `record` is worth a read and a write, or kNeverPurged.
+// Attribute tombstones that accompany a permanent cell, as after an INSERT with nulls, are not: their number is bounded
+// by the schema, and whatever deletes that cell later schedules a purge.
+ClockMicros get_purge_time(std::string_view record);
+
+}  // namespace tidemark
