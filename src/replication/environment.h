@@ -33,7 +33,7 @@ struct Options {
   // Per loop: bytes of entries that only their origin holds.
   size_t max_pending_bytes = size_t{64} << 20;
   // The size of a catch-up or snapshot message, and the granularity of the log index.
-  size_t transfer_chunk_bytes = size_t{4} << 20;
+  size_t transfer_chunk_bytes = size_t{2} << 20;
   // Per loop.
   size_t max_concurrent_snapshots = 8;
 };

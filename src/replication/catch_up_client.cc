@@ -1,0 +1,195 @@
+#include "replication/catch_up_client.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace tidemark::replication {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kBaseTimeout = milliseconds(250);
+constexpr int kMaxTimeoutCount = 6;
+
+// Entries are logged and applied in slices of this size, one at a time, so that live traffic interleaves with them.
+constexpr size_t kSliceBytes = size_t{128} << 10;
+constexpr size_t kMaxBufferedChunks = 2;
+
+bool is_same_stream(const proto::EntryRange& left, const proto::EntryRange& right) {
+  return left.shard_id() == right.shard_id() && left.stream() == right.stream();
+}
+
+}  // namespace
+
+void CatchUpClient::plan_sessions() {
+  std::map<NodeId, Session> new_sessions;
+  // A source serves only the shards that share a loop with the session's first one, so the first shard varies.
+  const uint64_t first_shard = context_.scheduler.generate_random();
+  for (size_t offset = 0; offset < kShardCount; ++offset) {
+    ReplicaState* replica = context_.replicas[(first_shard + offset) % kShardCount];
+    if (replica == nullptr || !replica->is_catch_up_allowed) continue;
+    for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) plan_stream(*replica, stream, new_sessions);
+  }
+  for (auto& [source_id, session] : new_sessions) {
+    session.route_shard_id = static_cast<ShardId>(session.ranges.front().shard_id());
+    send_request(source_id, sessions_[source_id] = std::move(session));
+  }
+}
+
+void CatchUpClient::plan_stream(ReplicaState& replica, RegionIndex stream, std::map<NodeId, Session>& new_sessions) {
+  StreamProgress& progress = progress_[to_underlying(replica.shard_id)][stream];
+  if (progress.is_in_session) return;
+  if (!replica.is_behind(stream) || replica.is_snapshot_needed()) {
+    progress = {};
+    return;
+  }
+  const SequenceSet& applied = replica.streams[stream].applied;
+  const auto get_round_trip = [&](RegionIndex region) {
+    return context_.get_link_status(replica.holders[region].node_id).round_trip;
+  };
+  std::array<RegionIndex, 2> sources = get_other_regions(context_.region);
+  if (get_round_trip(sources[1]) < get_round_trip(sources[0])) std::swap(sources[0], sources[1]);
+  std::optional<RegionIndex> snapshot_source;
+  for (const RegionIndex source : sources) {
+    const Sequence available = replica.peers[source].applied[stream];
+    if (available <= applied.get_prefix_end() || !replica.can_reach_peer(source)) continue;
+    if (progress.is_missing_at[source]) {
+      snapshot_source = snapshot_source.value_or(source);
+      continue;
+    }
+    const NodeId source_id = replica.holders[source].node_id;
+    if (sessions_.contains(source_id)) return;
+    proto::EntryRange& range = new_sessions[source_id].ranges.emplace_back();
+    range.set_shard_id(to_underlying(replica.shard_id));
+    range.set_stream(stream);
+    range.set_after(applied.get_prefix_end());
+    range.set_through(applied.has_gap() ? std::min(available, applied.get_last_gap_end()) : available);
+    progress.is_in_session = true;
+    return;
+  }
+  if (snapshot_source) replica.needs_snapshot[*snapshot_source] = true;
+}
+
+void CatchUpClient::send_request(NodeId source_id, Session& session) {
+  if (session.request_id == 0) session.request_id = context_.allocate_request_id();
+  proto::CatchUpRequest request;
+  request.set_request_id(session.request_id);
+  request.set_position(session.position);
+  request.mutable_ranges()->Assign(session.ranges.begin(), session.ranges.end());
+  context_.send_message(source_id, session.route_shard_id, MessageType::kCatchUpRequest, request);
+  const Duration timeout = kBaseTimeout + 2 * context_.get_link_status(source_id).round_trip;
+  context_.scheduler.schedule_task(timeout * (1 << session.timeout_count),
+                                   [this, source_id, id = session.request_id] { handle_timeout(source_id, id); });
+}
+
+void CatchUpClient::handle_timeout(NodeId source_id, RequestId request_id) {
+  const auto found = sessions_.find(source_id);
+  if (found == sessions_.end() || found->second.request_id != request_id) return;
+  Session& session = found->second;
+  if (++session.timeout_count < kMaxTimeoutCount && context_.is_reachable(source_id)) {
+    return send_request(source_id, session);
+  }
+  for (const proto::EntryRange& range : std::exchange(session.ranges, {})) release_range(source_id, range, false);
+  session.request_id = 0;
+  advance_session(source_id);
+}
+
+void CatchUpClient::handle_reply(NodeId sender_id, proto::CatchUpReply reply) {
+  const auto found = sessions_.find(sender_id);
+  if (found == sessions_.end() || found->second.request_id != reply.request_id() || reply.request_id() == 0) return;
+  Session& session = found->second;
+  session.request_id = 0;
+  session.timeout_count = 0;
+  session.position = reply.next_position();
+  session.is_end = reply.is_end();
+  std::erase_if(session.ranges, [&](const proto::EntryRange& range) {
+    const auto is_listed = [&range](const auto& list) {
+      return std::any_of(list.begin(), list.end(), [&](const auto& other) { return is_same_stream(range, other); });
+    };
+    const bool is_missing = is_listed(reply.missing_ranges());
+    if (!is_missing && !is_listed(reply.skipped_ranges())) return false;
+    release_range(sender_id, range, is_missing);
+    return true;
+  });
+  if (!reply.records().empty()) session.chunks.push_back(std::move(*reply.mutable_records()));
+  advance_session(sender_id);
+}
+
+void CatchUpClient::advance_session(NodeId source_id) {
+  Session& session = sessions_.at(source_id);
+  while (!session.is_logging && !session.chunks.empty()) log_next_slice(source_id, session);
+  const bool is_exhausted = session.is_end && !session.is_logging;
+  const bool is_overloaded = context_.is_disk_overloaded();
+  std::erase_if(session.ranges, [&](const proto::EntryRange& range) {
+    const bool is_complete = get_applied(range) >= range.through();
+    if (!is_complete && !is_exhausted && !is_overloaded) return false;
+    release_range(source_id, range, !is_complete && is_exhausted && get_applied(range) == range.after());
+    return true;
+  });
+  if (session.ranges.empty() && !session.is_logging) {
+    sessions_.erase(source_id);
+    return on_session_end_();
+  }
+  if (!session.ranges.empty() && !session.is_end && session.request_id == 0 &&
+      session.chunks.size() < kMaxBufferedChunks) {
+    send_request(source_id, session);
+  }
+}
+
+void CatchUpClient::log_next_slice(NodeId source_id, Session& session) {
+  const std::string& chunk = session.chunks.front();
+  ByteReader reader(std::string_view(chunk).substr(session.chunk_offset));
+  const size_t slice_end = reader.get_remaining().size() - std::min(reader.get_remaining().size(), kSliceBytes);
+  while (reader.get_remaining().size() > slice_end) {
+    Record record;
+    decode_value(reader, record);
+    ReplicaState* replica = find_replica_lacking(record);
+    if (replica == nullptr) continue;
+    session.is_logging = true;
+    context_.log_writer.append_record(record, [replica](LogPosition position, std::string_view body) {
+      Entry entry;
+      TIDEMARK_CHECK(decode_body(body, entry), "cannot decode the entry logged at position={}", position);
+      replica->index_entry(entry, position);
+      replica->apply_entry(entry);
+    });
+  }
+  session.chunk_offset = chunk.size() - reader.get_remaining().size();
+  if (reader.is_at_end()) {
+    session.chunks.pop_front();
+    session.chunk_offset = 0;
+  }
+  if (!session.is_logging) return;
+  context_.log_writer.call_when_durable([this, source_id] {
+    sessions_.at(source_id).is_logging = false;
+    advance_session(source_id);
+  });
+}
+
+ReplicaState* CatchUpClient::find_replica_lacking(const Record& record) const {
+  ReplicaState* replica = context_.replicas[to_underlying(record.shard_id)];
+  Entry entry;
+  if (replica == nullptr || !replica->is_catch_up_allowed || record.type != RecordType::kEntry ||
+      !decode_body(record.body, entry) || !entry.is_valid() ||
+      (entry.stream == context_.region && replica->is_joined) ||
+      replica->streams[entry.stream].applied.contains(entry.sequence)) {
+    return nullptr;
+  }
+  return replica;
+}
+
+void CatchUpClient::release_range(NodeId source_id, const proto::EntryRange& range, bool is_missing) {
+  StreamProgress& progress = progress_[range.shard_id()][range.stream()];
+  progress.is_in_session = false;
+  if (get_applied(range) > range.after()) progress.is_missing_at = {};
+  const Holders& holders = context_.replicas[range.shard_id()]->holders;
+  for (RegionIndex region = 0; region < kReplicaCount; ++region) {
+    if (is_missing && holders[region].node_id == source_id) progress.is_missing_at[region] = true;
+  }
+}
+
+Sequence CatchUpClient::get_applied(const proto::EntryRange& range) const {
+  return context_.replicas[range.shard_id()]->streams[range.stream()].applied.get_prefix_end();
+}
+
+}  // namespace tidemark::replication

@@ -1,0 +1,122 @@
+#include "replication/catch_up_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <limits>
+#include <memory>
+
+#include "replication/replica_state.h"
+
+namespace tidemark::replication {
+namespace {
+
+// Bounds the log that one request scans, as a multiple of Options::transfer_chunk_bytes.
+constexpr int kMaxReadsPerRequest = 32;
+
+// One request's pass over the log.
+class LogScan {
+ public:
+  LogScan(HostContext& context, NodeId requester_id, ShardId shard_id)
+      : context_(context), requester_id_(requester_id), shard_id_(shard_id) {}
+
+  static void start_scan(std::unique_ptr<LogScan> scan, const proto::CatchUpRequest& request) {
+    scan->reply_.set_request_id(request.request_id());
+    LogPosition start = std::numeric_limits<LogPosition>::max();
+    for (const proto::EntryRange& range : request.ranges()) {
+      start = std::min(start, scan->add_range(range, request.position() == 0).value_or(start));
+    }
+    if (scan->open_range_count_ == 0) {
+      scan->reply_.set_is_end(true);
+      return scan->send_reply();
+    }
+    read_log(std::move(scan), request.position() == 0 ? start : request.position());
+  }
+
+ private:
+  struct Range {
+    Sequence after = 0;
+    Sequence through = 0;
+    bool has_last_entry = false;
+  };
+
+  // Returns where the log's entries of `range` start, unless it is not served.
+  std::optional<LogPosition> add_range(const proto::EntryRange& range, bool is_first_request) {
+    if (range.shard_id() >= kShardCount || range.stream() >= kReplicaCount) return std::nullopt;
+    const ReplicaState* replica = context_.replicas[range.shard_id()];
+    if (replica == nullptr) {
+      *reply_.add_skipped_ranges() = range;
+      return std::nullopt;
+    }
+    const LogIndex& index = replica->streams[range.stream()].log_index;
+    if (is_first_request && !index.may_contain_successor(range.after())) {
+      *reply_.add_missing_ranges() = range;
+      return std::nullopt;
+    }
+    ranges_[range.shard_id()][range.stream()] = {range.after(), range.through()};
+    ++open_range_count_;
+    return index.find_start(range.after());
+  }
+
+  static void read_log(std::unique_ptr<LogScan> scan, LogPosition position) {
+    HostContext& context = scan->context_;
+    context.log.read_batches(position, context.options.transfer_chunk_bytes,
+                             [scan = std::move(scan)](absl::StatusOr<LogChunk> chunk) mutable {
+                               if (scan->add_chunk(chunk)) read_log(std::move(scan), chunk->next_position);
+                             });
+  }
+
+  // Returns true if the scan continues.
+  bool add_chunk(const absl::StatusOr<LogChunk>& chunk) {
+    if (!chunk.ok()) {
+      spdlog::warn("catch-up cannot read the log: {}", chunk.status().ToString());
+      if (absl::IsDataLoss(chunk.status())) context_.stop_for_lost_disk(chunk.status().ToString());
+      return false;
+    }
+    for (const LogBatch& batch : chunk->batches) {
+      if (!visit_records(batch.data, [this](const Record& record) { return add_record(record); })) {
+        context_.stop_for_lost_disk(fmt::format("the log batch at position {} is malformed", batch.position));
+        return false;
+      }
+    }
+    reply_.set_next_position(chunk->next_position);
+    reply_.set_is_end(chunk->is_end);
+    const bool is_reply_due = chunk->is_end || open_range_count_ == 0 || ++read_count_ == kMaxReadsPerRequest ||
+                              reply_.records().size() >= context_.options.transfer_chunk_bytes;
+    if (is_reply_due) send_reply();
+    return !is_reply_due;
+  }
+
+  bool add_record(const Record& record) {
+    if (record.type != RecordType::kEntry) return true;
+    Entry entry;
+    if (!decode_body(record.body, entry) || !entry.is_valid()) return false;
+    Range& range = ranges_[to_underlying(record.shard_id)][entry.stream];
+    if (entry.sequence <= range.after || entry.get_previous() >= range.through) return true;
+    // The entry that spans `through` is sent only if it is committed, which a pending entry of this node is not.
+    const Stream& stream = context_.replicas[to_underlying(record.shard_id)]->streams[entry.stream];
+    if (entry.sequence > range.through && !stream.applied.contains(entry.sequence)) return true;
+    encode_value(*reply_.mutable_records(), record);
+    if (entry.sequence >= range.through && !std::exchange(range.has_last_entry, true)) --open_range_count_;
+    return true;
+  }
+
+  void send_reply() {
+    context_.send_message(requester_id_, shard_id_, MessageType::kCatchUpReply, reply_, Channel::kBulk);
+  }
+
+  HostContext& context_;
+  const NodeId requester_id_;
+  const ShardId shard_id_;
+  std::array<std::array<Range, kReplicaCount>, kShardCount> ranges_{};
+  size_t open_range_count_ = 0;
+  int read_count_ = 0;
+  proto::CatchUpReply reply_;
+};
+
+}  // namespace
+
+void serve_catch_up(HostContext& context, NodeId sender_id, ShardId shard_id, const proto::CatchUpRequest& request) {
+  LogScan::start_scan(std::make_unique<LogScan>(context, sender_id, shard_id), request);
+}
+
+}  // namespace tidemark::replication

@@ -1,0 +1,82 @@
+#include "replication/checkpointer.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "replication/replica_state.h"
+
+namespace tidemark::replication {
+namespace {
+
+struct Checkpoint {
+  ReplicaState* replica;
+  Vector applied;
+  ClockMicros closed_micros;
+};
+
+// No entry that the replica has yet to apply has a version at or below the result.
+ClockMicros get_closed_micros(const ReplicaState& replica) {
+  const RegionIndex own_region = replica.context.region;
+  for (const RegionIndex region : get_other_regions(own_region)) {
+    // After a fork, the peer lacks old entries that are in no stream.
+    if (replica.peers[region].fork_counts[own_region] < replica.fork_counts[own_region]) return 0;
+  }
+  const auto& streams = replica.streams;
+  return std::min({streams[0].closed_micros, streams[1].closed_micros, streams[2].closed_micros});
+}
+
+}  // namespace
+
+void Checkpointer::run_cycle() {
+  store_checkpoints();
+  release_log();
+  for (const ReplicaState* replica : context_.replicas) {
+    if (replica == nullptr || !replica->is_active()) continue;
+    context_.store.set_purge_horizon(replica->shard_id, replica->get_purge_horizon());
+  }
+}
+
+void Checkpointer::store_checkpoints() {
+  const LogPosition position = context_.log_writer.get_completed_position();
+  std::vector<Checkpoint> checkpoints;
+  for (ReplicaState* replica : context_.replicas) {
+    if (replica == nullptr || !std::exchange(replica->needs_checkpoint, false)) continue;
+    context_.store.put_checkpoint(replica->shard_id, replica->capture_state().SerializeAsString());
+    checkpoints.push_back({replica, replica->get_applied(), get_closed_micros(*replica)});
+  }
+  if (checkpoints.empty()) {
+    if (unflushed_cycle_count_ == 0) flushed_position_ = position;
+    return;
+  }
+  ++unflushed_cycle_count_;
+  context_.store.wait_for_flush(FlushUrgency::kLazy, [this, position, checkpoints = std::move(checkpoints)] {
+    --unflushed_cycle_count_;
+    flushed_position_ = std::max(flushed_position_, position);
+    for (const auto& [replica, applied, closed_micros] : checkpoints) {
+      raise_vector(replica->flushed_applied, applied);
+      replica->flushed_closed_micros = std::max(replica->flushed_closed_micros, closed_micros);
+    }
+  });
+}
+
+void Checkpointer::release_log() {
+  const LogPosition end_position = context_.log.get_end_position();
+  const LogPosition cap_position = end_position - std::min(end_position, context_.options.log_cap_bytes);
+  LogPosition needed_position = flushed_position_;
+  for (ReplicaState* replica : context_.replicas) {
+    if (replica == nullptr) continue;
+    for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) {
+      LogIndex& index = replica->streams[stream].log_index;
+      index.trim_before(context_.log.get_begin_position());
+      const auto [first, second] = get_other_regions(context_.region);
+      const Sequence peers_applied =
+          std::min(replica->peers[first].applied[stream], replica->peers[second].applied[stream]);
+      needed_position =
+          std::min({needed_position, index.find_start(replica->flushed_applied[stream]).value_or(end_position),
+                    std::max(cap_position, index.find_start(peers_applied).value_or(end_position))});
+    }
+  }
+  context_.log.release_before(needed_position);
+}
+
+}  // namespace tidemark::replication

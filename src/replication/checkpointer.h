@@ -1,0 +1,25 @@
+#pragma once
+
+#include "replication/host_context.h"
+
+namespace tidemark::replication {
+
+// Stores each replica's state with its data, and derives from the flushed states which part of the log is still needed
+// and which tombstones may be purged.
+class Checkpointer {
+ public:
+  explicit Checkpointer(HostContext& context) : context_(context) {}
+
+  // Called periodically after recovery.
+  void run_cycle();
+
+ private:
+  void store_checkpoints();
+  void release_log();
+
+  HostContext& context_;
+  LogPosition flushed_position_ = 0;  // The flushed checkpoints cover all state and local records before it.
+  size_t unflushed_cycle_count_ = 0;
+};
+
+}  // namespace tidemark::replication

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+
+#include "replication/host_context.h"
+
+namespace tidemark::replication {
+
+// What a node knows of one shard in its role as entry node.
+struct EntryShard {
+  // Whether the floor may lack something that this node has returned or acknowledged.
+  [[nodiscard]] bool needs_probe() const { return unplaced_write_count > 0 || probe_demand > satisfied_probe_demand; }
+
+  // The other two regions, nearest first.
+  [[nodiscard]] std::array<RegionIndex, 2> get_remote_regions(HostContext& context) const {
+    std::array<RegionIndex, 2> regions = get_other_regions(context.region);
+    if (get_round_trip(context, regions[1]) < get_round_trip(context, regions[0])) std::swap(regions[0], regions[1]);
+    return regions;
+  }
+
+  [[nodiscard]] Duration get_round_trip(HostContext& context, RegionIndex region) const {
+    return context.get_link_status(placement[region]).round_trip;
+  }
+
+  Placement placement{};
+  // The read floor: covers every entry behind an answer that this node has given.
+  Vector floor{};
+  // Writes that were acknowledged on two receipts and whose committed position is not in the floor yet.
+  size_t unplaced_write_count = 0;
+  // Raised when the floor becomes incomplete: at boot, and when an unplaced write is forgotten. A probed read that
+  // starts later completes the floor again.
+  uint64_t probe_demand = 1;
+  uint64_t satisfied_probe_demand = 0;
+};
+
+using EntryShards = std::array<EntryShard, kShardCount>;
+
+// A request that no replica accepts is retried at this interval for a share of its timeout, which hides reconnections.
+inline constexpr Duration kRefusalRetryDelay = std::chrono::milliseconds(25);
+inline constexpr int kRefusalTimeoutDivisor = 3;
+
+}  // namespace tidemark::replication

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "replication/environment.h"
+#include "replication/latency_estimate.h"
+#include "replication/log_writer.h"
+#include "replication/messages.h"
+
+namespace tidemark::replication {
+
+struct ReplicaState;
+
+// What all parts of one ShardHost share.
+struct HostContext : Environment {
+  explicit HostContext(Environment environment)
+      : Environment(std::move(environment)), log_writer(scheduler, log), next_id(scheduler.generate_random() >> 16) {}
+
+  // Returns false if nothing was sent.
+  template <typename Body>
+  bool send_message(NodeId recipient_id, ShardId shard_id, MessageType type, const Body& body,
+                    Channel channel = Channel::kLive) {
+    if (is_stopped) return false;
+    message_buffer.assign(1, static_cast<char>(type));
+    encode_body(message_buffer, body);
+    return transport.send_message({recipient_id, Protocol::kReplication, shard_id, channel}, message_buffer);
+  }
+
+  [[nodiscard]] LinkStatus get_link_status(NodeId peer_id) {
+    return peer_id == node_id ? LinkStatus{LinkState::kUp} : transport.get_link_status(peer_id);
+  }
+  [[nodiscard]] bool is_reachable(NodeId peer_id) { return get_link_status(peer_id).state != LinkState::kDown; }
+
+  [[nodiscard]] bool is_disk_overloaded() const { return log.is_overloaded() || store.is_overloaded(); }
+
+  // Starts at a random value, so that a reply to an earlier boot matches no request.
+  RequestId allocate_request_id() { return ++next_id; }
+
+  // Stops all outgoing messages and reports that the disk is old or corrupt.
+  void stop_for_lost_disk(const std::string& reason) {
+    if (!std::exchange(is_stopped, true)) report_lost_disk(reason);
+  }
+
+  LogWriter log_writer;
+  RequestId next_id;
+  std::string message_buffer;
+  std::array<ReplicaState*, kShardCount> replicas{};  // Null unless this loop holds a replica of the shard.
+  std::array<ShardService*, kServiceCount> services{};
+  LatencyEstimate commit_latency;  // From sending an entry to its first acknowledgement.
+  size_t pending_bytes = 0;
+  size_t waiting_read_bytes = 0;
+  size_t snapshot_count = 0;
+  bool is_draining = false;
+  bool is_stopped = false;
+};
+
+}  // namespace tidemark::replication

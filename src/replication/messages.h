@@ -1,0 +1,157 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/log.h"
+#include "replication/codec.h"
+#include "replication/shard_client.h"
+#include "replication/vector.h"
+
+// The messages of the request path. control.proto has the others, and docs/formats/replication.md the encoding.
+namespace tidemark::replication {
+
+// The first byte of a message.
+enum class MessageType : uint8_t {
+  kWriteRequest = 1,
+  kWriteReply = 2,
+  kAppend = 3,
+  kAcknowledgement = 4,
+  kReadRequest = 5,
+  kReadReply = 6,
+  kProbeRequest = 7,
+  kProbeReply = 8,
+  kCallRequest = 9,
+  kCallReply = 10,
+  kStatus = 11,
+  kCatchUpRequest = 12,
+  kCatchUpReply = 13,
+  kSnapshotRequest = 14,
+  kSnapshotReply = 15,
+};
+
+using RequestId = uint64_t;
+
+// One element of a stream. It covers the sequences in (get_previous(), sequence].
+struct Entry {
+  RegionIndex stream = 0;
+  Sequence sequence = 0;
+  uint64_t span = 1;              // sequence minus the previous entry's sequence.
+  uint64_t uncommitted_span = 0;  // The previous entry's sequence minus the origin's commit index.
+  ClockMicros closed_micros = 0;  // If nonzero, no later entry of the stream has a version at or below it.
+  std::string_view mutation;      // Empty in an entry that only publishes closed_micros.
+  TIDEMARK_FIELDS(stream, sequence, span, uncommitted_span, closed_micros, mutation)
+
+  [[nodiscard]] Sequence get_previous() const { return sequence - span; }
+  [[nodiscard]] Sequence get_committed() const { return get_previous() - uncommitted_span; }
+  [[nodiscard]] bool is_valid() const {
+    return stream < kReplicaCount && span > 0 && span <= sequence && uncommitted_span <= get_previous();
+  }
+};
+
+// Names the client request behind an entry. node_id is zero if no reply is due.
+struct Requester {
+  NodeId node_id{};
+  RequestId request_id = 0;
+  TIDEMARK_FIELDS(node_id, request_id)
+};
+
+// Starts the messages between replicas that count towards a quorum.
+struct PeerHeader {
+  RegionIndex region = 0;
+  uint64_t sender_generation = 0;
+  uint64_t recipient_generation = 0;
+  DurableMark mark;
+  TIDEMARK_FIELDS(region, sender_generation, recipient_generation, mark.boot_id, mark.position)
+};
+
+struct WriteRequestMessage {
+  RequestId request_id = 0;
+  uint8_t attempt = 0;
+  bool needs_receipt = false;
+  ClockMicros version_micros = 0;
+  std::string_view mutation;
+  TIDEMARK_FIELDS(request_id, attempt, needs_receipt, version_micros, mutation)
+};
+
+enum class WriteState : uint8_t {
+  kCommitted = 0,    // Durable on two replicas, as entry `sequence` of stream `region`.
+  kLogged = 1,       // The receipt: durable on the replica in `region`.
+  kFenced = 2,       // The store has a drop fence.
+  kUnavailable = 3,  // This attempt was refused before logging, and the replica may not acknowledge entries either.
+  kOverloaded = 4,   // This attempt was refused before logging.
+};
+
+struct WriteReplyMessage {
+  RequestId request_id = 0;
+  WriteState state{};
+  RegionIndex region = 0;
+  uint8_t attempt = 0;
+  Sequence sequence = 0;
+  uint64_t epoch = 0;
+  ClockMicros clock_micros = 0;
+  TIDEMARK_FIELDS(request_id, state, region, attempt, sequence, epoch, clock_micros)
+};
+
+struct AppendMessage {
+  PeerHeader header;
+  Requester requester;  // The peer answers it directly, so that the answer does not depend on the origin surviving.
+  Entry entry;
+  TIDEMARK_FIELDS(header, requester, entry)
+};
+
+struct AcknowledgementMessage {
+  PeerHeader header;
+  Sequence through = 0;  // Every entry up to here is committed or durable on the sender.
+  bool has_gap = false;  // The sender refused an entry; the origin resends its pending entries.
+  ClockMicros clock_micros = 0;
+  List<Sequence> fenced_sequences;  // The uncommitted entries up to `through` that met a drop fence.
+  TIDEMARK_FIELDS(header, through, has_gap, clock_micros, fenced_sequences)
+};
+
+// Served once the replica has applied `floor` and, unless `probed` is empty, two of its vectors.
+struct ReadRequestMessage {
+  RequestId request_id = 0;
+  Vector floor{};
+  List<Vector> probed;
+  std::string_view request;  // If empty, the replica only reports its vector.
+  TIDEMARK_FIELDS(request_id, floor, probed, request)
+};
+
+struct ReadReplyMessage {
+  RequestId request_id = 0;
+  RegionIndex region = 0;
+  Outcome outcome{};
+  Vector visible{};  // Covers every entry that the read can have seen.
+  std::string_view rows;
+  TIDEMARK_FIELDS(request_id, region, outcome, visible, rows)
+};
+
+struct ProbeRequestMessage {
+  RequestId request_id = 0;
+  TIDEMARK_FIELDS(request_id)
+};
+
+struct ProbeReplyMessage {
+  RequestId request_id = 0;
+  RegionIndex region = 0;
+  bool is_refused = false;
+  Vector logged{};
+  TIDEMARK_FIELDS(request_id, region, is_refused, logged)
+};
+
+struct CallRequestMessage {
+  RequestId request_id = 0;
+  ServiceId service_id{};
+  std::string_view payload;
+  TIDEMARK_FIELDS(request_id, service_id, payload)
+};
+
+struct CallReplyMessage {
+  RequestId request_id = 0;
+  bool is_refused = false;
+  uint64_t epoch = 0;
+  std::string_view payload;
+  TIDEMARK_FIELDS(request_id, is_refused, epoch, payload)
+};
+
+}  // namespace tidemark::replication

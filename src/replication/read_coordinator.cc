@@ -1,0 +1,129 @@
+#include "replication/read_coordinator.h"
+
+#include <algorithm>
+
+namespace tidemark::replication {
+namespace {
+
+constexpr Duration kMinHedgeDelay = std::chrono::milliseconds(100);
+constexpr int kLatencyMultiplier = 4;
+
+}  // namespace
+
+ReadCoordinator::ReadCoordinator(HostContext& context, EntryShards& shards)
+    : context_(context),
+      shards_(shards),
+      reads_(context.scheduler, [this](RequestId id, Read& read) { handle_timer(id, read); }) {}
+
+size_t ReadCoordinator::Read::count_probe_replies() const {
+  return std::count_if(logged.begin(), logged.end(), [](const auto& vector) { return vector.has_value(); });
+}
+
+void ReadCoordinator::start_read(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done) {
+  const EntryShard& shard = shards_[to_underlying(shard_id)];
+  const bool needs_probe = level == ReadLevel::kStrong || shard.needs_probe();
+  const RequestId id = context_.allocate_request_id();
+  Read& read = reads_.insert_request(id, {shard_id, std::move(request), std::move(on_done), shard.floor,
+                                          needs_probe ? shard.probe_demand : 0, context_.scheduler.get_time()});
+  try_replicas(id, read, needs_probe ? 2 : 1);
+}
+
+void ReadCoordinator::try_replicas(RequestId id, Read& read, size_t max_count) {
+  const EntryShard& shard = shards_[to_underlying(read.shard_id)];
+  Duration round_trip{};
+  const auto try_replica = [&](RegionIndex region) {
+    if (max_count == 0 || std::exchange(read.is_tried[region], true)) return;
+    read.is_open[region] = send_request(id, read, shard.placement[region]);
+    if (!read.is_open[region]) return;
+    --max_count;
+    round_trip = std::max(round_trip, shard.get_round_trip(context_, region));
+  };
+  try_replica(context_.region);
+  if (max_count > 0) {
+    for (const RegionIndex region : shard.get_remote_regions(context_)) try_replica(region);
+  }
+
+  const MonotonicTime now = context_.scheduler.get_time();
+  const Duration timeout = context_.options.request_timeout;
+  Duration delay = (kMinHedgeDelay + 2 * round_trip + kLatencyMultiplier * read_latency_.get_average()) *
+                   (1 + read.timeout_count / 2);
+  if (std::count(read.is_open.begin(), read.is_open.end(), true) == 0) {
+    if (now - read.start_time >= timeout / kRefusalTimeoutDivisor) {
+      return finish_read(id, read, {Outcome::kUnavailable});
+    }
+    delay = kRefusalRetryDelay;
+  }
+  reads_.set_timer(id, read, std::min(now + delay, read.start_time + timeout));
+}
+
+bool ReadCoordinator::send_request(RequestId id, const Read& read, NodeId replica_id) {
+  if (read.is_probing()) {
+    return context_.send_message(replica_id, read.shard_id, MessageType::kProbeRequest, ProbeRequestMessage{id});
+  }
+  ReadRequestMessage message{.request_id = id, .floor = read.floor, .request = read.request};
+  for (const std::optional<Vector>& logged : read.logged) {
+    if (logged) message.probed.push_back(*logged);
+  }
+  return context_.send_message(replica_id, read.shard_id, MessageType::kReadRequest, message);
+}
+
+void ReadCoordinator::handle_timer(RequestId id, Read& read) {
+  if (read.timer_time >= read.start_time + context_.options.request_timeout) {
+    return finish_read(id, read, {Outcome::kTimeout});
+  }
+  if (std::count(read.is_open.begin(), read.is_open.end(), true) > 0) ++read.timeout_count;
+  if (read.is_probing()) {
+    for (RegionIndex region = 0; region < kReplicaCount; ++region)
+      read.is_tried[region] = read.logged[region].has_value();
+    return try_replicas(id, read, kReplicaCount);
+  }
+  // A probed replica may hold a pending entry that it cannot commit. With the third vector, any two suffice.
+  for (RegionIndex region = 0; region < kReplicaCount && read.probe_demand != 0; ++region) {
+    if (read.logged[region]) continue;
+    context_.send_message(shards_[to_underlying(read.shard_id)].placement[region], read.shard_id,
+                          MessageType::kProbeRequest, ProbeRequestMessage{id});
+  }
+  if (std::count(read.is_tried.begin(), read.is_tried.end(), false) == 0) read.is_tried = {};
+  try_replicas(id, read, 1);
+}
+
+void ReadCoordinator::handle_probe_reply(const ProbeReplyMessage& reply) {
+  Read* read = reads_.find_request(reply.request_id);
+  if (read == nullptr || reply.region >= kReplicaCount || read->probe_demand == 0 || read->logged[reply.region]) return;
+  if (reply.is_refused && !read->is_probing()) return;
+  if (!reply.is_refused) read->logged[reply.region] = reply.logged;
+  if (read->is_probing()) {
+    read->is_open[reply.region] = false;
+    const bool is_waiting = std::count(read->is_open.begin(), read->is_open.end(), true) > 0;
+    if (reply.is_refused || !is_waiting) try_replicas(reply.request_id, *read, 1);
+    return;
+  }
+  read->is_tried = {};
+  read->is_open = {};
+  try_replicas(reply.request_id, *read, 1);
+}
+
+void ReadCoordinator::handle_read_reply(const ReadReplyMessage& reply) {
+  Read* read = reads_.find_request(reply.request_id);
+  if (read == nullptr || reply.region >= kReplicaCount || read->is_probing()) return;
+  if (reply.outcome == Outcome::kFenced) return finish_read(reply.request_id, *read, {Outcome::kFenced});
+  if (reply.outcome != Outcome::kSuccess) {
+    read->is_open[reply.region] = false;
+    return try_replicas(reply.request_id, *read, 1);
+  }
+  EntryShard& shard = shards_[to_underlying(read->shard_id)];
+  raise_vector(shard.floor, reply.visible);
+  shard.satisfied_probe_demand = std::max(shard.satisfied_probe_demand, read->probe_demand);
+  if (read->probe_demand == 0 && reply.region == context_.region) {
+    read_latency_.add_sample(std::min(context_.scheduler.get_time() - read->start_time, kMinHedgeDelay));
+  }
+  finish_read(reply.request_id, *read, {Outcome::kSuccess, std::string(reply.rows)});
+}
+
+void ReadCoordinator::finish_read(RequestId id, Read& read, ReadResult result) {
+  Callback<ReadResult> on_done = std::move(read.on_done);
+  reads_.erase_request(id);
+  on_done(std::move(result));
+}
+
+}  // namespace tidemark::replication

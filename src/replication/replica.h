@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+
+#include "replication/follower.h"
+#include "replication/origin.h"
+#include "replication/peer_tracker.h"
+#include "replication/read_server.h"
+#include "replication/replica_state.h"
+#include "replication/snapshot.h"
+
+namespace tidemark::replication {
+
+// This node's replica of one shard: connects its parts and replays its log records.
+class Replica final : public LocalReplica {
+ public:
+  // `request_transfers` is called when the replica may need catch-up or a snapshot, or has finished one.
+  Replica(HostContext& context, ShardId shard_id, const Placement& placement, std::function<void()> request_transfers);
+
+  // Recovery calls these in this order. The first two return false for malformed input.
+  [[nodiscard]] bool load_checkpoint();
+  [[nodiscard]] bool replay_record(const Record& record, LogPosition position);
+  void finish_recovery() { peer_tracker_.start_tracking(); }
+
+  void handle_message(NodeId sender_id, MessageType type, std::string_view body);
+
+  // Called once per status interval.
+  void handle_tick();
+
+  void start_snapshots() { snapshot_receiver_.start_transfers(); }
+
+  [[nodiscard]] ReplicaStatus get_status() const;
+
+  [[nodiscard]] ShardId get_shard_id() const override { return state_.shard_id; }
+  void write_local(std::string mutation, Task on_done) override;
+  void read_local(std::string_view request, Callback<absl::StatusOr<std::string>> on_done) override;
+
+ private:
+  void handle_call(NodeId sender_id, const CallRequestMessage& call);
+  void handle_progress();
+  void apply_local_record(const LocalRecord& record);
+
+  ReplicaState state_;
+  HostContext& context_;
+  Origin origin_{state_};
+  std::array<Follower, kReplicaCount> followers_{{{state_, 0}, {state_, 1}, {state_, 2}}};  // By origin region.
+  ReadServer read_server_{state_};
+  SnapshotReceiver snapshot_receiver_{state_};
+  PeerTracker peer_tracker_{state_};
+  std::function<void()> request_transfers_;
+  Vector reported_at_last_tick_{};
+};
+
+// Decodes `body` as a Message and passes it to `handle`, unless it is malformed.
+template <typename Message, typename Handler>
+void decode_and_handle(std::string_view body, Handler&& handle) {
+  Message message;
+  if (decode_body(body, message)) handle(message);
+}
+
+}  // namespace tidemark::replication

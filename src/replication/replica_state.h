@@ -1,0 +1,123 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "replication/control.pb.h"
+#include "replication/host_context.h"
+#include "replication/log_index.h"
+#include "replication/sequence_set.h"
+#include "replication/shard_host.h"
+
+namespace tidemark::replication {
+
+// The disk that holds one region's replica. Generation 0 founded the shard; each rebuild or move takes a higher one.
+struct Holder {
+  uint64_t generation = 0;
+  NodeId node_id{};
+  uint64_t disk_id = 0;  // Zero if unknown.
+  bool operator==(const Holder&) const = default;
+
+  [[nodiscard]] bool supersedes(const Holder& other) const {
+    return disk_id != 0 && (other.disk_id == 0 || generation > other.generation);
+  }
+};
+using Holders = std::array<Holder, kReplicaCount>;
+
+Holders make_holders(const google::protobuf::RepeatedPtrField<proto::Holder>& repeated);
+void store_holders(const Holders& holders, google::protobuf::RepeatedPtrField<proto::Holder>* repeated);
+
+// What this replica holds of one stream.
+struct Stream {
+  SequenceSet applied;                // Durable here, durable on two replicas, and in the store.
+  Sequence visible = 0;               // The store contains no later entry. Above applied's prefix while there is a gap.
+  ClockMicros closed_micros = 0;      // The latest closed timestamp in applied's prefix.
+  Sequence next_closed_sequence = 0;  // The latest closed timestamp received, which may lie beyond a gap.
+  ClockMicros next_closed_micros = 0;
+  LogIndex log_index;
+};
+
+// What the replica of another region last reported. Reset when its holder changes.
+struct Peer {
+  uint32_t boot_id = 0;
+  bool is_verified = false;  // During this boot, it has confirmed that it knows no later state of this disk.
+  bool is_active = false;
+  bool is_overloaded = false;
+  Vector applied{};
+  Vector fork_counts{};
+  ClockMicros flushed_closed_micros = 0;
+};
+
+// The state that the parts of one replica share, and the only path from entries into the store.
+struct ReplicaState {
+  ReplicaState(HostContext& context, ShardId shard_id, const Placement& placement)
+      : context(context), shard_id(shard_id), placement(placement) {}
+
+  // Applies a durable, committed entry unless it is applied already. Returns whether its store is fenced.
+  ApplyResult apply_entry(const Entry& entry);
+
+  // Records where the log holds `entry`.
+  void index_entry(const Entry& entry, LogPosition position);
+
+  // Raises every durable field to its value in `state`.
+  void merge_state(const proto::ShardState& state);
+  [[nodiscard]] proto::ShardState capture_state() const;
+
+  // Logs the current state, then calls `on_durable`.
+  void log_state(Task on_durable);
+
+  // Checks that the sender and recipient are the current holders, and records the sender's mark.
+  [[nodiscard]] bool accept_header(const PeerHeader& header);
+  [[nodiscard]] PeerHeader make_header(RegionIndex recipient) const;
+
+  // Whether entries may be exchanged with that region's replica.
+  [[nodiscard]] bool can_reach_peer(RegionIndex peer_region) const;
+
+  // Whether a gap or a peer's report shows that committed entries of the stream are missing here.
+  [[nodiscard]] bool is_behind(RegionIndex stream) const;
+
+  [[nodiscard]] Vector get_applied() const;
+  [[nodiscard]] Vector get_visible() const;
+  // The highest durable sequences, pending entries included.
+  [[nodiscard]] Vector get_logged() const;
+  [[nodiscard]] uint64_t get_epoch() const;
+  // All three replicas have flushed every entry with a version up to this one.
+  [[nodiscard]] ClockMicros get_purge_horizon() const;
+  [[nodiscard]] bool is_snapshot_needed() const { return needs_snapshot[0] || needs_snapshot[1] || needs_snapshot[2]; }
+  [[nodiscard]] bool is_active() const { return phase == ReplicaPhase::kActive; }
+
+  HostContext& context;
+  const ShardId shard_id;
+  Placement placement;
+  ReplicaPhase phase = ReplicaPhase::kRecovering;
+
+  // Durable.
+  Holders holders{};
+  bool is_joined = false;
+  std::array<Stream, kReplicaCount> streams;
+  Vector fork_counts{};
+
+  Holders durable_holders{};
+  std::array<Peer, kReplicaCount> peers;
+  Sequence own_logged_sequence = 0;
+  Vector flushed_applied{};
+  ClockMicros flushed_closed_micros = 0;
+  // Since when the replica has lacked entries that a peer reported.
+  std::optional<MonotonicTime> lag_start;
+  // The highest vector that a peer reported at least one status interval ago.
+  Vector overdue{};
+  bool is_catch_up_allowed = false;
+  std::array<bool, kReplicaCount> needs_snapshot{};  // By source region.
+  bool needs_checkpoint = false;
+  bool has_new_mutations = false;
+
+  // Runs once at the end of each loop iteration in which the applied vector may have grown.
+  Task on_progress;
+
+ private:
+  void handle_progress(Stream& stream);
+
+  bool is_progress_deferred_ = false;
+};
+
+}  // namespace tidemark::replication

@@ -1,0 +1,181 @@
+#include "replication/shard_host.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "replication/call_coordinator.h"
+#include "replication/catch_up_client.h"
+#include "replication/catch_up_server.h"
+#include "replication/checkpointer.h"
+#include "replication/read_coordinator.h"
+#include "replication/replica.h"
+#include "replication/write_coordinator.h"
+
+namespace tidemark::replication {
+namespace {
+
+// Lets reordered entries arrive, and batches the planning of catch-up and snapshots over all shards.
+constexpr Duration kTransferPlanningDelay = std::chrono::milliseconds(5);
+
+class LoopShardHost final : public ShardHost {
+ public:
+  LoopShardHost(Environment environment, const std::map<ShardId, Placement>& placements)
+      : context_(std::move(environment)) {
+    for (const auto& [shard_id, placement] : placements) {
+      entry_shards_[to_underlying(shard_id)].placement = placement;
+      if (placement[context_.region] != context_.node_id) continue;
+      replicas_[to_underlying(shard_id)] =
+          std::make_unique<Replica>(context_, shard_id, placement, [this] { schedule_transfer_planning(); });
+    }
+  }
+
+  void write_mutation(ShardId shard_id, WriteRequest request, Callback<WriteResult> on_done) override {
+    write_coordinator_.start_write(shard_id, std::move(request), std::move(on_done));
+  }
+
+  void read_rows(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done) override {
+    read_coordinator_.start_read(shard_id, level, std::move(request), std::move(on_done));
+  }
+
+  void call_replica(ShardId shard_id, CallRequest request, Callback<absl::StatusOr<CallReply>> on_done) override {
+    call_coordinator_.start_call(shard_id, request, std::move(on_done));
+  }
+
+  void register_service(ServiceId service_id, ShardService& service) override {
+    context_.services[to_underlying(service_id)] = &service;
+  }
+
+  void start_recovery(Task on_recovered) override {
+    for (const auto& replica : replicas_) {
+      if (replica && !replica->load_checkpoint()) {
+        return context_.stop_for_lost_disk(
+            fmt::format("the checkpoint of shard {} is malformed", to_underlying(replica->get_shard_id())));
+      }
+    }
+    replay_log(context_.log.get_begin_position(), std::move(on_recovered));
+  }
+
+  void handle_message(NodeId sender_id, ShardId shard_id, std::string_view message) override {
+    if (message.empty() || context_.is_stopped) return;
+    const auto type = static_cast<MessageType>(message.front());
+    const std::string_view body = message.substr(1);
+    switch (type) {
+      case MessageType::kWriteReply:
+        return decode_and_handle<WriteReplyMessage>(body, [&](auto& reply) { write_coordinator_.handle_reply(reply); });
+      case MessageType::kReadReply:
+        return decode_and_handle<ReadReplyMessage>(body,
+                                                   [&](auto& reply) { read_coordinator_.handle_read_reply(reply); });
+      case MessageType::kProbeReply:
+        return decode_and_handle<ProbeReplyMessage>(body,
+                                                    [&](auto& reply) { read_coordinator_.handle_probe_reply(reply); });
+      case MessageType::kCallReply:
+        return decode_and_handle<CallReplyMessage>(body, [&](auto& reply) { call_coordinator_.handle_reply(reply); });
+      case MessageType::kCatchUpRequest:
+        return decode_and_handle<proto::CatchUpRequest>(body, [&](auto& request) {
+          if (is_recovered_) serve_catch_up(context_, sender_id, shard_id, request);
+        });
+      case MessageType::kCatchUpReply:
+        return decode_and_handle<proto::CatchUpReply>(
+            body, [&](auto& reply) { catch_up_client_.handle_reply(sender_id, std::move(reply)); });
+      default:
+        if (const auto& replica = replicas_[to_underlying(shard_id)]) replica->handle_message(sender_id, type, body);
+    }
+  }
+
+  void set_draining(bool is_draining) override { context_.is_draining = is_draining; }
+
+  [[nodiscard]] std::vector<ReplicaStatus> get_replica_statuses() const override {
+    std::vector<ReplicaStatus> statuses;
+    for (const auto& replica : replicas_) {
+      if (replica) statuses.push_back(replica->get_status());
+    }
+    return statuses;
+  }
+
+ private:
+  void replay_log(LogPosition position, Task on_recovered) {
+    context_.log.read_batches(
+        position, context_.options.transfer_chunk_bytes,
+        [this, on_recovered = std::move(on_recovered)](const absl::StatusOr<LogChunk>& chunk) mutable {
+          if (absl::IsDataLoss(chunk.status())) return context_.stop_for_lost_disk(chunk.status().ToString());
+          TIDEMARK_CHECK(chunk.ok(), "cannot read the log: {}", chunk.status().ToString());
+          for (const LogBatch& batch : chunk->batches) {
+            if (!visit_records(batch.data,
+                               [&](const Record& record) { return replay_record(record, batch.position); })) {
+              return context_.stop_for_lost_disk(
+                  fmt::format("the log batch at position {} is malformed", batch.position));
+            }
+          }
+          if (!chunk->is_end) return replay_log(chunk->next_position, std::move(on_recovered));
+          is_recovered_ = true;
+          on_recovered();
+          for (const auto& replica : replicas_) {
+            if (replica) replica->finish_recovery();
+          }
+          schedule_tick();
+        });
+  }
+
+  bool replay_record(const Record& record, LogPosition position) {
+    if (record.type == RecordType::kWitness) {
+      WitnessRecord witness;
+      if (!decode_body(record.body, witness)) return false;
+      context_.log_writer.record_witness(witness.disk_id, witness.mark);
+      return true;
+    }
+    const auto& replica = replicas_[to_underlying(record.shard_id)];
+    return !replica || replica->replay_record(record, position);
+  }
+
+  void schedule_tick() {
+    context_.scheduler.schedule_task(context_.options.status_interval, [this] {
+      if (context_.is_stopped) return;
+      checkpointer_.run_cycle();
+      for (const auto& replica : replicas_) {
+        if (!replica) continue;
+        replica->handle_tick();
+        restore_floor(replica->get_shard_id());
+      }
+      schedule_tick();
+    });
+  }
+
+  // Completes the floor with an empty read, so that a client's first read of a local shard needs no probe.
+  void restore_floor(ShardId shard_id) {
+    const size_t index = to_underlying(shard_id);
+    if (!entry_shards_[index].needs_probe() || !context_.replicas[index]->is_active()) return;
+    read_coordinator_.start_read(shard_id, ReadLevel::kStrong, {}, [](const ReadResult&) {});
+  }
+
+  void schedule_transfer_planning() {
+    if (std::exchange(is_transfer_planning_scheduled_, true)) return;
+    context_.scheduler.schedule_task(kTransferPlanningDelay, [this] {
+      is_transfer_planning_scheduled_ = false;
+      if (context_.is_disk_overloaded()) return;
+      catch_up_client_.plan_sessions();
+      for (const auto& replica : replicas_) {
+        if (replica) replica->start_snapshots();
+      }
+    });
+  }
+
+  HostContext context_;
+  EntryShards entry_shards_;
+  WriteCoordinator write_coordinator_{context_, entry_shards_};
+  ReadCoordinator read_coordinator_{context_, entry_shards_};
+  CallCoordinator call_coordinator_{context_, entry_shards_};
+  CatchUpClient catch_up_client_{context_, [this] { schedule_transfer_planning(); }};
+  Checkpointer checkpointer_{context_};
+  std::array<std::unique_ptr<Replica>, kShardCount> replicas_;
+  bool is_recovered_ = false;
+  bool is_transfer_planning_scheduled_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<ShardHost> ShardHost::create_host(Environment environment,
+                                                  const std::map<ShardId, Placement>& placements) {
+  return std::make_unique<LoopShardHost>(std::move(environment), placements);
+}
+
+}  // namespace tidemark::replication

@@ -1,0 +1,150 @@
+#include "replication/write_coordinator.h"
+
+#include <algorithm>
+
+namespace tidemark::replication {
+namespace {
+
+constexpr uint8_t kMaxAttemptCount = 64;  // The width of Write::open_attempts.
+
+// The shortest wait before a write that a replica may have logged is sent again.
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds(200);
+constexpr int kLatencyMultiplier = 3;
+
+}  // namespace
+
+WriteCoordinator::WriteCoordinator(HostContext& context, EntryShards& shards)
+    : context_(context),
+      shards_(shards),
+      writes_(context.scheduler, [this](RequestId id, Write& write) { handle_timer(id, write); }) {}
+
+void WriteCoordinator::start_write(ShardId shard_id, WriteRequest request, Callback<WriteResult> on_done) {
+  const RequestId id = context_.allocate_request_id();
+  Write& write =
+      writes_.insert_request(id, {shard_id, std::move(request), std::move(on_done), context_.scheduler.get_time()});
+  if (!send_attempt(id, write, context_.region)) {
+    send_to_remote_replicas(id, write, 2);
+  } else if (const std::optional<Duration> delay = find_hedge_delay(shards_[to_underlying(shard_id)])) {
+    return writes_.set_timer(id, write, write.start_time + *delay);
+  }
+  wait_for_replies(id, write);
+}
+
+// Hedging early pays only if the home replica is another node, and the other replicas are much further away.
+std::optional<Duration> WriteCoordinator::find_hedge_delay(const EntryShard& shard) {
+  if (shard.placement[context_.region] == context_.node_id) return std::nullopt;
+  const Duration delay =
+      std::max(context_.options.min_hedge_delay, kLatencyMultiplier * receipt_latency_.get_average());
+  if (shard.get_round_trip(context_, shard.get_remote_regions(context_)[0]) < 2 * delay) return std::nullopt;
+  return delay;
+}
+
+bool WriteCoordinator::send_attempt(RequestId id, Write& write, RegionIndex region) {
+  const NodeId replica_id = shards_[to_underlying(write.shard_id)].placement[region];
+  const bool is_local = replica_id == context_.node_id;
+  write.is_tried[region] = true;
+  if (write.attempt_count == kMaxAttemptCount || (is_local && write.is_local_attempt_open)) return false;
+  const WriteRequestMessage message{id, write.attempt_count, !is_local, write.request.version_micros,
+                                    write.request.mutation};
+  if (!context_.send_message(replica_id, write.shard_id, MessageType::kWriteRequest, message)) return false;
+  write.open_attempts |= uint64_t{1} << write.attempt_count++;
+  write.is_local_attempt_open |= is_local;
+  return true;
+}
+
+void WriteCoordinator::send_to_remote_replicas(RequestId id, Write& write, size_t max_count) {
+  for (const RegionIndex region : shards_[to_underlying(write.shard_id)].get_remote_regions(context_)) {
+    if (max_count > 0 && !write.is_tried[region] && send_attempt(id, write, region)) --max_count;
+  }
+}
+
+void WriteCoordinator::wait_for_replies(RequestId id, Write& write) {
+  const MonotonicTime now = context_.scheduler.get_time();
+  const Duration timeout = context_.options.request_timeout;
+  Duration delay = (kMinRetryDelay + kLatencyMultiplier * write_latency_.get_average()) * (write.round_count + 1);
+  if (write.open_attempts == 0) {
+    if (write.is_overloaded) return finish_write(id, write, Outcome::kOverloaded);
+    if (now - write.start_time >= timeout / kRefusalTimeoutDivisor) {
+      return finish_write(id, write, Outcome::kUnavailable);
+    }
+    delay = kRefusalRetryDelay;
+  }
+  writes_.set_timer(id, write, std::min(now + delay, write.start_time + timeout));
+}
+
+void WriteCoordinator::handle_timer(RequestId id, Write& write) {
+  if (!write.on_done || write.timer_time >= write.start_time + context_.options.request_timeout) {
+    return finish_write(id, write, write.open_attempts == 0 ? Outcome::kUnavailable : Outcome::kTimeout);
+  }
+  if (std::count(write.is_tried.begin(), write.is_tried.end(), true) < static_cast<int>(kReplicaCount)) {
+    send_to_remote_replicas(id, write, 2);
+  } else {
+    const bool was_refused = write.open_attempts == 0;
+    write.is_tried = {};
+    if (!was_refused) ++write.round_count;
+    if (!send_attempt(id, write, context_.region) || !was_refused) send_to_remote_replicas(id, write, 2);
+  }
+  wait_for_replies(id, write);
+}
+
+void WriteCoordinator::handle_reply(const WriteReplyMessage& reply) {
+  Write* write = writes_.find_request(reply.request_id);
+  if (write == nullptr || reply.region >= kReplicaCount || reply.attempt >= kMaxAttemptCount) return;
+  write->replica_clock_micros = std::max(write->replica_clock_micros, reply.clock_micros);
+  switch (reply.state) {
+    case WriteState::kCommitted: {
+      Sequence& floor = shards_[to_underlying(write->shard_id)].floor[reply.region];
+      floor = std::max(floor, reply.sequence);
+      write_latency_.add_sample(std::min(context_.scheduler.get_time() - write->start_time, kMinRetryDelay));
+      return finish_write(reply.request_id, *write, Outcome::kSuccess);
+    }
+    case WriteState::kFenced:
+      return finish_write(reply.request_id, *write, Outcome::kFenced);
+    case WriteState::kLogged:
+      return handle_receipt(reply.request_id, *write, reply);
+    case WriteState::kUnavailable:
+    case WriteState::kOverloaded:
+      return handle_refusal(reply.request_id, *write, reply);
+  }
+}
+
+void WriteCoordinator::handle_receipt(RequestId id, Write& write, const WriteReplyMessage& reply) {
+  if (!write.on_done) return;
+  if (reply.attempt == 0 && reply.region == context_.region) {
+    receipt_latency_.add_sample(context_.scheduler.get_time() - write.start_time);
+    wait_for_replies(id, write);
+  }
+  write.receipt_epochs[reply.region] = reply.epoch;
+  // A replica that replaces one of the two is certain to copy the write only if both logged it in the same epoch.
+  if (write.request.version_micros == 0 ||
+      std::count(write.receipt_epochs.begin(), write.receipt_epochs.end(), reply.epoch) < 2) {
+    return;
+  }
+  ++shards_[to_underlying(write.shard_id)].unplaced_write_count;
+  write.request.mutation = {};
+  writes_.set_timer(id, write, write.start_time + context_.options.request_timeout);
+  std::exchange(write.on_done, nullptr)({Outcome::kSuccess, write.replica_clock_micros});
+}
+
+void WriteCoordinator::handle_refusal(RequestId id, Write& write, const WriteReplyMessage& reply) {
+  if (!write.on_done) return;
+  write.open_attempts &= ~(uint64_t{1} << reply.attempt);
+  if (reply.region == context_.region) write.is_local_attempt_open = false;
+  const bool is_overloaded = reply.state == WriteState::kOverloaded;
+  write.is_overloaded |= is_overloaded;
+  // Two origins double the work, so an overloaded replica is replaced by one.
+  send_to_remote_replicas(id, write, is_overloaded ? 1 : 2);
+  wait_for_replies(id, write);
+}
+
+void WriteCoordinator::finish_write(RequestId id, Write& write, Outcome outcome) {
+  EntryShard& shard = shards_[to_underlying(write.shard_id)];
+  Callback<WriteResult> on_done = std::move(write.on_done);
+  const WriteResult result{outcome, write.replica_clock_micros};
+  writes_.erase_request(id);
+  if (on_done) return on_done(result);
+  --shard.unplaced_write_count;
+  if (outcome != Outcome::kSuccess) ++shard.probe_demand;
+}
+
+}  // namespace tidemark::replication
