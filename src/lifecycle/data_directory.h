@@ -49,7 +49,7 @@ class DataDirectory {
 
   // The handles are used on their loop only.
   virtual Log& get_log(size_t loop_index) = 0;
-  virtual ReplicaStore& get_replica_store(size_t loop_index) = 0;
+  virtual storage::StoreHandle& get_replica_store(size_t loop_index) = 0;
 
   // For metrics and scans. Mutations must go through get_replica_store.
   virtual storage::RowStore& get_row_store() = 0;

@@ -19,7 +19,7 @@ namespace {
 constexpr Duration kMaxSleep = EventLoop::kStallThreshold / 2;
 constexpr int kMaxEventsPerPoll = 256;
 // Deferred tasks may defer further tasks. After this many rounds the loop polls again, so they cannot starve I/O.
-constexpr int kMaxDeferredRounds = 4;
+constexpr int kMaxDeferredRounds = 8;
 constexpr size_t kMaxThreadNameLength = 15;
 
 }  // namespace
@@ -57,16 +57,9 @@ void EventLoop::start_thread(const std::string& thread_name) {
 }
 
 void EventLoop::stop_thread() {
-  if (thread_.joinable()) {
-    post_task([this] { is_stopping_ = true; });
-    thread_.join();
-  }
-  // Destructors of tasks may add tasks, so the containers are detached first.
-  const TimerQueue timers = std::exchange(timers_, {});
-  const std::vector<Task> deferred_tasks = std::exchange(deferred_tasks_, {});
-  std::vector<Task> posted_tasks;
-  const std::lock_guard lock(posted_mutex_);
-  posted_tasks.swap(posted_tasks_);
+  if (!thread_.joinable()) return;
+  post_task([this] { is_stopping_ = true; });
+  thread_.join();
 }
 
 void EventLoop::schedule_task(Duration delay, Task task) { timers_.add_timer(get_time() + delay, std::move(task)); }

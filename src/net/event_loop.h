@@ -49,8 +49,8 @@ class EventLoop final : public Scheduler {
   // Stops the thread.
   ~EventLoop() override;
 
-  // Both are called by the loop's owner, on another thread. stop_thread returns after the current iteration and
-  // destroys the tasks that have not run; tasks posted later are destroyed with the loop.
+  // Both are called by the loop's owner, on another thread. stop_thread returns after the current iteration.
+  // Tasks that have not run are destroyed with the loop.
   void start_thread(const std::string& thread_name);
   void stop_thread();
 

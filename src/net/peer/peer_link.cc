@@ -18,8 +18,7 @@ constexpr int kExpiryTickCount = 15'000ms / PeerConnection::kTickInterval;
 constexpr Duration kMinRedialDelay = 10ms;
 constexpr Duration kMaxRedialDelay = 400ms;
 // A message of any size is accepted while fewer bytes are queued.
-constexpr size_t kMaxLiveQueueBytes = size_t{64} << 20;
-constexpr size_t kMaxBulkQueueBytes = size_t{16} << 20;
+constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
 
 }  // namespace
 
@@ -29,7 +28,7 @@ PeerLink::PeerLink(LinkEnvironment& environment, NodeId node_id, Channel channel
 bool PeerLink::send_frame(const Frame& frame) {
   record_use();
   const size_t queued_bytes = sending_ != nullptr ? sending_->get_queued_bytes() : pending_frames_.size();
-  if (is_down() || queued_bytes >= (channel_ == Channel::kLive ? kMaxLiveQueueBytes : kMaxBulkQueueBytes)) return false;
+  if (is_down() || queued_bytes >= kMaxQueuedBytes) return false;
   if (sending_ != nullptr) {
     sending_->send_frame(frame);
   } else {

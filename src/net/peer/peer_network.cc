@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "base/bytes.h"
 #include "base/check.h"
 #include "net/peer/peer_acceptor.h"
 #include "net/peer/peer_link.h"
@@ -14,17 +15,25 @@ namespace {
 // Messages that wait for one loop after another loop received or sent them. Further ones are dropped.
 constexpr size_t kMaxForwardedBytes = size_t{128} << 20;
 
+struct ForwardedHeader {
+  NodeId sender_id{};
+  uint32_t payload_bytes = 0;
+  FrameType type{};
+  ShardId shard_id{};
+};
+
 }  // namespace
 
 class PeerNetwork::LoopTransport final : public Transport {
  public:
-  LoopTransport(PeerNetwork& network, EventLoop& loop, uint32_t loop_index)
+  LoopTransport(PeerNetwork& network, EventLoop& loop, uint32_t loop_index, size_t loop_count)
       : network_(network),
         environment_{
             .loop = loop,
             .loop_index = loop_index,
             .directory = network.directory_,
-            .deliver_message = [this](NodeId sender_id, const Frame& frame) { receive_message(sender_id, frame); }} {}
+            .deliver_message = [this](NodeId sender_id, const Frame& frame) { receive_message(sender_id, frame); }},
+        forwarded_batches_(loop_count) {}
 
   bool send_message(const Route& route, std::string_view message) override {
     TIDEMARK_CHECK(message.size() <= kMaxMessageBytes, "protocol={} message_bytes={}", to_underlying(route.protocol),
@@ -87,35 +96,57 @@ class PeerNetwork::LoopTransport final : public Transport {
                               .payload = frame.payload});
   }
 
-  // Delivers a copy on the owning loop, after this call has returned.
+  // Delivers a copy on the owning loop, after this call has returned. The messages of one round share one task.
   bool forward_message(NodeId sender_id, const Frame& frame) {
     LoopTransport& owner = get_owner(frame.shard_id);
-    if (owner.forwarded_bytes_.load(std::memory_order_relaxed) >= kMaxForwardedBytes) return false;
-    owner.forwarded_bytes_.fetch_add(kFrameHeaderBytes + frame.payload.size(), std::memory_order_relaxed);
-    Task task = [&owner, sender_id, type = frame.type, shard_id = frame.shard_id,
-                 payload = std::string(frame.payload)] {
-      owner.forwarded_bytes_.fetch_sub(kFrameHeaderBytes + payload.size(), std::memory_order_relaxed);
-      owner.deliver_message(sender_id, {.type = type, .shard_id = shard_id, .payload = payload});
-    };
-    if (&owner == this) {
-      get_loop().defer_task(std::move(task));
-    } else {
-      get_loop().send_task(owner.get_loop(), std::move(task));
-    }
+    std::string& batch = forwarded_batches_[owner.environment_.loop_index];
+    if (batch.size() + owner.backlog_bytes_.load(std::memory_order_relaxed) >= kMaxForwardedBytes) return false;
+    if (batch.empty()) get_loop().defer_task([this, &owner] { send_batch(owner); });
+    append_fixed(batch, ForwardedHeader{.sender_id = sender_id,
+                                        .payload_bytes = static_cast<uint32_t>(frame.payload.size()),
+                                        .type = frame.type,
+                                        .shard_id = frame.shard_id});
+    batch.append(frame.payload);
     return true;
+  }
+
+  void send_batch(LoopTransport& owner) {
+    std::string& batch = forwarded_batches_[owner.environment_.loop_index];
+    if (&owner == this) {
+      delivered_batch_.swap(batch);
+      deliver_batch(delivered_batch_);
+      reset_buffer(delivered_batch_);
+      return;
+    }
+    owner.backlog_bytes_.fetch_add(batch.size(), std::memory_order_relaxed);
+    get_loop().send_task(owner.get_loop(), [&owner, batch = std::exchange(batch, {})] {
+      owner.backlog_bytes_.fetch_sub(batch.size(), std::memory_order_relaxed);
+      owner.deliver_batch(batch);
+    });
+  }
+
+  void deliver_batch(std::string_view batch) const {
+    for (ByteReader reader(batch); !reader.is_at_end();) {
+      const auto header = reader.read_fixed<ForwardedHeader>();
+      deliver_message(
+          header.sender_id,
+          {.type = header.type, .shard_id = header.shard_id, .payload = reader.read_bytes(header.payload_bytes)});
+    }
   }
 
   PeerNetwork& network_;
   LinkEnvironment environment_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<PeerLink>> links_;  // A tick is scheduled unless it is empty.
-  alignas(64) std::atomic<size_t> forwarded_bytes_ = 0;
+  std::vector<std::string> forwarded_batches_;                      // By owning loop.
+  std::string delivered_batch_;
+  alignas(64) std::atomic<size_t> backlog_bytes_ = 0;  // Of the batches that other loops have sent to this one.
 };
 
 PeerNetwork::PeerNetwork(PeerIdentity identity, const std::vector<EventLoop*>& loops,
                          std::function<void(const IncomingMessage&)> handle_message)
     : directory_(std::move(identity)), handle_message_(std::move(handle_message)) {
   for (EventLoop* loop : loops) {
-    transports_.push_back(std::make_unique<LoopTransport>(*this, *loop, transports_.size()));
+    transports_.push_back(std::make_unique<LoopTransport>(*this, *loop, transports_.size(), loops.size()));
   }
 }
 

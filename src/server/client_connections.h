@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "cql/session/session.h"
+#include "net/event_loop.h"
+#include "net/tls.h"
+
+namespace tidemark::server {
+
+// The CQL connections of one event loop, each of which joins a socket to a cql::Session. Used on that loop only, and
+// must outlive its last task.
+class ClientConnections {
+ public:
+  // `tls_context` is null for plaintext. Sockets beyond `max_connection_count` are closed at once.
+  ClientConnections(net::EventLoop& loop, cql::SessionHost& session_host, const net::TlsContext* tls_context,
+                    size_t max_connection_count);
+  ~ClientConnections();
+
+  void add_connection(net::FileDescriptor socket);
+
+  // Refuses further statements, and closes each connection once its requests are answered.
+  void start_draining();
+
+  [[nodiscard]] size_t get_connection_count() const { return clients_.size(); }
+
+ private:
+  class Client;
+
+  net::EventLoop& loop_;
+  cql::SessionHost& session_host_;
+  const net::TlsContext* tls_context_;
+  const size_t max_connection_count_;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<Client>> clients_;
+  uint64_t next_client_id_ = 0;
+  bool is_draining_ = false;
+};
+
+}  // namespace tidemark::server

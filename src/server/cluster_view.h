@@ -1,0 +1,28 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "cluster/address.h"
+#include "cluster/cluster_record.h"
+#include "cql/session/topology.h"
+#include "net/socket_address.h"
+
+// Derives what other modules need from a valid cluster record.
+namespace tidemark::server {
+
+net::SocketAddress make_socket_address(const cluster::Address& address);
+
+absl::flat_hash_map<NodeId, net::SocketAddress> make_peer_addresses(const cluster::ClusterRecord& record);
+
+std::shared_ptr<const cql::Topology> make_topology(const cluster::ClusterRecord& record, NodeId local_node_id,
+                                                   const std::function<bool(NodeId)>& is_up);
+
+// The placements of the shards that one of `loop_count` event loops owns.
+std::map<ShardId, replication::Placement> make_loop_placements(const cluster::ClusterRecord& record, size_t loop_index,
+                                                               size_t loop_count);
+
+}  // namespace tidemark::server

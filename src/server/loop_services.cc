@@ -1,0 +1,74 @@
+#include "server/loop_services.h"
+
+#include "cql/schema/table_compiler.h"
+#include "model/store_name.h"
+#include "server/cluster_view.h"
+
+namespace tidemark::server {
+namespace {
+
+RegionIndex get_local_region(const SharedServices& shared, const cluster::ClusterRecord& record) {
+  return static_cast<RegionIndex>(cluster::find_member(record, shared.config.node_id)->region());
+}
+
+std::unique_ptr<replication::ShardHost> create_shard_host(const SharedServices& shared, net::EventLoop& loop,
+                                                          size_t loop_index, const cluster::ClusterRecord& record) {
+  return replication::ShardHost::create_host(
+      {.node_id = shared.config.node_id,
+       .region = get_local_region(shared, record),
+       .scheduler = loop,
+       .transport = shared.network.get_transport(loop_index),
+       .log = shared.data_directory.get_log(loop_index),
+       .store = shared.data_directory.get_replica_store(loop_index),
+       .read_clock = [&clock = shared.clock] { return clock.read_clock(); },
+       .report_lost_disk = [&stop_signal = shared.stop_signal](
+                               const std::string& reason) { stop_signal.report_failure(absl::DataLossError(reason)); },
+       .options = {.log_cap_bytes = shared.config.log_cap_bytes}},
+      make_loop_placements(record, loop_index, shared.config.loop_count));
+}
+
+std::unique_ptr<catalog::CatalogHost> create_catalog_host(const SharedServices& shared, net::EventLoop& loop,
+                                                          size_t loop_index, const cluster::ClusterRecord& record,
+                                                          ShardRouter& router) {
+  return catalog::CatalogHost::create_host({.node_id = shared.config.node_id,
+                                            .region = get_local_region(shared, record),
+                                            .loop_shard_id = static_cast<ShardId>(loop_index),
+                                            .scheduler = loop,
+                                            .transport = shared.network.get_transport(loop_index),
+                                            .shard_client = router,
+                                            .get_store_format = [] { return kPlainStoreFormat; },
+                                            .compile_table = cql::compile_table},
+                                           shared.catalog_cache);
+}
+
+}  // namespace
+
+LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_loop, size_t loop_index,
+                           const cluster::ClusterRecord& record)
+    : loop(event_loop),
+      shard_host(create_shard_host(shared, loop, loop_index, record)),
+      router(loop, shared.shard_owners),
+      catalog_host(create_catalog_host(shared, loop, loop_index, record, router)),
+      database({.scheduler = loop,
+                .shard_client = router,
+                .clock = shared.clock,
+                .version_assigner = {shared.clock, shared.config.node_id,
+                                     shared.data_directory.get_log(loop_index).get_boot_id(), loop_index},
+                .is_stalled = [this] { return loop.is_stalled(); }}),
+      session_host(shared.session_service,
+                   {.scheduler = loop,
+                    .database = database,
+                    .catalog = catalog_host->get_catalog(),
+                    .post_task = [this](Task task) { loop.post_task(std::move(task)); }},
+                   make_topology(record, shared.config.node_id, [](NodeId) { return true; })),
+      clients(loop, session_host, shared.client_tls_context, shared.max_client_count) {
+  shard_host->register_service(replication::ServiceId::kPaxos, catalog_host->get_paxos_service());
+  shard_host->register_service(replication::ServiceId::kCatalog, catalog_host->get_catalog_service());
+  std::vector<ShardId> replica_shard_ids;
+  for (const auto& [shard_id, placement] : make_loop_placements(record, loop_index, shared.config.loop_count)) {
+    if (placement[get_local_region(shared, record)] == shared.config.node_id) replica_shard_ids.push_back(shard_id);
+  }
+  catalog_host->set_replica_shards(std::move(replica_shard_ids));
+}
+
+}  // namespace tidemark::server

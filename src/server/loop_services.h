@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "catalog/catalog_host.h"
+#include "cql/session/session.h"
+#include "lifecycle/data_directory.h"
+#include "net/peer/peer_network.h"
+#include "replication/shard_host.h"
+#include "server/client_connections.h"
+#include "server/config.h"
+#include "server/node_database.h"
+#include "server/process_control.h"
+#include "server/shard_router.h"
+
+namespace tidemark::server {
+
+// What the event loops of a node share. Everything is thread-safe or constant, and outlives the LoopServices.
+struct SharedServices {
+  const Config& config;
+  StopSignal& stop_signal;
+  lifecycle::DataDirectory& data_directory;
+  net::PeerNetwork& network;
+  cluster::VersionClock& clock;
+  cql::SessionService& session_service;
+  const std::vector<ShardOwner>& shard_owners;
+  std::shared_ptr<catalog::NodeCache> catalog_cache;
+  const net::TlsContext* client_tls_context = nullptr;
+  size_t max_client_count = 0;  // Per loop.
+};
+
+// The path of a request on one event loop, from the client's socket to replication. Created before the loop starts,
+// and then used on that loop only.
+struct LoopServices {
+  LoopServices(const SharedServices& shared, net::EventLoop& event_loop, size_t loop_index,
+               const cluster::ClusterRecord& record);
+
+  net::EventLoop& loop;
+  std::unique_ptr<replication::ShardHost> shard_host;
+  ShardRouter router;
+  std::unique_ptr<catalog::CatalogHost> catalog_host;
+  NodeDatabase database;
+  cql::SessionHost session_host;
+  ClientConnections clients;
+};
+
+}  // namespace tidemark::server

@@ -1,0 +1,54 @@
+#include "server/node_database.h"
+
+#include "base/check.h"
+
+namespace tidemark::server {
+
+using replication::Outcome;
+
+std::optional<Version> NodeDatabase::assign_version() {
+  const std::optional<cluster::AssignedVersion> assigned = environment_.version_assigner.assign_version();
+  // Checked afterwards, because a stall may begin at any instruction.
+  if (!assigned || environment_.is_stalled()) return std::nullopt;
+  last_assigned_ = *assigned;
+  return assigned->version;
+}
+
+void NodeDatabase::write_mutation(ShardId shard_id, replication::WriteRequest request, Callback<Outcome> on_done) {
+  // The callback of one mutation of a batch may run another statement before the next mutation is written.
+  cluster::AssignedVersion assigned = last_assigned_;
+  TIDEMARK_CHECK(request.version_micros <= assigned.version.clock_micros, "version_micros={} was not assigned",
+                 request.version_micros);
+  assigned.assignment_time -= std::chrono::microseconds(assigned.version.clock_micros - request.version_micros);
+  assigned.version.clock_micros = request.version_micros;
+  environment_.shard_client.write_mutation(
+      shard_id, std::move(request),
+      [this, assigned, on_done = std::move(on_done)](replication::WriteResult result) mutable {
+        if (result.outcome == Outcome::kSuccess) {
+          acknowledge_write(assigned, result.replica_clock_micros, std::move(on_done));
+        } else {
+          on_done(result.outcome);
+        }
+      });
+}
+
+void NodeDatabase::acknowledge_write(const cluster::AssignedVersion& assigned, ClockMicros replica_clock_micros,
+                                     Callback<Outcome> on_done) {
+  const std::optional<Duration> delay =
+      environment_.version_assigner.get_acknowledgement_delay(assigned, replica_clock_micros);
+  if (!delay) {
+    on_done(Outcome::kTimeout);
+  } else if (*delay <= Duration::zero()) {
+    on_done(Outcome::kSuccess);
+  } else {
+    environment_.scheduler.schedule_task(*delay,
+                                         [on_done = std::move(on_done)]() mutable { on_done(Outcome::kSuccess); });
+  }
+}
+
+void NodeDatabase::read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
+                             Callback<replication::ReadResult> on_done) {
+  environment_.shard_client.read_rows(shard_id, level, std::move(request), std::move(on_done));
+}
+
+}  // namespace tidemark::server

@@ -1,0 +1,222 @@
+#include "server/node_runtime.h"
+
+#include <algorithm>
+
+#include "base/status_macros.h"
+#include "net/socket.h"
+#include "server/cluster_view.h"
+
+namespace tidemark::server {
+
+NodeRuntime::NodeRuntime(const Config& config, StopSignal& stop_signal)
+    : config_(config), stop_signal_(stop_signal), session_service_(config.session) {}
+
+NodeRuntime::~NodeRuntime() {
+  admin_server_.reset();
+  for (const auto& loop : loops_) loop->stop_thread();
+}
+
+absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::open_runtime(const Config& config, StopSignal& stop_signal) {
+  std::unique_ptr<NodeRuntime> node(new NodeRuntime(config, stop_signal));
+  TIDEMARK_RETURN_IF_ERROR(node->load_tls_contexts());
+  while (node->loops_.size() < config.loop_count) {
+    TIDEMARK_ASSIGN_OR_RETURN(node->loops_.emplace_back(), net::EventLoop::create_loop());
+  }
+  TIDEMARK_RETURN_IF_ERROR(node->open_data_directory());
+  TIDEMARK_ASSIGN_OR_RETURN(const cluster::ClusterRecord record, load_cluster_record(config, *node->data_directory_));
+  // Only a check: until the node is ready, clients get a refused connection and use another node.
+  TIDEMARK_RETURN_IF_ERROR(net::open_listening_socket(make_socket_address(config.cql_address)).status());
+  TIDEMARK_ASSIGN_OR_RETURN(node->peer_socket_, net::open_listening_socket(make_socket_address(config.peer_address)));
+  node->create_loop_services(record);
+  node->create_cluster_services(record);
+  for (size_t index = 0; index < config.loop_count; ++index) {
+    node->loops_[index]->start_thread(fmt::format("loop-{}", index));
+  }
+  TIDEMARK_RETURN_IF_ERROR(node->start_admin_server());
+  return node;
+}
+
+absl::Status NodeRuntime::load_tls_contexts() {
+  if (!config_.tls.is_enabled()) return absl::OkStatus();
+  const net::TlsFiles files{.ca_file = config_.tls.ca_file,
+                            .certificate_file = config_.tls.certificate_file,
+                            .private_key_file = config_.tls.private_key_file};
+  TIDEMARK_ASSIGN_OR_RETURN(client_tls_context_, net::TlsContext::load_context(files, net::TlsPurpose::kClients));
+  TIDEMARK_ASSIGN_OR_RETURN(peer_tls_context_, net::TlsContext::load_context(files, net::TlsPurpose::kPeers));
+  return absl::OkStatus();
+}
+
+absl::Status NodeRuntime::open_data_directory() {
+  lifecycle::DataDirectoryOptions options{.path = config_.data_directory};
+  // The other half is for requests, queues and the catalog.
+  options.row_store.memory_budget_bytes = config_.memory_limit_bytes / 2;
+  options.row_store.loop_count = config_.loop_count;
+  options.row_store.on_failure = [this](const absl::Status& failure) { stop_signal_.report_failure(failure); };
+  std::vector<lifecycle::LoopBinding> bindings;
+  bindings.reserve(loops_.size());
+  for (const auto& loop : loops_) {
+    bindings.push_back(
+        {.scheduler = *loop, .post_task = [&loop = *loop](Task task) { loop.post_task(std::move(task)); }});
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(data_directory_,
+                            lifecycle::DataDirectory::open_directory(std::move(options), std::move(bindings)));
+  return absl::OkStatus();
+}
+
+void NodeRuntime::create_loop_services(const cluster::ClusterRecord& record) {
+  std::vector<net::EventLoop*> loops(loops_.size());
+  std::transform(loops_.begin(), loops_.end(), loops.begin(), [](const auto& loop) { return loop.get(); });
+  network_ = std::make_unique<net::PeerNetwork>(
+      net::PeerIdentity{.cluster_id = record.cluster_id(),
+                        .node_id = config_.node_id,
+                        .listen_address = make_socket_address(config_.peer_address),
+                        .tls_context = peer_tls_context_.get(),
+                        .get_manifest = [this] { return data_directory_->get_manifest(); }},
+      loops, [this](const net::IncomingMessage& message) { handle_message(message); });
+  network_->get_directory().set_addresses(make_peer_addresses(record));
+  const SharedServices shared{.config = config_,
+                              .stop_signal = stop_signal_,
+                              .data_directory = *data_directory_,
+                              .network = *network_,
+                              .clock = clock_,
+                              .session_service = session_service_,
+                              .shard_owners = shard_owners_,
+                              .catalog_cache = catalog::create_node_cache({}),
+                              .client_tls_context = client_tls_context_.get(),
+                              // Clients must not exhaust the descriptors that storage and peers need.
+                              .max_client_count = raise_descriptor_limit() / 2 / loops.size()};
+  for (net::EventLoop* loop : loops) {
+    services_.push_back(std::make_unique<LoopServices>(shared, *loop, services_.size(), record));
+    shard_owners_.push_back({.loop = loop, .client = services_.back()->shard_host.get()});
+  }
+}
+
+void NodeRuntime::create_cluster_services(const cluster::ClusterRecord& record) {
+  const auto make_file_writer = [this](const char* name) {
+    return [this, name](std::string contents, Task on_durable) {
+      data_directory_->write_state_file_async(name, std::move(contents), 0, std::move(on_durable));
+    };
+  };
+  membership_ = std::make_unique<cluster::Membership>(
+      cluster::MembershipEnvironment{
+          .node_id = config_.node_id,
+          .scheduler = *loops_.front(),
+          .transport = network_->get_transport(0),
+          .persist_record = make_file_writer(cluster::kRecordFileName),
+          .on_change = [this] { handle_membership_change(); },
+          .on_unsupported_format = [this](const absl::Status& failure) { stop_signal_.report_failure(failure); }},
+      record);
+  clock_synchronizer_ = cluster::ClockSynchronizer::start_synchronizer(
+      {.node_id = config_.node_id,
+       .time_server_ids = cluster::get_time_server_ids(record),
+       .scheduler = *loops_.front(),
+       .transport = network_->get_transport(0),
+       .clock = clock_,
+       .stored_ceiling = data_directory_->read_state_file(cluster::kCeilingFileName).value_or(""),
+       .persist_ceiling = make_file_writer(cluster::kCeilingFileName)});
+}
+
+absl::Status NodeRuntime::start_admin_server() {
+  NodeHandles handles{.config = config_,
+                      .data_directory = *data_directory_,
+                      .clock = clock_,
+                      .clock_synchronizer = *clock_synchronizer_,
+                      .membership = *membership_,
+                      .is_accepting_clients = [this] { return is_accepting_clients_.load(); }};
+  for (size_t index = 0; index < services_.size(); ++index) {
+    LoopServices& services = *services_[index];
+    handles.loops.push_back({.loop = services.loop,
+                             .shard_host = *services.shard_host,
+                             .router = services.router,
+                             .store = data_directory_->get_replica_store(index),
+                             .catalog = services.catalog_host->get_catalog()});
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(admin_server_, AdminServer::start_server(std::move(handles)));
+  return absl::OkStatus();
+}
+
+void NodeRuntime::start_services() {
+  loops_.front()->run_task_and_wait([this] {
+    network_->start_accepting(std::move(peer_socket_));
+    membership_->start_gossip();
+  });
+  run_on_all_loops(
+      [this](LoopServices& services) { services.shard_host->start_recovery([this] { ++recovered_loop_count_; }); });
+}
+
+bool NodeRuntime::is_clock_ready() {
+  bool is_ready = false;
+  loops_.front()->run_task_and_wait([&] { is_ready = clock_synchronizer_->is_ready(); });
+  return is_ready;
+}
+
+absl::Status NodeRuntime::start_accepting_clients() {
+  TIDEMARK_ASSIGN_OR_RETURN(net::FileDescriptor socket,
+                            net::open_listening_socket(make_socket_address(config_.cql_address)));
+  loops_.front()->run_task_and_wait([&] {
+    client_listener_ =
+        std::make_unique<net::Listener>(*loops_.front(), std::move(socket),
+                                        [this](net::FileDescriptor client) { distribute_client(std::move(client)); });
+  });
+  is_accepting_clients_ = true;
+  return absl::OkStatus();
+}
+
+void NodeRuntime::stop_accepting_clients() {
+  is_accepting_clients_ = false;
+  loops_.front()->run_task_and_wait([this] { client_listener_.reset(); });
+}
+
+void NodeRuntime::distribute_client(net::FileDescriptor socket) {
+  LoopServices& services = *services_[next_client_loop_index_++ % services_.size()];
+  services.loop.post_task(
+      [&services, socket = std::move(socket)]() mutable { services.clients.add_connection(std::move(socket)); });
+}
+
+bool NodeRuntime::check_all_loops(const std::function<bool(LoopServices&)>& predicate) {
+  bool holds = true;
+  run_on_all_loops([&](LoopServices& services) { holds = holds && predicate(services); });
+  return holds;
+}
+
+void NodeRuntime::run_on_all_loops(const std::function<void(LoopServices&)>& action) {
+  for (const auto& services : services_) services->loop.run_task_and_wait([&] { action(*services); });
+}
+
+void NodeRuntime::handle_message(const net::IncomingMessage& message) {
+  LoopServices& services = *services_[message.loop_index];
+  switch (message.protocol) {
+    case Protocol::kReplication:
+      services.shard_host->handle_message(message.sender_id, message.shard_id, message.payload);
+      break;
+    case Protocol::kCatalog:
+      services.catalog_host->handle_message(message.payload);
+      break;
+    case Protocol::kClock:
+      if (message.loop_index == 0) clock_synchronizer_->handle_message(message.sender_id, message.payload);
+      break;
+    case Protocol::kGossip:
+      if (message.loop_index == 0) membership_->handle_message(message.sender_id, message.payload);
+      break;
+    default:  // Of a later release.
+      break;
+  }
+}
+
+void NodeRuntime::handle_membership_change() {
+  const cluster::ClusterRecord& record = membership_->get_record();
+  network_->get_directory().set_addresses(make_peer_addresses(record));
+  if (!data_directory_->get_format_gate().is_active(record.active_format())) {
+    format_activator_.post_task([this, format = record.active_format()] {
+      const absl::Status status = data_directory_->activate_format(format);
+      if (!status.ok()) stop_signal_.report_failure(status);
+    });
+  }
+  const std::shared_ptr<const cql::Topology> topology =
+      make_topology(record, config_.node_id, [this](NodeId node_id) { return membership_->is_live(node_id); });
+  for (const auto& services : services_) {
+    services->loop.post_task([&host = services->session_host, topology] { host.update_topology(topology); });
+  }
+}
+
+}  // namespace tidemark::server

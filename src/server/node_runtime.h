@@ -1,0 +1,81 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "cluster/clock_synchronizer.h"
+#include "cluster/membership.h"
+#include "net/listener.h"
+#include "net/worker_pool.h"
+#include "server/admin/admin_server.h"
+#include "server/loop_services.h"
+
+namespace tidemark::server {
+
+// Owns and connects the parts of a running node. The public methods are called on the main thread, and block.
+//
+// A node is never shut down in place: once start_services has been called, it ends with its process, which recovery
+// treats as a crash. So no part has to cancel its requests in progress.
+class NodeRuntime {
+ public:
+  // Opens the data directory and the listeners, and starts the threads. The arguments must outlive the result.
+  static absl::StatusOr<std::unique_ptr<NodeRuntime>> open_runtime(const Config& config, StopSignal& stop_signal);
+  ~NodeRuntime();
+
+  // Starts log replay, gossip and the peer listener.
+  void start_services();
+
+  [[nodiscard]] bool is_log_replayed() const { return recovered_loop_count_ == loops_.size(); }
+  [[nodiscard]] bool is_clock_ready();
+
+  absl::Status start_accepting_clients();
+  void stop_accepting_clients();
+
+  // Whether `predicate` holds for every loop, on which it is evaluated.
+  bool check_all_loops(const std::function<bool(LoopServices&)>& predicate);
+  void run_on_all_loops(const std::function<void(LoopServices&)>& action);
+
+  [[nodiscard]] lifecycle::DataDirectory& get_data_directory() { return *data_directory_; }
+
+ private:
+  NodeRuntime(const Config& config, StopSignal& stop_signal);
+
+  absl::Status load_tls_contexts();
+  absl::Status open_data_directory();
+  void create_loop_services(const cluster::ClusterRecord& record);
+  void create_cluster_services(const cluster::ClusterRecord& record);
+  absl::Status start_admin_server();
+
+  void handle_message(const net::IncomingMessage& message);
+  // Called on the first loop.
+  void handle_membership_change();
+  void distribute_client(net::FileDescriptor socket);
+
+  const Config& config_;
+  StopSignal& stop_signal_;
+  std::unique_ptr<net::TlsContext> client_tls_context_;
+  std::unique_ptr<net::TlsContext> peer_tls_context_;
+  std::vector<std::unique_ptr<net::EventLoop>> loops_;
+  std::unique_ptr<lifecycle::DataDirectory> data_directory_;
+  net::WorkerPool format_activator_{"format", 1};
+  net::FileDescriptor peer_socket_;  // Until start_services.
+  std::unique_ptr<net::PeerNetwork> network_;
+  cluster::VersionClock clock_;
+  cql::SessionService session_service_;
+  std::vector<ShardOwner> shard_owners_;
+  std::vector<std::unique_ptr<LoopServices>> services_;
+  std::atomic<size_t> recovered_loop_count_ = 0;
+  std::atomic<bool> is_accepting_clients_ = false;
+
+  // Used on the first loop.
+  std::unique_ptr<cluster::Membership> membership_;
+  std::unique_ptr<cluster::ClockSynchronizer> clock_synchronizer_;
+  std::unique_ptr<net::Listener> client_listener_;
+  size_t next_client_loop_index_ = 0;
+
+  std::unique_ptr<AdminServer> admin_server_;
+};
+
+}  // namespace tidemark::server

@@ -1,0 +1,73 @@
+#include "server/process_control.h"
+
+#include <pthread.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <fstream>
+#include <string>
+#include <vector>
+
+#include "base/check.h"
+
+namespace tidemark::server {
+namespace {
+
+// Only wakes the main thread.
+constexpr int kFailureSignal = SIGUSR2;
+
+}  // namespace
+
+StopSignal::StopSignal() {
+  ::sigemptyset(&signals_);
+  for (const int signal : {SIGTERM, SIGINT, kFailureSignal}) ::sigaddset(&signals_, signal);
+  ::pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  // After restart_process the kernel names the process "exe".
+  ::prctl(PR_SET_NAME, program_invocation_short_name);
+}
+
+void StopSignal::report_failure(const absl::Status& failure) {
+  const std::lock_guard lock(mutex_);
+  failure_.Update(failure);
+  ::kill(::getpid(), kFailureSignal);
+}
+
+absl::Status StopSignal::get_failure() {
+  const std::lock_guard lock(mutex_);
+  return failure_;
+}
+
+std::optional<absl::Status> StopSignal::wait_for_stop(Duration timeout) {
+  if (absl::Status failure = get_failure(); !failure.ok()) return failure;
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);
+  const timespec duration{seconds.count(), (timeout - seconds).count()};
+  const int signal = ::sigtimedwait(&signals_, nullptr, &duration);
+  absl::Status failure = get_failure();
+  if (failure.ok() && signal != SIGTERM && signal != SIGINT) return std::nullopt;
+  return failure;
+}
+
+size_t raise_descriptor_limit() {
+  rlimit limit{};
+  TIDEMARK_CHECK(::getrlimit(RLIMIT_NOFILE, &limit) == 0, "getrlimit failed: errno={}", errno);
+  const rlimit raised_limit{.rlim_cur = limit.rlim_max, .rlim_max = limit.rlim_max};
+  return ::setrlimit(RLIMIT_NOFILE, &raised_limit) == 0 ? raised_limit.rlim_cur : limit.rlim_cur;
+}
+
+absl::Status restart_process() {
+  std::vector<std::string> arguments;
+  std::ifstream command_line("/proc/self/cmdline");
+  for (std::string argument; std::getline(command_line, argument, '\0');) arguments.push_back(argument);
+  std::vector<char*> pointers(arguments.size() + 1, nullptr);
+  for (size_t index = 0; index < arguments.size(); ++index) pointers[index] = arguments[index].data();
+  // Libraries open descriptors without O_CLOEXEC, which would keep ports and locks.
+  if (::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC) == 0) {
+    // The running binary, even if an upgrade has replaced the file at its path.
+    ::execv("/proc/self/exe", pointers.data());
+  }
+  return absl::ErrnoToStatus(errno, "cannot restart the process");
+}
+
+}  // namespace tidemark::server

@@ -1,0 +1,61 @@
+#include "server/shard_router.h"
+
+#include <memory>
+#include <optional>
+
+namespace tidemark::server {
+
+using replication::ShardClient;
+
+template <typename Result, typename Starter>
+void ShardRouter::route_request(ShardId shard_id, Callback<Result> on_done, Starter start_request) {
+  const ShardOwner& owner = owners_[to_underlying(shard_id) % owners_.size()];
+  if (owner.loop == &loop_) {
+    start_request(*owner.client, std::move(on_done));
+    return;
+  }
+  // The only allocation: each lambda below holds just this pointer, which a Callback stores inline.
+  struct Request {
+    net::EventLoop& origin;
+    ShardOwner owner;
+    Starter start_request;
+    Callback<Result> on_done;
+    std::optional<Result> result;
+  };
+  std::unique_ptr<Request> request(new Request{loop_, owner, std::move(start_request), std::move(on_done)});
+  loop_.send_task(*owner.loop, [request = std::move(request)]() mutable {
+    Request& started = *request;
+    started.start_request(*started.owner.client, [request = std::move(request)](Result result) mutable {
+      Request& finished = *request;
+      finished.result = std::move(result);
+      finished.owner.loop->send_task(finished.origin,
+                                     [request = std::move(request)] { request->on_done(*std::move(request->result)); });
+    });
+  });
+}
+
+void ShardRouter::write_mutation(ShardId shard_id, replication::WriteRequest request,
+                                 Callback<replication::WriteResult> on_done) {
+  route_request(shard_id, std::move(on_done),
+                [shard_id, request = std::move(request)](ShardClient& client, auto on_result) mutable {
+                  client.write_mutation(shard_id, std::move(request), std::move(on_result));
+                });
+}
+
+void ShardRouter::read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
+                            Callback<replication::ReadResult> on_done) {
+  route_request(shard_id, std::move(on_done),
+                [shard_id, level, request = std::move(request)](ShardClient& client, auto on_result) mutable {
+                  client.read_rows(shard_id, level, std::move(request), std::move(on_result));
+                });
+}
+
+void ShardRouter::call_replica(ShardId shard_id, replication::CallRequest request,
+                               Callback<absl::StatusOr<replication::CallReply>> on_done) {
+  route_request(shard_id, std::move(on_done),
+                [shard_id, request = std::move(request)](ShardClient& client, auto on_result) mutable {
+                  client.call_replica(shard_id, std::move(request), std::move(on_result));
+                });
+}
+
+}  // namespace tidemark::server
