@@ -19,7 +19,8 @@ enum class FlushUrgency : uint8_t {
 
 struct SnapshotChunk {
   std::string data;
-  std::string next_cursor;  // Empty after the last chunk.
+  std::string next_cursor;             // Empty after the last chunk.
+  bool is_past_system_stores = false;  // No later chunk holds a record of a system store.
 };
 
 // One event loop's handle on the node's data. Mutations, read requests and read results are opaque here; `model`
