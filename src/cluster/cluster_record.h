@@ -27,7 +27,7 @@ absl::StatusOr<ClusterRecord> create_founding_record(std::string cluster_name,
 // and one replica of every shard in each region. The functions below require a valid record.
 absl::Status validate_record(const ClusterRecord& record);
 
-// Parses and validates the result of ClusterRecord::SerializeAsString.
+// Parses the result of ClusterRecord::SerializeAsString. Fails as check_active_format and validate_record do.
 absl::StatusOr<ClusterRecord> decode_record(std::string_view bytes);
 
 // Returns FailedPrecondition, naming the release that is needed, unless this binary supports the active format.

@@ -4,9 +4,9 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/scheduler.h"
 #include "base/transport.h"
@@ -30,9 +30,11 @@ struct MembershipEnvironment {
   std::function<void(const absl::Status&)> on_unsupported_format;
 };
 
-// Spreads the cluster record and the members' liveness by gossip: each round, one exchange with a random member of this
-// region and sometimes one with another region. Performs no I/O except through the environment. Not thread-safe, and
-// must outlive the scheduler's last task. Liveness is advisory: it informs drivers and operators, and no quorum.
+// Spreads the cluster record and the members' liveness. Each second, a node probes at most three fixed neighbors. The
+// messages name the members that the sender finds silent, and a receiver that disagrees probes those itself, so a
+// member is down only by this node's own observation. Liveness is advisory: it informs drivers, and no quorum.
+//
+// Performs no I/O except through the environment. Not thread-safe, and must outlive the scheduler's last task.
 class Membership {
  public:
   // `record` is valid, durable and lists environment.node_id.
@@ -49,29 +51,25 @@ class Membership {
   // The reference is valid until the next on_change.
   [[nodiscard]] const ClusterRecord& get_record() const { return record_; }
 
-  // False once no member has heard from `node_id` for several rounds. Members count as live at start-up.
+  // False once `node_id` has left several consecutive probes unanswered. Members count as live at start-up.
   [[nodiscard]] bool is_live(NodeId node_id) const;
 
  private:
-  struct Liveness {
-    MonotonicTime last_heard_time;
-    bool was_heard = false;  // False: last_heard_time is when this node learned of the member, and is not gossiped.
-    bool is_live = true;
+  struct Suspicion {
+    int unanswered_probe_count = 0;
+    bool is_down = false;
   };
 
-  void index_members();
   void run_round();
+  [[nodiscard]] std::set<NodeId> select_neighbors() const;
   void send_gossip(NodeId node_id, bool is_reply, bool includes_record);
-  void record_contact(NodeId node_id, MonotonicTime time);
-  void update_liveness();
+  void compare_silent_members(const GossipMessage& gossip);
 
   MembershipEnvironment environment_;
   ClusterRecord record_;
-  uint64_t adopted_revision_ = 0;  // Above record_.revision() while a newer record is being persisted.
-  std::map<NodeId, Liveness> liveness_;
-  std::vector<NodeId> local_peer_ids_;
-  std::vector<NodeId> remote_peer_ids_;
-  MonotonicTime last_round_time_;
+  uint64_t adopted_revision_ = 0;           // Above record_.revision() while a newer record is being persisted.
+  std::map<NodeId, Suspicion> suspicions_;  // The members that have not answered since their last probe.
+  std::set<NodeId> disputed_ids_;           // To be probed in the next round.
 };
 
 }  // namespace tidemark::cluster

@@ -66,19 +66,17 @@ class VersionClock {
   void revoke_bounds();
 
  private:
-  struct Snapshot {
-    ClockBounds bounds;
-    ClockMicros reading_floor = 0;
-  };
-  static constexpr size_t kSnapshotWordCount = sizeof(Snapshot) / sizeof(uint64_t);
-
-  [[nodiscard]] Snapshot load_snapshot() const;
-  void store_snapshot(const Snapshot& snapshot);
+  void store_bounds(const ClockBounds& bounds);
+  void advance_reading(const ClockBounds& bounds);
 
   const std::function<MonotonicTime()> read_hardware_time_;
-  // A sequence lock around snapshot_words_: odd during a store.
+  // A sequence lock around bounds_words_: odd during a store.
   std::atomic<uint64_t> sequence_ = 0;
-  std::array<std::atomic<uint64_t>, kSnapshotWordCount> snapshot_words_{};
+  std::array<std::atomic<uint64_t>, sizeof(ClockBounds) / sizeof(uint64_t)> bounds_words_{};
+  // read_clock adds the offset to the slowed hardware clock, and returns nullopt below the floor.
+  std::atomic<int64_t> reading_offset_ = 0;
+  std::atomic<ClockMicros> reading_floor_ = UINT64_MAX;
+  bool has_started_reading_ = false;  // Used by the synchronizer's thread only.
   std::atomic<bool> is_contradicted_ = false;
 };
 

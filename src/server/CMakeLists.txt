@@ -1,1 +1,3 @@
-tidemark_add_module(server tidemark_lifecycle tidemark_net tidemark_cluster tidemark_cql)
+find_package(tomlplusplus REQUIRED)
+tidemark_add_module(server tidemark_lifecycle tidemark_net tidemark_cluster tidemark_cql tomlplusplus::tomlplusplus
+                    OpenSSL::SSL prometheus-cpp-core)

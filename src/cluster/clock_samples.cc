@@ -1,0 +1,85 @@
+#include "cluster/clock_samples.h"
+
+#include <algorithm>
+
+namespace tidemark::cluster {
+namespace {
+
+MonotonicTime get_origin_time(const ClockReply& reply) {
+  return MonotonicTime(Duration(static_cast<int64_t>(reply.request().origin_time())));
+}
+
+// Bounds a clock that read `micros`, rounded down, while `reply` was written. The reply arrived at `arrival_time`.
+ClockBounds make_sample(const ClockReply& reply, ClockMicros micros, MonotonicTime arrival_time) {
+  const MonotonicTime origin_time = get_origin_time(reply);
+  const ClockBounds at_origin{.anchor_time = origin_time, .latest = micros + 1};
+  const std::chrono::microseconds lease(std::min<uint64_t>(reply.lease_micros(), INT32_MAX));
+  return {arrival_time, origin_time + lease, micros, at_origin.get_latest(arrival_time)};
+}
+
+ClockBounds move_anchor(const ClockBounds& bounds, MonotonicTime now) {
+  return {now, bounds.expiry_time, bounds.get_earliest(now), bounds.get_latest(now)};
+}
+
+}  // namespace
+
+void ClockSamples::add_reply(const ClockReply& reply, MonotonicTime now) {
+  if (get_origin_time(reply) >= get_origin_time(last_reply_)) {
+    last_reply_ = reply;
+    last_reply_time_ = now;
+  }
+  std::erase_if(samples_, [now](const ClockBounds& sample) { return sample.expiry_time <= now; });
+  ClockBounds sample = make_sample(reply, reply.time_micros(), now);
+  if (sample.expiry_time <= now) return;
+  sample.latest += reply.step_micros();
+  // Disjoint samples mean that one of the two hardware clocks has stopped for a while. The newer one is right.
+  const std::optional<ClockBounds> known = get_bounds(now, Duration::zero());
+  if (known && (sample.earliest > known->latest || sample.latest < known->earliest)) samples_.clear();
+  samples_.push_back(sample);
+}
+
+std::optional<ClockBounds> ClockSamples::get_bounds(MonotonicTime now, Duration min_lease) const {
+  std::optional<ClockBounds> result;
+  for (const ClockBounds& sample : samples_) {
+    if (sample.expiry_time <= now + min_lease) continue;
+    const ClockBounds current = move_anchor(sample, now);
+    if (!result) result = current;
+    result->expiry_time = std::min(result->expiry_time, current.expiry_time);
+    result->earliest = std::max(result->earliest, current.earliest);
+    result->latest = std::min(result->latest, current.latest);
+  }
+  return result;
+}
+
+std::optional<ServerObservation> ClockSamples::get_observation(MonotonicTime now) const {
+  if (!last_reply_.has_request() || get_origin_time(last_reply_) + kClockLease <= now) return std::nullopt;
+  ServerObservation observation{
+      .wall_time = move_anchor(make_sample(last_reply_, last_reply_.wall_micros(), last_reply_time_), now),
+      .ceiling = last_reply_.ceiling_micros(),
+      .boot_nonce = last_reply_.boot_nonce(),
+      .is_founder = last_reply_.is_founder()};
+  if (last_reply_.time_micros() != 0) {
+    observation.time =
+        get_bounds(now, Duration::zero())
+            .value_or(move_anchor(make_sample(last_reply_, last_reply_.time_micros(), last_reply_time_), now));
+  }
+  return observation;
+}
+
+ClockBounds combine_bounds(const std::vector<ClockBounds>& bounds, size_t quorum_size) {
+  ClockBounds result = bounds.front();
+  std::vector<ClockMicros> earliest_values;
+  std::vector<ClockMicros> latest_values;
+  for (const ClockBounds& element : bounds) {
+    result.expiry_time = std::min(result.expiry_time, element.expiry_time);
+    earliest_values.push_back(element.earliest);
+    latest_values.push_back(element.latest);
+  }
+  std::sort(earliest_values.begin(), earliest_values.end(), std::greater<>());
+  std::sort(latest_values.begin(), latest_values.end());
+  result.earliest = earliest_values[quorum_size - 1];
+  result.latest = latest_values[quorum_size - 1];
+  return result;
+}
+
+}  // namespace tidemark::cluster

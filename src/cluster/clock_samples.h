@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "cluster/cluster.pb.h"
+#include "cluster/version_clock.h"
+
+namespace tidemark::cluster {
+
+// The longest time for which a time server's reply bounds its clock.
+inline constexpr Duration kClockLease = std::chrono::seconds(2);
+
+// A recent reply of a time server, extrapolated to the present.
+struct ServerObservation {
+  std::optional<ClockBounds> time;  // Absent while the server is starting.
+  ClockBounds wall_time;
+  ClockMicros ceiling = 0;
+  uint64_t boot_nonce = 0;
+  bool is_founder = false;
+};
+
+// What this node knows of one time server's clock. A reply was written between the sending of the request and its own
+// arrival, so the bounds hold however the round trip divides between the two directions.
+class ClockSamples {
+ public:
+  // `reply.request().origin_time()` is the hardware time of the request, in nanoseconds.
+  void add_reply(const ClockReply& reply, MonotonicTime now);
+
+  void clear_samples() { samples_.clear(); }
+
+  // Intersects the samples whose lease lasts beyond now + `min_lease`. The result is anchored at `now`.
+  [[nodiscard]] std::optional<ClockBounds> get_bounds(MonotonicTime now, Duration min_lease) const;
+
+  // Returns nullopt if no request of the last kClockLease was answered.
+  [[nodiscard]] std::optional<ServerObservation> get_observation(MonotonicTime now) const;
+
+ private:
+  std::deque<ClockBounds> samples_;
+  ClockReply last_reply_;
+  MonotonicTime last_reply_time_;
+};
+
+// Returns the highest value that `quorum_size` of the clocks have certainly reached as `earliest`, and the lowest value
+// that as many have certainly not passed as `latest`. Requires at least `quorum_size` bounds with one anchor time.
+ClockBounds combine_bounds(const std::vector<ClockBounds>& bounds, size_t quorum_size);
+
+}  // namespace tidemark::cluster

@@ -1,0 +1,124 @@
+#include "cluster/membership.h"
+
+#include <algorithm>
+#include <array>
+
+#include "base/check.h"
+
+namespace tidemark::cluster {
+namespace {
+
+constexpr Duration kRoundInterval = std::chrono::seconds(1);
+// Counting probes instead of time keeps a node that was paused from declaring the others down.
+constexpr int kProbeCountUntilDown = 5;
+// Distances in the ring of members. They keep the diameter of a 300-node cluster near 10 hops.
+constexpr std::array<int, 3> kNeighborDistances = {1, 8, 47};
+
+}  // namespace
+
+Membership::Membership(MembershipEnvironment environment, ClusterRecord record)
+    : environment_(std::move(environment)), record_(std::move(record)), adopted_revision_(record_.revision()) {
+  TIDEMARK_CHECK(find_member(record_, environment_.node_id) != nullptr, "node_id={} is not a member",
+                 to_underlying(environment_.node_id));
+}
+
+void Membership::start_gossip() { run_round(); }
+
+bool Membership::is_live(NodeId node_id) const {
+  const auto found = suspicions_.find(node_id);
+  return found == suspicions_.end() || !found->second.is_down;
+}
+
+std::set<NodeId> Membership::select_neighbors() const {
+  const auto& members = record_.members();
+  const auto own_member = std::find_if(members.begin(), members.end(), [this](const Member& member) {
+    return NodeId{member.node_id()} == environment_.node_id;
+  });
+  const auto own_index = static_cast<int>(own_member - members.begin());
+  const auto get_id = [&](int distance) { return NodeId{members[(own_index + distance) % members.size()].node_id()}; };
+
+  std::set<NodeId> neighbor_ids;
+  for (const int distance : kNeighborDistances) neighbor_ids.insert(get_id(distance));
+  // The first live successor, so that a member whose other observers are all down is still probed.
+  int distance = 1;
+  while (distance < members.size() && !is_live(get_id(distance))) ++distance;
+  neighbor_ids.insert(get_id(distance));
+  neighbor_ids.erase(environment_.node_id);
+  return neighbor_ids;
+}
+
+void Membership::run_round() {
+  environment_.scheduler.schedule_task(kRoundInterval, [this] { run_round(); });
+  std::set<NodeId> target_ids = select_neighbors();
+  target_ids.merge(std::exchange(disputed_ids_, {}));
+  bool has_changed = false;
+  for (auto& [node_id, suspicion] : suspicions_) {
+    if (suspicion.is_down) continue;
+    suspicion.is_down = suspicion.unanswered_probe_count >= kProbeCountUntilDown;
+    has_changed |= suspicion.is_down;
+    target_ids.insert(node_id);
+  }
+  for (const NodeId node_id : target_ids) {
+    if (is_live(node_id)) ++suspicions_[node_id].unanswered_probe_count;
+  }
+  for (const NodeId node_id : target_ids) send_gossip(node_id, /*is_reply=*/false, /*includes_record=*/false);
+  if (has_changed) environment_.on_change();
+}
+
+void Membership::send_gossip(NodeId node_id, bool is_reply, bool includes_record) {
+  GossipMessage gossip;
+  gossip.set_cluster_id(record_.cluster_id());
+  gossip.set_record_revision(adopted_revision_);
+  gossip.set_is_reply(is_reply);
+  if (includes_record) *gossip.mutable_record() = record_;
+  for (const auto& [silent_id, suspicion] : suspicions_) {
+    // The first probe may still be in flight.
+    if (suspicion.unanswered_probe_count > 1) gossip.add_silent_node_ids(to_underlying(silent_id));
+  }
+  environment_.transport.send_message({.node_id = node_id, .protocol = Protocol::kGossip}, gossip.SerializeAsString());
+}
+
+void Membership::handle_message(NodeId sender_id, std::string_view message) {
+  GossipMessage gossip;
+  if (!gossip.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
+  if (gossip.cluster_id() != record_.cluster_id()) return;
+
+  const bool was_down = !is_live(sender_id);
+  suspicions_.erase(sender_id);
+  compare_silent_members(gossip);
+  if (gossip.has_record()) adopt_record(std::move(*gossip.mutable_record()));
+  const bool is_sender_behind = gossip.record_revision() < record_.revision();
+  if (!gossip.is_reply() || is_sender_behind) send_gossip(sender_id, /*is_reply=*/true, is_sender_behind);
+  if (was_down) environment_.on_change();
+}
+
+void Membership::compare_silent_members(const GossipMessage& gossip) {
+  std::set<NodeId> silent_ids;
+  for (const uint32_t node_id : gossip.silent_node_ids()) silent_ids.insert(NodeId{node_id});
+  for (const NodeId node_id : silent_ids) {
+    if (node_id != environment_.node_id && is_live(node_id) && find_member(record_, node_id) != nullptr) {
+      disputed_ids_.insert(node_id);
+    }
+  }
+  for (const auto& [node_id, suspicion] : suspicions_) {
+    if (suspicion.is_down && !silent_ids.contains(node_id)) disputed_ids_.insert(node_id);
+  }
+}
+
+void Membership::adopt_record(ClusterRecord record) {
+  if (record.cluster_id() != record_.cluster_id() || record.revision() <= adopted_revision_) return;
+  if (const absl::Status status = check_active_format(record); !status.ok()) {
+    environment_.on_unsupported_format(status);
+    return;
+  }
+  if (!validate_record(record).ok()) return;
+  adopted_revision_ = record.revision();
+  std::string bytes = record.SerializeAsString();
+  environment_.persist_record(std::move(bytes), [this, record = std::move(record)]() mutable {
+    record_ = std::move(record);
+    environment_.on_change();
+    for (const NodeId node_id : select_neighbors()) send_gossip(node_id, /*is_reply=*/false, /*includes_record=*/false);
+  });
+}
+
+}  // namespace tidemark::cluster

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cluster/clock_samples.h"
+#include "cluster/clock_synchronizer.h"
+
+namespace tidemark::cluster {
+
+// One of the clocks whose median is the cluster time. Not thread-safe.
+//
+// Invariants, on which P6 rests. Agreement between the servers is not among them; it only keeps the waits short.
+// - During the lease of a reply, the clock advances at the hardware rate within kMaxRateErrorPpm, plus at most the step
+//   that the reply announced, and stays below the durable ceiling.
+// - A boot grants its first lease after those of the previous boot have expired, and above the previous ceiling.
+class TimeServer {
+ public:
+  // `environment` must outlive the server. `boot_nonce` is random.
+  TimeServer(ClockEnvironment& environment, uint64_t boot_nonce);
+
+  ClockReply answer_request(const ClockRequest& request, MonotonicTime now);
+
+  // Starts or steers the clock, and renews the ceiling. `peers` are the other time servers that answered recently.
+  void update_clock(const std::vector<ServerObservation>& peers, MonotonicTime now);
+
+  [[nodiscard]] bool is_serving(MonotonicTime now) const { return get_lease_micros(now) > 0; }
+
+ private:
+  [[nodiscard]] ClockMicros get_time(MonotonicTime now) const;
+  [[nodiscard]] int64_t get_nanos(MonotonicTime now) const;
+  [[nodiscard]] uint64_t get_lease_micros(MonotonicTime now) const;
+  [[nodiscard]] bool can_start(const std::vector<ServerObservation>& peers, MonotonicTime now) const;
+  void start_clock(const std::vector<ServerObservation>& peers, MonotonicTime now);
+  void steer_clock(const std::vector<ServerObservation>& peers, MonotonicTime now);
+  void renew_ceiling(MonotonicTime now);
+
+  ClockEnvironment& environment_;
+  const uint64_t boot_nonce_;
+  const MonotonicTime boot_time_;
+  ClockMicros ceiling_ = 0;  // Durable. Zero if this disk has never served time.
+  bool is_persisting_ = false;
+  ClockMicros floor_ = 0;  // No lease is granted below it.
+  std::set<uint64_t> founder_nonces_;
+
+  // The clock read anchor_nanos_ at anchor_time_. Zero until it has started.
+  int64_t anchor_nanos_ = 0;
+  MonotonicTime anchor_time_;
+  int64_t slew_ppm_ = 0;
+  uint64_t step_micros_ = 0;  // Announced, and applied at step_time_.
+  MonotonicTime step_time_;
+};
+
+}  // namespace tidemark::cluster

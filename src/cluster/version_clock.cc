@@ -1,0 +1,151 @@
+#include "cluster/version_clock.h"
+
+#include <algorithm>
+#include <bit>
+#include <ctime>
+
+#include "base/check.h"
+#include "cluster/cluster_record.h"
+
+namespace tidemark::cluster {
+namespace {
+
+constexpr int64_t kRateErrorDivisor = 1'000'000 / kMaxRateErrorPpm;
+constexpr size_t kLoopIndexBits = 10;
+
+// The least by which a time server's clock advances during `elapsed` of hardware time.
+int64_t get_min_advance_micros(Duration elapsed) {
+  return (elapsed.count() - elapsed.count() / kRateErrorDivisor) / 1000;
+}
+
+// The most by which it advances.
+int64_t get_max_advance_micros(Duration elapsed) {
+  return (elapsed.count() + elapsed.count() / kRateErrorDivisor + 999) / 1000;
+}
+
+Duration read_system_clock(clockid_t clock_id) {
+  timespec time{};
+  clock_gettime(clock_id, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
+
+MonotonicTime read_hardware_clock() { return MonotonicTime(read_system_clock(CLOCK_MONOTONIC_RAW)); }
+
+ClockMicros read_wall_clock() { return read_system_clock(CLOCK_REALTIME).count() / 1000; }
+
+ClockMicros ClockBounds::get_earliest(MonotonicTime now) const {
+  return earliest + get_min_advance_micros(now - anchor_time);
+}
+
+ClockMicros ClockBounds::get_latest(MonotonicTime now) const {
+  return latest + get_max_advance_micros(now - anchor_time);
+}
+
+std::optional<ClockMicros> VersionClock::read_clock() const {
+  const int64_t offset = reading_offset_.load(std::memory_order_acquire);
+  const ClockMicros reading = offset + get_min_advance_micros(get_hardware_time().time_since_epoch());
+  if (offset == 0 || reading < reading_floor_.load(std::memory_order_relaxed)) return std::nullopt;
+  return reading;
+}
+
+std::optional<Duration> VersionClock::get_uncertainty() const {
+  const ClockBounds bounds = get_bounds();
+  const MonotonicTime now = get_hardware_time();
+  if (now >= bounds.expiry_time || is_contradicted()) return std::nullopt;
+  return std::chrono::microseconds(bounds.get_latest(now) - bounds.get_earliest(now));
+}
+
+ClockBounds VersionClock::get_bounds() const {
+  std::array<uint64_t, std::tuple_size_v<decltype(bounds_words_)>> words{};
+  while (true) {
+    const uint64_t sequence = sequence_.load(std::memory_order_acquire);
+    for (size_t index = 0; index < words.size(); ++index) {
+      words[index] = bounds_words_[index].load(std::memory_order_acquire);
+    }
+    if (sequence % 2 == 0 && sequence == sequence_.load(std::memory_order_relaxed)) {
+      return std::bit_cast<ClockBounds>(words);
+    }
+  }
+}
+
+void VersionClock::store_bounds(const ClockBounds& bounds) {
+  const auto words = std::bit_cast<std::array<uint64_t, std::tuple_size_v<decltype(bounds_words_)>>>(bounds);
+  sequence_.fetch_add(1, std::memory_order_relaxed);
+  for (size_t index = 0; index < words.size(); ++index) {
+    bounds_words_[index].store(words[index], std::memory_order_release);
+  }
+  sequence_.fetch_add(1, std::memory_order_release);
+}
+
+void VersionClock::publish_bounds(const ClockBounds& bounds) {
+  store_bounds(bounds);
+  advance_reading(bounds);
+}
+
+void VersionClock::advance_reading(const ClockBounds& bounds) {
+  const int64_t slowed_micros = get_min_advance_micros(bounds.anchor_time.time_since_epoch());
+  // One microsecond covers the rounding of the slowed clock.
+  const int64_t offset = static_cast<int64_t>(bounds.earliest) - slowed_micros - 1;
+  const int64_t previous_offset = reading_offset_.load(std::memory_order_relaxed);
+  if (!has_started_reading_) {
+    // Any upper bound of this boot exceeds every reading of the previous boot.
+    reading_floor_.store(std::min(reading_floor_.load(std::memory_order_relaxed), bounds.latest));
+    reading_offset_.store(previous_offset == 0 ? offset : std::max(offset, previous_offset));
+    has_started_reading_ = bounds.earliest > reading_floor_.load(std::memory_order_relaxed);
+  } else if (const ClockMicros reading = previous_offset + slowed_micros; reading > bounds.latest) {
+    // The reading ran ahead while the cluster time stood still. Withhold it until the cluster time has caught up.
+    constexpr ClockMicros kConcurrentReaderMarginMicros = 1000;
+    reading_floor_.store(reading + kConcurrentReaderMarginMicros);
+    reading_offset_.store(offset);
+  } else {
+    reading_offset_.store(std::max(offset, previous_offset));
+  }
+}
+
+void VersionClock::revoke_bounds() {
+  ClockBounds bounds = get_bounds();
+  bounds.expiry_time = bounds.anchor_time;
+  store_bounds(bounds);
+  is_contradicted_.store(false);
+}
+
+VersionAssigner::VersionAssigner(VersionClock& clock, NodeId node_id, uint32_t boot_id, size_t loop_index)
+    : clock_(clock) {
+  TIDEMARK_CHECK(to_underlying(node_id) <= kMaxNodeId && loop_index < (size_t{1} << kLoopIndexBits),
+                 "node_id={} loop_index={}", to_underlying(node_id), loop_index);
+  last_version_.writer_id = (uint64_t{to_underlying(node_id)} << kLoopIndexBits | loop_index) << 32 | boot_id;
+}
+
+std::optional<AssignedVersion> VersionAssigner::assign_version() {
+  if (clock_.is_contradicted()) return std::nullopt;
+  const ClockBounds bounds = clock_.get_bounds();
+  const MonotonicTime now = clock_.get_hardware_time();
+  if (now >= bounds.expiry_time) return std::nullopt;
+  // The upper bound decreases when a better sample arrives, but pipelined writes must keep their order.
+  const ClockMicros latest = bounds.get_latest(now);
+  last_version_.logical_counter = latest > last_version_.clock_micros ? 0 : last_version_.logical_counter + 1;
+  last_version_.clock_micros = std::max(latest, last_version_.clock_micros);
+  return AssignedVersion{last_version_, now};
+}
+
+std::optional<Duration> VersionAssigner::get_acknowledgement_delay(const AssignedVersion& assigned,
+                                                                   ClockMicros replica_clock_micros) {
+  const ClockBounds bounds = clock_.get_bounds();
+  const MonotonicTime now = clock_.get_hardware_time();
+  const ClockMicros version_micros = assigned.version.clock_micros;
+  if (replica_clock_micros > version_micros + get_max_advance_micros(now - assigned.assignment_time)) {
+    // The version was no upper bound. The current bounds may already have been corrected.
+    if (replica_clock_micros > bounds.get_latest(now)) clock_.report_contradiction();
+    return std::nullopt;
+  }
+  const ClockMicros earliest = bounds.get_earliest(std::min(now, bounds.expiry_time));
+  if (earliest > version_micros) return Duration::zero();
+  Duration delay = std::chrono::microseconds(version_micros - earliest + 2);
+  delay += 2 * delay / kRateErrorDivisor;
+  if (now + delay >= bounds.expiry_time) return std::nullopt;
+  return delay;
+}
+
+}  // namespace tidemark::cluster

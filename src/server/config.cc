@@ -1,0 +1,179 @@
+#include "server/config.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+#include <fstream>
+#include <system_error>
+
+#include "server/config_table.h"
+
+namespace tidemark::server {
+namespace {
+
+constexpr size_t kMaxConfigBytes = size_t{4} << 20;
+constexpr int64_t kMaxLoopCount = kShardCount;
+constexpr int64_t kMaxMebibytes = int64_t{1} << 30;
+constexpr size_t kMinTokenLength = 16;
+
+int64_t count_usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+uint64_t read_size_bytes(ConfigTable& table, std::string_view key, int64_t min_mebibytes, uint64_t default_bytes) {
+  return table.read_integer(key, min_mebibytes, kMaxMebibytes, default_bytes >> 20) << 20;
+}
+
+std::string read_path(ConfigTable& table, std::string_view key, const std::string& config_path) {
+  return (std::filesystem::path(config_path).parent_path() / table.read_string(key)).lexically_normal();
+}
+
+cluster::Member read_member(ConfigTable& table, const std::vector<std::string>& region_names) {
+  cluster::Member member;
+  member.set_node_id(table.read_integer("node_id", 1, cluster::kMaxNodeId));
+  const std::string region_name = table.read_string("region");
+  const auto region = std::find(region_names.begin(), region_names.end(), region_name);
+  if (region == region_names.end())
+    table.report_error("region", fmt::format("is {:?}, which is not in cluster.regions", region_name));
+  member.set_region(region - region_names.begin());
+  member.set_cql_address(format_address(table.read_address("cql_address")));
+  member.set_peer_address(format_address(table.read_address("peer_address")));
+  member.set_admin_address(format_address(table.read_address("admin_address")));
+  return member;
+}
+
+void read_cluster(ConfigTable& root, Config& config) {
+  ConfigTable table = root.read_optional_table("cluster", {"name", "regions", "members", "seeds"});
+  if (table.has_key("seeds")) {
+    config.seeds = table.read_addresses("seeds");
+    for (const std::string_view key : {"name", "regions", "members"}) {
+      if (table.has_key(key)) table.report_error(key, "cannot be combined with cluster.seeds");
+    }
+    return;
+  }
+  std::string name = table.read_string("name");
+  std::vector<std::string> regions = table.read_strings("regions");
+  if (regions.size() != kReplicaCount) table.report_error("regions", "must name exactly three regions");
+  regions.resize(kReplicaCount);
+  std::vector<cluster::Member> members;
+  for (ConfigTable& member :
+       table.read_tables("members", {"node_id", "region", "cql_address", "peer_address", "admin_address"})) {
+    members.push_back(read_member(member, regions));
+  }
+  auto record =
+      cluster::create_founding_record(std::move(name), {regions[0], regions[1], regions[2]}, std::move(members));
+  if (!record.ok()) {
+    root.report_error("cluster", fmt::format("is invalid: {}", std::string(record.status().message())));
+    return;
+  }
+  config.founding_record = *std::move(record);
+  if (cluster::find_member(config.founding_record, config.node_id) == nullptr) {
+    root.report_error("node_id", fmt::format("is {}, which is not in cluster.members", to_underlying(config.node_id)));
+  }
+}
+
+void read_listeners(ConfigTable& root, Config& config) {
+  const cluster::Member* found = cluster::find_member(config.founding_record, config.node_id);
+  const cluster::Member member = found == nullptr ? cluster::Member{} : *found;
+  const auto read_listener = [&root](std::string_view key, const std::string& advertised_address) {
+    return root.has_key(key) || advertised_address.empty() ? root.read_address(key)
+                                                           : cluster::parse_address(advertised_address).value();
+  };
+  config.cql_address = read_listener("cql_address", member.cql_address());
+  config.peer_address = read_listener("peer_address", member.peer_address());
+  config.admin_address = read_listener("admin_address", member.admin_address());
+}
+
+void read_quotas(ConfigTable& root, cql::TenantQuotas& quotas) {
+  ConfigTable table = root.read_optional_table(
+      "quotas", {"max_requests_per_second", "max_tables_per_keyspace", "max_connections", "max_prepared_mib"});
+  quotas.max_requests_per_second =
+      table.read_integer("max_requests_per_second", 0, INT32_MAX, quotas.max_requests_per_second);
+  quotas.max_tables_per_keyspace =
+      table.read_integer("max_tables_per_keyspace", 1, INT32_MAX, quotas.max_tables_per_keyspace);
+  quotas.max_connections = table.read_integer("max_connections", 1, INT32_MAX, quotas.max_connections);
+  quotas.max_prepared_bytes = read_size_bytes(table, "max_prepared_mib", 1, quotas.max_prepared_bytes);
+}
+
+void read_security(ConfigTable& root, const std::string& path, Config& config) {
+  ConfigTable authentication = root.read_optional_table("authentication", {"superuser_name", "superuser_password"});
+  if (authentication.is_present()) {
+    config.session.is_authentication_enabled = true;
+    config.session.superuser_name = authentication.read_string("superuser_name");
+    config.session.superuser_password = authentication.read_string("superuser_password");
+  }
+  ConfigTable tls = root.read_optional_table("tls", {"ca_file", "certificate_file", "private_key_file"});
+  if (tls.is_present()) {
+    config.tls = {read_path(tls, "ca_file", path), read_path(tls, "certificate_file", path),
+                  read_path(tls, "private_key_file", path)};
+  }
+  ConfigTable admin = root.read_optional_table("admin", {"token"});
+  if (admin.is_present()) {
+    config.admin_token = admin.read_string("token");
+    const bool is_printable = std::all_of(config.admin_token.begin(), config.admin_token.end(),
+                                          [](char character) { return character > ' ' && character <= '~'; });
+    if (config.admin_token.size() < kMinTokenLength || !is_printable) {
+      admin.report_error("token",
+                         fmt::format("must have at least {} printable ASCII characters and no space", kMinTokenLength));
+    }
+  }
+  for (const Address& listener : {config.cql_address, config.peer_address, config.admin_address}) {
+    if (is_loopback(listener)) continue;
+    for (const std::string_view key : {"authentication", "tls", "admin"}) {
+      if (root.has_key(key)) continue;
+      root.report_error(
+          key, fmt::format("is required, because the listener {} is not on loopback", format_address(listener)));
+    }
+  }
+}
+
+absl::Status add_path(const std::string& path, std::string_view message) {
+  return absl::InvalidArgumentError(fmt::format("{}: {}", path, message));
+}
+
+}  // namespace
+
+absl::StatusOr<Config> parse_config(std::string_view text, const std::string& path) {
+  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
+    return add_path(path, "the file is encoded as UTF-16; save it as UTF-8");
+  }
+  toml::table document;
+  try {
+    document = toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return add_path(path, fmt::format("line {}: {}", error.source().begin.line, error.description()));
+  }
+  absl::Status status;
+  ConfigTable root(&document, "",
+                   {"node_id", "data_directory", "loop_count", "memory_limit_mib", "log_cap_mib", "cql_address",
+                    "peer_address", "admin_address", "cluster", "authentication", "quotas", "tls", "admin"},
+                   status);
+  Config config;
+  config.node_id = NodeId(root.read_integer("node_id", 1, cluster::kMaxNodeId));
+  config.data_directory = read_path(root, "data_directory", path);
+  config.loop_count = root.read_integer("loop_count", 1, kMaxLoopCount, std::min(count_usable_cores(), kMaxLoopCount));
+  config.memory_limit_bytes = read_size_bytes(root, "memory_limit_mib", 32, config.memory_limit_bytes);
+  config.log_cap_bytes = read_size_bytes(root, "log_cap_mib", 1, config.log_cap_bytes);
+  read_cluster(root, config);
+  read_listeners(root, config);
+  read_quotas(root, config.session.tenant_quotas);
+  read_security(root, path, config);
+  if (!status.ok()) return add_path(path, std::string(status.message()));
+  return config;
+}
+
+absl::StatusOr<Config> load_config(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string text(kMaxConfigBytes + 1, '\0');
+  if (file) file.read(text.data(), static_cast<std::streamsize>(text.size()));
+  if (file.good()) return add_path(path, fmt::format("the file is larger than {} bytes", kMaxConfigBytes));
+  if (!file.eof()) return add_path(path, std::generic_category().message(errno));
+  text.resize(file.gcount());
+  return parse_config(text, path);
+}
+
+}  // namespace tidemark::server
