@@ -28,6 +28,9 @@ struct RowStoreOptions {
   // Applied data is flushed at most about this long after a lazy wait_for_flush.
   Duration max_flush_delay = std::chrono::seconds(30);
 
+  // Optional. Called on a background thread before data that was applied earlier reaches the disk. May block.
+  std::function<void()> before_flush;
+
   // Called on any thread, possibly several times, with DataLoss when stored data is corrupt, and with another code when
   // the store has failed permanently, as after a failed fsync.
   std::function<void(const absl::Status&)> on_failure;

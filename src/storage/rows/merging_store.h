@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+
+#include "model/record_filter.h"
+#include "storage/store_handle.h"
+
+namespace tidemark::storage {
+
+// The part of a StoreHandle that turns mutations and snapshot chunks into keyed records and purge index entries, and
+// enforces fences. A subclass stores the records.
+class MergingStore : public StoreHandle {
+ public:
+  // Ends the process if `mutation` is malformed, since skipping it would lose a logged write.
+  ApplyResult apply_mutation(ShardId shard_id, std::string_view mutation) override;
+  [[nodiscard]] bool is_fenced(ShardId shard_id, std::string_view mutation) override;
+
+ protected:
+  // Purge times are rounded up to multiples of `purge_interval_micros`.
+  explicit MergingStore(ClockMicros purge_interval_micros) : purge_interval_micros_(purge_interval_micros) {}
+
+  // Merges the records of a chunk, or returns DataLoss and changes nothing.
+  absl::Status merge_chunk(ShardId shard_id, std::string_view chunk_data);
+
+  [[nodiscard]] ClockMicros get_purge_interval_micros() const { return purge_interval_micros_; }
+
+  // Merges the well-formed `record` into what is stored for `key`.
+  virtual void merge_record(ShardId shard_id, std::string_view key, std::string_view record) = 0;
+
+  // Follows the merge_record call that stored the fence of `store_name`.
+  virtual void handle_fence(ShardId shard_id, const StoreName& store_name) = 0;
+
+  // Follows the merge_record call that stored a purge index entry.
+  virtual void handle_purge_index_entry(ShardId shard_id, ClockMicros index_time) = 0;
+
+ private:
+  void merge_indexed_record(ShardId shard_id, const StoreName& store_name, std::string_view key,
+                            std::string_view record);
+
+  ClockMicros purge_interval_micros_;
+  std::string key_;  // Reused by apply_mutation.
+};
+
+}  // namespace tidemark::storage

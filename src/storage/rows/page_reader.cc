@@ -1,0 +1,238 @@
+#include "storage/rows/page_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/status_macros.h"
+#include "model/partition_tombstones.h"
+#include "model/read_result.h"
+#include "model/record_filter.h"
+
+namespace tidemark::storage {
+namespace {
+
+// A resume position is the number of rows returned from the current partition, followed by the last examined key
+// without its store prefix.
+class PageReader {
+ public:
+  PageReader(RecordSource& source, ShardId shard_id, const ReadRequest& request)
+      : source_(source), shard_id_(shard_id), request_(request) {}
+
+  absl::StatusOr<std::string> read_page() {
+    if (!request_.resume_position.empty()) TIDEMARK_RETURN_IF_ERROR(resume_partition());
+    TIDEMARK_RETURN_IF_ERROR(request_.partition_key ? read_partition() : read_token_range());
+    TIDEMARK_RETURN_IF_ERROR(status_);
+    std::string resume_position;
+    if (has_more_records_) {
+      append_varint(resume_position, partition_row_count_);
+      resume_position.append(last_key_, kStorePrefixBytes);
+    } else {
+      finish_partition();
+    }
+    return writer_.finish_result(resume_position);
+  }
+
+ private:
+  absl::Status resume_partition() {
+    ByteReader reader(request_.resume_position);
+    const uint64_t row_count = reader.read_varint();
+    last_key_ = make_store_prefix(shard_id_, request_.store_name).append(reader.read_remaining());
+    const std::optional<RecordKey> key = parse_record_key(last_key_);
+    if (!key || !is_selected_partition(*key)) {
+      return absl::InvalidArgumentError("the resume position is malformed or belongs to another query");
+    }
+    partition_prefix_ = key->partition_prefix;
+    partition_key_size_ = key->partition_key.size();
+    partition_row_count_ = row_count;
+    return load_partition_records();
+  }
+
+  [[nodiscard]] bool is_selected_partition(const RecordKey& key) const {
+    const Token token = compute_token(key.partition_key);
+    if (!key.partition_prefix.starts_with(make_token_prefix(shard_id_, request_.store_name, token))) return false;
+    if (request_.partition_key) return key.partition_key == *request_.partition_key && key.kind == RecordKind::kRow;
+    return token >= request_.first_token && token <= request_.last_token;
+  }
+
+  // Loads the tombstones and the static row of the current partition by point lookups.
+  absl::Status load_partition_records() {
+    for (const RecordKind kind : {RecordKind::kPartitionTombstones, RecordKind::kStaticRow}) {
+      if (kind == RecordKind::kStaticRow && !request_.reads_static_cells) break;
+      partition_prefix_.push_back(static_cast<char>(kind));
+      const absl::StatusOr<std::string_view> record = source_.get_record(partition_prefix_);
+      partition_prefix_.pop_back();
+      TIDEMARK_RETURN_IF_ERROR(record.status());
+      if (!record->empty()) load_partition_record(kind, *record);
+    }
+    return status_;
+  }
+
+  void load_partition_record(RecordKind kind, std::string_view record) {
+    if (kind == RecordKind::kPartitionTombstones) {
+      if (!tombstones_.load_record(record)) status_ = make_malformed_record_error(partition_prefix_);
+    } else if (request_.reads_static_cells) {
+      has_static_row_ = extract_cells(record, tombstones_.get_partition_version(), static_cells_);
+    }
+  }
+
+  bool extract_cells(std::string_view record, const Version& covering_version, std::string& cells) {
+    const Liveness liveness = extract_live_cells(record, covering_version, request_.now_micros, cells);
+    if (liveness == Liveness::kMalformed) status_ = make_malformed_record_error(partition_prefix_);
+    return liveness == Liveness::kLive;
+  }
+
+  absl::Status read_partition() {
+    if (partition_prefix_.empty()) {
+      partition_key_size_ = request_.partition_key->size();
+      partition_prefix_.reserve(kTokenPrefixBytes + kMaxVarintBytes + partition_key_size_);
+      append_partition_prefix(partition_prefix_, shard_id_, request_.store_name, *request_.partition_key);
+      TIDEMARK_RETURN_IF_ERROR(load_partition_records());
+    }
+    const size_t range_count = request_.ranges.size();
+    if (range_count == 0) return read_clustering_range({});
+    for (size_t index = 0; index < range_count && !has_more_records_ && !is_partition_full(); ++index) {
+      TIDEMARK_RETURN_IF_ERROR(
+          read_clustering_range(request_.ranges[request_.is_reversed ? range_count - 1 - index : index]));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status read_clustering_range(const ClusteringRange& range) {
+    const auto visit_row = [this](std::string_view key, std::string_view record) {
+      if (is_partition_full() || !begin_record(key)) return false;
+      read_row(key.substr(partition_prefix_.size() + 1), record);
+      return status_.ok();
+    };
+    if (is_row_range(range)) {
+      const std::string key = make_record_key(partition_prefix_, RecordKind::kRow, range.start);
+      if (!last_key_.empty() && (request_.is_reversed ? key >= last_key_ : key <= last_key_)) return absl::OkStatus();
+      TIDEMARK_ASSIGN_OR_RETURN(const std::string_view record, source_.get_record(key));
+      if (!record.empty()) visit_row(key, record);
+      return absl::OkStatus();
+    }
+    KeyRange keys = get_row_range(partition_prefix_, range.start, range.end);
+    if (!last_key_.empty() && request_.is_reversed) keys.end = std::min(keys.end, last_key_);
+    if (!last_key_.empty() && !request_.is_reversed) keys.start = std::max(keys.start, get_next_key(last_key_));
+    return source_.scan_records(keys, request_.is_reversed ? ScanDirection::kDescending : ScanDirection::kAscending,
+                                visit_row);
+  }
+
+  absl::Status read_token_range() {
+    KeyRange keys{.start = last_key_.empty() ? make_token_prefix(shard_id_, request_.store_name, request_.first_token)
+                                             : get_next_key(last_key_),
+                  .end = get_prefix_end(make_token_prefix(shard_id_, request_.store_name, request_.last_token))};
+    while (true) {
+      bool skips_partition = false;
+      TIDEMARK_RETURN_IF_ERROR(
+          source_.scan_records(keys, ScanDirection::kAscending, [&](std::string_view key, std::string_view record) {
+            skips_partition = is_partition_full() && key.starts_with(partition_prefix_);
+            return !skips_partition && visit_scanned_record(key, record);
+          }));
+      if (!skips_partition) return absl::OkStatus();
+      keys.start = get_partition_end(partition_prefix_);
+    }
+  }
+
+  bool visit_scanned_record(std::string_view key, std::string_view record) {
+    const std::optional<RecordKey> parsed = parse_record_key(key);
+    if (!parsed) {
+      status_ = make_malformed_record_error(key);
+      return false;
+    }
+    const bool starts_partition = parsed->partition_prefix != partition_prefix_;
+    if (starts_partition) finish_partition();
+    if (!begin_record(key)) return false;
+    if (starts_partition) begin_partition(*parsed);
+    if (parsed->kind != RecordKind::kRow) {
+      load_partition_record(parsed->kind, record);
+      ++dead_row_count_;
+    } else if (is_selected_row(parsed->clustering_key)) {
+      read_row(parsed->clustering_key, record);
+    } else {
+      ++dead_row_count_;
+    }
+    return status_.ok();
+  }
+
+  void begin_partition(const RecordKey& key) {
+    partition_prefix_ = key.partition_prefix;
+    partition_key_size_ = key.partition_key.size();
+    partition_row_count_ = 0;
+    is_partition_in_result_ = false;
+    has_static_row_ = false;
+    static_cells_.clear();
+    load_partition_record(RecordKind::kPartitionTombstones, {});
+  }
+
+  void finish_partition() {
+    if (has_static_row_ && partition_row_count_ == 0 && request_.returns_static_only_rows) {
+      append_row({.is_static_only = true});
+    }
+  }
+
+  [[nodiscard]] bool is_selected_row(std::string_view clustering_key) const {
+    if (request_.ranges.empty()) return true;
+    const auto* range = std::partition_point(
+        request_.ranges.begin(), request_.ranges.end(),
+        [&](const ClusteringRange& candidate) { return !candidate.end.empty() && candidate.end <= clustering_key; });
+    return range != request_.ranges.end() && range->start <= clustering_key;
+  }
+
+  [[nodiscard]] bool is_partition_full() const { return partition_row_count_ >= request_.partition_row_limit; }
+
+  // Returns false if the page ends before the record at `key`.
+  bool begin_record(std::string_view key) {
+    const uint32_t row_count = writer_.get_row_count();
+    has_more_records_ = row_count >= request_.row_limit || dead_row_count_ >= request_.dead_row_limit ||
+                        (row_count > 0 && writer_.get_size_bytes() >= request_.byte_limit);
+    if (!has_more_records_) last_key_.assign(key);
+    return !has_more_records_;
+  }
+
+  void read_row(std::string_view clustering_key, std::string_view record) {
+    if (extract_cells(record, tombstones_.find_covering_version(clustering_key), cells_)) {
+      append_row({.clustering_key = clustering_key, .cells = cells_});
+    } else {
+      ++dead_row_count_;
+    }
+  }
+
+  void append_row(ResultRow row) {
+    row.partition_key = std::string_view(partition_prefix_).substr(partition_prefix_.size() - partition_key_size_);
+    row.static_cells = static_cells_;
+    writer_.append_row(row, !std::exchange(is_partition_in_result_, true));
+    ++partition_row_count_;
+  }
+
+  RecordSource& source_;
+  ShardId shard_id_;
+  const ReadRequest& request_;
+
+  ReadResultWriter writer_;
+  absl::Status status_;  // Set by visitors, which cannot return an error.
+  std::string last_key_;
+  std::string cells_;
+  uint32_t dead_row_count_ = 0;
+  bool has_more_records_ = false;
+
+  std::string partition_prefix_;  // Empty before the first partition.
+  size_t partition_key_size_ = 0;
+  uint64_t partition_row_count_ = 0;
+  bool is_partition_in_result_ = false;
+  PartitionTombstones tombstones_;
+  bool has_static_row_ = false;
+  std::string static_cells_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::string> read_page(RecordSource& source, ShardId shard_id, const ReadRequest& request) {
+  return PageReader(source, shard_id, request).read_page();
+}
+
+absl::Status make_fenced_error(const StoreName& store_name) {
+  return absl::FailedPreconditionError(fmt::format("store {} was dropped", format_store_name(store_name)));
+}
+
+}  // namespace tidemark::storage

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+
+#include "model/read_request.h"
+#include "storage/rows/record_source.h"
+
+namespace tidemark::storage {
+
+// Resolves tombstones and expiry, and returns one page in the encoding of model/read_result.h. Reads a partition's
+// tombstones before its rows, the reverse of the order in which purging removes them, so it tolerates a concurrent
+// purge. Returns InvalidArgument for a malformed resume position, DataLoss for a malformed record, and the errors of
+// `source`.
+absl::StatusOr<std::string> read_page(RecordSource& source, ShardId shard_id, const ReadRequest& request);
+
+// Returns the error of a read from a fenced store.
+absl::Status make_fenced_error(const StoreName& store_name);
+
+}  // namespace tidemark::storage

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <absl/status/statusor.h>
+
+#include <string>
+#include <vector>
+
+#include "model/version.h"
+#include "storage/rows/record_source.h"
+#include "storage/store_handle.h"
+
+// Operations that traverse the stores of one shard.
+namespace tidemark::storage {
+
+struct ScannedRecord {
+  std::string_view key;
+  RecordKey parsed_key;
+  std::string_view record;
+  Version covering_version;  // The highest partition or range tombstone over a row or static row.
+};
+
+// Visits the records of all unfenced stores in `cursors`, whose empty members stand for the ends of the shard. Stops
+// after about `max_bytes` and returns the cursor to resume at, or an empty string at the end. `visit_record` returns
+// false for a malformed record, which makes the result DataLoss.
+absl::StatusOr<std::string> scan_shard(RecordSource& source, ShardId shard_id, const KeyRange& cursors,
+                                       size_t max_bytes, absl::FunctionRef<bool(const ScannedRecord&)> visit_record);
+
+// Implements StoreHandle::list_stores.
+absl::StatusOr<std::vector<StoreName>> list_user_stores(RecordSource& source, ShardId shard_id);
+
+absl::StatusOr<std::vector<StoreName>> list_fenced_stores(RecordSource& source, ShardId shard_id);
+
+// Implements StoreHandle::compute_digest.
+absl::StatusOr<DigestResult> compute_live_digest(RecordSource& source, ShardId shard_id, const DigestRequest& request);
+
+}  // namespace tidemark::storage

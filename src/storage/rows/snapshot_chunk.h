@@ -1,0 +1,29 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+#include <vector>
+
+#include "base/replica_store.h"
+#include "storage/rows/record_source.h"
+
+namespace tidemark::storage {
+
+// Implements ReplicaStore::export_chunk. Each row carries the partition or range tombstone that covers it, so a chunk
+// never reveals deleted data, whichever other chunks the receiver has merged or purged.
+absl::StatusOr<SnapshotChunk> encode_chunk(RecordSource& source, ShardId shard_id, const std::string& cursor,
+                                           size_t max_bytes);
+
+// The views point into the chunk.
+struct ChunkRecord {
+  std::string_view key;
+  RecordKey parsed_key;
+  std::string_view record;
+};
+
+// Returns the validated records of a chunk of `shard_id`; fences precede the records that they could apply to. Returns
+// DataLoss if the checksum does not match, a record is malformed or the chunk is of another shard.
+absl::StatusOr<std::vector<ChunkRecord>> decode_chunk(ShardId shard_id, std::string_view chunk_data);
+
+}  // namespace tidemark::storage

@@ -1,0 +1,186 @@
+#include "support/memory_store.h"
+
+#include <bitset>
+
+#include "base/check.h"
+#include "storage/rows/page_reader.h"
+#include "storage/rows/shard_scan.h"
+#include "storage/rows/snapshot_chunk.h"
+
+namespace tidemark::storage {
+namespace {
+
+// Small, so that tests resume purge passes.
+constexpr size_t kPurgeStepRecordCount = 3;
+
+class MapSource final : public RecordSource {
+ public:
+  explicit MapSource(const std::map<std::string, std::string, std::less<>>& records) : records_(records) {}
+
+  absl::StatusOr<std::string_view> get_record(std::string_view key) override {
+    const auto entry = records_.find(key);
+    return entry == records_.end() ? std::string_view() : std::string_view(entry->second);
+  }
+
+  absl::Status scan_records(const KeyRange& range, ScanDirection direction, RecordVisitor visit_record) override {
+    if (range.start >= range.end) return absl::OkStatus();
+    auto begin = records_.lower_bound(range.start);
+    auto end = records_.lower_bound(range.end);
+    while (begin != end) {
+      const auto entry = direction == ScanDirection::kAscending ? begin++ : --end;
+      if (!visit_record(entry->first, entry->second)) break;
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  const std::map<std::string, std::string, std::less<>>& records_;
+};
+
+}  // namespace
+
+MemoryStore::MemoryStore(Scheduler& scheduler, MemoryStoreOptions options)
+    : MergingStore(/*purge_interval_micros=*/1), scheduler_(scheduler), options_(options) {}
+
+void MemoryStore::simulate_crash() {
+  boot_token_ = std::make_shared<bool>();
+  const uint64_t loss_quarters = scheduler_.generate_random() % 5;
+  std::bitset<kShardCount> has_lost_write;
+  std::bitset<kShardCount> has_lost_removal;
+  for (const Write& write : std::exchange(unflushed_writes_, {})) {
+    const size_t shard = to_underlying(write.shard_id);
+    const bool can_survive = !has_lost_removal[shard] && (write.kind == WriteKind::kMerge || !has_lost_write[shard]);
+    if (can_survive && scheduler_.generate_random() % 4 >= loss_quarters) {
+      apply_write(write, durable_records_);
+      continue;
+    }
+    has_lost_write.set(shard);
+    if (write.kind == WriteKind::kRemove) has_lost_removal.set(shard);
+  }
+  records_ = durable_records_;
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    boot_checkpoints_[shard] =
+        *MapSource(records_).get_record(make_store_prefix(static_cast<ShardId>(shard), kCheckpointStore));
+  }
+}
+
+std::unique_ptr<MemoryStore> MemoryStore::clone_after_crash(Scheduler& scheduler) const {
+  auto clone = std::make_unique<MemoryStore>(scheduler, options_);
+  clone->durable_records_ = durable_records_;
+  clone->unflushed_writes_ = unflushed_writes_;
+  clone->simulate_crash();
+  return clone;
+}
+
+void MemoryStore::apply_write(const Write& write, RecordMap& records) {
+  records.erase(records.lower_bound(write.removed_range.start), records.lower_bound(write.removed_range.end));
+  for (const auto& [key, record] : write.changes) {
+    if (!record) {
+      records.erase(key);
+    } else if (write.kind == WriteKind::kMerge) {
+      std::string& stored = records[key];
+      const std::string previous = std::move(stored);
+      TIDEMARK_CHECK(merge_records(std::array<std::string_view, 2>{previous, *record}, stored), "malformed record");
+    } else {
+      records[key] = *record;
+    }
+  }
+}
+
+void MemoryStore::commit_write(Write write) {
+  apply_write(write, records_);
+  unflushed_writes_.push_back(std::move(write));
+}
+
+void MemoryStore::run_later(Duration delay, Task task) {
+  scheduler_.schedule_task(delay, [boot_token = std::weak_ptr(boot_token_), task = std::move(task)]() mutable {
+    if (!boot_token.expired()) task();
+  });
+}
+
+void MemoryStore::merge_record(ShardId /*shard_id*/, std::string_view key, std::string_view record) {
+  merged_records_.push_back({.key = std::string(key), .record = std::string(record)});
+}
+
+ApplyResult MemoryStore::apply_mutation(ShardId shard_id, std::string_view mutation) {
+  const ApplyResult result = MergingStore::apply_mutation(shard_id, mutation);
+  commit_write({.shard_id = shard_id, .changes = std::exchange(merged_records_, {})});
+  return result;
+}
+
+void MemoryStore::read_rows(ShardId shard_id, std::string_view request, Callback<absl::StatusOr<std::string>> on_done) {
+  const absl::StatusOr<ReadRequest> decoded = decode_read_request(request);
+  if (!decoded.ok()) return on_done(decoded.status());
+  if (is_store_fenced(shard_id, decoded->store_name)) return on_done(make_fenced_error(decoded->store_name));
+  MapSource source(records_);
+  absl::StatusOr<std::string> result = read_page(source, shard_id, *decoded);
+  if (options_.max_read_delay == Duration{} || scheduler_.generate_random() % 2 == 0) return on_done(std::move(result));
+  const Duration delay(scheduler_.generate_random() % options_.max_read_delay.count());
+  answer_later(delay, std::move(on_done), std::move(result));
+}
+
+void MemoryStore::export_chunk(ShardId shard_id, std::string cursor, size_t max_bytes,
+                               Callback<absl::StatusOr<SnapshotChunk>> on_done) {
+  MapSource source(records_);
+  answer_later({}, std::move(on_done), encode_chunk(source, shard_id, cursor, max_bytes));
+}
+
+void MemoryStore::import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) {
+  absl::Status status = merge_chunk(shard_id, data);
+  commit_write({.shard_id = shard_id, .changes = std::exchange(merged_records_, {})});
+  answer_later({}, std::move(on_done), std::move(status));
+}
+
+void MemoryStore::put_checkpoint(ShardId shard_id, std::string_view checkpoint) {
+  commit_write(
+      {.shard_id = shard_id,
+       .kind = WriteKind::kReplace,
+       .changes = {{.key = make_store_prefix(shard_id, kCheckpointStore), .record = std::string(checkpoint)}}});
+}
+
+std::string MemoryStore::get_checkpoint(ShardId shard_id) { return boot_checkpoints_[to_underlying(shard_id)]; }
+
+void MemoryStore::wait_for_flush(FlushUrgency urgency, Task on_flushed) {
+  run_later(urgency == FlushUrgency::kImmediate ? options_.immediate_flush_delay : options_.lazy_flush_delay,
+            [this, on_flushed = std::move(on_flushed)]() mutable {
+              for (const Write& write : std::exchange(unflushed_writes_, {})) apply_write(write, durable_records_);
+              on_flushed();
+            });
+}
+
+void MemoryStore::set_purge_horizon(ShardId shard_id, ClockMicros horizon) {
+  MapSource source(records_);
+  for (PurgePass pass(shard_id, 0, horizon, get_purge_interval_micros()); !pass.is_finished();) {
+    absl::StatusOr<std::vector<RecordReplacement>> changes = pass.run_step(source, kPurgeStepRecordCount);
+    TIDEMARK_CHECK(changes.ok(), "purge failed: {}", changes.status().ToString());
+    if (!changes->empty())
+      commit_write({.shard_id = shard_id, .kind = WriteKind::kReplace, .changes = *std::move(changes)});
+  }
+}
+
+bool MemoryStore::is_store_fenced(ShardId shard_id, const StoreName& store_name) {
+  return records_.contains(make_fence_key(shard_id, store_name));
+}
+
+void MemoryStore::list_stores(ShardId shard_id, Callback<absl::StatusOr<std::vector<StoreName>>> on_done) {
+  MapSource source(records_);
+  answer_later({}, std::move(on_done), list_user_stores(source, shard_id));
+}
+
+void MemoryStore::reclaim_store(ShardId shard_id, const StoreName& store_name) {
+  commit_write(
+      {.shard_id = shard_id, .kind = WriteKind::kRemove, .removed_range = get_store_range(shard_id, store_name)});
+}
+
+void MemoryStore::clear_shard(ShardId shard_id) {
+  commit_write({.shard_id = shard_id, .kind = WriteKind::kRemove, .removed_range = get_shard_range(shard_id)});
+  boot_checkpoints_[to_underlying(shard_id)].clear();
+}
+
+void MemoryStore::compute_digest(ShardId shard_id, DigestRequest request,
+                                 Callback<absl::StatusOr<DigestResult>> on_done) {
+  MapSource source(records_);
+  answer_later({}, std::move(on_done), compute_live_digest(source, shard_id, request));
+}
+
+}  // namespace tidemark::storage

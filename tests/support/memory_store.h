@@ -1,0 +1,99 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/scheduler.h"
+#include "storage/rows/merging_store.h"
+#include "storage/rows/purge_pass.h"
+
+namespace tidemark::storage {
+
+struct MemoryStoreOptions {
+  Duration immediate_flush_delay = std::chrono::milliseconds(1);
+  Duration lazy_flush_delay = std::chrono::milliseconds(200);
+
+  // Zero answers read_rows inside the call. Otherwise half of the answers take a random time up to this long.
+  Duration max_read_delay{};
+};
+
+// A deterministic, in-memory StoreHandle for one loop. It shares the production code for merging, reading, snapshots,
+// digests and purging, and purges as soon as the horizon allows.
+class MemoryStore final : public MergingStore {
+ public:
+  explicit MemoryStore(Scheduler& scheduler, MemoryStoreOptions options = {});
+
+  // Keeps the flushed data and a random legal subset of the rest. Pending callbacks never run.
+  void simulate_crash();
+
+  // Returns the store of a restarted node: a copy on `scheduler`, after simulate_crash. Does not use this store's
+  // scheduler.
+  [[nodiscard]] std::unique_ptr<MemoryStore> clone_after_crash(Scheduler& scheduler) const;
+
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+
+  // Includes tombstones, fences, checkpoints and purge index entries.
+  [[nodiscard]] size_t get_record_count() const { return records_.size(); }
+
+  ApplyResult apply_mutation(ShardId shard_id, std::string_view mutation) override;
+  void read_rows(ShardId shard_id, std::string_view request, Callback<absl::StatusOr<std::string>> on_done) override;
+  void export_chunk(ShardId shard_id, std::string cursor, size_t max_bytes,
+                    Callback<absl::StatusOr<SnapshotChunk>> on_done) override;
+  void import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) override;
+  void put_checkpoint(ShardId shard_id, std::string_view checkpoint) override;
+  [[nodiscard]] std::string get_checkpoint(ShardId shard_id) override;
+  void wait_for_flush(FlushUrgency urgency, Task on_flushed) override;
+  void set_purge_horizon(ShardId shard_id, ClockMicros horizon) override;
+  [[nodiscard]] bool is_overloaded() const override { return is_overloaded_; }
+  [[nodiscard]] bool is_store_fenced(ShardId shard_id, const StoreName& store_name) override;
+  void list_stores(ShardId shard_id, Callback<absl::StatusOr<std::vector<StoreName>>> on_done) override;
+  void reclaim_store(ShardId shard_id, const StoreName& store_name) override;
+  void clear_shard(ShardId shard_id) override;
+  void compute_digest(ShardId shard_id, DigestRequest request, Callback<absl::StatusOr<DigestResult>> on_done) override;
+
+ private:
+  using RecordMap = std::map<std::string, std::string, std::less<>>;
+
+  enum class WriteKind : uint8_t {
+    kMerge,    // Survives a crash independently.
+    kReplace,  // Survives only with all earlier writes of its shard.
+    kRemove,   // As kReplace, and no later write of its shard survives without it.
+  };
+
+  struct Write {
+    ShardId shard_id{};
+    WriteKind kind = WriteKind::kMerge;
+    std::vector<RecordReplacement> changes;
+    KeyRange removed_range;
+  };
+
+  static void apply_write(const Write& write, RecordMap& records);
+  void commit_write(Write write);
+  void run_later(Duration delay, Task task);
+
+  template <typename Result>
+  void answer_later(Duration delay, Callback<Result> on_done, Result result) {
+    run_later(delay,
+              [on_done = std::move(on_done), result = std::move(result)]() mutable { on_done(std::move(result)); });
+  }
+
+  void merge_record(ShardId shard_id, std::string_view key, std::string_view record) override;
+  void handle_fence(ShardId /*shard_id*/, const StoreName& /*store_name*/) override {}
+  void handle_purge_index_entry(ShardId /*shard_id*/, ClockMicros /*index_time*/) override {}
+
+  Scheduler& scheduler_;
+  MemoryStoreOptions options_;
+  RecordMap records_;
+  RecordMap durable_records_;
+  std::vector<Write> unflushed_writes_;
+  std::vector<RecordReplacement> merged_records_;  // Of the current mutation or chunk.
+  std::array<std::string, kShardCount> boot_checkpoints_;
+  bool is_overloaded_ = false;
+  std::shared_ptr<bool> boot_token_ = std::make_shared<bool>();  // Timers hold it weakly.
+};
+
+}  // namespace tidemark::storage
