@@ -1,1 +1,1 @@
-tidemark_add_module(cql tidemark_model tidemark_catalog)
+tidemark_add_module(cql tidemark_model tidemark_catalog gmpxx gmp)

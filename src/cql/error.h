@@ -45,6 +45,12 @@ absl::Status make_invalid_error(fmt::format_string<Arguments...> format, Argumen
   return make_error(ErrorCode::kInvalid, fmt::format(format, std::forward<Arguments>(arguments)...));
 }
 
+// Returns an error that the client sees as kInvalid, but whose status code is NotFound: a newer schema may resolve it.
+template <typename... Arguments>
+absl::Status make_unknown_name_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return absl::NotFoundError(make_invalid_error(format, std::forward<Arguments>(arguments)...).message());
+}
+
 // Returns the kInvalid error "<feature> is not supported by Tidemark", followed by `advice` if it is not empty.
 absl::Status make_unsupported_error(std::string_view feature, std::string_view advice = {});
 

@@ -23,6 +23,10 @@ struct StatementPlan;
 struct TableAccess {
   QualifiedName table;  // The keyspace is never empty.
   bool is_write = false;
+  // Set once the statement is prepared; zero for a virtual table. Execution fails with kUnprepared if the keyspace id
+  // changes, because a re-created keyspace may belong to another tenant.
+  uint64_t keyspace_id = 0;
+  uint64_t table_id = 0;
 };
 
 // Describes a bind marker or a result column.

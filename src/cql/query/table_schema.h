@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/status/statusor.h>
 
 #include <cstdint>
@@ -13,8 +12,9 @@
 #include "model/store_name.h"
 
 namespace tidemark::catalog {
+class KeyspaceDescriptor;
 class TableDescriptor;
-}
+}  // namespace tidemark::catalog
 
 namespace tidemark::cql {
 
@@ -26,8 +26,8 @@ struct Column {
   TypePtr type;
   ColumnKind kind = ColumnKind::kRegular;
   bool is_descending = false;
+  uint16_t index = 0;  // In TableSchema::columns. TableSchema's factories set it and attribute_id.
   uint32_t attribute_id = 0;
-  size_t index = 0;  // In TableSchema::columns; set by create_schema.
 
   [[nodiscard]] bool is_primary_key() const { return kind <= ColumnKind::kClustering; }
 };
@@ -37,7 +37,7 @@ struct TableSchema {
   std::string keyspace;
   std::string name;
   StoreName store_name;
-  uint64_t revision = 0;
+  uint64_t keyspace_id = 0;
   uint32_t default_ttl_seconds = 0;
   bool is_virtual = false;
   // The partition key, the clustering columns, the static columns, then the regular columns.
@@ -45,19 +45,26 @@ struct TableSchema {
   size_t partition_key_count = 0;
   size_t clustering_count = 0;
   size_t static_count = 0;
-  absl::flat_hash_map<std::string, size_t> indexes_by_name;
-  absl::flat_hash_map<uint32_t, size_t> indexes_by_attribute_id;  // Static and regular columns only.
+  std::vector<uint16_t> indexes_by_name;          // The column indexes, sorted by column name.
+  std::vector<uint16_t> indexes_by_attribute_id;  // Element i belongs to attribute id i + 1.
 
-  // Static and regular columns are sorted by name. Returns DataLoss if a type cannot be decoded.
-  static absl::StatusOr<std::shared_ptr<const TableSchema>> create_schema(const catalog::TableDescriptor& descriptor);
+  // Static and regular columns are sorted by name.
+  static absl::StatusOr<std::shared_ptr<const TableSchema>> create_schema(const catalog::KeyspaceDescriptor& keyspace,
+                                                                          const catalog::TableDescriptor& table);
 
   // `columns` lists the partition key (one column), the clustering columns, then the others, and keeps that order.
   static std::shared_ptr<const TableSchema> create_virtual_schema(std::string keyspace, std::string name,
                                                                   std::vector<Column> columns);
 
   // Returns null if there is no such column.
-  [[nodiscard]] const Column* find_column(const std::string& column_name) const;
+  [[nodiscard]] const Column* find_column(std::string_view column_name) const;
   [[nodiscard]] size_t get_key_count() const { return partition_key_count + clustering_count; }
 };
+
+// Returns the frozen user type `name` of `keyspace`, or NotFound.
+absl::StatusOr<TypePtr> find_user_type(const catalog::KeyspaceDescriptor& keyspace, std::string_view name);
+
+// Resolves the result of format_type, as descriptors store it.
+absl::StatusOr<TypePtr> resolve_stored_type(const catalog::KeyspaceDescriptor& keyspace, std::string_view cql_type);
 
 }  // namespace tidemark::cql

@@ -44,11 +44,11 @@ absl::Status check_parameters(TypeKind kind, const std::vector<TypePtr>& paramet
   }
   for (const TypePtr& parameter : parameters) {
     if (parameter->is_multi_cell()) {
-      return make_invalid_error("Non-frozen collections are not allowed inside collections: {}",
-                                format_type(*parameter));
+      return make_invalid_error("Non-frozen {} are not allowed inside collections: {}",
+                                parameter->is_collection() ? "collections" : "UDTs", format_type(*parameter));
     }
   }
-  if ((kind == TypeKind::kSet || kind == TypeKind::kMap) && contains_duration(*parameters[0])) {
+  if ((kind == TypeKind::kSet || kind == TypeKind::kMap) && contains_kind(*parameters[0], TypeKind::kDuration)) {
     return make_invalid_error("Durations are not allowed {}", kind == TypeKind::kSet ? "inside sets" : "as map keys");
   }
   return absl::OkStatus();
@@ -72,8 +72,10 @@ absl::StatusOr<TypePtr> resolve_nested_type(const TypeSyntax& syntax, UserTypeRe
       return make_error(ErrorCode::kSyntaxError, fmt::format("Type {} cannot have parameters", name));
     }
     TIDEMARK_ASSIGN_OR_RETURN(TypePtr type, resolver(syntax.name));
-    if (!is_frozen) return make_unsupported_error("A non-frozen user type", fmt::format("use frozen<{}>", name));
-    return type;
+    if (is_frozen) return type;
+    auto multi_cell_type = std::make_shared<Type>(*type);
+    multi_cell_type->is_frozen = false;
+    return multi_cell_type;
   }
   is_frozen = is_frozen || kind == TypeKind::kTuple;
   std::vector<TypePtr> parameters;
@@ -82,55 +84,6 @@ absl::StatusOr<TypePtr> resolve_nested_type(const TypeSyntax& syntax, UserTypeRe
   }
   TIDEMARK_RETURN_IF_ERROR(check_parameters(*kind, parameters));
   return parameters.empty() ? get_scalar_type(*kind) : make_composite_type(*kind, std::move(parameters), is_frozen);
-}
-
-std::string spell_type(const Type& type, bool includes_definitions) {
-  if (type.is_scalar()) return std::string(get_type_name(type.kind));
-  std::string text;
-  const bool is_user_type = type.kind == TypeKind::kUserType;
-  if (is_user_type && !includes_definitions) return "frozen<" + quote_identifier(type.name) + ">";
-  for (size_t index = 0; index < type.parameters.size(); ++index) {
-    if (index > 0) text += ", ";
-    if (is_user_type) text += quote_identifier(type.field_names[index]) + " ";
-    text += spell_type(*type.parameters[index], includes_definitions);
-  }
-  text = is_user_type ? fmt::format("{}.{}{{{}}}", quote_identifier(type.keyspace), quote_identifier(type.name), text)
-                      : fmt::format("{}<{}>", get_type_name(type.kind), text);
-  return type.is_frozen ? "frozen<" + text + ">" : text;
-}
-
-// Parses the spelling of encode_type. The result is meaningful only if the cursor has no error.
-TypePtr parse_encoded_type(TokenCursor& cursor, int depth, bool is_frozen) {
-  if (depth > 2 * kMaxNestingDepth) cursor.fail_expecting("a shallower type");
-  if (cursor.is_symbol(".", 1)) {
-    QualifiedName name = cursor.parse_qualified_name();
-    std::vector<std::string> field_names;
-    std::vector<TypePtr> field_types;
-    cursor.expect_symbol("{");
-    do {
-      field_names.push_back(cursor.parse_identifier());
-      field_types.push_back(parse_encoded_type(cursor, depth + 1, true));
-    } while (cursor.accept_symbol(","));
-    cursor.expect_symbol("}");
-    return make_user_type(name.keyspace, name.name, std::move(field_names), std::move(field_types));
-  }
-  const bool is_wrapper = cursor.is_keyword("frozen");
-  const std::optional<TypeKind> kind = find_type_kind(decode_token(cursor.take_token()));
-  if (!kind && !is_wrapper) cursor.fail_expecting("a type");
-  std::vector<TypePtr> parameters;
-  if (cursor.accept_symbol("<")) {
-    do {
-      parameters.push_back(parse_encoded_type(cursor, depth + 1, true));
-    } while (cursor.accept_symbol(","));
-    cursor.expect_symbol(">");
-  }
-  if (is_wrapper && parameters.size() == 1) return parameters[0];
-  if (!kind || !cursor.is_ok() || !check_parameters(*kind, parameters).ok()) {
-    cursor.fail_expecting("type parameters");
-    return get_scalar_type(TypeKind::kBlob);
-  }
-  if (parameters.empty()) return get_scalar_type(*kind);
-  return make_composite_type(*kind, std::move(parameters), is_frozen || kind == TypeKind::kTuple);
 }
 
 }  // namespace
@@ -185,16 +138,16 @@ absl::StatusOr<TypePtr> resolve_type(const TypeSyntax& syntax, UserTypeResolver 
   return type;
 }
 
-std::string format_type(const Type& type) { return spell_type(type, false); }
-
-std::string encode_type(const Type& type) { return spell_type(type, true); }
-
-absl::StatusOr<TypePtr> decode_type(std::string_view text) {
-  if (const auto kind = find_type_kind(text); kind && *kind < TypeKind::kList) return get_scalar_type(*kind);
-  TokenCursor cursor(text);
-  TypePtr type = parse_encoded_type(cursor, 0, false);
-  if (!cursor.finish_statement().ok()) return absl::DataLossError(fmt::format("cannot decode the type '{}'", text));
-  return type;
+std::string format_type(const Type& type) {
+  if (type.is_scalar()) return std::string(get_type_name(type.kind));
+  std::string text;
+  if (type.kind == TypeKind::kUserType) {
+    text = quote_identifier(type.name);
+  } else {
+    for (const TypePtr& parameter : type.parameters) text += (text.empty() ? "" : ", ") + format_type(*parameter);
+    text = fmt::format("{}<{}>", get_type_name(type.kind), text);
+  }
+  return type.is_frozen ? "frozen<" + text + ">" : text;
 }
 
 void append_type_option(std::string& output, const Type& type) {
@@ -221,18 +174,23 @@ bool is_same_type(const Type& left, const Type& right) {
                     [](const TypePtr& first, const TypePtr& second) { return is_same_type(*first, *second); });
 }
 
-bool contains_duration(const Type& type) {
-  return type.kind == TypeKind::kDuration ||
-         std::any_of(type.parameters.begin(), type.parameters.end(),
-                     [](const TypePtr& child) { return contains_duration(*child); });
+bool contains_kind(const Type& type, TypeKind kind) {
+  return type.kind == kind || std::any_of(type.parameters.begin(), type.parameters.end(),
+                                          [&](const TypePtr& child) { return contains_kind(*child, kind); });
+}
+
+absl::StatusOr<size_t> find_field(const Type& type, std::string_view field_name) {
+  const auto found = std::find(type.field_names.begin(), type.field_names.end(), field_name);
+  if (found != type.field_names.end()) return found - type.field_names.begin();
+  return make_unknown_name_error("Unknown field '{}' in value of user defined type {}", field_name, type.name);
 }
 
 absl::Status check_key_type(const Type& type, std::string_view column_name) {
   if (type.is_multi_cell()) {
-    return make_invalid_error("Invalid non-frozen collection type {} for PRIMARY KEY column '{}'", format_type(type),
-                              column_name);
+    return make_invalid_error("Invalid non-frozen {} type {} for PRIMARY KEY column '{}'",
+                              type.is_collection() ? "collection" : "user-defined", format_type(type), column_name);
   }
-  if (contains_duration(type)) {
+  if (contains_kind(type, TypeKind::kDuration)) {
     return make_invalid_error("duration type is not supported for PRIMARY KEY column '{}'", column_name);
   }
   return absl::OkStatus();

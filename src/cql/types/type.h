@@ -45,7 +45,7 @@ enum class TypeKind : uint16_t {
 // An immutable CQL type. Values of a type are byte strings in the protocol's encoding.
 struct Type {
   TypeKind kind = TypeKind::kBlob;
-  bool is_frozen = true;  // False only for a top-level collection that is stored as one cell per element.
+  bool is_frozen = true;  // False only for a column that is stored as one cell per element.
   std::vector<std::shared_ptr<const Type>> parameters;  // The element type; the key and value types; the field types.
   // Of a user type.
   std::string keyspace;
@@ -71,21 +71,16 @@ TypePtr make_composite_type(TypeKind kind, std::vector<TypePtr> parameters, bool
 TypePtr make_user_type(std::string keyspace, std::string name, std::vector<std::string> field_names,
                        std::vector<TypePtr> field_types);
 
-// Returns the user type `name`, or an error that says that it does not exist.
+// Returns the frozen user type `name`, or an error that says that it does not exist.
 using UserTypeResolver = absl::FunctionRef<absl::StatusOr<TypePtr>(const QualifiedName& name)>;
 
-// Checks `syntax` as the type of a column. Refuses counter, vector, custom and non-frozen user types, non-frozen nested
-// collections, and durations in set elements or map keys. `is_frozen` implies frozen<>, as for a user type's field.
+// Checks `syntax` as the type of a column. Refuses counters, non-frozen nested types, and durations in set elements or
+// map keys. `is_frozen` implies frozen<>, as for a user type's field.
 absl::StatusOr<TypePtr> resolve_type(const TypeSyntax& syntax, UserTypeResolver resolve_user_type,
                                      bool is_frozen = false);
 
 // Returns the CQL spelling, as in system_schema.columns: "frozen<map<text, int>>", "frozen<address>".
 std::string format_type(const Type& type);
-
-// Returns the self-contained spelling that descriptors store. It equals format_type's, except that a user type includes
-// its definition: frozen<shop.address{street text, zip int}>.
-std::string encode_type(const Type& type);
-absl::StatusOr<TypePtr> decode_type(std::string_view text);
 
 // Appends the protocol's [option] for `type`.
 void append_type_option(std::string& output, const Type& type);
@@ -93,7 +88,11 @@ void append_type_option(std::string& output, const Type& type);
 // Compares structure and ignores is_frozen.
 bool is_same_type(const Type& left, const Type& right);
 
-bool contains_duration(const Type& type);
+// Whether `type` or any type nested in it is of `kind`.
+bool contains_kind(const Type& type, TypeKind kind);
+
+// Returns the index of a user type's field, or NotFound.
+absl::StatusOr<size_t> find_field(const Type& type, std::string_view field_name);
 
 // Checks that a column of `type` may be part of a primary key.
 absl::Status check_key_type(const Type& type, std::string_view column_name);

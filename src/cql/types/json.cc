@@ -1,0 +1,177 @@
+#include "cql/types/json.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/status_macros.h"
+#include "cql/error.h"
+#include "cql/syntax/text.h"
+#include "cql/types/scalar_text.h"
+#include "cql/types/value.h"
+
+namespace tidemark::cql {
+namespace {
+
+using OptionalBytes = std::optional<std::string>;
+
+class TermBuilder final : public nlohmann::json_sax<nlohmann::json> {
+ public:
+  bool null() override { return add_term({}); }
+  bool boolean(bool value) override { return add_term({TermKind::kBoolean, value ? "true" : "false"}); }
+  bool number_integer(int64_t value) override { return add_term({TermKind::kInteger, std::to_string(value)}); }
+  bool number_unsigned(uint64_t value) override { return add_term({TermKind::kInteger, std::to_string(value)}); }
+  bool number_float(double /*value*/, const std::string& text) override {
+    return add_term({text.find_first_of(".eE") == std::string::npos ? TermKind::kInteger : TermKind::kFloat, text});
+  }
+  bool string(std::string& text) override { return add_term({TermKind::kString, std::move(text)}); }
+  bool key(std::string& text) override { return string(text); }
+  bool binary(binary_t& /*value*/) override { return false; }
+  bool start_object(size_t /*size*/) override { return open_term(TermKind::kMap); }
+  bool start_array(size_t /*size*/) override { return open_term(TermKind::kList); }
+  bool end_object() override { return end_array(); }
+  bool end_array() override {
+    Term term = std::move(open_terms_.back());
+    open_terms_.pop_back();
+    return add_term(std::move(term));
+  }
+  bool parse_error(size_t offset, const std::string& /*token*/, const nlohmann::json::exception& /*error*/) override {
+    error_ = fmt::format("syntax error at byte {}", offset);
+    return false;
+  }
+
+  absl::StatusOr<Term> build_term(std::string_view text) {
+    if (nlohmann::json::sax_parse(text, this)) return std::move(open_terms_[0].children[0]);
+    return make_invalid_error("Could not decode JSON string: {}", error_);
+  }
+
+ private:
+  bool open_term(TermKind kind) {
+    open_terms_.push_back({kind});
+    if (open_terms_.size() > kMaxNestingDepth) error_ = fmt::format("nesting exceeds {} levels", kMaxNestingDepth);
+    return error_.empty();
+  }
+
+  bool add_term(Term term) {
+    open_terms_.back().children.push_back(std::move(term));
+    if (++term_count_ > kMaxTokenCount) error_ = fmt::format("more than {} values", kMaxTokenCount);
+    return error_.empty();
+  }
+
+  std::vector<Term> open_terms_{1};
+  size_t term_count_ = 0;
+  std::string error_;
+};
+
+absl::Status make_mismatch_error(const Type& type, const Term& json) {
+  return make_invalid_error("Error decoding JSON: expected a value of type {}, but got {}", format_type(type),
+                            format_term(json));
+}
+
+// Returns the JSON of each component, in split_value's order; null for a missing field.
+absl::StatusOr<std::vector<const Term*>> arrange_components(const Type& type, const Term& json) {
+  const bool expects_object = type.kind == TypeKind::kMap || type.kind == TypeKind::kUserType;
+  if (json.kind != (expects_object ? TermKind::kMap : TermKind::kList) ||
+      (type.kind == TypeKind::kTuple && json.children.size() != type.parameters.size())) {
+    return make_mismatch_error(type, json);
+  }
+  std::vector<const Term*> components;
+  if (type.kind != TypeKind::kUserType) {
+    for (const Term& child : json.children) components.push_back(&child);
+    return components;
+  }
+  components.resize(type.parameters.size());
+  for (size_t index = 0; index < json.children.size(); index += 2) {
+    TIDEMARK_ASSIGN_OR_RETURN(const size_t field, find_field(type, decode_json_name(json.children[index].text)));
+    components[field] = &json.children[index + 1];
+  }
+  return components;
+}
+
+absl::StatusOr<OptionalBytes> convert_composite(const Type& type, const Term& json) {
+  TIDEMARK_ASSIGN_OR_RETURN(const std::vector<const Term*> components, arrange_components(type, json));
+  std::vector<OptionalBytes> converted(components.size());
+  ValueList values;
+  for (size_t index = 0; index < components.size(); ++index) {
+    if (components[index] != nullptr) {
+      TIDEMARK_ASSIGN_OR_RETURN(converted[index], convert_json(*get_component_type(type, index), *components[index]));
+    }
+    if (!converted[index] && type.is_collection()) {
+      return make_invalid_error("Error decoding JSON: invalid null element in {}", get_type_name(type.kind));
+    }
+    values.push_back(converted[index] ? Value{*converted[index]} : Value::make_null());
+  }
+  return join_value(type, values);
+}
+
+void append_json_string(std::string& output, std::string_view text) {
+  output += nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+void append_json_scalar(std::string& output, TypeKind kind, std::string_view bytes) {
+  const std::string text = format_scalar(kind, bytes);
+  if (text.empty() || !(is_numeric_kind(kind) || kind == TypeKind::kBoolean)) return append_json_string(output, text);
+  // JSON has no NaN or infinity.
+  output += is_floating_kind(kind) && !absl::ascii_isdigit(text.back()) ? "null" : text;
+}
+
+// A JSON key is a string, so any other key is wrapped in one.
+void append_json_key(std::string& output, const Type& type, const Value& value) {
+  std::string key;
+  append_json(key, type, value);
+  if (key.starts_with('"')) {
+    output += key;
+  } else {
+    append_json_string(output, key);
+  }
+  output += ": ";
+}
+
+}  // namespace
+
+absl::StatusOr<Term> parse_json(std::string_view text) { return TermBuilder().build_term(text); }
+
+absl::StatusOr<std::optional<std::string>> convert_json(const Type& type, const Term& json) {
+  if (json.kind == TermKind::kNull) return std::nullopt;
+  if (type.is_scalar()) {
+    OptionalBytes bytes;
+    if (json.kind == TermKind::kString || accepts_constant(type.kind, json)) bytes = parse_scalar(type.kind, json.text);
+    if (!bytes) return make_mismatch_error(type, json);
+    return bytes;
+  }
+  if (json.kind != TermKind::kString) return convert_composite(type, json);
+  TIDEMARK_ASSIGN_OR_RETURN(const Term nested_json, parse_json(json.text));
+  return convert_composite(type, nested_json);
+}
+
+std::string decode_json_name(std::string_view key) {
+  if (key.size() >= 2 && key.front() == '"' && key.back() == '"') return std::string(key.substr(1, key.size() - 2));
+  return absl::AsciiStrToLower(to_absl(key));
+}
+
+void append_json_name(std::string& output, std::string_view name) {
+  const bool needs_quotes = std::any_of(name.begin(), name.end(), absl::ascii_isupper);
+  append_json_string(output, needs_quotes ? fmt::format("\"{}\"", name) : std::string(name));
+  output += ": ";
+}
+
+void append_json(std::string& output, const Type& type, const Value& value) {
+  if (!value.is_present()) {
+    output += "null";
+    return;
+  }
+  if (type.is_scalar()) return append_json_scalar(output, type.kind, value.bytes);
+  const bool is_object = type.kind == TypeKind::kMap || type.kind == TypeKind::kUserType;
+  const ValueList components = split_value(type, value.bytes);
+  output += is_object ? '{' : '[';
+  for (size_t index = 0; index < components.size(); ++index) {
+    if (index > 0) output += ", ";
+    if (type.kind == TypeKind::kMap) append_json_key(output, *type.parameters[0], components[index++]);
+    if (type.kind == TypeKind::kUserType) append_json_name(output, type.field_names[index]);
+    append_json(output, *get_component_type(type, index), components[index]);
+  }
+  output += is_object ? '}' : ']';
+}
+
+}  // namespace tidemark::cql

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "cql/syntax/term.h"
+#include "cql/types/type.h"
+#include "cql/types/wire.h"
+
+namespace tidemark::cql {
+
+// Parses JSON into kNull, kBoolean, kInteger, kFloat, kString, kList and kMap terms. Numbers keep all their digits.
+// Limits nesting to kMaxNestingDepth and the number of terms to kMaxTokenCount.
+absl::StatusOr<Term> parse_json(std::string_view text);
+
+// Converts a result of parse_json to a value of `type`, or to nullopt for null. Returns NotFound for an unknown field.
+absl::StatusOr<std::optional<std::string>> convert_json(const Type& type, const Term& json);
+
+// Returns the column or field name that a JSON key denotes: lower case unless it is in double quotes.
+std::string decode_json_name(std::string_view key);
+
+// Appends the JSON key, with its colon, for a column or field name.
+void append_json_name(std::string& output, std::string_view name);
+
+void append_json(std::string& output, const Type& type, const Value& value);
+
+}  // namespace tidemark::cql

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "cql/syntax/term.h"
+#include "cql/types/type.h"
+
+// Converts scalar values from and to text.
+namespace tidemark::cql {
+
+// Whether a constant such as `constant` may denote a value of `kind`.
+bool accepts_constant(TypeKind kind, const Term& constant);
+
+// Returns the valid value that `text`, without quotes, denotes, or nullopt if it is malformed or out of range.
+std::optional<std::string> parse_scalar(TypeKind kind, std::string_view text);
+
+// Formats a valid value as Cassandra's JSON output does, without quotes. An empty value gives an empty string.
+std::string format_scalar(TypeKind kind, std::string_view bytes);
+
+bool is_integer_kind(TypeKind kind);
+bool is_numeric_kind(TypeKind kind);
+inline bool is_floating_kind(TypeKind kind) { return kind == TypeKind::kFloat || kind == TypeKind::kDouble; }
+inline bool is_text_kind(TypeKind kind) { return kind == TypeKind::kText || kind == TypeKind::kAscii; }
+
+// Returns a value of a fixed-size integer type, sign-extended.
+int64_t decode_integer(std::string_view bytes);
+
+// Returns the low bytes of `number` as a value of the fixed-size integer type `kind`.
+std::string encode_integer(TypeKind kind, int64_t number);
+
+}  // namespace tidemark::cql
