@@ -11,16 +11,18 @@
 
 namespace tidemark::storage {
 
-// The alignment of buffers and read offsets of direct I/O, and the largest write alignment of any file.
-inline constexpr size_t kDirectIoAlignment = 4096;
+// The alignment of buffers, offsets and sizes in direct I/O. It is a multiple of the physical sector size, so a power
+// loss during an aligned write damages no byte outside of it.
+inline constexpr size_t kBlockBytes = 4096;
+
+constexpr uint64_t round_down_to_block(uint64_t value) { return value / kBlockBytes * kBlockBytes; }
+constexpr uint64_t round_up_to_block(uint64_t value) { return round_down_to_block(value + kBlockBytes - 1); }
 
 enum class OpenMode : uint8_t {
   kRead,
-  kDirectRead,  // Bypasses the page cache. Offsets, sizes and buffers are multiples of kDirectIoAlignment.
-  kWrite,       // Creates a missing file and keeps existing contents.
-  // As kWrite, but bypasses the page cache, and each write is durable when it returns. Buffers are aligned to
-  // kDirectIoAlignment; offsets and sizes are multiples of File::get_write_alignment().
-  kDirectWrite,
+  kDirectRead,   // Bypasses the page cache.
+  kWrite,        // Creates a missing file and keeps existing contents.
+  kDirectWrite,  // As kWrite, but bypasses the page cache, and each write is durable when it returns.
 };
 
 // An open file. All methods block.
@@ -42,9 +44,6 @@ class File {
   virtual absl::Status sync_contents() = 0;
 
   virtual absl::StatusOr<uint64_t> get_size() = 0;
-
-  // The device's physical sector size: a power loss during an aligned write damages no byte outside of it.
-  [[nodiscard]] virtual size_t get_write_alignment() const = 0;
 };
 
 // The operating system's files, real or simulated. Thread-safe; all methods block. A creation, rename or removal is
@@ -76,6 +75,8 @@ class FileSystem {
 
 // Returns the process-wide POSIX implementation.
 FileSystem& get_posix_file_system();
+
+absl::StatusOr<bool> has_entry(FileSystem& file_system, const std::string& directory, const std::string& name);
 
 absl::StatusOr<std::string> read_file(FileSystem& file_system, const std::string& path);
 

@@ -1,0 +1,78 @@
+#include "format/manifest.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/check.h"
+
+namespace tidemark::format {
+namespace {
+
+template <typename Features>
+bool contains_feature(const Features& features, std::string_view name) {
+  return std::any_of(features.begin(), features.end(), [&](const auto& feature) { return feature.name == name; });
+}
+
+}  // namespace
+
+Manifest make_manifest(FormatVersion format) { return upgrade_manifest({}, format); }
+
+Manifest upgrade_manifest(Manifest manifest, FormatVersion format) {
+  TIDEMARK_CHECK(is_format_supported(format), "format={}", format);
+  manifest.active_format = format;
+  for (const FeatureDefinition& definition : get_known_features()) {
+    if (definition.first_format > format || contains_feature(manifest.features, definition.name)) continue;
+    manifest.features.push_back({.name = std::string(definition.name),
+                                 .first_release = std::string(definition.first_release),
+                                 .is_required = definition.is_required});
+  }
+  return manifest;
+}
+
+std::string encode_manifest(const Manifest& manifest) {
+  nlohmann::json features = nlohmann::json::array();
+  for (const Feature& feature : manifest.features) {
+    features.push_back(
+        {{"name", feature.name}, {"first_release", feature.first_release}, {"required", feature.is_required}});
+  }
+  return nlohmann::json{{"active_format", manifest.active_format}, {"features", features}}.dump(2) + "\n";
+}
+
+absl::StatusOr<Manifest> decode_manifest(std::string_view text) {
+  try {
+    const nlohmann::json document = nlohmann::json::parse(text);
+    const nlohmann::json& active_format = document.at("active_format");
+    if (!active_format.is_number_unsigned() || active_format.get<uint64_t>() > UINT32_MAX) {
+      return absl::InvalidArgumentError("malformed format manifest: active_format is not a format number");
+    }
+    Manifest manifest{.active_format = active_format.get<FormatVersion>()};
+    for (const nlohmann::json& feature : document.at("features")) {
+      manifest.features.push_back({.name = feature.at("name").get<std::string>(),
+                                   .first_release = feature.at("first_release").get<std::string>(),
+                                   .is_required = feature.at("required").get<bool>()});
+    }
+    return manifest;
+  } catch (const nlohmann::json::exception& error) {
+    return absl::InvalidArgumentError(fmt::format("malformed format manifest: {}", error.what()));
+  }
+}
+
+absl::Status check_manifest(const Manifest& manifest) {
+  std::vector<std::string> problems;
+  for (const Feature& feature : manifest.features) {
+    if (!feature.is_required || contains_feature(get_known_features(), feature.name)) continue;
+    problems.push_back(
+        fmt::format("required feature \"{}\" needs release {} or later", feature.name, feature.first_release));
+  }
+  if (!is_format_supported(manifest.active_format)) {
+    problems.push_back(fmt::format("format {} is outside the supported range {}-{}", manifest.active_format,
+                                   kOldestFormat, kNewestFormat));
+  }
+  if (problems.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("release {} cannot read this format: {}", kReleaseName, fmt::join(problems, "; ")));
+}
+
+}  // namespace tidemark::format

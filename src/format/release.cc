@@ -1,0 +1,16 @@
+#include "format/release.h"
+
+#include <array>
+
+namespace tidemark::format {
+
+std::span<const FeatureDefinition> get_known_features() {
+  static constexpr std::array kFeatures{
+      FeatureDefinition{.name = "segmented_log", .first_format = 1, .first_release = "0.1"},
+      FeatureDefinition{.name = "lifecycle_journal", .first_format = 1, .first_release = "0.1"},
+      FeatureDefinition{.name = "plain_records", .first_format = 1, .first_release = "0.1"},
+  };
+  return kFeatures;
+}
+
+}  // namespace tidemark::format

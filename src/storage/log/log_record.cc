@@ -1,0 +1,125 @@
+#include "storage/log/log_record.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "base/check.h"
+#include "base/status_macros.h"
+#include "storage/log/log_options.h"
+
+namespace tidemark::storage {
+namespace {
+
+enum class RecordType : uint16_t { kBatch = 1, kSeal = 2 };
+
+struct RecordHeader {
+  uint64_t header_checksum = 0;
+  uint64_t data_checksum = 0;
+  LogPosition synced_position = 0;  // Everything before it was durable when this record was written.
+  uint32_t data_bytes = 0;
+  uint16_t padding_bytes = 0;
+  RecordType type{};
+};
+constexpr size_t kHeaderBytes = 32;
+static_assert(sizeof(RecordHeader) == kHeaderBytes);
+
+// The seed rejects the records of another disk, and those that a recycled file held at an earlier position.
+uint64_t compute_header_checksum(const RecordHeader& header, uint64_t disk_id, LogPosition position) {
+  constexpr size_t kSkippedBytes = sizeof(header.header_checksum);
+  return XXH3_64bits_withSeed(reinterpret_cast<const char*>(&header) + kSkippedBytes, kHeaderBytes - kSkippedBytes,
+                              disk_id ^ position);
+}
+
+std::optional<RecordHeader> decode_header(std::string_view bytes, uint64_t disk_id, LogPosition position) {
+  if (bytes.size() < kHeaderBytes) return std::nullopt;
+  RecordHeader header;
+  std::memcpy(&header, bytes.data(), kHeaderBytes);
+  if (header.header_checksum != compute_header_checksum(header, disk_id, position)) return std::nullopt;
+  return header;
+}
+
+}  // namespace
+
+size_t get_group_size(std::span<const std::string> batches) {
+  size_t size_bytes = batches.empty() ? kHeaderBytes : 0;
+  for (const std::string& batch : batches) size_bytes += kHeaderBytes + batch.size();
+  return round_up_to_block(size_bytes);
+}
+
+std::vector<LogPosition> encode_group(uint64_t disk_id, LogPosition group_position,
+                                      std::span<const std::string> batches, std::span<char> output) {
+  size_t offset = 0;
+  const auto encode_record = [&](RecordType type, std::string_view data, bool is_last) {
+    TIDEMARK_CHECK(data.size() <= kMaxLogBatchBytes, "batch_bytes={}", data.size());
+    const size_t end_offset = offset + kHeaderBytes + data.size();
+    RecordHeader header{
+        .data_checksum = XXH3_64bits(data.data(), data.size()),
+        .synced_position = group_position,
+        .data_bytes = static_cast<uint32_t>(data.size()),
+        .padding_bytes = static_cast<uint16_t>(is_last ? round_up_to_block(end_offset) - end_offset : 0),
+        .type = type};
+    header.header_checksum = compute_header_checksum(header, disk_id, group_position + offset);
+    std::memcpy(output.data() + offset, &header, kHeaderBytes);
+    std::copy(data.begin(), data.end(), output.data() + offset + kHeaderBytes);
+    offset = end_offset;
+  };
+  std::vector<LogPosition> positions;
+  positions.reserve(batches.size());
+  for (const std::string& batch : batches) {
+    positions.push_back(group_position + offset);
+    encode_record(RecordType::kBatch, batch, positions.size() == batches.size());
+  }
+  if (batches.empty()) encode_record(RecordType::kSeal, "", true);
+  std::memset(output.data() + offset, 0, output.size() - offset);
+  return positions;
+}
+
+SegmentReader::SegmentReader(std::unique_ptr<File> file, uint64_t disk_id, LogPosition base_position,
+                             LogPosition limit_position, size_t window_bytes)
+    : file_(std::move(file)),
+      disk_id_(disk_id),
+      base_position_(base_position),
+      limit_position_(limit_position),
+      window_bytes_(window_bytes) {}
+
+absl::StatusOr<std::optional<LogRecord>> SegmentReader::read_record(LogPosition position) {
+  TIDEMARK_ASSIGN_OR_RETURN(const std::string_view header_bytes, read_bytes(position, kHeaderBytes));
+  const std::optional<RecordHeader> header = decode_header(header_bytes, disk_id_, position);
+  if (!header) return std::nullopt;
+  const LogPosition data_position = position + kHeaderBytes;
+  TIDEMARK_ASSIGN_OR_RETURN(const std::string_view data, read_bytes(data_position, header->data_bytes));
+  if (data.size() != header->data_bytes || XXH3_64bits(data.data(), data.size()) != header->data_checksum) {
+    return std::nullopt;
+  }
+  return LogRecord{.is_batch = header->type == RecordType::kBatch,
+                   .data = data,
+                   .next_position = data_position + data.size() + header->padding_bytes};
+}
+
+absl::StatusOr<bool> SegmentReader::find_later_group(LogPosition position) {
+  for (LogPosition candidate = round_up_to_block(position + 1); candidate < limit_position_; candidate += kBlockBytes) {
+    TIDEMARK_ASSIGN_OR_RETURN(const std::string_view header_bytes, read_bytes(candidate, kHeaderBytes));
+    const std::optional<RecordHeader> header = decode_header(header_bytes, disk_id_, candidate);
+    if (header && header->synced_position > position) return true;
+  }
+  return false;
+}
+
+absl::StatusOr<std::string_view> SegmentReader::read_bytes(LogPosition position, size_t size_bytes) {
+  if (position >= limit_position_) return std::string_view();
+  size_bytes = std::min(size_bytes, limit_position_ - position);
+  if (position < window_position_ || position + size_bytes > window_position_ + window_.size()) {
+    window_position_ = round_down_to_block(position);
+    window_ = {};
+    const LogPosition window_end = std::min(position + std::max(size_bytes, window_bytes_), limit_position_);
+    const std::span<char> blocks = buffer_.acquire_bytes(round_up_to_block(window_end) - window_position_);
+    TIDEMARK_ASSIGN_OR_RETURN(const size_t count, file_->read_at(window_position_ - base_position_, blocks));
+    window_ = {blocks.data(), count};
+  }
+  return window_.substr(std::min(position - window_position_, window_.size()), size_bytes);
+}
+
+}  // namespace tidemark::storage

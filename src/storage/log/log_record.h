@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/log/aligned_buffer.h"
+#include "storage/log/log_control.h"
+
+// The records inside a segment (docs/formats/log.md). A group is the records of one synchronous write.
+namespace tidemark::storage {
+
+// The size of the group that holds `batches`, a multiple of kBlockBytes.
+size_t get_group_size(std::span<const std::string> batches);
+
+// Encodes one record per batch, or a seal record if there is no batch, and zeroes the rest of `output`, which has at
+// least get_group_size(batches) bytes. Returns the batches' positions.
+std::vector<LogPosition> encode_group(uint64_t disk_id, LogPosition group_position,
+                                      std::span<const std::string> batches, std::span<char> output);
+
+struct LogRecord {
+  bool is_batch = false;  // False for a seal, which only proves that the records before it were synced.
+  std::string_view data;  // Valid until the reader's next call.
+  LogPosition next_position = 0;
+};
+
+// Reads the records of one segment through a window of at least `window_bytes`. Not thread-safe.
+class SegmentReader {
+ public:
+  // Reads no record beyond `limit_position`. `file` is open for direct reads.
+  SegmentReader(std::unique_ptr<File> file, uint64_t disk_id, LogPosition base_position, LogPosition limit_position,
+                size_t window_bytes);
+
+  // Returns nullopt if no intact record starts at `position`.
+  absl::StatusOr<std::optional<LogRecord>> read_record(LogPosition position);
+
+  // Whether a group that was written after `position` had been synced starts in the rest of the segment.
+  absl::StatusOr<bool> find_later_group(LogPosition position);
+
+ private:
+  // Returns fewer than `size_bytes` bytes at the limit or at the end of the file.
+  absl::StatusOr<std::string_view> read_bytes(LogPosition position, size_t size_bytes);
+
+  std::unique_ptr<File> file_;
+  uint64_t disk_id_;
+  LogPosition base_position_;
+  LogPosition limit_position_;
+  size_t window_bytes_;
+  AlignedBuffer buffer_;
+  LogPosition window_position_ = 0;
+  std::string_view window_;
+};
+
+}  // namespace tidemark::storage

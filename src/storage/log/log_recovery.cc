@@ -1,0 +1,104 @@
+#include "storage/log/log_recovery.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status_macros.h"
+#include "storage/log/log_record.h"
+
+namespace tidemark::storage {
+namespace {
+
+constexpr size_t kMaxWindowBytes = size_t{1} << 20;
+
+absl::Status make_data_loss(const std::string& directory, const Segment& segment, std::string_view problem) {
+  return absl::DataLossError(fmt::format("{}/{}: {}", directory, get_segment_name(segment.base_position), problem));
+}
+
+absl::Status make_damaged_record_error(const std::string& directory, const Segment& segment, LogPosition position) {
+  return make_data_loss(directory, segment,
+                        fmt::format("checksum mismatch at offset {}", position - segment.base_position));
+}
+
+absl::StatusOr<std::unique_ptr<File>> open_segment(FileSystem& file_system, const std::string& directory,
+                                                   const Segment& segment) {
+  auto file = file_system.open_file(directory + "/" + get_segment_name(segment.base_position), OpenMode::kDirectRead);
+  if (absl::IsNotFound(file.status())) return make_data_loss(directory, segment, "the file is missing");
+  return file;
+}
+
+absl::Status find_segment_end(FileSystem& file_system, const std::string& directory, uint64_t disk_id,
+                              Segment& segment) {
+  TIDEMARK_ASSIGN_OR_RETURN(auto file, open_segment(file_system, directory, segment));
+  SegmentReader reader(std::move(file), disk_id, segment.base_position, segment.base_position + segment.capacity_bytes,
+                       kMaxWindowBytes);
+  while (true) {
+    TIDEMARK_ASSIGN_OR_RETURN(const std::optional<LogRecord> record, reader.read_record(segment.end_position));
+    if (!record) break;
+    segment.end_position = record->next_position;
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(const bool was_synced, reader.find_later_group(segment.end_position));
+  return was_synced ? make_damaged_record_error(directory, segment, segment.end_position) : absl::OkStatus();
+}
+
+}  // namespace
+
+LogPosition get_end_position(const LogControl& control) {
+  return control.segments.empty() ? kFirstLogPosition : control.segments.back().end_position;
+}
+
+absl::StatusOr<LogControl> scan_log(FileSystem& file_system, const std::string& directory,
+                                    LogControlFile& control_file) {
+  TIDEMARK_ASSIGN_OR_RETURN(LogControl control, control_file.load_control());
+  for (const Segment& segment : control.segments) {
+    TIDEMARK_ASSIGN_OR_RETURN(const auto file, open_segment(file_system, directory, segment));
+    TIDEMARK_ASSIGN_OR_RETURN(const uint64_t size_bytes, file->get_size());
+    if (size_bytes < segment.capacity_bytes) {
+      return make_data_loss(directory, segment,
+                            fmt::format("truncated from {} to {} bytes", segment.capacity_bytes, size_bytes));
+    }
+  }
+  if (!control.segments.empty()) {
+    TIDEMARK_RETURN_IF_ERROR(find_segment_end(file_system, directory, control.disk_id, control.segments.back()));
+  }
+  if (!control.boots.empty()) control.boots.back().position = get_end_position(control);
+  return control;
+}
+
+absl::Status read_segment(FileSystem& file_system, const std::string& directory, uint64_t disk_id,
+                          const Segment& segment, size_t max_bytes, LogChunk& chunk) {
+  TIDEMARK_ASSIGN_OR_RETURN(auto file, open_segment(file_system, directory, segment));
+  SegmentReader reader(std::move(file), disk_id, segment.base_position, segment.end_position,
+                       std::clamp(max_bytes, kBlockBytes, kMaxWindowBytes));
+  const LogPosition start = std::max(chunk.next_position, segment.base_position);
+  LogPosition& position = chunk.next_position;
+  position = start;
+  while (position < segment.end_position && (position - start < max_bytes || chunk.batches.empty())) {
+    TIDEMARK_ASSIGN_OR_RETURN(const std::optional<LogRecord> record, reader.read_record(position));
+    if (!record) return make_damaged_record_error(directory, segment, position);
+    if (record->is_batch) chunk.batches.push_back({.position = position, .data = std::string(record->data)});
+    position = record->next_position;
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<LogSummary> read_closed_log(FileSystem& file_system, const std::string& directory,
+                                           const std::function<absl::Status(const LogBatch&)>& visit_batch) {
+  LogControlFile control_file(file_system, directory);
+  LogSummary summary;
+  TIDEMARK_ASSIGN_OR_RETURN(summary.control, scan_log(file_system, directory, control_file));
+  for (const Segment& segment : summary.control.segments) {
+    LogChunk chunk;
+    TIDEMARK_RETURN_IF_ERROR(read_segment(file_system, directory, summary.control.disk_id, segment, SIZE_MAX, chunk));
+    for (const LogBatch& batch : chunk.batches) {
+      TIDEMARK_RETURN_IF_ERROR(visit_batch(batch));
+      ++summary.batch_count;
+      summary.batch_bytes += batch.data.size();
+    }
+  }
+  return summary;
+}
+
+}  // namespace tidemark::storage

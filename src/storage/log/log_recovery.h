@@ -1,0 +1,38 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <string>
+
+#include "storage/log/log_control.h"
+
+namespace tidemark::storage {
+
+// The end position of a log that has no segment.
+inline constexpr LogPosition kFirstLogPosition = kBlockBytes;
+
+LogPosition get_end_position(const LogControl& control);
+
+// Loads the control file, checks that every segment exists at its full size, and advances the end positions over the
+// intact records of the last segment. Reads no other segment and changes nothing. Returns DataLoss if a file is missing
+// or truncated, or if the first damaged record is followed by a group that was written after that record was synced.
+absl::StatusOr<LogControl> scan_log(FileSystem& file_system, const std::string& directory,
+                                    LogControlFile& control_file);
+
+// Reads the batches of `segment` from chunk.next_position into `chunk`, until it has one and has advanced by
+// `max_bytes`, or to the segment's end. Returns DataLoss if the file is missing or a record is damaged.
+absl::Status read_segment(FileSystem& file_system, const std::string& directory, uint64_t disk_id,
+                          const Segment& segment, size_t max_bytes, LogChunk& chunk);
+
+struct LogSummary {
+  LogControl control;
+  uint64_t batch_count = 0;
+  uint64_t batch_bytes = 0;
+};
+
+// Passes each batch of a log that is not open to `visit_batch`, stopping at its first error. Changes nothing.
+absl::StatusOr<LogSummary> read_closed_log(FileSystem& file_system, const std::string& directory,
+                                           const std::function<absl::Status(const LogBatch&)>& visit_batch);
+
+}  // namespace tidemark::storage

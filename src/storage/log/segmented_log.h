@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/log.h"
+#include "storage/file_system.h"
+#include "storage/log/aligned_buffer.h"
+#include "storage/log/log_control.h"
+#include "storage/log/log_options.h"
+
+namespace tidemark::storage {
+
+// The synchronous core of a checksummed, segmented log (docs/formats/log.md). It has no threads and reads no clock.
+// One thread at a time calls the writer's methods; the others are thread-safe. After ResourceExhausted (a full disk) a
+// call may be repeated; after any other error of a writer's method the log must be reopened.
+class SegmentedLog {
+ public:
+  // Durably creates an empty log in `directory`, whose parent exists and which holds no log. `disk_id` is nonzero.
+  static absl::Status create_log(FileSystem& file_system, const std::string& directory, uint64_t disk_id);
+
+  // Recovers the log as scan_log describes, syncs what survived, and durably records the start of boot `boot_id`.
+  // `file_system` must outlive the result.
+  static absl::StatusOr<std::unique_ptr<SegmentedLog>> open_log(FileSystem& file_system, const std::string& directory,
+                                                                uint32_t boot_id, const LogOptions& options);
+
+  // Writer. Appends `batches` with one synchronous write and returns their positions. After an error or a crash, any
+  // prefix of them may be recovered.
+  absl::StatusOr<std::vector<LogPosition>> write_group(std::span<const std::string> batches);
+
+  // Writer. Records that the last group was synced, so that damage to it is no longer taken for a torn write.
+  absl::Status seal_last_group();
+  [[nodiscard]] bool is_sealed() const { return is_sealed_; }
+
+  // Writer. Durably drops the segments that end at or before `position`, except the last. Their files become spares.
+  absl::Status release_before(LogPosition position);
+  [[nodiscard]] bool has_segment_before(LogPosition position) const;
+
+  // Removes spare files until `kept_count` remain.
+  absl::Status remove_spare_segments(size_t kept_count);
+
+  // As Log::read_batches. A chunk has at least one batch unless it is the end.
+  [[nodiscard]] absl::StatusOr<LogChunk> read_batches(LogPosition start, size_t max_bytes) const;
+
+  // Whether the volume has less than LogOptions::min_free_bytes.
+  [[nodiscard]] absl::StatusOr<bool> is_space_low() const;
+
+  [[nodiscard]] LogPosition get_begin_position() const { return begin_position_; }
+  [[nodiscard]] LogPosition get_end_position() const { return end_position_; }
+  [[nodiscard]] uint64_t get_disk_id() const { return control_.disk_id; }
+  [[nodiscard]] uint32_t get_boot_id() const { return control_.boots.back().boot_id; }
+  [[nodiscard]] bool contains_mark(DurableMark mark) const;
+  [[nodiscard]] const LogOptions& get_options() const { return options_; }
+
+ private:
+  SegmentedLog(FileSystem& file_system, std::string directory, const LogOptions& options);
+
+  absl::Status recover_log(uint32_t boot_id);
+  absl::Status remove_unlisted_segments();
+  absl::Status start_segment(uint64_t group_bytes);
+  absl::Status store_changed_control();
+  std::optional<Segment> take_spare_segment(size_t kept_count);
+  [[nodiscard]] std::string get_segment_path(LogPosition base_position) const;
+
+  FileSystem& file_system_;
+  const std::string directory_;
+  const LogOptions options_;
+
+  // Guards spare_segments_, and control_.segments, which the writer alone may read without it.
+  mutable std::mutex mutex_;
+  LogControl control_;
+  std::vector<Segment> spare_segments_;
+  std::atomic<LogPosition> begin_position_ = 0;
+  std::atomic<LogPosition> end_position_ = 0;
+
+  // The writer's state.
+  LogControlFile control_file_;
+  bool is_control_changed_ = false;
+  std::vector<Segment> released_segments_;  // Still listed in the control file.
+  std::unique_ptr<File> active_file_;       // The last segment. Null until this boot's first write.
+  uint64_t written_bytes_ = 0;              // The prefix of active_file_ whose blocks have ever been written.
+  bool is_sealed_ = true;
+  AlignedBuffer buffer_;
+};
+
+}  // namespace tidemark::storage

@@ -1,0 +1,195 @@
+#include "storage/log/threaded_log.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "storage/disk_errors.h"
+#include "storage/log/log_handle.h"
+
+namespace tidemark::storage {
+namespace {
+
+// A group takes no further batch beyond this size, which bounds the delay of the batches at its start.
+constexpr size_t kTargetGroupBytes = size_t{8} << 20;
+constexpr std::chrono::seconds kMaintenanceInterval{1};
+// A log that grows by less than this per interval keeps no spare segment.
+constexpr uint64_t kBusyBytesPerInterval = uint64_t{1} << 20;
+
+}  // namespace
+
+class ThreadedLog::Handle final : public LogHandle {
+ public:
+  Handle(ThreadedLog& owner, size_t loop_index, PostFunction post_task)
+      : LogHandle(*owner.log_), owner_(owner), loop_index_(loop_index), post_task_(std::move(post_task)) {}
+
+  void append_batch(std::string data, Callback<LogPosition> on_durable) override {
+    append_callbacks_.push_back(std::move(on_durable));
+    owner_.enqueue_batch({.loop_index = loop_index_, .data = std::move(data)});
+  }
+
+  void read_batches(LogPosition start, size_t max_bytes, Callback<absl::StatusOr<LogChunk>> on_done) override {
+    read_callbacks_.push_back(std::move(on_done));
+    owner_.reader_.post_task([this, start, max_bytes] {
+      post_task_([this, chunk = owner_.log_->read_batches(start, max_bytes)]() mutable {
+        take_first(read_callbacks_)(std::move(chunk));
+      });
+    });
+  }
+
+  void release_before(LogPosition position) override { owner_.request_release(loop_index_, position); }
+
+  [[nodiscard]] bool is_overloaded() const override {
+    return owner_.is_disk_full_ || owner_.is_space_low_ ||
+           owner_.queued_bytes_ > owner_.log_->get_options().max_queued_bytes;
+  }
+
+  // Called by the writer for each of this loop's batches in a group, and then once for the group.
+  void add_durable_position(LogPosition position) { durable_positions_.push_back(position); }
+  void post_durable_positions() {
+    if (durable_positions_.empty()) return;
+    post_task_([this, positions = std::exchange(durable_positions_, {})] {
+      for (const LogPosition position : positions) take_first(append_callbacks_)(position);
+    });
+  }
+
+ private:
+  template <typename Element>
+  static Element take_first(std::deque<Element>& queue) {
+    Element element = std::move(queue.front());
+    queue.pop_front();
+    return element;
+  }
+
+  ThreadedLog& owner_;
+  const size_t loop_index_;
+  const PostFunction post_task_;
+  // Callbacks never leave the loop's thread.
+  std::deque<Callback<LogPosition>> append_callbacks_;
+  std::deque<Callback<absl::StatusOr<LogChunk>>> read_callbacks_;
+  std::vector<LogPosition> durable_positions_;
+};
+
+ThreadedLog::ThreadedLog(std::unique_ptr<SegmentedLog> log, std::vector<PostFunction> post_functions)
+    : log_(std::move(log)),
+      release_positions_(post_functions.size()),
+      reader_("log-reader", kMaintenanceInterval, [this] { maintain_files(); }) {
+  for (PostFunction& post_task : post_functions) {
+    handles_.push_back(std::make_unique<Handle>(*this, handles_.size(), std::move(post_task)));
+  }
+  reader_.post_task([this] { maintain_files(); });
+  writer_ = std::thread([this] { run_writer(); });
+  pthread_setname_np(writer_.native_handle(), "log-writer");
+}
+
+ThreadedLog::~ThreadedLog() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  work_available_.notify_one();
+  writer_.join();
+}
+
+Log& ThreadedLog::get_handle(size_t loop_index) { return *handles_.at(loop_index); }
+
+void ThreadedLog::enqueue_batch(QueuedBatch batch) {
+  queued_bytes_ += batch.data.size();
+  {
+    const std::lock_guard lock(mutex_);
+    queue_.push_back(std::move(batch));
+  }
+  work_available_.notify_one();
+}
+
+void ThreadedLog::request_release(size_t loop_index, LogPosition position) {
+  const std::lock_guard lock(mutex_);
+  release_positions_[loop_index] = std::max(release_positions_[loop_index], position);
+  const LogPosition lowest = *std::min_element(release_positions_.begin(), release_positions_.end());
+  if (!log_->has_segment_before(lowest)) return;
+  requested_release_ = lowest;
+  work_available_.notify_one();
+}
+
+void ThreadedLog::run_writer() {
+  while (wait_for_work()) {
+    LogPosition release_position = 0;
+    bool is_seal_requested = false;
+    {
+      const std::lock_guard lock(mutex_);
+      take_queued_batches();
+      release_position = std::exchange(requested_release_, 0);
+      is_seal_requested = std::exchange(is_seal_requested_, false);
+    }
+    const bool is_committed = commit_group();
+    // Also runs on a full disk, where it provides the spare segments that let the commit proceed.
+    const bool is_released = check_disk_write(log_->release_before(release_position));
+    set_disk_full(!is_committed || !is_released);
+    if (is_seal_requested && !is_disk_full_) check_disk_write(log_->seal_last_group());
+  }
+  if (!is_disk_full_) check_disk_write(log_->seal_last_group());
+}
+
+bool ThreadedLog::wait_for_work() {
+  std::unique_lock lock(mutex_);
+  if (is_disk_full_) {
+    work_available_.wait_for(lock, kFullDiskRetryInterval, [this] { return is_stopping_; });
+  } else {
+    work_available_.wait(
+        lock, [this] { return is_stopping_ || !queue_.empty() || requested_release_ != 0 || is_seal_requested_; });
+  }
+  return !is_stopping_;
+}
+
+void ThreadedLog::take_queued_batches() {
+  // A group that failed is repeated unchanged, so that whichever attempt survives a crash has the same records.
+  if (!group_.empty()) return;
+  while (!queue_.empty() && group_bytes_ < kTargetGroupBytes) {
+    group_bytes_ += queue_.front().data.size();
+    group_loop_indexes_.push_back(queue_.front().loop_index);
+    group_.push_back(std::move(queue_.front().data));
+    queue_.pop_front();
+  }
+}
+
+bool ThreadedLog::commit_group() {
+  if (group_.empty()) return true;
+  const absl::StatusOr<std::vector<LogPosition>> positions = log_->write_group(group_);
+  if (!check_disk_write(positions.status())) return false;
+  queued_bytes_ -= std::exchange(group_bytes_, 0);
+  for (size_t index = 0; index < group_.size(); ++index) {
+    handles_[group_loop_indexes_[index]]->add_durable_position((*positions)[index]);
+  }
+  for (const std::unique_ptr<Handle>& handle : handles_) handle->post_durable_positions();
+  group_.clear();
+  group_loop_indexes_.clear();
+  return true;
+}
+
+void ThreadedLog::set_disk_full(bool is_disk_full) {
+  if (is_disk_full_ == is_disk_full) return;
+  is_disk_full_ = is_disk_full;
+  spdlog::warn(is_disk_full ? "the disk is full: the log waits for space" : "the log is writable again");
+}
+
+void ThreadedLog::maintain_files() {
+  const LogPosition end_position = log_->get_end_position();
+  const uint64_t growth_bytes = end_position - std::exchange(maintained_end_position_, end_position);
+  if (growth_bytes == 0) {
+    const std::lock_guard lock(mutex_);
+    is_seal_requested_ = true;
+    work_available_.notify_one();
+  }
+
+  const bool keeps_spares = growth_bytes >= kBusyBytesPerInterval && !is_space_low_;
+  check_disk_write(log_->remove_spare_segments(keeps_spares ? log_->get_options().max_spare_segments : 0));
+
+  const absl::StatusOr<bool> is_space_low = log_->is_space_low();
+  if (!check_disk_write(is_space_low.status()) || is_space_low_.exchange(*is_space_low) == *is_space_low) return;
+  spdlog::warn("free disk space is {} min_free_bytes={}: writes are {}", *is_space_low ? "below" : "above",
+               log_->get_options().min_free_bytes, *is_space_low ? "refused" : "accepted");
+}
+
+}  // namespace tidemark::storage

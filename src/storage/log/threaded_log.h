@@ -1,0 +1,78 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/log.h"
+#include "storage/background_thread.h"
+#include "storage/log/segmented_log.h"
+
+namespace tidemark::storage {
+
+// Shares a SegmentedLog between event loops. One thread commits the batches of all loops in groups; another serves
+// reads and removes files, so that neither delays a commit. Destroy it after the loops have stopped; batches that are
+// not durable by then are discarded.
+class ThreadedLog {
+ public:
+  // Runs a task on one loop, in call order. Thread-safe.
+  using PostFunction = std::function<void(Task)>;
+
+  ThreadedLog(std::unique_ptr<SegmentedLog> log, std::vector<PostFunction> post_functions);
+  ThreadedLog(const ThreadedLog&) = delete;
+  ThreadedLog& operator=(const ThreadedLog&) = delete;
+  ~ThreadedLog();
+
+  Log& get_handle(size_t loop_index);
+
+ private:
+  class Handle;
+  struct QueuedBatch {
+    size_t loop_index = 0;
+    std::string data;
+  };
+
+  void enqueue_batch(QueuedBatch batch);
+  void request_release(size_t loop_index, LogPosition position);
+
+  void run_writer();
+  // Returns false if the log is being destroyed.
+  bool wait_for_work();
+  void take_queued_batches();
+  bool commit_group();
+  void set_disk_full(bool is_disk_full);
+
+  void maintain_files();
+
+  const std::unique_ptr<SegmentedLog> log_;
+  std::vector<std::unique_ptr<Handle>> handles_;
+  std::atomic<size_t> queued_bytes_ = 0;
+  std::atomic<bool> is_disk_full_ = false;  // The writer's last attempt failed.
+  std::atomic<bool> is_space_low_ = false;
+
+  std::mutex mutex_;  // Guards the members down to is_stopping_.
+  std::condition_variable work_available_;
+  std::deque<QueuedBatch> queue_;
+  std::vector<LogPosition> release_positions_;
+  LogPosition requested_release_ = 0;  // Nonzero while the writer has a segment to release.
+  bool is_seal_requested_ = false;
+  bool is_stopping_ = false;
+
+  // The writer's current group, and the loop of each batch.
+  std::vector<std::string> group_;
+  std::vector<size_t> group_loop_indexes_;
+  size_t group_bytes_ = 0;
+
+  LogPosition maintained_end_position_ = 0;  // At the previous maintain_files.
+
+  std::thread writer_;
+  BackgroundThread reader_;
+};
+
+}  // namespace tidemark::storage

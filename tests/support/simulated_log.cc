@@ -1,0 +1,92 @@
+#include "support/simulated_log.h"
+
+#include <filesystem>
+#include <utility>
+
+#include "base/status_macros.h"
+#include "storage/disk_errors.h"
+
+namespace tidemark::storage {
+
+absl::StatusOr<std::unique_ptr<SimulatedLog>> SimulatedLog::open_log(Scheduler& scheduler, FileSystem& file_system,
+                                                                     const SimulatedLogOptions& options) {
+  if (absl::IsNotFound(file_system.list_directory(options.directory).status())) {
+    // The rename makes the creation atomic.
+    const std::string temporary_directory = options.directory + ".tmp";
+    TIDEMARK_RETURN_IF_ERROR(file_system.remove_entry(temporary_directory));
+    TIDEMARK_RETURN_IF_ERROR(
+        SegmentedLog::create_log(file_system, temporary_directory, scheduler.generate_random() | 1));
+    TIDEMARK_RETURN_IF_ERROR(file_system.rename_entry(temporary_directory, options.directory));
+  }
+  TIDEMARK_RETURN_IF_ERROR(file_system.sync_directory(std::filesystem::path(options.directory).parent_path()));
+  const uint32_t boot_id = static_cast<uint32_t>(scheduler.generate_random()) | 1;
+  TIDEMARK_ASSIGN_OR_RETURN(auto log, SegmentedLog::open_log(file_system, options.directory, boot_id, options.log));
+  return std::make_unique<SimulatedLog>(scheduler, std::move(log), options.max_delay);
+}
+
+SimulatedLog::SimulatedLog(Scheduler& scheduler, std::unique_ptr<SegmentedLog> log, Duration max_delay)
+    : LogHandle(*log), scheduler_(scheduler), log_(std::move(log)), max_delay_(max_delay) {}
+
+void SimulatedLog::append_batch(std::string data, Callback<LogPosition> on_durable) {
+  batches_.push_back(std::move(data));
+  callbacks_.push_back(std::move(on_durable));
+  if (!is_committing_) continue_commits();
+}
+
+void SimulatedLog::read_batches(LogPosition start, size_t max_bytes, Callback<absl::StatusOr<LogChunk>> on_done) {
+  schedule_disk_task([this, start, max_bytes, on_done = std::move(on_done)]() mutable {
+    schedule_disk_task([chunk = log_->read_batches(start, max_bytes), on_done = std::move(on_done)]() mutable {
+      on_done(std::move(chunk));
+    });
+  });
+}
+
+void SimulatedLog::release_before(LogPosition position) {
+  if (!log_->has_segment_before(position)) return;
+  schedule_disk_task([this, position] {
+    if (!check_status(log_->release_before(position))) return;
+    check_status(log_->remove_spare_segments(is_overloaded() ? 0 : log_->get_options().max_spare_segments));
+  });
+}
+
+bool SimulatedLog::is_overloaded() const { return is_disk_full_ || log_->is_space_low().value_or(true); }
+
+void SimulatedLog::write_queued_batches() {
+  if (failure_.ok() && !batches_.empty()) log_->write_group(batches_).IgnoreError();
+  failure_.Update(absl::AbortedError("the process has crashed"));
+}
+
+void SimulatedLog::schedule_disk_task(Task task) {
+  const Duration delay(scheduler_.generate_random() % (max_delay_.count() + 1));
+  scheduler_.schedule_task(delay, [this, lifetime = std::weak_ptr(lifetime_), task = std::move(task)]() mutable {
+    if (!lifetime.expired() && failure_.ok()) task();
+  });
+}
+
+void SimulatedLog::commit_group() {
+  absl::StatusOr<std::vector<LogPosition>> positions = log_->write_group(batches_);
+  is_disk_full_ = !check_status(positions.status());
+  if (is_disk_full_) {
+    scheduler_.schedule_task(kFullDiskRetryInterval, [this, lifetime = std::weak_ptr(lifetime_)] {
+      if (!lifetime.expired()) continue_commits();
+    });
+    return;
+  }
+  batches_.clear();
+  schedule_disk_task([this, positions = *std::move(positions), callbacks = std::exchange(callbacks_, {})]() mutable {
+    continue_commits();
+    for (size_t index = 0; index < positions.size(); ++index) callbacks[index](positions[index]);
+  });
+}
+
+void SimulatedLog::continue_commits() {
+  is_committing_ = !batches_.empty();
+  if (is_committing_) schedule_disk_task([this] { commit_group(); });
+}
+
+bool SimulatedLog::check_status(const absl::Status& status) {
+  if (!absl::IsResourceExhausted(status)) failure_.Update(status);
+  return status.ok();
+}
+
+}  // namespace tidemark::storage

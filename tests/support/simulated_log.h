@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/scheduler.h"
+#include "storage/log/log_handle.h"
+
+namespace tidemark::storage {
+
+struct SimulatedLogOptions {
+  std::string directory = "/log";
+  // Each sync, completion and read takes a uniformly random time up to this.
+  Duration max_delay = std::chrono::milliseconds(2);
+  LogOptions log{.min_segment_bytes = 32 << 10,
+                 .max_segment_bytes = 128 << 10,
+                 .zero_fill_bytes = 16 << 10,
+                 .max_spare_segments = 2,
+                 .min_free_bytes = 64 << 10};
+};
+
+// Drives the production SegmentedLog from one simulated event loop. Timers that outlive it do nothing. After a disk
+// error other than a full disk it stops, where the production driver would end the process: see get_failure.
+class SimulatedLog final : public LogHandle {
+ public:
+  // Creates the log, with a random disk id, if its directory has none. Returns SegmentedLog::open_log's errors.
+  static absl::StatusOr<std::unique_ptr<SimulatedLog>> open_log(Scheduler& scheduler, FileSystem& file_system,
+                                                                const SimulatedLogOptions& options = {});
+
+  SimulatedLog(Scheduler& scheduler, std::unique_ptr<SegmentedLog> log, Duration max_delay);
+
+  void append_batch(std::string data, Callback<LogPosition> on_durable) override;
+  void read_batches(LogPosition start, size_t max_bytes, Callback<absl::StatusOr<LogChunk>> on_done) override;
+  void release_before(LogPosition position) override;
+  [[nodiscard]] bool is_overloaded() const override;
+
+  // Writes the queued batches now, without calling back, and stops. After MemoryFileSystem::crash_after(0) this leaves
+  // an unsynced write for a power loss to tear.
+  void write_queued_batches();
+
+  void set_max_delay(Duration max_delay) { max_delay_ = max_delay; }
+  [[nodiscard]] const absl::Status& get_failure() const { return failure_; }
+
+ private:
+  void schedule_disk_task(Task task);
+  void commit_group();
+  void continue_commits();
+  bool check_status(const absl::Status& status);
+
+  Scheduler& scheduler_;
+  std::unique_ptr<SegmentedLog> log_;
+  Duration max_delay_;
+  std::vector<std::string> batches_;
+  std::vector<Callback<LogPosition>> callbacks_;
+  bool is_committing_ = false;
+  bool is_disk_full_ = false;
+  absl::Status failure_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace tidemark::storage
