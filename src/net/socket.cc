@@ -1,7 +1,9 @@
 #include "net/socket.h"
 
+#include <linux/filter.h>
 #include <netinet/tcp.h>
 
+#include <array>
 #include <cerrno>
 
 #include "base/check.h"
@@ -11,6 +13,7 @@ namespace tidemark::net {
 namespace {
 
 constexpr int kKeepaliveIdleSeconds = 60;
+constexpr int kDatagramReceiveBufferBytes = 4 << 20;  // The kernel caps it at net.core.rmem_max.
 
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
   TIDEMARK_CHECK(::setsockopt(socket.get_value(), level, name, &value, sizeof(value)) == 0,
@@ -56,6 +59,36 @@ absl::StatusOr<FileDescriptor> open_connecting_socket(const SocketAddress& sourc
     return make_socket_error("connect to", destination);
   }
   return socket;
+}
+
+absl::StatusOr<std::vector<FileDescriptor>> open_datagram_sockets(const SocketAddress& address, size_t socket_count) {
+  std::vector<FileDescriptor> sockets;
+  while (sockets.size() < socket_count) {
+    const FileDescriptor& socket =
+        sockets.emplace_back(::socket(address.get_family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    if (!socket.is_valid()) return make_socket_error("create a UDP socket for", address);
+    set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
+    set_option(socket, SOL_SOCKET, SO_RCVBUF, kDatagramReceiveBufferBytes);
+    if (::bind(socket.get_value(), address.get_native_address(), address.get_native_size()) != 0) {
+      return make_socket_error("listen on UDP address", address);
+    }
+  }
+  // The program returns the first byte of the UDP payload, and the kernel numbers the sockets in the order of binding.
+  std::array<sock_filter, 2> instructions = {{BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0), BPF_STMT(BPF_RET | BPF_A, 0)}};
+  const sock_fprog program{.len = instructions.size(), .filter = instructions.data()};
+  if (socket_count > 1 &&
+      ::setsockopt(sockets.front().get_value(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)) != 0) {
+    return make_socket_error("distribute the datagrams of", address);
+  }
+  return sockets;
+}
+
+uint32_t get_retransmission_count(int descriptor) {
+  tcp_info information{};
+  socklen_t size_bytes = sizeof(information);
+  TIDEMARK_CHECK(::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &information, &size_bytes) == 0,
+                 "TCP_INFO failed: descriptor={} errno={}", descriptor, errno);
+  return information.tcpi_total_retrans;
 }
 
 }  // namespace tidemark::net

@@ -2,6 +2,8 @@
 
 #include <absl/status/statusor.h>
 
+#include <vector>
+
 #include "net/file_descriptor.h"
 #include "net/socket_address.h"
 
@@ -13,5 +15,11 @@ absl::StatusOr<FileDescriptor> open_listening_socket(const SocketAddress& addres
 
 // Starts to connect from the host of `source`. A later failure is reported by the socket's first read or write.
 absl::StatusOr<FileDescriptor> open_connecting_socket(const SocketAddress& source, const SocketAddress& destination);
+
+// Returns `socket_count` UDP sockets that share `address`. A datagram arrives at the one whose index is its first byte.
+absl::StatusOr<std::vector<FileDescriptor>> open_datagram_sockets(const SocketAddress& address, size_t socket_count);
+
+// The number of segments that a TCP socket has retransmitted.
+uint32_t get_retransmission_count(int descriptor);
 
 }  // namespace tidemark::net

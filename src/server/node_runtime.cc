@@ -26,7 +26,7 @@ absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::open_runtime(const Con
   TIDEMARK_ASSIGN_OR_RETURN(const cluster::ClusterRecord record, load_cluster_record(config, *node->data_directory_));
   // Only a check: until the node is ready, clients get a refused connection and use another node.
   TIDEMARK_RETURN_IF_ERROR(net::open_listening_socket(make_socket_address(config.cql_address)).status());
-  TIDEMARK_ASSIGN_OR_RETURN(node->peer_socket_, net::open_listening_socket(make_socket_address(config.peer_address)));
+  TIDEMARK_RETURN_IF_ERROR(node->open_network(record));
   node->create_loop_services(record);
   node->create_cluster_services(record);
   for (size_t index = 0; index < config.loop_count; ++index) {
@@ -63,17 +63,21 @@ absl::Status NodeRuntime::open_data_directory() {
   return absl::OkStatus();
 }
 
-void NodeRuntime::create_loop_services(const cluster::ClusterRecord& record) {
+absl::Status NodeRuntime::open_network(const cluster::ClusterRecord& record) {
   std::vector<net::EventLoop*> loops(loops_.size());
   std::transform(loops_.begin(), loops_.end(), loops.begin(), [](const auto& loop) { return loop.get(); });
-  network_ = std::make_unique<net::PeerNetwork>(
-      net::PeerIdentity{.cluster_id = record.cluster_id(),
-                        .node_id = config_.node_id,
-                        .listen_address = make_socket_address(config_.peer_address),
-                        .tls_context = peer_tls_context_.get(),
-                        .get_manifest = [this] { return data_directory_->get_manifest(); }},
-      loops, [this](const net::IncomingMessage& message) { handle_message(message); });
+  const net::PeerIdentity identity{.cluster_id = record.cluster_id(),
+                                   .node_id = config_.node_id,
+                                   .listen_address = make_socket_address(config_.peer_address),
+                                   .tls_context = peer_tls_context_.get(),
+                                   .get_manifest = [this] { return data_directory_->get_manifest(); }};
+  const auto handler = [this](const net::IncomingMessage& message) { handle_message(message); };
+  TIDEMARK_ASSIGN_OR_RETURN(network_, net::PeerNetwork::open_network(identity, loops, handler));
   network_->get_directory().set_addresses(make_peer_addresses(record));
+  return absl::OkStatus();
+}
+
+void NodeRuntime::create_loop_services(const cluster::ClusterRecord& record) {
   const SharedServices shared{.config = config_,
                               .stop_signal = stop_signal_,
                               .data_directory = *data_directory_,
@@ -84,10 +88,10 @@ void NodeRuntime::create_loop_services(const cluster::ClusterRecord& record) {
                               .catalog_cache = catalog::create_node_cache({}),
                               .client_tls_context = client_tls_context_.get(),
                               // Clients must not exhaust the descriptors that storage and peers need.
-                              .max_client_count = raise_descriptor_limit() / 2 / loops.size()};
-  for (net::EventLoop* loop : loops) {
+                              .max_client_count = raise_descriptor_limit() / 2 / loops_.size()};
+  for (const auto& loop : loops_) {
     services_.push_back(std::make_unique<LoopServices>(shared, *loop, services_.size(), record));
-    shard_owners_.push_back({.loop = loop, .client = services_.back()->shard_host.get()});
+    shard_owners_.push_back({.loop = loop.get(), .client = services_.back()->shard_host.get()});
   }
 }
 
@@ -137,7 +141,7 @@ absl::Status NodeRuntime::start_admin_server() {
 
 void NodeRuntime::start_services() {
   loops_.front()->run_task_and_wait([this] {
-    network_->start_accepting(std::move(peer_socket_));
+    network_->start_accepting();
     membership_->start_gossip();
   });
   run_on_all_loops(

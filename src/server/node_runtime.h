@@ -44,6 +44,7 @@ class NodeRuntime {
 
   absl::Status load_tls_contexts();
   absl::Status open_data_directory();
+  absl::Status open_network(const cluster::ClusterRecord& record);
   void create_loop_services(const cluster::ClusterRecord& record);
   void create_cluster_services(const cluster::ClusterRecord& record);
   absl::Status start_admin_server();
@@ -60,7 +61,6 @@ class NodeRuntime {
   std::vector<std::unique_ptr<net::EventLoop>> loops_;
   std::unique_ptr<lifecycle::DataDirectory> data_directory_;
   net::WorkerPool format_activator_{"format", 1};
-  net::FileDescriptor peer_socket_;  // Until start_services.
   std::unique_ptr<net::PeerNetwork> network_;
   cluster::VersionClock clock_;
   cql::SessionService session_service_;

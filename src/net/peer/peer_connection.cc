@@ -4,6 +4,7 @@
 
 #include "base/status_macros.h"
 #include "net/peer/hello.pb.h"
+#include "net/socket.h"
 
 namespace tidemark::net {
 namespace {
@@ -23,12 +24,24 @@ constexpr Duration kRoundTripInterval = 2s;
 }  // namespace
 
 PeerConnection::PeerConnection(FileDescriptor socket, std::unique_ptr<TlsSession> tls)
-    : connection_(std::move(socket), std::move(tls)), parser_(kMaxHelloBytes) {}
+    : connection_(std::move(socket), std::move(tls)),
+      stream_([this](std::string_view bytes) { parse_input(bytes); },
+              [this] { send_frame({.type = FrameType::kLossReport}); }),
+      parser_(kMaxHelloBytes) {}
 
 void PeerConnection::attach_to_loop(EventLoop& loop, PeerConnectionObserver& observer) {
   loop_ = &loop;
   observer_ = &observer;
   connection_.attach_to_loop(loop, *this);
+}
+
+void PeerConnection::offer_datagrams(DatagramSocket& socket, const SocketAddress& peer_address, Hello& hello) {
+  stream_.attach_socket(socket, peer_address, *hello.mutable_datagram_offer());
+}
+
+void PeerConnection::take_output(std::string& buffer) {
+  buffer.swap(output_);
+  stream_.handle_output(buffer);
 }
 
 void PeerConnection::send_hello(const Hello& hello) {
@@ -60,6 +73,7 @@ void PeerConnection::handle_tick(bool is_in_use) {
     }
     return;
   }
+  if (is_in_use && stream_.is_protectable()) check_retransmissions();
   const Duration quiet_time = quiet_tick_count_++ * kTickInterval;
   if (is_ping_outstanding_) {
     check_silence();
@@ -72,18 +86,24 @@ void PeerConnection::handle_tick(bool is_in_use) {
   if (owes_keepalive_) send_frame({.type = FrameType::kKeepalive});
 }
 
+void PeerConnection::check_retransmissions() {
+  const uint32_t count = get_retransmission_count(connection_.get_descriptor());
+  stream_.record_losses(count - std::exchange(retransmission_count_, count));
+}
+
 void PeerConnection::check_silence() {
   const Duration silence = ++unanswered_tick_count_ * kTickInterval - 2 * round_trip_;
   is_silent_ = silence > kSilenceMargin;
   if (silence > kSilenceTimeout) connection_.close_connection(absl::DeadlineExceededError("the peer is silent"));
 }
 
-void PeerConnection::handle_input(std::string_view bytes) {
+void PeerConnection::parse_input(std::string_view bytes) {
+  if (!parse_status_.ok()) return;
   quiet_tick_count_ = 0;
   unanswered_tick_count_ = 0;
   is_silent_ = false;
-  absl::Status status = parser_.parse_frames(bytes, [this](const Frame& frame) { return handle_frame(frame); });
-  if (!status.ok()) connection_.close_connection(std::move(status));
+  parse_status_ = parser_.parse_frames(bytes, [this](const Frame& frame) { return handle_frame(frame); });
+  if (!parse_status_.ok()) connection_.close_connection(parse_status_);
   if (parser_.has_partial_frame()) owes_keepalive_ = true;
 }
 
@@ -97,6 +117,8 @@ absl::Status PeerConnection::handle_frame(const Frame& frame) {
     send_frame({.type = FrameType::kPong});
   } else if (frame.type == FrameType::kPong) {
     handle_pong();
+  } else if (frame.type == FrameType::kLossReport) {
+    stream_.record_losses(1);
   }
   return absl::OkStatus();
 }
@@ -109,6 +131,7 @@ absl::Status PeerConnection::handle_first_frame(const Frame& frame) {
   }
   TIDEMARK_RETURN_IF_ERROR(observer_->handle_hello(*this, hello));
   is_established_ = true;
+  stream_.set_peer_offer(hello.datagram_offer());
   parser_.set_max_payload_bytes(kMaxMessageBytes);
   return absl::OkStatus();
 }
@@ -117,6 +140,7 @@ absl::Status PeerConnection::handle_first_frame(const Frame& frame) {
 void PeerConnection::handle_pong() {
   if (!std::exchange(is_ping_outstanding_, false)) return;
   const Duration sample = loop_->get_time() - ping_time_;
+  stream_.record_round_trip(sample);
   if (round_trip_ == Duration::zero() || sample < round_trip_ / 2) {
     round_trip_ = sample;
   } else if (sample < round_trip_) {

@@ -6,6 +6,7 @@
 
 #include "net/connection.h"
 #include "net/peer/frame.h"
+#include "net/peer/redundant_stream.h"
 
 namespace tidemark::net {
 
@@ -38,6 +39,9 @@ class PeerConnection final : private ConnectionHandler {
   void attach_to_loop(EventLoop& loop, PeerConnectionObserver& observer);
   void detach_from_loop() { connection_.detach_from_loop(); }
 
+  // Lets both sides repeat their bytes in datagrams. Called on the connection's final loop, before `hello` is sent.
+  void offer_datagrams(DatagramSocket& socket, const SocketAddress& peer_address, Hello& hello);
+
   void send_hello(const Hello& hello);
   void send_frame(const Frame& frame);
   void send_encoded_frames(std::string_view frames);
@@ -57,22 +61,27 @@ class PeerConnection final : private ConnectionHandler {
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
 
  private:
-  void handle_input(std::string_view bytes) override;
-  void take_output(std::string& buffer) override { buffer.swap(output_); }
+  void handle_input(std::string_view bytes) override { stream_.handle_input(bytes); }
+  void take_output(std::string& buffer) override;
   void handle_close(const absl::Status& reason) override { observer_->handle_close(*this, reason); }
 
+  void parse_input(std::string_view bytes);
   absl::Status handle_frame(const Frame& frame);
   absl::Status handle_first_frame(const Frame& frame);
   void handle_pong();
   void check_silence();
+  void check_retransmissions();
 
   Connection connection_;
   EventLoop* loop_ = nullptr;
   PeerConnectionObserver* observer_ = nullptr;
+  RedundantStream stream_;
   FrameParser parser_;
+  absl::Status parse_status_;
   std::string output_;
   MonotonicTime ping_time_;
   Duration round_trip_{};
+  uint32_t retransmission_count_ = 0;
   int quiet_tick_count_ = 0;       // Since the last input.
   int unanswered_tick_count_ = 0;  // Since the outstanding ping or the last input, whichever is later.
   int handshake_tick_count_ = 0;

@@ -73,11 +73,17 @@ absl::Status PeerLink::open_connection() {
   auto tls = identity.tls_context != nullptr ? identity.tls_context->create_session(TlsRole::kClient) : nullptr;
   dialling_ = connections_.emplace_back(std::make_unique<PeerConnection>(std::move(socket), std::move(tls))).get();
   dialling_->attach_to_loop(environment_.loop, *this);
+  send_hello(*dialling_);
+  return absl::OkStatus();
+}
+
+void PeerLink::send_hello(PeerConnection& connection) {
   Hello hello = environment_.directory.make_hello(node_id_);
   hello.set_loop_index(environment_.loop_index);
   hello.set_is_bulk_channel(channel_ == Channel::kBulk);
-  dialling_->send_hello(hello);
-  return absl::OkStatus();
+  const std::optional<SocketAddress> address = environment_.directory.find_address(node_id_);
+  if (address && channel_ == Channel::kLive) connection.offer_datagrams(environment_.datagram_socket, *address, hello);
+  connection.send_hello(hello);
 }
 
 void PeerLink::handle_dial_failure(const absl::Status& reason) {
@@ -110,7 +116,7 @@ absl::Status PeerLink::handle_hello(PeerConnection& connection, const Hello& hel
 
 void PeerLink::adopt_connection(std::unique_ptr<PeerConnection> connection) {
   connection->attach_to_loop(environment_.loop, *this);
-  connection->send_hello(environment_.directory.make_hello(node_id_));
+  send_hello(*connection);
   offer_connection(*connections_.emplace_back(std::move(connection)), /*is_dialled_locally=*/false);
 }
 

@@ -15,6 +15,7 @@ struct LinkEnvironment {
   EventLoop& loop;
   uint32_t loop_index = 0;
   const PeerDirectory& directory;
+  DatagramSocket& datagram_socket;
   Callback<NodeId, const Frame&> deliver_message;
 };
 
@@ -48,6 +49,7 @@ class PeerLink final : private PeerConnectionObserver {
   [[nodiscard]] bool is_down() const { return sending_ != nullptr ? sending_->is_silent() : has_failed_; }
   void dial_peer();
   absl::Status open_connection();
+  void send_hello(PeerConnection& connection);
   void handle_dial_failure(const absl::Status& reason);
   void offer_connection(PeerConnection& connection, bool is_dialled_locally);
 

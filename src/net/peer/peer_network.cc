@@ -6,8 +6,10 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "base/status_macros.h"
 #include "net/peer/peer_acceptor.h"
 #include "net/peer/peer_link.h"
+#include "net/socket.h"
 
 namespace tidemark::net {
 namespace {
@@ -26,12 +28,15 @@ struct ForwardedHeader {
 
 class PeerNetwork::LoopTransport final : public Transport {
  public:
-  LoopTransport(PeerNetwork& network, EventLoop& loop, uint32_t loop_index, size_t loop_count)
+  LoopTransport(PeerNetwork& network, EventLoop& loop, uint32_t loop_index, size_t loop_count,
+                FileDescriptor datagram_socket)
       : network_(network),
+        datagram_socket_(loop, loop_index, std::move(datagram_socket)),
         environment_{
             .loop = loop,
             .loop_index = loop_index,
             .directory = network.directory_,
+            .datagram_socket = datagram_socket_,
             .deliver_message = [this](NodeId sender_id, const Frame& frame) { receive_message(sender_id, frame); }},
         forwarded_batches_(loop_count) {}
 
@@ -135,6 +140,7 @@ class PeerNetwork::LoopTransport final : public Transport {
   }
 
   PeerNetwork& network_;
+  DatagramSocket datagram_socket_;
   LinkEnvironment environment_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<PeerLink>> links_;  // A tick is scheduled unless it is empty.
   std::vector<std::string> forwarded_batches_;                      // By owning loop.
@@ -142,20 +148,29 @@ class PeerNetwork::LoopTransport final : public Transport {
   alignas(64) std::atomic<size_t> backlog_bytes_ = 0;  // Of the batches that other loops have sent to this one.
 };
 
-PeerNetwork::PeerNetwork(PeerIdentity identity, const std::vector<EventLoop*>& loops,
-                         std::function<void(const IncomingMessage&)> handle_message)
-    : directory_(std::move(identity)), handle_message_(std::move(handle_message)) {
-  for (EventLoop* loop : loops) {
-    transports_.push_back(std::make_unique<LoopTransport>(*this, *loop, transports_.size(), loops.size()));
+PeerNetwork::PeerNetwork(PeerIdentity identity, std::function<void(const IncomingMessage&)> handle_message)
+    : directory_(std::move(identity)), handle_message_(std::move(handle_message)) {}
+
+absl::StatusOr<std::unique_ptr<PeerNetwork>> PeerNetwork::open_network(
+    PeerIdentity identity, const std::vector<EventLoop*>& loops,
+    std::function<void(const IncomingMessage&)> handle_message) {
+  const SocketAddress address = identity.listen_address;
+  std::unique_ptr<PeerNetwork> network(new PeerNetwork(std::move(identity), std::move(handle_message)));
+  TIDEMARK_ASSIGN_OR_RETURN(network->listening_socket_, open_listening_socket(address));
+  TIDEMARK_ASSIGN_OR_RETURN(std::vector<FileDescriptor> sockets, open_datagram_sockets(address, loops.size()));
+  for (size_t index = 0; index < loops.size(); ++index) {
+    network->transports_.push_back(
+        std::make_unique<LoopTransport>(*network, *loops[index], index, loops.size(), std::move(sockets[index])));
   }
+  return network;
 }
 
 PeerNetwork::~PeerNetwork() = default;
 
-void PeerNetwork::start_accepting(FileDescriptor listening_socket) {
+void PeerNetwork::start_accepting() {
   EventLoop& loop = transports_.front()->get_loop();
   acceptor_ = std::make_unique<PeerAcceptor>(
-      loop, directory_, std::move(listening_socket), [this, &loop](AcceptedConnection accepted) {
+      loop, directory_, std::move(listening_socket_), [this, &loop](AcceptedConnection accepted) {
         LoopTransport& owner = *transports_[accepted.sender_loop_index % transports_.size()];
         loop.send_task(owner.get_loop(), [&owner, accepted = std::move(accepted)]() mutable {
           owner.adopt_connection(std::move(accepted));

@@ -26,13 +26,14 @@ struct IncomingMessage {
 // start, and destroy it after they have stopped.
 class PeerNetwork {
  public:
-  // `handle_message` is called on all loops concurrently.
-  PeerNetwork(PeerIdentity identity, const std::vector<EventLoop*>& loops,
-              std::function<void(const IncomingMessage&)> handle_message);
+  // Opens the TCP and UDP sockets on identity.listen_address. `handle_message` is called on all loops concurrently.
+  static absl::StatusOr<std::unique_ptr<PeerNetwork>> open_network(
+      PeerIdentity identity, const std::vector<EventLoop*>& loops,
+      std::function<void(const IncomingMessage&)> handle_message);
   ~PeerNetwork();
 
   // Called once, on the first loop.
-  void start_accepting(FileDescriptor listening_socket);
+  void start_accepting();
 
   [[nodiscard]] PeerDirectory& get_directory() { return directory_; }
   [[nodiscard]] Transport& get_transport(size_t loop_index);
@@ -40,9 +41,12 @@ class PeerNetwork {
  private:
   class LoopTransport;
 
+  PeerNetwork(PeerIdentity identity, std::function<void(const IncomingMessage&)> handle_message);
+
   PeerDirectory directory_;
   const std::function<void(const IncomingMessage&)> handle_message_;
   std::vector<std::unique_ptr<LoopTransport>> transports_;
+  FileDescriptor listening_socket_;  // Until start_accepting.
   std::unique_ptr<PeerAcceptor> acceptor_;
 };
 

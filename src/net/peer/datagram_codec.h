@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+struct evp_cipher_ctx_st;
+
+// The datagrams that repeat the bytes of a peer connection (docs/formats/peer-protocol.md).
+namespace tidemark::net {
+
+inline constexpr size_t kDatagramKeyBytes = 16;
+// With its own, the UDP and the IPv6 headers, a datagram fits an MTU of 1400 bytes.
+inline constexpr size_t kMaxDatagramPieceBytes = 1320;
+
+struct DatagramHeader {
+  uint8_t loop_index = 0;  // The first byte, by which the kernel selects the receiving socket.
+  uint32_t stream_id = 0;
+  uint64_t offset = 0;
+};
+
+// Returns nullopt if `datagram` is too short.
+std::optional<DatagramHeader> read_datagram_header(std::string_view datagram);
+
+std::string generate_datagram_key();
+
+// AES-128-GCM for one direction of one connection. The nonce is a piece's offset and size, which is safe because equal
+// nonces imply equal plaintext.
+class DatagramCipher {
+ public:
+  // `key` has kDatagramKeyBytes.
+  explicit DatagramCipher(std::string key);
+
+  // Replaces `datagram`.
+  void seal_datagram(const DatagramHeader& header, std::string_view piece, std::string& datagram);
+
+  // Replaces `piece`. Returns false if `datagram`, which has `header`, is not authentic.
+  bool open_datagram(const DatagramHeader& header, std::string_view datagram, std::string& piece);
+
+ private:
+  void transform_piece(bool is_sealing, uint64_t offset, std::string_view header_bytes, std::string_view input,
+                       char* output);
+
+  std::string key_;
+  // Created on first use, which most connections never reach.
+  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context_;
+};
+
+}  // namespace tidemark::net

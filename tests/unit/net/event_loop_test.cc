@@ -1,0 +1,104 @@
+#include "net/event_loop.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "net/worker_pool.h"
+#include "test_helpers.h"
+
+namespace tidemark::net {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+
+std::unique_ptr<EventLoop> start_loop() {
+  std::unique_ptr<EventLoop> loop = EventLoop::create_loop().value();
+  loop->start_thread("test");
+  return loop;
+}
+
+TEST(TimerQueueTest, RunsDueTimersByDeadlineThenInsertionOrder) {
+  TimerQueue timers;
+  std::vector<int> order;
+  timers.add_timer(MonotonicTime(2s), [&] { order.push_back(2); });
+  timers.add_timer(MonotonicTime(1s), [&] {
+    order.push_back(1);
+    timers.add_timer(MonotonicTime(2s), [&] { order.push_back(4); });
+  });
+  timers.add_timer(MonotonicTime(2s), [&] { order.push_back(3); });
+  timers.add_timer(MonotonicTime(3s), [&] { order.push_back(5); });
+
+  timers.run_due_timers(MonotonicTime(2s));
+  EXPECT_THAT(order, ElementsAre(1, 2, 3));
+  timers.run_due_timers(MonotonicTime(2s));
+  EXPECT_THAT(order, ElementsAre(1, 2, 3, 4));
+  EXPECT_EQ(timers.get_next_deadline(), MonotonicTime(3s));
+}
+
+TEST(EventLoopTest, RunsTimerNoEarlierThanItsDelay) {
+  std::promise<Duration> elapsed;
+  const auto loop = start_loop();
+  loop->post_task([&] {
+    loop->schedule_task(300us, [&, start = loop->get_time()] { elapsed.set_value(loop->get_time() - start); });
+  });
+  EXPECT_GE(elapsed.get_future().get(), 300us);
+}
+
+TEST(EventLoopTest, RunsPostedTasksOfEachThreadInOrder) {
+  constexpr int kTaskCount = 20'000;
+  std::array<int, 3> next_values{};
+  const auto loop = start_loop();
+  std::vector<std::thread> threads;
+  threads.reserve(next_values.size());
+  for (int& next_value : next_values) {
+    threads.emplace_back([&] {
+      for (int value = 0; value < kTaskCount; ++value) {
+        loop->post_task([&, value] { next_value += next_value == value ? 1 : 0; });
+      }
+    });
+  }
+  for (std::thread& thread : threads) thread.join();
+  loop->run_task_and_wait([&] { EXPECT_THAT(next_values, ::testing::Each(kTaskCount)); });
+}
+
+// A lost wake-up would cost the idle sleep of 500 ms, so a few of them would exceed the timeout.
+TEST(EventLoopTest, WakesSleepingLoopForEverySentTask) {
+  std::atomic<int> hop_count = 0;
+  std::function<void(EventLoop&, EventLoop&)> send_next;
+  const auto first = start_loop();
+  const auto second = start_loop();
+  send_next = [&](EventLoop& source, EventLoop& target) {
+    if (++hop_count < 1000) source.send_task(target, [&] { send_next(target, source); });
+  };
+  first->post_task([&] { send_next(*first, *second); });
+  EXPECT_TRUE(wait_until([&] { return hop_count == 1000; }));
+}
+
+TEST(EventLoopTest, TaskThatDefersItselfDoesNotStarveTimers) {
+  std::atomic<bool> has_timer_run = false;
+  std::function<void()> defer_again;
+  const auto loop = start_loop();
+  defer_again = [&] { loop->defer_task(defer_again); };
+  loop->post_task([&] {
+    loop->schedule_task(1ms, [&] { has_timer_run = true; });
+    defer_again();
+  });
+  EXPECT_TRUE(wait_until([&] { return has_timer_run.load(); }));
+}
+
+TEST(WorkerPoolTest, StartsThreadsForTasksThatBlockEachOther) {
+  std::atomic<int> started_count = 0;
+  WorkerPool pool("test", 3);
+  for (int index = 0; index < 3; ++index) {
+    pool.post_task([&] {
+      ++started_count;
+      wait_until([&] { return started_count == 3; });
+    });
+  }
+  EXPECT_TRUE(wait_until([&] { return started_count == 3; }));
+}
+
+}  // namespace
+}  // namespace tidemark::net

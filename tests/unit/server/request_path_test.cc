@@ -1,0 +1,132 @@
+#include <gtest/gtest.h>
+
+#include <future>
+#include <thread>
+
+#include "server/logging.h"
+#include "server/node_database.h"
+#include "server/shard_router.h"
+
+namespace tidemark::server {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::Outcome;
+
+constexpr ClockMicros kEarliestMicros = 1'000'000'000;
+
+// Answers at once, and records the calling thread.
+struct FakeShardClient final : replication::ShardClient {
+  void write_mutation(ShardId /*shard_id*/, replication::WriteRequest /*request*/,
+                      Callback<replication::WriteResult> on_done) override {
+    on_done(write_result);
+  }
+  void read_rows(ShardId /*shard_id*/, replication::ReadLevel /*level*/, std::string request,
+                 Callback<replication::ReadResult> on_done) override {
+    thread_id = std::this_thread::get_id();
+    on_done({.outcome = Outcome::kSuccess, .rows = std::move(request)});
+  }
+  void call_replica(ShardId /*shard_id*/, replication::CallRequest /*request*/,
+                    Callback<absl::StatusOr<replication::CallReply>> on_done) override {
+    on_done(absl::UnavailableError("fake"));
+  }
+
+  replication::WriteResult write_result{.outcome = Outcome::kSuccess, .replica_clock_micros = kEarliestMicros};
+  std::thread::id thread_id;
+};
+
+TEST(ShardRouterTest, CallsOwningLoopAndAnswersOnCallingLoop) {
+  std::array<FakeShardClient, 2> clients;
+  const std::array loops = {net::EventLoop::create_loop().value(), net::EventLoop::create_loop().value()};
+  const std::vector<ShardOwner> owners = {{loops[0].get(), clients.data()}, {loops[1].get(), &clients[1]}};
+  ShardRouter router(*loops[0], owners);
+  std::array<std::thread::id, 2> thread_ids;
+  for (size_t index = 0; index < loops.size(); ++index) {
+    loops[index]->start_thread("test");
+    loops[index]->run_task_and_wait([&] { thread_ids[index] = std::this_thread::get_id(); });
+  }
+  for (const uint8_t shard_index : {4, 7}) {
+    std::promise<std::string> rows;
+    const std::shared_future<std::string> result = rows.get_future();
+    loops[0]->run_task_and_wait([&] {
+      router.read_rows(ShardId{shard_index}, replication::ReadLevel::kLocal, "request",
+                       [&, rows = std::move(rows)](const replication::ReadResult& read) mutable {
+                         EXPECT_EQ(std::this_thread::get_id(), thread_ids[0]);
+                         rows.set_value(read.rows);
+                       });
+    });
+    EXPECT_EQ(result.get(), "request");
+    EXPECT_EQ(clients[shard_index % 2].thread_id, thread_ids[shard_index % 2]);
+  }
+}
+
+// The clock's bounds are 10 ms wide, and time stands still.
+class NodeDatabaseTest : public ::testing::Test, private Scheduler {
+ protected:
+  NodeDatabaseTest() {
+    clock_.publish_bounds({.anchor_time = get_time(),
+                           .expiry_time = get_time() + 1s,
+                           .earliest = kEarliestMicros,
+                           .latest = kEarliestMicros + 10'000});
+  }
+
+  void start_write() {
+    database_.write_mutation(ShardId{0}, {.version_micros = database_.assign_version().value().clock_micros},
+                             [this](Outcome outcome) { outcome_ = outcome; });
+  }
+
+  FakeShardClient client_;
+  cluster::VersionClock clock_{[this] { return get_time(); }};
+  bool is_stalled_ = false;
+  NodeDatabase database_{{.scheduler = *this,
+                          .shard_client = client_,
+                          .clock = clock_,
+                          .version_assigner = {clock_, NodeId{1}, 1, 0},
+                          .is_stalled = [this] { return is_stalled_; }}};
+  std::optional<Outcome> outcome_;
+  Duration timer_delay_{};
+  Task timer_task_;
+
+ private:
+  [[nodiscard]] MonotonicTime get_time() const override { return MonotonicTime(1h); }
+  void schedule_task(Duration delay, Task task) override {
+    timer_delay_ = delay;
+    timer_task_ = std::move(task);
+  }
+  void defer_task(Task task) override { schedule_task({}, std::move(task)); }
+  uint64_t generate_random() override { return 0; }
+};
+
+TEST_F(NodeDatabaseTest, AcknowledgesOnlyAfterTheUncertainty) {
+  start_write();
+  EXPECT_EQ(outcome_, std::nullopt);
+  ASSERT_GE(timer_delay_, 10ms);
+  timer_task_();
+  EXPECT_EQ(outcome_, Outcome::kSuccess);
+}
+
+TEST_F(NodeDatabaseTest, ReportsTimeoutIfReplicaClockContradictsTheVersion) {
+  client_.write_result.replica_clock_micros = kEarliestMicros + 5'000'000;
+  start_write();
+  EXPECT_EQ(outcome_, Outcome::kTimeout);
+}
+
+TEST_F(NodeDatabaseTest, PassesRefusalWithoutDelay) {
+  client_.write_result = {.outcome = Outcome::kUnavailable};
+  start_write();
+  EXPECT_EQ(outcome_, Outcome::kUnavailable);
+}
+
+TEST_F(NodeDatabaseTest, AssignsNoVersionAfterStall) {
+  is_stalled_ = true;
+  EXPECT_EQ(database_.assign_version(), std::nullopt);
+}
+
+TEST(LoggingTest, SeparatesFieldsAndKeepsTextOnOneLine) {
+  EXPECT_EQ(format_log_fields("link is down: node_id=2"), R"(message="link is down" node_id=2)");
+  EXPECT_EQ(format_log_fields("cannot open: no file"), R"(message="cannot open: no file")");
+  EXPECT_EQ(format_log_fields("table: name=a\nlevel=\"x\""), R"(message="table: name=a\nlevel=\"x\"")");
+}
+
+}  // namespace
+}  // namespace tidemark::server
