@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "base/log.h"
-#include "base/replica_store.h"
 #include "base/scheduler.h"
 #include "format/format_gate.h"
 #include "format/manifest.h"
@@ -71,7 +70,8 @@ class DataDirectory {
   // on loop `loop_index`. Any other error ends the process.
   virtual void write_state_file_async(std::string name, std::string contents, size_t loop_index, Task on_durable) = 0;
 
-  // Compares the lifecycle journal with the row store, for `verify`. Repairs nothing. Blocks for O(stores) seeks.
+  // Compares the lifecycle journal with the row store, for `verify`. Repairs nothing. Blocks for O(stores) seeks that
+  // run through the loops, so call it on another thread while they run.
   virtual absl::StatusOr<StoreReport> check_stores() = 0;
 
   // Durably marks the log, journal and row store as lost, so that the next open_directory sets them aside. Blocks.

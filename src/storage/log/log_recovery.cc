@@ -84,21 +84,16 @@ absl::Status read_segment(FileSystem& file_system, const std::string& directory,
   return absl::OkStatus();
 }
 
-absl::StatusOr<LogSummary> read_closed_log(FileSystem& file_system, const std::string& directory,
-                                           const std::function<absl::Status(const LogBatch&)>& visit_batch) {
+absl::Status read_closed_log(FileSystem& file_system, const std::string& directory,
+                             const std::function<absl::Status(const LogBatch&)>& visit_batch) {
   LogControlFile control_file(file_system, directory);
-  LogSummary summary;
-  TIDEMARK_ASSIGN_OR_RETURN(summary.control, scan_log(file_system, directory, control_file));
-  for (const Segment& segment : summary.control.segments) {
+  TIDEMARK_ASSIGN_OR_RETURN(const LogControl control, scan_log(file_system, directory, control_file));
+  for (const Segment& segment : control.segments) {
     LogChunk chunk;
-    TIDEMARK_RETURN_IF_ERROR(read_segment(file_system, directory, summary.control.disk_id, segment, SIZE_MAX, chunk));
-    for (const LogBatch& batch : chunk.batches) {
-      TIDEMARK_RETURN_IF_ERROR(visit_batch(batch));
-      ++summary.batch_count;
-      summary.batch_bytes += batch.data.size();
-    }
+    TIDEMARK_RETURN_IF_ERROR(read_segment(file_system, directory, control.disk_id, segment, SIZE_MAX, chunk));
+    for (const LogBatch& batch : chunk.batches) TIDEMARK_RETURN_IF_ERROR(visit_batch(batch));
   }
-  return summary;
+  return absl::OkStatus();
 }
 
 }  // namespace tidemark::storage

@@ -25,14 +25,8 @@ absl::StatusOr<LogControl> scan_log(FileSystem& file_system, const std::string& 
 absl::Status read_segment(FileSystem& file_system, const std::string& directory, uint64_t disk_id,
                           const Segment& segment, size_t max_bytes, LogChunk& chunk);
 
-struct LogSummary {
-  LogControl control;
-  uint64_t batch_count = 0;
-  uint64_t batch_bytes = 0;
-};
-
 // Passes each batch of a log that is not open to `visit_batch`, stopping at its first error. Changes nothing.
-absl::StatusOr<LogSummary> read_closed_log(FileSystem& file_system, const std::string& directory,
-                                           const std::function<absl::Status(const LogBatch&)>& visit_batch);
+absl::Status read_closed_log(FileSystem& file_system, const std::string& directory,
+                             const std::function<absl::Status(const LogBatch&)>& visit_batch);
 
 }  // namespace tidemark::storage

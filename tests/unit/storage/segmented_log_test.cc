@@ -6,7 +6,7 @@
 #include <random>
 
 #include "base/status_macros.h"
-#include "support/memory_file_system.h"
+#include "support/crash_points.h"
 
 namespace tidemark::storage {
 namespace {
@@ -228,39 +228,17 @@ absl::Status run_boot(MemoryFileSystem& disk, History& history, std::mt19937_64&
   return absl::OkStatus();
 }
 
-// Crashes at `first_index` operations, and at `second_index` operations of the next boot. Returns whether each
-// happened.
-std::pair<bool, bool> run_two_crashes(uint64_t first_index, uint64_t second_index, bool is_power_loss) {
-  SCOPED_TRACE(testing::Message() << first_index << "," << second_index << "," << is_power_loss);
-  MemoryFileSystem disk(first_index * 1000 + second_index);
-  std::mt19937_64 random(1);
-  History history;
-  EXPECT_TRUE(SegmentedLog::create_log(disk, kDirectory, kDiskId).ok());
-  disk.crash_after(first_index);
-  const absl::Status first = run_boot(disk, history, random, 16);
-  is_power_loss ? disk.simulate_power_loss() : disk.restart_process();
-  disk.crash_after(second_index);
-  const absl::Status second = run_boot(disk, history, random, 1);
-  disk.simulate_power_loss();
-  EXPECT_TRUE(first.ok() || absl::IsAborted(first)) << first;
-  EXPECT_TRUE(second.ok() || absl::IsAborted(second)) << second;
-  EXPECT_EQ(run_boot(disk, history, random, 1), absl::OkStatus());
-  return {!first.ok(), !second.ok()};
-}
-
 TEST(SegmentedLogCrashTest, KeepsDurableBatchesAfterCrashAtEveryOperationAndDuringRecovery) {
-  size_t case_count = 0;
-  for (const bool is_power_loss : {true, false}) {
-    std::pair<bool, bool> crashed{true, true};
-    for (uint64_t first_index = 0; crashed.first && !HasFailure(); ++first_index) {
-      crashed.second = true;
-      for (uint64_t second_index = 0; crashed.second && !HasFailure(); ++second_index, ++case_count) {
-        crashed = run_two_crashes(first_index, second_index, is_power_loss);
-      }
-    }
-  }
+  const size_t case_count = test::run_crash_pairs([](test::CrashCase& crashes) {
+    MemoryFileSystem& disk = crashes.get_disk();
+    std::mt19937_64 random(1);
+    History history;
+    ASSERT_TRUE(SegmentedLog::create_log(disk, kDirectory, kDiskId).ok());
+    crashes.run_first([&] { return run_boot(disk, history, random, 16); });
+    crashes.run_second([&] { return run_boot(disk, history, random, 1); });
+    EXPECT_EQ(run_boot(disk, history, random, 1), absl::OkStatus());
+  });
   EXPECT_GT(case_count, 1000);
-  RecordProperty("case_count", static_cast<int>(case_count));
 }
 
 }  // namespace

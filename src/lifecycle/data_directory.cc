@@ -1,0 +1,270 @@
+#include "lifecycle/data_directory.h"
+
+#include <absl/random/random.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <filesystem>
+#include <future>
+#include <mutex>
+#include <thread>
+#include <utility>
+
+#include "base/status_macros.h"
+#include "lifecycle/directory_layout.h"
+#include "lifecycle/directory_lock.h"
+#include "lifecycle/journaled_store.h"
+#include "lifecycle/store_check.h"
+#include "storage/background_thread.h"
+#include "storage/disk_errors.h"
+#include "storage/log/threaded_log.h"
+
+namespace tidemark::lifecycle {
+namespace {
+
+// Correctness rests on the sync before each flush; this interval only keeps the journal on disk current.
+constexpr std::chrono::seconds kJournalSyncInterval{1};
+constexpr std::chrono::seconds kOpenRetryInterval{1};
+// Keeps the search for unexplained data away from log replay and catch-up.
+constexpr std::chrono::seconds kReconciliationDelay{10};
+
+template <typename Integer>
+Integer generate_nonzero_id() {
+  absl::BitGen random;
+  return absl::Uniform<Integer>(absl::IntervalClosed, random, 1, std::numeric_limits<Integer>::max());
+}
+
+absl::Status create_missing_directories(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::exists(path, error) || !path.has_relative_path()) return absl::OkStatus();
+  TIDEMARK_RETURN_IF_ERROR(create_missing_directories(path.parent_path()));
+  TIDEMARK_RETURN_IF_ERROR(storage::get_posix_file_system().create_directory(path));
+  return storage::get_posix_file_system().sync_directory(path.parent_path());
+}
+
+void log_store_problems(const absl::StatusOr<StoreReport>& report) {
+  if (!report.ok()) {
+    spdlog::error("cannot compare the lifecycle journal with the row store: {}", report.status().ToString());
+    return;
+  }
+  for (const std::string& problem : report->problems) spdlog::error("{}; the data is kept", problem);
+}
+
+class DataDirectoryImpl final : public DataDirectory {
+ public:
+  DataDirectoryImpl(DataDirectoryOptions options, std::vector<LoopBinding> loops, std::unique_ptr<DirectoryLock> lock)
+      : options_(std::move(options)), loops_(std::move(loops)), lock_(std::move(lock)) {
+    options_.row_store.directory = layout_.get_rows_path();
+    options_.row_store.loop_count = loops_.size();
+  }
+  DataDirectoryImpl(const DataDirectoryImpl&) = delete;
+  DataDirectoryImpl& operator=(const DataDirectoryImpl&) = delete;
+
+  ~DataDirectoryImpl() override {
+    is_closing_ = true;
+    state_thread_.reset();
+    if (row_store_) storage::check_disk_write(journal_->sync_changes());
+  }
+
+  absl::Status open_when_space_allows() {
+    for (bool has_warned = false;; has_warned = true) {
+      absl::Status status = open_or_reset_contents();
+      if (!absl::IsResourceExhausted(status)) return status;
+      if (!has_warned) spdlog::warn("the disk is full: start-up waits for space: {}", std::string(status.message()));
+      std::this_thread::sleep_for(kOpenRetryInterval);
+    }
+  }
+
+  void start_loops() {
+    std::vector<storage::ThreadedLog::PostFunction> post_functions;
+    for (const LoopBinding& loop : loops_) {
+      post_functions.push_back(loop.post_task);
+      row_handles_.push_back(row_store_->create_handle(loop.scheduler, loop.post_task));
+      stores_.push_back(std::make_unique<JournaledStore>(*row_handles_.back(), *journal_));
+    }
+    log_ = std::make_unique<storage::ThreadedLog>(std::move(opened_log_), std::move(post_functions));
+    state_thread_ = std::make_unique<storage::BackgroundThread>(
+        "state-writer", kJournalSyncInterval, [this] { storage::check_disk_write(journal_->sync_changes()); });
+    for (size_t index = 0; index < loops_.size(); ++index) {
+      loops_[index].post_task([this, index] { recover_stores(index); });
+    }
+  }
+
+  Log& get_log(size_t loop_index) override { return log_->get_handle(loop_index); }
+  storage::StoreHandle& get_replica_store(size_t loop_index) override { return *stores_.at(loop_index); }
+  storage::RowStore& get_row_store() override { return *row_store_; }
+  [[nodiscard]] const format::FormatGate& get_format_gate() const override { return gate_; }
+
+  [[nodiscard]] format::Manifest get_manifest() const override {
+    const std::lock_guard lock(manifest_mutex_);
+    return manifest_;
+  }
+
+  absl::Status activate_format(format::FormatVersion format) override {
+    if (gate_.is_active(format)) return absl::OkStatus();
+    TIDEMARK_RETURN_IF_ERROR(format::check_manifest({.active_format = format}));
+    const std::lock_guard lock(write_mutex_);
+    if (gate_.is_active(format)) return absl::OkStatus();
+    const format::Manifest manifest = format::upgrade_manifest(get_manifest(), format);
+    TIDEMARK_RETURN_IF_ERROR(layout_.write_manifest(manifest));
+    publish_manifest(manifest);
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<std::string> read_state_file(const std::string& name) override {
+    return storage::read_checksummed_file(file_system_, layout_.get_state_path() + "/" + name);
+  }
+
+  absl::Status write_state_file(const std::string& name, std::string_view contents) override {
+    const std::lock_guard lock(write_mutex_);
+    return storage::replace_file(file_system_, layout_.get_state_path(), name, storage::add_checksum(contents));
+  }
+
+  void write_state_file_async(std::string name, std::string contents, size_t loop_index, Task on_durable) override {
+    storage::BackgroundThread& thread = *state_thread_;
+    thread.post_task([this, &thread, name = std::move(name), contents = std::move(contents), loop_index,
+                      on_durable = std::move(on_durable)]() mutable {
+      while (!storage::check_disk_write(write_state_file(name, contents))) {
+        if (!thread.sleep_for(storage::kFullDiskRetryInterval)) return;
+      }
+      loops_[loop_index].post_task(std::move(on_durable));
+    });
+  }
+
+  absl::StatusOr<StoreReport> check_stores() override {
+    StoreReport merged;
+    for (size_t index = 0; index < loops_.size(); ++index) {
+      const auto promise = std::make_shared<std::promise<absl::StatusOr<StoreReport>>>();
+      loops_[index].post_task([this, index, promise] {
+        lifecycle::check_stores(
+            *stores_[index], *journal_, list_loop_shards(index), UnexplainedData::kReport,
+            [promise](absl::StatusOr<StoreReport> report) { promise->set_value(std::move(report)); });
+      });
+      TIDEMARK_ASSIGN_OR_RETURN(StoreReport report, promise->get_future().get());
+      merged.stores_with_data.merge(report.stores_with_data);
+      merged.problems.insert(merged.problems.end(), report.problems.begin(), report.problems.end());
+    }
+    return merged;
+  }
+
+  absl::Status mark_lost(const std::string& reason) override {
+    spdlog::error("the log, journal and rows will be moved to {}: {}", layout_.get_lost_path(), reason);
+    return layout_.mark_lost();
+  }
+
+  void remove_lost_data() override {
+    // Not on the state thread, where hundreds of gigabytes would delay the clock ceiling.
+    lost_data_removal_ = std::async(std::launch::async, [this] {
+      const absl::Status status = file_system_.remove_entry(layout_.get_lost_path());
+      if (!status.ok()) spdlog::warn("cannot remove lost data: {}", std::string(status.message()));
+    });
+  }
+
+ private:
+  absl::Status open_or_reset_contents() {
+    TIDEMARK_RETURN_IF_ERROR(load_manifest());
+    absl::Status status = open_contents();
+    if (!absl::IsDataLoss(status)) return status;
+    TIDEMARK_RETURN_IF_ERROR(mark_lost(std::string(status.message())));
+    return open_contents();
+  }
+
+  absl::Status load_manifest() {
+    TIDEMARK_ASSIGN_OR_RETURN(const std::optional<format::Manifest> stored, layout_.read_manifest());
+    const absl::Status status =
+        format::check_manifest(stored.value_or(format::Manifest{.active_format = options_.initial_format}));
+    if (!status.ok()) {
+      return absl::FailedPreconditionError(
+          fmt::format("data directory {}: {}", options_.path, std::string(status.message())));
+    }
+    const format::Manifest manifest = stored ? *stored : format::make_manifest(options_.initial_format);
+    if (!stored) TIDEMARK_RETURN_IF_ERROR(layout_.begin_initialization(manifest));
+    publish_manifest(manifest);
+    return absl::OkStatus();
+  }
+
+  void publish_manifest(const format::Manifest& manifest) {
+    const std::lock_guard lock(manifest_mutex_);
+    manifest_ = manifest;
+    gate_.advance_format(manifest.active_format);
+  }
+
+  absl::Status open_contents() {
+    storage::RowStoreOptions row_options = options_.row_store;
+    TIDEMARK_RETURN_IF_ERROR(layout_.prepare_contents(generate_nonzero_id<uint64_t>(), [row_options]() mutable {
+      row_options.creates_if_missing = true;
+      return storage::RowStore::open_store(row_options).status();
+    }));
+    TIDEMARK_ASSIGN_OR_RETURN(journal_, LifecycleJournal::open_journal(file_system_, layout_.get_journal_path(), {}));
+    TIDEMARK_ASSIGN_OR_RETURN(opened_log_,
+                              storage::SegmentedLog::open_log(file_system_, layout_.get_log_path(),
+                                                              generate_nonzero_id<uint32_t>(), options_.log));
+    if (journal_->get_disk_id() != opened_log_->get_disk_id()) {
+      return absl::DataLossError("the lifecycle journal and the log have different disk ids");
+    }
+    row_options.creates_if_missing = false;
+    row_options.before_flush = [this] { sync_journal_before_flush(); };
+    TIDEMARK_ASSIGN_OR_RETURN(row_store_, storage::RowStore::open_store(row_options));
+    return absl::OkStatus();
+  }
+
+  void sync_journal_before_flush() {
+    while (!storage::check_disk_write(journal_->sync_changes())) {
+      // The flush can neither proceed nor be cancelled, and the log holds all of its data.
+      if (is_closing_) storage::check_disk_write(absl::AbortedError("the disk is full during shutdown"));
+      std::this_thread::sleep_for(storage::kFullDiskRetryInterval);
+    }
+  }
+
+  void recover_stores(size_t loop_index) {
+    stores_[loop_index]->settle_intents(list_loop_shards(loop_index));
+    loops_[loop_index].scheduler.schedule_task(kReconciliationDelay, [this, loop_index] {
+      lifecycle::check_stores(*stores_[loop_index], *journal_, list_loop_shards(loop_index),
+                              UnexplainedData::kQuarantine, log_store_problems);
+    });
+  }
+
+  [[nodiscard]] std::vector<ShardId> list_loop_shards(size_t loop_index) const {
+    std::vector<ShardId> shard_ids;
+    for (size_t shard = loop_index; shard < kShardCount; shard += loops_.size()) {
+      shard_ids.push_back(static_cast<ShardId>(shard));
+    }
+    return shard_ids;
+  }
+
+  DataDirectoryOptions options_;
+  const std::vector<LoopBinding> loops_;
+  const std::unique_ptr<DirectoryLock> lock_;
+  storage::FileSystem& file_system_ = storage::get_posix_file_system();
+  DirectoryLayout layout_{file_system_, options_.path};
+  std::atomic<bool> is_closing_ = false;
+
+  std::mutex write_mutex_;  // Serializes the replacement of the manifest and of state files.
+  mutable std::mutex manifest_mutex_;
+  format::Manifest manifest_;
+  format::FormatGate gate_{format::kOldestFormat};
+
+  std::unique_ptr<LifecycleJournal> journal_;
+  std::unique_ptr<storage::SegmentedLog> opened_log_;  // Until start_loops moves it into log_.
+  std::unique_ptr<storage::ThreadedLog> log_;
+  std::unique_ptr<storage::RowStore> row_store_;
+  std::vector<std::unique_ptr<storage::StoreHandle>> row_handles_;
+  std::vector<std::unique_ptr<JournaledStore>> stores_;
+  std::unique_ptr<storage::BackgroundThread> state_thread_;
+  std::future<void> lost_data_removal_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<DataDirectory>> DataDirectory::open_directory(DataDirectoryOptions options,
+                                                                             std::vector<LoopBinding> loops) {
+  if (options.path.empty()) return absl::InvalidArgumentError("the data directory's path is empty");
+  TIDEMARK_RETURN_IF_ERROR(create_missing_directories(std::filesystem::absolute(options.path)));
+  TIDEMARK_ASSIGN_OR_RETURN(auto lock, DirectoryLock::lock_directory(options.path));
+  auto directory = std::make_unique<DataDirectoryImpl>(std::move(options), std::move(loops), std::move(lock));
+  TIDEMARK_RETURN_IF_ERROR(directory->open_when_space_allows());
+  directory->start_loops();
+  return directory;
+}
+
+}  // namespace tidemark::lifecycle

@@ -1,0 +1,120 @@
+#include "lifecycle/directory_layout.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/status_macros.h"
+#include "storage/log/segmented_log.h"
+
+namespace tidemark::lifecycle {
+namespace {
+
+constexpr const char* kManifestName = "manifest.json";
+constexpr const char* kLogName = "log";
+constexpr const char* kJournalName = "journal";
+constexpr const char* kRowsName = "rows";
+constexpr std::array kContentNames{kLogName, kJournalName, kRowsName};
+
+// The contents are lost, and are set aside.
+constexpr const char* kLostMarkerName = "reset-pending";
+// The contents have never been used, and are removed.
+constexpr const char* kInitializingMarkerName = "initializing";
+
+bool is_allowed_without_manifest(const std::string& name) {
+  return name == kInitializingMarkerName || name == "manifest.json.tmp" || name == "lost+found";
+}
+
+}  // namespace
+
+DirectoryLayout::DirectoryLayout(storage::FileSystem& file_system, std::string path)
+    : file_system_(file_system), path_(std::move(path)) {}
+
+std::string DirectoryLayout::get_log_path() const { return get_entry_path(kLogName); }
+std::string DirectoryLayout::get_journal_path() const { return get_entry_path(kJournalName); }
+std::string DirectoryLayout::get_rows_path() const { return get_entry_path(kRowsName); }
+std::string DirectoryLayout::get_state_path() const { return get_entry_path("state"); }
+std::string DirectoryLayout::get_lost_path() const { return get_entry_path("lost"); }
+
+absl::StatusOr<std::optional<format::Manifest>> DirectoryLayout::read_manifest() const {
+  const absl::StatusOr<std::string> text = storage::read_file(file_system_, get_entry_path(kManifestName));
+  if (absl::IsNotFound(text.status())) {
+    TIDEMARK_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(path_));
+    const auto other = std::find_if_not(names.begin(), names.end(), is_allowed_without_manifest);
+    if (other == names.end()) return std::nullopt;
+    return absl::FailedPreconditionError(
+        fmt::format("{} is not a data directory: it contains {:?} but no {}", path_, *other, kManifestName));
+  }
+  TIDEMARK_RETURN_IF_ERROR(text.status());
+  const absl::StatusOr<format::Manifest> manifest = format::decode_manifest(*text);
+  if (manifest.ok()) return *manifest;
+  return absl::FailedPreconditionError(
+      fmt::format("{}: {}", get_entry_path(kManifestName), std::string(manifest.status().message())));
+}
+
+absl::Status DirectoryLayout::write_manifest(const format::Manifest& manifest) {
+  return storage::replace_file(file_system_, path_, kManifestName, format::encode_manifest(manifest));
+}
+
+absl::Status DirectoryLayout::begin_initialization(const format::Manifest& manifest) {
+  TIDEMARK_RETURN_IF_ERROR(create_marker(kInitializingMarkerName));
+  return write_manifest(manifest);
+}
+
+absl::Status DirectoryLayout::mark_lost() { return create_marker(kLostMarkerName); }
+
+absl::StatusOr<bool> DirectoryLayout::is_reset_pending() const {
+  TIDEMARK_ASSIGN_OR_RETURN(const bool is_lost, storage::has_entry(file_system_, path_, kLostMarkerName));
+  if (is_lost) return true;
+  return storage::has_entry(file_system_, path_, kInitializingMarkerName);
+}
+
+absl::Status DirectoryLayout::prepare_contents(uint64_t disk_id,
+                                               const std::function<absl::Status()>& create_row_store) {
+  // The previous process may have died before it synced the manifest or the removal of a marker.
+  TIDEMARK_RETURN_IF_ERROR(file_system_.sync_directory(path_));
+  TIDEMARK_ASSIGN_OR_RETURN(const bool is_lost, storage::has_entry(file_system_, path_, kLostMarkerName));
+  if (is_lost) TIDEMARK_RETURN_IF_ERROR(set_contents_aside());
+  TIDEMARK_ASSIGN_OR_RETURN(const bool is_pending, is_reset_pending());
+  return is_pending ? create_contents(disk_id, create_row_store) : absl::OkStatus();
+}
+
+absl::Status DirectoryLayout::create_marker(const std::string& name) {
+  TIDEMARK_RETURN_IF_ERROR(file_system_.open_file(get_entry_path(name), storage::OpenMode::kWrite).status());
+  return file_system_.sync_directory(path_);
+}
+
+absl::Status DirectoryLayout::set_contents_aside() {
+  TIDEMARK_RETURN_IF_ERROR(file_system_.create_directory(get_lost_path()));
+  TIDEMARK_RETURN_IF_ERROR(file_system_.sync_directory(path_));
+  TIDEMARK_ASSIGN_OR_RETURN(const auto lost_names, file_system_.list_directory(get_lost_path()));
+  size_t number = 1;
+  while (std::binary_search(lost_names.begin(), lost_names.end(), std::to_string(number))) ++number;
+  const std::string target_path = fmt::format("{}/{}", get_lost_path(), number);
+  TIDEMARK_RETURN_IF_ERROR(file_system_.create_directory(target_path));
+  TIDEMARK_RETURN_IF_ERROR(file_system_.sync_directory(get_lost_path()));
+  for (const char* name : kContentNames) {
+    const absl::Status status = file_system_.rename_entry(get_entry_path(name), target_path + "/" + name);
+    if (!absl::IsNotFound(status)) TIDEMARK_RETURN_IF_ERROR(status);
+  }
+  TIDEMARK_RETURN_IF_ERROR(file_system_.sync_directory(target_path));
+  TIDEMARK_RETURN_IF_ERROR(file_system_.sync_directory(path_));
+  TIDEMARK_RETURN_IF_ERROR(
+      file_system_.rename_entry(get_entry_path(kLostMarkerName), get_entry_path(kInitializingMarkerName)));
+  return file_system_.sync_directory(path_);
+}
+
+absl::Status DirectoryLayout::create_contents(uint64_t disk_id, const std::function<absl::Status()>& create_row_store) {
+  for (const char* name : kContentNames) TIDEMARK_RETURN_IF_ERROR(file_system_.remove_entry(get_entry_path(name)));
+  TIDEMARK_RETURN_IF_ERROR(file_system_.create_directory(get_state_path()));
+  TIDEMARK_RETURN_IF_ERROR(storage::SegmentedLog::create_log(file_system_, get_log_path(), disk_id));
+  TIDEMARK_RETURN_IF_ERROR(storage::SegmentedLog::create_log(file_system_, get_journal_path(), disk_id));
+  TIDEMARK_RETURN_IF_ERROR(create_row_store());
+  TIDEMARK_RETURN_IF_ERROR(file_system_.sync_directory(path_));
+  TIDEMARK_RETURN_IF_ERROR(file_system_.remove_entry(get_entry_path(kInitializingMarkerName)));
+  return file_system_.sync_directory(path_);
+}
+
+}  // namespace tidemark::lifecycle

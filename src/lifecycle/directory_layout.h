@@ -1,0 +1,55 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "format/manifest.h"
+#include "storage/file_system.h"
+
+namespace tidemark::lifecycle {
+
+// The entries of a data directory (docs/formats/manifest.md) and the steps that create and reset them. Each step may be
+// repeated after a crash or an error at any point. The caller holds the directory's lock. Thread-safe.
+class DirectoryLayout {
+ public:
+  // `file_system` must outlive this object.
+  DirectoryLayout(storage::FileSystem& file_system, std::string path);
+
+  [[nodiscard]] std::string get_log_path() const;
+  [[nodiscard]] std::string get_journal_path() const;
+  [[nodiscard]] std::string get_rows_path() const;
+  [[nodiscard]] std::string get_state_path() const;
+  [[nodiscard]] std::string get_lost_path() const;
+
+  // Changes nothing. Returns nullopt if the directory is unused, and FailedPrecondition if the manifest is malformed,
+  // or is missing beside other files. Does not call format::check_manifest.
+  [[nodiscard]] absl::StatusOr<std::optional<format::Manifest>> read_manifest() const;
+
+  absl::Status write_manifest(const format::Manifest& manifest);
+
+  // Starts to use an unused directory. prepare_contents completes it.
+  absl::Status begin_initialization(const format::Manifest& manifest);
+
+  // Makes the next prepare_contents set the log, the journal and the rows aside.
+  absl::Status mark_lost();
+
+  // Whether the next prepare_contents will create an empty log, journal and row store.
+  [[nodiscard]] absl::StatusOr<bool> is_reset_pending() const;
+
+  // Completes a pending reset or initialization, with `disk_id`. `create_row_store` creates one at get_rows_path().
+  absl::Status prepare_contents(uint64_t disk_id, const std::function<absl::Status()>& create_row_store);
+
+ private:
+  [[nodiscard]] std::string get_entry_path(const std::string& name) const { return path_ + "/" + name; }
+  absl::Status create_marker(const std::string& name);
+  absl::Status set_contents_aside();
+  absl::Status create_contents(uint64_t disk_id, const std::function<absl::Status()>& create_row_store);
+
+  storage::FileSystem& file_system_;
+  const std::string path_;
+};
+
+}  // namespace tidemark::lifecycle

@@ -1,0 +1,87 @@
+#include "lifecycle/journaled_store.h"
+
+#include <optional>
+#include <utility>
+
+#include "model/mutation.h"
+
+namespace tidemark::lifecycle {
+namespace {
+
+constexpr size_t kCacheSlotCount = 4096;
+
+}  // namespace
+
+JournaledStore::JournaledStore(storage::StoreHandle& store, LifecycleJournal& journal)
+    : store_(store), journal_(journal), journaled_stores_(kCacheSlotCount) {}
+
+void JournaledStore::settle_intents(const std::vector<ShardId>& shard_ids) {
+  for (const auto& [store_name, state] : journal_.list_unfinished_stores()) {
+    // An empty key range is a complete store, so a creation is always finished rather than undone.
+    if (state.creation == CreationState::kCreateIntent) finish_creation(store_name);
+    for (const ShardId shard_id : shard_ids) {
+      if (state.drop_intent_shards[to_underlying(shard_id)]) finish_drop(shard_id, store_name);
+    }
+  }
+}
+
+ApplyResult JournaledStore::apply_mutation(ShardId shard_id, std::string_view mutation) {
+  const std::optional<MutationHeader> header = read_mutation_header(mutation);
+  if (header && is_system_store(header->store_name)) {
+    if (const std::optional<StoreName> fenced_store = get_fenced_store(*header)) drop_store(shard_id, *fenced_store);
+  } else if (header && get_cache_slot(header->store_name) != header->store_name) {
+    return apply_uncached_mutation(shard_id, header->store_name, mutation);
+  }
+  return store_.apply_mutation(shard_id, mutation);
+}
+
+ApplyResult JournaledStore::apply_uncached_mutation(ShardId shard_id, const StoreName& store_name,
+                                                    std::string_view mutation) {
+  // A late entry must not re-create a dropped store.
+  if (store_.is_store_fenced(shard_id, store_name)) return ApplyResult::kFenced;
+  const bool is_new = journal_.record_create_intent(store_name);
+  get_cache_slot(store_name) = store_name;
+  const ApplyResult result = store_.apply_mutation(shard_id, mutation);
+  if (is_new) finish_creation(store_name);
+  return result;
+}
+
+void JournaledStore::import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) {
+  // The store rejects a corrupt chunk itself.
+  const storage::ChunkStores stores = storage::list_chunk_stores(data).value_or(storage::ChunkStores{});
+  for (const StoreName& store_name : stores.fenced_stores) drop_store(shard_id, store_name);
+  std::vector<StoreName> new_stores;
+  for (const StoreName& store_name : stores.written_stores) {
+    if (journal_.record_create_intent(store_name)) new_stores.push_back(store_name);
+  }
+  store_.import_chunk(
+      shard_id, std::move(data),
+      [this, new_stores = std::move(new_stores), on_done = std::move(on_done)](absl::Status status) mutable {
+        for (const StoreName& store_name : new_stores) finish_creation(store_name);
+        on_done(std::move(status));
+      });
+}
+
+void JournaledStore::drop_store(ShardId shard_id, const StoreName& store_name) {
+  if (!store_.is_store_fenced(shard_id, store_name) && journal_.record_drop_intent(store_name, shard_id)) {
+    finish_drop(shard_id, store_name);
+  }
+}
+
+void JournaledStore::finish_creation(const StoreName& store_name) {
+  store_.wait_for_flush(FlushUrgency::kLazy, [this, store_name] { journal_.record_created(store_name); });
+}
+
+// An intent is recorded only for a fence that two replicas hold, so recovery may apply that fence again.
+void JournaledStore::finish_drop(ShardId shard_id, const StoreName& store_name) {
+  store_.apply_mutation(shard_id, make_fence_mutation(store_name));
+  store_.reclaim_store(shard_id, store_name);
+  store_.wait_for_flush(FlushUrgency::kLazy,
+                        [this, shard_id, store_name] { journal_.record_reclaimed(store_name, shard_id); });
+}
+
+StoreName& JournaledStore::get_cache_slot(const StoreName& store_name) {
+  return journaled_stores_[(store_name.table_id + store_name.generation) % kCacheSlotCount];  // Table ids are random.
+}
+
+}  // namespace tidemark::lifecycle

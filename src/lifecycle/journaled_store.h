@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "lifecycle/lifecycle_journal.h"
+#include "storage/store_handle.h"
+
+namespace tidemark::lifecycle {
+
+// One event loop's store, with the table lifecycle added: a store is journaled before its first write, and a drop fence
+// reclaims the store's data in that shard. Never waits for the disk. System stores are not journaled.
+class JournaledStore final : public storage::StoreHandle {
+ public:
+  // `store` must sync `journal` before each flush. Both must outlive this object, which must outlive their callbacks.
+  JournaledStore(storage::StoreHandle& store, LifecycleJournal& journal);
+
+  // Finishes the unfinished drops in `shard_ids`, and all unfinished creations. Idempotent.
+  void settle_intents(const std::vector<ShardId>& shard_ids);
+
+  ApplyResult apply_mutation(ShardId shard_id, std::string_view mutation) override;
+  void import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) override;
+
+  // The remaining methods only forward.
+  bool is_fenced(ShardId shard_id, std::string_view mutation) override { return store_.is_fenced(shard_id, mutation); }
+  void read_rows(ShardId shard_id, std::string_view request, Callback<absl::StatusOr<std::string>> on_done) override {
+    store_.read_rows(shard_id, request, std::move(on_done));
+  }
+  void export_chunk(ShardId shard_id, std::string cursor, size_t max_bytes,
+                    Callback<absl::StatusOr<SnapshotChunk>> on_done) override {
+    store_.export_chunk(shard_id, std::move(cursor), max_bytes, std::move(on_done));
+  }
+  void put_checkpoint(ShardId shard_id, std::string_view checkpoint) override {
+    store_.put_checkpoint(shard_id, checkpoint);
+  }
+  std::string get_checkpoint(ShardId shard_id) override { return store_.get_checkpoint(shard_id); }
+  void wait_for_flush(FlushUrgency urgency, Task on_flushed) override {
+    store_.wait_for_flush(urgency, std::move(on_flushed));
+  }
+  void set_purge_horizon(ShardId shard_id, ClockMicros horizon) override {
+    store_.set_purge_horizon(shard_id, horizon);
+  }
+  [[nodiscard]] bool is_overloaded() const override { return store_.is_overloaded(); }
+  bool is_store_fenced(ShardId shard_id, const StoreName& store_name) override {
+    return store_.is_store_fenced(shard_id, store_name);
+  }
+  void list_stores(ShardId shard_id, Callback<absl::StatusOr<std::vector<StoreName>>> on_done) override {
+    store_.list_stores(shard_id, std::move(on_done));
+  }
+  void reclaim_store(ShardId shard_id, const StoreName& store_name) override {
+    store_.reclaim_store(shard_id, store_name);
+  }
+  void clear_shard(ShardId shard_id) override { store_.clear_shard(shard_id); }
+  void compute_digest(ShardId shard_id, storage::DigestRequest request,
+                      Callback<absl::StatusOr<storage::DigestResult>> on_done) override {
+    store_.compute_digest(shard_id, std::move(request), std::move(on_done));
+  }
+
+ private:
+  ApplyResult apply_uncached_mutation(ShardId shard_id, const StoreName& store_name, std::string_view mutation);
+  void drop_store(ShardId shard_id, const StoreName& store_name);
+  void finish_creation(const StoreName& store_name);
+  void finish_drop(ShardId shard_id, const StoreName& store_name);
+  StoreName& get_cache_slot(const StoreName& store_name);
+
+  storage::StoreHandle& store_;
+  LifecycleJournal& journal_;
+  // A direct-mapped cache of stores whose creation is journaled, so that most writes take no lock.
+  std::vector<StoreName> journaled_stores_;
+};
+
+}  // namespace tidemark::lifecycle

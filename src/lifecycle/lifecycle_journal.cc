@@ -1,0 +1,146 @@
+#include "lifecycle/lifecycle_journal.h"
+
+#include "base/status_macros.h"
+#include "storage/log/log_recovery.h"
+
+namespace tidemark::lifecycle {
+namespace {
+
+// The number of entries that are encoded per acquisition of the state mutex.
+constexpr size_t kEntriesPerLock = 256;
+
+// Nothing refers to a boot of the journal.
+constexpr uint32_t kJournalBootId = 1;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<LifecycleJournal>> LifecycleJournal::open_journal(storage::FileSystem& file_system,
+                                                                                 const std::string& directory,
+                                                                                 const JournalOptions& options) {
+  TIDEMARK_ASSIGN_OR_RETURN(auto log,
+                            storage::SegmentedLog::open_log(file_system, directory, kJournalBootId, options.log));
+  std::unique_ptr<LifecycleJournal> journal(new LifecycleJournal(std::move(log), options.compaction_slack_bytes));
+  TIDEMARK_ASSIGN_OR_RETURN(journal->states_, read_closed_journal(file_system, directory));
+  journal->snapshot_bytes_ = journal->encode_snapshot().size();
+  return journal;
+}
+
+absl::StatusOr<StoreStates> LifecycleJournal::read_closed_journal(storage::FileSystem& file_system,
+                                                                  const std::string& directory) {
+  StoreStates states;
+  const auto replay_batch = [&](const LogBatch& batch) {
+    return read_journal_entries(
+        batch.data, [&](const StoreName& store_name, const StoreState& state) { states[store_name] = state; });
+  };
+  TIDEMARK_RETURN_IF_ERROR(storage::read_closed_log(file_system, directory, replay_batch));
+  return states;
+}
+
+LifecycleJournal::LifecycleJournal(std::unique_ptr<storage::SegmentedLog> log, uint64_t compaction_slack_bytes)
+    : log_(std::move(log)), compaction_slack_bytes_(compaction_slack_bytes) {}
+
+bool LifecycleJournal::record_create_intent(const StoreName& store_name) {
+  const std::lock_guard lock(state_mutex_);
+  const auto found = states_.find(store_name);
+  if (found != states_.end() && found->second.creation != CreationState::kAbsent) return false;
+  change_state(store_name).creation = CreationState::kCreateIntent;
+  return true;
+}
+
+void LifecycleJournal::record_created(const StoreName& store_name) {
+  const std::lock_guard lock(state_mutex_);
+  change_state(store_name).creation = CreationState::kCreated;
+}
+
+bool LifecycleJournal::record_drop_intent(const StoreName& store_name, ShardId shard_id) {
+  const std::lock_guard lock(state_mutex_);
+  if (!states_.contains(store_name)) return false;
+  StoreState& state = change_state(store_name);
+  state.drop_intent_shards.set(to_underlying(shard_id));
+  state.reclaimed_shards.reset(to_underlying(shard_id));
+  return true;
+}
+
+void LifecycleJournal::record_reclaimed(const StoreName& store_name, ShardId shard_id) {
+  const std::lock_guard lock(state_mutex_);
+  StoreState& state = change_state(store_name);
+  state.drop_intent_shards.reset(to_underlying(shard_id));
+  state.reclaimed_shards.set(to_underlying(shard_id));
+}
+
+void LifecycleJournal::record_quarantine(const StoreName& store_name) {
+  const std::lock_guard lock(state_mutex_);
+  change_state(store_name).is_quarantined = true;
+}
+
+StoreState LifecycleJournal::get_state(const StoreName& store_name) const {
+  const std::lock_guard lock(state_mutex_);
+  const auto found = states_.find(store_name);
+  return found == states_.end() ? StoreState{} : found->second;
+}
+
+StoreStates LifecycleJournal::list_unfinished_stores() const {
+  const std::lock_guard lock(state_mutex_);
+  StoreStates unfinished;
+  for (const auto& [store_name, state] : states_) {
+    if (state.creation == CreationState::kCreateIntent || state.drop_intent_shards.any())
+      unfinished[store_name] = state;
+  }
+  return unfinished;
+}
+
+StoreState& LifecycleJournal::change_state(const StoreName& store_name) {
+  changed_stores_.insert(store_name);
+  return states_[store_name];
+}
+
+absl::Status LifecycleJournal::sync_changes() {
+  const std::lock_guard lock(write_mutex_);
+  TIDEMARK_RETURN_IF_ERROR(write_changes());
+  if (log_->get_end_position() - log_->get_begin_position() > 2 * snapshot_bytes_ + compaction_slack_bytes_) {
+    // The changes are durable, so a full disk only postpones the compaction.
+    const absl::Status status = compact_journal();
+    if (!absl::IsResourceExhausted(status)) TIDEMARK_RETURN_IF_ERROR(status);
+  }
+  const absl::Status status = log_->seal_last_group();
+  return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
+}
+
+absl::Status LifecycleJournal::write_changes() {
+  absl::btree_set<StoreName> store_names;
+  {
+    const std::lock_guard lock(state_mutex_);
+    store_names.swap(changed_stores_);
+  }
+  std::string batch;
+  for (const StoreName& store_name : store_names) append_journal_entry(batch, store_name, get_state(store_name));
+  if (!batch.empty()) unwritten_batches_.push_back(std::move(batch));
+  if (unwritten_batches_.empty()) return absl::OkStatus();
+  TIDEMARK_RETURN_IF_ERROR(log_->write_group(unwritten_batches_).status());
+  unwritten_batches_.clear();
+  return absl::OkStatus();
+}
+
+// The last entry of a store wins, so a snapshot is an ordinary batch, and a crash before the release is harmless.
+absl::Status LifecycleJournal::compact_journal() {
+  const std::string snapshot = encode_snapshot();
+  snapshot_bytes_ = snapshot.size();
+  TIDEMARK_ASSIGN_OR_RETURN(const std::vector<LogPosition> positions, log_->write_group({&snapshot, 1}));
+  TIDEMARK_RETURN_IF_ERROR(log_->release_before(positions.front()));
+  return log_->remove_spare_segments(0);
+}
+
+std::string LifecycleJournal::encode_snapshot() const {
+  std::string snapshot;
+  for (StoreName next_name{.format = 0};;) {
+    const std::lock_guard lock(state_mutex_);
+    auto entry = states_.lower_bound(next_name);
+    for (size_t count = 0; count < kEntriesPerLock && entry != states_.end(); ++count, ++entry) {
+      append_journal_entry(snapshot, entry->first, entry->second);
+    }
+    if (entry == states_.end()) return snapshot;
+    next_name = entry->first;
+  }
+}
+
+}  // namespace tidemark::lifecycle

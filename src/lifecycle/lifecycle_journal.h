@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "lifecycle/store_state.h"
+#include "storage/log/segmented_log.h"
+
+namespace tidemark::lifecycle {
+
+using StoreStates = absl::btree_map<StoreName, StoreState>;
+
+struct JournalOptions {
+  storage::LogOptions log{.min_segment_bytes = 256 << 10, .max_segment_bytes = 4 << 20, .zero_fill_bytes = 0};
+  // The journal is compacted once it exceeds twice the size of its last snapshot by this much.
+  uint64_t compaction_slack_bytes = 1 << 20;
+};
+
+// Records the creation and removal of this node's stores, in a SegmentedLog of its own. Thread-safe. The record_
+// methods change memory only and never wait for the disk; sync_changes commits them as a group.
+//
+// Invariant: an intent is durable before the row store makes its effect durable, because the row store calls
+// sync_changes before every flush. A closing entry is recorded only after the flush that covers it.
+class LifecycleJournal {
+ public:
+  // Replays the journal that SegmentedLog::create_log created in `directory`. `file_system` must outlive the result.
+  // Returns DataLoss, with the file name and offset, if a file is missing or a synced entry is damaged.
+  static absl::StatusOr<std::unique_ptr<LifecycleJournal>> open_journal(storage::FileSystem& file_system,
+                                                                        const std::string& directory,
+                                                                        const JournalOptions& options);
+
+  // Replays a journal that is not open, and changes nothing.
+  static absl::StatusOr<StoreStates> read_closed_journal(storage::FileSystem& file_system,
+                                                         const std::string& directory);
+
+  // Returns false, having changed nothing, if the store's creation has already begun.
+  bool record_create_intent(const StoreName& store_name);
+  void record_created(const StoreName& store_name);
+
+  // Returns false, having changed nothing, if this node has never held data of the store.
+  bool record_drop_intent(const StoreName& store_name, ShardId shard_id);
+  void record_reclaimed(const StoreName& store_name, ShardId shard_id);
+
+  void record_quarantine(const StoreName& store_name);
+
+  [[nodiscard]] StoreState get_state(const StoreName& store_name) const;
+
+  // Returns the stores that have an intent without its closing entry.
+  [[nodiscard]] StoreStates list_unfinished_stores() const;
+
+  // Makes every earlier change durable, and compacts the journal when it is due. Blocks. May be repeated after
+  // ResourceExhausted; after any other error the journal must be reopened.
+  absl::Status sync_changes();
+
+  [[nodiscard]] uint64_t get_disk_id() const { return log_->get_disk_id(); }
+
+ private:
+  LifecycleJournal(std::unique_ptr<storage::SegmentedLog> log, uint64_t compaction_slack_bytes);
+
+  // Requires state_mutex_.
+  StoreState& change_state(const StoreName& store_name);
+
+  // These require write_mutex_.
+  absl::Status write_changes();
+  absl::Status compact_journal();
+  std::string encode_snapshot() const;
+
+  const std::unique_ptr<storage::SegmentedLog> log_;
+  const uint64_t compaction_slack_bytes_;
+
+  // Event loops take it, so it is never held during I/O or for O(stores) work after start-up.
+  mutable std::mutex state_mutex_;
+  StoreStates states_;
+  absl::btree_set<StoreName> changed_stores_;
+
+  std::mutex write_mutex_;  // Precedes state_mutex_.
+  std::vector<std::string> unwritten_batches_;
+  uint64_t snapshot_bytes_ = 0;
+};
+
+}  // namespace tidemark::lifecycle
