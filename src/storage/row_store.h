@@ -11,6 +11,10 @@
 #include "base/scheduler.h"
 #include "storage/store_handle.h"
 
+namespace rocksdb {
+class FileSystem;
+}  // namespace rocksdb
+
 namespace tidemark::storage {
 
 struct RowStoreOptions {
@@ -23,10 +27,16 @@ struct RowStoreOptions {
   size_t memory_budget_bytes = size_t{512} << 20;
 
   size_t loop_count = 1;
-  size_t worker_count = 4;  // The most threads that serve reads that wait for the disk.
+  size_t worker_count = 4;  // The most threads of each loop that serve reads that wait for the disk.
 
   // Applied data is flushed at most about this long after a lazy wait_for_flush.
   Duration max_flush_delay = std::chrono::seconds(30);
+
+  // Tombstones are purged in groups, at most this long after the purge horizon has passed them.
+  ClockMicros purge_interval_micros = 10'000'000;
+
+  // Replaces the file system that RocksDB writes to. For fault injection.
+  std::shared_ptr<rocksdb::FileSystem> file_system;
 
   // Optional. Called on a background thread before data that was applied earlier reaches the disk. May block.
   std::function<void()> before_flush;
@@ -51,9 +61,10 @@ class RowStore {
   // Destroy all handles first.
   virtual ~RowStore() = default;
 
-  // Returns the handle of one loop. May be called on any thread. `post_task` is thread-safe and runs its task on that
-  // loop; it and `scheduler` must remain usable until the handle is destroyed. Destroy the handle on its loop or after
-  // the loop has stopped; the destructor waits for the handle's background work and drops pending callbacks.
+  // Returns the handle of one loop; call it once for each. May be called on any thread. `post_task` is thread-safe and
+  // runs its task on that loop; it and `scheduler` must remain usable until the handle is destroyed. Destroy the handle
+  // on its loop or after the loop has stopped; the destructor waits for the handle's background work and drops pending
+  // callbacks.
   virtual std::unique_ptr<StoreHandle> create_handle(Scheduler& scheduler, std::function<void(Task)> post_task) = 0;
 
   [[nodiscard]] virtual RowStoreStatistics get_statistics() const = 0;

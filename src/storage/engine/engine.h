@@ -1,0 +1,82 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <rocksdb/db.h>
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "net/worker_pool.h"
+#include "storage/engine/engine_file_system.h"
+#include "storage/engine/memory_budget.h"
+#include "storage/row_store.h"
+
+namespace tidemark::storage {
+
+// RocksDB's count of written keys. A crash keeps a prefix of the write batches.
+using Sequence = uint64_t;
+
+// The node's RocksDB instance, without a write-ahead log. Thread-safe.
+class Engine {
+ public:
+  // Returns DataLoss if a file is missing or corrupt, or if flushed data is absent.
+  static absl::StatusOr<std::unique_ptr<Engine>> open_engine(RowStoreOptions options);
+
+  explicit Engine(RowStoreOptions options);
+  Engine(const Engine&) = delete;
+  Engine& operator=(const Engine&) = delete;
+  ~Engine();
+
+  [[nodiscard]] rocksdb::DB& get_database() const { return *database_; }
+  [[nodiscard]] const RowStoreOptions& get_options() const { return options_; }
+  [[nodiscard]] const MemoryBudget& get_budget() const { return budget_; }
+
+  // Writes `batch` atomically, waiting while RocksDB stalls. Returns false if `is_cancelled` became true first, or if
+  // the engine has failed.
+  [[nodiscard]] bool write_batch(rocksdb::WriteBatch& batch, const std::atomic<bool>& is_cancelled);
+
+  // Starts a flush unless `sequence` is durable. Does not block.
+  void request_flush(Sequence sequence);
+
+  [[nodiscard]] Sequence get_durable_sequence() const { return durable_sequence_; }
+
+  // `on_flush` runs on a background thread whenever the durable sequence has advanced, until remove_flush_listener.
+  void add_flush_listener(const void* owner, std::function<void()> on_flush);
+  void remove_flush_listener(const void* owner);
+
+  // Passes `status` to RowStoreOptions::on_failure if it is DataLoss.
+  void report_data_loss(const absl::Status& status) const;
+
+  // Stops all later writes and flush notifications, and passes `status` to RowStoreOptions::on_failure.
+  void fail_engine(const absl::Status& status);
+
+  [[nodiscard]] bool is_overloaded() const { return is_stalled_ || has_failed_ || file_system_->is_disk_full(); }
+
+ private:
+  class Listener;
+
+  absl::Status open_database();
+  absl::Status check_flush_mark();
+  void store_flush_mark(Sequence sequence);
+  void advance_durable_sequence(Sequence sequence);
+
+  const RowStoreOptions options_;
+  const MemoryBudget budget_;
+  const std::shared_ptr<EngineFileSystem> file_system_;
+  const std::unique_ptr<rocksdb::Env> environment_;
+
+  std::atomic<Sequence> durable_sequence_ = 0;
+  std::atomic<bool> is_stalled_ = false;
+  std::atomic<bool> has_failed_ = false;
+  std::atomic<bool> is_closing_ = false;
+
+  std::mutex listener_mutex_;
+  absl::flat_hash_map<const void*, std::function<void()>> flush_listeners_;
+
+  net::WorkerPool flush_thread_{"store-flush", 1};
+  std::unique_ptr<rocksdb::DB> database_;
+};
+
+}  // namespace tidemark::storage

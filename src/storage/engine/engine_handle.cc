@@ -1,0 +1,168 @@
+#include "storage/engine/engine_handle.h"
+
+#include <rocksdb/snapshot.h>
+
+#include "storage/engine/engine_source.h"
+#include "storage/rows/page_reader.h"
+#include "storage/rows/shard_scan.h"
+#include "storage/rows/snapshot_chunk.h"
+
+namespace tidemark::storage {
+namespace {
+
+constexpr size_t kScanThreadCount = 2;
+
+// A read on the loop takes at most about 200 microseconds.
+constexpr size_t kLoopWorkLimitBytes = size_t{384} * 1024;
+constexpr uint32_t kLoopRowCount = 256;
+constexpr uint64_t kLoopSkippedKeyCount = 256;
+
+KeyRange get_request_range(ShardId shard_id, const ReadRequest& request) {
+  if (!request.partition_key) return get_store_range(shard_id, request.store_name);
+  KeyRange range;
+  append_partition_prefix(range.start, shard_id, request.store_name, *request.partition_key);
+  range.end = get_partition_end(range.start);
+  return range;
+}
+
+}  // namespace
+
+EngineHandle::EngineHandle(Engine& engine, BootState state, Scheduler& scheduler, std::function<void(Task)> post_task)
+    : MergingStore(engine.get_options().purge_interval_micros),
+      engine_(engine),
+      state_(std::move(state)),
+      channel_(scheduler, std::move(post_task)),
+      read_threads_("store-read", engine.get_options().worker_count),
+      scan_threads_("store-scan", kScanThreadCount),
+      pipeline_(engine, channel_),
+      purge_scheduler_(engine, pipeline_) {}
+
+ApplyResult EngineHandle::apply_mutation(ShardId shard_id, std::string_view mutation) {
+  const ApplyResult result = MergingStore::apply_mutation(shard_id, mutation);
+  pipeline_.enforce_budget();
+  return result;
+}
+
+void EngineHandle::merge_record(ShardId shard_id, std::string_view key, std::string_view record) {
+  pipeline_.merge_record(shard_id, key, record);
+}
+
+void EngineHandle::handle_fence(ShardId shard_id, const StoreName& store_name) {
+  state_.fenced_shards[store_name].set(to_underlying(shard_id));
+}
+
+void EngineHandle::handle_purge_index_entry(ShardId shard_id, ClockMicros index_time) {
+  purge_scheduler_.add_index_time(shard_id, index_time);
+}
+
+bool EngineHandle::is_store_fenced(ShardId shard_id, const StoreName& store_name) {
+  if (state_.fenced_shards.empty()) return false;
+  const auto entry = state_.fenced_shards.find(store_name);
+  return entry != state_.fenced_shards.end() && entry->second[to_underlying(shard_id)];
+}
+
+template <typename Result, typename Read>
+void EngineHandle::read_on_worker(net::WorkerPool& threads, ShardId shard_id, const KeyRange& range, Read read,
+                                  Callback<Result> on_done) {
+  auto start_read = [this, &threads, read = std::move(read),
+                     on_done = std::move(on_done)](WriteBufferList buffers) mutable {
+    threads.post_task([this, is_scan = &threads == &scan_threads_, buffers = std::move(buffers),
+                       snapshot = std::make_unique<rocksdb::ManagedSnapshot>(&engine_.get_database()),
+                       read = std::move(read), on_done = std::move(on_done)]() mutable {
+      EngineSource base(engine_.get_database(), snapshot->snapshot());
+      if (is_scan) base.bypass_cache();
+      BufferedSource source(base, buffers);
+      Result result = read(source);
+      engine_.report_data_loss(result.status());
+      channel_.post_task(
+          [on_done = std::move(on_done), result = std::move(result)]() mutable { on_done(std::move(result)); });
+    });
+  };
+  if (!pipeline_.has_pending_removal(shard_id, range)) return start_read(pipeline_.share_buffers(shard_id, range));
+  // The buffers may hold removed records, so the read takes its snapshot on the writer thread, after them.
+  pipeline_.seal_shard(shard_id);
+  pipeline_.submit_batch(
+      [start_read = std::move(start_read)](rocksdb::WriteBatch& /*batch*/) mutable {
+        start_read({});
+        return absl::OkStatus();
+      },
+      nullptr);
+}
+
+std::optional<absl::StatusOr<std::string>> EngineHandle::read_on_loop(ShardId shard_id, const ReadRequest& request) {
+  const bool continues_large_read = !request.resume_position.empty() && request.row_limit > kLoopRowCount;
+  if (continues_large_read || (pipeline_.has_pending_removal(shard_id) &&
+                               pipeline_.has_pending_removal(shard_id, get_request_range(shard_id, request)))) {
+    return std::nullopt;
+  }
+  const NonblockingReadScope scope;
+  EngineSource base(engine_.get_database(), nullptr);
+  base.limit_skipped_keys(kLoopSkippedKeyCount);
+  BufferedSource source(base, pipeline_.get_buffers(shard_id));
+  source.limit_work(kLoopWorkLimitBytes);
+  absl::StatusOr<std::string> result = read_page(source, shard_id, request);
+  // The worker also reproduces and reports real errors.
+  if (!result.ok() || scope.has_refused_read()) return std::nullopt;
+  return result;
+}
+
+void EngineHandle::read_rows(ShardId shard_id, std::string_view request,
+                             Callback<absl::StatusOr<std::string>> on_done) {
+  absl::StatusOr<ReadRequest> decoded = decode_read_request(request);
+  if (!decoded.ok()) return on_done(decoded.status());
+  if (is_store_fenced(shard_id, decoded->store_name)) return on_done(make_fenced_error(decoded->store_name));
+  if (auto result = read_on_loop(shard_id, *decoded)) return on_done(*std::move(result));
+  net::WorkerPool& threads = decoded->partition_key ? read_threads_ : scan_threads_;
+  const KeyRange range = get_request_range(shard_id, *decoded);
+  read_on_worker(
+      threads, shard_id, range,
+      [shard_id, request = *std::move(decoded)](RecordSource& source) { return read_page(source, shard_id, request); },
+      std::move(on_done));
+}
+
+void EngineHandle::export_chunk(ShardId shard_id, std::string cursor, size_t max_bytes,
+                                Callback<absl::StatusOr<SnapshotChunk>> on_done) {
+  read_on_worker(
+      scan_threads_, shard_id, get_shard_range(shard_id),
+      [shard_id, cursor = std::move(cursor), max_bytes](RecordSource& source) {
+        return encode_chunk(source, shard_id, cursor, max_bytes);
+      },
+      std::move(on_done));
+}
+
+void EngineHandle::import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) {
+  absl::Status status = merge_chunk(shard_id, data);
+  // Answering once RocksDB holds the chunk limits a copy to the speed of the disk.
+  pipeline_.seal_shard(shard_id);
+  pipeline_.submit_batch(nullptr,
+                         [status = std::move(status), on_done = std::move(on_done)]() mutable { on_done(status); });
+}
+
+void EngineHandle::list_stores(ShardId shard_id, Callback<absl::StatusOr<std::vector<StoreName>>> on_done) {
+  read_on_worker(
+      scan_threads_, shard_id, get_shard_range(shard_id),
+      [shard_id](RecordSource& source) { return list_user_stores(source, shard_id); }, std::move(on_done));
+}
+
+void EngineHandle::compute_digest(ShardId shard_id, DigestRequest request,
+                                  Callback<absl::StatusOr<DigestResult>> on_done) {
+  read_on_worker(
+      scan_threads_, shard_id, get_shard_range(shard_id),
+      [shard_id, request = std::move(request)](RecordSource& source) {
+        return compute_live_digest(source, shard_id, request);
+      },
+      std::move(on_done));
+}
+
+void EngineHandle::reclaim_store(ShardId shard_id, const StoreName& store_name) {
+  pipeline_.remove_range(shard_id, get_store_range(shard_id, store_name));
+}
+
+void EngineHandle::clear_shard(ShardId shard_id) {
+  pipeline_.remove_range(shard_id, get_shard_range(shard_id));
+  purge_scheduler_.reset_shard(shard_id);
+  state_.checkpoints[to_underlying(shard_id)].clear();
+  for (auto& [store_name, shards] : state_.fenced_shards) shards.reset(to_underlying(shard_id));
+}
+
+}  // namespace tidemark::storage

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <bitset>
+#include <memory>
+
+#include "model/read_request.h"
+#include "storage/engine/purge_scheduler.h"
+#include "storage/engine/write_pipeline.h"
+#include "storage/rows/merging_store.h"
+
+namespace tidemark::storage {
+
+// What the store held when it was opened, and the loops need without waiting for the disk.
+struct BootState {
+  std::array<std::string, kShardCount> checkpoints;
+  absl::flat_hash_map<StoreName, std::bitset<kShardCount>> fenced_shards;
+};
+
+// One loop's handle on the Engine. A read first runs on the loop, within a work limit and without waiting for the disk;
+// if that does not suffice, it runs again on a worker thread, over a snapshot.
+class EngineHandle final : public MergingStore {
+ public:
+  EngineHandle(Engine& engine, BootState state, Scheduler& scheduler, std::function<void(Task)> post_task);
+
+  ApplyResult apply_mutation(ShardId shard_id, std::string_view mutation) override;
+  void read_rows(ShardId shard_id, std::string_view request, Callback<absl::StatusOr<std::string>> on_done) override;
+  void export_chunk(ShardId shard_id, std::string cursor, size_t max_bytes,
+                    Callback<absl::StatusOr<SnapshotChunk>> on_done) override;
+  void import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) override;
+  void put_checkpoint(ShardId shard_id, std::string_view checkpoint) override {
+    pipeline_.put_checkpoint(shard_id, checkpoint);
+  }
+  [[nodiscard]] std::string get_checkpoint(ShardId shard_id) override {
+    return state_.checkpoints[to_underlying(shard_id)];
+  }
+  void wait_for_flush(FlushUrgency urgency, Task on_flushed) override {
+    pipeline_.wait_for_flush(urgency, std::move(on_flushed));
+  }
+  void set_purge_horizon(ShardId shard_id, ClockMicros horizon) override {
+    purge_scheduler_.set_horizon(shard_id, horizon);
+  }
+  [[nodiscard]] bool is_overloaded() const override { return pipeline_.is_overloaded(); }
+  [[nodiscard]] bool is_store_fenced(ShardId shard_id, const StoreName& store_name) override;
+  void list_stores(ShardId shard_id, Callback<absl::StatusOr<std::vector<StoreName>>> on_done) override;
+  void reclaim_store(ShardId shard_id, const StoreName& store_name) override;
+  void clear_shard(ShardId shard_id) override;
+  void compute_digest(ShardId shard_id, DigestRequest request, Callback<absl::StatusOr<DigestResult>> on_done) override;
+
+ private:
+  // Returns nullopt if the read has to wait for the disk or is too large for the loop.
+  std::optional<absl::StatusOr<std::string>> read_on_loop(ShardId shard_id, const ReadRequest& request);
+
+  // Runs `read`, which takes a RecordSource of the current state of `range` and returns Result, on one of `threads`.
+  template <typename Result, typename Read>
+  void read_on_worker(net::WorkerPool& threads, ShardId shard_id, const KeyRange& range, Read read,
+                      Callback<Result> on_done);
+
+  void merge_record(ShardId shard_id, std::string_view key, std::string_view record) override;
+  void handle_fence(ShardId shard_id, const StoreName& store_name) override;
+  void handle_purge_index_entry(ShardId shard_id, ClockMicros index_time) override;
+
+  Engine& engine_;
+  BootState state_;  // The fences are kept up to date.
+  LoopChannel channel_;
+  net::WorkerPool read_threads_;
+  net::WorkerPool scan_threads_;  // Separate, so that scans do not delay partition reads.
+  WritePipeline pipeline_;
+  PurgeScheduler purge_scheduler_;
+};
+
+}  // namespace tidemark::storage

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/scheduler.h"
+
+namespace tidemark::storage {
+
+// Runs tasks on one event loop, unless the channel has been destroyed by then.
+class LoopChannel {
+ public:
+  LoopChannel(Scheduler& scheduler, std::function<void(Task)> post_task)
+      : scheduler_(scheduler), post_task_(std::move(post_task)) {}
+
+  // Thread-safe. The tasks of one thread run in call order.
+  void post_task(Task task) const { post_task_(guard_task(std::move(task))); }
+
+  // Called on the loop.
+  void schedule_task(Duration delay, Task task) const { scheduler_.schedule_task(delay, guard_task(std::move(task))); }
+
+ private:
+  [[nodiscard]] Task guard_task(Task task) const {
+    return [lifetime = std::weak_ptr(lifetime_), task = std::move(task)]() mutable {
+      if (!lifetime.expired()) task();
+    };
+  }
+
+  Scheduler& scheduler_;
+  const std::function<void(Task)> post_task_;
+  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace tidemark::storage

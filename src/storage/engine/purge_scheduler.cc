@@ -1,0 +1,58 @@
+#include "storage/engine/purge_scheduler.h"
+
+#include <algorithm>
+
+#include "base/status_macros.h"
+#include "storage/engine/engine_source.h"
+
+namespace tidemark::storage {
+namespace {
+
+constexpr size_t kStepRecordCount = 256;
+
+absl::Status build_purge_batch(rocksdb::DB& database, PurgePass& pass, rocksdb::WriteBatch& batch) {
+  EngineSource source(database, nullptr);
+  TIDEMARK_ASSIGN_OR_RETURN(const std::vector<RecordReplacement> replacements, pass.run_step(source, kStepRecordCount));
+  for (const auto& [key, record] : replacements) record ? batch.Put(key, *record) : batch.Delete(key);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void PurgeScheduler::set_horizon(ShardId shard_id, ClockMicros horizon) {
+  Shard& shard = shards_[to_underlying(shard_id)];
+  shard.horizon = std::max(shard.horizon, horizon);
+  start_pass(shard_id);
+}
+
+void PurgeScheduler::add_index_time(ShardId shard_id, ClockMicros index_time) {
+  Shard& shard = shards_[to_underlying(shard_id)];
+  shard.first_index_time = std::min(shard.first_index_time, index_time);
+}
+
+void PurgeScheduler::start_pass(ShardId shard_id) {
+  Shard& shard = shards_[to_underlying(shard_id)];
+  if (shard.pass || shard.horizon == 0 || shard.first_index_time > shard.horizon ||
+      shard.first_index_time == kNeverPurged)
+    return;
+  shard.pass = std::make_shared<PurgePass>(shard_id, std::exchange(shard.first_index_time, kNeverPurged), shard.horizon,
+                                           engine_.get_options().purge_interval_micros);
+  // Buffered data may lie under the tombstones. The pass starts once RocksDB holds it and reads no longer merge it.
+  pipeline_.seal_shard(shard_id);
+  pipeline_.submit_batch(nullptr, [this, shard_id, pass = shard.pass] { continue_pass(shard_id, pass); });
+}
+
+void PurgeScheduler::continue_pass(ShardId shard_id, const std::shared_ptr<PurgePass>& pass) {
+  Shard& shard = shards_[to_underlying(shard_id)];
+  if (shard.pass != pass) return;
+  if (pass->is_finished()) {
+    add_index_time(shard_id, pass->get_next_index_time());
+    shard.pass = nullptr;
+    return start_pass(shard_id);
+  }
+  pipeline_.submit_batch([&database = engine_.get_database(),
+                          pass](rocksdb::WriteBatch& batch) { return build_purge_batch(database, *pass, batch); },
+                         [this, shard_id, pass] { continue_pass(shard_id, pass); });
+}
+
+}  // namespace tidemark::storage

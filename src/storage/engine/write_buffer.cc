@@ -1,0 +1,102 @@
+#include "storage/engine/write_buffer.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "base/check.h"
+#include "model/big_endian.h"
+#include "model/record.h"
+
+namespace tidemark::storage {
+namespace {
+
+constexpr size_t kMinBlockBytes = 1024;
+constexpr size_t kMaxBlockBytes = size_t{16} * 1024;
+
+// An operand up to this size absorbs every write. A larger one absorbs only operands of at least half its size, so
+// growing a collection or a list of range tombstones costs amortized logarithmic time.
+constexpr size_t kSmallOperandBytes = 2048;
+
+bool absorbs_record(const WriteBuffer::Operand& operand, size_t record_bytes) {
+  return operand.size_bytes <= std::max(kSmallOperandBytes, 2 * record_bytes);
+}
+
+}  // namespace
+
+WriteBuffer::Entry::Entry(Row& target, std::string_view key) : row(&target) {
+  std::array<uint64_t, 2> words{};
+  if (key.size() > sizeof(words)) [[likely]] {
+    std::memcpy(words.data(), key.data() + 1, sizeof(words));
+  } else {
+    std::memcpy(words.data(), key.data() + 1, key.size() - 1);
+  }
+  high = swap_bytes(words[0]);
+  low = swap_bytes(words[1]);
+}
+
+void WriteBuffer::merge_record(std::string_view key, std::string_view record) {
+  Row probe{.key = key};
+  const auto [entry, is_new] = entries_.insert(Entry(probe, key));
+  if (!is_new) return merge_operand(entry->row->operand, record);
+  char* const storage = allocate_bytes(sizeof(Row) + key.size());
+  entry->row = new (storage) Row{.key = {storage + sizeof(Row), key.size()}};
+  std::copy(key.begin(), key.end(), storage + sizeof(Row));
+  assign_record(entry->row->operand, record, record.size());
+}
+
+void WriteBuffer::merge_operand(Operand& operand, std::string_view record) {
+  if (!absorbs_record(operand, record.size())) {
+    operand = {.larger = new (allocate_bytes(sizeof(Operand))) Operand(operand)};
+    return assign_record(operand, record, record.size());
+  }
+  thread_local std::string small_result;
+  std::string large_result;
+  std::string& result = operand.size_bytes + record.size() <= kMaxBlockBytes ? small_result : large_result;
+  TIDEMARK_CHECK(merge_records(std::array{operand.get_record(), record}, result), "malformed record of {} bytes",
+                 record.size());
+  if (operand.larger != nullptr && absorbs_record(*operand.larger, result.size())) {
+    const std::string merged = result;
+    operand = *operand.larger;
+    return merge_operand(operand, merged);
+  }
+  assign_record(operand, result, result.size() + std::min(result.size() / 2, kSmallOperandBytes));
+}
+
+// Allocates `capacity_bytes` if `record` does not fit.
+void WriteBuffer::assign_record(Operand& operand, std::string_view record, size_t capacity_bytes) {
+  if (record.size() > operand.capacity_bytes) {
+    operand.data = allocate_bytes(capacity_bytes);
+    operand.capacity_bytes = static_cast<uint32_t>(capacity_bytes);
+  }
+  std::copy(record.begin(), record.end(), operand.data);
+  operand.size_bytes = static_cast<uint32_t>(record.size());
+}
+
+char* WriteBuffer::allocate_bytes(size_t size_bytes) {
+  size_bytes = (size_bytes + alignof(Row) - 1) / alignof(Row) * alignof(Row);
+  if (size_bytes > free_bytes_) {
+    const size_t block_bytes = std::max(size_bytes, std::clamp(allocated_bytes_, kMinBlockBytes, kMaxBlockBytes));
+    // NOLINTNEXTLINE(modernize-avoid-c-arrays): uninitialized storage.
+    char* const block = blocks_.emplace_back(std::make_unique_for_overwrite<char[]>(block_bytes)).get();
+    allocated_bytes_ += block_bytes;
+    if (block_bytes - size_bytes < free_bytes_) return block;
+    free_begin_ = block;
+    free_bytes_ = block_bytes;
+  }
+  free_bytes_ -= size_bytes;
+  return std::exchange(free_begin_, free_begin_ + size_bytes);
+}
+
+const WriteBuffer::Row* WriteBuffer::find_row(std::string_view key) const {
+  Row probe{.key = key};
+  const auto entry = entries_.find(Entry(probe, key));
+  return entry == entries_.end() ? nullptr : entry->row;
+}
+
+WriteBuffer::Iterator WriteBuffer::find_lower_bound(std::string_view key) const {
+  Row probe{.key = key};
+  return entries_.lower_bound(Entry(probe, key));
+}
+
+}  // namespace tidemark::storage

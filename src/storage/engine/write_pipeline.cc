@@ -1,0 +1,175 @@
+#include "storage/engine/write_pipeline.h"
+
+#include <algorithm>
+
+#include "storage/engine/engine_source.h"
+
+namespace tidemark::storage {
+namespace {
+
+// A range with fewer keys is removed key by key. Most stores are small in any one shard, and each range deletion slows
+// all reads until it is compacted.
+constexpr size_t kMinRangeDeletionKeyCount = 4096;
+
+// Appending to a WriteBatch fails only for a key or value above 4 GiB.
+void append_buffer(const WriteBuffer& buffer, rocksdb::WriteBatch& batch) {
+  batch = rocksdb::WriteBatch(buffer.get_size_bytes());
+  for (const WriteBuffer::Entry& entry : buffer) {
+    for (const WriteBuffer::Operand* operand = &entry.row->operand; operand != nullptr; operand = operand->larger) {
+      batch.Merge(entry.row->key, operand->get_record());
+    }
+  }
+}
+
+void append_removal(rocksdb::DB& database, const KeyRange& range, rocksdb::WriteBatch& batch) {
+  EngineSource source(database, nullptr);
+  source.bypass_cache();
+  const absl::Status status =
+      source.scan_records(range, ScanDirection::kAscending, [&](std::string_view key, std::string_view) {
+        batch.Delete(key);
+        return batch.Count() < kMinRangeDeletionKeyCount;
+      });
+  if (status.ok() && batch.Count() < kMinRangeDeletionKeyCount) return;
+  batch.Clear();
+  batch.DeleteRange(range.start, range.end);
+}
+
+}  // namespace
+
+WritePipeline::WritePipeline(Engine& engine, const LoopChannel& channel) : engine_(engine), channel_(channel) {
+  engine_.add_flush_listener(this, [this] { channel_.post_task([this] { notify_flush_waiters(); }); });
+}
+
+WritePipeline::~WritePipeline() {
+  engine_.remove_flush_listener(this);
+  is_stopping_ = true;
+  writer_thread_.stop_threads();
+}
+
+void WritePipeline::merge_record(ShardId shard_id, std::string_view key, std::string_view record) {
+  Shard& shard = shards_[to_underlying(shard_id)];
+  if (!std::exchange(shard.is_last_buffer_open, true)) shard.buffers.push_back(std::make_shared<WriteBuffer>());
+  WriteBuffer& buffer = *shard.buffers.back();
+  open_bytes_ -= buffer.get_size_bytes();
+  buffer.merge_record(key, record);
+  open_bytes_ += buffer.get_size_bytes();
+}
+
+void WritePipeline::put_checkpoint(ShardId shard_id, std::string_view checkpoint) {
+  shards_[to_underlying(shard_id)].checkpoint = checkpoint;
+}
+
+void WritePipeline::seal_shard(ShardId shard_id) {
+  Shard& shard = shards_[to_underlying(shard_id)];
+  if (!shard.is_last_buffer_open && !shard.checkpoint) return;
+  // `shard.buffers` owns the buffer until the batch is stored.
+  const WriteBuffer* buffer = std::exchange(shard.is_last_buffer_open, false) ? shard.buffers.back().get() : nullptr;
+  Task release_buffer;
+  if (buffer != nullptr) {
+    open_bytes_ -= buffer->get_size_bytes();
+    sealed_bytes_ += buffer->get_size_bytes();
+    release_buffer = [this, &shard] {
+      sealed_bytes_ -= shard.buffers.front()->get_size_bytes();
+      shard.buffers.erase(shard.buffers.begin());
+    };
+  }
+  submit_batch(
+      [shard_id, buffer, checkpoint = std::exchange(shard.checkpoint, std::nullopt)](rocksdb::WriteBatch& batch) {
+        if (buffer != nullptr) append_buffer(*buffer, batch);
+        if (checkpoint) batch.Put(make_store_prefix(shard_id, kCheckpointStore), *checkpoint);
+        return absl::OkStatus();
+      },
+      std::move(release_buffer));
+}
+
+WriteBufferList WritePipeline::share_buffers(ShardId shard_id, const KeyRange& range) {
+  const Shard& shard = shards_[to_underlying(shard_id)];
+  WriteBufferList buffers = shard.buffers;
+  if (!shard.is_last_buffer_open) return buffers;
+  if (buffers.back()->find_lower_bound(range.start) == buffers.back()->find_lower_bound(range.end)) {
+    buffers.pop_back();
+  } else {
+    seal_shard(shard_id);
+  }
+  return buffers;
+}
+
+void WritePipeline::remove_range(ShardId shard_id, KeyRange range) {
+  seal_shard(shard_id);
+  std::vector<KeyRange>& removals = shards_[to_underlying(shard_id)].pending_removals;
+  removals.push_back(range);
+  submit_batch(
+      [this, range = std::move(range)](rocksdb::WriteBatch& batch) {
+        append_removal(engine_.get_database(), range, batch);
+        return absl::OkStatus();
+      },
+      [&removals] { removals.erase(removals.begin()); });
+}
+
+bool WritePipeline::has_pending_removal(ShardId shard_id, const KeyRange& range) const {
+  const std::vector<KeyRange>& removals = shards_[to_underlying(shard_id)].pending_removals;
+  return std::any_of(removals.begin(), removals.end(),
+                     [&](const KeyRange& removal) { return removal.start < range.end && range.start < removal.end; });
+}
+
+void WritePipeline::submit_batch(BatchBuilder build_batch, Task on_written) {
+  writer_thread_.post_task([this, build_batch = std::move(build_batch), on_written = std::move(on_written)]() mutable {
+    rocksdb::WriteBatch batch;
+    const absl::Status status = build_batch ? build_batch(batch) : absl::OkStatus();
+    if (!status.ok()) engine_.fail_engine(status);
+    if (batch.Count() > 0 && !engine_.write_batch(batch, is_stopping_)) is_stopping_ = true;
+    // After a lost batch no later one is stored and no completion runs. The loop still destroys the completion.
+    if (!status.ok()) is_stopping_ = true;
+    if (!on_written) return;
+    channel_.post_task([is_written = !is_stopping_, on_written = std::move(on_written)]() mutable {
+      if (is_written) on_written();
+    });
+  });
+}
+
+void WritePipeline::seal_next_shard() {
+  seal_shard(static_cast<ShardId>(sweep_position_++ % kShardCount));
+  const auto waiter =
+      std::partition_point(flush_waiters_.begin(), flush_waiters_.end(),
+                           [&](const FlushWaiter& candidate) { return candidate.sweep_position < sweep_position_; });
+  if (waiter == flush_waiters_.end() || waiter->sweep_position != sweep_position_) return;
+  submit_batch(nullptr, [this, sweep_position = sweep_position_] {
+    assign_sequence(sweep_position, engine_.get_database().GetLatestSequenceNumber());
+  });
+}
+
+void WritePipeline::wait_for_flush(FlushUrgency urgency, Task on_flushed) {
+  const uint64_t sweep_position = sweep_position_ + kShardCount;
+  const bool has_timer = !flush_waiters_.empty() && flush_waiters_.back().sweep_position == sweep_position;
+  flush_waiters_.push_back({.sweep_position = sweep_position, .on_flushed = std::move(on_flushed)});
+  if (urgency == FlushUrgency::kImmediate) {
+    start_flush(sweep_position);
+  } else if (!has_timer) {
+    channel_.schedule_task(engine_.get_options().max_flush_delay,
+                           [this, sweep_position] { start_flush(sweep_position); });
+  }
+}
+
+void WritePipeline::start_flush(uint64_t sweep_position) {
+  if (flush_waiters_.empty() || flush_waiters_.front().sweep_position > sweep_position) return;
+  while (sweep_position_ < flush_waiters_.back().sweep_position) seal_next_shard();
+  submit_batch(nullptr, [this] { engine_.request_flush(engine_.get_database().GetLatestSequenceNumber()); });
+}
+
+void WritePipeline::assign_sequence(uint64_t sweep_position, Sequence sequence) {
+  for (FlushWaiter& waiter : flush_waiters_) {
+    if (waiter.sweep_position == sweep_position) waiter.sequence = sequence;
+  }
+  notify_flush_waiters();
+}
+
+void WritePipeline::notify_flush_waiters() {
+  while (!flush_waiters_.empty() &&
+         flush_waiters_.front().sequence.value_or(UINT64_MAX) <= engine_.get_durable_sequence()) {
+    Task on_flushed = std::move(flush_waiters_.front().on_flushed);
+    flush_waiters_.pop_front();
+    on_flushed();
+  }
+}
+
+}  // namespace tidemark::storage

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "net/worker_pool.h"
+#include "storage/engine/buffered_source.h"
+#include "storage/engine/engine.h"
+#include "storage/engine/loop_channel.h"
+
+namespace tidemark::storage {
+
+// Carries one loop's writes to the disk. Records collect in a WriteBuffer per shard. A sealed buffer goes to the loop's
+// writer thread, which stores it as one batch; that thread alone writes this loop's shards, in the order of the calls.
+// All methods are called on the loop and none blocks.
+class WritePipeline {
+ public:
+  // Fills a batch on the writer thread, where RocksDB holds everything that was sealed earlier. An error fails the
+  // engine.
+  using BatchBuilder = absl::AnyInvocable<absl::Status(rocksdb::WriteBatch&)>;
+
+  WritePipeline(Engine& engine, const LoopChannel& channel);
+  WritePipeline(const WritePipeline&) = delete;
+  WritePipeline& operator=(const WritePipeline&) = delete;
+  ~WritePipeline();
+
+  void merge_record(ShardId shard_id, std::string_view key, std::string_view record);
+
+  // Seals buffers until the rest fit their budget. Called between mutations, so that a batch holds whole ones.
+  void enforce_budget() {
+    while (open_bytes_ > engine_.get_budget().write_buffer_bytes) seal_next_shard();
+  }
+
+  void put_checkpoint(ShardId shard_id, std::string_view checkpoint);
+
+  // Removes what the shard holds in `range` now.
+  void remove_range(ShardId shard_id, KeyRange range);
+
+  void seal_shard(ShardId shard_id);
+
+  // Seals the shard unless its open buffer has no key in `range`. Returns its sealed buffers, which any thread may
+  // read.
+  WriteBufferList share_buffers(ShardId shard_id, const KeyRange& range);
+
+  // The buffers that RocksDB may lack. They are stale where has_pending_removal.
+  [[nodiscard]] const WriteBufferList& get_buffers(ShardId shard_id) const {
+    return shards_[to_underlying(shard_id)].buffers;
+  }
+
+  [[nodiscard]] bool has_pending_removal(ShardId shard_id) const {
+    return !shards_[to_underlying(shard_id)].pending_removals.empty();
+  }
+  [[nodiscard]] bool has_pending_removal(ShardId shard_id, const KeyRange& range) const;
+
+  // Runs `build_batch`, stores the batch, then runs `on_written` on the loop, after the buffers that were sealed before
+  // the call have left get_buffers. Either task may be null.
+  void submit_batch(BatchBuilder build_batch, Task on_written);
+
+  // Implements ReplicaStore::wait_for_flush.
+  void wait_for_flush(FlushUrgency urgency, Task on_flushed);
+
+  [[nodiscard]] bool is_overloaded() const {
+    return sealed_bytes_ > engine_.get_budget().sealed_buffer_bytes || engine_.is_overloaded();
+  }
+
+ private:
+  struct Shard {
+    WriteBufferList buffers;  // Oldest first.
+    bool is_last_buffer_open = false;
+    std::optional<std::string> checkpoint;  // Goes into the next batch.
+    std::vector<KeyRange> pending_removals;
+  };
+
+  struct FlushWaiter {
+    uint64_t sweep_position = 0;       // Every shard has been sealed since the call once the sweep is here.
+    std::optional<Sequence> sequence;  // Known once those buffers are stored.
+    Task on_flushed;
+  };
+
+  void seal_next_shard();
+  void start_flush(uint64_t sweep_position);
+  void assign_sequence(uint64_t sweep_position, Sequence sequence);
+  void notify_flush_waiters();
+
+  Engine& engine_;
+  const LoopChannel& channel_;
+  std::array<Shard, kShardCount> shards_;
+  size_t open_bytes_ = 0;
+  size_t sealed_bytes_ = 0;
+
+  // Shards are sealed round-robin, which spreads the work and keeps RocksDB's inserts ascending.
+  uint64_t sweep_position_ = 0;
+  std::deque<FlushWaiter> flush_waiters_;
+
+  std::atomic<bool> is_stopping_ = false;
+  net::WorkerPool writer_thread_{"store-writer", 1};
+};
+
+}  // namespace tidemark::storage

@@ -1,0 +1,60 @@
+#include "storage/row_store.h"
+
+#include "base/status_macros.h"
+#include "storage/engine/engine_handle.h"
+#include "storage/engine/engine_source.h"
+#include "storage/rows/shard_scan.h"
+
+namespace tidemark::storage {
+namespace {
+
+absl::StatusOr<BootState> load_boot_state(Engine& engine) {
+  BootState state;
+  EngineSource source(engine.get_database(), nullptr);
+  source.bypass_cache();
+  for (size_t index = 0; index < kShardCount; ++index) {
+    const auto shard_id = static_cast<ShardId>(index);
+    TIDEMARK_ASSIGN_OR_RETURN(state.checkpoints[index],
+                              source.get_record(make_store_prefix(shard_id, kCheckpointStore)));
+    TIDEMARK_ASSIGN_OR_RETURN(const std::vector<StoreName> fenced_stores, list_fenced_stores(source, shard_id));
+    for (const StoreName& store_name : fenced_stores) state.fenced_shards[store_name].set(index);
+  }
+  return state;
+}
+
+class EngineRowStore final : public RowStore {
+ public:
+  EngineRowStore(std::unique_ptr<Engine> engine, BootState state)
+      : engine_(std::move(engine)), state_(std::move(state)) {}
+
+  std::unique_ptr<StoreHandle> create_handle(Scheduler& scheduler, std::function<void(Task)> post_task) override {
+    return std::make_unique<EngineHandle>(*engine_, state_, scheduler, std::move(post_task));
+  }
+
+  [[nodiscard]] RowStoreStatistics get_statistics() const override {
+    using Properties = rocksdb::DB::Properties;
+    return {.disk_bytes = get_property(Properties::kTotalSstFilesSize),
+            .memory_bytes = get_property(Properties::kSizeAllMemTables) + get_property(Properties::kBlockCacheUsage),
+            .pending_compaction_bytes = get_property(Properties::kEstimatePendingCompactionBytes)};
+  }
+
+ private:
+  [[nodiscard]] uint64_t get_property(const std::string& name) const {
+    uint64_t value = 0;
+    engine_->get_database().GetIntProperty(name, &value);
+    return value;
+  }
+
+  std::unique_ptr<Engine> engine_;
+  BootState state_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<RowStore>> RowStore::open_store(RowStoreOptions options) {
+  TIDEMARK_ASSIGN_OR_RETURN(std::unique_ptr<Engine> engine, Engine::open_engine(std::move(options)));
+  TIDEMARK_ASSIGN_OR_RETURN(BootState state, load_boot_state(*engine));
+  return std::make_unique<EngineRowStore>(std::move(engine), std::move(state));
+}
+
+}  // namespace tidemark::storage
