@@ -58,7 +58,7 @@ class SessionHost {
 
 enum class Admission : uint8_t {
   kAccept,
-  // Statements get an Overloaded error and are not executed, while handshakes and heartbeats still work. For bytes
+  // Statements get an Unavailable error and are not executed, while handshakes and heartbeats still work. For bytes
   // that waited in the socket while the node was stalled, and for a node that is draining.
   kRefuse,
 };
@@ -67,9 +67,9 @@ enum class Admission : uint8_t {
 // destroyed at any time outside its own calls: running requests finish, and their responses are discarded.
 class Session {
  public:
-  // `on_change` is called when output becomes available, is_accepting_input() becomes true or is_finished() becomes
-  // true. It may be called inside receive_bytes, and must not call or destroy the session: defer a task instead, which
-  // also lets one write carry many responses.
+  // `on_change` is called when has_output() becomes true; check is_accepting_input() and is_finished() after each
+  // take_output. It may be called inside receive_bytes, and must not call or destroy the session: defer a task instead,
+  // which also lets one write carry many responses.
   Session(SessionHost& host, Task on_change);
   ~Session();
   Session(const Session&) = delete;
@@ -94,8 +94,11 @@ class Session {
   // Whether a request awaits its response. A draining node closes a connection once this and has_output() are false.
   [[nodiscard]] bool has_pending_requests() const;
 
+  // The DRIVER_NAME of STARTUP, or an empty string.
+  [[nodiscard]] std::string_view get_driver_name() const;
+
  private:
-  ClientState* client_;  // Deleted by the destructor or, if later, by the last pending request.
+  std::shared_ptr<ClientState> client_;  // Shared with the pending requests.
 };
 
 }  // namespace tidemark::cql

@@ -1,0 +1,194 @@
+#include "cql/schema/catalog_reader.h"
+
+#include <map>
+
+#include "cql/schema/authorization.h"
+#include "cql/schema/descriptor_builder.h"
+#include "cql/system/system_tables.h"
+
+namespace tidemark::cql {
+namespace {
+
+using catalog::KeyspaceDescriptor;
+using catalog::Page;
+using catalog::ResultCallback;
+using catalog::TableDescriptor;
+
+constexpr size_t kParallelKeyspaceCount = 64;
+
+template <typename Descriptor>
+using PageReader = std::function<void(std::string cursor, ResultCallback<Page<Descriptor>>)>;
+
+template <typename Descriptor>
+void read_all_pages(PageReader<Descriptor> read_page, ResultCallback<std::vector<Descriptor>> on_done,
+                    Page<Descriptor> previous = {}) {
+  read_page(previous.next_cursor,
+            [read_page, on_done = std::move(on_done),
+             descriptors = std::move(previous.descriptors)](absl::StatusOr<Page<Descriptor>> page) mutable {
+              if (!page.ok()) return on_done(page.status());
+              std::move(page->descriptors.begin(), page->descriptors.end(), std::back_inserter(descriptors));
+              if (page->next_cursor.empty()) return on_done(std::move(descriptors));
+              read_all_pages<Descriptor>(read_page, std::move(on_done), {std::move(descriptors), page->next_cursor});
+            });
+}
+
+// Finds the candidate keyspaces, then reads them in groups of kParallelKeyspaceCount.
+class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
+ public:
+  SchemaReader(catalog::Catalog& catalog, catalog::RolePointer role, SchemaRequest request,
+               ResultCallback<SchemaPage> on_done)
+      : catalog_(catalog), role_(std::move(role)), request_(std::move(request)), on_done_(std::move(on_done)) {}
+
+  void find_candidates() {
+    const bool sees_all = is_visible(0);
+    for (const KeyspaceContents& contents : get_system_keyspaces()) add_candidate(contents.keyspace.name());
+    if (!sees_all) {
+      for (const catalog::Grant& grant : role_->descriptor.grants()) add_candidate(grant.keyspace_name());
+    } else if (request_.keyspace_names) {
+      for (const std::string& name : *request_.keyspace_names) add_candidate(name);
+    } else {
+      return list_keyspaces();
+    }
+    read_next_group();
+  }
+
+ private:
+  struct Candidate {
+    KeyspaceContents contents;
+    bool has_keyspace = false;
+  };
+
+  [[nodiscard]] bool is_visible(uint64_t keyspace_id) const {
+    return has_permission(role_->descriptor, keyspace_id, catalog::PERMISSION_ALL);
+  }
+
+  // Returns null if the request excludes the keyspace.
+  Candidate* add_candidate(const std::string& name) {
+    const auto& names = request_.keyspace_names;
+    if (name < request_.first_keyspace_name || !validate_object_name("Keyspace", name).ok()) return nullptr;
+    if (names && !std::binary_search(names->begin(), names->end(), name)) return nullptr;
+    Candidate& candidate = candidates_[name];
+    candidate.contents.keyspace.set_name(name);
+    return &candidate;
+  }
+
+  void list_keyspaces() {
+    read_all_pages<KeyspaceDescriptor>(
+        [&catalog = catalog_](std::string cursor, auto on_page) {
+          catalog.list_keyspaces(std::move(cursor), std::move(on_page));
+        },
+        [this, self = shared_from_this()](absl::StatusOr<std::vector<KeyspaceDescriptor>> keyspaces) {
+          if (!keyspaces.ok()) return on_done_(keyspaces.status());
+          for (KeyspaceDescriptor& keyspace : *keyspaces) {
+            if (Candidate* candidate = add_candidate(keyspace.name())) *candidate = {{std::move(keyspace)}, true};
+          }
+          read_next_group();
+        });
+  }
+
+  void read_next_group() {
+    pending_count_ = 1;
+    while (!candidates_.empty() && group_.size() < kParallelKeyspaceCount) {
+      group_.insert(candidates_.extract(candidates_.begin()));
+    }
+    for (auto& [name, candidate] : group_) {
+      if (is_system_keyspace(name)) {
+        copy_system_keyspace(candidate);
+        continue;
+      }
+      if (request_.needs_keyspace && !candidate.has_keyspace) read_keyspace(candidate);
+      if (request_.needs_tables) read_tables(name, candidate);
+    }
+    finish_read(absl::OkStatus());
+  }
+
+  void copy_system_keyspace(Candidate& candidate) const {
+    candidate.has_keyspace = true;
+    for (const KeyspaceContents& contents : get_system_keyspaces()) {
+      if (!request_.needs_tables || contents.keyspace.name() != candidate.contents.keyspace.name()) continue;
+      for (const TableDescriptor& table : contents.tables) {
+        if (table.name() == request_.table_name.value_or(table.name())) candidate.contents.tables.push_back(table);
+      }
+    }
+  }
+
+  void read_keyspace(Candidate& candidate) {
+    ++pending_count_;
+    catalog_.load_keyspace(
+        std::string(candidate.contents.keyspace.name()), catalog::Freshness::kStrong,
+        [this, self = shared_from_this(), &candidate](const absl::StatusOr<catalog::KeyspacePointer>& keyspace) {
+          if (keyspace.ok() && is_visible((*keyspace)->descriptor.keyspace_id())) {
+            candidate.contents.keyspace = (*keyspace)->descriptor;
+            candidate.has_keyspace = true;
+          }
+          finish_read(keyspace.status());
+        });
+  }
+
+  void read_tables(const std::string& keyspace_name, Candidate& candidate) {
+    ++pending_count_;
+    auto keep_tables = [this, self = shared_from_this(),
+                        &candidate](absl::StatusOr<std::vector<TableDescriptor>> tables) {
+      if (!tables.ok()) return finish_read(tables.status());
+      for (TableDescriptor& table : *tables) {
+        if (is_visible(table.keyspace_id())) candidate.contents.tables.push_back(std::move(table));
+      }
+      finish_read(absl::OkStatus());
+    };
+    if (!request_.table_name) {
+      return read_all_pages<TableDescriptor>(
+          [&catalog = catalog_, keyspace_name](std::string cursor, auto on_page) {
+            catalog.list_tables(keyspace_name, std::move(cursor), std::move(on_page));
+          },
+          keep_tables);
+    }
+    if (!validate_object_name("Table", *request_.table_name).ok()) return finish_read(absl::OkStatus());
+    catalog_.read_table(keyspace_name, *request_.table_name, [keep_tables](absl::StatusOr<TableDescriptor> table) {
+      if (!table.ok()) return keep_tables(table.status());
+      keep_tables(std::vector{*std::move(table)});
+    });
+  }
+
+  void finish_read(const absl::Status& status) {
+    if (!absl::IsNotFound(status)) status_.Update(status);
+    if (--pending_count_ > 0) return;
+    if (!status_.ok()) return on_done_(status_);
+    for (auto& [name, candidate] : std::exchange(group_, {})) {
+      if (request_.needs_keyspace && !candidate.has_keyspace) continue;
+      table_count_ += candidate.contents.tables.size();
+      page_.keyspaces.push_back(std::move(candidate.contents));
+    }
+    if (!candidates_.empty()) {
+      if (request_.table_count_hint == 0 || table_count_ < request_.table_count_hint) return read_next_group();
+      page_.next_keyspace_name = candidates_.begin()->first;
+    }
+    on_done_(std::move(page_));
+  }
+
+  catalog::Catalog& catalog_;
+  catalog::RolePointer role_;
+  SchemaRequest request_;
+  ResultCallback<SchemaPage> on_done_;
+  std::map<std::string, Candidate> candidates_;
+  std::map<std::string, Candidate> group_;  // Being read.
+  size_t pending_count_ = 0;
+  size_t table_count_ = 0;
+  absl::Status status_;
+  SchemaPage page_;
+};
+
+}  // namespace
+
+void read_schema(catalog::Catalog& catalog, catalog::RolePointer role, SchemaRequest request,
+                 ResultCallback<SchemaPage> on_done) {
+  if (request.keyspace_names) std::sort(request.keyspace_names->begin(), request.keyspace_names->end());
+  std::make_shared<SchemaReader>(catalog, std::move(role), std::move(request), std::move(on_done))->find_candidates();
+}
+
+void read_all_roles(catalog::Catalog& catalog, ResultCallback<std::vector<catalog::RoleDescriptor>> on_done) {
+  read_all_pages<catalog::RoleDescriptor>(
+      [&catalog](std::string cursor, auto on_page) { catalog.list_roles(std::move(cursor), std::move(on_page)); },
+      std::move(on_done));
+}
+
+}  // namespace tidemark::cql

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+
+// Reads the part of the catalog that a role may see: the system keyspaces, and those on which it has any permission.
+namespace tidemark::cql {
+
+struct KeyspaceContents {
+  catalog::KeyspaceDescriptor keyspace;
+  std::vector<catalog::TableDescriptor> tables;  // In name order.
+};
+
+struct SchemaRequest {
+  std::optional<std::vector<std::string>> keyspace_names;  // Absent: all.
+  std::string first_keyspace_name;                         // Earlier keyspaces are skipped.
+  // Which parts of KeyspaceContents are needed; the keyspace's name is always set.
+  bool needs_keyspace = true;
+  bool needs_tables = false;
+  std::optional<std::string> table_name;  // Absent: all.
+  size_t table_count_hint = 0;  // If nonzero, the read may stop after a keyspace once it has this many tables.
+};
+
+struct SchemaPage {
+  std::vector<KeyspaceContents> keyspaces;  // In name order.
+  std::optional<std::string> next_keyspace_name;
+};
+
+// Reflects every change that was acknowledged before the call. Missing and invisible objects are omitted.
+void read_schema(catalog::Catalog& catalog, catalog::RolePointer role, SchemaRequest request,
+                 catalog::ResultCallback<SchemaPage> on_done);
+
+void read_all_roles(catalog::Catalog& catalog, catalog::ResultCallback<std::vector<catalog::RoleDescriptor>> on_done);
+
+template <typename Descriptor>
+void sort_by_name(std::vector<Descriptor>& descriptors) {
+  std::sort(descriptors.begin(), descriptors.end(),
+            [](const Descriptor& left, const Descriptor& right) { return left.name() < right.name(); });
+}
+
+}  // namespace tidemark::cql

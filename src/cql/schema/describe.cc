@@ -1,0 +1,122 @@
+#include "cql/schema/describe.h"
+
+#include "cql/error.h"
+#include "cql/protocol/response.h"
+#include "cql/schema/catalog_reader.h"
+#include "cql/schema/schema_formatter.h"
+#include "cql/system/system_tables.h"
+
+namespace tidemark::cql {
+namespace {
+
+using Target = Describe::Target;
+using Row = std::vector<std::string>;
+
+// Which objects a DESCRIBE target covers.
+struct Selection {
+  bool has_keyspaces = false;
+  bool has_types = false;
+  bool has_tables = false;
+  bool has_statements = true;  // False for a list of names.
+};
+
+Selection get_selection(Target target) {
+  switch (target) {
+    case Target::kKeyspaceNames:
+      return {.has_keyspaces = true, .has_statements = false};
+    case Target::kTableNames:
+      return {.has_tables = true, .has_statements = false};
+    case Target::kTypeNames:
+      return {.has_types = true, .has_statements = false};
+    case Target::kFunctionNames:
+      return {.has_statements = false};
+    case Target::kOnlyKeyspace:
+      return {.has_keyspaces = true};
+    case Target::kTable:
+      return {.has_tables = true};
+    case Target::kType:
+      return {.has_types = true};
+    default:
+      return {.has_keyspaces = true, .has_types = true, .has_tables = true};
+  }
+}
+
+std::string encode_text_rows(const std::vector<const char*>& column_names, const std::vector<Row>& rows,
+                             std::string_view paging_state = {}) {
+  std::vector<ColumnSpecification> columns;
+  columns.reserve(column_names.size());
+  for (const char* name : column_names)
+    columns.push_back({"system", "describe", name, get_scalar_type(TypeKind::kText)});
+  return encode_rows_result(columns, rows, paging_state);
+}
+
+void append_rows(const SchemaOperation& operation, const Describe& statement, const KeyspaceContents& contents,
+                 std::vector<Row>& rows) {
+  const Selection selection = get_selection(statement.target);
+  const catalog::KeyspaceDescriptor& keyspace = contents.keyspace;
+  const auto append_row = [&](const char* kind, const std::string& name, const auto& format_statement) {
+    rows.push_back({quote_identifier(keyspace.name()), kind, quote_identifier(name)});
+    if (selection.has_statements) rows.back().push_back(format_statement());
+  };
+  if (selection.has_keyspaces) {
+    append_row("keyspace", keyspace.name(), [&] { return format_create_keyspace(keyspace, *operation.topology); });
+  }
+  for (const catalog::UserType* type : sort_types_by_dependency(keyspace)) {
+    if (!selection.has_types || (statement.target == Target::kType && type->name() != statement.name.name)) continue;
+    append_row("type", type->name(), [&] { return format_create_type(keyspace.name(), *type); });
+  }
+  for (const catalog::TableDescriptor& table : contents.tables) {
+    append_row("table", table.name(), [&] { return format_create_table(table); });
+  }
+}
+
+void finish_page(SchemaOperation& operation, const Describe& statement, const SchemaPage& page) {
+  const QualifiedName& name = statement.name;
+  if (page.keyspaces.empty() && !name.keyspace.empty()) {
+    return operation.on_done(make_invalid_error("Keyspace '{}' not found", name.keyspace));
+  }
+  std::vector<Row> rows;
+  for (const KeyspaceContents& contents : page.keyspaces) {
+    if (statement.target == Target::kSchema && is_system_keyspace(contents.keyspace.name())) continue;
+    append_rows(operation, statement, contents, rows);
+  }
+  if (rows.empty() && !name.name.empty()) {
+    return operation.on_done(make_invalid_error("{} '{}' not found in keyspace '{}'",
+                                                statement.target == Target::kType ? "Type" : "Table", name.name,
+                                                name.keyspace));
+  }
+  std::vector<const char*> column_names = {"keyspace_name", "type", "name"};
+  if (get_selection(statement.target).has_statements) column_names.push_back("create_statement");
+  operation.finish_with_body(encode_text_rows(column_names, rows, page.next_keyspace_name.value_or("")));
+}
+
+// Runs `fallback` instead, if it is given, when the statement's keyspace is not visible.
+void describe_objects(const OperationPointer& operation, const Describe& statement,
+                      const std::optional<Describe>& fallback = std::nullopt) {
+  SchemaRequest request{.first_keyspace_name = operation->paging_state,
+                        .needs_tables = get_selection(statement.target).has_tables,
+                        .table_count_hint = static_cast<size_t>(std::max(operation->page_size, 0))};
+  if (!statement.name.keyspace.empty()) request.keyspace_names = {{statement.name.keyspace}};
+  if (statement.target == Target::kTable) request.table_name = statement.name.name;
+  read_schema(operation->catalog, operation->role, std::move(request),
+              [operation, statement, fallback](const absl::StatusOr<SchemaPage>& page) {
+                if (!page.ok()) return operation->finish_with_error(page.status());
+                if (page->keyspaces.empty() && fallback) return describe_objects(operation, *fallback);
+                finish_page(*operation, statement, *page);
+              });
+}
+
+}  // namespace
+
+void execute_statement(const OperationPointer& operation, const Describe& statement) {
+  if (statement.target == Target::kCluster) {
+    const Row row = {operation->topology->cluster_name, "Murmur3Partitioner", "Tidemark"};
+    return operation->finish_with_body(encode_text_rows({"cluster", "partitioner", "snitch"}, {row}));
+  }
+  if (statement.target != Target::kKeyspaceOrTable) return describe_objects(operation, statement);
+  std::optional<Describe> table;
+  if (!statement.name.keyspace.empty()) table = {Target::kTable, statement.name};
+  describe_objects(operation, {Target::kKeyspace, {statement.name.name}}, table);
+}
+
+}  // namespace tidemark::cql

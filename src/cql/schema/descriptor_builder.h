@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+#include <vector>
+
+#include "catalog/descriptors.pb.h"
+#include "cql/schema/schema_statement.h"
+#include "cql/types/type.h"
+
+// Validates definitions and converts them into the catalog's descriptors. User types are resolved in `keyspace`.
+namespace tidemark::cql {
+
+// Checks the name of a new keyspace, table or type. `object_kind`, such as "Table", starts the message.
+absl::Status validate_object_name(std::string_view object_kind, std::string_view name);
+
+// `is_frozen` implies frozen<>, as for a user type's field.
+absl::StatusOr<TypePtr> resolve_keyspace_type(const catalog::KeyspaceDescriptor& keyspace, const TypeSyntax& syntax,
+                                              bool is_frozen = false);
+
+// Builds everything but the options.
+absl::StatusOr<catalog::TableDescriptor> build_table(const CreateTable& statement,
+                                                     const catalog::KeyspaceDescriptor& keyspace);
+
+// Builds static and regular attributes.
+absl::StatusOr<std::vector<catalog::Attribute>> build_attributes(const std::vector<ColumnDefinition>& columns,
+                                                                 const catalog::KeyspaceDescriptor& keyspace);
+
+absl::StatusOr<catalog::UserType> build_user_type(const std::string& name, const std::vector<ColumnDefinition>& fields,
+                                                  const catalog::KeyspaceDescriptor& keyspace);
+
+// Returns the attributes of `table` in the order of SELECT *.
+std::vector<const catalog::Attribute*> sort_attributes(const catalog::TableDescriptor& table);
+
+}  // namespace tidemark::cql

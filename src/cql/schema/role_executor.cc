@@ -1,0 +1,237 @@
+#include "cql/schema/role_executor.h"
+
+#include <algorithm>
+
+#include "base/status_macros.h"
+#include "cql/error.h"
+#include "cql/protocol/response.h"
+#include "cql/schema/authorization.h"
+#include "cql/schema/catalog_reader.h"
+#include "cql/schema/options.h"
+#include "cql/schema/password.h"
+
+namespace tidemark::cql {
+namespace {
+
+using catalog::RoleDescriptor;
+using Row = std::vector<std::string>;
+
+absl::Status make_unauthorized_error(std::string_view message) { return make_error(ErrorCode::kUnauthorized, message); }
+
+absl::Status check_authentication_enabled(const SchemaOperation& operation) {
+  if (!operation.superuser_name.empty()) return absl::OkStatus();
+  return make_unauthorized_error("Roles and permissions require authentication, which is disabled on this node");
+}
+
+absl::Status check_role_editable(const SchemaOperation& operation, const std::string& role_name) {
+  TIDEMARK_RETURN_IF_ERROR(check_authentication_enabled(operation));
+  if (role_name.empty() || role_name.size() > kMaxRoleNameBytes) {
+    return make_invalid_error("A role name must have 1 to {} bytes", kMaxRoleNameBytes);
+  }
+  if (role_name == operation.superuser_name) {
+    return make_invalid_error("Role {} is defined in the nodes' configuration and can be changed only there",
+                              role_name);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status check_definition(const SchemaOperation& operation, const DefineRole& statement) {
+  const RoleDescriptor& caller = operation.role->descriptor;
+  const bool is_own_role = !statement.is_creation && statement.role_name == caller.name();
+  const bool sets_only_password = !statement.can_login && !statement.is_superuser && !statement.options;
+  if (!caller.is_superuser() && !(is_own_role && sets_only_password)) {
+    return make_unauthorized_error(
+        "Only superusers may create or alter roles; other roles may change their own password");
+  }
+  TIDEMARK_RETURN_IF_ERROR(check_role_editable(operation, statement.role_name));
+  if (is_own_role && statement.is_superuser)
+    return make_unauthorized_error("A role may not alter its own superuser status");
+  if (statement.password && statement.password_hash) {
+    return make_error(ErrorCode::kSyntaxError, "Options 'password' and 'hashed password' are mutually exclusive");
+  }
+  if (statement.password) TIDEMARK_RETURN_IF_ERROR(validate_password(*statement.password));
+  if (statement.password_hash) TIDEMARK_RETURN_IF_ERROR(validate_password_hash(*statement.password_hash));
+  return statement.options ? parse_role_quotas(*statement.options).status() : absl::OkStatus();
+}
+
+catalog::ChangeCallback finish_with_void(const OperationPointer& operation, Conditional if_exists = Conditional::kNo) {
+  return [operation, if_exists](const absl::StatusOr<bool>& is_changed) {
+    if (is_changed.ok() || (if_exists == Conditional::kYes && absl::IsNotFound(is_changed.status()))) {
+      return operation->finish_with_body(encode_void_result());
+    }
+    operation->finish_with_error(is_changed.status());
+  };
+}
+
+void store_role(const OperationPointer& operation, const DefineRole& statement,
+                const std::optional<std::string>& password_hash) {
+  const auto apply_options = [operation, &statement, password_hash](RoleDescriptor& role) {
+    if (password_hash) role.set_password_hash(*password_hash);
+    if (statement.can_login) role.set_can_login(*statement.can_login);
+    if (statement.is_superuser) role.set_is_superuser(*statement.is_superuser);
+    if (statement.options) *role.mutable_quotas() = parse_role_quotas(*statement.options).value();
+  };
+  if (statement.is_creation) {
+    RoleDescriptor role;
+    role.set_name(statement.role_name);
+    apply_options(role);
+    return operation->catalog.create_role(std::move(role), statement.conditional, finish_with_void(operation));
+  }
+  const auto edit_role = [operation, apply_options](RoleDescriptor& role) {
+    const RoleDescriptor& caller = operation->role->descriptor;
+    if (!caller.is_superuser() && role.role_id() != caller.role_id())
+      return make_unauthorized_error("The role was dropped");
+    apply_options(role);
+    return absl::OkStatus();
+  };
+  operation->catalog.alter_role(statement.role_name, edit_role, finish_with_void(operation, statement.conditional));
+}
+
+// Passes the roles that the caller may see, in name order, to `format_result`, which returns the result's body.
+void list_visible_roles(const OperationPointer& operation, const std::optional<std::string>& role_name,
+                        std::function<std::string(const std::vector<RoleDescriptor>&)> format_result) {
+  const RoleDescriptor& caller = operation->role->descriptor;
+  absl::Status status = check_authentication_enabled(*operation);
+  if (!caller.is_superuser() && role_name && *role_name != caller.name()) {
+    status.Update(make_unauthorized_error("Only superusers may list other roles"));
+  }
+  if (!status.ok()) return operation->on_done(status);
+
+  RoleDescriptor superuser;
+  superuser.set_name(operation->superuser_name);
+  superuser.set_is_superuser(true);
+  superuser.set_can_login(true);
+  if (role_name == superuser.name()) return operation->finish_with_body(format_result({superuser}));
+  if (role_name || !caller.is_superuser()) {
+    return operation->catalog.load_role(role_name.value_or(caller.name()), catalog::Freshness::kStrong,
+                                        [operation, format_result](const absl::StatusOr<catalog::RolePointer>& role) {
+                                          if (!role.ok()) return operation->finish_with_error(role.status());
+                                          operation->finish_with_body(format_result({(*role)->descriptor}));
+                                        });
+  }
+  read_all_roles(operation->catalog,
+                 [operation, format_result, superuser](absl::StatusOr<std::vector<RoleDescriptor>> roles) {
+                   if (!roles.ok()) return operation->finish_with_error(roles.status());
+                   roles->push_back(superuser);
+                   sort_by_name(*roles);
+                   operation->finish_with_body(format_result(*roles));
+                 });
+}
+
+ColumnSpecification make_column(const char* table_name, const char* column_name, TypePtr type) {
+  return {"system_auth", table_name, column_name, std::move(type)};
+}
+
+std::string encode_flag(bool flag) { return encode_number<uint8_t>(flag ? 1 : 0); }
+
+std::string encode_role_list(const std::vector<RoleDescriptor>& roles) {
+  const TypePtr& text = get_scalar_type(TypeKind::kText);
+  const TypePtr& boolean = get_scalar_type(TypeKind::kBoolean);
+  std::vector<Row> rows;
+  rows.reserve(roles.size());
+  for (const RoleDescriptor& role : roles) {
+    rows.push_back({role.name(), encode_flag(role.is_superuser()), encode_flag(role.can_login()),
+                    encode_map(format_role_quotas(role.quotas())), "ALL"});
+  }
+  return encode_rows_result({make_column("roles", "role", text), make_column("roles", "super", boolean),
+                             make_column("roles", "login", boolean),
+                             make_column("roles", "options", make_composite_type(TypeKind::kMap, {text, text})),
+                             make_column("roles", "datacenters", text)},
+                            rows);
+}
+
+std::string encode_user_list(const std::vector<RoleDescriptor>& roles) {
+  const TypePtr& text = get_scalar_type(TypeKind::kText);
+  std::vector<Row> rows;
+  for (const RoleDescriptor& role : roles) {
+    if (role.can_login()) rows.push_back({role.name(), encode_flag(role.is_superuser()), "ALL"});
+  }
+  return encode_rows_result(
+      {make_column("users", "name", text), make_column("users", "super", get_scalar_type(TypeKind::kBoolean)),
+       make_column("users", "datacenters", text)},
+      rows);
+}
+
+std::string encode_permission_list(const ListPermissions& statement, const std::vector<RoleDescriptor>& roles) {
+  std::vector<Row> rows;
+  for (const RoleDescriptor& role : roles) {
+    for (const catalog::Grant& grant : role.grants()) {
+      const bool is_inherited = statement.is_recursive && grant.keyspace_name().empty();
+      if (statement.keyspace && *statement.keyspace != grant.keyspace_name() && !is_inherited) continue;
+      for (const auto& [bit, name] : kPermissionNames) {
+        if ((grant.permissions() & statement.permissions & bit) == 0) continue;
+        rows.push_back({role.name(), role.name(), format_resource(grant.keyspace_name()), name});
+      }
+    }
+  }
+  std::vector<ColumnSpecification> columns;
+  for (const char* name : {"role", "username", "resource", "permission"}) {
+    columns.push_back(make_column("permissions", name, get_scalar_type(TypeKind::kText)));
+  }
+  return encode_rows_result(columns, rows);
+}
+
+void store_grant(const OperationPointer& operation, const ChangePermissions& statement, uint64_t keyspace_id) {
+  catalog::Grant grant;
+  grant.set_keyspace_name(statement.keyspace);
+  grant.set_keyspace_id(keyspace_id);
+  grant.set_permissions(statement.permissions);
+  if (statement.is_grant) {
+    operation->catalog.grant_permissions(statement.role_name, grant, finish_with_void(operation));
+  } else {
+    operation->catalog.revoke_permissions(statement.role_name, grant, finish_with_void(operation));
+  }
+}
+
+// Checks AUTHORIZE and then each permission of the statement, lowest bit first: a role passes on only what it has.
+void authorize_grant(const OperationPointer& operation, const ChangePermissions& statement, uint32_t unchecked_bits) {
+  const uint32_t permission = unchecked_bits & ~(unchecked_bits - 1);
+  const uint32_t remaining_bits = operation->role->descriptor.is_superuser() ? 0 : unchecked_bits & ~permission;
+  authorize_keyspace(operation->catalog, operation->role, statement.keyspace, permission,
+                     remaining_bits == 0 ? catalog::Freshness::kStrong : catalog::Freshness::kCached,
+                     [operation, &statement, remaining_bits](const absl::StatusOr<catalog::KeyspacePointer>& keyspace) {
+                       if (!keyspace.ok()) return operation->finish_with_error(keyspace.status());
+                       if (remaining_bits != 0) return authorize_grant(operation, statement, remaining_bits);
+                       store_grant(operation, statement, *keyspace ? (*keyspace)->descriptor.keyspace_id() : 0);
+                     });
+}
+
+}  // namespace
+
+void execute_statement(const OperationPointer& operation, const DefineRole& statement) {
+  const absl::Status status = check_definition(*operation, statement);
+  if (!status.ok()) return operation->on_done(status);
+  if (!statement.password) return store_role(operation, statement, statement.password_hash);
+  operation->hash_password(*statement.password, [operation, &statement](const absl::StatusOr<std::string>& hash) {
+    if (!hash.ok()) return operation->on_done(hash.status());
+    store_role(operation, statement, *hash);
+  });
+}
+
+void execute_statement(const OperationPointer& operation, const DropRole& statement) {
+  const RoleDescriptor& caller = operation->role->descriptor;
+  absl::Status status = caller.is_superuser() ? check_role_editable(*operation, statement.role_name)
+                                              : make_unauthorized_error("Only superusers may drop roles");
+  if (statement.role_name == caller.name())
+    status.Update(make_invalid_error("Cannot DROP the role of the current login"));
+  if (!status.ok()) return operation->on_done(status);
+  operation->catalog.drop_role(statement.role_name, statement.conditional, finish_with_void(operation));
+}
+
+void execute_statement(const OperationPointer& operation, const ChangePermissions& statement) {
+  const absl::Status status = check_role_editable(*operation, statement.role_name);
+  if (!status.ok()) return operation->on_done(status);
+  authorize_grant(operation, statement, statement.permissions | catalog::PERMISSION_AUTHORIZE);
+}
+
+void execute_statement(const OperationPointer& operation, const ListRoles& statement) {
+  list_visible_roles(operation, statement.role_name, statement.is_user_list ? encode_user_list : encode_role_list);
+}
+
+void execute_statement(const OperationPointer& operation, const ListPermissions& statement) {
+  list_visible_roles(operation, statement.role_name, [&statement](const std::vector<RoleDescriptor>& roles) {
+    return encode_permission_list(statement, roles);
+  });
+}
+
+}  // namespace tidemark::cql

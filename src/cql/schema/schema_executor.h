@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "cql/query/query_engine.h"
+#include "cql/schema/schema_statement.h"
+#include "cql/session/topology.h"
+
+namespace tidemark::cql {
+
+// One execution of a SchemaStatement.
+struct SchemaOperation {
+  catalog::Catalog& catalog;
+  std::shared_ptr<const SchemaStatement> statement;
+  catalog::RolePointer role;  // The caller. Without authentication, a superuser.
+  std::shared_ptr<const Topology> topology;
+  std::string superuser_name;  // The superuser of the configuration; empty without authentication.
+  // Hashes a password off the event loop, and calls back on it.
+  std::function<void(std::string password, catalog::ResultCallback<std::string> on_hashed)> hash_password;
+  int32_t page_size = 0;
+  std::string paging_state;
+  ResultCallback on_done;  // Runs exactly once, possibly inside execute_operation.
+  std::vector<std::string> warnings;
+
+  void finish_with_body(std::string body) { on_done(QueryResult{std::move(body), std::move(warnings)}); }
+
+  // Converts a catalog error; passes on one that has a CQL code.
+  void finish_with_error(const absl::Status& error);
+};
+using OperationPointer = std::shared_ptr<SchemaOperation>;
+
+// Authorizes and executes the operation's statement. USE only checks the keyspace: the caller then makes it current.
+void execute_operation(const OperationPointer& operation);
+
+}  // namespace tidemark::cql

@@ -1,0 +1,97 @@
+#include "cql/session/batch_handler.h"
+
+#include <absl/strings/numbers.h>
+
+#include "base/check.h"
+#include "cql/error.h"
+#include "cql/protocol/request.h"
+#include "cql/session/statement_store.h"
+
+namespace tidemark::cql {
+namespace {
+
+// Compiles the entries concurrently, then executes them.
+class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
+ public:
+  BatchExecution(RequestPointer request, BatchMessage message)
+      : request_(std::move(request)), message_(std::move(message)), entries_(message_.entries.size()) {}
+
+  void compile_entries() {
+    ClientState& client = *request_->client;
+    pending_count_ = 1;
+    for (size_t index = 0; index < entries_.size() && status_.ok(); ++index) {
+      const BatchMessage::Entry& entry = message_.entries[index];
+      const std::optional<PreparedId> id = entry.is_prepared ? decode_prepared_id(entry.statement) : std::nullopt;
+      if (const CompiledPointer* statement = id ? find_prepared_statement(client, *id) : nullptr) {
+        set_statement(index, **statement);
+        continue;
+      }
+      ++pending_count_;
+      auto on_compiled = [this, self = shared_from_this(), index](const absl::StatusOr<CompiledPointer>& statement) {
+        status_.Update(statement.status());
+        if (statement.ok()) set_statement(index, **statement);
+        finish_entry();
+      };
+      if (entry.is_prepared) {
+        load_prepared_statement(client, entry.statement, std::move(on_compiled));
+      } else {
+        compile_for_client(client, entry.statement, client.default_keyspace, std::move(on_compiled));
+      }
+    }
+    finish_entry();
+  }
+
+ private:
+  void set_statement(size_t index, const CompiledStatement& statement) {
+    if (statement.dml == nullptr || statement.dml->is_select()) {
+      return status_.Update(
+          make_invalid_error("Invalid statement in batch: only UPDATE, INSERT and DELETE statements are allowed"));
+    }
+    if (index == 0) request_->client->record_statement(statement);
+    const BatchMessage::Entry& entry = message_.entries[index];
+    entries_[index] = {statement.dml,
+                       absl::MakeConstSpan(message_.values).subspan(entry.first_value_index, entry.value_count)};
+  }
+
+  void finish_entry() {
+    if (--pending_count_ > 0) return;
+    if (!status_.ok()) return request_->send_error(status_);
+    request_->client->loop.engine.execute_batch(
+        message_.kind, entries_, message_.consistency,
+        [self = shared_from_this()](const absl::StatusOr<QueryResult>& result) {
+          if (!result.ok() && get_error_code(result.status()) == ErrorCode::kUnprepared) {
+            return self->handle_stale_entry(get_error_details(result.status()));
+          }
+          self->request_->send_result(result);
+        });
+  }
+
+  void handle_stale_entry(const std::string& index_text) {
+    size_t index = 0;
+    TIDEMARK_CHECK(absl::SimpleAtoi(index_text, &index) && index < entries_.size(), "stale entry index={}", index_text);
+    const BatchMessage::Entry& entry = message_.entries[index];
+    if (entry.is_prepared) {
+      request_->client->loop.prepared_statements.remove_entry(*decode_prepared_id(entry.statement));
+      return request_->send_error(make_unprepared_error(entry.statement));
+    }
+    if (!request_->allow_retry()) return request_->send_error(make_schema_race_error());
+    compile_entries();
+  }
+
+  RequestPointer request_;
+  BatchMessage message_;
+  std::vector<BatchEntry> entries_;
+  size_t pending_count_ = 0;
+  absl::Status status_;
+};
+
+}  // namespace
+
+void handle_batch(const RequestPointer& request) {
+  request->retain_body();
+  absl::StatusOr<BatchMessage> message = decode_batch(request->get_body());
+  if (!message.ok()) return request->send_error(message.status());
+  std::make_shared<BatchExecution>(request, *std::move(message))->compile_entries();
+}
+
+}  // namespace tidemark::cql

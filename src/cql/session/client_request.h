@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/types/span.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/scheduler.h"
+#include "cql/protocol/frame.h"
+#include "cql/session/compiled_statement.h"
+
+namespace tidemark::cql {
+
+class ClientState;
+struct Tenant;
+
+// One request from its arrival to its response. Exactly one send function is called, unless the loop stops first.
+class ClientRequest {
+ public:
+  // `body` is borrowed until retain_body() is called.
+  ClientRequest(std::shared_ptr<ClientState> client_state, const FrameHeader& header, std::string_view body);
+  ClientRequest(const ClientRequest&) = delete;
+  ClientRequest& operator=(const ClientRequest&) = delete;
+
+  // Copies the body. Required before the request is set aside to use get_body() later.
+  void retain_body();
+
+  [[nodiscard]] std::string_view get_body() const { return body_; }
+  // The memory that is charged to the request while it is pending.
+  [[nodiscard]] size_t get_size_bytes() const { return sizeof(ClientRequest) + body_.size(); }
+
+  // Whether a statement whose table changed between its compilation and its execution may be compiled again.
+  bool allow_retry() { return ++retry_count_ <= kMaxRetryCount; }
+
+  void send_response(Opcode response_opcode, std::string_view body, absl::Span<const std::string> warnings = {});
+  void send_error(const absl::Status& error);
+  void send_result(const absl::StatusOr<QueryResult>& result);
+
+  const std::shared_ptr<ClientState> client;
+  const StreamId stream_id;
+  const Opcode opcode;
+  bool is_started = false;  // The TenantScheduler has started it.
+  const MonotonicTime arrival_time;
+  std::shared_ptr<Tenant> tenant;  // Null in the handshake.
+  CompiledPointer statement;       // Of a QUERY or EXECUTE, once it is known.
+  PreparedId prepared_id{};        // Of an EXECUTE.
+
+ private:
+  static constexpr int kMaxRetryCount = 3;
+
+  int retry_count_ = 0;
+  std::string_view body_;
+  std::string retained_body_;
+};
+using RequestPointer = std::shared_ptr<ClientRequest>;
+
+}  // namespace tidemark::cql

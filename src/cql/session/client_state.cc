@@ -1,0 +1,67 @@
+#include "cql/session/client_state.h"
+
+#include "cql/protocol/response.h"
+
+namespace tidemark::cql {
+namespace {
+
+constexpr size_t kBacklogBytes = size_t{4} << 20;
+constexpr size_t kMaxLoopOutputBytes = size_t{256} << 20;
+constexpr size_t kSmallResponseBytes = 1024;
+
+}  // namespace
+
+void ClientState::send_frame(StreamId stream_id, Opcode opcode, std::string_view body,
+                             absl::Span<const std::string> warnings) {
+  if (is_closed()) return;
+  const size_t frame_offset = begin_frame(output_, stream_id, opcode, warnings.empty() ? 0 : kWarningFlag);
+  if (!warnings.empty()) append_string_list(output_, warnings);
+  output_.append(body);
+  finish_frame(output_, frame_offset, is_lz4_enabled);
+  loop.output_bytes += output_.size() - frame_offset;
+  if (frame_offset == 0) on_change_();
+}
+
+void ClientState::take_output(std::string& buffer) {
+  loop.output_bytes -= output_.size();
+  buffer.clear();
+  buffer.swap(output_);
+}
+
+void ClientState::close_connection() {
+  std::string discarded;
+  take_output(discarded);
+  on_change_ = nullptr;
+  loop.event_publisher.remove_subscription(*this);
+  if (connection_account_ != nullptr) --connection_account_->connection_count;
+}
+
+void ClientState::set_role(catalog::RolePointer new_role) {
+  role = std::move(new_role);
+  if (role->descriptor.is_superuser()) {
+    role_tenant = nullptr;
+    recent_tenant = loop.tenant_scheduler.get_tenant("system");
+  } else {
+    role_tenant = loop.tenant_scheduler.get_tenant("role:" + role->descriptor.name());
+    role_tenant->quotas = get_role_quotas(role->descriptor, loop.node.options.tenant_quotas);
+  }
+  loop.event_publisher.update_watches(*this);
+}
+
+bool ClientState::reserve_connection() {
+  if (role_tenant == nullptr || is_closed()) return true;
+  if (++role_tenant->account->connection_count > role_tenant->quotas.max_connections) {
+    --role_tenant->account->connection_count;
+    return false;
+  }
+  connection_account_ = role_tenant->account;
+  return true;
+}
+
+bool ClientState::is_output_backlogged() const { return output_.size() > kBacklogBytes; }
+
+bool ClientState::has_output_capacity(size_t size_bytes) const {
+  return size_bytes <= kSmallResponseBytes || !is_output_backlogged() || loop.output_bytes <= kMaxLoopOutputBytes;
+}
+
+}  // namespace tidemark::cql

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/types/span.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "cql/protocol/frame.h"
+#include "cql/session/loop_state.h"
+
+namespace tidemark::cql {
+
+enum class HandshakeState : uint8_t { kAwaitingStartup, kAwaitingCredentials, kVerifyingCredentials, kReady };
+
+// The state of one connection. Pending requests keep it alive after its Session is destroyed.
+class ClientState : public std::enable_shared_from_this<ClientState> {
+ public:
+  ClientState(LoopState& loop_state, Task on_change) : loop(loop_state), on_change_(std::move(on_change)) {}
+
+  // Appends a response or an event to the output, unless the connection is closed.
+  void send_frame(StreamId stream_id, Opcode opcode, std::string_view body,
+                  absl::Span<const std::string> warnings = {});
+  void take_output(std::string& buffer);
+
+  // Releases everything that the connection holds on its loop and node.
+  void close_connection();
+
+  // Makes `new_role` the connection's role, or a later revision of it current.
+  void set_role(catalog::RolePointer new_role);
+
+  // Counts the connection against the quota of `role_tenant`. Returns false if that is exhausted.
+  bool reserve_connection();
+
+  // Returns the tenant that is charged for `statement`, which is null if it has yet to be parsed.
+  [[nodiscard]] const std::shared_ptr<Tenant>& select_tenant(const CompiledStatement* statement) const {
+    if (role_tenant != nullptr) return role_tenant;
+    return statement != nullptr && statement->keyspace_tenant != nullptr ? statement->keyspace_tenant : recent_tenant;
+  }
+
+  void record_statement(const CompiledStatement& statement) {
+    if (statement.keyspace_tenant != nullptr) recent_tenant = statement.keyspace_tenant;
+  }
+
+  [[nodiscard]] bool is_closed() const { return on_change_ == nullptr; }
+  [[nodiscard]] bool has_output() const { return !output_.empty(); }
+  [[nodiscard]] bool is_output_backlogged() const;
+  // False if a response of `size_bytes` would add to a backlog for which the loop has no more memory.
+  [[nodiscard]] bool has_output_capacity(size_t size_bytes) const;
+
+  LoopState& loop;
+  HandshakeState handshake_state = HandshakeState::kAwaitingStartup;
+  std::string driver_name;
+  bool is_lz4_enabled = false;
+  bool is_result_metadata_fixed = false;  // See StatementSource.
+  bool has_failed = false;                // Further input is ignored, and the connection closes.
+  size_t pending_bytes = 0;               // Nonzero while a request awaits its response.
+  std::string partial_frame;
+  size_t missing_bytes = 0;    // Of the header or body in partial_frame.
+  size_t discarded_bytes = 0;  // How much of a refused frame's body has yet to arrive.
+  std::string default_keyspace;
+  catalog::RolePointer role;            // Set once the handshake is complete.
+  std::shared_ptr<Tenant> role_tenant;  // Null for a superuser, whose requests belong to keyspaces.
+  // For a superuser: the tenant of the previous statement, which is charged for one that has yet to be parsed.
+  std::shared_ptr<Tenant> recent_tenant;
+
+ private:
+  Task on_change_;
+  std::string output_;
+  std::shared_ptr<TenantAccount> connection_account_;
+};
+
+}  // namespace tidemark::cql

@@ -1,0 +1,153 @@
+#include "cql/session/compiled_statement.h"
+
+#include <openssl/sha.h>
+
+#include <algorithm>
+#include <cstring>
+#include <set>
+
+#include "cql/error.h"
+#include "cql/schema/authorization.h"
+#include "cql/schema/catalog_error.h"
+#include "cql/system/system_tables.h"
+
+namespace tidemark::cql {
+namespace {
+
+using CompileCallback = catalog::ResultCallback<CompiledPointer>;
+
+uint32_t get_required_permission(const TableAccess& access) {
+  return access.is_write ? catalog::PERMISSION_MODIFY : catalog::PERMISSION_SELECT;
+}
+
+bool contains_user_type(const Type& type) {
+  return type.kind == TypeKind::kUserType ||
+         std::any_of(type.parameters.begin(), type.parameters.end(),
+                     [](const TypePtr& parameter) { return contains_user_type(*parameter); });
+}
+
+bool contains_user_type(const std::vector<ColumnSpecification>& columns) {
+  return std::any_of(columns.begin(), columns.end(),
+                     [](const ColumnSpecification& column) { return contains_user_type(*column.type); });
+}
+
+void resolve_tables(QueryEngine& engine, CompiledPointer compiled, CompileCallback on_done) {
+  const std::shared_ptr<Statement> dml = compiled->dml;
+  engine.prepare_statement(
+      dml, [compiled = std::move(compiled), on_done = std::move(on_done)](const absl::Status& status) mutable {
+        if (!status.ok()) return on_done(status);
+        compiled->has_growing_result =
+            compiled->dml->is_wildcard_select() || contains_user_type(compiled->dml->get_result_columns());
+        on_done(std::move(compiled));
+      });
+}
+
+// Authorizes the keyspaces in `unchecked`, one at a time, then resolves the tables.
+void authorize_keyspaces(QueryEngine& engine, catalog::Catalog& catalog, const catalog::RolePointer& role,
+                         std::set<std::string> unchecked, CompiledPointer compiled, CompileCallback on_done) {
+  if (unchecked.empty()) return resolve_tables(engine, std::move(compiled), std::move(on_done));
+  std::string keyspace_name = std::move(unchecked.extract(unchecked.begin()).value());
+  const uint32_t permission = get_required_permission(compiled->dml->get_accesses().front());
+  authorize_keyspace(catalog, role, std::move(keyspace_name), permission, catalog::Freshness::kCached,
+                     [&engine, &catalog, role, unchecked = std::move(unchecked), compiled = std::move(compiled),
+                      on_done = std::move(on_done)](const absl::StatusOr<catalog::KeyspacePointer>& keyspace) mutable {
+                       if (!keyspace.ok()) return on_done(convert_catalog_error(keyspace.status()));
+                       authorize_keyspaces(engine, catalog, role, std::move(unchecked), std::move(compiled),
+                                           std::move(on_done));
+                     });
+}
+
+// With `has_fields`, includes the current fields of user types.
+void append_columns(std::string& output, const std::vector<ColumnSpecification>& columns, bool has_fields) {
+  append_varint(output, columns.size());
+  for (const ColumnSpecification& column : columns) {
+    append_sized(output, format_type(*column.type));
+    if (!has_fields) continue;
+    append_sized(output, column.name);
+    append_type_option(output, *column.type);
+  }
+}
+
+void append_signature(std::string& output, const Statement& dml, bool is_result_metadata_fixed) {
+  append_columns(output, dml.get_bind_columns(), /*has_fields=*/false);
+  if (is_result_metadata_fixed || !dml.is_wildcard_select()) {
+    append_columns(output, dml.get_result_columns(), is_result_metadata_fixed);
+  }
+  // A user type only grows while a table uses it, so its name and the table's id determine its first fields.
+  if (contains_user_type(dml.get_bind_columns())) {
+    for (const TableAccess& access : dml.get_accesses()) append_fixed(output, access.table_id);
+  }
+}
+
+}  // namespace
+
+void compile_statement(QueryEngine& engine, catalog::Catalog& catalog, const catalog::RolePointer& role,
+                       std::string_view text, std::string_view default_keyspace, CompileCallback on_done) {
+  TokenCursor cursor(text);
+  auto compiled = std::make_shared<CompiledStatement>();
+  if (!is_dml_statement(cursor)) {
+    absl::StatusOr<SchemaStatement> statement = parse_schema_statement(cursor, default_keyspace);
+    if (!statement.ok()) return on_done(statement.status());
+    compiled->schema_statement = std::make_shared<const SchemaStatement>(*std::move(statement));
+    return on_done(std::move(compiled));
+  }
+  absl::StatusOr<std::shared_ptr<Statement>> dml = Statement::parse_statement(cursor, default_keyspace);
+  if (!dml.ok()) return on_done(dml.status());
+  compiled->dml = *std::move(dml);
+
+  std::set<std::string> keyspace_names;
+  for (const TableAccess& access : compiled->dml->get_accesses()) {
+    if (is_system_keyspace(access.table.keyspace)) {
+      if (access.is_write) return on_done(make_system_keyspace_error(access.table.keyspace));
+      compiled->is_system_read = true;
+    } else if (!role->descriptor.is_superuser()) {
+      keyspace_names.insert(access.table.keyspace);
+    }
+  }
+  authorize_keyspaces(engine, catalog, role, std::move(keyspace_names), std::move(compiled), std::move(on_done));
+}
+
+bool is_authorized(const catalog::RoleDescriptor& role, const CompiledStatement& statement) {
+  if (role.is_superuser() || statement.is_system_read) return true;
+  const std::vector<TableAccess>& accesses = statement.dml->get_accesses();
+  return std::all_of(accesses.begin(), accesses.end(), [&](const TableAccess& access) {
+    return has_permission(role, access.keyspace_id, get_required_permission(access));
+  });
+}
+
+PreparedId compute_prepared_id(const StatementSource& source, const CompiledStatement& statement) {
+  std::string input;
+  const bool uses_default_keyspace = statement.dml == nullptr || statement.dml->uses_default_keyspace();
+  append_sized(input, uses_default_keyspace ? source.default_keyspace : "");
+  append_sized(input, source.text);
+  if (statement.dml != nullptr) {
+    append_signature(input, *statement.dml, source.is_result_metadata_fixed && statement.has_growing_result);
+  }
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(input.data()), input.size(), digest.data());
+  return *decode_prepared_id({reinterpret_cast<const char*>(digest.data()), sizeof(PreparedId)});
+}
+
+size_t estimate_compiled_bytes(const StatementSource& source, const CompiledStatement& statement) {
+  constexpr size_t kFixedBytes = 1024;
+  constexpr size_t kBytesPerTerm = 256;
+  constexpr size_t kTextCopyCount = 3;
+  size_t term_count = std::count_if(source.text.begin(), source.text.end(), [](char character) {
+    return character == ',' || character == '(' || character == '=';
+  });
+  if (statement.dml != nullptr) term_count += statement.dml->get_result_columns().size();
+  return kFixedBytes + kTextCopyCount * source.text.size() + kBytesPerTerm * term_count;
+}
+
+std::string_view encode_prepared_id(const PreparedId& id) {
+  return {reinterpret_cast<const char*>(id.data()), sizeof(id)};
+}
+
+std::optional<PreparedId> decode_prepared_id(std::string_view bytes) {
+  PreparedId id;
+  if (bytes.size() != sizeof(id)) return std::nullopt;
+  std::memcpy(id.data(), bytes.data(), sizeof(id));
+  return id;
+}
+
+}  // namespace tidemark::cql

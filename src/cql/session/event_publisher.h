@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/status/status.h>
+
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "cql/session/topology.h"
+
+namespace tidemark::cql {
+
+class ClientState;
+
+// Sends events to the connections of one event loop that registered for them. A connection receives schema events only
+// for keyspaces on which its role has a permission, and at a bounded rate.
+class EventPublisher {
+ public:
+  // Returns kProtocolError for an unknown event type.
+  absl::Status add_subscription(ClientState& client, const std::vector<std::string_view>& event_types);
+  void remove_subscription(ClientState& client) { subscriptions_.erase(&client); }
+
+  // Watches the keyspaces of the client's current role.
+  void update_watches(ClientState& client);
+
+  void publish_topology_change(const Topology& previous, const Topology& current);
+
+ private:
+  struct Subscription {
+    bool has_schema_events = false;
+    bool has_status_events = false;
+    bool has_topology_events = false;
+    std::map<std::string, catalog::Watch> watches;  // By keyspace name; the empty name stands for all.
+    MonotonicTime bucket_full_time;                 // Of the token bucket for schema events.
+  };
+
+  void publish_schema_event(ClientState& client, const catalog::SchemaEvent& event);
+  void send_schema_event(ClientState& client, const catalog::RolePointer& role, const catalog::SchemaEvent& event);
+  void publish_node_event(bool is_status_event, std::string_view change, const TopologyNode& node);
+
+  absl::flat_hash_map<ClientState*, Subscription> subscriptions_;
+};
+
+}  // namespace tidemark::cql

@@ -1,0 +1,161 @@
+#include "cql/session/frame_dispatcher.h"
+
+#include <algorithm>
+
+#include "base/status_macros.h"
+#include "cql/error.h"
+#include "cql/protocol/request.h"
+#include "cql/protocol/response.h"
+#include "cql/schema/catalog_error.h"
+#include "cql/session/handshake.h"
+#include "cql/session/statement_handler.h"
+
+namespace tidemark::cql {
+namespace {
+
+using ClientPointer = std::shared_ptr<ClientState>;
+
+// Cassandra's limit. A longer frame is taken for garbage, and ends the connection.
+constexpr size_t kMaxDiscardedBytes = size_t{256} << 20;
+
+size_t get_body_limit(const ClientState& client) {
+  return client.handshake_state == HandshakeState::kReady ? kMaxRequestBytes : kMaxHandshakeRequestBytes;
+}
+
+void send_error(ClientState& client, const FrameHeader& header, const absl::Status& error) {
+  client.send_frame(std::max<StreamId>(header.stream_id, 0), Opcode::kError, encode_error(error));
+}
+
+absl::Status make_protocol_error(std::string_view message) { return make_error(ErrorCode::kProtocolError, message); }
+
+// Answers a frame whose body cannot be accepted, and returns false.
+bool check_header(ClientState& client, const FrameHeader& header) {
+  if (header.version != kProtocolVersion) [[unlikely]] {
+    // Each driver recognizes a different part of this text, and then steps down to version 4.
+    client.has_failed = true;
+    send_error(client, header,
+               make_protocol_error(fmt::format("Invalid or unsupported protocol version ({0}); the lowest supported "
+                                               "version is {1} and the greatest is {1}",
+                                               header.version, kProtocolVersion)));
+    return false;
+  }
+  if (header.body_bytes > get_body_limit(client)) [[unlikely]] {
+    client.has_failed = client.handshake_state != HandshakeState::kReady || header.body_bytes > kMaxDiscardedBytes;
+    client.discarded_bytes = header.body_bytes;
+    send_error(client, header,
+               make_error(client.has_failed ? ErrorCode::kProtocolError : ErrorCode::kInvalid,
+                          fmt::format("Request is too big: length {} exceeds maximum allowed length {}",
+                                      header.body_bytes, get_body_limit(client))));
+    return false;
+  }
+  return true;
+}
+
+absl::Status check_opcode(const FrameHeader& header, HandshakeState state) {
+  if (header.stream_id < 0) return make_protocol_error(fmt::format("Invalid negative stream id {}", header.stream_id));
+  switch (header.opcode) {
+    case Opcode::kOptions:
+      return absl::OkStatus();
+    case Opcode::kStartup:
+      if (state == HandshakeState::kAwaitingStartup) return absl::OkStatus();
+      return make_protocol_error("Unexpected message STARTUP, the connection is already initialized");
+    case Opcode::kAuthResponse:
+      if (state == HandshakeState::kAwaitingCredentials) return absl::OkStatus();
+      return make_protocol_error("Unexpected message AUTH_RESPONSE, no credentials were requested");
+    case Opcode::kQuery:
+    case Opcode::kPrepare:
+    case Opcode::kExecute:
+    case Opcode::kBatch:
+    case Opcode::kRegister:
+      if (state == HandshakeState::kReady) return absl::OkStatus();
+      return make_protocol_error(
+          fmt::format("Unexpected opcode {:#04x}, expecting {}", to_underlying(header.opcode),
+                      state == HandshakeState::kAwaitingStartup ? "STARTUP or OPTIONS" : "authentication"));
+    default:
+      return make_protocol_error(fmt::format("Unknown request opcode {:#04x}", to_underlying(header.opcode)));
+  }
+}
+
+// Applies the header's flags to `body`, which then may refer to `expanded`.
+absl::Status unwrap_body(const ClientState& client, const FrameHeader& header, std::string_view& body,
+                         std::string& expanded) {
+  if ((header.flags & kCompressedFlag) != 0 && !body.empty()) {
+    if (!client.is_lz4_enabled) return make_protocol_error("The frame is compressed, but STARTUP chose no compression");
+    absl::StatusOr<std::string> result = decompress_body(body, get_body_limit(client));
+    if (!result.ok()) return make_protocol_error(std::string(result.status().message()));
+    expanded = *std::move(result);
+    body = expanded;
+  }
+  if ((header.flags & kCustomPayloadFlag) != 0) {
+    TIDEMARK_ASSIGN_OR_RETURN(body, skip_custom_payload(body));
+  }
+  return (header.flags & kTracingFlag) != 0 ? make_unsupported_error("Query tracing") : absl::OkStatus();
+}
+
+void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std::string_view body,
+                    Admission admission) {
+  std::string expanded;
+  absl::Status status = check_opcode(header, client->handshake_state);
+  if (header.flags != 0 && status.ok()) status = unwrap_body(*client, header, body, expanded);
+  if (!status.ok()) return send_error(*client, header, status);
+
+  const auto request = std::make_shared<ClientRequest>(client, header, body);
+  switch (header.opcode) {
+    case Opcode::kOptions:
+      return request->send_response(Opcode::kSupported, encode_supported());
+    case Opcode::kStartup:
+      return handle_startup(*request);
+    case Opcode::kAuthResponse:
+      return handle_auth_response(request);
+    case Opcode::kRegister:
+      return handle_register(*request);
+    default:
+      if (admission == Admission::kAccept) return submit_statement_request(request);
+      request->send_error(
+          make_unavailable_error("The node was stalled or is shutting down; the request was not executed"));
+  }
+}
+
+// Handles the frame at the start of `bytes`. Returns how many bytes it consumed, or zero and in `missing_bytes` how
+// many more it needs.
+size_t consume_frame(const ClientPointer& client, std::string_view bytes, Admission admission, size_t& missing_bytes) {
+  size_t frame_bytes = get_header_size(bytes[0]);
+  if (bytes.size() >= frame_bytes) {
+    const FrameHeader header = decode_frame_header(bytes);
+    if (!check_header(*client, header)) return frame_bytes;
+    frame_bytes += header.body_bytes;
+    if (bytes.size() >= frame_bytes) {
+      dispatch_frame(client, header, bytes.substr(kFrameHeaderBytes, header.body_bytes), admission);
+      return frame_bytes;
+    }
+  }
+  missing_bytes = frame_bytes - bytes.size();
+  return 0;
+}
+
+}  // namespace
+
+void dispatch_bytes(const ClientPointer& client, std::string_view bytes, Admission admission) {
+  std::string& partial_frame = client->partial_frame;
+  size_t& missing_bytes = client->missing_bytes;
+  while (!bytes.empty() && !client->has_failed) {
+    size_t consumed_bytes = 0;
+    if (client->discarded_bytes > 0) {
+      consumed_bytes = std::min(client->discarded_bytes, bytes.size());
+      client->discarded_bytes -= consumed_bytes;
+    } else if (!partial_frame.empty()) {
+      consumed_bytes = std::min(missing_bytes, bytes.size());
+      partial_frame.append(bytes.substr(0, consumed_bytes));
+      if (consume_frame(client, partial_frame, admission, missing_bytes) > 0) std::string().swap(partial_frame);
+    } else {
+      consumed_bytes = consume_frame(client, bytes, admission, missing_bytes);
+      if (consumed_bytes == 0) {
+        partial_frame = bytes;
+        return;
+      }
+    }
+    bytes.remove_prefix(consumed_bytes);
+  }
+}
+
+}  // namespace tidemark::cql

@@ -1,0 +1,123 @@
+#include "cql/session/handshake.h"
+
+#include "base/status_macros.h"
+#include "cql/error.h"
+#include "cql/protocol/request.h"
+#include "cql/schema/catalog_error.h"
+#include "cql/session/client_state.h"
+
+namespace tidemark::cql {
+namespace {
+
+using catalog::RolePointer;
+
+// gocql 1.x accepts only authenticators that it knows by name.
+constexpr std::string_view kAuthenticatorName = "org.apache.cassandra.auth.PasswordAuthenticator";
+
+absl::Status apply_startup_options(std::string_view body, ClientState& client) {
+  TIDEMARK_ASSIGN_OR_RETURN(auto options, decode_startup(body));
+  if (!options["CQL_VERSION"].starts_with("3.") && !options["CQL_VERSION"].starts_with("4.")) {
+    return make_error(
+        ErrorCode::kProtocolError,
+        fmt::format("STARTUP needs a CQL_VERSION of at least 3.0.0, but has '{}'", options["CQL_VERSION"]));
+  }
+  const std::string_view compression = options["COMPRESSION"];
+  if (!compression.empty() && compression != "lz4") {
+    return make_error(ErrorCode::kProtocolError,
+                      fmt::format("Unknown compression algorithm '{}': only lz4 is supported", compression));
+  }
+  client.is_lz4_enabled = !compression.empty();
+  client.driver_name = options["DRIVER_NAME"];
+  client.is_result_metadata_fixed = client.driver_name.empty() || client.driver_name.find("gocql") != std::string::npos;
+  return absl::OkStatus();
+}
+
+// Ends the connection, so that each further guess costs a new one.
+void refuse_login(ClientRequest& request, const absl::Status& error) {
+  request.client->has_failed = true;
+  request.send_error(error);
+}
+
+void accept_login(ClientRequest& request, RolePointer role) {
+  ClientState& client = *request.client;
+  client.set_role(std::move(role));
+  if (!client.reserve_connection()) {
+    return refuse_login(
+        request, make_error(ErrorCode::kOverloaded,
+                            fmt::format("Role {} has reached its quota of max_connections={} on this node",
+                                        client.role->descriptor.name(), client.role_tenant->quotas.max_connections)));
+  }
+  client.handshake_state = HandshakeState::kReady;
+  std::string body;
+  append_value(body, Value::make_null());
+  request.send_response(Opcode::kAuthSuccess, body);
+}
+
+// `role` is null if there is no such role; the answer and its delay are then those of a wrong password.
+void verify_credentials(const RequestPointer& request, const Credentials& credentials, const RolePointer& role) {
+  const auto handle_result = [request, role, role_name = credentials.role_name](const absl::StatusOr<bool>& is_match) {
+    if (!is_match.ok()) return refuse_login(*request, is_match.status());
+    if (*is_match && role->descriptor.can_login()) return accept_login(*request, role);
+    refuse_login(*request,
+                 make_error(ErrorCode::kBadCredentials,
+                            *is_match ? fmt::format("{} is not permitted to log in", role_name)
+                                      : fmt::format("Provided username {} and/or password are incorrect", role_name)));
+  };
+  LoopState& loop = request->client->loop;
+  loop.node.password_service.start_verification(credentials.password, role ? role->descriptor.password_hash() : "",
+                                                loop.bind_to_loop<bool>(handle_result));
+}
+
+void load_login_role(const RequestPointer& request, const Credentials& credentials, catalog::Freshness freshness) {
+  request->client->loop.catalog.load_role(credentials.role_name, freshness,
+                                          [request, credentials, freshness](const absl::StatusOr<RolePointer>& role) {
+                                            if (role.ok() || absl::IsNotFound(role.status()))
+                                              return verify_credentials(request, credentials, role.value_or(nullptr));
+                                            // A node that is cut off still admits the roles that it has seen recently.
+                                            if (freshness == catalog::Freshness::kStrong)
+                                              return load_login_role(request, credentials, catalog::Freshness::kCached);
+                                            refuse_login(*request, convert_catalog_error(role.status()));
+                                          });
+}
+
+}  // namespace
+
+void handle_startup(ClientRequest& request) {
+  ClientState& client = *request.client;
+  const absl::Status status = apply_startup_options(request.get_body(), client);
+  if (!status.ok()) return request.send_error(status);
+  if (client.loop.node.options.is_authentication_enabled) {
+    client.handshake_state = HandshakeState::kAwaitingCredentials;
+    std::string body;
+    append_short_bytes(body, kAuthenticatorName);
+    return request.send_response(Opcode::kAuthenticate, body);
+  }
+  client.set_role(client.loop.node.superuser);
+  client.handshake_state = HandshakeState::kReady;
+  request.send_response(Opcode::kReady, {});
+}
+
+void handle_auth_response(const RequestPointer& request) {
+  const absl::StatusOr<Credentials> credentials = decode_auth_response(request->get_body());
+  if (!credentials.ok()) return refuse_login(*request, credentials.status());
+  request->client->handshake_state = HandshakeState::kVerifyingCredentials;
+  const NodeState& node = request->client->loop.node;
+  const bool is_superuser = credentials->role_name == node.options.superuser_name;
+  if (is_superuser && node.password_service.is_same_password(credentials->password, node.options.superuser_password)) {
+    return accept_login(*request, node.superuser);
+  }
+  if (is_superuser || credentials->role_name.empty() || credentials->role_name.size() > kMaxRoleNameBytes) {
+    return verify_credentials(request, *credentials, nullptr);
+  }
+  load_login_role(request, *credentials, catalog::Freshness::kStrong);
+}
+
+void handle_register(ClientRequest& request) {
+  const absl::StatusOr<std::vector<std::string_view>> event_types = decode_register(request.get_body());
+  if (!event_types.ok()) return request.send_error(event_types.status());
+  const absl::Status status = request.client->loop.event_publisher.add_subscription(*request.client, *event_types);
+  if (!status.ok()) return request.send_error(status);
+  request.send_response(Opcode::kReady, {});
+}
+
+}  // namespace tidemark::cql

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "cql/query/query_engine.h"
+#include "cql/session/compiled_statement.h"
+#include "cql/session/event_publisher.h"
+#include "cql/session/password_service.h"
+#include "cql/session/session.h"
+#include "cql/session/tenant_scheduler.h"
+
+namespace tidemark::cql {
+
+// The contents of a SessionService.
+struct NodeState {
+  explicit NodeState(SessionOptions session_options);
+
+  const SessionOptions options;
+  // The superuser of the configuration, and the role of every client without authentication. Its role_id is zero.
+  const catalog::RolePointer superuser;
+  std::atomic<size_t> loop_count = 0;
+  TenantAccounts tenant_accounts;
+  // Lets every loop execute a statement that was prepared on one. Guarded by sources_mutex.
+  std::mutex sources_mutex;
+  PreparedCache<std::shared_ptr<const StatementSource>> statement_sources;
+  PasswordService password_service;
+};
+
+// Passes tasks from other threads to an event loop, and drops them once its SessionHost is gone.
+class Mailbox {
+ public:
+  explicit Mailbox(std::function<void(Task)> post_task) : post_task_(std::move(post_task)) {}
+
+  void post_task(Task task) {
+    const std::scoped_lock lock(mutex_);
+    if (post_task_) post_task_(std::move(task));
+  }
+  void close_mailbox() {
+    const std::scoped_lock lock(mutex_);
+    post_task_ = nullptr;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::function<void(Task)> post_task_;
+};
+
+// The contents of a SessionHost.
+struct LoopState {
+  LoopState(NodeState& node_state, SessionEnvironment environment, std::shared_ptr<const Topology> initial_topology);
+  ~LoopState();
+
+  // Returns a callback for any thread that runs `on_done` on this loop.
+  template <typename Value>
+  catalog::ResultCallback<Value> bind_to_loop(catalog::ResultCallback<Value> on_done) {
+    return [mailbox = mailbox, on_done = std::move(on_done)](absl::StatusOr<Value> result) mutable {
+      mailbox->post_task(
+          [on_done = std::move(on_done), result = std::move(result)]() mutable { on_done(std::move(result)); });
+    };
+  }
+
+  NodeState& node;
+  Scheduler& scheduler;
+  catalog::Catalog& catalog;
+  std::shared_ptr<Mailbox> mailbox;
+  std::shared_ptr<const Topology> topology;
+  QueryEngine engine;
+  PreparedCache<CompiledPointer> prepared_statements;
+  TenantScheduler tenant_scheduler;
+  EventPublisher event_publisher;
+  size_t output_bytes = 0;  // Of all sessions together.
+};
+
+}  // namespace tidemark::cql

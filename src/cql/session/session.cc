@@ -1,0 +1,80 @@
+#include "cql/session/session.h"
+
+#include "cql/session/frame_dispatcher.h"
+#include "cql/session/statement_handler.h"
+#include "cql/system/system_tables.h"
+
+namespace tidemark::cql {
+namespace {
+
+constexpr size_t kMaxPendingBytes = size_t{32} << 20;
+
+catalog::RolePointer make_superuser(const SessionOptions& options) {
+  auto role = std::make_shared<catalog::CachedRole>();
+  role->descriptor.set_name(options.is_authentication_enabled ? options.superuser_name : "anonymous");
+  role->descriptor.set_can_login(true);
+  role->descriptor.set_is_superuser(true);
+  return role;
+}
+
+}  // namespace
+
+NodeState::NodeState(SessionOptions session_options)
+    : options(std::move(session_options)), superuser(make_superuser(options)) {}
+
+LoopState::LoopState(NodeState& node_state, SessionEnvironment environment,
+                     std::shared_ptr<const Topology> initial_topology)
+    : node(node_state),
+      scheduler(environment.scheduler),
+      catalog(environment.catalog),
+      mailbox(std::make_shared<Mailbox>(std::move(environment.post_task))),
+      topology(std::move(initial_topology)),
+      engine(scheduler, environment.database, catalog),
+      tenant_scheduler(scheduler, node.tenant_accounts, node.options.tenant_quotas, run_statement_request) {
+  ++node.loop_count;
+  for (const std::shared_ptr<const TableSchema>& table : get_system_table_schemas())
+    engine.register_virtual_table(table);
+}
+
+LoopState::~LoopState() {
+  mailbox->close_mailbox();
+  --node.loop_count;
+}
+
+SessionService::SessionService(SessionOptions options) : state_(std::make_unique<NodeState>(std::move(options))) {}
+
+SessionService::~SessionService() = default;
+
+SessionHost::SessionHost(SessionService& service, SessionEnvironment environment,
+                         std::shared_ptr<const Topology> topology)
+    : state_(std::make_unique<LoopState>(*service.state_, std::move(environment), std::move(topology))) {}
+
+SessionHost::~SessionHost() = default;
+
+void SessionHost::update_topology(std::shared_ptr<const Topology> topology) {
+  const std::shared_ptr<const Topology> previous = std::exchange(state_->topology, std::move(topology));
+  state_->event_publisher.publish_topology_change(*previous, *state_->topology);
+}
+
+Session::Session(SessionHost& host, Task on_change)
+    : client_(std::make_shared<ClientState>(*host.state_, std::move(on_change))) {}
+
+Session::~Session() { client_->close_connection(); }
+
+void Session::receive_bytes(std::string_view bytes, Admission admission) { dispatch_bytes(client_, bytes, admission); }
+
+void Session::take_output(std::string& buffer) { client_->take_output(buffer); }
+
+bool Session::has_output() const { return client_->has_output(); }
+
+bool Session::is_accepting_input() const {
+  return !client_->has_failed && client_->pending_bytes < kMaxPendingBytes && !client_->is_output_backlogged();
+}
+
+bool Session::is_finished() const { return client_->has_failed && !has_pending_requests(); }
+
+std::string_view Session::get_driver_name() const { return client_->driver_name; }
+
+bool Session::has_pending_requests() const { return client_->pending_bytes > 0; }
+
+}  // namespace tidemark::cql

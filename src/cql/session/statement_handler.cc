@@ -1,0 +1,166 @@
+#include "cql/session/statement_handler.h"
+
+#include "cql/error.h"
+#include "cql/protocol/request.h"
+#include "cql/schema/authorization.h"
+#include "cql/schema/catalog_error.h"
+#include "cql/schema/schema_executor.h"
+#include "cql/session/batch_handler.h"
+#include "cql/session/statement_store.h"
+#include "cql/system/system_row_provider.h"
+
+namespace tidemark::cql {
+namespace {
+
+void compile_query(const RequestPointer& request, std::string_view text);
+
+void execute_schema_statement(const RequestPointer& request, const QueryOptions& options) {
+  if (!options.values.empty()) {
+    return request->send_error(
+        make_invalid_error("Invalid amount of bind variables: expected 0, got {}", options.values.size()));
+  }
+  LoopState& loop = request->client->loop;
+  const catalog::RolePointer& role = request->client->role;
+  const std::string requester = role->descriptor.is_superuser() ? "" : "role " + role->descriptor.name();
+  execute_operation(std::make_shared<SchemaOperation>(SchemaOperation{
+      .catalog = loop.catalog,
+      .statement = request->statement->schema_statement,
+      .role = role,
+      .topology = loop.topology,
+      .superuser_name = loop.node.options.is_authentication_enabled ? loop.node.options.superuser_name : "",
+      .hash_password =
+          [&loop, requester](std::string password, catalog::ResultCallback<std::string> on_hashed) {
+            loop.node.password_service.start_hashing(requester, std::move(password),
+                                                     loop.bind_to_loop(std::move(on_hashed)));
+          },
+      .page_size = options.page_size,
+      .paging_state = std::string(options.paging_state),
+      .on_done =
+          [request](const absl::StatusOr<QueryResult>& result) {
+            const auto* use = std::get_if<UseKeyspace>(request->statement->schema_statement.get());
+            if (use != nullptr && result.ok()) request->client->default_keyspace = use->keyspace;
+            request->send_result(result);
+          }}));
+}
+
+// The table changed in a way that the compiled statement cannot follow. Nothing was executed.
+void handle_stale_statement(const RequestPointer& request) {
+  if (request->opcode == Opcode::kExecute) {
+    request->client->loop.prepared_statements.remove_entry(request->prepared_id);
+    return request->send_error(make_unprepared_error(encode_prepared_id(request->prepared_id)));
+  }
+  if (!request->allow_retry()) return request->send_error(make_schema_race_error());
+  compile_query(request, decode_prepare(request->get_body()).value());
+}
+
+void execute_statement(const RequestPointer& request) {
+  StatementMessage message;
+  const absl::Status status = decode_statement_message(request->opcode, request->get_body(), message);
+  if (!status.ok()) return request->send_error(status);
+  const CompiledStatement& statement = *request->statement;
+  if (statement.dml == nullptr) return execute_schema_statement(request, message.options);
+
+  ClientState& client = *request->client;
+  // A driver that ignores the metadata in a reply needs kUnprepared instead, which the engine returns with this flag.
+  if (request->opcode == Opcode::kQuery || (statement.has_growing_result && !client.is_result_metadata_fixed)) {
+    message.options.skip_metadata = false;
+  }
+  if (statement.is_system_read) {
+    message.options.virtual_rows =
+        std::make_shared<SystemRowProvider>(client.loop.catalog, client.role, client.loop.topology);
+  }
+  client.loop.engine.execute_statement(statement.dml, message.options,
+                                       [request](const absl::StatusOr<QueryResult>& result) {
+                                         if (!result.ok() && get_error_code(result.status()) == ErrorCode::kUnprepared)
+                                           return handle_stale_statement(request);
+                                         request->send_result(result);
+                                       });
+}
+
+catalog::ResultCallback<CompiledPointer> execute_when_compiled(const RequestPointer& request) {
+  return [request](absl::StatusOr<CompiledPointer> statement) {
+    if (!statement.ok()) return request->send_error(statement.status());
+    request->statement = *std::move(statement);
+    request->client->record_statement(*request->statement);
+    execute_statement(request);
+  };
+}
+
+void compile_query(const RequestPointer& request, std::string_view text) {
+  compile_for_client(*request->client, text, request->client->default_keyspace, execute_when_compiled(request));
+}
+
+void handle_query(const RequestPointer& request) {
+  request->retain_body();
+  StatementMessage message;
+  const absl::Status status = decode_statement_message(Opcode::kQuery, request->get_body(), message);
+  if (!status.ok()) return request->send_error(status);
+  compile_query(request, message.statement);
+}
+
+void handle_prepare(const RequestPointer& request) {
+  const absl::StatusOr<std::string_view> text = decode_prepare(request->get_body());
+  if (!text.ok()) return request->send_error(text.status());
+  prepare_for_client(*request->client, *text, [request](const absl::StatusOr<std::string>& body) {
+    if (!body.ok()) return request->send_error(body.status());
+    request->send_response(Opcode::kResult, *body);
+  });
+}
+
+void handle_execute(const RequestPointer& request) {
+  if (request->statement != nullptr) [[likely]] {
+    return execute_statement(request);
+  }
+  request->retain_body();
+  StatementMessage message;
+  const absl::Status status = decode_statement_message(Opcode::kExecute, request->get_body(), message);
+  if (!status.ok()) return request->send_error(status);
+  load_prepared_statement(*request->client, message.statement, execute_when_compiled(request));
+}
+
+void submit_with_current_role(const RequestPointer& request) {
+  ClientState& client = *request->client;
+  if (request->opcode == Opcode::kExecute) {
+    if (const std::optional<PreparedId> id = decode_prepared_id(peek_prepared_id(request->get_body()))) {
+      request->prepared_id = *id;
+      if (const CompiledPointer* statement = find_prepared_statement(client, *id)) request->statement = *statement;
+    }
+  }
+  request->tenant = client.select_tenant(request->statement.get());
+  client.loop.tenant_scheduler.submit_request(request);
+}
+
+}  // namespace
+
+void submit_statement_request(const RequestPointer& request) {
+  ClientState& client = *request->client;
+  const catalog::RoleDescriptor& role = client.role->descriptor;
+  if (role.role_id() == 0) return submit_with_current_role(request);
+  const catalog::RolePointer* cached_role = client.loop.catalog.find_role(role.name());
+  if (cached_role != nullptr && *cached_role == client.role) [[likely]] {
+    return submit_with_current_role(request);
+  }
+  request->retain_body();
+  client.loop.catalog.load_role(
+      role.name(), catalog::Freshness::kCached, [request](const absl::StatusOr<catalog::RolePointer>& latest) {
+        const absl::Status status = check_role_current(request->client->role->descriptor, latest);
+        if (!status.ok()) return request->send_error(convert_catalog_error(status));
+        request->client->set_role(*latest);
+        submit_with_current_role(request);
+      });
+}
+
+void run_statement_request(const RequestPointer& request) {
+  switch (request->opcode) {
+    case Opcode::kExecute:
+      return handle_execute(request);
+    case Opcode::kQuery:
+      return handle_query(request);
+    case Opcode::kPrepare:
+      return handle_prepare(request);
+    default:
+      return handle_batch(request);
+  }
+}
+
+}  // namespace tidemark::cql

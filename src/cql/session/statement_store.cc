@@ -1,0 +1,137 @@
+#include "cql/session/statement_store.h"
+
+#include <absl/strings/escaping.h>
+
+#include "cql/error.h"
+#include "cql/protocol/response.h"
+#include "cql/syntax/text.h"
+
+namespace tidemark::cql {
+namespace {
+
+using SourcePointer = std::shared_ptr<const StatementSource>;
+
+// The node's texts get this fraction of SessionOptions::max_prepared_bytes, and the loops share the rest.
+constexpr size_t kSourceBudgetDivisor = 4;
+constexpr size_t kSourceOverheadBytes = 320;
+
+CacheOwner get_cache_owner(const ClientState& client, const CompiledStatement& statement) {
+  const Tenant& tenant = *client.select_tenant(&statement);
+  return {tenant.name, tenant.quotas.max_prepared_bytes};
+}
+
+void store_on_loop(ClientState& client, const PreparedId& id, const StatementSource& source,
+                   const CompiledPointer& statement) {
+  const NodeState& node = client.loop.node;
+  const size_t budget_bytes = node.options.max_prepared_bytes - node.options.max_prepared_bytes / kSourceBudgetDivisor;
+  client.loop.prepared_statements.insert_entry(id, statement, estimate_compiled_bytes(source, *statement),
+                                               get_cache_owner(client, *statement), budget_bytes / node.loop_count);
+}
+
+absl::StatusOr<std::string> store_statement(ClientState& client, const SourcePointer& source,
+                                            const CompiledPointer& statement) {
+  const CacheOwner owner = get_cache_owner(client, *statement);
+  const size_t size_bytes = estimate_compiled_bytes(*source, *statement);
+  if (size_bytes > owner.max_bytes) {
+    return make_invalid_error(
+        "The prepared statement needs about {} bytes, above the quota of max_prepared_bytes={}; pass large values "
+        "through bind markers",
+        size_bytes, owner.max_bytes);
+  }
+  const PreparedId id = compute_prepared_id(*source, *statement);
+  store_on_loop(client, id, *source, statement);
+  NodeState& node = client.loop.node;
+  {
+    const std::scoped_lock lock(node.sources_mutex);
+    node.statement_sources.insert_entry(id, source, kSourceOverheadBytes + source->text.size(), owner,
+                                        node.options.max_prepared_bytes / kSourceBudgetDivisor);
+  }
+  return encode_prepared_result(encode_prepared_id(id), statement->dml.get());
+}
+
+SourcePointer find_source(NodeState& node, const PreparedId& id) {
+  const std::scoped_lock lock(node.sources_mutex);
+  const SourcePointer* source = node.statement_sources.find_entry(id);
+  return source == nullptr ? nullptr : *source;
+}
+
+// Compiling may have loaded a later revision of the role, or a keyspace that was re-created meanwhile.
+absl::Status finish_compilation(ClientState& client, CompiledStatement& statement) {
+  if (statement.dml == nullptr || statement.is_system_read || statement.dml->get_accesses().empty())
+    return absl::OkStatus();
+  if (!is_authorized(client.role->descriptor, statement)) {
+    const catalog::RolePointer* latest = client.loop.catalog.find_role(client.role->descriptor.name());
+    if (latest == nullptr || (*latest)->descriptor.role_id() != client.role->descriptor.role_id() ||
+        !is_authorized((*latest)->descriptor, statement)) {
+      return make_error(
+          ErrorCode::kUnauthorized,
+          fmt::format("User {} has no permission on a keyspace of the statement", client.role->descriptor.name()));
+    }
+  }
+  statement.keyspace_tenant =
+      client.loop.tenant_scheduler.get_tenant("keyspace:" + statement.dml->get_accesses().front().table.keyspace);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void compile_for_client(ClientState& client, std::string_view text, std::string_view default_keyspace,
+                        catalog::ResultCallback<CompiledPointer> on_done) {
+  compile_statement(client.loop.engine, client.loop.catalog, client.role, text, default_keyspace,
+                    [client = client.shared_from_this(),
+                     on_done = std::move(on_done)](absl::StatusOr<CompiledPointer> statement) mutable {
+                      const absl::Status status =
+                          statement.ok() ? finish_compilation(*client, **statement) : statement.status();
+                      if (!status.ok()) return on_done(status);
+                      on_done(std::move(statement));
+                    });
+}
+
+void prepare_for_client(ClientState& client, std::string_view text, catalog::ResultCallback<std::string> on_done) {
+  const auto source = std::make_shared<const StatementSource>(
+      StatementSource{std::string(text), client.default_keyspace, client.is_result_metadata_fixed});
+  compile_for_client(client, text, client.default_keyspace,
+                     [client = client.shared_from_this(), source,
+                      on_done = std::move(on_done)](const absl::StatusOr<CompiledPointer>& statement) mutable {
+                       on_done(statement.ok() ? store_statement(*client, source, *statement) : statement.status());
+                     });
+}
+
+const CompiledPointer* find_prepared_statement(ClientState& client, const PreparedId& id) {
+  const CompiledPointer* statement = client.loop.prepared_statements.find_entry(id);
+  if (statement == nullptr) return nullptr;
+  return (*statement)->dml == nullptr || is_authorized(client.role->descriptor, **statement) ? statement : nullptr;
+}
+
+void load_prepared_statement(ClientState& client, std::string_view id_bytes,
+                             catalog::ResultCallback<CompiledPointer> on_done) {
+  const std::optional<PreparedId> id = decode_prepared_id(id_bytes);
+  if (!id) return on_done(make_unprepared_error(id_bytes));
+  if (const CompiledPointer* statement = find_prepared_statement(client, *id)) return on_done(*statement);
+  const SourcePointer source = find_source(client.loop.node, *id);
+  if (source == nullptr) return on_done(make_unprepared_error(id_bytes));
+  compile_for_client(client, source->text, source->default_keyspace,
+                     [client = client.shared_from_this(), id = *id, source,
+                      on_done = std::move(on_done)](absl::StatusOr<CompiledPointer> statement) mutable {
+                       if (!statement.ok() || compute_prepared_id(*source, **statement) != id) {
+                         return on_done(make_unprepared_error(encode_prepared_id(id)));
+                       }
+                       store_on_loop(*client, id, *source, *statement);
+                       on_done(std::move(statement));
+                     });
+}
+
+absl::Status make_unprepared_error(std::string_view id_bytes) {
+  std::string details;
+  append_short_bytes(details, id_bytes);
+  return make_error(ErrorCode::kUnprepared,
+                    fmt::format("Prepared query with ID {} not found, or its table has changed",
+                                absl::BytesToHexString(to_absl(id_bytes))),
+                    details);
+}
+
+absl::Status make_schema_race_error() {
+  return make_error(ErrorCode::kOverloaded, "The table changed repeatedly during the request, which was not executed");
+}
+
+}  // namespace tidemark::cql

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <string_view>
+
+#include "cql/session/client_state.h"
+#include "cql/session/compiled_statement.h"
+
+// Finds, compiles and caches statements for a client. Callbacks may run inside the call.
+namespace tidemark::cql {
+
+// Compiles `text` for one execution. A DML result is authorized for the client's role.
+void compile_for_client(ClientState& client, std::string_view text, std::string_view default_keyspace,
+                        catalog::ResultCallback<CompiledPointer> on_done);
+
+// Compiles `text` and stores it under its id, at the expense of the client's tenant. Yields a Prepared result's body.
+void prepare_for_client(ClientState& client, std::string_view text, catalog::ResultCallback<std::string> on_done);
+
+// Returns the statement if this loop has compiled it and the client may execute it, and null otherwise. The result is
+// valid until the cache changes.
+const CompiledPointer* find_prepared_statement(ClientState& client, const PreparedId& id);
+
+// Also compiles a statement that was prepared on another loop. Fails with kUnprepared if the id is unknown or stale,
+// and also if the client may not execute it, so that an id reveals nothing about another tenant.
+void load_prepared_statement(ClientState& client, std::string_view id_bytes,
+                             catalog::ResultCallback<CompiledPointer> on_done);
+
+absl::Status make_unprepared_error(std::string_view id_bytes);
+
+// The error of an unprepared statement whose table changed during each attempt to execute it.
+absl::Status make_schema_race_error();
+
+}  // namespace tidemark::cql

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "base/scheduler.h"
+#include "catalog/descriptors.pb.h"
+#include "cql/session/session_options.h"
+
+namespace tidemark::cql {
+
+class ClientRequest;
+
+// A tenant's use of the whole node. Thread-safe.
+class TenantAccount {
+ public:
+  // Takes one request from a token bucket that holds 100 ms of `max_requests_per_second`, which is nonzero.
+  bool take_request_token(MonotonicTime now, uint32_t max_requests_per_second);
+
+  std::atomic<uint32_t> connection_count = 0;
+
+ private:
+  std::atomic<MonotonicTime> bucket_full_time_{};
+};
+
+// Finds the account of a tenant, which lives while some loop refers to it. Thread-safe.
+class TenantAccounts {
+ public:
+  std::shared_ptr<TenantAccount> get_account(const std::string& tenant_name);
+  void remove_unused_accounts();
+
+ private:
+  std::mutex mutex_;
+  absl::flat_hash_map<std::string, std::shared_ptr<TenantAccount>> accounts_;
+};
+
+// A tenant's state on one event loop.
+struct Tenant {
+  std::string name;  // "role:NAME", "keyspace:NAME", or "system" for a superuser's statements outside any keyspace.
+  std::shared_ptr<TenantAccount> account;
+  TenantQuotas quotas;
+
+  std::list<std::shared_ptr<ClientRequest>> queue;  // Requests that wait for their start, oldest first.
+  size_t queued_bytes = 0;
+  size_t running_count = 0;
+};
+
+// Returns `defaults`, overridden by the quotas that `role` sets.
+TenantQuotas get_role_quotas(const catalog::RoleDescriptor& role, TenantQuotas defaults);
+
+}  // namespace tidemark::cql

@@ -1,0 +1,106 @@
+#include "cql/system/system_row_provider.h"
+
+#include <array>
+
+#include "cql/error.h"
+#include "cql/schema/catalog_error.h"
+#include "cql/schema/catalog_reader.h"
+#include "cql/schema/options.h"
+#include "cql/system/topology_rows.h"
+#include "cql/types/wire.h"
+
+namespace tidemark::cql {
+namespace {
+
+using RowAppender = void (*)(const Topology&, const KeyspaceContents&, std::vector<VirtualRow>&);
+
+void append_keyspace_row(const Topology& topology, const KeyspaceContents& contents, std::vector<VirtualRow>& rows) {
+  rows.push_back({contents.keyspace.name(), encode_number<uint8_t>(1), encode_map(get_replication(topology))});
+}
+
+void append_type_rows(const Topology& /*topology*/, const KeyspaceContents& contents, std::vector<VirtualRow>& rows) {
+  for (const catalog::UserType& type : contents.keyspace.user_types()) {
+    std::vector<std::string> field_names;
+    std::vector<std::string> field_types;
+    for (const catalog::TypeField& field : type.fields()) {
+      field_names.push_back(field.name());
+      field_types.push_back(field.cql_type());
+    }
+    rows.push_back(
+        {contents.keyspace.name(), type.name(), encode_collection(field_names), encode_collection(field_types)});
+  }
+}
+
+// Returns a version 4 UUID that contains all bits of `table_id`.
+std::string make_table_uuid(uint64_t table_id) {
+  const std::string id_bytes = encode_number(table_id);
+  return id_bytes.substr(0, 4) + std::string("\x00\x00\x40\x00\x80\x00\x00\x00", 8) + id_bytes.substr(4);
+}
+
+void append_table_rows(const Topology& /*topology*/, const KeyspaceContents& contents, std::vector<VirtualRow>& rows) {
+  // Without this flag, drivers assume compact storage and hide columns.
+  const std::string flags = encode_collection(std::array<std::string_view, 1>{"compound"});
+  for (const catalog::TableDescriptor& table : contents.tables) {
+    const catalog::TableOptions& options = table.options();
+    rows.push_back({table.keyspace_name(), table.name(), flags, options.comment(),
+                    encode_number(options.default_ttl_seconds()), make_table_uuid(table.table_id())});
+    for (const IgnoredOption& option : get_ignored_options())
+      rows.back().emplace_back(encode_ignored_option(option, options));
+  }
+}
+
+void append_column_rows(const Topology& /*topology*/, const KeyspaceContents& contents, std::vector<VirtualRow>& rows) {
+  for (const catalog::TableDescriptor& table : contents.tables) {
+    for (const catalog::Attribute& attribute : table.attributes()) {
+      const char* kind = attribute.kind() == catalog::ATTRIBUTE_KIND_STATIC ? "static" : "regular";
+      const char* order = "none";
+      int32_t position = -1;
+      if (attribute.kind() == catalog::ATTRIBUTE_KIND_PARTITION_KEY) {
+        kind = "partition_key";
+        position = static_cast<int32_t>(attribute.key_index());
+      } else if (attribute.kind() == catalog::ATTRIBUTE_KIND_CLUSTERING) {
+        kind = "clustering";
+        position = static_cast<int32_t>(attribute.key_index());
+        order = attribute.is_descending() ? "desc" : "asc";
+      }
+      rows.push_back({table.keyspace_name(), table.name(), attribute.name(), order, attribute.name(), kind,
+                      encode_number(position), attribute.cql_type()});
+    }
+  }
+}
+
+// Returns null for a table that is always empty.
+RowAppender find_row_appender(const TableSchema& table) {
+  if (table.keyspace != "system_schema") return nullptr;
+  if (table.name == "keyspaces") return append_keyspace_row;
+  if (table.name == "types") return append_type_rows;
+  if (table.name == "tables") return append_table_rows;
+  return table.name == "columns" ? append_column_rows : nullptr;
+}
+
+}  // namespace
+
+void SystemRowProvider::read_virtual_rows(const VirtualRead& read, Callback<absl::StatusOr<VirtualRows>> on_done) {
+  if (read.table->keyspace == "system") return on_done(VirtualRows{make_topology_rows(read.table->name, *topology_)});
+  const RowAppender append_rows = find_row_appender(*read.table);
+  if (append_rows == nullptr) return on_done(VirtualRows{});
+
+  const bool needs_tables = append_rows == append_table_rows || append_rows == append_column_rows;
+  SchemaRequest request{.keyspace_names = read.key_values[0],
+                        .first_keyspace_name = read.first_partition_key,
+                        .needs_keyspace = !needs_tables,
+                        .needs_tables = needs_tables,
+                        .table_count_hint = read.row_count_hint};
+  if (needs_tables && read.key_values[1] && read.key_values[1]->size() == 1)
+    request.table_name = read.key_values[1]->front();
+  read_schema(catalog_, role_, std::move(request),
+              [append_rows, topology = topology_,
+               on_done = std::move(on_done)](const absl::StatusOr<SchemaPage>& page) mutable {
+                if (!page.ok()) return on_done(convert_catalog_error(page.status()));
+                VirtualRows result{.next_partition_key = page->next_keyspace_name};
+                for (const KeyspaceContents& contents : page->keyspaces) append_rows(*topology, contents, result.rows);
+                on_done(std::move(result));
+              });
+}
+
+}  // namespace tidemark::cql

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+
+#include "catalog/catalog.h"
+#include "cql/query/virtual_table.h"
+#include "cql/session/topology.h"
+
+namespace tidemark::cql {
+
+// The rows of the system keyspaces as one role may see them.
+class SystemRowProvider final : public VirtualRowProvider {
+ public:
+  SystemRowProvider(catalog::Catalog& catalog, catalog::RolePointer role, std::shared_ptr<const Topology> topology)
+      : catalog_(catalog), role_(std::move(role)), topology_(std::move(topology)) {}
+
+  void read_virtual_rows(const VirtualRead& read, Callback<absl::StatusOr<VirtualRows>> on_done) override;
+
+ private:
+  catalog::Catalog& catalog_;
+  catalog::RolePointer role_;
+  std::shared_ptr<const Topology> topology_;
+};
+
+}  // namespace tidemark::cql
