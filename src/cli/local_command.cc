@@ -1,0 +1,184 @@
+#include <sys/stat.h>
+
+#include <map>
+#include <memory>
+
+#include "base/status_macros.h"
+#include "cli/command.h"
+#include "cli/local/cluster_report.h"
+#include "cli/local/emulator_process.h"
+#include "cli/local/faults.h"
+#include "cli/local/start_cluster.h"
+
+namespace tidemark::cli {
+namespace {
+
+constexpr size_t kMaxNodeCount = 1000;
+constexpr int kMaxCqlPort = 65535 - kProxyPortOffset;
+
+// The options of all subcommands; each uses some.
+struct LocalOptions {
+  std::string directory;
+  StartOptions start;
+  std::vector<std::string> environment;
+  int timeout_seconds = 120;
+  bool requires_serving = false;
+  bool is_json = false;
+  std::vector<size_t> node_indexes;
+  std::vector<size_t> peer_indexes;
+  std::string direction = "both";
+
+  [[nodiscard]] std::filesystem::path get_directory() const {
+    return std::filesystem::weakly_canonical(std::filesystem::absolute(directory));
+  }
+  [[nodiscard]] LaunchOptions get_launch_options(bool waits_for_serving) const {
+    return {environment, std::chrono::seconds(timeout_seconds), waits_for_serving};
+  }
+};
+
+using SharedOptions = std::shared_ptr<LocalOptions>;
+using ClusterAction = absl::Status (*)(const LocalCluster&, const LocalOptions&);
+
+CLI::App& add_subcommand(CLI::App& parent, const SharedOptions& options, const char* name, const char* description) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  command.add_option("--dir", options->directory, "The cluster's directory")->type_name("DIRECTORY")->required();
+  // The directory holds the generated password, so only its owner may read what is created in it.
+  command.preparse_callback([](size_t /*argument_count*/) { ::umask(S_IRWXG | S_IRWXO); });
+  return command;
+}
+
+// Adds a subcommand that acts on an existing cluster.
+CLI::App& add_subcommand(CLI::App& parent, const SharedOptions& options, const char* name, const char* description,
+                         ClusterAction action) {
+  CLI::App& command = add_subcommand(parent, options, name, description);
+  set_command_action(command, [options, action]() -> absl::Status {
+    TIDEMARK_ASSIGN_OR_RETURN(ClusterSettings settings, load_settings(options->get_directory()));
+    const LocalCluster cluster(options->get_directory(), std::move(settings));
+    TIDEMARK_RETURN_IF_ERROR(cluster.check_node_indexes(options->node_indexes));
+    TIDEMARK_RETURN_IF_ERROR(cluster.check_node_indexes(options->peer_indexes));
+    return action(cluster, *options);
+  });
+  return command;
+}
+
+CLI::App& add_node_option(CLI::App& command, LocalOptions& options) {
+  command.add_option("--node,--nodes", options.node_indexes, "Node indexes, from 0")
+      ->type_name("I,J")
+      ->delimiter(',')
+      ->required();
+  return command;
+}
+
+void add_launch_options(CLI::App& command, LocalOptions& options) {
+  command.add_option("--binary", options.start.binary, "The tidemark binary that the nodes run from now on")
+      ->check(CLI::ExistingFile);
+  command.add_option("--env", options.environment, "An environment variable for the nodes that are started")
+      ->type_name("NAME=VALUE");
+  command.add_option("--timeout", options.timeout_seconds, "Seconds to wait for the nodes")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+}
+
+void add_start_subcommand(CLI::App& parent, const SharedOptions& options) {
+  CLI::App& command = add_subcommand(parent, options, "start", "Create or reopen a cluster and wait until it serves");
+  StartOptions& start = options->start;
+  command.add_option("--nodes", start.node_count, "Number of nodes, assigned in turn to east, west and europe [3]")
+      ->check(CLI::Range(kReplicaCount, kMaxNodeCount));
+  command.add_option("--cql-port", start.cql_port, "CQL port of all nodes; the next three are used too [9042]")
+      ->check(CLI::Range(1, kMaxCqlPort));
+  command.add_option("--wan", start.wan_profile, "Network between the regions [none]")
+      ->check(CLI::IsMember({"none", "reference", "lossy"}));
+  command.add_option("--bandwidth", start.bandwidth_mbit, "Mbit/s that a node can send to other regions [0: no limit]")
+      ->check(CLI::NonNegativeNumber);
+  command.add_flag("--direct", start.is_direct, "Omit the WAN emulator, for throughput benchmarks; no partitions");
+  command.add_flag("--auth", start.has_authentication, "Require passwords and generate one for the superuser");
+  command.add_option("--loops", start.loop_count, "Event loops per node [its share of the cores, at most 4]")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--memory", start.memory_mib, "Memory limit per node in MiB [its share, at most 2048]")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--set", start.config_assignments, "A configuration key in TOML syntax; KEY= removes it")
+      ->type_name("KEY=VALUE");
+  add_launch_options(command, *options);
+  command.add_flag("--json", options->is_json, "Print the status as JSON");
+  set_command_action(command, [options]() -> absl::Status {
+    TIDEMARK_ASSIGN_OR_RETURN(const LocalCluster cluster, start_cluster(options->get_directory(), options->start,
+                                                                        options->get_launch_options(true)));
+    print_cluster_report(cluster, options->is_json);
+    return absl::OkStatus();
+  });
+}
+
+absl::Status run_status(const LocalCluster& cluster, const LocalOptions& options) {
+  print_cluster_report(cluster, options.is_json);
+  return absl::OkStatus();
+}
+
+absl::Status run_stop(const LocalCluster& cluster, const LocalOptions& /*options*/) { return cluster.stop_cluster(); }
+
+absl::Status run_kill(const LocalCluster& cluster, const LocalOptions& options) {
+  return kill_nodes(cluster, options.node_indexes);
+}
+
+absl::Status run_pause(const LocalCluster& cluster, const LocalOptions& options) {
+  return pause_nodes(cluster, options.node_indexes);
+}
+
+absl::Status run_resume(const LocalCluster& cluster, const LocalOptions& options) {
+  return resume_nodes(cluster, options.node_indexes);
+}
+
+absl::Status run_restart(const LocalCluster& cluster, const LocalOptions& options) {
+  return restart_nodes(cluster, options.node_indexes, options.start.binary,
+                       options.get_launch_options(options.requires_serving));
+}
+
+const std::map<std::string, CutDirection> kCutDirections = {
+    {"both", CutDirection::kBoth}, {"outgoing", CutDirection::kOutgoing}, {"incoming", CutDirection::kIncoming}};
+
+absl::Status run_partition(const LocalCluster& cluster, const LocalOptions& options) {
+  return partition_nodes(cluster, options.node_indexes, options.peer_indexes, kCutDirections.at(options.direction));
+}
+
+absl::Status run_heal(const LocalCluster& cluster, const LocalOptions& /*options*/) { return heal_partitions(cluster); }
+
+absl::Status run_reset(const LocalCluster& cluster, const LocalOptions& /*options*/) { return reset_links(cluster); }
+
+absl::Status run_emulator(const LocalCluster& cluster, const LocalOptions& /*options*/) {
+  return run_emulator_process(cluster.get_directory());
+}
+
+}  // namespace
+
+void add_local_command(CLI::App& app) {
+  const auto options = std::make_shared<LocalOptions>();
+  CLI::App& local = *app.add_subcommand("local", "Run a three-region cluster on this machine and inject faults");
+  local.require_subcommand(1);
+
+  add_start_subcommand(local, options);
+  add_subcommand(local, options, "status", "Show each node's addresses and state", run_status)
+      .add_flag("--json", options->is_json, "Print JSON");
+  add_subcommand(local, options, "stop", "Stop every process of the cluster and keep its data", run_stop);
+  add_node_option(add_subcommand(local, options, "kill", "Send nodes SIGKILL", run_kill), *options);
+  add_node_option(add_subcommand(local, options, "pause", "Send nodes SIGSTOP", run_pause), *options);
+  add_node_option(add_subcommand(local, options, "resume", "Send nodes SIGCONT", run_resume), *options);
+
+  CLI::App& restart =
+      add_subcommand(local, options, "restart", "Start nodes again, after SIGTERM if they run", run_restart);
+  add_launch_options(add_node_option(restart, *options), *options);
+  restart.add_flag("--wait", options->requires_serving, "Wait until the nodes serve, not only until they run");
+
+  CLI::App& partition = add_subcommand(local, options, "partition", "Cut nodes off from other nodes", run_partition);
+  add_node_option(partition, *options);
+  partition.add_option("--from", options->peer_indexes, "Cut only the links to these nodes")
+      ->type_name("I,J")
+      ->delimiter(',');
+  partition.add_option("--direction", options->direction, "Which traffic of --nodes is cut")
+      ->check(CLI::IsMember(kCutDirections))
+      ->capture_default_str();
+  add_subcommand(local, options, "heal", "End all partitions", run_heal);
+  add_subcommand(local, options, "reset-links", "Reset every connection between nodes", run_reset);
+  // An empty group hides the subcommand from --help.
+  add_subcommand(local, options, "emulate-wan", "Run the WAN emulator in the foreground", run_emulator).group("");
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,55 @@
+#include "cli/wan/topology.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+namespace tidemark::cli {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+constexpr size_t kHostsPerSubnet = 250;
+constexpr std::array<std::array<int, kReplicaCount>, kReplicaCount> kRoundTripMs = {
+    {{0, 60, 80}, {60, 0, 140}, {80, 140, 0}}};
+constexpr double kLossyLossProbability = 0.005;
+constexpr Duration kLossyOneWayJitter = microseconds(2500);
+constexpr double kBytesPerMegabit = 1e6 / 8;
+
+}  // namespace
+
+std::string get_node_host(size_t node_index) {
+  return fmt::format("127.0.{}.{}", node_index / kHostsPerSubnet, node_index % kHostsPerSubnet + 1);
+}
+
+net::SocketAddress get_node_address(size_t node_index, int port) {
+  return net::SocketAddress::parse_address(get_node_host(node_index), port).value();
+}
+
+std::optional<size_t> find_remote_node(int descriptor) {
+  sockaddr_in address{};
+  socklen_t address_size = sizeof(address);
+  if (::getpeername(descriptor, reinterpret_cast<sockaddr*>(&address), &address_size) != 0) return std::nullopt;
+  const uint32_t host = ntohl(address.sin_addr.s_addr);
+  return (host >> 8 & 0xffff) * kHostsPerSubnet + (host & 0xff) - 1;
+}
+
+LinkConditions WanTopology::get_conditions(size_t source_index, size_t target_index) const {
+  LinkConditions conditions;
+  conditions.is_cut = absl::c_any_of(cuts, [&](const LinkCut& cut) {
+    return absl::c_linear_search(cut.sources, source_index) && absl::c_linear_search(cut.targets, target_index);
+  });
+  const size_t source_region = source_index % kReplicaCount;
+  const size_t target_region = target_index % kReplicaCount;
+  if (source_region == target_region) return conditions;
+
+  conditions.bytes_per_second = bandwidth_mbit * kBytesPerMegabit;
+  if (profile != "none") conditions.delay = milliseconds(kRoundTripMs[source_region][target_region] / 2);
+  if (profile == "lossy") {
+    conditions.jitter = kLossyOneWayJitter;
+    conditions.loss_probability = kLossyLossProbability;
+  }
+  return conditions;
+}
+
+}  // namespace tidemark::cli
