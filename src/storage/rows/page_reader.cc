@@ -8,12 +8,11 @@
 #include "model/partition_tombstones.h"
 #include "model/read_result.h"
 #include "model/record_filter.h"
+#include "model/resume_position.h"
 
 namespace tidemark::storage {
 namespace {
 
-// A resume position is the number of rows returned from the current partition, followed by the last examined key
-// without its store prefix.
 class PageReader {
  public:
   PageReader(RecordSource& source, ShardId shard_id, const ReadRequest& request)
@@ -25,8 +24,8 @@ class PageReader {
     TIDEMARK_RETURN_IF_ERROR(status_);
     std::string resume_position;
     if (has_more_records_) {
-      append_varint(resume_position, partition_row_count_);
-      resume_position.append(last_key_, kStorePrefixBytes);
+      const RecordKey key = *parse_record_key(last_key_);
+      resume_position = encode_resume_position({partition_row_count_, key.partition_key, key.kind, key.clustering_key});
     } else {
       finish_partition();
     }
@@ -35,22 +34,19 @@ class PageReader {
 
  private:
   absl::Status resume_partition() {
-    ByteReader reader(request_.resume_position);
-    const uint64_t row_count = reader.read_varint();
-    last_key_ = make_store_prefix(shard_id_, request_.store_name).append(reader.read_remaining());
-    const std::optional<RecordKey> key = parse_record_key(last_key_);
-    if (!key || !is_selected_partition(*key)) {
+    const std::optional<ResumePosition> position = decode_resume_position(request_.resume_position);
+    if (!position || !is_selected_partition(*position)) {
       return absl::InvalidArgumentError("the resume position is malformed or belongs to another query");
     }
-    partition_prefix_ = key->partition_prefix;
-    partition_key_size_ = key->partition_key.size();
-    partition_row_count_ = row_count;
+    append_partition_prefix(partition_prefix_, shard_id_, request_.store_name, position->partition_key);
+    last_key_ = make_record_key(partition_prefix_, position->kind, position->clustering_key);
+    partition_key_size_ = position->partition_key.size();
+    partition_row_count_ = position->partition_row_count;
     return load_partition_records();
   }
 
-  [[nodiscard]] bool is_selected_partition(const RecordKey& key) const {
+  [[nodiscard]] bool is_selected_partition(const ResumePosition& key) const {
     const Token token = compute_token(key.partition_key);
-    if (!key.partition_prefix.starts_with(make_token_prefix(shard_id_, request_.store_name, token))) return false;
     if (request_.partition_key) return key.partition_key == *request_.partition_key && key.kind == RecordKind::kRow;
     return token >= request_.first_token && token <= request_.last_token;
   }
