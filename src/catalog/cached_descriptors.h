@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "base/scheduler.h"
 #include "catalog/descriptors.pb.h"
 
 namespace tidemark::catalog {
@@ -15,6 +16,11 @@ struct CachedDescriptor {
   uint64_t revision = 0;
   // Set once the cache holds a later revision or has evicted this one.
   mutable std::atomic<bool> is_superseded = false;
+
+  // The remaining members are private to the cache.
+  std::string cache_key;
+  mutable std::atomic<MonotonicTime> revalidation_time;  // The next hit from this time on starts a read.
+  mutable std::atomic<MonotonicTime> expiry_time;        // Not served from this time on.
 };
 
 struct CachedKeyspace : CachedDescriptor {

@@ -78,8 +78,9 @@ class Catalog {
                              ResultCallback<KeyspacePointer> on_done) = 0;
   virtual void load_role(std::string_view role_name, Freshness freshness, ResultCallback<RolePointer> on_done) = 0;
 
-  // Strong reads that bypass the cache. `cursor` is empty for the first page. Tables come in name order (none if the
-  // keyspace does not exist), keyspaces and roles in token order.
+  // Strong reads that bypass the cache. If no second replica answers within a second they read the nearest replica, so
+  // that drivers can connect to a node that is cut off. `cursor` is empty for the first page. Tables come in name order
+  // (none if the keyspace does not exist), keyspaces and roles in token order.
   virtual void read_table(std::string_view keyspace_name, std::string_view table_name,
                           ResultCallback<TableDescriptor> on_done) = 0;
   virtual void list_tables(std::string_view keyspace_name, std::string cursor,

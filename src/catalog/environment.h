@@ -14,13 +14,12 @@
 namespace tidemark::catalog {
 
 struct Options {
-  uint32_t default_max_table_count = 10'000;  // Per keyspace.
-  // Per node and kind of descriptor.
-  size_t max_cached_descriptor_count = 200'000;
+  uint32_t default_max_table_count = 10'000;   // Per keyspace.
+  size_t max_cache_bytes = size_t{256} << 20;  // Per node, by an estimate of each descriptor's size.
   // A cached descriptor that is in use is read again after this interval, in case a notification was lost.
-  Duration revalidation_interval = std::chrono::seconds(10);
-  // A role that no strong read has confirmed for this long is not served from the cache.
-  Duration max_role_staleness = std::chrono::seconds(60);
+  Duration revalidation_interval = std::chrono::seconds(20);
+  // A descriptor that no read has confirmed for this long is not served. Only a strong read confirms a role.
+  Duration max_staleness = std::chrono::seconds(60);
   // A replica resumes a drop or a truncation that it has seen unfinished for this long.
   Duration resume_delay = std::chrono::seconds(3);
 };

@@ -19,7 +19,7 @@ namespace tidemark::catalog {
 struct RegisterChange {
   std::string value;
   bool is_counted = false;
-  // If set, the update fails with ResourceExhausted while the partition has this many other counted records.
+  // If set, the update fails with OutOfRange while the partition has this many other counted records.
   std::optional<uint32_t> max_counted_records;
 };
 
@@ -46,12 +46,20 @@ struct RegisterRow {
   RegisterRecord record;
 };
 
+struct RegisterScan {
+  ShardId shard_id{};
+  std::optional<std::string> partition;  // Absent: all partitions of the shard.
+  ClusteringRange names;
+  std::string cursor;  // Empty for the first page.
+};
+
 struct RegisterPage {
   std::vector<RegisterRow> rows;
   std::string next_cursor;  // Empty after the last page.
 };
 
 using RecordCallback = Callback<absl::StatusOr<RegisterRecord>>;
+using PageCallback = Callback<absl::StatusOr<RegisterPage>>;
 using UpdateCallback = Callback<absl::StatusOr<UpdateResult>>;
 
 // Reads and updates linearizable registers from one event loop. Each (key, revision) is one instance of single-decree
@@ -68,10 +76,8 @@ class RegisterClient {
   // Yields revision 0 for a register that was never written.
   void read_register(const RegisterKey& key, replication::ReadLevel level, RecordCallback on_done) const;
 
-  // Strongly reads one page of the registers whose names are in `names`, from `partition`, or from all partitions of
-  // `shard_id` if it is absent.
-  void list_registers(ShardId shard_id, std::optional<std::string> partition, ClusteringRange names, std::string cursor,
-                      Callback<absl::StatusOr<RegisterPage>> on_done) const;
+  // Reads one page of registers.
+  void list_registers(const RegisterScan& scan, replication::ReadLevel level, PageCallback on_done) const;
 
   // Applies the updater atomically and at most once. Without contention it takes three round trips between the two
   // nearest replicas, plus one from the caller to the replica in region 0.
@@ -84,7 +90,7 @@ class RegisterClient {
   // Lists the other registers of the parent's partition that were ever proposed. `parent_revision` must be published.
   // An update that depends on an earlier revision of the parent either is listed, or never takes effect; settling the
   // next revision of a listed register ends it.
-  void list_children(RegisterKey parent_key, uint64_t parent_revision,
+  void list_children(const RegisterKey& parent_key, uint64_t parent_revision,
                      Callback<absl::StatusOr<std::vector<std::string>>> on_done) const;
 
   [[nodiscard]] Scheduler& get_scheduler() const { return *scheduler_; }

@@ -1,0 +1,170 @@
+#include "catalog/catalog_host.h"
+
+#include "catalog/descriptor_listing.h"
+#include "catalog/keyspace_operations.h"
+#include "catalog/loop_cache.h"
+#include "catalog/paxos/paxos_service.h"
+#include "catalog/role_operations.h"
+#include "catalog/subscription_service.h"
+#include "catalog/table_operations.h"
+#include "catalog/type_operations.h"
+
+namespace tidemark::catalog {
+namespace {
+
+bool is_unfinished_operation(const RegisterKey& key, const RegisterRecord& record) {
+  if (has_kind(key.name, DescriptorKind::kTable)) {
+    return is_unfinished_table(parse_descriptor<TableDescriptor>(record).value_or(TableDescriptor()));
+  }
+  if (!has_kind(key.name, DescriptorKind::kKeyspace)) return false;
+  const KeyspaceDescriptor keyspace = parse_descriptor<KeyspaceDescriptor>(record).value_or(KeyspaceDescriptor());
+  return keyspace.state() == OBJECT_STATE_DROPPING || find_marked_type(keyspace) != nullptr;
+}
+
+// `record` satisfies is_unfinished_operation.
+void finish_operation(Context& context, const RegisterKey& key, const RegisterRecord& record, Task on_done) {
+  StatusCallback on_finished = [on_done = std::move(on_done)](const absl::Status& /*status*/) mutable { on_done(); };
+  if (has_kind(key.name, DescriptorKind::kTable)) {
+    return finish_table_operation(context, *parse_descriptor<TableDescriptor>(record), std::move(on_finished));
+  }
+  const KeyspaceDescriptor keyspace = *parse_descriptor<KeyspaceDescriptor>(record);
+  if (const UserType* type = find_marked_type(keyspace)) {
+    return finish_type_drop(context, keyspace, record.revision(), *type, std::move(on_finished));
+  }
+  finish_keyspace_drop(context, keyspace, record.revision(), std::move(on_finished));
+}
+
+// Connects the parts of one loop's catalog.
+class LoopCatalog final : public CatalogHost, public Catalog {
+ public:
+  LoopCatalog(Environment environment, std::shared_ptr<NodeCache> node_cache)
+      : environment_(std::move(environment)), node_cache_(std::move(node_cache)) {}
+
+  Catalog& get_catalog() override { return *this; }
+  replication::ShardService& get_paxos_service() override { return paxos_service_; }
+  replication::ShardService& get_catalog_service() override { return subscription_service_; }
+  void handle_message(std::string_view message) override { notifier_.handle_message(message); }
+  void set_replica_shards(std::vector<ShardId> shard_ids) override { resumer_.set_replica_shards(shard_ids); }
+
+  const TablePointer* find_table(std::string_view keyspace_name, std::string_view table_name) override {
+    return cache_.find_table(keyspace_name, table_name);
+  }
+  const RolePointer* find_role(std::string_view role_name) override { return cache_.find_role(role_name); }
+  void load_table(std::string_view keyspace_name, std::string_view table_name, Freshness freshness,
+                  ResultCallback<TablePointer> on_done) override {
+    cache_.load_table(keyspace_name, table_name, freshness, std::move(on_done));
+  }
+  void load_keyspace(std::string_view keyspace_name, Freshness freshness,
+                     ResultCallback<KeyspacePointer> on_done) override {
+    cache_.load_keyspace(keyspace_name, freshness, std::move(on_done));
+  }
+  void load_role(std::string_view role_name, Freshness freshness, ResultCallback<RolePointer> on_done) override {
+    cache_.load_role(role_name, freshness, std::move(on_done));
+  }
+
+  void read_table(std::string_view keyspace_name, std::string_view table_name,
+                  ResultCallback<TableDescriptor> on_done) override {
+    catalog::read_table(context_.registers, keyspace_name, table_name, std::move(on_done));
+  }
+  void list_tables(std::string_view keyspace_name, std::string cursor,
+                   ResultCallback<Page<TableDescriptor>> on_done) override {
+    catalog::list_tables(context_.registers, keyspace_name, cursor, std::move(on_done));
+  }
+  void list_keyspaces(std::string cursor, ResultCallback<Page<KeyspaceDescriptor>> on_done) override {
+    catalog::list_keyspaces(context_.registers, cursor, std::move(on_done));
+  }
+  void list_roles(std::string cursor, ResultCallback<Page<RoleDescriptor>> on_done) override {
+    catalog::list_roles(context_.registers, cursor, std::move(on_done));
+  }
+
+  void create_keyspace(KeyspaceDescriptor keyspace, Conditional conditional, ChangeCallback on_done) override {
+    catalog::create_keyspace(context_, std::move(keyspace), conditional, std::move(on_done));
+  }
+  void alter_keyspace(std::string keyspace_name, uint64_t keyspace_id, Editor<KeyspaceOptions> editor,
+                      ChangeCallback on_done) override {
+    catalog::alter_keyspace(context_, keyspace_name, keyspace_id, std::move(editor), std::move(on_done));
+  }
+  void drop_keyspace(std::string keyspace_name, uint64_t keyspace_id, Conditional conditional,
+                     ChangeCallback on_done) override {
+    catalog::drop_keyspace(context_, keyspace_name, keyspace_id, conditional, std::move(on_done));
+  }
+
+  void create_type(std::string keyspace_name, uint64_t keyspace_id, UserType type, Conditional conditional,
+                   ChangeCallback on_done) override {
+    catalog::create_type(context_, keyspace_name, keyspace_id, std::move(type), conditional, std::move(on_done));
+  }
+  void add_type_field(std::string keyspace_name, uint64_t keyspace_id, std::string type_name, TypeField field,
+                      Conditional conditional, ChangeCallback on_done) override {
+    catalog::add_type_field(context_, keyspace_name, keyspace_id, type_name, std::move(field), conditional,
+                            std::move(on_done));
+  }
+  void drop_type(std::string keyspace_name, uint64_t keyspace_id, std::string type_name, Conditional conditional,
+                 ChangeCallback on_done) override {
+    catalog::drop_type(context_, keyspace_name, keyspace_id, type_name, conditional, std::move(on_done));
+  }
+
+  void create_table(TableDescriptor table, Conditional conditional, ChangeCallback on_done) override {
+    catalog::create_table(context_, std::move(table), conditional, std::move(on_done));
+  }
+  void add_attributes(TableReference table, std::vector<Attribute> attributes, Conditional conditional,
+                      ChangeCallback on_done) override {
+    catalog::add_attributes(context_, table, std::move(attributes), conditional, std::move(on_done));
+  }
+  void alter_table(TableReference table, Editor<TableOptions> editor, ChangeCallback on_done) override {
+    catalog::alter_table(context_, table, std::move(editor), std::move(on_done));
+  }
+  void truncate_table(TableReference table, ChangeCallback on_done) override {
+    catalog::truncate_table(context_, table, std::move(on_done));
+  }
+  void drop_table(TableReference table, Conditional conditional, ChangeCallback on_done) override {
+    catalog::drop_table(context_, table, conditional, std::move(on_done));
+  }
+
+  void create_role(RoleDescriptor role, Conditional conditional, ChangeCallback on_done) override {
+    catalog::create_role(context_, std::move(role), conditional, std::move(on_done));
+  }
+  void alter_role(std::string role_name, Editor<RoleDescriptor> editor, ChangeCallback on_done) override {
+    catalog::alter_role(context_, role_name, std::move(editor), std::move(on_done));
+  }
+  void drop_role(std::string role_name, Conditional conditional, ChangeCallback on_done) override {
+    catalog::drop_role(context_, role_name, conditional, std::move(on_done));
+  }
+  void grant_permissions(std::string role_name, Grant grant, ChangeCallback on_done) override {
+    catalog::grant_permissions(context_, role_name, std::move(grant), std::move(on_done));
+  }
+  void revoke_permissions(std::string role_name, Grant grant, ChangeCallback on_done) override {
+    catalog::revoke_permissions(context_, role_name, std::move(grant), std::move(on_done));
+  }
+
+  Watch watch_keyspace(std::string keyspace_name, std::function<void(const SchemaEvent&)> on_event) override {
+    return notifier_.watch_keyspace(keyspace_name, std::move(on_event));
+  }
+
+ private:
+  Environment environment_;
+  std::shared_ptr<NodeCache> node_cache_;
+  ChangeNotifier notifier_{environment_, *node_cache_};
+  Context context_{environment_, {environment_.scheduler, environment_.shard_client}, *node_cache_, notifier_};
+  LoopCache cache_{context_};
+  UpdateResumer resumer_{
+      context_.registers,
+      environment_.region,
+      environment_.options.resume_delay,
+      {is_unfinished_operation, [this](const RegisterKey& key, const RegisterRecord& record, Task on_done) {
+         finish_operation(context_, key, record, std::move(on_done));
+       }}};
+  PaxosService paxos_service_{context_.registers, resumer_};
+  SubscriptionService subscription_service_{environment_.scheduler, environment_.transport};
+};
+
+}  // namespace
+
+std::shared_ptr<NodeCache> create_node_cache(const Options& options) {
+  return std::make_shared<NodeCache>(options.max_cache_bytes);
+}
+
+std::unique_ptr<CatalogHost> CatalogHost::create_host(Environment environment, std::shared_ptr<NodeCache> node_cache) {
+  return std::make_unique<LoopCatalog>(std::move(environment), std::move(node_cache));
+}
+
+}  // namespace tidemark::catalog

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "catalog/catalog.h"
+#include "catalog/paxos/register_client.h"
+#include "model/store_name.h"
+
+// The uncached reads of Catalog, which states their contracts.
+namespace tidemark::catalog {
+
+void read_table(const RegisterClient& client, std::string_view keyspace_name, std::string_view table_name,
+                ResultCallback<TableDescriptor> on_done);
+void list_tables(const RegisterClient& client, std::string_view keyspace_name, const std::string& cursor,
+                 ResultCallback<Page<TableDescriptor>> on_done);
+void list_keyspaces(const RegisterClient& client, const std::string& cursor,
+                    ResultCallback<Page<KeyspaceDescriptor>> on_done);
+void list_roles(const RegisterClient& client, const std::string& cursor, ResultCallback<Page<RoleDescriptor>> on_done);
+
+// For verification: strongly reads all table descriptors and yields the stores that they name, those of unfinished
+// drops included. A store that held data before this call, and has no drop fence after it, must be among them.
+void list_described_stores(const RegisterClient& client, ResultCallback<std::set<StoreName>> on_done);
+
+}  // namespace tidemark::catalog

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/status_macros.h"
+#include "catalog/catalog.h"
+#include "catalog/change_notifier.h"
+#include "catalog/descriptor_records.h"
+#include "catalog/environment.h"
+#include "catalog/node_cache.h"
+#include "catalog/paxos/register_client.h"
+
+namespace tidemark::catalog {
+
+// What the operations of one loop share. It outlives them.
+struct Context {
+  const Environment& environment;
+  RegisterClient registers;
+  NodeCache& cache;
+  ChangeNotifier& notifier;
+};
+
+// What an edit did to its descriptor. The default value is "nothing".
+struct Edit {
+  bool is_changed = false;
+  std::optional<Notification> notification;  // Announced after the change; its key and revision are filled in then.
+  std::optional<uint32_t> max_table_count;   // For a new table.
+};
+
+// A change that no other node needs to hear of.
+inline Edit make_silent_edit() { return {.is_changed = true}; }
+
+// A change that clients see as a schema event.
+Edit make_event_edit(EventMessage::Change change, EventMessage::Target target, uint64_t keyspace_id,
+                     const std::string& object_name = {});
+
+// Returns no change for a conditional statement, and `error` otherwise.
+absl::StatusOr<Edit> skip_or_fail(Conditional conditional, absl::Status error);
+
+// Returns a random id for a keyspace, table or role, outside the ids of system stores.
+uint64_t generate_object_id(Context& context);
+
+template <typename Descriptor>
+struct Updated {
+  bool is_changed = false;
+  uint64_t revision = 0;
+  Descriptor descriptor;  // At least as recent as the change.
+};
+
+// `parent` is the keyspace's record for a table, and empty otherwise. Like a RegisterUpdater, it may run several times.
+template <typename Descriptor>
+using DescriptorEditor = std::function<absl::StatusOr<Edit>(Descriptor& descriptor, const RegisterRecord& parent)>;
+
+// As a RegisterUpdater that returns the new value in `change`.
+using RecordEditor = std::function<absl::StatusOr<Edit>(const RegisterRecord& current, const RegisterRecord& parent,
+                                                        RegisterChange& change)>;
+
+// Updates the register, then this node's cache, then announces the change.
+void update_record(Context& context, RegisterKey key, RecordEditor editor, UpdateCallback on_done);
+
+// As update_record, on the parsed descriptor, whose unknown fields are preserved.
+template <typename Descriptor>
+void update_descriptor(Context& context, RegisterKey key, DescriptorEditor<Descriptor> editor,
+                       ResultCallback<Updated<Descriptor>> on_done) {
+  auto edit_record = [editor = std::move(editor)](const RegisterRecord& current, const RegisterRecord& parent,
+                                                  RegisterChange& change) -> absl::StatusOr<Edit> {
+    TIDEMARK_ASSIGN_OR_RETURN(Descriptor descriptor, parse_descriptor<Descriptor>(current));
+    TIDEMARK_ASSIGN_OR_RETURN(Edit edit, editor(descriptor, parent));
+    change.value = descriptor.SerializeAsString();
+    change.is_counted = std::is_same_v<Descriptor, TableDescriptor> && is_visible(descriptor);
+    // A value that cannot be parsed again would make the name unusable.
+    if (edit.is_changed && !descriptor.ParseFromString(change.value)) {
+      return absl::InvalidArgumentError("a name, type or option is not valid UTF-8");
+    }
+    return edit;
+  };
+  update_record(context, std::move(key), std::move(edit_record),
+                [on_done = std::move(on_done)](const absl::StatusOr<UpdateResult>& result) mutable {
+                  if (!result.ok()) return on_done(result.status());
+                  absl::StatusOr<Descriptor> descriptor = parse_descriptor<Descriptor>(result->record);
+                  if (!descriptor.ok()) return on_done(descriptor.status());
+                  on_done(Updated<Descriptor>{result->is_changed, result->record.revision(), *std::move(descriptor)});
+                });
+}
+
+// As update_descriptor, for a statement that consists of this one update.
+template <typename Descriptor>
+void change_descriptor(Context& context, RegisterKey key, DescriptorEditor<Descriptor> editor, ChangeCallback on_done) {
+  update_descriptor<Descriptor>(
+      context, std::move(key), std::move(editor),
+      [on_done = std::move(on_done)](const absl::StatusOr<Updated<Descriptor>>& result) mutable {
+        result.ok() ? on_done(result->is_changed) : on_done(result.status());
+      });
+}
+
+// Returns the callback for the later steps of an operation whose first step has taken effect. It yields `result` on
+// success; a failure becomes DeadlineExceeded, since a replica will finish the operation.
+Callback<absl::Status> report_completion(absl::StatusOr<bool> result, ChangeCallback on_done);
+
+}  // namespace tidemark::catalog

@@ -1,0 +1,75 @@
+#include "catalog/node_cache.h"
+
+#include "base/bytes.h"
+
+namespace tidemark::catalog {
+namespace {
+
+// The entry, its index slot and the CachedDescriptor.
+constexpr size_t kEntryOverheadBytes = 256;
+
+}  // namespace
+
+void write_cache_key(std::string& output, DescriptorKind kind, std::string_view partition,
+                     std::string_view table_name) {
+  output.clear();
+  append_sized(output, partition);
+  output.push_back(to_underlying(kind));
+  output.append(table_name);
+}
+
+std::string make_cache_key(const RegisterKey& key) {
+  std::string cache_key;
+  append_sized(cache_key, key.partition);
+  return cache_key.append(key.name);
+}
+
+DescriptorPointer NodeCache::find_descriptor(std::string_view cache_key) const {
+  const std::lock_guard lock(mutex_);
+  const auto iterator = index_.find(cache_key);
+  return iterator == index_.end() ? nullptr : iterator->second->descriptor;
+}
+
+void NodeCache::store_descriptor(const DescriptorPointer& descriptor, size_t size_bytes) {
+  replace_entry(descriptor, size_bytes, /*replaces_equal_revision=*/true);
+}
+
+void NodeCache::renew_descriptor(std::string_view cache_key) {
+  const std::lock_guard lock(mutex_);
+  const auto iterator = index_.find(cache_key);
+  if (iterator != index_.end()) entries_.splice(entries_.end(), entries_, iterator->second);
+}
+
+void NodeCache::invalidate_descriptor(std::string cache_key, uint64_t revision) {
+  const auto marker = std::make_shared<CachedDescriptor>();
+  marker->revision = revision;
+  marker->is_superseded = true;
+  marker->cache_key = std::move(cache_key);
+  replace_entry(marker, 0, /*replaces_equal_revision=*/false);
+}
+
+void NodeCache::replace_entry(const DescriptorPointer& descriptor, size_t size_bytes, bool replaces_equal_revision) {
+  const std::lock_guard lock(mutex_);
+  if (const auto iterator = index_.find(descriptor->cache_key); iterator != index_.end()) {
+    const uint64_t known_revision = iterator->second->descriptor->revision;
+    if (known_revision > descriptor->revision || (known_revision == descriptor->revision && !replaces_equal_revision)) {
+      descriptor->is_superseded = true;
+      return;
+    }
+    erase_entry(iterator->second);
+  }
+  const auto entry =
+      entries_.insert(entries_.end(), {descriptor, size_bytes + descriptor->cache_key.size() + kEntryOverheadBytes});
+  size_bytes_ += entry->size_bytes;
+  index_.emplace(descriptor->cache_key, entry);
+  while (size_bytes_ > max_bytes_ && entries_.size() > 1) erase_entry(entries_.begin());
+}
+
+void NodeCache::erase_entry(Entries::iterator entry) {
+  entry->descriptor->is_superseded = true;
+  size_bytes_ -= entry->size_bytes;
+  index_.erase(entry->descriptor->cache_key);
+  entries_.erase(entry);
+}
+
+}  // namespace tidemark::catalog

@@ -1,0 +1,70 @@
+#include "catalog/paxos/acceptor.h"
+
+#include <algorithm>
+
+#include "catalog/paxos/register_rows.h"
+
+namespace tidemark::catalog {
+namespace {
+
+// Makes `mutation` durable, then runs `read_request` on the acceptor store.
+void write_then_read(replication::LocalReplica& replica, std::string mutation, std::string read_request,
+                     Callback<AcceptorPage> on_read) {
+  replica.write_local(std::move(mutation), [&replica, read_request = std::move(read_request),
+                                            on_read = std::move(on_read)]() mutable {
+    replica.read_local(read_request, [on_read = std::move(on_read)](const absl::StatusOr<std::string>& rows) mutable {
+      absl::StatusOr<AcceptorPage> page = decode_acceptor_page(rows);
+      if (page.ok()) on_read(*std::move(page));
+    });
+  });
+}
+
+// Reports the row `name`, with its record if that has `record_revision`. Any other row is the parent's.
+std::string encode_acceptor_reply(AcceptorPage page, const std::string& name, uint64_t record_revision) {
+  AcceptorReply reply;
+  for (AcceptorRow& row : page.rows) {
+    const uint64_t accepted_revision = get_ballot_revision(row.accepted_ballot);
+    if (row.key.name != name) {
+      reply.set_parent_revision(std::max(accepted_revision, get_ballot_revision(row.promised_ballot) - 1));
+      continue;
+    }
+    *reply.mutable_promised_ballot() = convert_to_ballot(row.promised_ballot);
+    *reply.mutable_accepted_ballot() = convert_to_ballot(row.accepted_ballot);
+    if (accepted_revision == record_revision) reply.set_accepted_record(std::move(row.accepted_record));
+  }
+  return reply.SerializeAsString();
+}
+
+}  // namespace
+
+void handle_prepare(replication::LocalReplica& replica, const RegisterKey& key, const PrepareRequest& request,
+                    Callback<std::string> reply) {
+  write_then_read(replica, make_promise_mutation(key, request.ballot()),
+                  make_point_request(kAcceptorStore, key, request.parent_name()),
+                  [name = key.name, revision = request.ballot().revision(), reply = std::move(reply)](
+                      AcceptorPage page) mutable { reply(encode_acceptor_reply(std::move(page), name, revision)); });
+}
+
+void handle_accept(replication::LocalReplica& replica, const RegisterKey& key, const AcceptRequest& request,
+                   Callback<std::string> reply) {
+  write_then_read(replica, make_accept_mutation(key, request), make_point_request(kAcceptorStore, key),
+                  [name = key.name, reply = std::move(reply)](AcceptorPage page) mutable {
+                    reply(encode_acceptor_reply(std::move(page), name, /*record_revision=*/0));
+                  });
+}
+
+void handle_list_children(replication::LocalReplica& replica, const RegisterKey& parent_key,
+                          const ListChildrenRequest& request, Callback<std::string> reply) {
+  Ballot barrier;
+  barrier.set_revision(request.parent_revision() + 1);
+  const RegisterScan scan{.partition = parent_key.partition, .names = {.start = request.first_name()}};
+  write_then_read(replica, make_promise_mutation(parent_key, barrier), make_scan_request(kAcceptorStore, scan),
+                  [reply = std::move(reply)](AcceptorPage page) mutable {
+                    ListChildrenReply children;
+                    for (AcceptorRow& row : page.rows) children.add_names(std::move(row.key.name));
+                    children.set_has_more(!page.next_cursor.empty());
+                    reply(children.SerializeAsString());
+                  });
+}
+
+}  // namespace tidemark::catalog

@@ -1,0 +1,78 @@
+#include "catalog/paxos/paxos_service.h"
+
+#include "catalog/paxos/acceptor.h"
+#include "catalog/paxos/proposer.h"
+#include "catalog/paxos/register_rows.h"
+
+namespace tidemark::catalog {
+
+void PaxosService::handle_call(replication::LocalReplica& replica, NodeId /*caller_id*/, std::string_view payload,
+                               Callback<std::string> reply) {
+  PaxosRequest request;
+  if (!request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return;
+  const RegisterKey key{request.partition(), request.name()};
+  switch (request.operation_case()) {
+    case PaxosRequest::kPrepare:
+      return handle_prepare(replica, key, request.prepare(), std::move(reply));
+    case PaxosRequest::kAccept:
+      resumer_.follow_register(key, request.accept().ballot().revision());
+      return handle_accept(replica, key, request.accept(), std::move(reply));
+    case PaxosRequest::kListChildren:
+      return handle_list_children(replica, key, request.list_children(), std::move(reply));
+    case PaxosRequest::kPropose:
+      return handle_propose(replica, key, std::move(*request.mutable_propose()), std::move(reply));
+    case PaxosRequest::kInspect:
+      return resumer_.handle_inspect(replica, request.inspect(), std::move(reply));
+    case PaxosRequest::OPERATION_NOT_SET:
+      return;
+  }
+}
+
+void PaxosService::handle_propose(replication::LocalReplica& replica, const RegisterKey& key, ProposeRequest request,
+                                  Callback<std::string> reply) {
+  const Instance instance{key, request.record().revision()};
+  std::vector<Callback<std::string>>& replies = proposal_replies_[instance];
+  replies.push_back(std::move(reply));
+  if (replies.size() > 1) return;
+  replica.read_local(
+      make_point_request(kDescriptorStore, key),
+      [this, &replica, instance, request = std::move(request)](const absl::StatusOr<std::string>& rows) mutable {
+        absl::StatusOr<RegisterRecord> record = decode_register_record(rows);
+        if (!record.ok()) return finish_proposal(instance, {});
+        if (record->revision() < instance.second) return start_proposal(replica, instance, std::move(request));
+        ProposeReply published;
+        published.set_result(ProposeReply::RESULT_PUBLISHED);
+        *published.mutable_record() = *std::move(record);
+        finish_proposal(instance, published);
+      });
+}
+
+void PaxosService::start_proposal(replication::LocalReplica& replica, const Instance& instance,
+                                  ProposeRequest request) {
+  if (!request.has_max_counted_records()) {
+    return run_proposal(client_, instance.first, std::move(request),
+                        [this, instance](const ProposeReply& reply) { finish_proposal(instance, reply); });
+  }
+  const uint32_t max_count = request.max_counted_records();
+  counter_.reserve_name(
+      replica, instance.first, max_count,
+      [this, instance, request = std::move(request)](const absl::StatusOr<bool>& is_reserved) mutable {
+        if (!is_reserved.value_or(false)) {
+          ProposeReply refusal;
+          if (is_reserved.ok()) refusal.set_result(ProposeReply::RESULT_COUNT_EXCEEDED);
+          return finish_proposal(instance, refusal);
+        }
+        run_proposal(client_, instance.first, std::move(request), [this, instance](const ProposeReply& reply) {
+          counter_.release_name(instance.first);
+          finish_proposal(instance, reply);
+        });
+      });
+}
+
+void PaxosService::finish_proposal(const Instance& instance, const ProposeReply& reply) {
+  const std::string payload = reply.SerializeAsString();
+  auto node = proposal_replies_.extract(instance);
+  for (Callback<std::string>& send_reply : node.mapped()) send_reply(payload);
+}
+
+}  // namespace tidemark::catalog

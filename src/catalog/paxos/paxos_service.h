@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "catalog/paxos/record_counter.h"
+#include "catalog/paxos/register_client.h"
+#include "catalog/paxos/update_resumer.h"
+
+namespace tidemark::catalog {
+
+// Serves ServiceId::kPaxos on one event loop: the acceptor, and the proposer that runs on behalf of entry nodes.
+// Requests for one revision share one proposal, so nodes that race for a name do not preempt each other.
+class PaxosService : public replication::ShardService {
+ public:
+  // `resumer` must outlive the service.
+  PaxosService(const RegisterClient& client, UpdateResumer& resumer)
+      : client_(client), resumer_(resumer), counter_(client.get_scheduler()) {}
+
+  void handle_call(replication::LocalReplica& replica, NodeId caller_id, std::string_view payload,
+                   Callback<std::string> reply) override;
+
+ private:
+  using Instance = std::pair<RegisterKey, uint64_t>;  // A key and a revision.
+
+  void handle_propose(replication::LocalReplica& replica, const RegisterKey& key, ProposeRequest request,
+                      Callback<std::string> reply);
+  void start_proposal(replication::LocalReplica& replica, const Instance& instance, ProposeRequest request);
+  void finish_proposal(const Instance& instance, const ProposeReply& reply);
+
+  RegisterClient client_;
+  UpdateResumer& resumer_;
+  RecordCounter counter_;
+  std::map<Instance, std::vector<Callback<std::string>>> proposal_replies_;
+};
+
+}  // namespace tidemark::catalog

@@ -1,0 +1,115 @@
+#include "catalog/paxos/proposer.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "catalog/paxos/quorum_call.h"
+#include "catalog/paxos/register_rows.h"
+
+namespace tidemark::catalog {
+namespace {
+
+constexpr Duration kProposalTimeout = std::chrono::seconds(3);
+
+class Proposer : public std::enable_shared_from_this<Proposer> {
+ public:
+  Proposer(const RegisterClient& client, RegisterKey key, ProposeRequest request, Callback<ProposeReply> on_done)
+      : client_(client),
+        key_(std::move(key)),
+        request_(std::move(request)),
+        on_done_(std::move(on_done)),
+        deadline_(client.get_scheduler().get_time() + kProposalTimeout) {
+    ballot_.set_revision(request_.record().revision());
+    ballot_.set_proposer_id(client.get_scheduler().generate_random());
+  }
+
+  void send_prepare() {
+    ballot_.set_round(ballot_.round() + 1);
+    PaxosRequest request = make_paxos_request(key_);
+    *request.mutable_prepare()->mutable_ballot() = ballot_;
+    request.mutable_prepare()->set_parent_name(request_.parent_name());
+    call_quorum<AcceptorReply>(client_, request, [self = shared_from_this()](const Replies& replies) {
+      if (self->check_votes(replies)) self->handle_promises(*replies);
+    });
+  }
+
+ private:
+  using Replies = absl::StatusOr<Quorum<AcceptorReply>>;
+
+  // Returns whether the quorum voted for ballot_. Otherwise it has scheduled the next round or ended the proposal.
+  bool check_votes(const Replies& replies) {
+    if (!replies.ok()) {
+      on_done_({});  // The caller tries another replica, which may reach a quorum.
+      return false;
+    }
+    Version highest;
+    for (const AcceptorReply& reply : *replies) {
+      highest = std::max(highest, convert_to_version(reply.promised_ballot()));
+    }
+    if (highest == convert_to_version(ballot_)) return true;
+    Scheduler& scheduler = client_.get_scheduler();
+    if (get_ballot_revision(highest) != ballot_.revision() || scheduler.get_time() >= deadline_) {
+      on_done_({});
+      return false;
+    }
+    ballot_.set_round(highest.logical_counter);
+    scheduler.schedule_task(choose_backoff(scheduler, ballot_.round()),
+                            [self = shared_from_this()] { self->send_prepare(); });
+    return false;
+  }
+
+  void handle_promises(const Quorum<AcceptorReply>& replies) {
+    const AcceptorReply& highest =
+        *std::max_element(replies.begin(), replies.end(), [](const AcceptorReply& left, const AcceptorReply& right) {
+          return convert_to_version(left.accepted_ballot()) < convert_to_version(right.accepted_ballot());
+        });
+    // A value that may be decided is completed whatever the parent's revision is: its own prepare checked that.
+    if (highest.accepted_ballot().revision() == ballot_.revision()) return send_accept(highest.accepted_record());
+    for (const AcceptorReply& reply : replies) {
+      if (reply.parent_revision() <= request_.parent_revision()) continue;
+      ProposeReply conflict;
+      conflict.set_result(ProposeReply::RESULT_PARENT_CHANGED);
+      conflict.set_parent_revision(reply.parent_revision());
+      return on_done_(std::move(conflict));
+    }
+    send_accept(request_.record().SerializeAsString());
+  }
+
+  void send_accept(const std::string& record) {
+    if (!reply_.mutable_record()->ParseFromString(record)) return on_done_({});
+    PaxosRequest request = make_paxos_request(key_);
+    *request.mutable_accept()->mutable_ballot() = ballot_;
+    request.mutable_accept()->set_record(record);
+    call_quorum<AcceptorReply>(client_, request, [self = shared_from_this()](const Replies& replies) {
+      if (self->check_votes(replies)) self->publish_record();
+    });
+  }
+
+  void publish_record() {
+    client_.get_shard_client().write_mutation(get_register_shard(key_),
+                                              {.mutation = make_publish_mutation(key_, reply_.record())},
+                                              [self = shared_from_this()](replication::WriteResult result) {
+                                                if (result.outcome != replication::Outcome::kSuccess)
+                                                  return self->on_done_({});
+                                                self->reply_.set_result(ProposeReply::RESULT_PUBLISHED);
+                                                self->on_done_(std::move(self->reply_));
+                                              });
+  }
+
+  RegisterClient client_;
+  RegisterKey key_;
+  ProposeRequest request_;
+  Callback<ProposeReply> on_done_;
+  MonotonicTime deadline_;
+  Ballot ballot_;
+  ProposeReply reply_;
+};
+
+}  // namespace
+
+void run_proposal(const RegisterClient& client, RegisterKey key, ProposeRequest request,
+                  Callback<ProposeReply> on_done) {
+  std::make_shared<Proposer>(client, std::move(key), std::move(request), std::move(on_done))->send_prepare();
+}
+
+}  // namespace tidemark::catalog

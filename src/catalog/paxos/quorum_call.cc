@@ -1,0 +1,56 @@
+#include "catalog/paxos/quorum_call.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace tidemark::catalog {
+namespace {
+
+constexpr Duration kAcceptorTimeout = std::chrono::milliseconds(1500);
+
+struct QuorumCall {
+  Callback<absl::StatusOr<Quorum<std::string>>> on_done;  // Empty once called.
+  std::vector<replication::CallReply> replies;
+  size_t remaining_count = kReplicaCount;
+
+  void handle_reply(absl::StatusOr<replication::CallReply> reply) {
+    --remaining_count;
+    if (!on_done) return;
+    if (reply.ok()) {
+      for (replication::CallReply& earlier : replies) {
+        if (earlier.epoch != reply->epoch) continue;
+        return std::exchange(on_done,
+                             nullptr)(Quorum<std::string>{std::move(earlier.payload), std::move(reply->payload)});
+      }
+      replies.push_back(*std::move(reply));
+    }
+    if (remaining_count == 0) on_done(absl::UnavailableError("fewer than 2 replicas of the catalog shard answered"));
+  }
+};
+
+}  // namespace
+
+PaxosRequest make_paxos_request(const RegisterKey& key) {
+  PaxosRequest request;
+  request.set_partition(key.partition);
+  request.set_name(key.name);
+  return request;
+}
+
+void call_quorum_raw(const RegisterClient& client, const PaxosRequest& request,
+                     Callback<absl::StatusOr<Quorum<std::string>>> on_done) {
+  const auto call = std::make_shared<QuorumCall>(QuorumCall{.on_done = std::move(on_done)});
+  const std::string payload = request.SerializeAsString();
+  for (RegionIndex replica = 0; replica < kReplicaCount; ++replica) {
+    client.get_shard_client().call_replica(
+        get_partition_shard(request.partition()), {replica, replication::ServiceId::kPaxos, payload, kAcceptorTimeout},
+        [call](absl::StatusOr<replication::CallReply> reply) { call->handle_reply(std::move(reply)); });
+  }
+}
+
+Duration choose_backoff(Scheduler& scheduler, uint32_t attempt_count) {
+  const Duration bound = std::chrono::milliseconds(20) * (1 << std::min(attempt_count, 5U));
+  return Duration(scheduler.generate_random() % static_cast<uint64_t>(bound.count()));
+}
+
+}  // namespace tidemark::catalog

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/paxos/register_client.h"
+
+namespace tidemark::catalog {
+
+// Enforces ProposeRequest.max_counted_records on the replica that proposes. It keeps an upper bound for each recently
+// used partition and counts the rows again only when that bound reaches the limit. Exact while one replica proposes
+// for the partition; proposals that another replica runs at the same time are not seen.
+class RecordCounter {
+ public:
+  explicit RecordCounter(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // Yields whether `key` may become a counted record, or the error of the local read. After true, call release_name
+  // when the proposal has ended.
+  void reserve_name(replication::LocalReplica& replica, const RegisterKey& key, uint32_t max_count,
+                    Callback<absl::StatusOr<bool>> on_done);
+  void release_name(const RegisterKey& key);
+
+ private:
+  struct Waiter {
+    std::string name;
+    uint32_t max_count = 0;
+    Callback<absl::StatusOr<bool>> on_done;
+  };
+
+  struct Partition {
+    std::optional<size_t> count_bound;
+    std::multiset<std::string> reserved_names;
+    std::vector<Waiter> waiters;  // Nonempty while the rows are being counted.
+  };
+
+  void count_rows(replication::LocalReplica& replica, RegisterScan scan, std::set<std::string> names);
+  void answer_waiters(const std::string& partition_key, const absl::StatusOr<std::set<std::string>>& names);
+  void schedule_expiry(const std::string& partition_key);
+
+  Scheduler& scheduler_;
+  std::map<std::string, Partition> partitions_;
+};
+
+}  // namespace tidemark::catalog

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/paxos/register_client.h"
+
+namespace tidemark::catalog {
+
+// Describes operations that span several revisions, such as a drop.
+struct ResumableOperations {
+  // Whether `record` is an intermediate step.
+  std::function<bool(const RegisterKey& key, const RegisterRecord& record)> is_unfinished;
+  // Tries once to finish the operation. Must tolerate concurrent attempts by other nodes.
+  std::function<void(const RegisterKey& key, const RegisterRecord& record, Task on_done)> finish_operation;
+};
+
+// Finishes what a failed node left behind: an accepted record that was never published, which could otherwise take
+// effect at any later time, and an unfinished operation. Every acceptor follows each record that it accepted until
+// neither applies, and finds those records again after a restart with one background scan.
+class UpdateResumer {
+ public:
+  // `region` is this node's; `delay` is how long a register must stay unchanged before this node acts.
+  UpdateResumer(const RegisterClient& client, RegionIndex region, Duration delay, ResumableOperations operations)
+      : client_(client), region_(region), delay_(delay), operations_(std::move(operations)) {}
+
+  // Scans those of `shard_ids` that the previous call did not name.
+  void set_replica_shards(const std::vector<ShardId>& shard_ids);
+
+  // This node's replica has accepted `revision` of `key`.
+  void follow_register(const RegisterKey& key, uint64_t revision);
+
+  // Serves one page of the scan.
+  void handle_inspect(replication::LocalReplica& replica, const InspectRequest& request, Callback<std::string> reply);
+
+ private:
+  void schedule_scan(ShardId shard_id, std::string cursor, Duration delay);
+  void schedule_check(const RegisterKey& key);
+  void check_register(const RegisterKey& key, const RegisterRecord& record, uint64_t earlier_revision);
+
+  RegisterClient client_;
+  RegionIndex region_;
+  Duration delay_;
+  ResumableOperations operations_;
+  std::set<ShardId> shard_ids_;
+  std::map<RegisterKey, uint64_t> accepted_revisions_;
+};
+
+}  // namespace tidemark::catalog

@@ -1,0 +1,100 @@
+#include "catalog/role_operations.h"
+
+#include <absl/algorithm/container.h>
+
+namespace tidemark::catalog {
+namespace {
+
+RegisterKey make_role_key(const std::string& name) { return make_descriptor_key(DescriptorKind::kRole, name); }
+
+Edit make_role_edit() { return {.is_changed = true, .notification = Notification()}; }
+
+// Applies `editor` to the role if it exists.
+void change_role(Context& context, const std::string& role_name, Conditional conditional,
+                 std::function<absl::StatusOr<Edit>(RoleDescriptor&)> editor, ChangeCallback on_done) {
+  const RegisterKey key = make_role_key(role_name);
+  change_descriptor<RoleDescriptor>(
+      context, key,
+      [key, conditional, editor = std::move(editor)](RoleDescriptor& role, const RegisterRecord& /*parent*/) {
+        return is_visible(role) ? editor(role) : skip_or_fail(conditional, make_not_found_error(key));
+      },
+      std::move(on_done));
+}
+
+// Replaces the role's permissions on the keyspace of `grant` with (permissions | added_bits) & ~removed_bits.
+Edit edit_permissions(RoleDescriptor& role, const Grant& grant, uint32_t added_bits, uint32_t removed_bits) {
+  auto& grants = *role.mutable_grants();
+  auto iterator =
+      absl::c_find_if(grants, [&](const Grant& other) { return other.keyspace_id() == grant.keyspace_id(); });
+  if (iterator == grants.end()) {
+    Grant& added = *grants.Add() = grant;
+    added.clear_permissions();
+    iterator = grants.end() - 1;
+  }
+  const uint32_t permissions = (iterator->permissions() | added_bits) & ~removed_bits;
+  if (permissions == iterator->permissions()) return {};
+  iterator->set_permissions(permissions);
+  if (permissions == 0) grants.erase(iterator);
+  return make_role_edit();
+}
+
+}  // namespace
+
+void create_role(Context& context, RoleDescriptor role, Conditional conditional, ChangeCallback on_done) {
+  const RegisterKey key = make_role_key(role.name());
+  role.set_role_id(generate_object_id(context));
+  role.set_state(OBJECT_STATE_LIVE);
+  change_descriptor<RoleDescriptor>(
+      context, key,
+      [key, role = std::move(role), conditional](RoleDescriptor& current,
+                                                 const RegisterRecord& /*parent*/) -> absl::StatusOr<Edit> {
+        if (is_visible(current)) return skip_or_fail(conditional, make_already_exists_error(key));
+        current = role;
+        return make_silent_edit();
+      },
+      std::move(on_done));
+}
+
+void alter_role(Context& context, const std::string& role_name, Editor<RoleDescriptor> editor, ChangeCallback on_done) {
+  auto edit_role = [editor = std::move(editor)](RoleDescriptor& role) -> absl::StatusOr<Edit> {
+    const RoleDescriptor previous = role;
+    TIDEMARK_RETURN_IF_ERROR(editor(role));
+    role.set_name(previous.name());
+    role.set_role_id(previous.role_id());
+    role.set_state(previous.state());
+    return make_role_edit();
+  };
+  change_role(context, role_name, Conditional::kNo, std::move(edit_role), std::move(on_done));
+}
+
+void drop_role(Context& context, const std::string& role_name, Conditional conditional, ChangeCallback on_done) {
+  auto clear_role = [](RoleDescriptor& role) {
+    role.Clear();
+    return make_role_edit();
+  };
+  change_role(context, role_name, conditional, clear_role, std::move(on_done));
+}
+
+void grant_permissions(Context& context, const std::string& role_name, Grant grant, ChangeCallback on_done) {
+  // A missing id would turn a grant on one keyspace into a grant on all.
+  if (grant.keyspace_name().empty() != (grant.keyspace_id() == 0)) {
+    return on_done(absl::InvalidArgumentError("a grant needs both keyspace_name and keyspace_id, or neither"));
+  }
+  change_role(
+      context, role_name, Conditional::kNo,
+      [grant = std::move(grant)](RoleDescriptor& role) {
+        return edit_permissions(role, grant, grant.permissions(), 0);
+      },
+      std::move(on_done));
+}
+
+void revoke_permissions(Context& context, const std::string& role_name, Grant grant, ChangeCallback on_done) {
+  change_role(
+      context, role_name, Conditional::kNo,
+      [grant = std::move(grant)](RoleDescriptor& role) {
+        return edit_permissions(role, grant, 0, grant.permissions());
+      },
+      std::move(on_done));
+}
+
+}  // namespace tidemark::catalog

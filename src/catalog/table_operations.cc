@@ -1,0 +1,197 @@
+#include "catalog/table_operations.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
+
+#include "catalog/store_fence.h"
+#include "catalog/type_operations.h"
+
+namespace tidemark::catalog {
+namespace {
+
+using UpdatedTable = absl::StatusOr<Updated<TableDescriptor>>;
+
+RegisterKey make_table_key(const TableDescriptor& table) {
+  return make_descriptor_key(DescriptorKind::kTable, table.keyspace_name(), table.name());
+}
+
+RegisterKey make_table_key(const TableReference& reference) {
+  return make_descriptor_key(DescriptorKind::kTable, reference.keyspace_name, reference.table_name);
+}
+
+Edit make_table_edit(EventMessage::Change change, const TableDescriptor& table) {
+  return make_event_edit(change, EventMessage::TARGET_TABLE, table.keyspace_id(), table.name());
+}
+
+absl::StatusOr<KeyspaceDescriptor> parse_keyspace(const RegisterRecord& record, const std::string& keyspace_name,
+                                                  uint64_t keyspace_id) {
+  TIDEMARK_ASSIGN_OR_RETURN(KeyspaceDescriptor keyspace, parse_descriptor<KeyspaceDescriptor>(record));
+  if (is_expected_keyspace(keyspace, keyspace_id)) return keyspace;
+  return make_not_found_error(make_descriptor_key(DescriptorKind::kKeyspace, keyspace_name));
+}
+
+// Returns the keyspace of `table`, or NotFound unless both are the visible objects that `reference` names.
+absl::StatusOr<KeyspaceDescriptor> resolve_reference(const TableReference& reference, const TableDescriptor& table,
+                                                     const RegisterRecord& parent) {
+  TIDEMARK_ASSIGN_OR_RETURN(KeyspaceDescriptor keyspace,
+                            parse_keyspace(parent, reference.keyspace_name, reference.keyspace_id));
+  if (is_visible(table) && table.keyspace_id() == keyspace.keyspace_id()) return keyspace;
+  return make_not_found_error(make_table_key(reference));
+}
+
+// Appends those of `attributes` whose names are new, and assigns their ids.
+template <typename Attributes>
+absl::Status append_attributes(TableDescriptor& table, const Attributes& attributes, const KeyspaceDescriptor& keyspace,
+                               Conditional conditional) {
+  absl::flat_hash_set<std::string> names;
+  for (const Attribute& attribute : table.attributes()) names.insert(attribute.name());
+  for (const Attribute& attribute : attributes) {
+    if (!names.insert(attribute.name()).second) {
+      if (conditional == Conditional::kYes) continue;
+      return absl::InvalidArgumentError(fmt::format("Column with name '{}' already exists", attribute.name()));
+    }
+    TIDEMARK_RETURN_IF_ERROR(check_types_usable(keyspace, attribute.user_type_names()));
+    Attribute& added = *table.add_attributes() = attribute;
+    added.set_attribute_id(static_cast<uint32_t>(table.attributes_size()));
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& definition, Conditional conditional,
+                                    TableDescriptor& table, const RegisterRecord& parent) {
+  TIDEMARK_ASSIGN_OR_RETURN(const KeyspaceDescriptor keyspace,
+                            parse_keyspace(parent, definition.keyspace_name(), definition.keyspace_id()));
+  if (table.state() != OBJECT_STATE_ABSENT) {
+    // The caller finishes a drop and tries again. A table of an earlier keyspace was read before its drop.
+    if (!is_visible(table) || table.keyspace_id() != keyspace.keyspace_id()) return Edit{};
+    return skip_or_fail(conditional, make_already_exists_error(make_table_key(table)));
+  }
+  const uint32_t generation = table.generation() + 1;
+  table = definition;
+  table.clear_attributes();
+  TIDEMARK_RETURN_IF_ERROR(append_attributes(table, definition.attributes(), keyspace, Conditional::kNo));
+  table.set_table_id(generate_object_id(context));
+  table.set_keyspace_id(keyspace.keyspace_id());
+  table.set_keyspace_revision(parent.revision());
+  table.set_generation(generation);
+  table.set_store_format(context.environment.get_store_format());
+  table.set_state(OBJECT_STATE_LIVE);
+  Edit edit = make_table_edit(EventMessage::CHANGE_CREATED, table);
+  const KeyspaceOptions& options = keyspace.options();
+  edit.max_table_count =
+      options.has_max_table_count() ? options.max_table_count() : context.environment.options.default_max_table_count;
+  return edit;
+}
+
+// Moves the table to `state`, unless it is there, and completes that operation.
+void run_fenced_operation(Context& context, const TableReference& reference, ObjectState state, Conditional conditional,
+                          ChangeCallback on_done) {
+  // The statement's result, as of the editor's last run.
+  const auto outcome = std::make_shared<absl::StatusOr<bool>>();
+  update_descriptor<TableDescriptor>(
+      context, make_table_key(reference),
+      [reference, state, conditional, outcome](TableDescriptor& table, const RegisterRecord& parent) {
+        const absl::Status status = resolve_reference(reference, table, parent).status();
+        *outcome = status.ok();
+        if (!status.ok() && (conditional == Conditional::kNo || !absl::IsNotFound(status))) *outcome = status;
+        if (!status.ok() || table.state() == state) return Edit{};
+        table.set_state(state);
+        return make_silent_edit();
+      },
+      [&context, outcome, on_done = std::move(on_done)](const UpdatedTable& result) mutable {
+        if (!result.ok()) return on_done(result.status());
+        // A rival's drop is finished too, so that "does not exist" implies that no write is acknowledged any more.
+        finish_table_operation(context, result->descriptor,
+                               report_completion(result->is_changed ? true : *outcome, std::move(on_done)));
+      });
+}
+
+}  // namespace
+
+void create_table(Context& context, TableDescriptor table, Conditional conditional, ChangeCallback on_done) {
+  const auto definition = std::make_shared<const TableDescriptor>(std::move(table));
+  const auto is_name_taken = std::make_shared<bool>();
+  update_descriptor<TableDescriptor>(
+      context, make_table_key(*definition),
+      [&context, definition, conditional, is_name_taken](TableDescriptor& current, const RegisterRecord& parent) {
+        *is_name_taken =
+            is_visible(current) && parse_keyspace(parent, definition->keyspace_name(), current.keyspace_id()).ok();
+        return edit_new_table(context, *definition, conditional, current, parent);
+      },
+      [&context, definition, conditional, is_name_taken,
+       on_done = std::move(on_done)](const UpdatedTable& result) mutable {
+        if (!result.ok()) return on_done(result.status());
+        if (result->is_changed || *is_name_taken) return on_done(result->is_changed);
+        finish_table_operation(
+            context, result->descriptor,
+            [&context, definition, conditional, on_done = std::move(on_done)](const absl::Status& status) mutable {
+              if (status.ok()) return create_table(context, *definition, conditional, std::move(on_done));
+              on_done(absl::UnavailableError(describe_key(make_table_key(*definition)) + " is still being dropped"));
+            });
+      });
+}
+
+void add_attributes(Context& context, const TableReference& reference, std::vector<Attribute> attributes,
+                    Conditional conditional, ChangeCallback on_done) {
+  change_descriptor<TableDescriptor>(
+      context, make_table_key(reference),
+      [reference, attributes = std::move(attributes), conditional](
+          TableDescriptor& table, const RegisterRecord& parent) -> absl::StatusOr<Edit> {
+        TIDEMARK_ASSIGN_OR_RETURN(const KeyspaceDescriptor keyspace, resolve_reference(reference, table, parent));
+        const int previous_count = table.attributes_size();
+        TIDEMARK_RETURN_IF_ERROR(append_attributes(table, attributes, keyspace, conditional));
+        if (table.attributes_size() == previous_count) return Edit{};
+        table.set_keyspace_revision(parent.revision());
+        return make_table_edit(EventMessage::CHANGE_UPDATED, table);
+      },
+      std::move(on_done));
+}
+
+void alter_table(Context& context, const TableReference& reference, Editor<TableOptions> editor,
+                 ChangeCallback on_done) {
+  change_descriptor<TableDescriptor>(
+      context, make_table_key(reference),
+      [reference, editor = std::move(editor)](TableDescriptor& table,
+                                              const RegisterRecord& parent) -> absl::StatusOr<Edit> {
+        TIDEMARK_RETURN_IF_ERROR(resolve_reference(reference, table, parent).status());
+        TIDEMARK_RETURN_IF_ERROR(editor(*table.mutable_options()));
+        return make_table_edit(EventMessage::CHANGE_UPDATED, table);
+      },
+      std::move(on_done));
+}
+
+// A truncation that is already under way also serves this one: no write to the next generation is acknowledged yet.
+void truncate_table(Context& context, const TableReference& reference, ChangeCallback on_done) {
+  run_fenced_operation(context, reference, OBJECT_STATE_TRUNCATING, Conditional::kNo, std::move(on_done));
+}
+
+void drop_table(Context& context, const TableReference& reference, Conditional conditional, ChangeCallback on_done) {
+  run_fenced_operation(context, reference, OBJECT_STATE_DROPPING, conditional, std::move(on_done));
+}
+
+void finish_table_operation(Context& context, const TableDescriptor& table, StatusCallback on_done) {
+  if (!is_unfinished_table(table)) return on_done(absl::OkStatus());
+  // A drop may have overtaken a truncation of the fenced store; the fence serves either.
+  auto edit_fenced_table = [&context, store_name = get_store_name(table)](TableDescriptor& current,
+                                                                          const RegisterRecord& /*parent*/) {
+    if (!is_unfinished_table(current) || get_store_name(current) != store_name) return Edit{};
+    if (current.state() == OBJECT_STATE_TRUNCATING) {
+      current.set_state(OBJECT_STATE_LIVE);
+      current.set_generation(current.generation() + 1);
+      current.set_store_format(context.environment.get_store_format());
+      return Edit{.is_changed = true, .notification = Notification()};
+    }
+    current.set_state(OBJECT_STATE_ABSENT);
+    current.clear_attributes();
+    current.clear_options();
+    return make_table_edit(EventMessage::CHANGE_DROPPED, current);
+  };
+  fence_store(context.environment, get_store_name(table),
+              [&context, key = make_table_key(table), edit_fenced_table,
+               on_done = std::move(on_done)](const absl::Status& status) mutable {
+                if (!status.ok()) return on_done(status);
+                change_descriptor<TableDescriptor>(context, key, edit_fenced_table, discard_value(std::move(on_done)));
+              });
+}
+
+}  // namespace tidemark::catalog

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <vector>
+
+#include "catalog/concurrent_steps.h"
+#include "catalog/descriptor_update.h"
+
+// The table statements of Catalog, which states their contracts.
+namespace tidemark::catalog {
+
+using TableReference = Catalog::TableReference;
+
+void create_table(Context& context, TableDescriptor table, Conditional conditional, ChangeCallback on_done);
+void add_attributes(Context& context, const TableReference& reference, std::vector<Attribute> attributes,
+                    Conditional conditional, ChangeCallback on_done);
+void alter_table(Context& context, const TableReference& reference, Editor<TableOptions> editor,
+                 ChangeCallback on_done);
+void truncate_table(Context& context, const TableReference& reference, ChangeCallback on_done);
+void drop_table(Context& context, const TableReference& reference, Conditional conditional, ChangeCallback on_done);
+
+inline bool is_unfinished_table(const TableDescriptor& table) {
+  return table.state() == OBJECT_STATE_DROPPING || table.state() == OBJECT_STATE_TRUNCATING;
+}
+
+// If the published descriptor `table` is dropping or truncating: fences its store, then frees the name or starts the
+// next generation. Idempotent, and safe however late it runs.
+void finish_table_operation(Context& context, const TableDescriptor& table, StatusCallback on_done);
+
+}  // namespace tidemark::catalog

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+
+#include "catalog/concurrent_steps.h"
+#include "catalog/descriptor_update.h"
+
+// The statements of Catalog for user-defined types, which are part of their keyspace's descriptor.
+namespace tidemark::catalog {
+
+using TypeNames = google::protobuf::RepeatedPtrField<std::string>;
+
+// Returns InvalidArgument unless each of `type_names` exists in `keyspace` and is not being dropped.
+absl::Status check_types_usable(const KeyspaceDescriptor& keyspace, const TypeNames& type_names);
+
+void create_type(Context& context, const std::string& keyspace_name, uint64_t keyspace_id, UserType type,
+                 Conditional conditional, ChangeCallback on_done);
+void add_type_field(Context& context, const std::string& keyspace_name, uint64_t keyspace_id,
+                    const std::string& type_name, TypeField field, Conditional conditional, ChangeCallback on_done);
+
+// Marks the type, so that no table starts to use it, checks the tables, then removes the type or the mark.
+void drop_type(Context& context, const std::string& keyspace_name, uint64_t keyspace_id, const std::string& type_name,
+               Conditional conditional, ChangeCallback on_done);
+
+// Returns a type of the visible `keyspace` that is marked by an unfinished drop, or nullptr.
+const UserType* find_marked_type(const KeyspaceDescriptor& keyspace);
+
+// Finishes the drop that marked `type` in the published `revision` of `keyspace`. Fails with InvalidArgument if a table
+// uses the type. Idempotent, and safe however late it runs.
+void finish_type_drop(Context& context, const KeyspaceDescriptor& keyspace, uint64_t revision, const UserType& type,
+                      StatusCallback on_done);
+
+}  // namespace tidemark::catalog
