@@ -2,7 +2,7 @@
 
 namespace tidemark::replication {
 
-CallCoordinator::CallCoordinator(HostContext& context, const EntryShards& shards)
+CallCoordinator::CallCoordinator(HostContext& context, EntryShards& shards)
     : context_(context), shards_(shards), calls_(context.scheduler, [this](RequestId id, Call& call) {
         finish_call(id, call, absl::DeadlineExceededError("the replica did not answer in time"));
       }) {}
@@ -10,7 +10,7 @@ CallCoordinator::CallCoordinator(HostContext& context, const EntryShards& shards
 void CallCoordinator::start_call(ShardId shard_id, const CallRequest& request,
                                  Callback<absl::StatusOr<CallReply>> on_done) {
   const RequestId id = context_.allocate_request_id();
-  if (!context_.send_message(shards_[to_underlying(shard_id)].placement[request.replica], shard_id,
+  if (!context_.send_message(shards_[to_underlying(shard_id)].select_route(context_, request.replica), shard_id,
                              MessageType::kCallRequest, CallRequestMessage{id, request.service_id, request.payload})) {
     return on_done(absl::UnavailableError("the replica is unreachable"));
   }
@@ -18,9 +18,10 @@ void CallCoordinator::start_call(ShardId shard_id, const CallRequest& request,
                    context_.scheduler.get_time() + request.timeout);
 }
 
-void CallCoordinator::handle_reply(const CallReplyMessage& reply) {
+void CallCoordinator::handle_reply(NodeId sender_id, ShardId shard_id, const CallReplyMessage& reply) {
   Call* call = calls_.find_request(reply.request_id);
   if (call == nullptr) return;
+  if (reply.is_refused) shards_[to_underlying(shard_id)].avoid_node(sender_id);
   if (reply.is_refused)
     return finish_call(reply.request_id, *call, absl::UnavailableError("the replica does not vote"));
   finish_call(reply.request_id, *call, CallReply{reply.epoch, std::string(reply.payload)});

@@ -8,10 +8,10 @@ namespace tidemark::replication {
 // The caller's side of ShardClient::call_replica.
 class CallCoordinator {
  public:
-  CallCoordinator(HostContext& context, const EntryShards& shards);
+  CallCoordinator(HostContext& context, EntryShards& shards);
 
   void start_call(ShardId shard_id, const CallRequest& request, Callback<absl::StatusOr<CallReply>> on_done);
-  void handle_reply(const CallReplyMessage& reply);
+  void handle_reply(NodeId sender_id, ShardId shard_id, const CallReplyMessage& reply);
 
  private:
   struct Call {
@@ -22,7 +22,7 @@ class CallCoordinator {
   void finish_call(RequestId id, Call& call, absl::StatusOr<CallReply> result);
 
   HostContext& context_;
-  const EntryShards& shards_;
+  EntryShards& shards_;
   RequestTable<Call> calls_;
 };
 

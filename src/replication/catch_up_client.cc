@@ -45,11 +45,15 @@ void CatchUpClient::plan_stream(ReplicaState& replica, RegionIndex stream, std::
     return;
   }
   const SequenceSet& applied = replica.streams[stream].applied;
-  const auto get_round_trip = [&](RegionIndex region) {
-    return context_.get_link_status(replica.holders[region].node_id).round_trip;
-  };
-  std::array<RegionIndex, 2> sources = get_other_regions(context_.region);
-  if (get_round_trip(sources[1]) < get_round_trip(sources[0])) std::swap(sources[0], sources[1]);
+  // The own region's source is the outgoing replica of a move.
+  std::array<RegionIndex, kReplicaCount> sources{0, 1, 2};
+  std::array<Duration, kReplicaCount> round_trips{};
+  for (const RegionIndex region : sources) {
+    if (!replica.can_reach_peer(region)) continue;
+    round_trips[region] = context_.get_link_status(replica.holders[region].node_id).round_trip;
+  }
+  std::stable_sort(sources.begin(), sources.end(),
+                   [&](RegionIndex left, RegionIndex right) { return round_trips[left] < round_trips[right]; });
   std::optional<RegionIndex> snapshot_source;
   for (const RegionIndex source : sources) {
     const Sequence available = replica.peers[source].applied[stream];

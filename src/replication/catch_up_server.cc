@@ -73,7 +73,7 @@ class LogScan {
       return false;
     }
     for (const LogBatch& batch : chunk->batches) {
-      if (!visit_records(batch.data, [this](const Record& record) { return add_record(record); })) {
+      if (!visit_records(batch.data, [&](const Record& record) { return add_record(record, batch.position); })) {
         context_.stop_for_lost_disk(fmt::format("the log batch at position {} is malformed", batch.position));
         return false;
       }
@@ -86,15 +86,16 @@ class LogScan {
     return !is_reply_due;
   }
 
-  bool add_record(const Record& record) {
+  bool add_record(const Record& record, LogPosition position) {
     if (record.type != RecordType::kEntry) return true;
     Entry entry;
     if (!decode_body(record.body, entry) || !entry.is_valid()) return false;
     Range& range = ranges_[to_underlying(record.shard_id)][entry.stream];
     if (entry.sequence <= range.after || entry.get_previous() >= range.through) return true;
-    // The entry that spans `through` is sent only if it is committed, which a pending entry of this node is not.
-    const Stream& stream = context_.replicas[to_underlying(record.shard_id)]->streams[entry.stream];
-    if (entry.sequence > range.through && !stream.applied.contains(entry.sequence)) return true;
+    // Neither a pending entry nor one of a removed replica is known to be committed.
+    const ReplicaState& replica = *context_.replicas[to_underlying(record.shard_id)];
+    if (position < replica.start_position || !replica.streams[entry.stream].applied.contains(entry.sequence))
+      return true;
     encode_value(*reply_.mutable_records(), record);
     if (entry.sequence >= range.through && !std::exchange(range.has_last_entry, true)) --open_range_count_;
     return true;

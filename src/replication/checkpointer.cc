@@ -16,6 +16,8 @@ struct Checkpoint {
 
 // No entry that the replica has yet to apply has a version at or below the result.
 ClockMicros get_closed_micros(const ReplicaState& replica) {
+  // The target of a move may hold an earlier copy, which still needs every later tombstone.
+  if (replica.is_outgoing()) return 0;
   const RegionIndex own_region = replica.context.region;
   for (const RegionIndex region : get_other_regions(own_region)) {
     // After a fork, the peer lacks old entries that are in no stream.
@@ -28,6 +30,11 @@ ClockMicros get_closed_micros(const ReplicaState& replica) {
 }  // namespace
 
 void Checkpointer::run_cycle() {
+  // A removal deletes the checkpoint, so the log record that announced it is kept until it has finished.
+  if (std::any_of(context_.replicas.begin(), context_.replicas.end(),
+                  [](const ReplicaState* replica) { return replica != nullptr && replica->is_removing; })) {
+    return;
+  }
   store_checkpoints();
   release_log();
   for (const ReplicaState* replica : context_.replicas) {
@@ -40,7 +47,7 @@ void Checkpointer::store_checkpoints() {
   const LogPosition position = context_.log_writer.get_completed_position();
   std::vector<Checkpoint> checkpoints;
   for (ReplicaState* replica : context_.replicas) {
-    if (replica == nullptr || !std::exchange(replica->needs_checkpoint, false)) continue;
+    if (replica == nullptr || !replica->exists() || !std::exchange(replica->needs_checkpoint, false)) continue;
     context_.store.put_checkpoint(replica->shard_id, replica->capture_state().SerializeAsString());
     checkpoints.push_back({replica, replica->get_applied(), get_closed_micros(*replica)});
   }
@@ -64,13 +71,14 @@ void Checkpointer::release_log() {
   const LogPosition cap_position = end_position - std::min(end_position, context_.options.log_cap_bytes);
   LogPosition needed_position = flushed_position_;
   for (ReplicaState* replica : context_.replicas) {
-    if (replica == nullptr) continue;
+    if (replica == nullptr || !replica->exists()) continue;
     for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) {
       LogIndex& index = replica->streams[stream].log_index;
       index.trim_before(context_.log.get_begin_position());
       const auto [first, second] = get_other_regions(context_.region);
-      const Sequence peers_applied =
-          std::min(replica->peers[first].applied[stream], replica->peers[second].applied[stream]);
+      const Sequence peers_applied = replica->is_outgoing() ? 0
+                                                            : std::min(replica->peers[first].applied[stream],
+                                                                       replica->peers[second].applied[stream]);
       needed_position =
           std::min({needed_position, index.find_start(replica->flushed_applied[stream]).value_or(end_position),
                     std::max(cap_position, index.find_start(peers_applied).value_or(end_position))});

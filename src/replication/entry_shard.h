@@ -19,10 +19,26 @@ struct EntryShard {
   }
 
   [[nodiscard]] Duration get_round_trip(HostContext& context, RegionIndex region) const {
-    return context.get_link_status(placement[region]).round_trip;
+    return context.get_link_status(routes[region]).round_trip;
   }
 
-  Placement placement{};
+  // The node to which requests for that region's replica are sent.
+  NodeId select_route(HostContext& context, RegionIndex region) {
+    if (assignment.is_moving(region) && !context.is_reachable(routes[region])) avoid_node(routes[region]);
+    return routes[region];
+  }
+
+  // During a move either node may hold the replica, so after a refusal the other one is tried.
+  void avoid_node(NodeId node_id) {
+    for (RegionIndex region = 0; region < kReplicaCount; ++region) {
+      if (routes[region] != node_id || !assignment.is_moving(region)) continue;
+      routes[region] =
+          node_id == assignment.incoming[region] ? assignment.placement[region] : assignment.incoming[region];
+    }
+  }
+
+  ShardAssignment assignment;
+  Placement routes{};
   // The read floor: covers every entry behind an answer that this node has given.
   Vector floor{};
   // Writes that were acknowledged on two receipts and whose committed position is not in the floor yet.

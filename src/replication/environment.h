@@ -17,6 +17,24 @@ namespace tidemark::replication {
 // The node that holds a shard's replica in each region.
 using Placement = std::array<NodeId, kReplicaCount>;
 
+// Where the cluster record puts a shard's replicas. All arrays are indexed by region.
+struct ShardAssignment {
+  Placement placement{};
+  // While a replica moves: the node that takes it over, else zero. `placement` names it once its replica is active.
+  Placement incoming{};
+  // Zero in the founding record, and raised whenever `incoming` is set to a node.
+  std::array<uint32_t, kReplicaCount> move_counts{};
+
+  bool operator==(const ShardAssignment&) const = default;
+
+  [[nodiscard]] bool is_moving(RegionIndex region) const { return incoming[region] != NodeId{}; }
+
+  // The only node that may claim the region's replica.
+  [[nodiscard]] NodeId get_assignee(RegionIndex region) const {
+    return is_moving(region) ? incoming[region] : placement[region];
+  }
+};
+
 struct Options {
   Duration request_timeout = std::chrono::milliseconds(1800);
   Duration status_interval = std::chrono::milliseconds(500);
@@ -28,14 +46,18 @@ struct Options {
   Duration closed_timestamp_lag = std::chrono::seconds(10);
   // Origins refuse versions that are further ahead of their clock than this.
   Duration max_version_lead = std::chrono::seconds(1);
+  // How long the target of a move waits for the outgoing replica before it copies the other two instead.
+  Duration handover_timeout = std::chrono::seconds(5);
   // Beyond this size, the log is no longer retained for lagging peers, which then take a snapshot.
   uint64_t log_cap_bytes = uint64_t{16} << 30;
   // Per loop: bytes of entries that only their origin holds.
-  size_t max_pending_bytes = size_t{64} << 20;
+  size_t max_pending_bytes = size_t{40} << 20;
   // The size of a catch-up or snapshot message, and the granularity of the log index.
   size_t transfer_chunk_bytes = size_t{2} << 20;
   // Per loop.
   size_t max_concurrent_snapshots = 8;
+  // The rate at which each move copies the outgoing replica.
+  uint64_t move_bytes_per_second = uint64_t{100} << 20;
 };
 
 // Everything that replication on one event loop uses. The references must outlive the ShardHost.

@@ -8,7 +8,9 @@ namespace tidemark::replication {
 
 void Follower::handle_append(const AppendMessage& append) {
   const Entry& entry = append.entry;
-  if (!entry.is_valid() || entry.stream != origin_region_ || !state_.accept_header(append.header)) return;
+  if (!state_.is_active() || !entry.is_valid() || entry.stream != origin_region_ ||
+      !state_.accept_header(append.header))
+    return;
   Sequence& origin_applied = state_.peers[origin_region_].applied[origin_region_];
   origin_applied = std::max(origin_applied, entry.get_committed());
   if (context_.is_disk_overloaded()) return;

@@ -45,7 +45,7 @@ struct HostContext : Environment {
   LogWriter log_writer;
   RequestId next_id;
   std::string message_buffer;
-  std::array<ReplicaState*, kShardCount> replicas{};  // Null unless this loop holds a replica of the shard.
+  std::array<ReplicaState*, kShardCount> replicas{};  // Null unless this loop owns the shard.
   std::array<ShardService*, kServiceCount> services{};
   LatencyEstimate commit_latency;  // From sending an entry to its first acknowledgement.
   size_t pending_bytes = 0;

@@ -3,42 +3,69 @@
 #include <array>
 #include <optional>
 
+#include "replication/origin.h"
 #include "replication/replica_state.h"
 
 namespace tidemark::replication {
 
-// Turns a replica with a new disk into a holder of its shard, based on its peers' statuses.
+// Turns a new replica into the holder for its region, based on the other replicas' statuses.
 //
-// If no replica has ever joined, the three found the shard. Otherwise the replica claims the next generation of its
-// region. Each peer adopts the claim durably, which fences the previous holder. The replica then merges a snapshot of
-// both peers, because an acknowledged write may survive on either, and catches up to what they had logged at the fence.
+// If no replica has ever joined, the three found the shard. Otherwise the replica claims the next generation. Each
+// replica that adopts the claim durably has fenced the previous holder. The new replica then needs one of:
+// - a handover: the outgoing replica of a move and one peer have fenced, and it holds everything that the outgoing
+//   replica holds, pending entries included. It copies most of that before it claims, while the outgoing one votes.
+// - a rebuild: both peers have fenced, and it holds everything that they had logged by then. One peer is never enough,
+//   because an acknowledged write may survive on either.
 class Join {
  public:
-  explicit Join(ReplicaState& state) : state_(state), context_(state.context) {}
+  Join(ReplicaState& state, Origin& origin);
 
-  // `status` was created during this boot. Returns true if the claim changed and should be sent.
-  [[nodiscard]] bool handle_status(NodeId sender_id, const proto::Status& status);
+  // `status` was created during this boot.
+  void handle_status(const proto::Status& status);
+  void handle_snapshot(RegionIndex source, const proto::SnapshotReply& first_reply);
 
-  // Sets ReplicaState::is_joined and this replica's holder once it is complete, and returns whether it is.
-  [[nodiscard]] bool try_complete();
+  enum class Step : uint8_t {
+    kWait,
+    kSendClaim,  // ReplicaState::own_holder has a new generation.
+    kJoined,     // ReplicaState::is_joined is set; call log_completion.
+    kRestart,    // The copied data is unusable, so the replica must be removed first.
+  };
+  [[nodiscard]] Step advance_join();
 
-  [[nodiscard]] const Holder& get_claim() const { return claim_; }
+  void log_completion(Task on_durable);
 
  private:
   struct Report {
-    NodeId node_id;
     proto::Status status;
+    Holder sender;
     Holders holders;
   };
 
-  [[nodiscard]] std::optional<Holders> find_founders() const;
-  [[nodiscard]] bool advance_claim();
+  [[nodiscard]] bool try_founding();
+  [[nodiscard]] bool is_precopy_running();
+  [[nodiscard]] Step advance_claim();
+  [[nodiscard]] bool try_handover();
+  [[nodiscard]] bool try_rebuild();
+  [[nodiscard]] bool catch_up_to(const Vector& target);
+  [[nodiscard]] bool is_source(RegionIndex region) const;
+  [[nodiscard]] bool has_fenced(RegionIndex region) const;
+  [[nodiscard]] bool is_outgoing_responsive() const;
+  [[nodiscard]] bool is_latest_holder(const Holder& outgoing) const;
 
   ReplicaState& state_;
+  Origin& origin_;
   HostContext& context_;
+  const RegionIndex own_region_;
+  // By region; the own region's report is the outgoing replica's.
   std::array<std::optional<Report>, kReplicaCount> reports_;
-  Holder claim_;
-  std::optional<Vector> target_;  // Set once both peers have fenced the previous holder.
+  MonotonicTime outgoing_contact_time_;
+  bool has_precopy_ = false;
+  MonotonicTime precopy_round_start_;
+  Vector precopy_target_{};
+  // The first reply of each source's snapshot that started after its fence.
+  std::array<std::optional<proto::SnapshotReply>, kReplicaCount> fenced_snapshots_;
+  std::optional<Vector> rebuild_target_;
+  bool is_handed_over_ = false;
 };
 
 }  // namespace tidemark::replication

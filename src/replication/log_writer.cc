@@ -14,7 +14,13 @@ void LogWriter::append_record(const Record& record, Completion on_durable) {
   if (open_batch_.completions.empty()) scheduler_.defer_task([this] { submit_batch(); });
   encode_value(open_batch_.data, record);
   open_batch_.completions.push_back(std::move(on_durable));
-  if (open_batch_.data.size() >= kMaxBatchBytes) submit_batch();
+  if (open_batch_.data.size() >= kMaxBatchBytes && !is_atomic_) submit_batch();
+}
+
+void LogWriter::append_atomically(absl::FunctionRef<void()> append_records) {
+  is_atomic_ = true;
+  append_records();
+  is_atomic_ = false;
 }
 
 void LogWriter::submit_batch() {

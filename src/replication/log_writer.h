@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <map>
 #include <vector>
@@ -70,6 +72,9 @@ class LogWriter {
     append_record({type, shard_id, body_buffer_}, std::move(on_durable));
   }
 
+  // The records that `append_records` appends survive a crash together or not at all.
+  void append_atomically(absl::FunctionRef<void()> append_records);
+
   // Calls `task` after the completion of the last appended record, which must not have run yet.
   void call_when_durable(Task task);
 
@@ -100,6 +105,7 @@ class LogWriter {
   Scheduler& scheduler_;
   Log& log_;
   Batch open_batch_;
+  bool is_atomic_ = false;
   std::deque<Batch> submitted_batches_;
   std::string body_buffer_;
   std::map<uint64_t, Witness> witnesses_;

@@ -73,11 +73,32 @@ void Origin::publish_closed_timestamp() {
 }
 
 void Origin::append_entry(PendingEntry pending, ClockMicros now_micros) {
-  pending.previous = pending_.empty() ? get_committed() : pending_.back().sequence;
+  pending.previous = std::max(get_committed(), pending_.empty() ? 0 : pending_.back().sequence);
   pending.sequence = pending.previous + 1;
   if (!std::exchange(has_appended_since_boot_, true)) {
     pending.sequence = std::max(pending.sequence, now_micros * kSequencesPerMicrosecond);
   }
+  log_entry(std::move(pending));
+}
+
+void Origin::export_pending(google::protobuf::RepeatedPtrField<std::string>& entries) const {
+  for (size_t index = 0; index < durable_count_; ++index) encode_value(*entries.Add(), make_entry(pending_[index]));
+}
+
+void Origin::inherit_entry(const Entry& entry) {
+  if (entry.sequence <= get_committed()) return;
+  closed_micros_ = std::max(closed_micros_, entry.closed_micros);
+  log_entry({entry.get_previous(), entry.sequence, entry.closed_micros, std::string(entry.mutation)});
+}
+
+void Origin::discard_pending() {
+  for (const PendingEntry& pending : pending_)
+    context_.pending_bytes -= pending.mutation.size() + kPendingOverheadBytes;
+  pending_ = {};
+  durable_count_ = 0;
+}
+
+void Origin::log_entry(PendingEntry pending) {
   context_.pending_bytes += pending.mutation.size() + kPendingOverheadBytes;
   context_.log_writer.append_record(RecordType::kEntry, state_.shard_id,
                                     make_entry(pending_.emplace_back(std::move(pending))),
@@ -90,7 +111,8 @@ void Origin::handle_durable_entry(LogPosition position) {
   state_.own_logged_sequence = pending.sequence;
   pending.send_time = context_.scheduler.get_time();
   for (const RegionIndex region : get_other_regions(context_.region)) send_entry(pending, region);
-  if (pending.needs_receipt) send_reply(pending, WriteState::kLogged, context_.read_clock().value_or(0));
+  if (pending.needs_receipt && state_.is_active())
+    send_reply(pending, WriteState::kLogged, context_.read_clock().value_or(0));
   schedule_resend_check(get_resend_timeout());
 }
 

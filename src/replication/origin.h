@@ -26,6 +26,13 @@ class Origin {
   void replay_entry(const Entry& entry);
   void commit_through(Sequence sequence) { commit_entries({.through = sequence}); }
 
+  // A handover: the outgoing replica's pending entries become pending entries of its successor.
+  void export_pending(google::protobuf::RepeatedPtrField<std::string>& entries) const;
+  void inherit_entry(const Entry& entry);
+
+  // Forgets the pending entries of a removed replica, once all are durable.
+  void discard_pending();
+
   [[nodiscard]] size_t get_pending_count() const { return pending_.size(); }
 
  private:
@@ -44,6 +51,7 @@ class Origin {
   [[nodiscard]] std::optional<WriteState> find_refusal(std::optional<ClockMicros> now_micros) const;
   [[nodiscard]] bool is_version_acceptable(ClockMicros version_micros, ClockMicros now_micros) const;
   void append_entry(PendingEntry pending, ClockMicros now_micros);
+  void log_entry(PendingEntry pending);
   void handle_durable_entry(LogPosition position);
   void commit_entries(const AcknowledgementMessage& acknowledgement);
   bool send_entry(const PendingEntry& pending, RegionIndex peer_region);

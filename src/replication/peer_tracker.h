@@ -1,9 +1,10 @@
 #pragma once
 
-#include <array>
+#include <map>
 #include <optional>
 
 #include "replication/join.h"
+#include "replication/origin.h"
 #include "replication/replica_state.h"
 
 namespace tidemark::replication {
@@ -12,37 +13,40 @@ namespace tidemark::replication {
 // and detects that this disk is old or has been replaced.
 class PeerTracker {
  public:
-  explicit PeerTracker(ReplicaState& state) : state_(state), context_(state.context) {}
+  PeerTracker(ReplicaState& state, Origin& origin) : state_(state), origin_(origin), context_(state.context) {}
 
   // Leaves ReplicaPhase::kRecovering.
   void start_tracking();
 
   void handle_status(NodeId sender_id, const proto::Status& status);
+  void handle_snapshot(RegionIndex source, const proto::SnapshotReply& first_reply);
   void broadcast_status();
 
   // Advances the phase if its conditions are met.
   void advance_phase();
 
-  // Called when entries can newly be sent to the replica of that region.
-  Callback<RegionIndex> on_peer_ready;
+  // Called when the replica must be removed before it can join.
+  Task on_join_restart;
 
  private:
-  // The sender of the last status from a region, which need not be the holder.
+  // What a node's last status said of it. The node need not be a holder.
   struct Contact {
     uint64_t disk_id = 0;
     uint32_t boot_id = 0;
   };
 
-  [[nodiscard]] bool check_own_disk(const proto::Status& status, const Holders& reported);
-  void adopt_holders(NodeId sender_id, const proto::Status& status, const Holders& reported);
+  [[nodiscard]] bool check_own_disk(const proto::Status& status);
+  void adopt_holders(NodeId sender_id, const proto::Status& status);
   void update_peer(NodeId sender_id, const proto::Status& status);
+  void advance_join();
   void start_verifying();
-  void send_status(NodeId recipient_id, RegionIndex region);
+  void send_status(NodeId recipient_id);
 
   ReplicaState& state_;
+  Origin& origin_;
   HostContext& context_;
-  std::optional<Join> join_;
-  std::array<Contact, kReplicaCount> contacts_;
+  std::unique_ptr<Join> join_;
+  std::map<NodeId, Contact> contacts_;
   MonotonicTime witness_deadline_;
 };
 

@@ -29,11 +29,11 @@ void ReadCoordinator::start_read(ShardId shard_id, ReadLevel level, std::string 
 }
 
 void ReadCoordinator::try_replicas(RequestId id, Read& read, size_t max_count) {
-  const EntryShard& shard = shards_[to_underlying(read.shard_id)];
+  EntryShard& shard = shards_[to_underlying(read.shard_id)];
   Duration round_trip{};
   const auto try_replica = [&](RegionIndex region) {
     if (max_count == 0 || std::exchange(read.is_tried[region], true)) return;
-    read.is_open[region] = send_request(id, read, shard.placement[region]);
+    read.is_open[region] = send_request(id, read, shard.select_route(context_, region));
     if (!read.is_open[region]) return;
     --max_count;
     round_trip = std::max(round_trip, shard.get_round_trip(context_, region));
@@ -80,16 +80,17 @@ void ReadCoordinator::handle_timer(RequestId id, Read& read) {
   // A probed replica may hold a pending entry that it cannot commit. With the third vector, any two suffice.
   for (RegionIndex region = 0; region < kReplicaCount && read.probe_demand != 0; ++region) {
     if (read.logged[region]) continue;
-    context_.send_message(shards_[to_underlying(read.shard_id)].placement[region], read.shard_id,
+    context_.send_message(shards_[to_underlying(read.shard_id)].select_route(context_, region), read.shard_id,
                           MessageType::kProbeRequest, ProbeRequestMessage{id});
   }
   if (std::count(read.is_tried.begin(), read.is_tried.end(), false) == 0) read.is_tried = {};
   try_replicas(id, read, 1);
 }
 
-void ReadCoordinator::handle_probe_reply(const ProbeReplyMessage& reply) {
+void ReadCoordinator::handle_probe_reply(NodeId sender_id, const ProbeReplyMessage& reply) {
   Read* read = reads_.find_request(reply.request_id);
   if (read == nullptr || reply.region >= kReplicaCount || read->probe_demand == 0 || read->logged[reply.region]) return;
+  if (reply.is_refused) shards_[to_underlying(read->shard_id)].avoid_node(sender_id);
   if (reply.is_refused && !read->is_probing()) return;
   if (!reply.is_refused) read->logged[reply.region] = reply.logged;
   if (read->is_probing()) {
@@ -103,11 +104,12 @@ void ReadCoordinator::handle_probe_reply(const ProbeReplyMessage& reply) {
   try_replicas(reply.request_id, *read, 1);
 }
 
-void ReadCoordinator::handle_read_reply(const ReadReplyMessage& reply) {
+void ReadCoordinator::handle_read_reply(NodeId sender_id, const ReadReplyMessage& reply) {
   Read* read = reads_.find_request(reply.request_id);
   if (read == nullptr || reply.region >= kReplicaCount || read->is_probing()) return;
   if (reply.outcome == Outcome::kFenced) return finish_read(reply.request_id, *read, {Outcome::kFenced});
   if (reply.outcome != Outcome::kSuccess) {
+    shards_[to_underlying(read->shard_id)].avoid_node(sender_id);
     read->is_open[reply.region] = false;
     return try_replicas(reply.request_id, *read, 1);
   }

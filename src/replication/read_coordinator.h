@@ -16,8 +16,8 @@ class ReadCoordinator {
   ReadCoordinator(HostContext& context, EntryShards& shards);
 
   void start_read(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done);
-  void handle_probe_reply(const ProbeReplyMessage& reply);
-  void handle_read_reply(const ReadReplyMessage& reply);
+  void handle_probe_reply(NodeId sender_id, const ProbeReplyMessage& reply);
+  void handle_read_reply(NodeId sender_id, const ReadReplyMessage& reply);
 
  private:
   struct Read {

@@ -36,7 +36,9 @@ void ReadServer::serve_waiting_reads() {
   if (waiting_reads_.empty()) return;
   const MonotonicTime now = context_.scheduler.get_time();
   std::erase_if(waiting_reads_, [&](const WaitingRead& waiting) {
-    if (is_ready(waiting.read)) {
+    if (!state_.is_active()) {
+      send_reply(waiting.sender_id, waiting.read.request_id, Outcome::kUnavailable);
+    } else if (is_ready(waiting.read)) {
       serve_read(waiting.sender_id, waiting.read.request_id, waiting.request);
     } else if (now < waiting.deadline) {
       return false;
@@ -57,6 +59,7 @@ bool ReadServer::is_ready(const ReadRequestMessage& read) const {
 void ReadServer::serve_read(NodeId sender_id, RequestId request_id, std::string_view request) {
   if (request.empty()) return send_reply(sender_id, request_id, Outcome::kSuccess);
   context_.store.read_rows(state_.shard_id, request, [this, sender_id, request_id](absl::StatusOr<std::string> rows) {
+    if (state_.is_removing) return send_reply(sender_id, request_id, Outcome::kUnavailable);
     if (rows.ok()) return send_reply(sender_id, request_id, Outcome::kSuccess, *rows);
     if (absl::IsFailedPrecondition(rows.status())) return send_reply(sender_id, request_id, Outcome::kFenced);
     if (absl::IsDataLoss(rows.status())) return context_.stop_for_lost_disk(rows.status().ToString());

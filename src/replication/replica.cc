@@ -6,25 +6,87 @@
 
 namespace tidemark::replication {
 
-Replica::Replica(HostContext& context, ShardId shard_id, const Placement& placement,
-                 std::function<void()> request_transfers)
-    : state_(context, shard_id, placement), context_(context), request_transfers_(std::move(request_transfers)) {
+namespace {
+
+constexpr Duration kRemovalPollInterval = std::chrono::milliseconds(100);
+
+}  // namespace
+
+Replica::Replica(HostContext& context, ShardId shard_id, const ShardAssignment& assignment,
+                 std::function<void()> request_transfers, Callback<std::string> on_removed)
+    : state_(context, shard_id, assignment),
+      context_(context),
+      request_transfers_(std::move(request_transfers)),
+      on_removed_(std::move(on_removed)) {
   context.replicas[to_underlying(shard_id)] = &state_;
   state_.on_progress = [this] { handle_progress(); };
-  peer_tracker_.on_peer_ready = [this](RegionIndex region) { origin_.resend_pending(region); };
+  peer_tracker_.on_join_restart = [this] { start_removal(); };
   snapshot_receiver_.on_capacity = request_transfers_;
+  snapshot_receiver_.on_complete = [this](RegionIndex source, const proto::SnapshotReply& first_reply) {
+    peer_tracker_.handle_snapshot(source, first_reply);
+    handle_progress();
+  };
 }
 
-bool Replica::load_checkpoint() {
-  proto::ShardState checkpoint;
-  if (!checkpoint.ParseFromString(context_.store.get_checkpoint(state_.shard_id))) return false;
-  state_.merge_state(checkpoint);
+bool Replica::load_checkpoint(const std::string& checkpoint) {
+  proto::ShardState state;
+  if (!state.ParseFromString(checkpoint)) return false;
+  state_.merge_state(state);
   state_.flushed_applied = state_.get_applied();
   state_.has_new_mutations = true;
   return true;
 }
 
+void Replica::finish_recovery() {
+  is_recovered_ = true;
+  if (state_.is_removing) return start_removal();
+  if (state_.exists()) peer_tracker_.start_tracking();
+  follow_assignment();
+}
+
+void Replica::follow_assignment() {
+  if (!is_recovered_ || state_.is_removing) return;
+  const ShardAssignment& assignment = state_.assignment;
+  const RegionIndex region = context_.region;
+  const bool is_assignee = assignment.get_assignee(region) == context_.node_id;
+  if (!state_.exists()) {
+    if (!is_assignee) return;
+    state_.own_holder = {0, context_.node_id, context_.log.get_disk_id(), assignment.move_counts[region]};
+    state_.log_state([] {});
+    return peer_tracker_.start_tracking();
+  }
+  if (state_.own_holder.move_count >= assignment.move_counts[region]) return;
+  // A joined replica may hold one of the two copies of a write until its successor is active.
+  if (!state_.is_joined || (is_assignee ? state_.is_superseded() : !assignment.is_moving(region))) start_removal();
+}
+
+void Replica::start_removal() {
+  state_.is_removing = true;
+  state_.phase = ReplicaPhase::kRemoving;
+  state_.is_catch_up_allowed = false;
+  state_.needs_snapshot = {};
+  read_server_.serve_waiting_reads();
+  state_.log_state([this] { delete_data(); });
+}
+
+void Replica::delete_data() {
+  snapshot_receiver_.check_timeouts();
+  if (!snapshot_receiver_.is_idle()) {
+    return context_.scheduler.schedule_task(kRemovalPollInterval, [this] { delete_data(); });
+  }
+  origin_.discard_pending();
+  proto::ShardState checkpoint;
+  checkpoint.set_start_position(context_.log.get_end_position());
+  context_.store.clear_shard(state_.shard_id);
+  context_.store.put_checkpoint(state_.shard_id, checkpoint.SerializeAsString());
+  context_.store.wait_for_flush(FlushUrgency::kImmediate,
+                                [this, checkpoint] { on_removed_(checkpoint.SerializeAsString()); });
+}
+
+bool Replica::is_running() const { return is_recovered_ && state_.exists() && !state_.is_removing; }
+
 bool Replica::replay_record(const Record& record, LogPosition position) {
+  if (position < state_.start_position) return true;
   if (Entry entry; record.type == RecordType::kEntry && decode_body(record.body, entry) && entry.is_valid()) {
     state_.index_entry(entry, position);
     // Before it joins, a replica logs only committed entries of its region's stream, which a previous holder wrote.
@@ -67,14 +129,14 @@ void Replica::handle_message(NodeId sender_id, MessageType type, std::string_vie
     case MessageType::kCallRequest:
       return decode_and_handle<CallRequestMessage>(body, [&](auto& call) { handle_call(sender_id, call); });
     case MessageType::kStatus:
-      if (state_.phase == ReplicaPhase::kRecovering) return;
+      if (!is_running()) return;
       return decode_and_handle<proto::Status>(body, [&](auto& status) {
         peer_tracker_.handle_status(sender_id, status);
         handle_progress();
       });
     case MessageType::kSnapshotRequest:
       return decode_and_handle<proto::SnapshotRequest>(
-          body, [&](auto& request) { serve_snapshot(state_, sender_id, request); });
+          body, [&](auto& request) { serve_snapshot(state_, origin_, sender_id, request); });
     case MessageType::kSnapshotReply:
       return decode_and_handle<proto::SnapshotReply>(
           body, [&](auto& reply) { snapshot_receiver_.handle_reply(std::move(reply)); });
@@ -84,9 +146,10 @@ void Replica::handle_message(NodeId sender_id, MessageType type, std::string_vie
 }
 
 void Replica::handle_progress() {
-  if (state_.phase == ReplicaPhase::kRecovering) return;
+  if (!is_running()) return;
   read_server_.serve_waiting_reads();
   peer_tracker_.advance_phase();
+  if (!is_running()) return;
   const bool is_behind = state_.is_behind(0) || state_.is_behind(1) || state_.is_behind(2);
   if (!is_behind) {
     state_.lag_start.reset();
@@ -97,20 +160,23 @@ void Replica::handle_progress() {
 }
 
 void Replica::handle_tick() {
+  follow_assignment();
+  if (!is_running()) return;
   raise_vector(state_.overdue, reported_at_last_tick_);
   for (const Peer& peer : state_.peers) raise_vector(reported_at_last_tick_, peer.applied);
   snapshot_receiver_.check_timeouts();
   origin_.publish_closed_timestamp();
-  handle_progress();
   peer_tracker_.broadcast_status();
+  handle_progress();
 }
 
 void Replica::handle_call(NodeId sender_id, const CallRequestMessage& call) {
   const auto send_reply = [this, sender_id, request_id = call.request_id, epoch = state_.get_epoch()](
                               bool is_refused, std::string_view payload) {
     // A new holder may have taken its snapshot before the service's write, so a reply never spans an epoch change.
-    context_.send_message(sender_id, state_.shard_id, MessageType::kCallReply,
-                          CallReplyMessage{request_id, is_refused || epoch != state_.get_epoch(), epoch, payload});
+    context_.send_message(
+        sender_id, state_.shard_id, MessageType::kCallReply,
+        CallReplyMessage{request_id, is_refused || !state_.is_active() || epoch != state_.get_epoch(), epoch, payload});
   };
   const size_t service_index = to_underlying(call.service_id);
   if (!state_.is_active() || service_index >= kServiceCount || context_.services[service_index] == nullptr) {
@@ -121,6 +187,7 @@ void Replica::handle_call(NodeId sender_id, const CallRequestMessage& call) {
 }
 
 void Replica::write_local(std::string mutation, Task on_done) {
+  if (state_.is_removing) return;
   context_.log_writer.append_record(
       RecordType::kLocal, state_.shard_id, LocalRecord{mutation},
       [this, on_done = std::move(on_done)](LogPosition position, std::string_view body) mutable {
@@ -140,14 +207,18 @@ void Replica::read_local(std::string_view request, Callback<absl::StatusOr<std::
   context_.store.read_rows(state_.shard_id, request, std::move(on_done));
 }
 
-ReplicaStatus Replica::get_status() const {
-  return {.shard_id = state_.shard_id,
-          .phase = state_.phase,
-          .applied = state_.get_applied(),
-          .pending_entry_count = origin_.get_pending_count(),
-          .lag = state_.lag_start ? context_.scheduler.get_time() - *state_.lag_start : Duration{},
-          .is_receiving_snapshot = state_.is_snapshot_needed(),
-          .purge_horizon = state_.get_purge_horizon()};
+std::optional<ReplicaStatus> Replica::get_status() const {
+  if (!state_.exists() && state_.assignment.get_assignee(context_.region) != context_.node_id) return std::nullopt;
+  return ReplicaStatus{
+      .shard_id = state_.shard_id,
+      .phase = state_.is_superseded() && !state_.is_removing ? ReplicaPhase::kSuperseded : state_.phase,
+      .move_count = state_.own_holder.move_count,
+      .snapshot_bytes = snapshot_receiver_.get_received_bytes(),
+      .applied = state_.get_applied(),
+      .pending_entry_count = origin_.get_pending_count(),
+      .lag = state_.lag_start ? context_.scheduler.get_time() - *state_.lag_start : Duration{},
+      .is_receiving_snapshot = state_.is_snapshot_needed(),
+      .purge_horizon = state_.get_purge_horizon()};
 }
 
 }  // namespace tidemark::replication

@@ -11,16 +11,22 @@
 
 namespace tidemark::replication {
 
-// This node's replica of one shard: connects its parts and replays its log records.
+// This node's replica of one shard: connects its parts, replays its log records, and creates and removes it. While the
+// node has no replica of the shard, the object refuses all requests.
 class Replica final : public LocalReplica {
  public:
-  // `request_transfers` is called when the replica may need catch-up or a snapshot, or has finished one.
-  Replica(HostContext& context, ShardId shard_id, const Placement& placement, std::function<void()> request_transfers);
+  // `request_transfers` is called when the replica may need catch-up or a snapshot. `on_removed` is called with the new
+  // checkpoint when the data is deleted; the object then stays inert, and a new one takes over.
+  Replica(HostContext& context, ShardId shard_id, const ShardAssignment& assignment,
+          std::function<void()> request_transfers, Callback<std::string> on_removed);
 
   // Recovery calls these in this order. The first two return false for malformed input.
-  [[nodiscard]] bool load_checkpoint();
+  [[nodiscard]] bool load_checkpoint(const std::string& checkpoint);
   [[nodiscard]] bool replay_record(const Record& record, LogPosition position);
-  void finish_recovery() { peer_tracker_.start_tracking(); }
+  void finish_recovery();
+
+  // Creates or removes the replica if the assignment requires it.
+  void follow_assignment();
 
   void handle_message(NodeId sender_id, MessageType type, std::string_view body);
 
@@ -29,7 +35,8 @@ class Replica final : public LocalReplica {
 
   void start_snapshots() { snapshot_receiver_.start_transfers(); }
 
-  [[nodiscard]] ReplicaStatus get_status() const;
+  // Returns nullopt if the node has no replica of the shard.
+  [[nodiscard]] std::optional<ReplicaStatus> get_status() const;
 
   [[nodiscard]] ShardId get_shard_id() const override { return state_.shard_id; }
   void write_local(std::string mutation, Task on_done) override;
@@ -38,6 +45,9 @@ class Replica final : public LocalReplica {
  private:
   void handle_call(NodeId sender_id, const CallRequestMessage& call);
   void handle_progress();
+  void start_removal();
+  void delete_data();
+  [[nodiscard]] bool is_running() const;
   void apply_local_record(const LocalRecord& record);
 
   ReplicaState state_;
@@ -46,8 +56,10 @@ class Replica final : public LocalReplica {
   std::array<Follower, kReplicaCount> followers_{{{state_, 0}, {state_, 1}, {state_, 2}}};  // By origin region.
   ReadServer read_server_{state_};
   SnapshotReceiver snapshot_receiver_{state_};
-  PeerTracker peer_tracker_{state_};
+  PeerTracker peer_tracker_{state_, origin_};
   std::function<void()> request_transfers_;
+  Callback<std::string> on_removed_;
+  bool is_recovered_ = false;
   Vector reported_at_last_tick_{};
 };
 

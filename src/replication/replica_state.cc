@@ -5,26 +5,9 @@
 namespace tidemark::replication {
 namespace {
 
-constexpr int kEpochBitsPerRegion = 21;
+constexpr uint64_t kEpochMultiplier = (uint64_t{1} << 21) + 1;
 
 }  // namespace
-
-Holders make_holders(const google::protobuf::RepeatedPtrField<proto::Holder>& repeated) {
-  Holders holders{};
-  for (int index = 0; index < std::min<int>(repeated.size(), kReplicaCount); ++index) {
-    holders[index] = {repeated[index].generation(), NodeId{repeated[index].node_id()}, repeated[index].disk_id()};
-  }
-  return holders;
-}
-
-void store_holders(const Holders& holders, google::protobuf::RepeatedPtrField<proto::Holder>* repeated) {
-  for (const Holder& holder : holders) {
-    proto::Holder& element = *repeated->Add();
-    element.set_generation(holder.generation);
-    element.set_node_id(to_underlying(holder.node_id));
-    element.set_disk_id(holder.disk_id);
-  }
-}
 
 ApplyResult ReplicaState::apply_entry(const Entry& entry) {
   Stream& stream = streams[entry.stream];
@@ -85,7 +68,10 @@ void ReplicaState::merge_state(const proto::ShardState& state) {
     stream.closed_micros = std::max(stream.closed_micros, closed_micros[region]);
     handle_progress(stream);
   }
+  if (const Holder holder = make_holder(state.own_holder()); holder.supersedes(own_holder)) own_holder = holder;
   is_joined |= state.is_joined();
+  is_removing |= state.is_removing();
+  start_position = std::max(start_position, state.start_position());
   raise_vector(fork_counts, make_vector(state.fork_counts()));
   for (const proto::Witness& witness : state.witnesses()) {
     context.log_writer.record_witness(witness.disk_id(), {witness.boot_id(), witness.position()});
@@ -95,7 +81,10 @@ void ReplicaState::merge_state(const proto::ShardState& state) {
 proto::ShardState ReplicaState::capture_state() const {
   proto::ShardState state;
   store_holders(holders, state.mutable_holders());
+  store_holder(own_holder, *state.mutable_own_holder());
   state.set_is_joined(is_joined);
+  state.set_is_removing(is_removing);
+  state.set_start_position(start_position);
   store_vector(get_applied(), state.mutable_applied());
   store_vector(get_visible(), state.mutable_visible());
   store_vector(fork_counts, state.mutable_fork_counts());
@@ -117,9 +106,9 @@ void ReplicaState::log_state(Task on_durable) {
 }
 
 bool ReplicaState::accept_header(const PeerHeader& header) {
-  if (!is_active() || header.region >= kReplicaCount || !peers[header.region].is_verified ||
-      header.sender_generation != holders[header.region].generation ||
-      header.recipient_generation != holders[context.region].generation) {
+  if (!is_verified() || header.region >= kReplicaCount || header.region == context.region ||
+      !peers[header.region].is_verified || header.sender_generation != holders[header.region].generation ||
+      header.recipient_generation != own_holder.generation) {
     return false;
   }
   context.log_writer.record_witness(holders[header.region].disk_id, header.mark);
@@ -128,7 +117,7 @@ bool ReplicaState::accept_header(const PeerHeader& header) {
 
 PeerHeader ReplicaState::make_header(RegionIndex recipient) const {
   return {context.region,
-          holders[context.region].generation,
+          own_holder.generation,
           holders[recipient].generation,
           {context.log.get_boot_id(), context.log.get_end_position()}};
 }
@@ -163,7 +152,7 @@ ClockMicros ReplicaState::get_purge_horizon() const {
 
 uint64_t ReplicaState::get_epoch() const {
   uint64_t epoch = 0;
-  for (const Holder& holder : holders) epoch = (epoch << kEpochBitsPerRegion) + holder.generation;
+  for (const Holder& holder : holders) epoch = epoch * kEpochMultiplier + holder.generation;
   return epoch;
 }
 

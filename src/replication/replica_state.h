@@ -4,28 +4,13 @@
 #include <optional>
 
 #include "replication/control.pb.h"
+#include "replication/holder.h"
 #include "replication/host_context.h"
 #include "replication/log_index.h"
 #include "replication/sequence_set.h"
 #include "replication/shard_host.h"
 
 namespace tidemark::replication {
-
-// The disk that holds one region's replica. Generation 0 founded the shard; each rebuild or move takes a higher one.
-struct Holder {
-  uint64_t generation = 0;
-  NodeId node_id{};
-  uint64_t disk_id = 0;  // Zero if unknown.
-  bool operator==(const Holder&) const = default;
-
-  [[nodiscard]] bool supersedes(const Holder& other) const {
-    return disk_id != 0 && (other.disk_id == 0 || generation > other.generation);
-  }
-};
-using Holders = std::array<Holder, kReplicaCount>;
-
-Holders make_holders(const google::protobuf::RepeatedPtrField<proto::Holder>& repeated);
-void store_holders(const Holders& holders, google::protobuf::RepeatedPtrField<proto::Holder>* repeated);
 
 // What this replica holds of one stream.
 struct Stream {
@@ -50,8 +35,8 @@ struct Peer {
 
 // The state that the parts of one replica share, and the only path from entries into the store.
 struct ReplicaState {
-  ReplicaState(HostContext& context, ShardId shard_id, const Placement& placement)
-      : context(context), shard_id(shard_id), placement(placement) {}
+  ReplicaState(HostContext& context, ShardId shard_id, const ShardAssignment& assignment)
+      : context(context), shard_id(shard_id), assignment(assignment) {}
 
   // Applies a durable, committed entry unless it is applied already. Returns whether its store is fenced.
   ApplyResult apply_entry(const Entry& entry);
@@ -66,7 +51,7 @@ struct ReplicaState {
   // Logs the current state, then calls `on_durable`.
   void log_state(Task on_durable);
 
-  // Checks that the sender and recipient are the current holders, and records the sender's mark.
+  // Checks that the sender is the current holder and addresses this replica, and records the sender's mark.
   [[nodiscard]] bool accept_header(const PeerHeader& header);
   [[nodiscard]] PeerHeader make_header(RegionIndex recipient) const;
 
@@ -84,16 +69,29 @@ struct ReplicaState {
   // All three replicas have flushed every entry with a version up to this one.
   [[nodiscard]] ClockMicros get_purge_horizon() const;
   [[nodiscard]] bool is_snapshot_needed() const { return needs_snapshot[0] || needs_snapshot[1] || needs_snapshot[2]; }
-  [[nodiscard]] bool is_active() const { return phase == ReplicaPhase::kActive; }
+  [[nodiscard]] bool exists() const { return own_holder.disk_id != 0; }
+  // The cluster record moves this replica to another node.
+  [[nodiscard]] bool is_outgoing() const {
+    return assignment.is_moving(context.region) && own_holder.move_count < assignment.move_counts[context.region];
+  }
+  [[nodiscard]] bool is_superseded() const { return is_joined && holders[context.region] != own_holder; }
+  // The disk is confirmed to be current.
+  [[nodiscard]] bool is_verified() const { return phase == ReplicaPhase::kActive; }
+  // The replica votes and answers.
+  [[nodiscard]] bool is_active() const { return is_verified() && !is_superseded(); }
 
   HostContext& context;
   const ShardId shard_id;
-  Placement placement;
+  const ShardAssignment& assignment;
   ReplicaPhase phase = ReplicaPhase::kRecovering;
 
   // Durable.
+  Holder own_holder;
+  // Before the replica has joined, its own region's element is the outgoing replica that it copies, if any.
   Holders holders{};
   bool is_joined = false;
+  bool is_removing = false;
+  LogPosition start_position = 0;
   std::array<Stream, kReplicaCount> streams;
   Vector fork_counts{};
 
@@ -108,6 +106,7 @@ struct ReplicaState {
   Vector overdue{};
   bool is_catch_up_allowed = false;
   std::array<bool, kReplicaCount> needs_snapshot{};  // By source region.
+  bool needs_only_local_records = false;             // Of the outgoing replica, whose other data was copied before.
   bool needs_checkpoint = false;
   bool has_new_mutations = false;
 

@@ -82,8 +82,9 @@ class LocalReplica {
 
   [[nodiscard]] virtual ShardId get_shard_id() const = 0;
 
-  // Logs `mutation` on this replica only, applies it, then calls `on_done`. Snapshots include it, so a rebuilt replica
-  // holds the merge of both other replicas' local records, and an intact one may receive them too.
+  // Logs `mutation` on this replica only, applies it, then calls `on_done`, unless the replica is being removed.
+  // Snapshots include it, so a rebuilt replica holds the merge of both other replicas' local records, and an intact one
+  // may receive them too.
   virtual void write_local(std::string mutation, Task on_done) = 0;
 
   // Reads this replica's store, without a read floor.

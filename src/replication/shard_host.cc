@@ -19,14 +19,19 @@ constexpr Duration kTransferPlanningDelay = std::chrono::milliseconds(5);
 
 class LoopShardHost final : public ShardHost {
  public:
-  LoopShardHost(Environment environment, const std::map<ShardId, Placement>& placements)
+  LoopShardHost(Environment environment, const std::map<ShardId, ShardAssignment>& assignments)
       : context_(std::move(environment)) {
-    for (const auto& [shard_id, placement] : placements) {
-      entry_shards_[to_underlying(shard_id)].placement = placement;
-      if (placement[context_.region] != context_.node_id) continue;
-      replicas_[to_underlying(shard_id)] =
-          std::make_unique<Replica>(context_, shard_id, placement, [this] { schedule_transfer_planning(); });
+    for (const auto& [shard_id, assignment] : assignments) {
+      create_replica(shard_id);
+      update_assignment(shard_id, assignment);
     }
+  }
+
+  void update_assignment(ShardId shard_id, const ShardAssignment& assignment) override {
+    EntryShard& shard = entry_shards_[to_underlying(shard_id)];
+    if (std::exchange(shard.assignment, assignment) == assignment) return;
+    shard.routes = assignment.placement;
+    replicas_[to_underlying(shard_id)]->follow_assignment();
   }
 
   void write_mutation(ShardId shard_id, WriteRequest request, Callback<WriteResult> on_done) override {
@@ -47,7 +52,7 @@ class LoopShardHost final : public ShardHost {
 
   void start_recovery(Task on_recovered) override {
     for (const auto& replica : replicas_) {
-      if (replica && !replica->load_checkpoint()) {
+      if (replica && !replica->load_checkpoint(context_.store.get_checkpoint(replica->get_shard_id()))) {
         return context_.stop_for_lost_disk(
             fmt::format("the checkpoint of shard {} is malformed", to_underlying(replica->get_shard_id())));
       }
@@ -61,15 +66,17 @@ class LoopShardHost final : public ShardHost {
     const std::string_view body = message.substr(1);
     switch (type) {
       case MessageType::kWriteReply:
-        return decode_and_handle<WriteReplyMessage>(body, [&](auto& reply) { write_coordinator_.handle_reply(reply); });
+        return decode_and_handle<WriteReplyMessage>(
+            body, [&](auto& reply) { write_coordinator_.handle_reply(sender_id, reply); });
       case MessageType::kReadReply:
-        return decode_and_handle<ReadReplyMessage>(body,
-                                                   [&](auto& reply) { read_coordinator_.handle_read_reply(reply); });
+        return decode_and_handle<ReadReplyMessage>(
+            body, [&](auto& reply) { read_coordinator_.handle_read_reply(sender_id, reply); });
       case MessageType::kProbeReply:
-        return decode_and_handle<ProbeReplyMessage>(body,
-                                                    [&](auto& reply) { read_coordinator_.handle_probe_reply(reply); });
+        return decode_and_handle<ProbeReplyMessage>(
+            body, [&](auto& reply) { read_coordinator_.handle_probe_reply(sender_id, reply); });
       case MessageType::kCallReply:
-        return decode_and_handle<CallReplyMessage>(body, [&](auto& reply) { call_coordinator_.handle_reply(reply); });
+        return decode_and_handle<CallReplyMessage>(
+            body, [&](auto& reply) { call_coordinator_.handle_reply(sender_id, shard_id, reply); });
       case MessageType::kCatchUpRequest:
         return decode_and_handle<proto::CatchUpRequest>(body, [&](auto& request) {
           if (is_recovered_) serve_catch_up(context_, sender_id, shard_id, request);
@@ -87,12 +94,25 @@ class LoopShardHost final : public ShardHost {
   [[nodiscard]] std::vector<ReplicaStatus> get_replica_statuses() const override {
     std::vector<ReplicaStatus> statuses;
     for (const auto& replica : replicas_) {
-      if (replica) statuses.push_back(replica->get_status());
+      if (const auto status = replica ? replica->get_status() : std::nullopt) statuses.push_back(*status);
     }
     return statuses;
   }
 
  private:
+  Replica& create_replica(ShardId shard_id) {
+    const size_t index = to_underlying(shard_id);
+    replicas_[index] = std::make_unique<Replica>(
+        context_, shard_id, entry_shards_[index].assignment, [this] { schedule_transfer_planning(); },
+        [this, shard_id](const std::string& checkpoint) {
+          removed_replicas_.push_back(std::move(replicas_[to_underlying(shard_id)]));
+          Replica& replica = create_replica(shard_id);
+          TIDEMARK_CHECK(replica.load_checkpoint(checkpoint), "malformed checkpoint of {} bytes", checkpoint.size());
+          replica.finish_recovery();
+        });
+    return *replicas_[index];
+  }
+
   void replay_log(LogPosition position, Task on_recovered) {
     context_.log.read_batches(
         position, context_.options.transfer_chunk_bytes,
@@ -167,6 +187,7 @@ class LoopShardHost final : public ShardHost {
   CatchUpClient catch_up_client_{context_, [this] { schedule_transfer_planning(); }};
   Checkpointer checkpointer_{context_};
   std::array<std::unique_ptr<Replica>, kShardCount> replicas_;
+  std::vector<std::unique_ptr<Replica>> removed_replicas_;  // Timers and disk callbacks may still refer to them.
   bool is_recovered_ = false;
   bool is_transfer_planning_scheduled_ = false;
 };
@@ -174,8 +195,8 @@ class LoopShardHost final : public ShardHost {
 }  // namespace
 
 std::unique_ptr<ShardHost> ShardHost::create_host(Environment environment,
-                                                  const std::map<ShardId, Placement>& placements) {
-  return std::make_unique<LoopShardHost>(std::move(environment), placements);
+                                                  const std::map<ShardId, ShardAssignment>& assignments) {
+  return std::make_unique<LoopShardHost>(std::move(environment), assignments);
 }
 
 }  // namespace tidemark::replication

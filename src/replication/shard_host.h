@@ -15,11 +15,15 @@ enum class ReplicaPhase : uint8_t {
   kJoining,     // The disk is new: founding the shard, or rebuilding from both peers.
   kVerifying,   // Waiting for the peers to confirm that the disk is current.
   kActive,      // Votes and answers.
+  kSuperseded,  // Another node has taken over; the data is kept until the move has finished.
+  kRemoving,    // Deleting the data.
 };
 
 struct ReplicaStatus {
   ShardId shard_id{};
   ReplicaPhase phase{};
+  uint32_t move_count = 0;      // Of the assignment under which this replica was created.
+  uint64_t snapshot_bytes = 0;  // Received during this boot.
   // Per stream: the sequence up to which every entry is applied. Equal on all replicas once they have converged.
   std::array<uint64_t, kReplicaCount> applied{};
   size_t pending_entry_count = 0;
@@ -34,9 +38,9 @@ struct ReplicaStatus {
 // the scheduler's last task. As a ShardClient it accepts only its own shards.
 class ShardHost : public ShardClient {
  public:
-  // `placements` has one element for each shard that this loop owns.
+  // `assignments` has one element for each shard that this loop owns.
   static std::unique_ptr<ShardHost> create_host(Environment environment,
-                                                const std::map<ShardId, Placement>& placements);
+                                                const std::map<ShardId, ShardAssignment>& assignments);
 
   // Call before start_recovery. `service` must outlive the host.
   virtual void register_service(ServiceId service_id, ShardService& service) = 0;
@@ -46,6 +50,9 @@ class ShardHost : public ShardClient {
 
   // Handles a Protocol::kReplication message for one of this loop's shards. Ignores a malformed message.
   virtual void handle_message(NodeId sender_id, ShardId shard_id, std::string_view message) = 0;
+
+  // Applies a durable change of the cluster record: starts, hands over or removes this node's replica as needed.
+  virtual void update_assignment(ShardId shard_id, const ShardAssignment& assignment) = 0;
 
   // While draining, the replicas refuse new writes as origins, so that entry nodes use other replicas.
   virtual void set_draining(bool is_draining) = 0;

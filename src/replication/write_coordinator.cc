@@ -32,7 +32,7 @@ void WriteCoordinator::start_write(ShardId shard_id, WriteRequest request, Callb
 
 // Hedging early pays only if the home replica is another node, and the other replicas are much further away.
 std::optional<Duration> WriteCoordinator::find_hedge_delay(const EntryShard& shard) {
-  if (shard.placement[context_.region] == context_.node_id) return std::nullopt;
+  if (shard.routes[context_.region] == context_.node_id) return std::nullopt;
   const Duration delay =
       std::max(context_.options.min_hedge_delay, kLatencyMultiplier * receipt_latency_.get_average());
   if (shard.get_round_trip(context_, shard.get_remote_regions(context_)[0]) < 2 * delay) return std::nullopt;
@@ -40,7 +40,7 @@ std::optional<Duration> WriteCoordinator::find_hedge_delay(const EntryShard& sha
 }
 
 bool WriteCoordinator::send_attempt(RequestId id, Write& write, RegionIndex region) {
-  const NodeId replica_id = shards_[to_underlying(write.shard_id)].placement[region];
+  const NodeId replica_id = shards_[to_underlying(write.shard_id)].select_route(context_, region);
   const bool is_local = replica_id == context_.node_id;
   write.is_tried[region] = true;
   if (write.attempt_count == kMaxAttemptCount || (is_local && write.is_local_attempt_open)) return false;
@@ -87,7 +87,7 @@ void WriteCoordinator::handle_timer(RequestId id, Write& write) {
   wait_for_replies(id, write);
 }
 
-void WriteCoordinator::handle_reply(const WriteReplyMessage& reply) {
+void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& reply) {
   Write* write = writes_.find_request(reply.request_id);
   if (write == nullptr || reply.region >= kReplicaCount || reply.attempt >= kMaxAttemptCount) return;
   write->replica_clock_micros = std::max(write->replica_clock_micros, reply.clock_micros);
@@ -103,6 +103,8 @@ void WriteCoordinator::handle_reply(const WriteReplyMessage& reply) {
     case WriteState::kLogged:
       return handle_receipt(reply.request_id, *write, reply);
     case WriteState::kUnavailable:
+      shards_[to_underlying(write->shard_id)].avoid_node(sender_id);
+      [[fallthrough]];
     case WriteState::kOverloaded:
       return handle_refusal(reply.request_id, *write, reply);
   }
@@ -129,7 +131,7 @@ void WriteCoordinator::handle_receipt(RequestId id, Write& write, const WriteRep
 void WriteCoordinator::handle_refusal(RequestId id, Write& write, const WriteReplyMessage& reply) {
   if (!write.on_done) return;
   write.open_attempts &= ~(uint64_t{1} << reply.attempt);
-  if (reply.region == context_.region) write.is_local_attempt_open = false;
+  write.is_local_attempt_open &= reply.region != context_.region;
   const bool is_overloaded = reply.state == WriteState::kOverloaded;
   write.is_overloaded |= is_overloaded;
   // Two origins double the work, so an overloaded replica is replaced by one.

@@ -16,7 +16,7 @@ class WriteCoordinator {
   WriteCoordinator(HostContext& context, EntryShards& shards);
 
   void start_write(ShardId shard_id, WriteRequest request, Callback<WriteResult> on_done);
-  void handle_reply(const WriteReplyMessage& reply);
+  void handle_reply(NodeId sender_id, const WriteReplyMessage& reply);
 
  private:
   struct Write {

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <tuple>
+
+#include "base/ids.h"
+#include "replication/control.pb.h"
+
+namespace tidemark::replication {
+
+// The disk that holds one region's replica of a shard. Generation 0 founded the shard; each rebuild or move takes a
+// higher one.
+struct Holder {
+  uint64_t generation = 0;
+  NodeId node_id{};
+  uint64_t disk_id = 0;  // Zero if the holder is unknown.
+  uint32_t move_count = 0;
+  // The replica id of the previous holder known to this replica. Not part of the holder's identity.
+  uint64_t predecessor_id = 0;
+
+  bool operator==(const Holder& other) const {
+    return generation == other.generation && get_replica_id() == other.get_replica_id();
+  }
+
+  // Identifies one copy of the shard, also across the claims that it makes and if a node holds the shard twice.
+  [[nodiscard]] uint64_t get_replica_id() const { return disk_id + move_count; }
+
+  [[nodiscard]] bool supersedes(const Holder& other) const {
+    return disk_id != 0 &&
+           (other.disk_id == 0 || std::tie(move_count, generation) > std::tie(other.move_count, other.generation));
+  }
+
+  // Becomes `successor` if that supersedes this holder, and returns whether it did.
+  bool adopt_successor(const Holder& successor) {
+    if (!successor.supersedes(*this)) return false;
+    const uint64_t previous_id = successor.get_replica_id() == get_replica_id() ? predecessor_id : get_replica_id();
+    *this = successor;
+    predecessor_id = previous_id;
+    return true;
+  }
+};
+
+using Holders = std::array<Holder, kReplicaCount>;
+
+inline Holder make_holder(const proto::Holder& holder) {
+  return {holder.generation(), NodeId{holder.node_id()}, holder.disk_id(), holder.move_count(),
+          holder.predecessor_id()};
+}
+
+inline void store_holder(const Holder& holder, proto::Holder& output) {
+  output.set_generation(holder.generation);
+  output.set_node_id(to_underlying(holder.node_id));
+  output.set_disk_id(holder.disk_id);
+  output.set_move_count(holder.move_count);
+  output.set_predecessor_id(holder.predecessor_id);
+}
+
+inline Holders make_holders(const google::protobuf::RepeatedPtrField<proto::Holder>& repeated) {
+  Holders holders{};
+  for (int index = 0; index < std::min<int>(repeated.size(), kReplicaCount); ++index) {
+    holders[index] = make_holder(repeated[index]);
+  }
+  return holders;
+}
+
+inline void store_holders(const Holders& holders, google::protobuf::RepeatedPtrField<proto::Holder>* repeated) {
+  for (const Holder& holder : holders) store_holder(holder, *repeated->Add());
+}
+
+}  // namespace tidemark::replication
