@@ -49,6 +49,10 @@ class ReplicaStore {
   // Merges the `data` of another replica's chunk into the shard.
   virtual void import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) = 0;
 
+  // Removes everything that the shard holds: records, fences, system stores, checkpoint and purge horizon. Durable
+  // after the next wait_for_flush.
+  virtual void clear_shard(ShardId shard_id) = 0;
+
   // Replaces the shard's replication checkpoint. It survives a crash only if all mutations applied to the shard and all
   // imports completed before this call do.
   virtual void put_checkpoint(ShardId shard_id, std::string_view checkpoint) = 0;

@@ -165,6 +165,16 @@ replication::Placement get_placement(const ClusterRecord& record, ShardId shard_
   return {NodeId{node_ids[0]}, NodeId{node_ids[1]}, NodeId{node_ids[2]}};
 }
 
+replication::ShardAssignment get_assignment(const ClusterRecord& record, ShardId shard_id) {
+  const ShardPlacement& shard = record.shards(to_underlying(shard_id));
+  replication::ShardAssignment assignment{.placement = get_placement(record, shard_id)};
+  for (int region = 0; region < record.region_names_size(); ++region) {
+    if (region < shard.incoming_ids_size()) assignment.incoming[region] = NodeId{shard.incoming_ids(region)};
+    if (region < shard.move_counts_size()) assignment.move_counts[region] = shard.move_counts(region);
+  }
+  return assignment;
+}
+
 std::vector<NodeId> get_time_server_ids(const ClusterRecord& record) {
   std::vector<NodeId> node_ids;
   for (const uint32_t node_id : record.time_server_ids()) node_ids.push_back(NodeId{node_id});

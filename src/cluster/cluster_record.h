@@ -38,6 +38,8 @@ const Member* find_member(const ClusterRecord& record, NodeId node_id);
 
 replication::Placement get_placement(const ClusterRecord& record, ShardId shard_id);
 
+replication::ShardAssignment get_assignment(const ClusterRecord& record, ShardId shard_id);
+
 std::vector<NodeId> get_time_server_ids(const ClusterRecord& record);
 
 }  // namespace tidemark::cluster

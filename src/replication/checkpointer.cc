@@ -38,7 +38,8 @@ void Checkpointer::run_cycle() {
   store_checkpoints();
   release_log();
   for (const ReplicaState* replica : context_.replicas) {
-    if (replica == nullptr || !replica->is_active()) continue;
+    // A chunk in flight may hold data under a tombstone that a later horizon would purge.
+    if (replica == nullptr || !replica->is_active() || replica->snapshot_transfer_count > 0) continue;
     context_.store.set_purge_horizon(replica->shard_id, replica->get_purge_horizon());
   }
 }

@@ -71,7 +71,7 @@ void Replica::start_removal() {
 
 void Replica::delete_data() {
   snapshot_receiver_.check_timeouts();
-  if (!snapshot_receiver_.is_idle()) {
+  if (state_.snapshot_transfer_count > 0) {
     return context_.scheduler.schedule_task(kRemovalPollInterval, [this] { delete_data(); });
   }
   origin_.discard_pending();

@@ -107,6 +107,7 @@ struct ReplicaState {
   bool is_catch_up_allowed = false;
   std::array<bool, kReplicaCount> needs_snapshot{};  // By source region.
   bool needs_only_local_records = false;             // Of the outgoing replica, whose other data was copied before.
+  size_t snapshot_transfer_count = 0;
   bool needs_checkpoint = false;
   bool has_new_mutations = false;
 

@@ -17,6 +17,8 @@ namespace {
 // Lets reordered entries arrive, and batches the planning of catch-up and snapshots over all shards.
 constexpr Duration kTransferPlanningDelay = std::chrono::milliseconds(5);
 
+constexpr Duration kReplayPause = std::chrono::milliseconds(20);
+
 class LoopShardHost final : public ShardHost {
  public:
   LoopShardHost(Environment environment, const std::map<ShardId, ShardAssignment>& assignments)
@@ -114,6 +116,12 @@ class LoopShardHost final : public ShardHost {
   }
 
   void replay_log(LogPosition position, Task on_recovered) {
+    if (context_.store.is_overloaded()) {
+      return context_.scheduler.schedule_task(kReplayPause,
+                                              [this, position, on_recovered = std::move(on_recovered)]() mutable {
+                                                replay_log(position, std::move(on_recovered));
+                                              });
+    }
     context_.log.read_batches(
         position, context_.options.transfer_chunk_bytes,
         [this, on_recovered = std::move(on_recovered)](const absl::StatusOr<LogChunk>& chunk) mutable {

@@ -46,6 +46,7 @@ void SnapshotReceiver::start_transfers() {
     if (context_.snapshot_count >= context_.options.max_concurrent_snapshots) return;
     if (!state_.peers[source].is_active || !state_.can_reach_peer(source)) continue;
     ++context_.snapshot_count;
+    ++state_.snapshot_transfer_count;
     transfers_[source] = Transfer{state_.holders[source], source == context_.region && state_.needs_only_local_records};
     request_chunk(source);
   }
@@ -91,8 +92,7 @@ void SnapshotReceiver::import_chunk(RegionIndex source, std::string data, std::s
   const bool is_throttled = source == context_.region && state_.own_holder.generation == 0;
   const MonotonicTime next_request_time =
       transfers_[source]->request_time +
-      (is_throttled ? Duration(std::chrono::seconds(1)) * data.size() / context_.options.move_bytes_per_second
-                    : Duration{});
+      (is_throttled ? Duration(std::nano::den * data.size() / context_.options.move_bytes_per_second) : Duration{});
   context_.store.import_chunk(
       state_.shard_id, std::move(data),
       [this, source, next_request_time, next_cursor = std::move(next_cursor)](const absl::Status& status) {
@@ -114,6 +114,7 @@ void SnapshotReceiver::import_chunk(RegionIndex source, std::string data, std::s
 
 void SnapshotReceiver::finish_transfer(RegionIndex source) {
   const Transfer transfer = *std::exchange(transfers_[source], std::nullopt);
+  --state_.snapshot_transfer_count;
   if (state_.is_removing) return;
   if (!transfer.is_local_only) {
     const proto::ShardState& source_state = transfer.first_reply->state();
@@ -143,6 +144,7 @@ void SnapshotReceiver::check_timeouts() {
       }
     }
     transfer.reset();
+    --state_.snapshot_transfer_count;
     --context_.snapshot_count;
     state_.needs_snapshot[source] = false;  // Whoever needs the snapshot chooses a source again.
   }

@@ -27,7 +27,6 @@ class SnapshotReceiver {
   // periodically.
   void check_timeouts();
 
-  [[nodiscard]] bool is_idle() const { return !transfers_[0] && !transfers_[1] && !transfers_[2]; }
   [[nodiscard]] uint64_t get_received_bytes() const { return received_bytes_; }
 
   // Called with the source's region and its first reply, without the data, when a transfer is durable.

@@ -37,14 +37,14 @@ std::shared_ptr<const cql::Topology> make_topology(const cluster::ClusterRecord&
   return topology;
 }
 
-std::map<ShardId, replication::Placement> make_loop_placements(const cluster::ClusterRecord& record, size_t loop_index,
-                                                               size_t loop_count) {
-  std::map<ShardId, replication::Placement> placements;
+std::map<ShardId, replication::ShardAssignment> make_loop_assignments(const cluster::ClusterRecord& record,
+                                                                      size_t loop_index, size_t loop_count) {
+  std::map<ShardId, replication::ShardAssignment> assignments;
   for (size_t shard_index = loop_index; shard_index < kShardCount; shard_index += loop_count) {
     const auto shard_id = static_cast<ShardId>(shard_index);
-    placements.emplace(shard_id, cluster::get_placement(record, shard_id));
+    assignments.emplace(shard_id, cluster::get_assignment(record, shard_id));
   }
-  return placements;
+  return assignments;
 }
 
 }  // namespace tidemark::server

@@ -21,8 +21,8 @@ absl::flat_hash_map<NodeId, net::SocketAddress> make_peer_addresses(const cluste
 std::shared_ptr<const cql::Topology> make_topology(const cluster::ClusterRecord& record, NodeId local_node_id,
                                                    const std::function<bool(NodeId)>& is_up);
 
-// The placements of the shards that one of `loop_count` event loops owns.
-std::map<ShardId, replication::Placement> make_loop_placements(const cluster::ClusterRecord& record, size_t loop_index,
-                                                               size_t loop_count);
+// The assignments of the shards that one of `loop_count` event loops owns.
+std::map<ShardId, replication::ShardAssignment> make_loop_assignments(const cluster::ClusterRecord& record,
+                                                                      size_t loop_index, size_t loop_count);
 
 }  // namespace tidemark::server

@@ -24,7 +24,7 @@ std::unique_ptr<replication::ShardHost> create_shard_host(const SharedServices& 
        .report_lost_disk = [&stop_signal = shared.stop_signal](
                                const std::string& reason) { stop_signal.report_failure(absl::DataLossError(reason)); },
        .options = {.log_cap_bytes = shared.config.log_cap_bytes}},
-      make_loop_placements(record, loop_index, shared.config.loop_count));
+      make_loop_assignments(record, loop_index, shared.config.loop_count));
 }
 
 std::unique_ptr<catalog::CatalogHost> create_catalog_host(const SharedServices& shared, net::EventLoop& loop,
@@ -45,7 +45,8 @@ std::unique_ptr<catalog::CatalogHost> create_catalog_host(const SharedServices& 
 
 LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_loop, size_t loop_index,
                            const cluster::ClusterRecord& record)
-    : loop(event_loop),
+    : node_id(shared.config.node_id),
+      loop(event_loop),
       shard_host(create_shard_host(shared, loop, loop_index, record)),
       router(loop, shared.shard_owners),
       catalog_host(create_catalog_host(shared, loop, loop_index, record, router)),
@@ -64,9 +65,16 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
       clients(loop, session_host, shared.client_tls_context, shared.max_client_count) {
   shard_host->register_service(replication::ServiceId::kPaxos, catalog_host->get_paxos_service());
   shard_host->register_service(replication::ServiceId::kCatalog, catalog_host->get_catalog_service());
+  update_assignments(make_loop_assignments(record, loop_index, shared.config.loop_count));
+}
+
+void LoopServices::update_assignments(const std::map<ShardId, replication::ShardAssignment>& assignments) {
   std::vector<ShardId> replica_shard_ids;
-  for (const auto& [shard_id, placement] : make_loop_placements(record, loop_index, shared.config.loop_count)) {
-    if (placement[get_local_region(shared, record)] == shared.config.node_id) replica_shard_ids.push_back(shard_id);
+  for (const auto& [shard_id, assignment] : assignments) {
+    shard_host->update_assignment(shard_id, assignment);
+    if (std::count(assignment.placement.begin(), assignment.placement.end(), node_id) > 0) {
+      replica_shard_ids.push_back(shard_id);
+    }
   }
   catalog_host->set_replica_shards(std::move(replica_shard_ids));
 }

@@ -36,6 +36,10 @@ struct LoopServices {
   LoopServices(const SharedServices& shared, net::EventLoop& event_loop, size_t loop_index,
                const cluster::ClusterRecord& record);
 
+  // Applies a durable cluster record to the shards of this loop.
+  void update_assignments(const std::map<ShardId, replication::ShardAssignment>& assignments);
+
+  const NodeId node_id;
   net::EventLoop& loop;
   std::unique_ptr<replication::ShardHost> shard_host;
   ShardRouter router;

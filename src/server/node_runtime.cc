@@ -218,8 +218,13 @@ void NodeRuntime::handle_membership_change() {
   }
   const std::shared_ptr<const cql::Topology> topology =
       make_topology(record, config_.node_id, [this](NodeId node_id) { return membership_->is_live(node_id); });
-  for (const auto& services : services_) {
-    services->loop.post_task([&host = services->session_host, topology] { host.update_topology(topology); });
+  for (size_t loop_index = 0; loop_index < services_.size(); ++loop_index) {
+    LoopServices& services = *services_[loop_index];
+    services.loop.post_task(
+        [&services, topology, assignments = make_loop_assignments(record, loop_index, services_.size())] {
+          services.update_assignments(assignments);
+          services.session_host.update_topology(topology);
+        });
   }
 }
 

@@ -46,10 +46,6 @@ class StoreHandle : public ReplicaStore {
   // Removes all records of the store from the shard. Idempotent. Durable after the next wait_for_flush.
   virtual void reclaim_store(ShardId shard_id, const StoreName& store_name) = 0;
 
-  // Removes everything that the shard holds: records, fences, system stores, checkpoint and purge horizon. Durable after
-  // the next wait_for_flush.
-  virtual void clear_shard(ShardId shard_id) = 0;
-
   virtual void compute_digest(ShardId shard_id, DigestRequest request,
                               Callback<absl::StatusOr<DigestResult>> on_done) = 0;
 };
