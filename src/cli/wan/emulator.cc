@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/status_macros.h"
+#include "cli/wan/datagram_relay.h"
 #include "cli/wan/proxy_connection.h"
 #include "net/event_loop.h"
 #include "net/listener.h"
@@ -37,6 +38,7 @@ struct WanEmulator::Worker {
   std::unique_ptr<net::EventLoop> loop;
   WanTopology topology;
   absl::flat_hash_map<ProxyConnection*, std::shared_ptr<ProxyConnection>> connections;
+  std::vector<std::unique_ptr<DatagramRelay>> relays;
 };
 
 struct WanEmulator::Node {
@@ -70,6 +72,12 @@ absl::Status WanEmulator::apply_topology(const WanTopology& topology) {
     accepting_loop.run_task_and_wait([&] {
       nodes_.emplace_back(std::make_unique<Node>())->listener = std::make_unique<net::Listener>(
           accepting_loop, std::move(socket), std::bind_front(&WanEmulator::assign_connection, this, node_index));
+    });
+    TIDEMARK_ASSIGN_OR_RETURN(auto datagram_sockets, net::open_datagram_sockets(address, 1));
+    Worker& worker = *workers_[node_index % workers_.size()];
+    worker.loop->run_task_and_wait([&] {
+      worker.relays.push_back(
+          std::make_unique<DatagramRelay>(*worker.loop, worker.topology, node_index, std::move(datagram_sockets[0])));
     });
   }
   return absl::OkStatus();

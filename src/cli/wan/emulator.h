@@ -11,9 +11,9 @@
 
 namespace tidemark::cli {
 
-// A TCP proxy that emulates the network between the nodes of a local cluster. It listens on each node's proxy port,
-// identifies the source node by its IP address, and relays to the node's peer port. Connections are spread over its
-// threads. Its methods are called on one other thread.
+// A TCP and UDP proxy that emulates the network between the nodes of a local cluster. It listens on each node's proxy
+// port, identifies the source node by its IP address, and relays to the node's peer port. Connections are spread over
+// its threads. Its methods are called on one other thread.
 class WanEmulator {
  public:
   static absl::StatusOr<std::unique_ptr<WanEmulator>> start_emulator(size_t thread_count);

@@ -26,12 +26,16 @@ net::SocketAddress get_node_address(size_t node_index, int port) {
   return net::SocketAddress::parse_address(get_node_host(node_index), port).value();
 }
 
+size_t get_node_index(const sockaddr_in& address) {
+  const uint32_t host = ntohl(address.sin_addr.s_addr);
+  return (host >> 8 & 0xffff) * kHostsPerSubnet + (host & 0xff) - 1;
+}
+
 std::optional<size_t> find_remote_node(int descriptor) {
   sockaddr_in address{};
   socklen_t address_size = sizeof(address);
   if (::getpeername(descriptor, reinterpret_cast<sockaddr*>(&address), &address_size) != 0) return std::nullopt;
-  const uint32_t host = ntohl(address.sin_addr.s_addr);
-  return (host >> 8 & 0xffff) * kHostsPerSubnet + (host & 0xff) - 1;
+  return get_node_index(address);
 }
 
 LinkConditions WanTopology::get_conditions(size_t source_index, size_t target_index) const {

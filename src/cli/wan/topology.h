@@ -25,6 +25,7 @@ inline constexpr int kProxyPortOffset = 3;
 // 127.0.0.1 to 127.0.0.250, then 127.0.1.1 and so on.
 std::string get_node_host(size_t node_index);
 net::SocketAddress get_node_address(size_t node_index, int port);
+size_t get_node_index(const sockaddr_in& address);
 
 // Returns the index of the node whose host is at the other end of the connected `descriptor`.
 std::optional<size_t> find_remote_node(int descriptor);

@@ -11,7 +11,7 @@ namespace {
 // Echoes its input, with stale bytes replaced by '!'.
 class ConnectionTest : public ::testing::Test, private ConnectionHandler {
  protected:
-  ConnectionTest() {
+  void SetUp() override {
     std::array<int, 2> descriptors{};
     EXPECT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
     client_ = FileDescriptor(descriptors[0]);
@@ -19,7 +19,7 @@ class ConnectionTest : public ::testing::Test, private ConnectionHandler {
     connection_->attach_to_loop(*loop_, *this);
     loop_->start_thread("test");
   }
-  ~ConnectionTest() override { loop_->stop_thread(); }
+  void TearDown() override { loop_->stop_thread(); }
 
   void send_text(std::string_view text) {
     ASSERT_TRUE(wait_until([&] {

@@ -74,6 +74,7 @@ TEST(EventLoopTest, WakesSleepingLoopForEverySentTask) {
   };
   first->post_task([&] { send_next(*first, *second); });
   EXPECT_TRUE(wait_until([&] { return hop_count == 1000; }));
+  first->stop_thread();
 }
 
 TEST(EventLoopTest, TaskThatDefersItselfDoesNotStarveTimers) {

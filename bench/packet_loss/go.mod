@@ -1,0 +1,3 @@
+module tidemark/bench/packet_loss
+
+go 1.19
