@@ -32,6 +32,7 @@ unit-test: packages build/release/build.ninja
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
 
 cluster-test: build python-environment
+	ninja -C build/release disk_faults
 	$(PYTHON) -m pytest --numprocesses $(PYTEST_WORKERS) --dist loadfile --durations 10 $(PYTEST_ARGUMENTS)
 
 lint: packages build/release/build.ninja

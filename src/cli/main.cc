@@ -11,6 +11,7 @@ int run_command_line(int argument_count, char** arguments) {
   CLI::App app("Tidemark: a sharded, multi-writer, three-region database that speaks CQL", "tidemark");
   app.require_subcommand(1);
   add_local_command(app);
+  add_inspect_command(app);
   add_certificates_command(app);
 
   try {

@@ -111,6 +111,7 @@ absl::Status DirectoryLayout::create_contents(uint64_t disk_id, const std::funct
   TIDEMARK_RETURN_IF_ERROR(file_system_.create_directory(get_state_path()));
   TIDEMARK_RETURN_IF_ERROR(storage::SegmentedLog::create_log(file_system_, get_log_path(), disk_id));
   TIDEMARK_RETURN_IF_ERROR(storage::SegmentedLog::create_log(file_system_, get_journal_path(), disk_id));
+  TIDEMARK_RETURN_IF_ERROR(file_system_.create_directory(get_rows_path()));
   TIDEMARK_RETURN_IF_ERROR(create_row_store());
   TIDEMARK_RETURN_IF_ERROR(file_system_.sync_directory(path_));
   TIDEMARK_RETURN_IF_ERROR(file_system_.remove_entry(get_entry_path(kInitializingMarkerName)));

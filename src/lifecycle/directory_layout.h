@@ -39,7 +39,7 @@ class DirectoryLayout {
   // Whether the next prepare_contents will create an empty log, journal and row store.
   [[nodiscard]] absl::StatusOr<bool> is_reset_pending() const;
 
-  // Completes a pending reset or initialization, with `disk_id`. `create_row_store` creates one at get_rows_path().
+  // Completes a pending reset or initialization, with `disk_id`. `create_row_store` fills get_rows_path().
   absl::Status prepare_contents(uint64_t disk_id, const std::function<absl::Status()>& create_row_store);
 
  private:

@@ -1,0 +1,3 @@
+add_executable(log_benchmark log_benchmark.cc)
+target_link_libraries(log_benchmark PRIVATE tidemark_storage tidemark_net)
+set_target_properties(log_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
