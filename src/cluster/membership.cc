@@ -24,6 +24,28 @@ Membership::Membership(MembershipEnvironment environment, ClusterRecord record)
 
 void Membership::start_gossip() { run_round(); }
 
+void Membership::announce_start() {
+  StartNotice notice;
+  notice.set_node_id(to_underlying(environment_.node_id));
+  notice.set_nonce(environment_.scheduler.generate_random());
+  spread_start_notice(notice);
+}
+
+void Membership::spread_start_notice(const StartNotice& notice) {
+  if (std::find(seen_start_nonces_.begin(), seen_start_nonces_.end(), notice.nonce()) != seen_start_nonces_.end())
+    return;
+  seen_start_nonces_.push_front(notice.nonce());
+  if (seen_start_nonces_.size() > kMaxMemberCount) seen_start_nonces_.pop_back();
+  GossipMessage gossip;
+  gossip.set_cluster_id(record_.cluster_id());
+  *gossip.mutable_start_notice() = notice;
+  const std::string message = gossip.SerializeAsString();
+  for (const NodeId node_id : select_neighbors()) {
+    environment_.transport.send_message({.node_id = node_id, .protocol = Protocol::kGossip}, message);
+  }
+  environment_.on_member_start(NodeId{notice.node_id()});
+}
+
 bool Membership::is_live(NodeId node_id) const {
   const auto found = suspicions_.find(node_id);
   return found == suspicions_.end() || !found->second.is_down;
@@ -82,6 +104,7 @@ void Membership::handle_message(NodeId sender_id, std::string_view message) {
   GossipMessage gossip;
   if (!gossip.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
   if (gossip.cluster_id() != record_.cluster_id()) return;
+  if (gossip.has_start_notice()) return spread_start_notice(gossip.start_notice());
 
   const bool was_down = !is_live(sender_id);
   suspicions_.erase(sender_id);

@@ -2,6 +2,7 @@
 
 #include <absl/status/status.h>
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <set>
@@ -28,6 +29,8 @@ struct MembershipEnvironment {
   std::function<void()> on_change;
   // The cluster has activated a format that this binary does not support. The node must exit with this error.
   std::function<void(const absl::Status&)> on_unsupported_format;
+  // A member, possibly this one, has called announce_start.
+  std::function<void(NodeId)> on_member_start = [](NodeId) {};
 };
 
 // Spreads the cluster record and the members' liveness. Each second, a node probes at most three fixed neighbors. The
@@ -41,6 +44,10 @@ class Membership {
   Membership(MembershipEnvironment environment, ClusterRecord record);
 
   void start_gossip();
+
+  // Tells all members, best effort, that this node now accepts clients. A quick restart does not change is_live, but
+  // some drivers wait for an event before they reconnect.
+  void announce_start();
 
   // Handles a Protocol::kGossip message, which is routed to shard 0. Ignores a malformed one.
   void handle_message(NodeId sender_id, std::string_view message);
@@ -63,6 +70,7 @@ class Membership {
   void run_round();
   [[nodiscard]] std::set<NodeId> select_neighbors() const;
   void send_gossip(NodeId node_id, bool is_reply, bool includes_record);
+  void spread_start_notice(const StartNotice& notice);
   void compare_silent_members(const GossipMessage& gossip);
 
   MembershipEnvironment environment_;
@@ -70,6 +78,7 @@ class Membership {
   uint64_t adopted_revision_ = 0;           // Above record_.revision() while a newer record is being persisted.
   std::map<NodeId, Suspicion> suspicions_;  // The members that have not answered since their last probe.
   std::set<NodeId> disputed_ids_;           // To be probed in the next round.
+  std::deque<uint64_t> seen_start_nonces_;
 };
 
 }  // namespace tidemark::cluster

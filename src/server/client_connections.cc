@@ -10,6 +10,11 @@ namespace {
 // After its FIN the server keeps reading for this long, because closing a socket with unread input sends a reset, which
 // can discard the last responses.
 constexpr Duration kLingerTimeout = std::chrono::seconds(1);
+// A request that crosses the FIN fails in most drivers. A client often sends one just after a response, so a draining
+// node closes a connection only after this long without traffic.
+constexpr Duration kQuietInterval = std::chrono::milliseconds(2);
+// Afterwards, every driver's statements are refused, and a connection need not be quiet.
+constexpr Duration kDrainTimeout = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -25,12 +30,18 @@ class ClientConnections::Client final : private net::ConnectionHandler {
     connection_.attach_to_loop(owner.loop_, *this);
   }
 
-  void request_flush() { connection_.request_flush(); }
+  void close_if_quiet(bool is_overdue) {
+    const bool is_quiet = !std::exchange(has_recent_traffic_, false);
+    if (!is_closing_ && !session_.has_pending_requests() && !session_.has_output() && (is_quiet || is_overdue)) {
+      start_closing();
+    }
+  }
 
  private:
   void handle_input(std::string_view bytes) override {
     if (is_closing_) return;
-    const bool is_refused = owner_.is_draining_ || connection_.is_input_stale();
+    has_recent_traffic_ = true;
+    const bool is_refused = connection_.is_input_stale() || is_refused_by_drain();
     session_.receive_bytes(bytes, is_refused ? cql::Admission::kRefuse : cql::Admission::kAccept);
     if (!session_.is_accepting_input()) connection_.set_reading_paused(true);
   }
@@ -38,14 +49,23 @@ class ClientConnections::Client final : private net::ConnectionHandler {
   void take_output(std::string& buffer) override {
     if (is_closing_) return;
     session_.take_output(buffer);
-    if (session_.is_finished() || (owner_.is_draining_ && !session_.has_pending_requests())) start_closing();
-    connection_.set_reading_paused(!is_closing_ && !session_.is_accepting_input());
+    has_recent_traffic_ = true;
+    connection_.set_reading_paused(!session_.is_accepting_input());
+    if (session_.is_finished()) start_closing();
   }
 
   void handle_close(const absl::Status& /*reason*/) override { owner_.clients_.erase(uint64_t{client_id_}); }
 
+  [[nodiscard]] bool is_refused_by_drain() const {
+    if (!owner_.drain_deadline_) return false;
+    const std::string_view name = session_.get_driver_name();
+    const bool does_driver_retry = !name.empty() && name.find("gocql") == std::string_view::npos;
+    return does_driver_retry || owner_.loop_.get_iteration_time() >= *owner_.drain_deadline_;
+  }
+
   void start_closing() {
     is_closing_ = true;
+    connection_.set_reading_paused(false);
     connection_.shut_down_output();
     owner_.loop_.schedule_task(kLingerTimeout,
                                [&owner = owner_, client_id = client_id_] { owner.clients_.erase(client_id); });
@@ -55,6 +75,7 @@ class ClientConnections::Client final : private net::ConnectionHandler {
   const uint64_t client_id_;
   net::Connection connection_;
   cql::Session session_;
+  bool has_recent_traffic_ = true;
   bool is_closing_ = false;
 };
 
@@ -78,8 +99,14 @@ void ClientConnections::add_connection(net::FileDescriptor socket) {
 }
 
 void ClientConnections::start_draining() {
-  is_draining_ = true;
-  for (const auto& [client_id, client] : clients_) client->request_flush();
+  drain_deadline_ = loop_.get_time() + kDrainTimeout;
+  close_quiet_connections();
+}
+
+void ClientConnections::close_quiet_connections() {
+  for (const auto& [client_id, client] : clients_)
+    client->close_if_quiet(loop_.get_iteration_time() >= drain_deadline_);
+  loop_.schedule_task(kQuietInterval, [this] { close_quiet_connections(); });
 }
 
 }  // namespace tidemark::server

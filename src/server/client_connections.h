@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
+#include <optional>
 
 #include "cql/session/session.h"
 #include "net/event_loop.h"
@@ -21,7 +22,8 @@ class ClientConnections {
 
   void add_connection(net::FileDescriptor socket);
 
-  // Refuses further statements, and closes each connection once its requests are answered.
+  // Closes each connection at a moment when it has no request. Until then statements get Unavailable, which drivers
+  // retry on another node. A driver that never retries is still served for a while.
   void start_draining();
 
   [[nodiscard]] size_t get_connection_count() const { return clients_.size(); }
@@ -29,13 +31,15 @@ class ClientConnections {
  private:
   class Client;
 
+  void close_quiet_connections();
+
   net::EventLoop& loop_;
   cql::SessionHost& session_host_;
   const net::TlsContext* tls_context_;
   const size_t max_connection_count_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Client>> clients_;
   uint64_t next_client_id_ = 0;
-  bool is_draining_ = false;
+  std::optional<MonotonicTime> drain_deadline_;  // Set while draining.
 };
 
 }  // namespace tidemark::server

@@ -22,7 +22,7 @@ using std::chrono_literals::operator""s;
 constexpr Duration kReadinessTimeout = 4s;
 constexpr Duration kReadinessPollInterval = 20ms;
 constexpr Duration kRebuildPollInterval = 1s;
-constexpr Duration kDrainStepTimeout = 3s;
+constexpr Duration kDrainStepTimeout = 4s;
 constexpr Duration kDrainPollInterval = 10ms;
 constexpr Duration kNoTimeout = std::chrono::hours(24 * 365 * 100);
 

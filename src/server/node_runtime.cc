@@ -108,7 +108,8 @@ void NodeRuntime::create_cluster_services(const cluster::ClusterRecord& record) 
           .transport = network_->get_transport(0),
           .persist_record = make_file_writer(cluster::kRecordFileName),
           .on_change = [this] { handle_membership_change(); },
-          .on_unsupported_format = [this](const absl::Status& failure) { stop_signal_.report_failure(failure); }},
+          .on_unsupported_format = [this](const absl::Status& failure) { stop_signal_.report_failure(failure); },
+          .on_member_start = [this](NodeId node_id) { handle_member_start(node_id); }},
       record);
   clock_synchronizer_ = cluster::ClockSynchronizer::start_synchronizer(
       {.node_id = config_.node_id,
@@ -161,6 +162,7 @@ absl::Status NodeRuntime::start_accepting_clients() {
     client_listener_ =
         std::make_unique<net::Listener>(*loops_.front(), std::move(socket),
                                         [this](net::FileDescriptor client) { distribute_client(std::move(client)); });
+    membership_->announce_start();
   });
   is_accepting_clients_ = true;
   return absl::OkStatus();
@@ -204,6 +206,12 @@ void NodeRuntime::handle_message(const net::IncomingMessage& message) {
       break;
     default:  // Of a later release.
       break;
+  }
+}
+
+void NodeRuntime::handle_member_start(NodeId node_id) {
+  for (const auto& services : services_) {
+    services->loop.post_task([&host = services->session_host, node_id] { host.publish_node_start(node_id); });
   }
 }
 

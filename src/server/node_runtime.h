@@ -52,6 +52,7 @@ class NodeRuntime {
   void handle_message(const net::IncomingMessage& message);
   // Called on the first loop.
   void handle_membership_change();
+  void handle_member_start(NodeId node_id);
   void distribute_client(net::FileDescriptor socket);
 
   const Config& config_;

@@ -27,6 +27,7 @@ class EventPublisher {
   void update_watches(ClientState& client);
 
   void publish_topology_change(const Topology& previous, const Topology& current);
+  void publish_node_event(bool is_status_event, std::string_view change, const TopologyNode& node);
 
  private:
   struct Subscription {
@@ -39,7 +40,6 @@ class EventPublisher {
 
   void publish_schema_event(ClientState& client, const catalog::SchemaEvent& event);
   void send_schema_event(ClientState& client, const catalog::RolePointer& role, const catalog::SchemaEvent& event);
-  void publish_node_event(bool is_status_event, std::string_view change, const TopologyNode& node);
 
   absl::flat_hash_map<ClientState*, Subscription> subscriptions_;
 };

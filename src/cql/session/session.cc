@@ -56,6 +56,12 @@ void SessionHost::update_topology(std::shared_ptr<const Topology> topology) {
   state_->event_publisher.publish_topology_change(*previous, *state_->topology);
 }
 
+void SessionHost::publish_node_start(NodeId node_id) {
+  for (const TopologyNode& node : state_->topology->nodes) {
+    if (node.node_id == node_id) state_->event_publisher.publish_node_event(/*is_status_event=*/true, "UP", node);
+  }
+}
+
 Session::Session(SessionHost& host, Task on_change)
     : client_(std::make_shared<ClientState>(*host.state_, std::move(on_change))) {}
 

@@ -51,6 +51,9 @@ class SessionHost {
   // Replaces the topology, and sends the differences as events to the sessions that registered for them.
   void update_topology(std::shared_ptr<const Topology> topology);
 
+  // Sends an UP event for a node that has begun to accept clients, so that drivers reconnect at once.
+  void publish_node_start(NodeId node_id);
+
  private:
   friend class Session;
   std::unique_ptr<LoopState> state_;
