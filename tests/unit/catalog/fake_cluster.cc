@@ -1,0 +1,249 @@
+#include "fake_cluster.h"
+
+#include <algorithm>
+
+namespace tidemark::catalog {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::CallReply;
+using replication::Outcome;
+
+constexpr std::array<std::array<Duration, kReplicaCount>, kReplicaCount> kOneWayDelays = {
+    {{0ms, 30ms, 40ms}, {30ms, 0ms, 70ms}, {40ms, 70ms, 0ms}}};
+constexpr Duration kSyncDelay = 1ms;
+constexpr Duration kRequestTimeout = 1800ms;
+
+}  // namespace
+
+class FakeCluster::Replica final : public replication::LocalReplica {
+ public:
+  Replica(Scheduler& scheduler, ReplicaStore& store, ShardId shard_id)
+      : scheduler_(scheduler), store_(store), shard_id_(shard_id) {}
+
+  [[nodiscard]] ShardId get_shard_id() const override { return shard_id_; }
+
+  void write_local(std::string mutation, Task on_done) override {
+    scheduler_.schedule_task(kSyncDelay,
+                             [this, mutation = std::move(mutation), on_done = std::move(on_done)]() mutable {
+                               store_.apply_mutation(shard_id_, mutation);
+                               on_done();
+                             });
+  }
+
+  void read_local(std::string_view request, Callback<absl::StatusOr<std::string>> on_done) override {
+    store_.read_rows(shard_id_, request, std::move(on_done));
+  }
+
+ private:
+  Scheduler& scheduler_;
+  ReplicaStore& store_;
+  ShardId shard_id_;
+};
+
+// One incarnation of a node.
+class FakeCluster::Node final : public Scheduler,
+                                public Transport,
+                                public replication::ShardClient,
+                                public std::enable_shared_from_this<Node> {
+ public:
+  Node(FakeCluster& cluster, size_t index) : cluster_(cluster), index_(index) {}
+
+  void start_host() {
+    auto copy_descriptor = [this](const KeyspaceDescriptor& /*keyspace*/, const TableDescriptor& table) {
+      ++cluster_.compile_count_;
+      return std::shared_ptr<const void>(std::make_shared<TableDescriptor>(table));
+    };
+    host_ = CatalogHost::create_host(
+        {static_cast<NodeId>(index_ + 1), static_cast<RegionIndex>(index_ % kReplicaCount), ShardId{}, *this, *this,
+         *this, [] { return kPlainStoreFormat; }, copy_descriptor, cluster_.options_},
+        create_node_cache(cluster_.options_));
+    if (index_ >= kReplicaCount) return;
+    std::vector<ShardId> shard_ids;
+    for (size_t shard = 0; shard < kShardCount; ++shard) {
+      replicas_.emplace_back(*this, *cluster_.replica_stores_[index_],
+                             shard_ids.emplace_back(static_cast<ShardId>(shard)));
+    }
+    host_->set_replica_shards(shard_ids);
+  }
+
+  CatalogHost& get_host() { return *host_; }
+
+  [[nodiscard]] MonotonicTime get_time() const override { return cluster_.get_time(); }
+  uint64_t generate_random() override { return cluster_.generate_random(); }
+  void defer_task(Task task) override { schedule_task({}, std::move(task)); }
+  void schedule_task(Duration delay, Task task) override {
+    cluster_.schedule_task(delay, [self = weak_from_this(), task = std::move(task)]() mutable {
+      if (!self.expired()) task();
+    });
+  }
+
+  LinkStatus get_link_status(NodeId /*node_id*/) override { return {LinkState::kUp}; }
+  bool send_message(const Route& route, std::string_view message) override {
+    if (cluster_.faults_.drops_notifications) return false;
+    cluster_.send_task(index_, to_underlying(route.node_id) - 1, [copy = std::string(message)](Node& receiver) {
+      ++receiver.cluster_.notification_counts_[receiver.index_];
+      receiver.host_->handle_message(copy);
+    });
+    return true;
+  }
+
+  void write_mutation(ShardId shard_id, replication::WriteRequest request,
+                      Callback<replication::WriteResult> on_done) override {
+    const std::optional<Duration> delay = cluster_.draw_quorum_delay(index_);
+    if (!delay || cluster_.faults_.unavailable_shard == shard_id) return on_done({Outcome::kUnavailable});
+    const bool is_applied = !cluster_.draw_event(cluster_.faults_.loss_probability);
+    const bool is_acknowledged = is_applied && !cluster_.draw_event(cluster_.faults_.loss_probability);
+    if (is_applied) {
+      cluster_.schedule_task(*delay, [&cluster = cluster_, index = index_, shard_id, mutation = request.mutation] {
+        cluster.commit_mutation(index, shard_id, mutation);
+      });
+    }
+    schedule_task(is_acknowledged ? *delay + 2 * kSyncDelay : kRequestTimeout,
+                  [is_acknowledged, on_done = std::move(on_done)]() mutable {
+                    on_done({is_acknowledged ? Outcome::kSuccess : Outcome::kTimeout});
+                  });
+  }
+
+  void read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
+                 Callback<replication::ReadResult> on_done) override {
+    ++cluster_.read_count_;
+    const size_t home_index = index_ % kReplicaCount;
+    const bool is_strong = level == replication::ReadLevel::kStrong;
+    const std::optional<Duration> delay =
+        is_strong ? cluster_.draw_quorum_delay(index_) : 2 * cluster_.draw_delay(index_, home_index);
+    if (!delay) return on_done({Outcome::kUnavailable});
+    // The rows are taken at the earliest moment that the contract allows.
+    ReplicaStore& store = is_strong ? cluster_.committed_store_ : *cluster_.replica_stores_[home_index];
+    store.read_rows(shard_id, request, [&](absl::StatusOr<std::string> rows) {
+      schedule_task(*delay, [rows = *std::move(rows), on_done = std::move(on_done)]() mutable {
+        on_done({Outcome::kSuccess, std::move(rows)});
+      });
+    });
+  }
+
+  void call_replica(ShardId shard_id, replication::CallRequest request,
+                    Callback<absl::StatusOr<CallReply>> on_done) override {
+    if (cluster_.nodes_[request.replica] == nullptr) return on_done(absl::UnavailableError("stopped"));
+    const auto pending = std::make_shared<ReplyCallback>(std::move(on_done));
+    schedule_task(request.timeout, [pending] { finish_call(*pending, absl::DeadlineExceededError("no reply")); });
+    if (is_dropped(request)) return;
+    do {
+      cluster_.send_task(index_, request.replica,
+                         [caller = weak_from_this(), index = index_, shard_id, request, pending](Node& receiver) {
+                           receiver.serve_call(caller, index, shard_id, request, pending);
+                         });
+    } while (cluster_.draw_event(cluster_.faults_.duplicate_probability));
+  }
+
+ private:
+  using ReplyCallback = Callback<absl::StatusOr<CallReply>>;
+
+  static void finish_call(ReplyCallback& pending, absl::StatusOr<CallReply> reply) {
+    if (pending) std::exchange(pending, nullptr)(std::move(reply));
+  }
+
+  [[nodiscard]] bool is_dropped(const replication::CallRequest& request) const {
+    PaxosRequest parsed;
+    return cluster_.faults_.drops_request && request.service_id == replication::ServiceId::kPaxos &&
+           parsed.ParseFromString(request.payload) && cluster_.faults_.drops_request(request.replica, parsed);
+  }
+
+  void serve_call(const std::weak_ptr<Node>& caller, size_t caller_index, ShardId shard_id,
+                  const replication::CallRequest& request, const std::shared_ptr<ReplyCallback>& pending) {
+    replication::ShardService& service = request.service_id == replication::ServiceId::kPaxos
+                                             ? host_->get_paxos_service()
+                                             : host_->get_catalog_service();
+    service.handle_call(replicas_[to_underlying(shard_id)], static_cast<NodeId>(caller_index + 1), request.payload,
+                        [this, caller, caller_index, pending](std::string payload) {
+                          const CallReply reply{cluster_.epochs_[index_], std::move(payload)};
+                          cluster_.send_task(index_, caller_index, [caller, pending, reply](Node& /*receiver*/) {
+                            if (!caller.expired()) finish_call(*pending, reply);
+                          });
+                        });
+  }
+
+  FakeCluster& cluster_;
+  size_t index_;
+  std::vector<Replica> replicas_;
+  std::unique_ptr<CatalogHost> host_;
+};
+
+FakeCluster::FakeCluster(uint64_t seed, Options options) : options_(options), random_(seed) {
+  for (auto& store : replica_stores_) store = std::make_unique<storage::MemoryStore>(*this);
+  for (size_t index = 0; index < kNodeCount; ++index) start_node(index);
+}
+
+FakeCluster::~FakeCluster() = default;
+
+void FakeCluster::run_until(const std::function<bool()>& is_done) {
+  const MonotonicTime deadline = now_ + 1h;
+  while (!is_done()) {
+    TIDEMARK_CHECK(!tasks_.empty() && now_ < deadline, "the condition of run_until does not become true");
+    auto task = tasks_.extract(tasks_.begin());
+    now_ = task.key();
+    task.mapped()();
+  }
+}
+
+void FakeCluster::run_for(Duration duration) {
+  bool is_over = false;
+  schedule_task(duration, [&is_over] { is_over = true; });
+  run_until([&is_over] { return is_over; });
+}
+
+Catalog& FakeCluster::get_catalog(size_t node_index) { return nodes_.at(node_index)->get_host().get_catalog(); }
+
+RegisterClient FakeCluster::get_registers(size_t node_index) {
+  return {*nodes_.at(node_index), *nodes_.at(node_index)};
+}
+
+void FakeCluster::stop_node(size_t node_index) { nodes_.at(node_index).reset(); }
+
+void FakeCluster::start_node(size_t node_index) {
+  nodes_.at(node_index) = std::make_shared<Node>(*this, node_index);
+  nodes_[node_index]->start_host();
+}
+
+size_t FakeCluster::count_fenced_shards(const StoreName& store_name) {
+  size_t count = 0;
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    if (committed_store_.is_store_fenced(static_cast<ShardId>(shard), store_name)) ++count;
+  }
+  return count;
+}
+
+bool FakeCluster::draw_event(double probability) { return std::bernoulli_distribution(probability)(random_); }
+
+Duration FakeCluster::draw_delay(size_t from_index, size_t to_index) {
+  const Duration jitter(random_() % static_cast<uint64_t>(faults_.max_jitter.count() + 1));
+  return kOneWayDelays[from_index % kReplicaCount][to_index % kReplicaCount] + 100us + jitter;
+}
+
+void FakeCluster::send_task(size_t from_index, size_t to_index, Callback<Node&> task) {
+  if (draw_event(faults_.loss_probability)) return;
+  schedule_task(draw_delay(from_index, to_index), [this, to_index, task = std::move(task)]() mutable {
+    if (nodes_[to_index] != nullptr) task(*nodes_[to_index]);
+  });
+}
+
+std::optional<Duration> FakeCluster::draw_quorum_delay(size_t node_index) {
+  std::vector<Duration> delays;
+  for (size_t replica = 0; replica < kReplicaCount; ++replica) {
+    if (nodes_[replica] != nullptr) delays.push_back(2 * draw_delay(node_index, replica));
+  }
+  if (delays.size() < 2) return std::nullopt;
+  std::sort(delays.begin(), delays.end());
+  return delays[1];
+}
+
+void FakeCluster::commit_mutation(size_t node_index, ShardId shard_id, const std::string& mutation) {
+  committed_store_.apply_mutation(shard_id, mutation);
+  for (size_t replica = 0; replica < kReplicaCount; ++replica) {
+    const Duration lag = replica == node_index % kReplicaCount ? Duration() : draw_delay(node_index, replica);
+    schedule_task(
+        lag, [this, replica, shard_id, mutation] { replica_stores_[replica]->apply_mutation(shard_id, mutation); });
+  }
+}
+
+}  // namespace tidemark::catalog

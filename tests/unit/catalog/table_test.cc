@@ -1,0 +1,140 @@
+#include <google/protobuf/unknown_field_set.h>
+
+#include "catalog_fixture.h"
+
+namespace tidemark::catalog {
+namespace {
+
+using absl::StatusCode;
+using TableTest = CatalogTest;
+
+TEST_F(TableTest, RacingCreatesYieldOneTableAfterFourRoundTrips) {
+  get_cluster().run_for(1s);
+  std::vector<const Result*> results;
+  for (size_t node = 3; node < 6; ++node) {
+    results.push_back(&start_change(node, &Catalog::create_table, make_table("t", make_attribute(std::to_string(node))),
+                                    Conditional::kYes));
+  }
+  get_cluster().run_for(270ms);  // Virtual time: 80 ms to region 0, then three round trips of 60 ms.
+  int created_count = 0;
+  for (const Result* result : results) created_count += static_cast<int>(result->value());
+  EXPECT_EQ(created_count, 1);
+  for (size_t node = 0; node < FakeCluster::kNodeCount; ++node) {
+    EXPECT_EQ(get_descriptor(load_table(node, "t")).SerializeAsString(), read_table("t")->SerializeAsString());
+  }
+}
+
+TEST_F(TableTest, ReportsExistingAndMissingObjects) {
+  ASSERT_THAT(create_table(3, "t"), Yields(true));
+  EXPECT_THAT(create_table(5, "t"), HasCode(StatusCode::kAlreadyExists));
+  EXPECT_THAT(create_table(5, "t", Conditional::kYes), Yields(false));
+  EXPECT_THAT(drop_table(5, "u"), HasCode(StatusCode::kNotFound));
+  EXPECT_THAT(drop_table(5, "u", Conditional::kYes), Yields(false));
+  EXPECT_THAT(add_attribute(5, "u", "a"), HasCode(StatusCode::kNotFound));
+  EXPECT_THAT(add_attribute(5, "t", "key"), HasCode(StatusCode::kInvalidArgument));
+  EXPECT_THAT(add_attribute(5, "t", "key", Conditional::kYes), Yields(false));
+  EXPECT_THAT(run_change(5, &Catalog::truncate_table, make_reference("u")), HasCode(StatusCode::kNotFound));
+}
+
+TEST_F(TableTest, RefusesNamesThatCannotBeStored) {
+  EXPECT_THAT(create_table(3, std::string(kMaxNameBytes + 1, 't')), HasCode(StatusCode::kInvalidArgument));
+  EXPECT_THAT(create_table(3, "\xff"), HasCode(StatusCode::kInvalidArgument));
+  EXPECT_THAT(create_keyspace(3, ""), HasCode(StatusCode::kInvalidArgument));
+  EXPECT_THAT(list_tables(), testing::IsEmpty());
+}
+
+TEST_F(TableTest, ConcurrentAdditionsAllSurviveWithDistinctIds) {
+  ASSERT_THAT(create_table(3, "t"), Yields(true));
+  std::vector<const Result*> results;
+  for (size_t index = 0; index < 24; ++index) {
+    results.push_back(&start_change(index % FakeCluster::kNodeCount, &Catalog::add_attributes, make_reference("t"),
+                                    std::vector{make_attribute(std::to_string(index))}, Conditional::kNo));
+  }
+  for (const Result* result : results) EXPECT_THAT(await_change(*result), Yields(true));
+  const TableDescriptor table = read_table("t").value();
+  ASSERT_EQ(table.attributes_size(), 25);
+  for (int index = 0; index < 25; ++index) EXPECT_EQ(table.attributes(index).attribute_id(), index + 1);
+}
+
+TEST_F(TableTest, UpdatesPreserveUnknownFields) {
+  TableDescriptor table = make_table("t");
+  TableDescriptor::GetReflection()->MutableUnknownFields(&table)->AddVarint(1000, 7);
+  ASSERT_THAT(run_change(3, &Catalog::create_table, table, Conditional::kNo), Yields(true));
+  ASSERT_THAT(add_attribute(4, "t", "a"), Yields(true));
+  ASSERT_THAT(run_change(5, &Catalog::truncate_table, make_reference("t")), Yields(true));
+  table = read_table("t").value();
+  EXPECT_EQ(TableDescriptor::GetReflection()->GetUnknownFields(table).field_count(), 1);
+}
+
+TEST_F(TableTest, DropFencesEveryShardAndRecreationGetsANewStore) {
+  ASSERT_THAT(create_table(3, "t"), Yields(true));
+  const StoreName old_store = get_store_name(read_table("t").value());
+  ASSERT_THAT(drop_table(4, "t"), Yields(true));
+  EXPECT_EQ(get_cluster().count_fenced_shards(old_store), kShardCount);
+  EXPECT_THAT(read_table("t"), HasCode(StatusCode::kNotFound));
+  ASSERT_THAT(create_table(5, "t"), Yields(true));
+  const StoreName new_store = get_store_name(read_table("t").value());
+  EXPECT_NE(new_store.table_id, old_store.table_id);
+  EXPECT_EQ(new_store.generation, 2);
+}
+
+TEST_F(TableTest, ReplicaResumesADropOnceEveryShardIsAvailable) {
+  ASSERT_THAT(create_table(3, "t"), Yields(true));
+  const StoreName store = get_store_name(read_table("t").value());
+  get_cluster().get_faults().unavailable_shard = ShardId{7};
+  EXPECT_THAT(drop_table(4, "t"), HasCode(StatusCode::kDeadlineExceeded));
+  EXPECT_THAT(create_table(5, "t"), HasCode(StatusCode::kUnavailable));
+  for (size_t node = 0; node < FakeCluster::kNodeCount; ++node) get_cluster().start_node(node);
+  get_cluster().get_faults() = {};
+  get_cluster().run_for(20s);
+  EXPECT_EQ(get_cluster().count_fenced_shards(store), kShardCount);
+}
+
+TEST_F(TableTest, CreateFinishesAnAbandonedDrop) {
+  ASSERT_THAT(create_table(3, "t"), Yields(true));
+  const StoreName store = get_store_name(read_table("t").value());
+  start_change(3, &Catalog::drop_table, make_reference("t"), Conditional::kNo);
+  get_cluster().run_for(150ms);
+  get_cluster().stop_node(3);
+  get_cluster().run_for(100ms);
+  ASSERT_EQ(get_cluster().count_fenced_shards(store), 0);
+  EXPECT_THAT(create_table(4, "t"), Yields(true));
+  EXPECT_EQ(get_cluster().count_fenced_shards(store), kShardCount);
+}
+
+TEST_F(TableTest, StrongLoadFinishesAnAbandonedTruncation) {
+  ASSERT_THAT(create_table(3, "t"), Yields(true));
+  const StoreName store = get_store_name(read_table("t").value());
+  start_change(3, &Catalog::truncate_table, make_reference("t"));
+  get_cluster().run_for(150ms);
+  get_cluster().stop_node(3);
+  get_cluster().run_for(100ms);
+  EXPECT_EQ(read_table("t").value().state(), OBJECT_STATE_TRUNCATING);
+  EXPECT_EQ(get_store_name(get_descriptor(load_table(4, "t", Freshness::kStrong))), (StoreName{store.table_id, 2}));
+  EXPECT_EQ(get_cluster().count_fenced_shards(store), kShardCount);
+}
+
+TEST_F(TableTest, QuotaHoldsUnderConcurrentCreatesAndFollowsDrops) {
+  const Editor<KeyspaceOptions> set_quota = [](KeyspaceOptions& options) {
+    options.set_max_table_count(3);
+    return absl::OkStatus();
+  };
+  ASSERT_THAT(run_change(3, &Catalog::alter_keyspace, "shop", 0, set_quota), Yields(true));
+  std::vector<const Result*> results;
+  for (size_t index = 0; index < 12; ++index) {
+    results.push_back(&start_change(index % FakeCluster::kNodeCount, &Catalog::create_table,
+                                    make_table(std::to_string(index)), Conditional::kNo));
+  }
+  for (const Result* result : results) {
+    EXPECT_THAT(await_change(*result), testing::AnyOf(Yields(true), HasCode(StatusCode::kResourceExhausted)));
+  }
+  const std::vector<std::string> names = list_tables();
+  ASSERT_EQ(names.size(), 3);
+  EXPECT_THAT(create_table(5, names[0], Conditional::kYes), Yields(false));
+  ASSERT_THAT(drop_table(5, names[0]), Yields(true));
+  EXPECT_THAT(create_table(4, "t"), Yields(true));
+  EXPECT_THAT(create_table(4, "u"), HasCode(StatusCode::kResourceExhausted));
+}
+
+}  // namespace
+}  // namespace tidemark::catalog
