@@ -6,10 +6,16 @@ PYTEST_WORKERS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := build/venv/bin/python
 
 .NOTPARALLEL:
-.PHONY: build packages python-environment test unit-test cluster-test lint test-asan test-tsan clean
+.PHONY: build loadgen run packages python-environment test unit-test cluster-test lint test-asan test-tsan clean
 
 build: packages build/release/build.ninja
 	ninja -C build/release -j $(JOBS) tidemark
+
+loadgen: packages
+	cd bench/loadgen && go build -buildvcs=false -o ../../build/bench/loadgen .
+
+run: build loadgen python-environment
+	@scripts/run_demo.sh
 
 packages:
 	@scripts/install_packages.sh
@@ -30,8 +36,9 @@ test: unit-test cluster-test
 unit-test: packages build/release/build.ninja
 	ninja -C build/release -j $(JOBS)
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
+	cd bench/loadgen && go test ./...
 
-cluster-test: build python-environment
+cluster-test: build loadgen python-environment
 	ninja -C build/release disk_faults
 	$(PYTHON) -m pytest --numprocesses $(PYTEST_WORKERS) --dist loadfile --durations 10 $(PYTEST_ARGUMENTS)
 

@@ -1,0 +1,97 @@
+package driver
+
+import (
+	"fmt"
+	"math/rand"
+	"sync"
+	"time"
+
+	"tidemark/loadgen/cql"
+)
+
+// Options configure a Client.
+type Options struct {
+	Dial cql.DialOptions
+	// EntryNodes are the nodes that receive requests. Each of their regions gets an equal share.
+	EntryNodes       []*cql.Node
+	WorkersPerRegion int
+	IsTokenAware     bool
+	RequestTimeout   time.Duration
+	Seed             int64
+}
+
+// Client is a set of workers with their connections, which it reopens after a failure.
+type Client struct {
+	workers        []*worker
+	requestTimeout time.Duration
+}
+
+// ConnectClient returns once every connection is open. nodes lists all members of the cluster.
+func ConnectClient(nodes []*cql.Node, options Options) (*Client, error) {
+	client := &Client{requestTimeout: options.RequestTimeout}
+	nodesByRegion := map[string][]*cql.Node{}
+	for _, node := range options.EntryNodes {
+		nodesByRegion[node.Region] = append(nodesByRegion[node.Region], node)
+	}
+	dialResults := make(chan error, len(options.EntryNodes)*options.WorkersPerRegion)
+	for region, regionNodes := range nodesByRegion {
+		for index := 0; index < options.WorkersPerRegion; index++ {
+			seed := cql.MixBits(uint64(options.Seed)<<32 + uint64(index*len(nodes)+regionNodes[0].Index))
+			w := &worker{region: region, pipelineByNode: make([]*pipeline, len(nodes)), result: newResult(),
+				random: rand.New(rand.NewSource(int64(seed)))}
+			if options.IsTokenAware {
+				w.ring = cql.NewRing(nodes, region)
+			}
+			for _, node := range regionNodes {
+				pipeline := &pipeline{worker: w, node: node}
+				w.pipelines, w.pipelineByNode[node.Index] = append(w.pipelines, pipeline), pipeline
+				go pipeline.maintainConnection(options.Dial, dialResults)
+			}
+			client.workers = append(client.workers, w)
+		}
+	}
+	for count := 0; count < cap(dialResults); count++ {
+		if err := <-dialResults; err != nil {
+			return nil, fmt.Errorf("%w (use -exclude to omit a node)", err)
+		}
+	}
+	return client, nil
+}
+
+// Run describes one stream of operations.
+type Run struct {
+	Source Source
+	// Rate is the operations per second of an open loop, in which latency counts from when a request was due. Zero
+	// selects a closed loop that keeps Concurrency requests in flight.
+	Rate        float64
+	Concurrency int
+	// RetriesFailures makes a closed loop repeat each operation until it succeeds.
+	RetriesFailures bool
+	// MeasurementStart ends the warm-up: latencies of requests that were due earlier are not recorded.
+	MeasurementStart time.Time
+
+	stopped           <-chan struct{}
+	workerConcurrency int
+}
+
+// ExecuteRun issues operations until the source is exhausted or stopped is closed, then waits for those in flight.
+func (c *Client) ExecuteRun(run Run, stopped <-chan struct{}) *Result {
+	run.stopped = stopped
+	run.workerConcurrency = (run.Concurrency + len(c.workers) - 1) / len(c.workers)
+	var group sync.WaitGroup
+	for _, w := range c.workers {
+		group.Add(1)
+		go func(w *worker) {
+			defer group.Done()
+			w.executeRun(&run, len(c.workers), c.requestTimeout)
+		}(w)
+	}
+	group.Wait()
+	result := newResult()
+	for _, w := range c.workers {
+		w.mutex.Lock()
+		result.addWorker(w)
+		w.mutex.Unlock()
+	}
+	return result
+}

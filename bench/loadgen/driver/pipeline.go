@@ -1,0 +1,160 @@
+package driver
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"tidemark/loadgen/cql"
+)
+
+const reconnectInterval = 100 * time.Millisecond
+
+var (
+	errConnectionLost = errors.New("connection lost")
+	errTimeout        = errors.New("client timeout")
+)
+
+// request is an operation in flight. A free stream has a nil operation.
+type request struct {
+	operation   Operation
+	dueTime     time.Time
+	isPreparing bool
+}
+
+// pipeline is one worker's connection to one node. The worker's mutex guards its fields.
+type pipeline struct {
+	worker      *worker
+	node        *cql.Node
+	connection  *cql.Connection // Nil while disconnected.
+	output      cql.Encoder
+	hasOutput   chan struct{}
+	requests    []request // By stream id.
+	freeStreams []uint16
+}
+
+func (p *pipeline) canSend() bool {
+	return p != nil && p.connection != nil && (len(p.freeStreams) > 0 || len(p.requests) < math.MaxInt16)
+}
+
+func (p *pipeline) sendRequest(operation Operation, dueTime time.Time) {
+	if last := len(p.freeStreams) - 1; last >= 0 {
+		p.output.StreamID, p.freeStreams = p.freeStreams[last], p.freeStreams[:last]
+	} else {
+		p.output.StreamID, p.requests = uint16(len(p.requests)), append(p.requests, request{})
+	}
+	p.requests[p.output.StreamID] = request{operation: operation, dueTime: dueTime}
+	operation.BeginAttempt(p.node.Index)
+	p.wakeWriter()
+	operation.EncodeRequest(&p.output)
+}
+
+// wakeWriter precedes an append to the output. The writer takes the output once the worker's mutex is released.
+func (p *pipeline) wakeWriter() {
+	if len(p.output.Bytes) == 0 {
+		select {
+		case p.hasOutput <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// maintainConnection connects, serves and reconnects until the process exits. It reports its first attempt.
+func (p *pipeline) maintainConnection(options cql.DialOptions, firstResult chan<- error) {
+	for ; ; time.Sleep(reconnectInterval) {
+		connection, err := cql.Dial(p.node.Host, options)
+		hasOutput := make(chan struct{}, 1)
+		p.worker.mutex.Lock()
+		p.connection, p.hasOutput = connection, hasOutput
+		p.worker.mutex.Unlock()
+		if firstResult != nil {
+			firstResult <- err
+			firstResult = nil
+		}
+		if err == nil {
+			go p.writeRequests(connection, hasOutput)
+			p.readResponses(connection)
+		}
+	}
+}
+
+func (p *pipeline) writeRequests(connection *cql.Connection, hasOutput <-chan struct{}) {
+	var bytes []byte
+	for range hasOutput {
+		bytes = bytes[:0]
+		p.worker.mutex.Lock()
+		if p.connection == connection {
+			bytes, p.output.Bytes = p.output.Bytes, bytes
+		}
+		p.worker.mutex.Unlock()
+		if _, err := connection.Socket.Write(bytes); err != nil {
+			connection.Socket.Close()
+		}
+	}
+}
+
+func (p *pipeline) readResponses(connection *cql.Connection) {
+	for isOpen := true; isOpen; {
+		err := connection.FillBuffer()
+		p.worker.mutex.Lock()
+		if err != nil && p.connection == connection {
+			p.closeConnection(errConnectionLost)
+		}
+		now := time.Now()
+		for p.connection == connection {
+			frame, ok := connection.NextFrame()
+			if !ok {
+				break
+			}
+			p.handleResponse(frame, now)
+		}
+		isOpen = p.connection == connection
+		p.worker.fillClosedLoop(now)
+		p.worker.mutex.Unlock()
+	}
+}
+
+func (p *pipeline) handleResponse(frame cql.Frame, now time.Time) {
+	if frame.StreamID < 0 || int(frame.StreamID) >= len(p.requests) || p.requests[frame.StreamID].operation == nil {
+		p.worker.result.recordViolation(fmt.Errorf("%s answered on the unused stream %d", p.node.Host, frame.StreamID))
+		return
+	}
+	pending := &p.requests[frame.StreamID]
+	rows, err := frame.ParseResult()
+	if pending.isPreparing && err == nil || cql.IsUnprepared(err) {
+		p.wakeWriter()
+		p.output.StreamID = uint16(frame.StreamID)
+		if pending.isPreparing = err != nil; pending.isPreparing {
+			p.output.AppendPrepare(pending.operation.GetStatement().Text)
+		} else {
+			pending.operation.EncodeRequest(&p.output)
+		}
+		return
+	}
+	p.worker.completeRequest(*pending, p.node, rows, err, now)
+	*pending = request{}
+	p.freeStreams = append(p.freeStreams, uint16(frame.StreamID))
+}
+
+// expireRequests closes the connection if a request was due before oldestDueTime, since its stream cannot be reused.
+func (p *pipeline) expireRequests(oldestDueTime time.Time) {
+	for _, pending := range p.requests {
+		if pending.operation != nil && pending.dueTime.Before(oldestDueTime) {
+			p.closeConnection(errTimeout)
+			return
+		}
+	}
+}
+
+func (p *pipeline) closeConnection(cause error) {
+	p.connection.Socket.Close()
+	close(p.hasOutput)
+	requests, now := p.requests, time.Now()
+	p.connection, p.output.Bytes, p.requests, p.freeStreams = nil, nil, nil, nil
+	for _, pending := range requests {
+		if pending.operation != nil {
+			p.worker.completeRequest(pending, p.node, cql.Rows{}, cause, now)
+		}
+	}
+}

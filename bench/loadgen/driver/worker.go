@@ -1,0 +1,191 @@
+package driver
+
+import (
+	"errors"
+	"fmt"
+	"math/rand"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"tidemark/loadgen/cql"
+	"tidemark/loadgen/stats"
+)
+
+const (
+	tickInterval = 20 * time.Millisecond
+	// An open loop wakes at least this often, to notice that the run has ended.
+	maxSleep = 10 * time.Millisecond
+	// An open loop that is behind its schedule releases the mutex after this many requests.
+	maxBurstSize = 256
+)
+
+var errNoConnection = errors.New("no connection with a free stream in the region")
+
+// worker is a client in one region, with one connection to each of that region's nodes.
+type worker struct {
+	region         string
+	ring           cql.Ring // Nil without token-aware routing.
+	pipelines      []*pipeline
+	pipelineByNode []*pipeline // By node index; nil for nodes that this worker does not use.
+
+	mutex      sync.Mutex
+	random     *rand.Rand
+	run        *Run // Nil between runs.
+	isIssuing  bool
+	inFlight   int
+	retries    []Operation // Failed since the last tick.
+	dueRetries []Operation
+	timeline   stats.Timeline
+	nodeCounts []NodeCounts
+	result     *Result
+}
+
+// selectPipeline returns the replica's pipeline if possible, otherwise a random one that can send, otherwise nil.
+func (w *worker) selectPipeline(operation Operation) *pipeline {
+	if w.ring != nil {
+		replica := w.ring.FindReplica(cql.ComputeToken(operation.GetPartitionKey()))
+		if pipeline := w.pipelineByNode[replica.Index]; pipeline.canSend() {
+			return pipeline
+		}
+	}
+	offset := w.random.Intn(len(w.pipelines))
+	for index := range w.pipelines {
+		if pipeline := w.pipelines[(offset+index)%len(w.pipelines)]; pipeline.canSend() {
+			return pipeline
+		}
+	}
+	return nil
+}
+
+// issueOperation sends the next operation and reports whether it could.
+func (w *worker) issueOperation(dueTime time.Time) bool {
+	var operation Operation
+	if last := len(w.dueRetries) - 1; last >= 0 {
+		operation, w.dueRetries = w.dueRetries[last], w.dueRetries[:last]
+	} else if operation = w.run.Source(w.random); operation == nil {
+		w.isIssuing = w.inFlight+len(w.retries) > 0
+		return false
+	}
+	pipeline := w.selectPipeline(operation)
+	if pipeline == nil {
+		w.recordOutcome(request{operation: operation, dueTime: dueTime}, errNoConnection, dueTime)
+		return false
+	}
+	w.inFlight++
+	pipeline.sendRequest(operation, dueTime)
+	return true
+}
+
+// fillClosedLoop tops up the requests in flight. A failed request keeps its slot until the next tick.
+func (w *worker) fillClosedLoop(now time.Time) {
+	for w.isIssuing && w.run.Rate == 0 && w.inFlight+len(w.retries) < w.run.workerConcurrency && w.issueOperation(now) {
+	}
+}
+
+func (w *worker) completeRequest(pending request, node *cql.Node, rows cql.Rows, err error, now time.Time) {
+	w.inFlight--
+	if err == nil {
+		w.nodeCounts[node.Index].Count++
+		if violation := pending.operation.CheckResult(rows); errors.Is(violation, ErrLagging) {
+			w.result.LaggingCount++
+		} else if violation != nil {
+			w.result.recordViolation(fmt.Errorf("through %s: %w", node.Host, violation))
+		}
+	} else {
+		w.nodeCounts[node.Index].FailureCount++
+		pending.operation.HandleFailure(cql.IsRefusal(err))
+	}
+	if err == cql.ErrMalformed {
+		w.result.recordViolation(fmt.Errorf("through %s: %w", node.Host, err))
+	}
+	w.recordOutcome(pending, err, now)
+}
+
+func (w *worker) recordOutcome(pending request, err error, now time.Time) {
+	if err != nil {
+		w.result.recordFailure(err)
+		if w.run.Rate == 0 {
+			w.retries = append(w.retries, pending.operation)
+		}
+	}
+	elapsed := pending.dueTime.Sub(w.run.MeasurementStart)
+	if elapsed < 0 {
+		return
+	}
+	latencies := w.timeline.GetSecond(int(elapsed / time.Second))
+	histogram := &latencies.Reads
+	if pending.operation.IsWrite() {
+		histogram = &latencies.Writes
+	}
+	if err == nil {
+		histogram.RecordLatency(now.Sub(pending.dueTime))
+	} else {
+		histogram.FailureCount++
+	}
+}
+
+// paceOpenLoop issues operations at Poisson arrival times, whatever the responses do. Go's timers are too coarse for
+// that, so it sleeps in the kernel on its own thread.
+func (w *worker) paceOpenLoop(run *Run, rate float64) {
+	runtime.LockOSThread()
+	syscall.Syscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, 1, 0)
+	for dueTime := time.Now(); ; {
+		w.mutex.Lock()
+		if w.run != run || !w.isIssuing {
+			w.mutex.Unlock()
+			return
+		}
+		now := time.Now()
+		for count := 0; count < maxBurstSize && !dueTime.After(now); count++ {
+			w.issueOperation(dueTime)
+			w.result.ScheduleLag.RecordLatency(now.Sub(dueTime))
+			dueTime = dueTime.Add(time.Duration(w.random.ExpFloat64() / rate * float64(time.Second)))
+		}
+		w.mutex.Unlock()
+		delay := time.Until(dueTime)
+		if delay > maxSleep {
+			delay = maxSleep
+		}
+		if delay > 0 {
+			timeout := syscall.NsecToTimespec(int64(delay))
+			syscall.Nanosleep(&timeout, nil)
+		}
+	}
+}
+
+// executeRun returns when the source is exhausted or the run is stopped, and nothing is in flight.
+func (w *worker) executeRun(run *Run, workerCount int, requestTimeout time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.run, w.isIssuing, w.result = run, true, newResult()
+	w.timeline, w.retries, w.dueRetries = nil, nil, nil
+	w.nodeCounts = make([]NodeCounts, len(w.pipelineByNode))
+	if run.Rate > 0 {
+		go w.paceOpenLoop(run, run.Rate/float64(workerCount))
+	}
+	for stopped := run.stopped; w.isIssuing || w.inFlight > 0; {
+		now := time.Now()
+		for _, pipeline := range w.pipelines {
+			pipeline.expireRequests(now.Add(-requestTimeout))
+		}
+		if run.RetriesFailures {
+			w.dueRetries = append(w.dueRetries, w.retries...)
+		}
+		w.retries = w.retries[:0]
+		w.fillClosedLoop(now)
+
+		w.mutex.Unlock()
+		select {
+		case <-stopped:
+			stopped = nil
+		case <-time.After(tickInterval):
+		}
+		w.mutex.Lock()
+		if stopped == nil && w.isIssuing {
+			w.isIssuing, w.result.WasStopped = false, true
+		}
+	}
+	w.run = nil
+}

@@ -1,0 +1,3 @@
+module tidemark/loadgen
+
+go 1.19

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"tidemark/loadgen/cql"
+	"tidemark/loadgen/workload"
+)
+
+const (
+	schemaAgreementTimeout = 2 * time.Minute
+	prepareConcurrency     = 8 // Per node.
+)
+
+func containsString(list []string, value string) bool {
+	for _, element := range list {
+		if element == value {
+			return true
+		}
+	}
+	return false
+}
+
+// discoverNodes returns all members of the cluster, and those that the options select.
+func discoverNodes(o *options) (nodes, entryNodes []*cql.Node, err error) {
+	connection, err := cql.Dial(o.host, o.client.Dial)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer connection.Socket.Close()
+	if nodes, err = cql.DiscoverNodes(connection); err != nil {
+		return nil, nil, err
+	}
+	for _, node := range nodes {
+		if (o.regions == nil || containsString(o.regions, node.Region)) && !containsString(o.excludedHosts, node.Host) {
+			entryNodes = append(entryNodes, node)
+		}
+	}
+	if len(entryNodes) == 0 {
+		return nil, nil, fmt.Errorf("-regions and -exclude select none of the %d nodes", len(nodes))
+	}
+	return nodes, entryNodes, nil
+}
+
+// runInParallel calls task for each index below concurrency, all at once, and returns the first error.
+func runInParallel(concurrency int, task func(index int) error) error {
+	results := make(chan error)
+	for index := 0; index < concurrency; index++ {
+		go func(index int) { results <- task(index) }(index)
+	}
+	var firstError error
+	for index := 0; index < concurrency; index++ {
+		if err := <-results; firstError == nil {
+			firstError = err
+		}
+	}
+	return firstError
+}
+
+// runOnNode calls task for each index below taskCount, over at most concurrency new connections to host.
+func runOnNode(o *options, host string, taskCount, concurrency int, task func(*cql.Connection, int) error) error {
+	if concurrency > taskCount {
+		concurrency = taskCount
+	}
+	var nextIndex atomic.Int64
+	return runInParallel(concurrency, func(int) error {
+		connection, err := cql.Dial(host, o.client.Dial)
+		if err != nil {
+			return err
+		}
+		defer connection.Socket.Close()
+		for index := int(nextIndex.Add(1)) - 1; index < taskCount && err == nil; index = int(nextIndex.Add(1)) - 1 {
+			err = task(connection, index)
+		}
+		return err
+	})
+}
+
+func readSchemaVersion(connection *cql.Connection) (string, error) {
+	rows, err := connection.Query("SELECT schema_version FROM system.local")
+	return string(rows.ReadValue()), err
+}
+
+// createSchemas runs all DDL on one node and waits until the other entry nodes report the same schema version.
+func createSchemas(o *options, dataset *workload.Dataset) error {
+	err := runOnNode(o, o.host, len(dataset.Schemas), o.ddlConcurrency, func(connection *cql.Connection, tenant int) error {
+		for _, statement := range dataset.Schemas[tenant] {
+			if _, err := connection.Query(statement); err != nil {
+				return fmt.Errorf("%s: %w", statement, err)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var expectedVersion string
+	err = runOnNode(o, o.host, 1, 1, func(connection *cql.Connection, _ int) (err error) {
+		expectedVersion, err = readSchemaVersion(connection)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return runInParallel(len(o.client.EntryNodes), func(index int) error {
+		host := o.client.EntryNodes[index].Host
+		return runOnNode(o, host, 1, 1, func(connection *cql.Connection, _ int) error {
+			for start := time.Now(); time.Since(start) < schemaAgreementTimeout; time.Sleep(100 * time.Millisecond) {
+				if version, err := readSchemaVersion(connection); err != nil || version == expectedVersion {
+					return err
+				}
+			}
+			return fmt.Errorf("%s does not agree on the schema after %v", host, schemaAgreementTimeout)
+		})
+	})
+}
+
+// prepareStatements prepares every statement on every entry node. The first node supplies the ids.
+func prepareStatements(o *options, statements []*cql.Statement) error {
+	prepareOnNode := func(node *cql.Node, concurrency int) error {
+		return runOnNode(o, node.Host, len(statements), concurrency, func(connection *cql.Connection, index int) error {
+			statement := statements[index]
+			id, err := connection.Prepare(statement.Text)
+			switch {
+			case err != nil:
+				return fmt.Errorf("preparing %q on %s: %w", statement.Text, node.Host, err)
+			case statement.ID == nil:
+				statement.ID = id
+			case !bytes.Equal(id, statement.ID):
+				return fmt.Errorf("%q has another id on %s", statement.Text, node.Host)
+			}
+			return nil
+		})
+	}
+	if err := prepareOnNode(o.client.EntryNodes[0], o.ddlConcurrency); err != nil {
+		return err
+	}
+	otherNodes := o.client.EntryNodes[1:]
+	return runInParallel(len(otherNodes), func(index int) error { return prepareOnNode(otherNodes[index], prepareConcurrency) })
+}

@@ -1,0 +1,105 @@
+// Package stats records latencies and the resource use of processes.
+package stats
+
+import (
+	"math"
+	"math/bits"
+	"strconv"
+	"time"
+)
+
+const (
+	// Each power of two has 256 buckets, so a reported latency is at most 0.4% too high.
+	bucketBits  = 8
+	bucketCount = 1 << bucketBits
+	rangeCount  = 32
+)
+
+// Histogram counts latencies in microseconds. A failure ranks above every latency.
+type Histogram struct {
+	ranges       [rangeCount]*[bucketCount]uint32
+	SuccessCount int64
+	FailureCount int64
+}
+
+func (h *Histogram) getRange(index int) *[bucketCount]uint32 {
+	if h.ranges[index] == nil {
+		h.ranges[index] = new([bucketCount]uint32)
+	}
+	return h.ranges[index]
+}
+
+// RecordLatency counts one success.
+func (h *Histogram) RecordLatency(latency time.Duration) {
+	micros := uint64(latency.Microseconds())
+	// Ranges 0 and 1 have a resolution of one microsecond, and each later one doubles it.
+	rangeIndex := bits.Len64(micros >> bucketBits)
+	if rangeIndex > 0 {
+		micros >>= rangeIndex - 1
+	}
+	h.getRange(rangeIndex)[micros%bucketCount]++
+	h.SuccessCount++
+}
+
+// AddHistogram adds the counts of other.
+func (h *Histogram) AddHistogram(other *Histogram) {
+	for rangeIndex, counts := range other.ranges {
+		if counts == nil {
+			continue
+		}
+		sums := h.getRange(rangeIndex)
+		for bucket, count := range counts {
+			sums[bucket] += count
+		}
+	}
+	h.SuccessCount += other.SuccessCount
+	h.FailureCount += other.FailureCount
+}
+
+// Milliseconds is a latency. Infinity stands for a failed request and is null in JSON.
+type Milliseconds float64
+
+// MarshalJSON implements json.Marshaler.
+func (m Milliseconds) MarshalJSON() ([]byte, error) {
+	if math.IsInf(float64(m), 1) {
+		return []byte("null"), nil
+	}
+	return strconv.AppendFloat(nil, float64(m), 'f', 3, 64), nil
+}
+
+// ComputeQuantile returns the upper bound of the bucket that holds the quantile, or zero for an empty histogram.
+func (h *Histogram) ComputeQuantile(quantile float64) Milliseconds {
+	rank := int64(math.Ceil(quantile * float64(h.SuccessCount+h.FailureCount)))
+	if rank == 0 {
+		return 0
+	}
+	for rangeIndex, counts := range h.ranges {
+		for bucket := 0; counts != nil && bucket < bucketCount; bucket++ {
+			if rank -= int64(counts[bucket]); rank > 0 {
+				continue
+			}
+			if rangeIndex == 0 {
+				return Milliseconds(bucket+1) / 1000
+			}
+			return Milliseconds(int64(bucketCount+bucket+1)<<(rangeIndex-1)) / 1000
+		}
+	}
+	return Milliseconds(math.Inf(1))
+}
+
+// Summary is the JSON form of a histogram. Count excludes failures.
+type Summary struct {
+	Count        int64        `json:"count"`
+	FailureCount int64        `json:"failure_count"`
+	P50          Milliseconds `json:"p50_ms"`
+	P90          Milliseconds `json:"p90_ms"`
+	P99          Milliseconds `json:"p99_ms"`
+	P999         Milliseconds `json:"p999_ms"`
+	Max          Milliseconds `json:"max_ms"`
+}
+
+// ComputeSummary returns the counts and the usual quantiles.
+func (h *Histogram) ComputeSummary() Summary {
+	return Summary{h.SuccessCount, h.FailureCount, h.ComputeQuantile(0.5), h.ComputeQuantile(0.9),
+		h.ComputeQuantile(0.99), h.ComputeQuantile(0.999), h.ComputeQuantile(1)}
+}

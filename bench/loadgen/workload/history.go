@@ -1,0 +1,134 @@
+package workload
+
+import (
+	"fmt"
+	"sync"
+)
+
+const (
+	stripeCount = 4096
+	// maxGroupCount bounds the groups of a record: sets of attributes that are always written together.
+	maxGroupCount = 6
+	// anyNode as a reader's node makes every acknowledged write visible to it; noNode makes none visible.
+	anyNode = -1
+	noNode  = -2
+)
+
+// writeRef identifies a write. The writes to a key are numbered from 1 in the order in which they start.
+type writeRef struct {
+	key int
+	id  uint32
+}
+
+// keyHistory is all that the checker keeps about a key's successful writes.
+type keyHistory struct {
+	lastID uint32
+	// Writes with a smaller id had finished before an acknowledged write to the group started, so they are overwritten.
+	oldestValidIDs [maxGroupCount]uint32
+	// The node through which that write was acknowledged.
+	nodeIndexes [maxGroupCount]int16
+}
+
+type historyStripe struct {
+	sync.Mutex
+	inFlight []writeRef // In the order in which they started.
+	// True if the write was refused. Otherwise its outcome is unknown, so it may take effect at any later time.
+	failures map[writeRef]bool
+}
+
+// history tracks the writes to a table and decides which values a read may return. It needs constant memory per key
+// and per failed write. Safe for concurrent use.
+type history struct {
+	keys    []keyHistory
+	stripes [stripeCount]historyStripe
+}
+
+func (h *history) lockStripe(key int) *historyStripe {
+	stripe := &h.stripes[key%stripeCount]
+	stripe.Lock()
+	return stripe
+}
+
+// beginWrite reserves idCount consecutive ids and returns the first, and the id of the key's oldest unfinished write.
+func (h *history) beginWrite(key int, idCount uint32) (write writeRef, oldestConcurrentID uint32) {
+	stripe := h.lockStripe(key)
+	defer stripe.Unlock()
+	write = writeRef{key, h.keys[key].lastID + 1}
+	h.keys[key].lastID += idCount
+	stripe.inFlight = append(stripe.inFlight, write)
+	oldest := 0
+	for stripe.inFlight[oldest].key != key {
+		oldest++
+	}
+	return write, stripe.inFlight[oldest].id
+}
+
+func (s *historyStripe) removeInFlight(write writeRef) {
+	index := 0
+	for s.inFlight[index] != write {
+		index++
+	}
+	s.inFlight = append(s.inFlight[:index], s.inFlight[index+1:]...)
+}
+
+// acknowledgeWrite records the success of a write to the groups from firstGroup up to but excluding endGroup.
+func (h *history) acknowledgeWrite(write writeRef, oldestConcurrentID uint32, firstGroup, endGroup, nodeIndex int) {
+	stripe := h.lockStripe(write.key)
+	defer stripe.Unlock()
+	stripe.removeInFlight(write)
+	key := &h.keys[write.key]
+	for group := firstGroup; group < endGroup; group++ {
+		if oldestConcurrentID > key.oldestValidIDs[group] {
+			key.oldestValidIDs[group], key.nodeIndexes[group] = oldestConcurrentID, int16(nodeIndex)
+		}
+	}
+}
+
+func (h *history) failWrite(write writeRef, idCount uint32, isRefused bool) {
+	stripe := h.lockStripe(write.key)
+	defer stripe.Unlock()
+	stripe.removeInFlight(write)
+	if stripe.failures == nil {
+		stripe.failures = map[writeRef]bool{}
+	}
+	for offset := uint32(0); offset < idCount; offset++ {
+		stripe.failures[writeRef{write.key, write.id + offset}] = isRefused
+	}
+}
+
+// getKey returns a snapshot. A read takes it before it starts.
+func (h *history) getKey(key int) keyHistory {
+	defer h.lockStripe(key).Unlock()
+	return h.keys[key]
+}
+
+// getOldestVisibleID returns the smallest id that a read through readerNode may return, or zero if it may find nothing.
+func (k *keyHistory) getOldestVisibleID(group, readerNode int) uint32 {
+	if readerNode == anyNode || readerNode == int(k.nodeIndexes[group]) {
+		return k.oldestValidIDs[group]
+	}
+	return 0
+}
+
+func (h *history) hasFailed(write writeRef) bool {
+	stripe := h.lockStripe(write.key)
+	defer stripe.Unlock()
+	_, hasFailed := stripe.failures[write]
+	return hasFailed
+}
+
+// checkVisibleWrite returns an error unless a read may return the value of write.
+func (h *history) checkVisibleWrite(write writeRef, oldestVisibleID uint32) error {
+	stripe := h.lockStripe(write.key)
+	defer stripe.Unlock()
+	isRefused, hasFailed := stripe.failures[write]
+	switch {
+	case write.id == 0 || write.id > h.keys[write.key].lastID:
+		return fmt.Errorf("returned write %d, which was never sent", write.id)
+	case isRefused:
+		return fmt.Errorf("returned write %d, which was refused", write.id)
+	case write.id < oldestVisibleID && !hasFailed:
+		return fmt.Errorf("returned write %d, although write %d or later was acknowledged", write.id, oldestVisibleID)
+	}
+	return nil
+}

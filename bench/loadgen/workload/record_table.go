@@ -1,0 +1,104 @@
+package workload
+
+import (
+	"fmt"
+	"sort"
+	"strings"
+	"sync"
+
+	"tidemark/loadgen/cql"
+)
+
+// recordLayout describes a table with one row per key and groupCount*groupSize text attributes.
+type recordLayout struct {
+	name                             string
+	groupCount, groupSize, valueSize int
+}
+
+type recordStatements struct {
+	insert, read, scan cql.Statement
+	updates            []cql.Statement // By group.
+
+	tokenOrderOnce sync.Once
+	tokenOrder     []int // The tenant's keys.
+}
+
+// recordTable is one table in every tenant's keyspace, whose rows are overwritten in place.
+type recordTable struct {
+	table
+	recordLayout
+	tenants []recordStatements
+}
+
+func listColumns(firstColumn, columnCount int, suffix string) string {
+	columns := make([]string, columnCount)
+	for index := range columns {
+		columns[index] = fmt.Sprintf("a%d%s", firstColumn+index, suffix)
+	}
+	return strings.Join(columns, ", ")
+}
+
+func newRecordTable(dataset *Dataset, layout recordLayout, keyCount int) *recordTable {
+	columnCount := layout.groupCount * layout.groupSize
+	t := &recordTable{recordLayout: layout, tenants: make([]recordStatements, dataset.options.TenantCount)}
+	t.initialize(dataset, keyCount, layout.name, "id bigint PRIMARY KEY, "+listColumns(0, columnCount, " text"))
+	columns := listColumns(0, columnCount, "")
+	for index := range t.tenants {
+		tenant, name := &t.tenants[index], t.getQualifiedName(index)
+		dataset.defineStatement(&tenant.insert, "INSERT INTO %s (%s, id) VALUES (%s?)", name, columns,
+			strings.Repeat("?, ", columnCount))
+		dataset.defineStatement(&tenant.read, "SELECT id, %s FROM %s WHERE id = ?", columns, name)
+		dataset.defineStatement(&tenant.scan, "SELECT id, %s FROM %s WHERE token(id) >= ? LIMIT %d", columns, name,
+			scanRowCount)
+		tenant.updates = make([]cql.Statement, layout.groupCount)
+		for group := range tenant.updates {
+			dataset.defineStatement(&tenant.updates[group], "UPDATE %s SET %s WHERE id = ?", name,
+				listColumns(group*layout.groupSize, layout.groupSize, " = ?"))
+		}
+	}
+	return t
+}
+
+func (t *recordTable) getStatements(key int) *recordStatements { return &t.tenants[t.getTenant(key)] }
+
+// getTokenOrder returns the keys of the tenant that owns key, in the order of a scan.
+func (t *recordTable) getTokenOrder(key int) []int {
+	tenant := t.getStatements(key)
+	tenant.tokenOrderOnce.Do(func() {
+		keys := make([]int, t.keysPerTenant)
+		for index := range keys {
+			keys[index] = t.getTenant(key)*t.keysPerTenant + index
+		}
+		sort.Slice(keys, func(left, right int) bool {
+			return cql.ComputeToken(int64(keys[left])) < cql.ComputeToken(int64(keys[right]))
+		})
+		tenant.tokenOrder = keys
+	})
+	return tenant.tokenOrder
+}
+
+// checkRow consumes one row, which must be that of key. snapshot is the key's history when the read started.
+func (t *recordTable) checkRow(rows *cql.Rows, key int, snapshot *keyHistory, readerNode int) error {
+	if id, ok := rows.ReadBigint(); !ok || id != int64(key) {
+		return fmt.Errorf("returned id %d", id)
+	}
+	for group := 0; group < t.groupCount; group++ {
+		var groupID uint32
+		for column := group * t.groupSize; column < (group+1)*t.groupSize; column++ {
+			value := rows.ReadValue()
+			id, ok := t.dataset.values.parseValue(value, key, column, t.valueSize)
+			if !ok {
+				return fmt.Errorf("a%d is %.40q, which no write stored there", column, value)
+			}
+			if column > group*t.groupSize && id != groupID {
+				return fmt.Errorf("a%d is from write %d but a%d is from write %d", column, id, column-1, groupID)
+			}
+			groupID = id
+		}
+		oldestVisibleID := snapshot.getOldestVisibleID(group, readerNode)
+		if err := t.history.checkVisibleWrite(writeRef{key, groupID}, oldestVisibleID); err != nil {
+			return fmt.Errorf("a%d %w", group*t.groupSize, err)
+		}
+	}
+	return nil
+}

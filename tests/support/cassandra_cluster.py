@@ -1,0 +1,153 @@
+"""Runs Apache Cassandra 5 on loopback, for differential tests and benchmarks. Maven supplies its jars."""
+
+import fcntl
+import json
+import os
+import shutil
+import socket
+import subprocess
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from support.cluster import ROOT_DIRECTORY
+from support.ports import reserve_ports
+from support.waiting import wait_until
+
+LIBRARY_DIRECTORY = ROOT_DIRECTORY / "build/cassandra"
+REGIONS = ("east", "west", "europe")
+START_TIMEOUT_SECONDS = 300
+
+# The JDK internals that Cassandra uses, as in its jvm17-server.options.
+EXPORTED_PACKAGES = (
+    "java.base/jdk.internal.misc java.base/java.lang.ref java.management.rmi/com.sun.jmx.remote.internal.rmi "
+    "java.management/com.sun.jmx.remote.security java.rmi/sun.rmi.registry java.rmi/sun.rmi.server java.sql/java.sql "
+    "jdk.unsupported/sun.misc"
+).split()
+OPENED_PACKAGES = (
+    "java.base/java.lang java.base/java.lang.module java.base/java.lang.reflect java.base/java.io java.base/java.nio "
+    "java.base/java.util java.base/sun.nio.ch java.base/jdk.internal.loader java.base/jdk.internal.ref "
+    "java.base/jdk.internal.reflect java.base/jdk.internal.math java.base/jdk.internal.module "
+    "java.base/jdk.internal.util.jar jdk.management/com.sun.management.internal"
+).split()
+
+LOGBACK_CONFIG = """<configuration>
+  <appender name="stdout" class="ch.qos.logback.core.ConsoleAppender">
+    <encoder><pattern>%date %level %msg%n</pattern></encoder>
+  </appender>
+  <root level="INFO"><appender-ref ref="stdout"/></root>
+</configuration>
+"""
+
+
+@dataclass(frozen=True)
+class CassandraCluster:
+    hosts: list[str]
+    cql_port: int
+    pids: list[int]
+
+
+def install_cassandra() -> Path:
+    """Fills LIBRARY_DIRECTORY if necessary and returns the path of Debian's Java 17."""
+    LIBRARY_DIRECTORY.parent.mkdir(exist_ok=True)
+    with open(LIBRARY_DIRECTORY.with_suffix(".lock"), "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        subprocess.run([ROOT_DIRECTORY / "scripts/install_packages.sh", "openjdk-17-jre-headless", "maven"], check=True)
+        if not LIBRARY_DIRECTORY.exists():
+            partial_directory = LIBRARY_DIRECTORY.with_suffix(".partial")
+            options = ["--quiet", "--batch-mode", "-DincludeScope=runtime", f"-DoutputDirectory={partial_directory}"]
+            pom_path = ROOT_DIRECTORY / "bench/cassandra/pom.xml"
+            subprocess.run(["mvn", "--file", pom_path, *options, "dependency:copy-dependencies"], check=True)
+            partial_directory.rename(LIBRARY_DIRECTORY)
+    return next(Path("/usr/lib/jvm").glob("java-17-openjdk-*/bin/java"))
+
+
+def write_node_files(directory: Path, index: int, cql_port: int, config: Mapping[str, object]) -> None:
+    host, storage_port = f"127.0.0.{index + 1}", cql_port + 1
+    seeds = ",".join(f"127.0.0.{seed + 1}:{storage_port}" for seed in range(index + 1))
+    settings = {
+        "partitioner": "org.apache.cassandra.dht.Murmur3Partitioner",
+        "endpoint_snitch": "GossipingPropertyFileSnitch",
+        "seed_provider": [
+            {"class_name": "org.apache.cassandra.locator.SimpleSeedProvider", "parameters": [{"seeds": seeds}]}
+        ],
+        "listen_address": host,
+        "rpc_address": host,
+        "storage_port": storage_port,
+        "native_transport_port": cql_port,
+        "auto_bootstrap": False,
+        "auto_snapshot": False,
+        "commitlog_sync": "batch",
+        **config,
+    }
+    directory.mkdir(parents=True)
+    # JSON is a subset of YAML.
+    (directory / "cassandra.yaml").write_text(json.dumps(settings, indent=2))
+    (directory / "cassandra-rackdc.properties").write_text(f"dc={REGIONS[index % len(REGIONS)]}\nrack=rack1\n")
+    (directory / "logback.xml").write_text(LOGBACK_CONFIG)
+
+
+def build_command(java: Path, directory: Path, jvm_options: Sequence[str]) -> list[str]:
+    return [
+        str(java),
+        *jvm_options,
+        f"-javaagent:{next(LIBRARY_DIRECTORY.glob('jamm-*.jar'))}",
+        *(f"--add-exports={package}=ALL-UNNAMED" for package in EXPORTED_PACKAGES),
+        *(f"--add-opens={package}=ALL-UNNAMED" for package in OPENED_PACKAGES),
+        f"-Dcassandra.config={(directory / 'cassandra.yaml').as_uri()}",
+        f"-Dcassandra.storagedir={directory / 'data'}",
+        "-Dcassandra-foreground=yes",
+        "-Dcassandra.skip_wait_for_gossip_to_settle=0",
+        "-Dcassandra.ring_delay_ms=3000",
+        "-Djdk.attach.allowAttachSelf=true",
+        "-Dio.netty.tryReflectionSetAccessible=true",
+        "-Djava.net.preferIPv4Stack=true",
+        f"--class-path={directory}:{LIBRARY_DIRECTORY}/*",
+        "org.apache.cassandra.service.CassandraDaemon",
+    ]
+
+
+def wait_for_node(process: subprocess.Popen[bytes], log_path: Path, address: tuple[str, int], peer_count: int) -> None:
+    def is_serving() -> bool:
+        log = log_path.read_text(errors="replace")
+        if process.poll() is not None:
+            raise RuntimeError(f"Cassandra exited with {process.returncode}:\n{log[-4000:]}")
+        socket.create_connection(address).close()
+        return len({line.split()[-4] for line in log.splitlines() if line.endswith(" is now UP")}) >= peer_count
+
+    wait_until(is_serving, f"Cassandra serves; see {log_path}", START_TIMEOUT_SECONDS, (ConnectionError,))
+
+
+@contextmanager
+def open_cassandra(
+    directory: Path,
+    node_count: int = 1,
+    config: Mapping[str, object] | None = None,
+    jvm_options: Sequence[str] = ("-Xmx1g", "-XX:ActiveProcessorCount=2"),
+    cpu_sets: Sequence[set[int]] = (),
+) -> Iterator[CassandraCluster]:
+    """Yields a running cluster, one datacenter per region, then kills it and deletes `directory`.
+
+    `config` adds to cassandra.yaml. `cpu_sets` is empty or has the cores of each node.
+    """
+    java, directory = install_cassandra(), directory.resolve()
+    with ExitStack() as stack:
+        cql_port = stack.enter_context(reserve_ports())
+        stack.callback(shutil.rmtree, directory, ignore_errors=True)
+        processes = []
+        for index in range(node_count):
+            node_directory = directory / f"node{index}"
+            write_node_files(node_directory, index, cql_port, config or {})
+            cpu_list = ",".join(map(str, cpu_sets[index] if cpu_sets else os.sched_getaffinity(0)))
+            command = ["taskset", "--cpu-list", cpu_list, *build_command(java, node_directory, jvm_options)]
+            with open(node_directory / "output.log", "wb") as log:
+                process = subprocess.Popen(
+                    command, cwd=node_directory, stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                )
+            processes.append(stack.enter_context(process))
+            stack.callback(process.kill)
+        hosts = [f"127.0.0.{index + 1}" for index in range(node_count)]
+        for index, process in enumerate(processes):
+            wait_for_node(process, directory / f"node{index}/output.log", (hosts[index], cql_port), node_count - 1)
+        yield CassandraCluster(hosts, cql_port, [process.pid for process in processes])
