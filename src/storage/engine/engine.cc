@@ -83,6 +83,11 @@ absl::Status Engine::open_database() {
       (!options_.creates_if_missing || environment_->FileExists(options_.directory / kFlushMarkFileName).ok())) {
     return absl::DataLossError(fmt::format("row store: {} is missing", current_file.string()));
   }
+  if (const rocksdb::Status status = file_system_->retry_while_full(
+          [&] { return file_system_->CreateDirIfMissing(options_.directory, {}, nullptr); });
+      !status.ok()) {
+    return convert_error(status);
+  }
   rocksdb::Options options = make_engine_options(budget_, options_.loop_count);
   options.create_if_missing = options_.creates_if_missing;
   options.env = environment_.get();

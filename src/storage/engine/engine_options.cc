@@ -80,10 +80,10 @@ class DeletionCollectorFactory final : public rocksdb::TablePropertiesCollectorF
   }
 };
 
-// Forwards RocksDB's warnings and errors to the node's log.
+// Forwards RocksDB's errors to the node's log.
 class EngineLogger final : public rocksdb::Logger {
  public:
-  EngineLogger() : Logger(rocksdb::WARN_LEVEL) {}
+  EngineLogger() : Logger(rocksdb::ERROR_LEVEL) {}
 
   using Logger::Logv;
   void Logv(const char* format, va_list arguments) override {

@@ -1,0 +1,52 @@
+#include "model/read_request.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemark {
+namespace {
+
+constexpr StoreName kStore{.table_id = 1000};
+
+TEST(ReadRequestTest, DecodesWhatWasEncodedAndRejectsEveryPrefix) {
+  const ReadRequest request{.store_name = kStore,
+                            .partition_key = "key",
+                            .ranges = {make_row_range("a"), {.start = "b"}},
+                            .is_reversed = true,
+                            .reads_static_cells = true,
+                            .resume_position = "position",
+                            .row_limit = 5,
+                            .partition_row_limit = 2,
+                            .now_micros = 77};
+  const std::string bytes = encode_read_request(request);
+  EXPECT_EQ(decode_read_request(bytes).value(), request);
+  for (size_t size_bytes = 0; size_bytes < bytes.size(); ++size_bytes) {
+    EXPECT_TRUE(absl::IsInvalidArgument(decode_read_request(bytes.substr(0, size_bytes)).status()));
+  }
+}
+
+TEST(ReadRequestTest, RejectsContradictoryRequests) {
+  for (const ReadRequest& request :
+       {ReadRequest{.store_name = kStore, .ranges = {{.start = "a"}, {.start = "b"}}},
+        ReadRequest{.store_name = kStore, .ranges = {make_row_range("b"), make_row_range("a")}},
+        ReadRequest{.store_name = kStore, .is_reversed = true}, ReadRequest{.store_name = kStore, .row_limit = 0}}) {
+    EXPECT_TRUE(absl::IsInvalidArgument(decode_read_request(encode_read_request(request)).status()));
+  }
+}
+
+TEST(ReadRequestTest, EmptyRangesDoNotSelectAllRows) {
+  const ClusteringRange empty_range{.start = "b", .end = "a"};
+  const ReadRequest request{.store_name = kStore, .ranges = {empty_range, empty_range}};
+  EXPECT_EQ(decode_read_request(encode_read_request(request)).value().ranges.size(), 1);
+}
+
+TEST(ClusteringRangeTest, BoundsIncludeOrExcludeWholePrefixes) {
+  EXPECT_EQ(make_clustering_range({}, {}), ClusteringRange{});
+  EXPECT_EQ(make_clustering_range({"a"}, {"b\xff"}), (ClusteringRange{"a", "c"}));
+  EXPECT_EQ(make_clustering_range({"a", false}, {"c", false}), (ClusteringRange{"b", "c"}));
+  EXPECT_EQ(make_clustering_range({"a"}, {"\xff"}), (ClusteringRange{"a", ""}));
+  EXPECT_TRUE(is_empty_range(make_clustering_range({"\xff\xff", false}, {})));
+  EXPECT_TRUE(is_empty_range(make_clustering_range({}, {"", false})));
+}
+
+}  // namespace
+}  // namespace tidemark

@@ -1,0 +1,200 @@
+#include <gmock/gmock.h>
+#include <rocksdb/file_system.h>
+
+#include <atomic>
+#include <filesystem>
+#include <fstream>
+
+#include "row_store_fixture.h"
+#include "support/memory_store.h"
+
+namespace tidemark::storage {
+namespace {
+
+namespace fs = std::filesystem;
+using rocksdb::IODebugContext;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+using testing::IsEmpty;
+
+constexpr size_t kRowCount = 2000;
+
+struct DiskFaults {
+  std::atomic<bool> is_full = false;
+  std::atomic<bool> fails_next_sync = false;
+};
+
+class FaultyFile final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  FaultyFile(std::unique_ptr<rocksdb::FSWritableFile> file, DiskFaults& faults)
+      : FSWritableFileOwnerWrapper(std::move(file)), faults_(faults) {}
+
+  using FSWritableFileOwnerWrapper::PositionedAppend;
+
+  // A full disk takes half of the bytes.
+  IOStatus PositionedAppend(const rocksdb::Slice& data, uint64_t offset, const IOOptions& options,
+                            IODebugContext* context) override {
+    const bool is_full = faults_.is_full;
+    const IOStatus status = FSWritableFileOwnerWrapper::PositionedAppend({data.data(), data.size() / (is_full ? 2 : 1)},
+                                                                         offset, options, context);
+    return is_full ? IOStatus::NoSpace() : status;
+  }
+
+  IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
+    return faults_.fails_next_sync.exchange(false) ? IOStatus::IOError("injected")
+                                                   : FSWritableFileOwnerWrapper::Sync(options, context);
+  }
+
+ private:
+  DiskFaults& faults_;
+};
+
+class FaultyFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  explicit FaultyFileSystem(std::shared_ptr<DiskFaults> faults)
+      : FileSystemWrapper(Default()), faults_(std::move(faults)) {}
+
+  [[nodiscard]] const char* Name() const override { return "FaultyFileSystem"; }
+
+  IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                           std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext* context) override {
+    IOStatus status = target()->NewWritableFile(path, options, file, context);
+    if (status.ok()) *file = std::make_unique<FaultyFile>(std::move(*file), *faults_);
+    return status;
+  }
+
+ private:
+  std::shared_ptr<DiskFaults> faults_;
+};
+
+class RowStoreFaultTest : public RowStoreFixture {
+ protected:
+  void SetUp() override {
+    options_.file_system = std::make_shared<FaultyFileSystem>(faults_);
+    ASSERT_TRUE(reopen_store().ok());
+    write_rows("first");
+    flush_store();
+  }
+
+  void write_rows(std::string_view partition_key) {
+    for (size_t index = 0; index < kRowCount; ++index) write_row(partition_key, std::to_string(index), 1, "value");
+  }
+
+  [[nodiscard]] fs::path find_file(std::string_view name_part) const {
+    for (const fs::directory_entry& entry : fs::directory_iterator(options_.directory)) {
+      if (entry.path().filename().string().find(name_part) != std::string::npos) return entry.path();
+    }
+    ADD_FAILURE() << "no file name contains " << name_part;
+    return {};
+  }
+
+  static void flip_byte(const fs::path& path, size_t offset) {
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+    const int byte = file.seekg(static_cast<std::streamoff>(offset)).get();
+    file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(~byte));
+  }
+
+  std::shared_ptr<DiskFaults> faults_ = std::make_shared<DiskFaults>();
+};
+
+TEST_F(RowStoreFaultTest, FullDiskDelaysFlushAndRecoversWithoutLoss) {
+  faults_->is_full = true;
+  write_rows("second");
+  bool is_flushed = false;
+  store_->wait_for_flush(FlushUrgency::kImmediate, [&] { is_flushed = true; });
+  loop_.run_until([&] { return store_->is_overloaded(); });
+  EXPECT_EQ(read_partition("second").size(), kRowCount);
+  EXPECT_FALSE(is_flushed);
+
+  faults_->is_full = false;
+  loop_.run_until([&] { return is_flushed && !store_->is_overloaded(); });
+  write_rows("third");
+  flush_store();
+  ASSERT_TRUE(reopen_store().ok());
+  EXPECT_EQ(read_pages(*store_, {.store_name = kTestStore}).value().size(), 3 * kRowCount);
+  EXPECT_THAT(get_failures(), IsEmpty());
+}
+
+TEST_F(RowStoreFaultTest, ClosesWhileDiskIsFull) {
+  faults_->is_full = true;
+  for (int index = 0; index < 200; ++index) write_row("large", std::to_string(index), 1, std::string(100'000, 'v'));
+  store_->wait_for_flush(FlushUrgency::kImmediate, [] { ADD_FAILURE() << "flushed to a full disk"; });
+  EXPECT_TRUE(store_->is_overloaded());
+  EXPECT_EQ(read_partition("large").size(), 200);
+  close_store();
+  faults_->is_full = false;
+  ASSERT_TRUE(reopen_store().ok());
+  EXPECT_EQ(read_partition("first").size(), kRowCount);
+  EXPECT_THAT(get_failures(), IsEmpty());
+}
+
+TEST_F(RowStoreFaultTest, FailedSyncIsFinal) {
+  write_rows("second");
+  faults_->fails_next_sync = true;
+  store_->wait_for_flush(FlushUrgency::kImmediate, [] { ADD_FAILURE() << "flushed after a failed sync"; });
+  loop_.run_until([&] { return !get_failures().empty(); });
+  EXPECT_FALSE(absl::IsDataLoss(get_failures().front()));
+  EXPECT_TRUE(store_->is_overloaded());
+  EXPECT_EQ(read_partition("second").size(), kRowCount);
+}
+
+TEST_F(RowStoreFaultTest, CorruptBlockIsDataLossForReadsAndSnapshots) {
+  close_store();
+  const fs::path table_file = find_file(".sst");
+  flip_byte(table_file, fs::file_size(table_file) / 3);
+  ASSERT_TRUE(reopen_store().ok());
+
+  size_t error_count = 0;
+  for (size_t index = 0; index < kRowCount; ++index) {
+    const auto rows = read_pages(
+        *store_,
+        {.store_name = kTestStore, .partition_key = "first", .ranges = {make_row_range(std::to_string(index))}});
+    ASSERT_TRUE(rows.ok() ? rows->size() == 1 : absl::IsDataLoss(rows.status()));
+    error_count += static_cast<size_t>(!rows.ok());
+  }
+  EXPECT_GT(error_count, 0);
+  EXPECT_TRUE(absl::IsDataLoss(get_failures().at(0)));
+  EXPECT_TRUE(absl::IsDataLoss(read_pages(*store_, {.store_name = kTestStore}).status()));
+  MemoryStore peer(loop_);
+  EXPECT_TRUE(absl::IsDataLoss(copy_shard(*store_, peer, 1000)));
+}
+
+TEST_F(RowStoreFaultTest, DamagedChunkChangesNothing) {
+  const std::string chunk = wait_for_result<absl::StatusOr<SnapshotChunk>>(
+                                [&](auto on_done) { store_->export_chunk(kTestShard, "", 200, on_done); })
+                                .value()
+                                .data;
+  MemoryStore peer(loop_);
+  const auto import_chunk = [&](ShardId shard_id, const std::string& data) {
+    return wait_for_result<absl::Status>([&](auto on_done) { peer.import_chunk(shard_id, data, on_done); });
+  };
+  for (size_t offset = 0; offset < chunk.size(); ++offset) {
+    std::string damaged = chunk;
+    damaged[offset] ^= 1;
+    EXPECT_TRUE(absl::IsDataLoss(import_chunk(kTestShard, damaged)));
+    EXPECT_TRUE(absl::IsDataLoss(list_chunk_stores(chunk.substr(0, offset)).status()));
+  }
+  EXPECT_TRUE(absl::IsDataLoss(import_chunk(ShardId{0}, chunk)));
+  EXPECT_EQ(peer.get_record_count(), 0);
+  EXPECT_EQ(list_chunk_stores(chunk).value().written_stores, std::vector{kTestStore});
+}
+
+class MissingFileTest : public RowStoreFaultTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(MissingFileTest, OpeningIsDataLoss) {
+  close_store();
+  fs::remove(find_file(GetParam()));
+  EXPECT_EQ(reopen_store().code(), absl::StatusCode::kDataLoss);
+}
+
+TEST_P(MissingFileTest, OpeningTruncatedFileIsDataLoss) {
+  close_store();
+  const fs::path path = find_file(GetParam());
+  fs::resize_file(path, fs::file_size(path) / 2);
+  EXPECT_EQ(reopen_store().code(), absl::StatusCode::kDataLoss);
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, MissingFileTest, testing::Values(".sst", "MANIFEST", "CURRENT"));
+
+}  // namespace
+}  // namespace tidemark::storage

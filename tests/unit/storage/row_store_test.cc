@@ -1,0 +1,225 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <atomic>
+
+#include "model/read_result.h"
+#include "row_store_fixture.h"
+#include "support/memory_store.h"
+
+namespace tidemark::storage {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr StoreName kOtherStore{.table_id = kTestStore.table_id, .generation = 1};
+
+class RowStoreTest : public RowStoreFixture {
+ protected:
+  std::vector<StoreName> list_stores() {
+    return wait_for_result<absl::StatusOr<std::vector<StoreName>>>(
+               [&](auto on_done) { store_->list_stores(kTestShard, on_done); })
+        .value();
+  }
+
+  void delete_row(std::string_view partition_key, std::string_view clustering_key, ClockMicros clock_micros) {
+    apply_changes(partition_key, clock_micros, [&](MutationBuilder& builder) {
+      builder.begin_row(clustering_key);
+      builder.delete_row();
+    });
+  }
+
+  void purge_until(ClockMicros horizon, size_t expected_record_count) {
+    store_->set_purge_horizon(kTestShard, horizon);
+    loop_.run_until([&] { return count_stored_records() == expected_record_count; });
+  }
+};
+
+TEST_F(RowStoreTest, CheckpointSurvivesOnlyWithEarlierWrites) {
+  write_row("p", "a", 1, "flushed");
+  store_->put_checkpoint(kTestShard, "first");
+  flush_store();
+  write_row("p", "b", 2, "volatile");
+  store_->put_checkpoint(kTestShard, "second");
+  ASSERT_TRUE(reopen_store().ok());
+  EXPECT_EQ(store_->get_checkpoint(kTestShard), "first");
+  EXPECT_EQ(store_->get_checkpoint(ShardId{0}), "");
+  EXPECT_THAT(read_partition("p"), ElementsAre("p/a 1=flushed"));
+}
+
+TEST_F(RowStoreTest, LazyFlushCompletesByAge) {
+  options_.max_flush_delay = std::chrono::milliseconds(20);
+  ASSERT_TRUE(reopen_store().ok());
+  flush_store(FlushUrgency::kLazy);
+  write_row("p", "a", 1, "v");
+  flush_store(FlushUrgency::kLazy);
+  ASSERT_TRUE(reopen_store().ok());
+  EXPECT_THAT(read_partition("p"), ElementsAre("p/a 1=v"));
+}
+
+TEST_F(RowStoreTest, LazyFlushCompletesBySizeAfterBeforeFlushHook) {
+  std::atomic<bool> has_run_hook = false;
+  options_.before_flush = [&] { has_run_hook = true; };
+  options_.max_flush_delay = std::chrono::hours(1);
+  ASSERT_TRUE(reopen_store().ok());
+  write_row("p", "a", 1, "v");
+  bool is_flushed = false;
+  store_->wait_for_flush(FlushUrgency::kLazy, [&] { is_flushed = true; });
+  for (int index = 0; index < 100; ++index) write_row("filler", std::to_string(index), 1, std::string(100'000, 'f'));
+  loop_.run_until([&] { return is_flushed; });
+  EXPECT_TRUE(has_run_hook);
+  ASSERT_TRUE(reopen_store().ok());
+  EXPECT_THAT(read_partition("p"), ElementsAre("p/a 1=v"));
+  close_store();
+}
+
+TEST_F(RowStoreTest, FenceRefusesOneGenerationInOneShardAcrossRestartAndSnapshot) {
+  write_row("p", "a", 1, "dropped");
+  write_row("p", "a", 1, "kept", kOtherStore);
+  ASSERT_EQ(store_->apply_mutation(kTestShard, make_fence_mutation(kTestStore)), ApplyResult::kApplied);
+  flush_store();
+  ASSERT_TRUE(reopen_store().ok());
+  MemoryStore copy(loop_);
+  ASSERT_TRUE(copy_shard(*store_, copy, 1).ok());
+
+  const std::string mutation = MutationBuilder(kTestStore, "p").finish_mutation();
+  for (StoreHandle* store : std::array<StoreHandle*, 2>{store_.get(), &copy}) {
+    EXPECT_EQ(store->apply_mutation(kTestShard, mutation), ApplyResult::kFenced);
+    EXPECT_FALSE(store->is_fenced(ShardId{0}, mutation));
+    EXPECT_TRUE(absl::IsFailedPrecondition(read_pages(*store, {.store_name = kTestStore}).status()));
+    EXPECT_THAT(read_pages(*store, {.store_name = kOtherStore}).value(), ElementsAre("p/a 1=kept"));
+  }
+  EXPECT_EQ(copy.get_record_count(), 2);  // The fence and the kept row.
+}
+
+TEST_F(RowStoreTest, ImportDoesNotRecreateFencedStore) {
+  write_row("p", "a", 1, "dropped");
+  MemoryStore stale_peer(loop_);
+  ASSERT_TRUE(copy_shard(*store_, stale_peer, 1000).ok());
+  store_->apply_mutation(kTestShard, make_fence_mutation(kTestStore));
+  store_->reclaim_store(kTestShard, kTestStore);
+  ASSERT_TRUE(copy_shard(stale_peer, *store_, 1000).ok());
+  EXPECT_THAT(list_stores(), IsEmpty());
+}
+
+TEST_F(RowStoreTest, ReclaimsSmallAndLargeStoresAndReturnsTheirSpace) {
+  write_row("p", "a", 1, "v", kOtherStore);
+  for (int index = 0; index < 20000; ++index) write_row(std::to_string(index), "", 1, "value");
+  flush_store();
+  const uint64_t full_disk_bytes = row_store_->get_statistics().disk_bytes;
+  EXPECT_THAT(list_stores(), ElementsAre(kTestStore, kOtherStore));
+  store_->reclaim_store(kTestShard, kTestStore);
+  EXPECT_THAT(list_stores(), ElementsAre(kOtherStore));
+  store_->reclaim_store(kTestShard, kOtherStore);
+  EXPECT_THAT(list_stores(), IsEmpty());
+  flush_store();
+  loop_.run_until([&] { return row_store_->get_statistics().disk_bytes < full_disk_bytes / 10; });
+}
+
+TEST_F(RowStoreTest, ClearedShardKeepsOnlyLaterWrites) {
+  const ReadRequest point_read{.store_name = kTestStore, .partition_key = "p", .ranges = {make_row_range("a")}};
+  write_row("p", "a", 5, "old");
+  store_->apply_mutation(kTestShard, make_fence_mutation(kOtherStore));
+  store_->put_checkpoint(kTestShard, "checkpoint");
+  for (int count = 0; count < 3; ++count)
+    EXPECT_THAT(read_pages(*store_, point_read).value(), ElementsAre("p/a 1=old"));
+  store_->clear_shard(kTestShard);
+  write_row("p", "a", 1, "new");
+  EXPECT_THAT(read_pages(*store_, point_read).value(), ElementsAre("p/a 1=new"));
+  EXPECT_FALSE(store_->is_store_fenced(kTestShard, kOtherStore));
+  flush_store();
+  ASSERT_TRUE(reopen_store().ok());
+  EXPECT_EQ(store_->get_checkpoint(kTestShard), "");
+  EXPECT_EQ(count_stored_records(), 1);
+}
+
+TEST_F(RowStoreTest, PurgeRemovesOlderWriteThatArrivedAfterItsTombstone) {
+  write_row("idle", "", 1, "v");
+  delete_row("row", "a", 10);
+  apply_changes("partition", 10, [](MutationBuilder& builder) { builder.delete_partition(); });
+  apply_changes("range", 10, [](MutationBuilder& builder) { builder.delete_range({.start = "a", .end = "b"}); });
+  flush_store();
+  for (const char* partition_key : {"row", "partition", "range"}) write_row(partition_key, "a", 5, "late");
+  purge_until(10, 1);
+  flush_store();
+  ASSERT_TRUE(reopen_store().ok());
+  EXPECT_THAT(read_pages(*store_, {.store_name = kTestStore}).value(), ElementsAre("idle/ 1=v"));
+}
+
+TEST_F(RowStoreTest, PurgeResumesAfterRestartAndSparesLaterTombstonesAndSystemStores) {
+  delete_row("p", "purged", 10);
+  delete_row("p", "kept", 11);
+  apply_changes(
+      "p", 1, [](MutationBuilder& builder) { builder.delete_partition(); }, kDescriptorStore);
+  flush_store();
+  ASSERT_TRUE(reopen_store().ok());
+  purge_until(10, 2);
+  write_row("p", "kept", 11, "covered");
+  EXPECT_THAT(read_partition("p"), IsEmpty());
+  purge_until(11, 1);
+}
+
+TEST_F(RowStoreTest, PurgesExpiredRows) {
+  apply_changes("p", 1, [](MutationBuilder& builder) {
+    builder.begin_row("a");
+    builder.set_row_marker(1);
+    builder.set_cell(1, "v", 2);
+    builder.begin_row("b");
+    builder.set_row_marker(1);
+  });
+  purge_until(1'000'001, 1);
+  purge_until(2'000'001, 0);
+}
+
+TEST_F(RowStoreTest, PagesThroughLongRunsOfTombstonesBeforeAndAfterPurge) {
+  constexpr int kRowCount = 50'000;
+  for (int index = 0; index <= kRowCount; ++index) write_row("p", fmt::format("{:06}", index), 1, "v");
+  for (int index = 0; index < kRowCount; ++index) delete_row("p", fmt::format("{:06}", index), 2);
+  for (const auto& partition_key : {std::optional<std::string>("p"), std::optional<std::string>()}) {
+    EXPECT_THAT(
+        read_pages(*store_, {.store_name = kTestStore, .partition_key = partition_key, .dead_row_limit = 1000}).value(),
+        ElementsAre("p/050000 1=v"));
+    EXPECT_EQ(page_count_, kRowCount / 1000 + 1);
+  }
+  purge_until(2, 1);
+  EXPECT_THAT(read_partition("p"), ElementsAre("p/050000 1=v"));
+  EXPECT_EQ(page_count_, 1);
+}
+
+TEST_F(RowStoreTest, HotRowIsStoredOnceAndReadOnTheLoop) {
+  for (int index = 1; index <= 200'000; ++index) write_row("p", "", index, std::to_string(index));
+  EXPECT_FALSE(store_->is_overloaded());
+  bool is_answered = false;
+  const ReadRequest request{.store_name = kTestStore, .partition_key = "p", .ranges = {make_row_range("")}};
+  store_->read_rows(kTestShard, encode_read_request(request), [&](const auto& /*result*/) { is_answered = true; });
+  ASSERT_TRUE(is_answered);
+  EXPECT_THAT(read_partition("p"), ElementsAre("p/ 1=200000"));
+}
+
+TEST_F(RowStoreTest, ResumePositionCannotSelectAnotherPartition) {
+  for (const char* clustering_key : {"a", "b"}) write_row("other", clustering_key, 1, "v");
+  ReadRequest request{.store_name = kTestStore, .partition_key = "other", .row_limit = 1};
+  const std::string page = wait_for_result<absl::StatusOr<std::string>>([&](auto on_done) {
+                             store_->read_rows(kTestShard, encode_read_request(request), on_done);
+                           }).value();
+  request.partition_key = "p";
+  for (const std::string_view position : {ReadResultReader(page).get_resume_position(), std::string_view("garbage")}) {
+    request.resume_position = position;
+    EXPECT_TRUE(absl::IsInvalidArgument(read_pages(*store_, request).status()));
+  }
+  EXPECT_THAT(get_failures(), IsEmpty());
+}
+
+TEST_F(RowStoreTest, DigestDetectsOneDifferingCell) {
+  write_row("p", "a", 1, "v");
+  const DigestResult original = compute_digest(*store_, 0);
+  write_row("p", "a", 1, "promise", kAcceptorStore);
+  delete_row("p", "absent", 1);
+  EXPECT_EQ(compute_digest(*store_, 0), original);
+  write_row("p", "a", 2, "v");
+  EXPECT_NE(compute_digest(*store_, 0).digest, original.digest);
+}
+
+}  // namespace
+}  // namespace tidemark::storage
