@@ -1,1 +1,14 @@
-# The deterministic simulation.
+# The deterministic simulation. `simulate --help` lists its options.
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+list(FILTER sources EXCLUDE REGEX "(/main|_test)\\.cc$")
+add_library(tidemark_simulation STATIC ${sources})
+target_link_libraries(tidemark_simulation PUBLIC tidemark_test_support tidemark_server)
+
+add_executable(simulate main.cc)
+target_link_libraries(simulate PRIVATE tidemark_simulation)
+
+file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+add_executable(simulation_test ${test_sources})
+target_link_libraries(simulation_test PRIVATE tidemark_simulation GTest::gmock_main)
+add_test(NAME simulation_test COMMAND simulation_test)
+add_test(NAME simulation_seeds COMMAND simulate --first-seed 1 --seed-count 300)

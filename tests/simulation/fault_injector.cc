@@ -1,0 +1,245 @@
+#include "simulation/fault_injector.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr uint64_t kUnlimitedBytes = uint64_t{1} << 40;
+
+}  // namespace
+
+FaultInjector::FaultInjector(Cluster& cluster, bool allows_unwitnessed_restore)
+    : cluster_(cluster), simulator_(cluster.simulator), allows_unwitnessed_restore_(allows_unwitnessed_restore) {
+  for (const Fault fault : {&FaultInjector::crash_node, &FaultInjector::crash_node, &FaultInjector::crash_all_nodes,
+                            &FaultInjector::pause_node, &FaultInjector::isolate_node, &FaultInjector::block_link,
+                            &FaultInjector::reset_links, &FaultInjector::degrade_network, &FaultInjector::fill_disk,
+                            &FaultInjector::stall_store, &FaultInjector::fail_sync, &FaultInjector::step_wall_clock,
+                            &FaultInjector::erase_disk, &FaultInjector::erase_disk, &FaultInjector::corrupt_log,
+                            &FaultInjector::restore_disk, &FaultInjector::move_replica, &FaultInjector::move_replica}) {
+    if (simulator_.draw_chance(0.5)) faults_.push_back(fault);
+  }
+  if (allows_unwitnessed_restore) faults_.insert(faults_.end(), 3, &FaultInjector::restore_disk);
+  faults_.push_back(&FaultInjector::copy_disk);
+  faults_.push_back(&FaultInjector::restart_nodes);
+  for (const auto& node : cluster.nodes) {
+    node->on_lost_disk = [this, node_id = node->get_id()](const std::string& reason) {
+      if (node_id != damaged_node_id_) {
+        throw Violation("node {} discarded an intact disk: {}", to_underlying(node_id), reason);
+      }
+      is_damage_latent_ = false;
+    };
+  }
+}
+
+void FaultInjector::inject_faults(Duration duration) {
+  const Duration max_gap = simulator_.draw_duration(milliseconds(200), seconds(3));
+  for (const Duration end_time = simulator_.get_time() + duration; simulator_.get_time() < end_time;) {
+    (this->*faults_[simulator_.draw_index(faults_.size())])();
+    simulator_.run_for(simulator_.draw_duration({}, simulator_.draw_chance(0.2) ? milliseconds(100) : max_gap));
+  }
+}
+
+void FaultInjector::heal_cluster() {
+  simulator_.record_event("heal");
+  ++heal_count_;
+  cluster_.network.faults = {};
+  cluster_.network.unblock_all();
+  for (const auto& node : cluster_.nodes) {
+    node->get_files().set_capacity(kUnlimitedBytes);
+    node->set_paused(false);
+    if (Boot* boot = node->get_boot()) boot->store->set_overloaded(false);
+  }
+  restart_nodes();
+}
+
+void FaultInjector::undo_later(Task undo) {
+  const Duration delay = simulator_.draw_duration({}, simulator_.draw_chance(0.3) ? seconds(8) : seconds(1));
+  simulator_.schedule_event(delay, [this, heal_count = heal_count_, undo = std::move(undo)]() mutable {
+    if (heal_count == heal_count_) undo();
+  });
+}
+
+void FaultInjector::record_fault(const std::string& kind, const Node& node) {
+  simulator_.record_event(kind, fmt::format("node {}", to_underlying(node.get_id())));
+}
+
+void FaultInjector::crash_node() {
+  Node& node = cluster_.draw_node();
+  record_fault("crash", node);
+  node.crash_node(simulator_.draw_chance(0.7));
+  undo_later([&node] { node.start_node(); });
+}
+
+void FaultInjector::crash_all_nodes() {
+  simulator_.record_event("power loss everywhere");
+  for (const auto& node : cluster_.nodes) {
+    node->crash_node(true);
+    undo_later([&node] { node->start_node(); });
+  }
+}
+
+// Also does what the process supervisor does after a failed sync.
+void FaultInjector::restart_nodes() {
+  for (const auto& node : cluster_.nodes) {
+    if (node->get_boot() != nullptr && !node->get_boot()->log->get_failure().ok()) node->crash_node(false);
+    node->start_node();
+  }
+}
+
+void FaultInjector::pause_node() {
+  Node& node = cluster_.draw_node();
+  record_fault("pause", node);
+  node.set_paused(true);
+  undo_later([&node] { node.set_paused(false); });
+}
+
+void FaultInjector::isolate_node() {
+  const Node& node = cluster_.draw_node();
+  record_fault("isolate", node);
+  const bool blocks_input = simulator_.draw_chance(0.8);
+  const bool blocks_output = !blocks_input || simulator_.draw_chance(0.8);
+  const bool spares_region = simulator_.draw_chance(0.5);
+  const auto set_blocked = [=, this, node_id = node.get_id()](bool is_blocked) {
+    for (const auto& peer : cluster_.nodes) {
+      if (spares_region && get_region(peer->get_id()) == get_region(node_id)) continue;
+      if (blocks_input) cluster_.network.set_blocked(peer->get_id(), node_id, is_blocked);
+      if (blocks_output) cluster_.network.set_blocked(node_id, peer->get_id(), is_blocked);
+    }
+  };
+  set_blocked(true);
+  undo_later([set_blocked] { set_blocked(false); });
+}
+
+void FaultInjector::block_link() {
+  const NodeId sender_id = cluster_.draw_node().get_id();
+  const NodeId recipient_id = cluster_.draw_node().get_id();
+  simulator_.record_event("block link", fmt::format("{} to {}", to_underlying(sender_id), to_underlying(recipient_id)));
+  cluster_.network.set_blocked(sender_id, recipient_id, true);
+  undo_later([=, this] { cluster_.network.set_blocked(sender_id, recipient_id, false); });
+}
+
+void FaultInjector::reset_links() {
+  simulator_.record_event("reset links");
+  for (const auto& sender : cluster_.nodes) {
+    for (const auto& recipient : cluster_.nodes) {
+      if (sender == recipient || simulator_.draw_chance(0.5)) continue;
+      cluster_.network.reset_link(sender->get_id(), recipient->get_id());
+    }
+  }
+}
+
+void FaultInjector::degrade_network() {
+  simulator_.record_event("degrade network");
+  const auto draw_probability = [this] { return 0.01 * static_cast<double>(simulator_.draw_index(15)); };
+  cluster_.network.faults = {draw_probability(), draw_probability(), draw_probability(),
+                             simulator_.draw_chance(0.3) ? seconds(10) : milliseconds(100)};
+  undo_later([this] { cluster_.network.faults = {}; });
+}
+
+void FaultInjector::fill_disk() {
+  Node& node = cluster_.draw_node();
+  record_fault("fill disk", node);
+  node.get_files().set_capacity(node.get_files().get_used_bytes());
+  undo_later([&node] { node.get_files().set_capacity(kUnlimitedBytes); });
+}
+
+void FaultInjector::stall_store() {
+  Node& node = cluster_.draw_node();
+  record_fault("stall store", node);
+  const auto set_overloaded = [&node](bool is_overloaded) {
+    if (Boot* boot = node.get_boot()) boot->store->set_overloaded(is_overloaded);
+  };
+  set_overloaded(true);
+  undo_later([set_overloaded] { set_overloaded(false); });
+}
+
+void FaultInjector::fail_sync() {
+  Node& node = cluster_.draw_node();
+  if (node.get_boot() == nullptr) return;
+  record_fault("fail sync", node);
+  node.get_files().fail_next_sync();
+  undo_later([this] { restart_nodes(); });
+}
+
+void FaultInjector::step_wall_clock() {
+  // A cold start takes its time from the wall clocks, so a majority of them stays right.
+  Node& node = *cluster_.nodes.front();
+  record_fault("step wall clock", node);
+  const Duration max_error = simulator_.draw_chance(0.5) ? Duration(std::chrono::hours(1)) : milliseconds(200);
+  node.wall_clock_error = simulator_.draw_duration(-max_error, max_error);
+}
+
+bool FaultInjector::begin_disk_loss(Node& node, const std::string& kind) {
+  if (damaged_node_id_ && (is_damage_latent_ || !cluster_.is_fully_replicated())) return false;
+  damaged_node_id_ = node.get_id();
+  record_fault(kind, node);
+  node.crash_node(true);
+  return true;
+}
+
+void FaultInjector::erase_disk() {
+  Node& node = cluster_.draw_node();
+  if (!begin_disk_loss(node, "erase disk")) return;
+  node.erase_disk();
+  undo_later([&node] { node.start_node(); });
+}
+
+void FaultInjector::corrupt_log() {
+  Node& node = cluster_.draw_node();
+  const std::string& directory = cluster_.options.node.log.directory;
+  if (!begin_disk_loss(node, "corrupt log")) return;
+  const auto names = node.get_files().list_directory(directory);
+  if (!names.ok() || names->empty()) return node.start_node();
+  const std::string path = directory + "/" + (*names)[simulator_.draw_index(names->size())];
+  is_damage_latent_ = true;
+  if (simulator_.draw_chance(0.5)) {
+    node.get_files().truncate_file(path, 0);
+  } else {
+    node.get_files().remove_entry(path).IgnoreError();
+  }
+  node.start_node();
+}
+
+void FaultInjector::copy_disk() {
+  Node& node = cluster_.draw_node();
+  if (node.get_id() != damaged_node_id_) disk_copies_[node.get_id()] = node.copy_disk();
+}
+
+void FaultInjector::restore_disk() {
+  if (disk_copies_.empty() || is_damage_latent_) return;
+  auto copy = disk_copies_.extract(std::next(disk_copies_.begin(), simulator_.draw_index(disk_copies_.size())));
+  Node& node = cluster_.get_node(copy.key());
+  if (!allows_unwitnessed_restore_) {
+    // Lets the peers witness the disk's current state, and be reachable when the old one returns.
+    heal_cluster();
+    simulator_.run_until([this] { return cluster_.find_divergence().empty(); }, seconds(5));
+    simulator_.run_for(seconds(1));
+    if (!cluster_.is_fully_replicated()) return;
+  }
+  if (!begin_disk_loss(node, "restore disk")) return;
+  node.restore_disk(std::move(copy.mapped()));
+  is_damage_latent_ = true;
+  node.start_node();
+  if (!allows_unwitnessed_restore_) simulator_.run_for(seconds(2));
+}
+
+void FaultInjector::move_replica() {
+  const ShardId shard_id = cluster_.draw_shard();
+  const NodeId target_id = cluster_.draw_node().get_id();
+  const RegionIndex region = get_region(target_id);
+  const replication::ShardAssignment& assignment = cluster_.assignments.at(shard_id);
+  if (assignment.placement[region] == target_id || assignment.incoming[region] == target_id) return;
+  if (assignment.is_moving(region)) {
+    // A move is redirected when its target is lost.
+    Node& lost_node = cluster_.get_node(assignment.incoming[region]);
+    if (!begin_disk_loss(lost_node, "lose move target")) return;
+    undo_later([&lost_node] { lost_node.start_node(); });
+  } else if (assignment.incoming != replication::Placement{}) {
+    return;
+  }
+  cluster_.start_move(shard_id, target_id);
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "simulation/cluster.h"
+
+namespace tidemark::simulation {
+
+// Injects a random subset of the fault kinds, within the promises' assumption that a shard loses at most one disk until
+// it is fully replicated again.
+class FaultInjector {
+ public:
+  // With `allows_unwitnessed_restore`, an old disk may return while the peers that know better are unreachable. Reads
+  // may then be stale, but the replicas must still converge without losing a write.
+  FaultInjector(Cluster& cluster, bool allows_unwitnessed_restore);
+
+  void inject_faults(Duration duration);
+
+  // Ends every fault and starts every node.
+  void heal_cluster();
+
+ private:
+  using Fault = void (FaultInjector::*)();
+
+  void crash_node();
+  void crash_all_nodes();
+  void restart_nodes();
+  void pause_node();
+  void isolate_node();
+  void block_link();
+  void reset_links();
+  void degrade_network();
+  void fill_disk();
+  void stall_store();
+  void fail_sync();
+  void step_wall_clock();
+  void erase_disk();
+  void corrupt_log();
+  void copy_disk();
+  void restore_disk();
+  void move_replica();
+
+  // Returns false if another disk loss is not allowed yet.
+  bool begin_disk_loss(Node& node, const std::string& kind);
+  void undo_later(Task undo);
+  void record_fault(const std::string& kind, const Node& node);
+
+  Cluster& cluster_;
+  Simulator& simulator_;
+  const bool allows_unwitnessed_restore_;
+  std::vector<Fault> faults_;
+  std::map<NodeId, Disk> disk_copies_;
+  std::optional<NodeId> damaged_node_id_;  // Its disk is lost, or may yet be found old or corrupt.
+  bool is_damage_latent_ = false;
+  uint64_t heal_count_ = 0;
+};
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,91 @@
+#include "simulation/network.h"
+
+#include "replication/messages.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+constexpr Duration kFailureDetectionDelay = milliseconds(800);
+constexpr Duration kLanDelay = microseconds(100);
+
+// Indexed by the sum of the two regions' indexes.
+constexpr std::array<Duration, 4> kWanDelays{Duration{}, milliseconds(30), milliseconds(40), milliseconds(70)};
+
+// A replica that refuses one copy of a write could accept another, so Transport never duplicates these.
+bool is_write_request(const Route& route, std::string_view message) {
+  return route.protocol == Protocol::kReplication &&
+         message.starts_with(static_cast<char>(replication::MessageType::kWriteRequest));
+}
+
+}  // namespace
+
+void Network::set_receiver(NodeId node_id, Receiver receiver) {
+  set_silent(node_id, receiver == nullptr);
+  endpoints_[node_id].receiver = std::move(receiver);
+  reset_link(node_id, node_id);
+}
+
+void Network::set_silent(NodeId node_id, bool is_silent) {
+  endpoints_[node_id].silence_time = is_silent ? std::optional(simulator_.get_time()) : std::nullopt;
+}
+
+void Network::set_blocked(NodeId sender_id, NodeId recipient_id, bool is_blocked) {
+  std::optional<Duration>& block_time = links_[{sender_id, recipient_id}].block_time;
+  block_time = is_blocked ? std::optional(block_time.value_or(simulator_.get_time())) : std::nullopt;
+}
+
+void Network::unblock_all() {
+  for (auto& [node_ids, link] : links_) link.block_time.reset();
+}
+
+Duration Network::get_one_way_delay(NodeId sender_id, NodeId recipient_id) const {
+  if (!has_wan_delay_ || get_region(sender_id) == get_region(recipient_id)) return kLanDelay;
+  return kWanDelays[get_region(sender_id) + get_region(recipient_id)];
+}
+
+LinkStatus Network::get_link_status(NodeId node_id, NodeId peer_id) {
+  if (node_id == peer_id) return {LinkState::kUp};
+  const auto is_detected = [this](const std::optional<Duration>& failure_time) {
+    return failure_time && simulator_.get_time() - *failure_time >= kFailureDetectionDelay;
+  };
+  // With a one-way partition, only the node that hears nothing notices.
+  const bool is_down =
+      is_detected(endpoints_[peer_id].silence_time) || is_detected(links_[{peer_id, node_id}].block_time);
+  return {is_down ? LinkState::kDown : LinkState::kUp, 2 * get_one_way_delay(node_id, peer_id)};
+}
+
+bool Network::send_message(NodeId sender_id, const Route& route, std::string_view message) {
+  if (sender_id == route.node_id) {
+    deliver_later(sender_id, route, message, {});
+    return true;
+  }
+  if (get_link_status(sender_id, route.node_id).state == LinkState::kDown) return false;
+  Link& link = links_[{sender_id, route.node_id}];
+  if (link.block_time || simulator_.draw_chance(faults.loss_probability)) return true;
+  const Duration base_delay = get_one_way_delay(sender_id, route.node_id);
+  Duration& arrival_time = link.last_arrival_times[to_underlying(route.channel)];
+  arrival_time =
+      std::max(arrival_time, simulator_.get_time() + simulator_.draw_duration(base_delay, base_delay * 21 / 20));
+  const bool is_duplicated =
+      simulator_.draw_chance(faults.duplication_probability) && !is_write_request(route, message);
+  for (int copy_index = 0; copy_index < (is_duplicated ? 2 : 1); ++copy_index) {
+    const bool is_late = copy_index > 0 || simulator_.draw_chance(faults.reordering_probability);
+    const Duration extra_delay = is_late ? simulator_.draw_duration({}, faults.max_reordering_delay) : Duration{};
+    deliver_later(sender_id, route, message, arrival_time - simulator_.get_time() + extra_delay);
+  }
+  return true;
+}
+
+void Network::deliver_later(NodeId sender_id, const Route& route, std::string_view message, Duration delay) {
+  const Link& link = links_[{sender_id, route.node_id}];
+  simulator_.schedule_event(delay, [this, sender_id, route, &link, connection_count = link.connection_count,
+                                    message = std::string(message)]() mutable {
+    const Receiver& receiver = endpoints_[route.node_id].receiver;
+    if (receiver && link.connection_count == connection_count) receiver(sender_id, route, std::move(message));
+  });
+}
+
+}  // namespace tidemark::simulation

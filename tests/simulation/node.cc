@@ -1,0 +1,144 @@
+#include "simulation/node.h"
+
+namespace tidemark::simulation {
+namespace {
+
+constexpr ClockMicros kStartWallMicros = 1'800'000'000'000'000;
+
+}  // namespace
+
+Node::Node(Simulator& simulator, Network& network, NodeId node_id, NodeOptions options, Assignments assignments)
+    : simulator_(simulator),
+      network_(network),
+      node_id_(node_id),
+      options_(std::move(options)),
+      offline_process_(simulator),
+      disk_{.assignments = std::move(assignments)} {
+  erase_disk();
+}
+
+void Node::erase_disk() {
+  disk_.files = std::make_unique<storage::MemoryFileSystem>(simulator_.generate_random());
+  disk_.store.reset();
+}
+
+Disk Node::copy_disk() {
+  const storage::MemoryStore* store = boot_ ? boot_->store.get() : disk_.store.get();
+  Disk copy{disk_.files->clone_disk(), store != nullptr ? store->clone_after_crash(offline_process_) : nullptr,
+            disk_.assignments, disk_.clock_ceiling};
+  copy.files->simulate_power_loss();
+  return copy;
+}
+
+void Node::start_node() {
+  if (boot_) return;
+  simulator_.record_event("boot", fmt::format("node {}", to_underlying(node_id_)));
+  auto boot = std::make_unique<Boot>(simulator_, network_, node_id_);
+  auto log = storage::SimulatedLog::open_log(boot->process, *disk_.files, options_.log);
+  if (absl::IsResourceExhausted(log.status())) return;
+  if (absl::IsDataLoss(log.status())) return handle_lost_disk(log.status().ToString());
+  if (!log.ok()) throw Violation("cannot open the log: {}", log.status().ToString());
+  boot->log = *std::move(log);
+  boot->store = disk_.store ? std::exchange(disk_.store, nullptr)->clone_after_crash(boot->process)
+                            : std::make_unique<storage::MemoryStore>(boot->process, options_.store);
+  boot_ = std::move(boot);
+  network_.set_receiver(node_id_, [this](NodeId sender_id, const Route& route, std::string message) {
+    boot_->process.run_task(
+        [this, sender_id, route, message = std::move(message)] { handle_message(sender_id, route, message); });
+  });
+  start_services();
+}
+
+void Node::start_services() {
+  Boot& boot = *boot_;
+  boot.synchronizer = cluster::ClockSynchronizer::start_synchronizer(
+      {.node_id = node_id_,
+       .time_server_ids = {NodeId{1}, NodeId{2}, NodeId{3}},
+       .scheduler = boot.process,
+       .transport = boot.transport,
+       .clock = boot.clock,
+       .stored_ceiling = disk_.clock_ceiling,
+       .persist_ceiling =
+           [this, &boot](std::string ceiling, Task on_durable) {
+             boot.process.schedule_task(options_.log.max_delay, [this, ceiling = std::move(ceiling),
+                                                                 on_durable = std::move(on_durable)]() mutable {
+               disk_.clock_ceiling = ceiling;
+               on_durable();
+             });
+           },
+       .read_wall_time =
+           [this] {
+             return kStartWallMicros + (simulator_.get_time() + wall_clock_error) / std::chrono::microseconds(1);
+           }});
+  boot.host = replication::ShardHost::create_host({.node_id = node_id_,
+                                                   .region = get_region(node_id_),
+                                                   .scheduler = boot.process,
+                                                   .transport = boot.transport,
+                                                   .log = *boot.log,
+                                                   .store = *boot.store,
+                                                   .read_clock = [&boot] { return boot.clock.read_clock(); },
+                                                   .report_lost_disk =
+                                                       [this, &boot](const std::string& reason) {
+                                                         simulator_.schedule_event(
+                                                             {}, [this, reason, boot_id = boot.log->get_boot_id()] {
+                                                               if (boot_ && boot_->log->get_boot_id() == boot_id)
+                                                                 handle_lost_disk(reason);
+                                                             });
+                                                       },
+                                                   .options = options_.replication},
+                                                  disk_.assignments);
+  boot.database = std::make_unique<server::NodeDatabase>(
+      server::DatabaseEnvironment{.scheduler = boot.process,
+                                  .shard_client = *boot.host,
+                                  .clock = boot.clock,
+                                  .version_assigner = {boot.clock, node_id_, boot.log->get_boot_id(), 0}});
+  for (const auto& listener : boot_listeners) listener(*this);
+  boot.host->start_recovery([] {});
+}
+
+void Node::handle_message(NodeId sender_id, const Route& route, std::string_view message) {
+  if (route.protocol == Protocol::kReplication) return boot_->host->handle_message(sender_id, route.shard_id, message);
+  if (route.protocol == Protocol::kClock) return boot_->synchronizer->handle_message(sender_id, message);
+  boot_->message_handlers.at(route.protocol)(sender_id, message);
+}
+
+void Node::handle_lost_disk(const std::string& reason) {
+  simulator_.record_event("lost disk detected", fmt::format("node {}: {}", to_underlying(node_id_), reason));
+  on_lost_disk(reason);
+  crash_node(false);
+  erase_disk();
+  start_node();
+}
+
+void Node::crash_node(bool loses_power) {
+  if (!boot_) return;
+  network_.set_receiver(node_id_, nullptr);
+  disk_.files->crash_after(simulator_.draw_index(2));
+  boot_->log->write_queued_batches();
+  disk_.store = boot_->store->clone_after_crash(offline_process_);
+  boot_.reset();
+  if (loses_power) return disk_.files->simulate_power_loss();
+  disk_.files->restart_process();
+}
+
+void Node::set_paused(bool is_paused) {
+  if (!boot_ || boot_->process.is_paused() == is_paused) return;
+  network_.set_silent(node_id_, is_paused);
+  boot_->process.set_paused(is_paused);
+}
+
+void Node::update_assignments(const Assignments& assignments) {
+  if (!is_responsive()) return;
+  disk_.assignments = assignments;
+  for (const auto& [shard_id, assignment] : assignments) boot_->host->update_assignment(shard_id, assignment);
+}
+
+std::optional<replication::ReplicaStatus> Node::find_replica_status(ShardId shard_id) const {
+  if (!boot_) return std::nullopt;
+  for (const replication::ReplicaStatus& status : boot_->host->get_replica_statuses()) {
+    if (status.shard_id == shard_id) return status;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tidemark::simulation

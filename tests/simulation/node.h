@@ -1,0 +1,96 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "cluster/clock_synchronizer.h"
+#include "replication/shard_host.h"
+#include "server/node_database.h"
+#include "simulation/network.h"
+#include "support/memory_file_system.h"
+#include "support/memory_store.h"
+#include "support/simulated_log.h"
+
+namespace tidemark::simulation {
+
+using Assignments = std::map<ShardId, replication::ShardAssignment>;
+
+// What one boot of a node runs: the production log, replication, version clock and write path.
+struct Boot {
+  Boot(Simulator& simulator, Network& network, NodeId node_id) : process(simulator), transport(network, node_id) {}
+
+  Process process;
+  NodeTransport transport;
+  std::unique_ptr<storage::SimulatedLog> log;
+  std::unique_ptr<storage::MemoryStore> store;
+  cluster::VersionClock clock{[this] { return process.get_time(); }};
+  std::unique_ptr<cluster::ClockSynchronizer> synchronizer;
+  std::unique_ptr<replication::ShardHost> host;
+  std::unique_ptr<server::NodeDatabase> database;
+  // For workloads: the handlers of further protocols, and objects that end with this boot.
+  std::map<Protocol, std::function<void(NodeId, std::string_view)>> message_handlers;
+  std::vector<std::shared_ptr<void>> attachments;
+};
+
+// Everything that survives a power loss.
+struct Disk {
+  std::unique_ptr<storage::MemoryFileSystem> files;
+  std::unique_ptr<storage::MemoryStore> store;  // Null if the disk is empty or the node is running.
+  Assignments assignments;
+  std::string clock_ceiling;
+};
+
+struct NodeOptions {
+  replication::Options replication;
+  storage::SimulatedLogOptions log;
+  storage::MemoryStoreOptions store;
+};
+
+// A simulated machine with one event loop. As in production, it restarts empty when its disk is found old or corrupt.
+class Node {
+ public:
+  Node(Simulator& simulator, Network& network, NodeId node_id, NodeOptions options, Assignments assignments);
+
+  void start_node();
+  // Without `loses_power`, only the process ends and unsynced file data remains.
+  void crash_node(bool loses_power);
+  void set_paused(bool is_paused);
+
+  // As after a power loss at this moment.
+  [[nodiscard]] Disk copy_disk();
+  // These require a stopped node.
+  void restore_disk(Disk disk) { disk_ = std::move(disk); }
+  void erase_disk();
+
+  // The cluster record reaches this node, if it runs.
+  void update_assignments(const Assignments& assignments);
+
+  [[nodiscard]] NodeId get_id() const { return node_id_; }
+  // Null while the node is stopped.
+  [[nodiscard]] Boot* get_boot() const { return boot_.get(); }
+  [[nodiscard]] bool is_responsive() const { return boot_ != nullptr && !boot_->process.is_paused(); }
+  [[nodiscard]] storage::MemoryFileSystem& get_files() const { return *disk_.files; }
+  [[nodiscard]] std::optional<replication::ReplicaStatus> find_replica_status(ShardId shard_id) const;
+
+  Duration wall_clock_error{};
+  // Called at each boot, before recovery.
+  std::vector<std::function<void(Node&)>> boot_listeners;
+  // Called when the node has found its disk old or corrupt.
+  std::function<void(const std::string& reason)> on_lost_disk;
+
+ private:
+  void start_services();
+  void handle_message(NodeId sender_id, const Route& route, std::string_view message);
+  void handle_lost_disk(const std::string& reason);
+
+  Simulator& simulator_;
+  Network& network_;
+  const NodeId node_id_;
+  const NodeOptions options_;
+  Process offline_process_;  // Owns the store of a stopped node.
+  Disk disk_;
+  std::unique_ptr<Boot> boot_;
+};
+
+}  // namespace tidemark::simulation

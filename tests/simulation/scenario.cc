@@ -1,0 +1,85 @@
+#include "simulation/scenario.h"
+
+#include <set>
+
+#include "simulation/acceptor_workload.h"
+#include "simulation/fault_injector.h"
+#include "simulation/workload.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using std::chrono::seconds;
+
+void check_digests(Cluster& cluster) {
+  std::map<ShardId, std::set<uint64_t>> digests;
+  for (const auto& [shard_id, assignment] : cluster.assignments) {
+    for (const NodeId node_id : assignment.placement) {
+      cluster.get_node(node_id).get_boot()->store->compute_digest(
+          shard_id, {}, [&digests, shard_id = shard_id](const absl::StatusOr<storage::DigestResult>& result) {
+            digests[shard_id].insert(result.value().digest);
+          });
+    }
+  }
+  cluster.simulator.run_for(std::chrono::milliseconds(200));
+  for (const auto& [shard_id, assignment] : cluster.assignments) {
+    if (digests[shard_id].size() != 1) throw Violation("P2: the replicas of shard {} differ", to_underlying(shard_id));
+  }
+}
+
+// Tombstones must not accumulate: on an idle cluster every purge horizon passes the last write.
+void check_purging(Cluster& cluster) {
+  const ClockMicros now_micros = cluster.nodes.front()->get_boot()->clock.read_clock().value();
+  const auto has_purged = [&] {
+    return std::all_of(cluster.nodes.begin(), cluster.nodes.end(), [&](const auto& node) {
+      const auto statuses = node->get_boot()->host->get_replica_statuses();
+      return std::all_of(statuses.begin(), statuses.end(),
+                         [&](const auto& status) { return status.purge_horizon > now_micros; });
+    });
+  };
+  if (!cluster.simulator.run_until(has_purged, seconds(30))) throw Violation("the purge horizon does not advance");
+}
+
+}  // namespace
+
+void check_convergence(Cluster& cluster) {
+  const auto has_converged = [&cluster] {
+    return cluster.find_divergence().empty() &&
+           std::all_of(cluster.nodes.begin(), cluster.nodes.end(),
+                       [](const auto& node) { return node->get_boot()->synchronizer->is_ready(); });
+  };
+  if (!cluster.simulator.run_until(has_converged, seconds(30))) {
+    throw Violation("P2: no convergence within 30 s:{}", cluster.find_divergence());
+  }
+}
+
+void run_replication_scenario(Simulator& simulator) {
+  Cluster cluster(simulator, draw_cluster_options(simulator));
+  const bool allows_unwitnessed_restore = simulator.draw_chance(0.1);
+  RowWorkload row_workload(cluster, !allows_unwitnessed_restore);
+  AcceptorWorkload acceptor_workload(cluster);
+  FaultInjector fault_injector(cluster, allows_unwitnessed_restore);
+  cluster.start_nodes();
+  check_convergence(cluster);
+
+  row_workload.set_running(true);
+  acceptor_workload.set_running(!allows_unwitnessed_restore);
+  fault_injector.inject_faults(simulator.draw_duration(seconds(5), seconds(40)));
+  fault_injector.heal_cluster();
+  row_workload.set_running(false);
+  // Messages that were delayed before the heal are still arriving, and a sync may still be about to fail.
+  simulator.run_for(seconds(3));
+  fault_injector.heal_cluster();
+  check_convergence(cluster);
+  simulator.run_for(seconds(8));
+  check_convergence(cluster);
+  check_digests(cluster);
+  row_workload.check_final_state();
+  if (simulator.draw_chance(0.25)) {
+    check_purging(cluster);
+    check_digests(cluster);
+    row_workload.check_final_state();
+  }
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "simulation/cluster.h"
+
+namespace tidemark::simulation {
+
+// Throws Violation unless the healed cluster converges within 30 s to three replicas of each shard with equal data.
+void check_convergence(Cluster& cluster);
+
+// One seed's run: a random cluster and workload under random faults, then healing. Throws Violation.
+void run_replication_scenario(Simulator& simulator);
+
+}  // namespace tidemark::simulation

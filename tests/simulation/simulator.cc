@@ -1,0 +1,75 @@
+#include "simulation/simulator.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidemark::simulation {
+namespace {
+
+constexpr int64_t kMaxDriftPpm = 100;
+constexpr int64_t kMillion = 1'000'000;
+
+}  // namespace
+
+bool Simulator::is_later(const Event& left, const Event& right) {
+  return std::tie(left.time, left.ordinal) > std::tie(right.time, right.ordinal);
+}
+
+void Simulator::schedule_event(Duration delay, Task task) {
+  events_.push_back({now_ + std::max(delay, Duration{}), next_ordinal_++, std::move(task)});
+  std::push_heap(events_.begin(), events_.end(), is_later);
+}
+
+void Simulator::run_for(Duration duration) {
+  const Duration end_time = now_ + duration;
+  while (!events_.empty() && events_.front().time <= end_time) {
+    std::pop_heap(events_.begin(), events_.end(), is_later);
+    Event event = std::move(events_.back());
+    events_.pop_back();
+    now_ = event.time;
+    event.task();
+  }
+  now_ = end_time;
+}
+
+bool Simulator::run_until(const std::function<bool()>& condition, Duration timeout) {
+  for (const Duration deadline = now_ + timeout; !condition(); run_for(std::chrono::milliseconds(50))) {
+    if (now_ >= deadline) return false;
+  }
+  return true;
+}
+
+void Simulator::record_event(const std::string& name, const std::string& details) {
+  ++event_counts_[name];
+  if (is_tracing) fmt::print("{:10.6f} {} {}\n", std::chrono::duration<double>(now_).count(), name, details);
+}
+
+Process::Process(Simulator& simulator)
+    : simulator_(simulator),
+      clock_origin_(simulator.draw_duration(std::chrono::seconds(10), std::chrono::hours(100))),
+      drift_ppm_(static_cast<int64_t>(simulator.draw_index(2 * kMaxDriftPpm + 1)) - kMaxDriftPpm) {}
+
+MonotonicTime Process::get_time() const {
+  return MonotonicTime(clock_origin_ + simulator_.get_time() + simulator_.get_time() * drift_ppm_ / kMillion);
+}
+
+void Process::schedule_task(Duration delay, Task task) {
+  // On a slow clock the delay takes longer, and a timer must not fire early.
+  if (delay > Duration{}) delay += delay * (std::max<int64_t>(-drift_ppm_, 0) + 1) / kMillion + Duration(2);
+  simulator_.schedule_event(delay, [this, lifetime = std::weak_ptr(lifetime_), task = std::move(task)]() mutable {
+    if (!lifetime.expired()) run_task(std::move(task));
+  });
+}
+
+void Process::run_task(Task task) {
+  if (is_paused_) return held_tasks_.push_back(std::move(task));
+  task();
+}
+
+void Process::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  if (is_paused) return;
+  for (Task& task : std::exchange(held_tasks_, {})) task();
+}
+
+}  // namespace tidemark::simulation
