@@ -14,6 +14,13 @@ struct Checkpoint {
   ClockMicros closed_micros;
 };
 
+// A removal deletes the checkpoint, so the log record that announced it is kept until it has finished. A join must not
+// become durable through a checkpoint, which lacks the inherited pending entries.
+bool is_in_transition(const ReplicaState* replica) {
+  return replica != nullptr &&
+         (replica->is_removing || (replica->is_joined && replica->phase == ReplicaPhase::kJoining));
+}
+
 // No entry that the replica has yet to apply has a version at or below the result.
 ClockMicros get_closed_micros(const ReplicaState& replica) {
   // The target of a move may hold an earlier copy, which still needs every later tombstone.
@@ -30,11 +37,7 @@ ClockMicros get_closed_micros(const ReplicaState& replica) {
 }  // namespace
 
 void Checkpointer::run_cycle() {
-  // A removal deletes the checkpoint, so the log record that announced it is kept until it has finished.
-  if (std::any_of(context_.replicas.begin(), context_.replicas.end(),
-                  [](const ReplicaState* replica) { return replica != nullptr && replica->is_removing; })) {
-    return;
-  }
+  if (std::any_of(context_.replicas.begin(), context_.replicas.end(), is_in_transition)) return;
   store_checkpoints();
   release_log();
   for (const ReplicaState* replica : context_.replicas) {

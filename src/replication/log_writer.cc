@@ -61,11 +61,12 @@ LogPosition LogWriter::get_completed_position() const {
   return submitted_batches_.empty() ? log_.get_end_position() : submitted_batches_.front().min_position;
 }
 
-void LogWriter::record_witness(uint64_t disk_id, DurableMark mark) {
+bool LogWriter::record_witness(uint64_t disk_id, DurableMark mark) {
   Witness& witness = witnesses_[disk_id];
-  if (mark.position <= witness.mark.position) return;
+  if (mark.position <= witness.mark.position) return false;
   witness.mark = mark;
   if (std::exchange(witness.is_logged, false)) unlogged_disk_ids_.push_back(disk_id);
+  return true;
 }
 
 void LogWriter::store_witness(uint64_t disk_id, proto::Witness& witness) const {

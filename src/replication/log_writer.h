@@ -81,8 +81,8 @@ class LogWriter {
   // Every record of this loop before the returned position has completed.
   [[nodiscard]] LogPosition get_completed_position() const;
 
-  // Remembers `mark` if it is the latest one seen of that disk.
-  void record_witness(uint64_t disk_id, DurableMark mark);
+  // Remembers `mark` if it is the latest one seen of that disk, and returns whether it is.
+  bool record_witness(uint64_t disk_id, DurableMark mark);
 
   // Fills `witness` with the latest mark of that disk, or leaves it empty.
   void store_witness(uint64_t disk_id, proto::Witness& witness) const;

@@ -26,8 +26,10 @@ void PeerTracker::advance_phase() {
   if (!state_.is_joined) return advance_join();
   if (state_.phase != ReplicaPhase::kVerifying) return;
   const auto [first, second] = get_other_regions(context_.region);
-  const int verified_count = int{state_.peers[first].is_verified} + int{state_.peers[second].is_verified};
-  if (verified_count < (context_.scheduler.get_time() < witness_deadline_ ? 2 : 1)) return;
+  const bool has_all_witnesses = state_.peers[first].is_verified && state_.peers[second].is_verified;
+  const bool has_any_witness =
+      state_.peers[first].is_verified || state_.peers[second].is_verified || has_outgoing_witness_;
+  if (!has_all_witnesses && (!has_any_witness || context_.scheduler.get_time() < witness_deadline_)) return;
   state_.phase = ReplicaPhase::kActive;
   broadcast_status();
   origin_.resend_pending(first);
@@ -54,13 +56,20 @@ void PeerTracker::handle_snapshot(RegionIndex source, const proto::SnapshotReply
 void PeerTracker::handle_status(NodeId sender_id, const proto::Status& status) {
   if (status.region() >= kReplicaCount || !check_own_disk(status)) return;
   const bool is_from_this_boot = status.recipient_boot_id() == context_.log.get_boot_id();
-  const Contact previous = std::exchange(contacts_[sender_id], {status.sender().disk_id(), status.boot_id()});
+  const Contact previous =
+      std::exchange(contacts_[sender_id], {status.sender().disk_id(), status.boot_id(), is_from_this_boot});
+  if (context_.log_writer.record_witness(status.sender().disk_id(), {status.boot_id(), status.log_position()})) {
+    state_.needs_checkpoint = true;
+  }
   // A joining replica is not among the holders, to which statuses are broadcast.
   if (previous.boot_id != status.boot_id() || !is_from_this_boot || (state_.is_joined && !status.is_joined())) {
     send_status(sender_id);
   }
   adopt_holders(sender_id, status);
   if (!is_from_this_boot) return;
+  has_outgoing_witness_ |=
+      status.is_joined() && status.region() != context_.region &&
+      state_.holders[status.region()].predecessor_id == make_holder(status.sender()).get_replica_id();
   if (!state_.is_joined) join_->handle_status(status);
   if (status.region() != context_.region || !state_.is_joined) update_peer(sender_id, status);
 }
@@ -100,9 +109,7 @@ void PeerTracker::adopt_holders(NodeId sender_id, const proto::Status& status) {
     has_changed = true;
   }
   if (!has_changed || !state_.is_joined) return;
-  state_.log_state([this] {
-    if (!state_.is_removing) broadcast_status();
-  });
+  state_.log_state([this] { broadcast_status(); });
 }
 
 void PeerTracker::update_peer(NodeId sender_id, const proto::Status& status) {
@@ -129,6 +136,7 @@ void PeerTracker::update_peer(NodeId sender_id, const proto::Status& status) {
 }
 
 void PeerTracker::broadcast_status() {
+  if (state_.is_removing) return;
   for (RegionIndex region = 0; region < kReplicaCount; ++region) {
     const Holder& holder = state_.holders[region];
     const NodeId assigned_id = state_.assignment.placement[region];
@@ -155,6 +163,7 @@ void PeerTracker::send_status(NodeId recipient_id) {
   status.set_is_overloaded(context_.is_disk_overloaded());
   if (state_.is_joined) store_holders(state_.durable_holders, status.mutable_holders());
   context_.log_writer.store_witness(contact.disk_id, *status.mutable_recipient_witness());
+  if (contact.is_witness_checked) status.set_log_position(context_.log.get_end_position());
   store_vector(state_.get_applied(), status.mutable_applied());
   store_vector(state_.get_logged(), status.mutable_logged());
   status.set_flushed_closed_micros(state_.is_joined ? state_.flushed_closed_micros : 0);

@@ -33,6 +33,7 @@ class PeerTracker {
   struct Contact {
     uint64_t disk_id = 0;
     uint32_t boot_id = 0;
+    bool is_witness_checked = false;  // Of a status that was created during this boot.
   };
 
   [[nodiscard]] bool check_own_disk(const proto::Status& status);
@@ -48,6 +49,7 @@ class PeerTracker {
   std::unique_ptr<Join> join_;
   std::map<NodeId, Contact> contacts_;
   MonotonicTime witness_deadline_;
+  bool has_outgoing_witness_ = false;  // The outgoing replica of a move has confirmed this disk.
 };
 
 }  // namespace tidemark::replication

@@ -194,6 +194,7 @@ void Replica::write_local(std::string mutation, Task on_done) {
         LocalRecord record;
         TIDEMARK_CHECK(decode_body(body, record), "cannot decode the record logged at position={}", position);
         apply_local_record(record);
+        peer_tracker_.broadcast_status();  // Makes the peers witnesses of the record.
         on_done();
       });
 }
@@ -212,6 +213,7 @@ std::optional<ReplicaStatus> Replica::get_status() const {
   return ReplicaStatus{
       .shard_id = state_.shard_id,
       .phase = state_.is_superseded() && !state_.is_removing ? ReplicaPhase::kSuperseded : state_.phase,
+      .is_founder = state_.is_joined && state_.own_holder.generation == 0,
       .move_count = state_.own_holder.move_count,
       .snapshot_bytes = snapshot_receiver_.get_received_bytes(),
       .applied = state_.get_applied(),

@@ -22,6 +22,7 @@ enum class ReplicaPhase : uint8_t {
 struct ReplicaStatus {
   ShardId shard_id{};
   ReplicaPhase phase{};
+  bool is_founder = false;      // The replica started empty with the shard, and was not copied from other replicas.
   uint32_t move_count = 0;      // Of the assignment under which this replica was created.
   uint64_t snapshot_bytes = 0;  // Received during this boot.
   // Per stream: the sequence up to which every entry is applied. Equal on all replicas once they have converged.

@@ -48,6 +48,7 @@ void FaultInjector::heal_cluster() {
   cluster_.network.unblock_all();
   for (const auto& node : cluster_.nodes) {
     node->get_files().set_capacity(kUnlimitedBytes);
+    node->get_files().cancel_sync_failure();
     node->set_paused(false);
     if (Boot* boot = node->get_boot()) boot->store->set_overloaded(false);
   }

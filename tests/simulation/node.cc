@@ -35,7 +35,7 @@ void Node::start_node() {
   simulator_.record_event("boot", fmt::format("node {}", to_underlying(node_id_)));
   auto boot = std::make_unique<Boot>(simulator_, network_, node_id_);
   auto log = storage::SimulatedLog::open_log(boot->process, *disk_.files, options_.log);
-  if (absl::IsResourceExhausted(log.status())) return;
+  if (absl::IsResourceExhausted(log.status()) || absl::IsInternal(log.status())) return;  // An injected disk fault.
   if (absl::IsDataLoss(log.status())) return handle_lost_disk(log.status().ToString());
   if (!log.ok()) throw Violation("cannot open the log: {}", log.status().ToString());
   boot->log = *std::move(log);

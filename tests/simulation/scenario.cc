@@ -67,11 +67,9 @@ void run_replication_scenario(Simulator& simulator) {
   fault_injector.inject_faults(simulator.draw_duration(seconds(5), seconds(40)));
   fault_injector.heal_cluster();
   row_workload.set_running(false);
-  // Messages that were delayed before the heal are still arriving, and a sync may still be about to fail.
-  simulator.run_for(seconds(3));
-  fault_injector.heal_cluster();
   check_convergence(cluster);
-  simulator.run_for(seconds(8));
+  // Messages that were delayed before the heal are still arriving.
+  simulator.run_for(seconds(11));
   check_convergence(cluster);
   check_digests(cluster);
   row_workload.check_final_state();

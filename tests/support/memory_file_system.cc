@@ -172,6 +172,11 @@ void MemoryFileSystem::simulate_power_loss() {
   remove_unreachable_inodes();
 }
 
+void MemoryFileSystem::cancel_sync_failure() {
+  const std::lock_guard lock(mutex_);
+  fails_next_sync_ = false;
+}
+
 void MemoryFileSystem::fail_next_sync() {
   const std::lock_guard lock(mutex_);
   fails_next_sync_ = true;

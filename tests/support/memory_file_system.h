@@ -41,6 +41,7 @@ class MemoryFileSystem final : public FileSystem {
 
   // The next sync or direct write of a file fails with Internal, and its unsynced writes never become durable.
   void fail_next_sync();
+  void cancel_sync_failure();
 
   // Growing a file beyond this total size fails with ResourceExhausted.
   void set_capacity(uint64_t capacity_bytes);
