@@ -16,6 +16,9 @@ void set_command_action(CLI::App& command, std::function<absl::Status()> action)
 // Each function adds one subcommand to `app` and is defined in NAME_command.cc.
 void add_serve_command(CLI::App& app);
 void add_local_command(CLI::App& app);
+void add_status_command(CLI::App& app);
+void add_verify_command(CLI::App& app);
+void add_upgrade_command(CLI::App& app);
 void add_inspect_command(CLI::App& app);
 void add_certificates_command(CLI::App& app);
 

@@ -11,6 +11,9 @@ int run_command_line(int argument_count, char** arguments) {
   CLI::App app("Tidemark: a sharded, multi-writer, three-region database that speaks CQL", "tidemark");
   app.require_subcommand(1);
   add_local_command(app);
+  add_status_command(app);
+  add_verify_command(app);
+  add_upgrade_command(app);
   add_inspect_command(app);
   add_certificates_command(app);
 

@@ -1,1 +1,1 @@
-tidemark_add_module(cluster tidemark_catalog tidemark_format)
+tidemark_add_module(cluster tidemark_catalog tidemark_format tidemark_storage)

@@ -111,6 +111,16 @@ class DataDirectoryImpl final : public DataDirectory {
     return absl::OkStatus();
   }
 
+  absl::Status require_format(format::FormatVersion format) override {
+    TIDEMARK_RETURN_IF_ERROR(format::check_manifest({.active_format = format}));
+    const std::lock_guard lock(write_mutex_);
+    format::Manifest manifest = get_manifest();
+    manifest.features = format::upgrade_manifest(manifest, format).features;
+    TIDEMARK_RETURN_IF_ERROR(layout_.write_manifest(manifest));
+    publish_manifest(manifest);
+    return absl::OkStatus();
+  }
+
   absl::StatusOr<std::string> read_state_file(const std::string& name) override {
     return storage::read_checksummed_file(file_system_, layout_.get_state_path() + "/" + name);
   }

@@ -60,6 +60,10 @@ class DataDirectory {
   // the active one. Blocks. Returns FailedPrecondition, having changed no byte, if this binary does not support it.
   virtual absl::Status activate_format(format::FormatVersion format) = 0;
 
+  // Adds the features of `format` to the manifest without activating it, so that releases that lack them can neither
+  // open this directory nor connect to this node. Blocks. Fails as activate_format does.
+  virtual absl::Status require_format(format::FormatVersion format) = 0;
+
   // Returns what write_state_file stored, NotFound or DataLoss. Blocks. State files survive a lost disk.
   virtual absl::StatusOr<std::string> read_state_file(const std::string& name) = 0;
 

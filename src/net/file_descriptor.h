@@ -23,6 +23,9 @@ class FileDescriptor {
   [[nodiscard]] int get_value() const { return value_; }
   [[nodiscard]] bool is_valid() const { return value_ >= 0; }
 
+  // The caller takes ownership.
+  [[nodiscard]] int release_value() { return std::exchange(value_, -1); }
+
  private:
   int value_ = -1;
 };

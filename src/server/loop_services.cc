@@ -50,6 +50,15 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
       shard_host(create_shard_host(shared, loop, loop_index, record)),
       router(loop, shared.shard_owners),
       catalog_host(create_catalog_host(shared, loop, loop_index, record, router)),
+      scrubber({.scheduler = loop,
+                .shard_client = router,
+                .store = shared.data_directory.get_replica_store(loop_index),
+                .get_replica_statuses = [this] { return shard_host->get_replica_statuses(); },
+                .read_clock = [&clock = shared.clock] { return clock.read_clock(); }},
+               get_local_region(shared, record),
+               // One range per second for the whole node.
+               {.pass_interval = shared.config.scrub_interval,
+                .range_interval = std::chrono::seconds(shared.config.loop_count)}),
       database({.scheduler = loop,
                 .shard_client = router,
                 .clock = shared.clock,
@@ -65,6 +74,7 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
       clients(loop, session_host, shared.client_tls_context, shared.max_client_count) {
   shard_host->register_service(replication::ServiceId::kPaxos, catalog_host->get_paxos_service());
   shard_host->register_service(replication::ServiceId::kCatalog, catalog_host->get_catalog_service());
+  shard_host->register_service(replication::ServiceId::kScrub, scrubber.get_service());
   update_assignments(make_loop_assignments(record, loop_index, shared.config.loop_count));
 }
 

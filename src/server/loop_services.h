@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "catalog/catalog_host.h"
+#include "cluster/scrub/scrubber.h"
 #include "cql/session/session.h"
 #include "lifecycle/data_directory.h"
 #include "net/peer/peer_network.h"
@@ -44,6 +45,7 @@ struct LoopServices {
   std::unique_ptr<replication::ShardHost> shard_host;
   ShardRouter router;
   std::unique_ptr<catalog::CatalogHost> catalog_host;
+  cluster::Scrubber scrubber;
   NodeDatabase database;
   cql::SessionHost session_host;
   ClientConnections clients;

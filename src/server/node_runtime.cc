@@ -66,11 +66,13 @@ absl::Status NodeRuntime::open_data_directory() {
 absl::Status NodeRuntime::open_network(const cluster::ClusterRecord& record) {
   std::vector<net::EventLoop*> loops(loops_.size());
   std::transform(loops_.begin(), loops_.end(), loops.begin(), [](const auto& loop) { return loop.get(); });
-  const net::PeerIdentity identity{.cluster_id = record.cluster_id(),
-                                   .node_id = config_.node_id,
-                                   .listen_address = make_socket_address(config_.peer_address),
-                                   .tls_context = peer_tls_context_.get(),
-                                   .get_manifest = [this] { return data_directory_->get_manifest(); }};
+  const net::PeerIdentity identity{
+      .cluster_id = record.cluster_id(),
+      .node_id = config_.node_id,
+      .listen_address = make_socket_address(config_.peer_address),
+      .tls_context = peer_tls_context_.get(),
+      .get_manifest = [this] { return data_directory_->get_manifest(); },
+      .on_unsupported_format = [this](const absl::Status& failure) { stop_signal_.report_failure(failure); }};
   const auto handler = [this](const net::IncomingMessage& message) { handle_message(message); };
   TIDEMARK_ASSIGN_OR_RETURN(network_, net::PeerNetwork::open_network(identity, loops, handler));
   network_->get_directory().set_addresses(make_peer_addresses(record));
@@ -127,14 +129,14 @@ absl::Status NodeRuntime::start_admin_server() {
                       .clock = clock_,
                       .clock_synchronizer = *clock_synchronizer_,
                       .membership = *membership_,
+                      .tls_context = client_tls_context_.get(),
                       .is_accepting_clients = [this] { return is_accepting_clients_.load(); }};
   for (size_t index = 0; index < services_.size(); ++index) {
     LoopServices& services = *services_[index];
     handles.loops.push_back({.loop = services.loop,
                              .shard_host = *services.shard_host,
                              .router = services.router,
-                             .store = data_directory_->get_replica_store(index),
-                             .catalog = services.catalog_host->get_catalog()});
+                             .scrubber = services.scrubber});
   }
   TIDEMARK_ASSIGN_OR_RETURN(admin_server_, AdminServer::start_server(std::move(handles)));
   return absl::OkStatus();

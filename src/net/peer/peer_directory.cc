@@ -44,6 +44,7 @@ absl::Status PeerDirectory::check_hello(const Hello& hello) const {
   }
   TIDEMARK_ASSIGN_OR_RETURN(const format::Manifest manifest, format::decode_manifest(hello.manifest()));
   if (const absl::Status status = format::check_manifest(manifest); !status.ok()) {
+    if (identity_.on_unsupported_format) identity_.on_unsupported_format(status);
     return absl::FailedPreconditionError(fmt::format("node {} cannot read the messages of node {}: {:?}", node_id,
                                                      hello.sender_id(), std::string(status.message())));
   }

@@ -24,6 +24,8 @@ struct PeerIdentity {
   const TlsContext* tls_context = nullptr;  // Null for plaintext.
   // Returns the data directory's current manifest. Thread-safe.
   std::function<format::Manifest()> get_manifest;
+  // Optional and thread-safe. A member of this cluster requires a format that this binary does not support.
+  std::function<void(const absl::Status&)> on_unsupported_format;
 };
 
 // What the transports of all event loops share: this node's identity and its peers' addresses. Thread-safe.

@@ -16,7 +16,7 @@ class AdminServer {
   // Listens on config.admin_address. Call it while the loops' threads run. Fails if the port is in use.
   static absl::StatusOr<std::unique_ptr<AdminServer>> start_server(NodeHandles handles);
 
-  // Cancels the requests in progress and joins the threads. Destroy the server before the loops stop.
+  // Waits for the requests in progress and joins the threads. Destroy the server before the loops stop.
   virtual ~AdminServer() = default;
 };
 

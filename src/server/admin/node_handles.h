@@ -4,14 +4,14 @@
 #include <string>
 #include <vector>
 
-#include "catalog/catalog.h"
 #include "cluster/clock_synchronizer.h"
 #include "cluster/membership.h"
+#include "cluster/scrub/scrubber.h"
 #include "lifecycle/data_directory.h"
 #include "net/event_loop.h"
+#include "net/tls.h"
 #include "replication/shard_host.h"
 #include "server/config.h"
-#include "storage/store_handle.h"
 
 namespace tidemark::server {
 
@@ -20,8 +20,7 @@ struct LoopHandles {
   net::EventLoop& loop;
   replication::ShardHost& shard_host;
   replication::ShardClient& router;  // Reaches all shards.
-  storage::StoreHandle& store;
-  catalog::Catalog& catalog;
+  const cluster::Scrubber& scrubber;
 };
 
 // What the admin endpoint may use of a running node. Everything must outlive the AdminServer.
@@ -32,6 +31,7 @@ struct NodeHandles {
   cluster::VersionClock& clock;
   cluster::ClockSynchronizer& clock_synchronizer;  // Runs on loops[0].
   cluster::Membership& membership;                 // Runs on loops[0].
+  const net::TlsContext* tls_context = nullptr;    // For clients; null without TLS.
   // Thread-safe. Whether the node accepts CQL connections: false before the log is replayed and while it drains.
   std::function<bool()> is_accepting_clients;
 };

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <string>
+#include <vector>
+
+#include "server/admin/admin.pb.h"
+#include "server/admin/http_client.h"
+
+namespace tidemark::cli {
+
+// The options of every subcommand that talks to an admin endpoint.
+struct AdminOptions {
+  std::string url;
+  std::string ca_file;
+  std::string token_file;
+  bool prints_json = false;
+};
+
+// `options` must outlive parsing.
+void add_admin_options(CLI::App& command, AdminOptions& options);
+
+// Makes requests to one node's admin endpoint. All methods block.
+class AdminClient {
+ public:
+  // Takes the token from options.token_file, or else from the environment variable TIDEMARK_ADMIN_TOKEN.
+  static absl::StatusOr<AdminClient> create_client(const AdminOptions& options);
+
+  [[nodiscard]] absl::StatusOr<server::ClusterStatus> fetch_status() const;
+
+  // Posts each JSON body to `path`, concurrently, and returns the replies in the same order.
+  [[nodiscard]] std::vector<absl::StatusOr<std::string>> post_requests(const std::string& path,
+                                                                       const std::vector<std::string>& bodies) const;
+
+ private:
+  cluster::Address address_;
+  server::HttpCredentials credentials_;
+};
+
+// Prints `message` as indented JSON to stdout.
+void print_json(const google::protobuf::Message& message);
+
+// Prints left-aligned columns to stdout, with control characters escaped.
+void print_table(const std::vector<std::vector<std::string>>& rows);
+
+}  // namespace tidemark::cli

@@ -1,0 +1,40 @@
+#include "cluster/record_register.h"
+
+#include "base/status_macros.h"
+
+namespace tidemark::cluster {
+namespace {
+
+absl::StatusOr<ClusterRecord> get_current_record(const catalog::RegisterRecord& current,
+                                                 const ClusterRecord& known_record) {
+  return current.value().empty() ? known_record : decode_record(current.value());
+}
+
+absl::StatusOr<std::optional<catalog::RegisterChange>> edit_record(absl::StatusOr<ClusterRecord> record,
+                                                                   const RecordEditor& editor) {
+  TIDEMARK_RETURN_IF_ERROR(record.status());
+  const std::string previous_bytes = record->SerializeAsString();
+  TIDEMARK_RETURN_IF_ERROR(editor(*record));
+  if (record->SerializeAsString() == previous_bytes) return std::nullopt;
+  record->set_revision(record->revision() + 1);
+  TIDEMARK_RETURN_IF_ERROR(validate_record(*record));
+  return catalog::RegisterChange{.value = record->SerializeAsString()};
+}
+
+}  // namespace
+
+void update_record(const catalog::RegisterClient& client, ClusterRecord known_record, RecordEditor editor,
+                   Callback<absl::StatusOr<ClusterRecord>> on_done) {
+  catalog::RegisterUpdate update{
+      .key = {.partition = "cluster", .name = "c"},
+      .updater = [known_record, editor = std::move(editor)](const catalog::RegisterRecord& current,
+                                                            const catalog::RegisterRecord& /*parent*/) {
+        return edit_record(get_current_record(current, known_record), editor);
+      }};
+  client.update_register(std::move(update), [known_record = std::move(known_record), on_done = std::move(on_done)](
+                                                const absl::StatusOr<catalog::UpdateResult>& result) mutable {
+    on_done(result.ok() ? get_current_record(result->record, known_record) : result.status());
+  });
+}
+
+}  // namespace tidemark::cluster

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <absl/types/span.h>
+
+#include "cluster/scrub/scrub.pb.h"
+#include "replication/shard_client.h"
+
+namespace tidemark::cluster {
+
+using ScrubCallback = Callback<absl::StatusOr<ScrubReply>>;
+
+// Calls one replica's ScrubService. A reply with an error becomes a status; any other has complete vectors.
+void call_scrub_service(replication::ShardClient& client, ShardId shard_id, RegionIndex replica,
+                        const ScrubRequest& request, ScrubCallback on_done);
+
+// Whether a replica with the vector `applied` has applied every entry that one with `other_applied` has.
+bool covers_vector(absl::Span<const uint64_t> applied, absl::Span<const uint64_t> other_applied);
+
+}  // namespace tidemark::cluster

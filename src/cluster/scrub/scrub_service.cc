@@ -1,0 +1,133 @@
+#include "cluster/scrub/scrub_service.h"
+
+namespace tidemark::cluster {
+namespace {
+
+// Small, because calls share a connection with live writes.
+constexpr size_t kRepairChunkBytes = size_t{256} << 10;
+constexpr Duration kCatchUpPollInterval = std::chrono::milliseconds(50);
+constexpr int kMaxCatchUpPollCount = 20;
+
+ScrubReply make_error_reply(const absl::Status& status) {
+  ScrubReply reply;
+  reply.set_error(std::string(status.message()));
+  return reply;
+}
+
+}  // namespace
+
+void ScrubService::handle_call(replication::LocalReplica& replica, NodeId /*caller_id*/, std::string_view payload,
+                               Callback<std::string> reply) {
+  ScrubRequest request;
+  if (!request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return;
+  handle_request(replica.get_shard_id(), std::move(request),
+                 [reply = std::move(reply)](const ScrubReply& result) mutable { reply(result.SerializeAsString()); });
+}
+
+void ScrubService::handle_request(ShardId shard_id, ScrubRequest request, Callback<ScrubReply> on_done) {
+  const absl::StatusOr<replication::ReplicaStatus> before = get_status(shard_id);
+  if (!before.ok()) return on_done(make_error_reply(before.status()));
+  ScrubCallback add_vectors = [this, shard_id, applied = before->applied,
+                               on_done = std::move(on_done)](absl::StatusOr<ScrubReply> reply) mutable {
+    const absl::StatusOr<replication::ReplicaStatus> after = get_status(shard_id);
+    if (!reply.ok() || !after.ok()) return on_done(make_error_reply(reply.ok() ? after.status() : reply.status()));
+    reply->mutable_applied_before()->Assign(applied.begin(), applied.end());
+    reply->mutable_applied_after()->Assign(after->applied.begin(), after->applied.end());
+    on_done(*std::move(reply));
+  };
+  switch (request.operation()) {
+    case ScrubRequest::OPERATION_DIGEST:
+      if (request.now_micros() < before->purge_horizon)
+        return add_vectors(absl::AbortedError("the request is too old"));
+      return compute_digest(shard_id, request, std::move(add_vectors));
+    case ScrubRequest::OPERATION_EXPORT:
+      return export_chunk(shard_id, request, std::move(add_vectors));
+    case ScrubRequest::OPERATION_REPAIR:
+      if (request.source_region() >= kReplicaCount) break;
+      return repair_range(shard_id, std::move(request), before->purge_horizon, std::move(add_vectors));
+    default:
+      break;
+  }
+  add_vectors(absl::InvalidArgumentError("unsupported scrub request"));
+}
+
+absl::StatusOr<replication::ReplicaStatus> ScrubService::get_status(ShardId shard_id) const {
+  for (const replication::ReplicaStatus& status : environment_.get_replica_statuses()) {
+    if (status.shard_id != shard_id || status.phase != replication::ReplicaPhase::kActive) continue;
+    if (status.is_receiving_snapshot) return absl::UnavailableError("the replica is receiving a snapshot");
+    return status;
+  }
+  return absl::UnavailableError("the replica does not vote");
+}
+
+void ScrubService::compute_digest(ShardId shard_id, const ScrubRequest& request, ScrubCallback on_done) {
+  environment_.store.compute_digest(
+      shard_id,
+      {.start_cursor = request.range().start_cursor(),
+       .end_cursor = request.range().end_cursor(),
+       .max_bytes = request.max_bytes() == 0 ? SIZE_MAX : request.max_bytes(),
+       .now_micros = request.now_micros()},
+      [on_done = std::move(on_done)](absl::StatusOr<storage::DigestResult> result) mutable {
+        if (!result.ok()) return on_done(result.status());
+        ScrubReply reply;
+        reply.set_digest(result->digest);
+        reply.set_row_count(result->row_count);
+        reply.set_next_cursor(std::move(result->next_cursor));
+        on_done(std::move(reply));
+      });
+}
+
+void ScrubService::export_chunk(ShardId shard_id, const ScrubRequest& request, ScrubCallback on_done) {
+  environment_.store.export_chunk(shard_id, request.range().start_cursor(), kRepairChunkBytes,
+                                  [on_done = std::move(on_done)](absl::StatusOr<SnapshotChunk> chunk) mutable {
+                                    if (!chunk.ok()) return on_done(chunk.status());
+                                    ScrubReply reply;
+                                    reply.set_chunk(std::move(chunk->data));
+                                    reply.set_next_cursor(std::move(chunk->next_cursor));
+                                    on_done(std::move(reply));
+                                  });
+}
+
+void ScrubService::repair_range(ShardId shard_id, ScrubRequest request, ClockMicros purge_horizon,
+                                ScrubCallback on_done) {
+  request.set_operation(ScrubRequest::OPERATION_EXPORT);
+  call_scrub_service(environment_.shard_client, shard_id, static_cast<RegionIndex>(request.source_region()), request,
+                     [this, shard_id, request, purge_horizon,
+                      on_done = std::move(on_done)](absl::StatusOr<ScrubReply> source) mutable {
+                       if (!source.ok()) return on_done(source.status());
+                       import_chunk(shard_id, std::move(request), purge_horizon, *std::move(source),
+                                    kMaxCatchUpPollCount, std::move(on_done));
+                     });
+}
+
+void ScrubService::import_chunk(ShardId shard_id, ScrubRequest request, ClockMicros purge_horizon, ScrubReply source,
+                                int remaining_wait_count, ScrubCallback on_done) {
+  const absl::StatusOr<replication::ReplicaStatus> status = get_status(shard_id);
+  if (!status.ok()) return on_done(status.status());
+  // The source had applied every tombstone up to the horizon at which the export was requested. Under a later horizon,
+  // the chunk could restore a row whose tombstone has been purged here.
+  if (status->purge_horizon != purge_horizon) return on_done(absl::AbortedError("the purge horizon has advanced"));
+  // Otherwise a read could return a write that this replica's vector, and hence the reader's floor, does not include.
+  if (!covers_vector(status->applied, source.applied_after())) {
+    if (remaining_wait_count == 0) return on_done(absl::AbortedError("the replica lags behind the source"));
+    environment_.scheduler.schedule_task(
+        kCatchUpPollInterval,
+        [=, this, request = std::move(request), source = std::move(source), on_done = std::move(on_done)]() mutable {
+          import_chunk(shard_id, std::move(request), purge_horizon, std::move(source), remaining_wait_count - 1,
+                       std::move(on_done));
+        });
+    return;
+  }
+  const std::string& end_cursor = request.range().end_cursor();
+  const bool is_last = source.next_cursor().empty() || (!end_cursor.empty() && source.next_cursor() >= end_cursor);
+  request.mutable_range()->set_start_cursor(source.next_cursor());
+  environment_.store.import_chunk(
+      shard_id, std::move(*source.mutable_chunk()),
+      [=, this, request = std::move(request), on_done = std::move(on_done)](const absl::Status& result) mutable {
+        if (!result.ok()) return on_done(result);
+        if (is_last) return on_done(ScrubReply{});
+        repair_range(shard_id, std::move(request), purge_horizon, std::move(on_done));
+      });
+}
+
+}  // namespace tidemark::cluster

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "cluster/scrub/scrub_call.h"
+#include "replication/shard_host.h"
+#include "storage/store_handle.h"
+
+namespace tidemark::cluster {
+
+// What the scrub uses on one event loop. The references must outlive the scheduler's last task.
+struct ScrubEnvironment {
+  Scheduler& scheduler;
+  replication::ShardClient& shard_client;
+  storage::StoreHandle& store;
+  // ShardHost::get_replica_statuses.
+  std::function<std::vector<replication::ReplicaStatus>()> get_replica_statuses;
+  // VersionClock::read_clock.
+  std::function<std::optional<ClockMicros>()> read_clock;
+};
+
+// The replica's side of `verify` and of the background scrub, registered as ServiceId::kScrub. Not thread-safe.
+class ScrubService final : public replication::ShardService {
+ public:
+  explicit ScrubService(ScrubEnvironment environment) : environment_(std::move(environment)) {}
+
+  void handle_call(replication::LocalReplica& replica, NodeId caller_id, std::string_view payload,
+                   Callback<std::string> reply) override;
+
+  void handle_request(ShardId shard_id, ScrubRequest request, Callback<ScrubReply> on_done);
+
+ private:
+  // Fails unless the shard has a replica here whose store holds a prefix of every stream.
+  [[nodiscard]] absl::StatusOr<replication::ReplicaStatus> get_status(ShardId shard_id) const;
+  void compute_digest(ShardId shard_id, const ScrubRequest& request, ScrubCallback on_done);
+  void export_chunk(ShardId shard_id, const ScrubRequest& request, ScrubCallback on_done);
+  void repair_range(ShardId shard_id, ScrubRequest request, ClockMicros purge_horizon, ScrubCallback on_done);
+  void import_chunk(ShardId shard_id, ScrubRequest request, ClockMicros purge_horizon, ScrubReply source,
+                    int remaining_wait_count, ScrubCallback on_done);
+
+  ScrubEnvironment environment_;
+};
+
+}  // namespace tidemark::cluster

@@ -1,0 +1,144 @@
+#include "server/admin/admin_server.h"
+
+#include <array>
+#include <map>
+
+#include "net/worker_pool.h"
+#include "server/admin/finalization.h"
+#include "server/admin/json.h"
+#include "server/admin/metrics.h"
+#include "server/admin/node_report.h"
+#include "server/admin/request_guard.h"
+#include "server/admin/status_page.h"
+#include "server/admin/verification.h"
+
+namespace tidemark::server {
+namespace {
+
+// Each has its own threads. A handler waits only for handlers of earlier queues, so nodes cannot deadlock each other.
+enum class Queue : uint8_t { kNodeState, kNodeDisk, kClusterState, kClusterScan };
+
+struct Endpoint {
+  std::string method;
+  Queue queue{};
+  std::function<HttpResponse(const NodeHandles&, const std::string& body)> handle_request;
+  bool is_public = false;
+};
+
+HttpResponse make_json_response(const google::protobuf::Message& reply) {
+  return {200, encode_json(reply), "application/json"};
+}
+
+template <typename Reply>
+HttpResponse make_json_response(const absl::StatusOr<Reply>& reply) {
+  if (reply.ok()) return make_json_response(*reply);
+  const absl::Status& status = reply.status();
+  const unsigned status_code = absl::IsInvalidArgument(status) ? 400 : absl::IsFailedPrecondition(status) ? 409 : 503;
+  return {status_code, std::string(status.message()) + "\n"};
+}
+
+template <typename Reply>
+Endpoint make_get_endpoint(Queue queue, Reply (*function)(const NodeHandles&)) {
+  return {"GET", queue, [function](const NodeHandles& node, const std::string& /*body*/) {
+            return make_json_response(function(node));
+          }};
+}
+
+template <typename Request, typename Reply>
+Endpoint make_post_endpoint(Queue queue, absl::StatusOr<Reply> (*function)(const NodeHandles&, const Request&)) {
+  return {"POST", queue, [function](const NodeHandles& node, const std::string& body) {
+            const absl::StatusOr<Request> request = decode_json<Request>(body);
+            return request.ok() ? make_json_response(function(node, *request)) : make_json_response(request);
+          }};
+}
+
+HttpResponse report_health(const NodeHandles& /*node*/, const std::string& /*body*/) { return {200, "ok\n"}; }
+
+HttpResponse report_readiness(const NodeHandles& node, const std::string& /*body*/) {
+  const std::string reason = collect_node_report(node).unready_reason();
+  return reason.empty() ? HttpResponse{200, "ready\n"} : HttpResponse{503, reason + "\n"};
+}
+
+HttpResponse send_record(const NodeHandles& node, const std::string& /*body*/) {
+  return {200, copy_record(node).SerializeAsString(), "application/x-protobuf"};
+}
+
+HttpResponse send_metrics(const NodeHandles& node, const std::string& /*body*/) {
+  return {200, format_metrics(node), "text/plain; version=0.0.4; charset=utf-8"};
+}
+
+HttpResponse send_status_page(const NodeHandles& node, const std::string& /*body*/) {
+  return {200, render_status_page(collect_cluster_status(node)), "text/html; charset=utf-8"};
+}
+
+std::map<std::string, Endpoint> make_endpoints() {
+  return {
+      {"/health", {"GET", Queue::kNodeState, report_health, /*is_public=*/true}},
+      {"/ready", {"GET", Queue::kNodeState, report_readiness, /*is_public=*/true}},
+      {"/metrics", {"GET", Queue::kNodeState, send_metrics}},
+      {"/v1/record", {"GET", Queue::kNodeState, send_record}},
+      {"/v1/node", make_get_endpoint(Queue::kNodeState, collect_node_report)},
+      {"/v1/node/stores", make_get_endpoint(Queue::kNodeDisk, verify_local_stores)},
+      {"/v1/node/require-format", make_post_endpoint(Queue::kNodeDisk, require_format)},
+      {"/", {"GET", Queue::kClusterState, send_status_page}},
+      {"/v1/status", make_get_endpoint(Queue::kClusterState, collect_cluster_status)},
+      {"/v1/upgrade/finalize", make_post_endpoint(Queue::kClusterState, finalize_upgrade)},
+      {"/v1/verify/range", make_post_endpoint(Queue::kClusterScan, verify_range)},
+      {"/v1/verify/stores", make_post_endpoint(Queue::kClusterScan, verify_member_stores)},
+  };
+}
+
+class Server final : public AdminServer {
+ public:
+  explicit Server(NodeHandles handles) : node_(std::move(handles)) {}
+
+  ~Server() override {
+    if (http_server_ != nullptr) http_server_->stop_thread();
+  }
+
+  absl::Status start_listening() {
+    auto server = HttpServer::start_server(node_.config.admin_address, node_.tls_context,
+                                           [this](HttpRequest request, Callback<HttpResponse> respond) {
+                                             dispatch_request(std::move(request), std::move(respond));
+                                           });
+    TIDEMARK_ASSIGN_OR_RETURN(http_server_, std::move(server));
+    return absl::OkStatus();
+  }
+
+ private:
+  void dispatch_request(HttpRequest request, Callback<HttpResponse> respond) {
+    const auto found = endpoints_.find(request.path);
+    if (found == endpoints_.end()) return respond({404, "no such endpoint\n"});
+    const Endpoint& endpoint = found->second;
+    if (request.method != endpoint.method) return respond({405, "the method must be " + endpoint.method + "\n"});
+    if (std::optional<HttpResponse> refusal = check_request(request, node_.config.admin_token);
+        refusal && !endpoint.is_public) {
+      return respond(*std::move(refusal));
+    }
+    workers_[to_underlying(endpoint.queue)].post_task(
+        [this, &endpoint, body = std::move(request.body), respond = std::move(respond)]() mutable {
+          try {
+            respond(endpoint.handle_request(node_, body));
+          } catch (const std::runtime_error& error) {  // Asio throws when the process is out of descriptors.
+            respond({503, std::string(error.what()) + "\n"});
+          }
+        });
+  }
+
+  const NodeHandles node_;
+  const std::map<std::string, Endpoint> endpoints_ = make_endpoints();
+  std::unique_ptr<HttpServer> http_server_;
+  // By Queue. Destroyed first, because their tasks hold connections.
+  std::array<net::WorkerPool, 4> workers_ = {
+      {{"admin-node", 2}, {"admin-disk", 2}, {"admin-status", 4}, {"admin-verify", 32}}};
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<AdminServer>> AdminServer::start_server(NodeHandles handles) {
+  auto server = std::make_unique<Server>(std::move(handles));
+  TIDEMARK_RETURN_IF_ERROR(server->start_listening());
+  return server;
+}
+
+}  // namespace tidemark::server

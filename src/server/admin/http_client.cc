@@ -1,0 +1,117 @@
+#include "server/admin/http_client.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <memory>
+
+#include "server/admin/http_stream.h"
+
+namespace tidemark::server {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using boost::system::error_code;
+
+// Enough to ask a whole unreachable region of a large cluster within one timeout, and below the usual descriptor limit.
+constexpr size_t kMaxConcurrentCalls = 512;
+constexpr size_t kMaxResponseBytes = size_t{64} << 20;
+
+// One request and its response.
+class Exchange : public std::enable_shared_from_this<Exchange> {
+ public:
+  Exchange(asio::io_context& io_context, asio::ssl::context* tls_context, Callback<absl::StatusOr<std::string>> on_done)
+      : stream_(asio::ip::tcp::socket(io_context), tls_context), on_done_(std::move(on_done)) {}
+
+  void start_call(const HttpCall& call, const std::string& token) {
+    request_ = {call.json_body ? http::verb::post : http::verb::get, call.path, 11, call.json_body.value_or("")};
+    request_.set(http::field::host, format_address(call.address));
+    if (!token.empty()) request_.set(http::field::authorization, "Bearer " + token);
+    if (call.json_body) request_.set(http::field::content_type, "application/json");
+    request_.prepare_payload();
+    parser_.body_limit(kMaxResponseBytes);
+    stream_.get_tcp_stream().expires_after(call.timeout);
+    stream_.get_tcp_stream().async_connect(
+        asio::ip::tcp::endpoint(asio::ip::make_address(call.address.host), call.address.port),
+        make_handler(&Exchange::start_handshake));
+  }
+
+ private:
+  // Calls `step` unless the operation failed.
+  struct StepHandler {
+    std::shared_ptr<Exchange> exchange;
+    void (Exchange::*step)();
+
+    void operator()(error_code error, size_t /*size_bytes*/ = 0) const {
+      if (!error) return (*exchange.*step)();
+      const std::string reason = error == boost::beast::error::timeout ? "timed out" : error.message();
+      exchange->on_done_(absl::UnavailableError(
+          fmt::format("no response from {}: {}", std::string(exchange->request_[http::field::host]), reason)));
+    }
+  };
+
+  StepHandler make_handler(void (Exchange::*step)()) { return {shared_from_this(), step}; }
+
+  void start_handshake() {
+    stream_.start_handshake(asio::ssl::stream_base::client, make_handler(&Exchange::write_request));
+  }
+  void write_request() { http::async_write(stream_, request_, make_handler(&Exchange::read_response)); }
+  void read_response() { http::async_read(stream_, buffer_, parser_, make_handler(&Exchange::report_response)); }
+
+  void report_response() {
+    http::response<http::string_body> response = parser_.release();
+    if (response.result() == http::status::ok) return on_done_(std::move(response.body()));
+    const absl::string_view message = absl::StripAsciiWhitespace(response.body());
+    on_done_(response.result() == http::status::unauthorized ? absl::UnauthenticatedError(message)
+                                                             : absl::FailedPreconditionError(message));
+  }
+
+  HttpStream stream_;
+  Callback<absl::StatusOr<std::string>> on_done_;
+  http::request<http::string_body> request_;
+  boost::beast::flat_buffer buffer_;
+  http::response_parser<http::string_body> parser_;
+};
+
+// The CA signs only the nodes of one cluster, so, as between peers, the certificate's name is not checked.
+absl::StatusOr<asio::ssl::context> load_tls_context(const std::string& ca_file) {
+  asio::ssl::context context(asio::ssl::context::tlsv13_client);
+  context.set_verify_mode(asio::ssl::verify_peer);
+  if (SSL_CTX_load_verify_file(context.native_handle(), ca_file.c_str()) == 1) return context;
+  ERR_clear_error();
+  return absl::InvalidArgumentError(fmt::format("cannot read a PEM certificate from {:?}", ca_file));
+}
+
+}  // namespace
+
+std::vector<absl::StatusOr<std::string>> make_http_calls(const HttpCredentials& credentials,
+                                                         const std::vector<HttpCall>& calls) {
+  std::vector<absl::StatusOr<std::string>> results(calls.size());
+  std::optional<asio::ssl::context> tls_context;
+  if (!credentials.ca_file.empty()) {
+    absl::StatusOr<asio::ssl::context> loaded = load_tls_context(credentials.ca_file);
+    if (!loaded.ok()) return {calls.size(), loaded.status()};
+    tls_context.emplace(*std::move(loaded));
+  }
+  asio::io_context io_context;
+  size_t next_index = 0;
+  std::function<void()> start_next_call = [&] {
+    if (next_index == calls.size()) return;
+    const size_t index = next_index++;
+    const auto on_done = [&, index](absl::StatusOr<std::string> result) {
+      results[index] = std::move(result);
+      start_next_call();
+    };
+    std::make_shared<Exchange>(io_context, tls_context ? &*tls_context : nullptr, on_done)
+        ->start_call(calls[index], credentials.token);
+  };
+  for (size_t count = 0; count < kMaxConcurrentCalls; ++count) start_next_call();
+  io_context.run();
+  return results;
+}
+
+}  // namespace tidemark::server

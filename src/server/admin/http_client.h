@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/scheduler.h"
+#include "cluster/address.h"
+
+namespace tidemark::server {
+
+struct HttpCredentials {
+  std::string token;    // Sent as a bearer token unless it is empty.
+  std::string ca_file;  // If set, requests use TLS, and this CA must have signed the server's certificate.
+};
+
+struct HttpCall {
+  cluster::Address address;
+  std::string path;
+  std::optional<std::string> json_body;  // POST with a body, GET without.
+  Duration timeout = std::chrono::seconds(2);
+};
+
+// Makes the calls concurrently, one connection each, and blocks until all have ended. Returns the bodies in the order
+// of the calls. Errors: Unavailable if no response arrived in time, Unauthenticated for status 401, and
+// FailedPrecondition, with the body as its message, for any other status but 200.
+std::vector<absl::StatusOr<std::string>> make_http_calls(const HttpCredentials& credentials,
+                                                         const std::vector<HttpCall>& calls);
+
+inline absl::StatusOr<std::string> make_http_call(const HttpCredentials& credentials, const HttpCall& call) {
+  return std::move(make_http_calls(credentials, {call}).front());
+}
+
+}  // namespace tidemark::server

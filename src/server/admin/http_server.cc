@@ -1,0 +1,150 @@
+#include "server/admin/http_server.h"
+
+#include <pthread.h>
+
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <thread>
+
+#include "base/status_macros.h"
+#include "net/socket.h"
+#include "server/admin/http_stream.h"
+#include "server/cluster_view.h"
+
+namespace tidemark::server {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr size_t kMaxConnectionCount = 256;
+constexpr size_t kMaxBodyBytes = size_t{1} << 20;
+constexpr Duration kTransferTimeout = std::chrono::seconds(10);
+constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(50);
+
+// What the connections of a server share.
+struct ServerState {
+  HttpHandler handler;
+  std::optional<asio::ssl::context> tls_context;
+  std::atomic<size_t> connection_count = 0;
+};
+
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(tcp::socket socket, ServerState& state)
+      : state_(state), stream_(std::move(socket), state.tls_context ? &*state.tls_context : nullptr) {
+    ++state_.connection_count;
+  }
+  ~Connection() { --state_.connection_count; }
+
+  void read_request() {
+    parser_.body_limit(kMaxBodyBytes);
+    stream_.get_tcp_stream().expires_after(kTransferTimeout);
+    stream_.start_handshake(asio::ssl::stream_base::server, [self = shared_from_this()](error_code handshake_error) {
+      if (handshake_error) return;
+      http::async_read(self->stream_, self->buffer_, self->parser_,
+                       [self](error_code error, size_t /*size_bytes*/) { self->handle_request(error); });
+    });
+  }
+
+ private:
+  void handle_request(error_code error) {
+    if (error) return write_response({400, "bad request: " + error.message() + "\n"});
+    http::request<http::string_body> request = parser_.release();
+    const std::string target(request.target());
+    state_.handler({.method = std::string(request.method_string()),
+                    .path = target.substr(0, target.find('?')),
+                    .host = std::string(request[http::field::host]),
+                    .authorization = std::string(request[http::field::authorization]),
+                    .content_type = std::string(request[http::field::content_type]),
+                    .body = std::move(request.body())},
+                   [self = shared_from_this()](HttpResponse response) mutable {
+                     const auto executor = self->stream_.get_executor();
+                     asio::post(executor, [self = std::move(self), response = std::move(response)]() mutable {
+                       self->write_response(std::move(response));
+                     });
+                   });
+  }
+
+  void write_response(HttpResponse response) {
+    response_.result(response.status_code);
+    response_.set(http::field::content_type, response.content_type);
+    response_.set(http::field::cache_control, "no-store");
+    response_.set("X-Content-Type-Options", "nosniff");
+    response_.set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
+    if (response_.result() == http::status::unauthorized) {
+      response_.set(http::field::www_authenticate, R"(Basic realm="Tidemark")");
+    }
+    response_.keep_alive(false);
+    response_.body() = std::move(response.body);
+    response_.prepare_payload();
+    stream_.get_tcp_stream().expires_after(kTransferTimeout);
+    http::async_write(stream_, response_, [self = shared_from_this()](error_code /*error*/, size_t /*size_bytes*/) {});
+  }
+
+  ServerState& state_;
+  HttpStream stream_;
+  boost::beast::flat_buffer buffer_;
+  http::request_parser<http::string_body> parser_;
+  http::response<http::string_body> response_;
+};
+
+class Server final : public HttpServer {
+ public:
+  Server(const tcp& protocol, net::FileDescriptor socket, const net::TlsContext* tls_context, HttpHandler handler)
+      : state_{.handler = std::move(handler)}, acceptor_(io_context_, protocol, socket.release_value()) {
+    if (tls_context != nullptr) {
+      SSL_CTX_up_ref(tls_context->get_native_context());  // Asio takes over one reference.
+      state_.tls_context.emplace(tls_context->get_native_context());
+    }
+    accept_connection();
+    thread_ = std::thread([this] { io_context_.run(); });
+    pthread_setname_np(thread_.native_handle(), "admin");
+  }
+
+  ~Server() override { Server::stop_thread(); }
+
+  void stop_thread() override {
+    io_context_.stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+ private:
+  void accept_connection() {
+    if (state_.connection_count >= kMaxConnectionCount) return accept_later();
+    acceptor_.async_accept([this](error_code error, tcp::socket socket) {
+      if (error) return accept_later();
+      std::make_shared<Connection>(std::move(socket), state_)->read_request();
+      accept_connection();
+    });
+  }
+
+  void accept_later() {
+    retry_timer_.expires_after(kAcceptRetryDelay);
+    retry_timer_.async_wait([this](error_code /*error*/) { accept_connection(); });
+  }
+
+  ServerState state_;
+  asio::io_context io_context_;
+  tcp::acceptor acceptor_;
+  asio::steady_timer retry_timer_{io_context_};
+  std::thread thread_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::start_server(const cluster::Address& address,
+                                                                     const net::TlsContext* tls_context,
+                                                                     HttpHandler handler) {
+  TIDEMARK_ASSIGN_OR_RETURN(net::FileDescriptor socket, net::open_listening_socket(make_socket_address(address)));
+  const tcp protocol = asio::ip::make_address(address.host).is_v6() ? tcp::v6() : tcp::v4();
+  return std::make_unique<Server>(protocol, std::move(socket), tls_context, std::move(handler));
+}
+
+}  // namespace tidemark::server

@@ -1,0 +1,101 @@
+#include "server/admin/node_report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "format/release.h"
+#include "server/admin/cluster_status.h"
+#include "server/admin/json.h"
+#include "server/admin/loop_call.h"
+
+namespace tidemark::server {
+namespace {
+
+template <typename Unit>
+uint32_t count_units(Duration duration) {
+  return std::min<int64_t>(duration / Unit(1), UINT32_MAX);
+}
+
+void add_replicas(const LoopHandles& handles, NodeReport& report) {
+  for (const replication::ReplicaStatus& status :
+       call_on_loop(handles.loop, [&] { return handles.shard_host.get_replica_statuses(); })) {
+    ReplicaReport& replica = *report.add_replicas();
+    replica.set_shard(to_underlying(status.shard_id));
+    replica.set_is_voting(status.phase == replication::ReplicaPhase::kActive);
+    replica.set_is_receiving_snapshot(status.is_receiving_snapshot);
+    replica.set_lag_millis(count_units<std::chrono::milliseconds>(status.lag));
+  }
+}
+
+void add_clock(const cluster::VersionClock& clock, NodeReport& report) {
+  const std::optional<Duration> uncertainty = clock.get_uncertainty();
+  if (!uncertainty) return;
+  report.set_clock_uncertainty_micros(count_units<std::chrono::microseconds>(*uncertainty));
+  const cluster::ClockBounds bounds = clock.get_bounds();
+  const MonotonicTime now = clock.get_hardware_time();
+  const ClockMicros midpoint = (bounds.get_earliest(now) + bounds.get_latest(now)) / 2;
+  report.set_wall_clock_offset_seconds(
+      static_cast<double>(static_cast<int64_t>(cluster::read_wall_clock() - midpoint)) / 1e6);
+}
+
+std::string get_unready_reason(const NodeHandles& node, const NodeReport& report, bool is_clock_ready) {
+  const auto waiting_count = std::count_if(report.replicas().begin(), report.replicas().end(),
+                                           [](const ReplicaReport& replica) { return !replica.is_voting(); });
+  if (waiting_count > 0) return fmt::format("{} of {} replicas do not vote yet", waiting_count, report.replicas_size());
+  if (!is_clock_ready) return "the clock is not synchronized";
+  return node.is_accepting_clients() ? "" : "the node does not accept clients";
+}
+
+}  // namespace
+
+cluster::ClusterRecord copy_record(const NodeHandles& node) {
+  return call_on_loop(node.loops.front().loop, [&] { return node.membership.get_record(); });
+}
+
+NodeReport collect_node_report(const NodeHandles& node) {
+  NodeReport report;
+  report.set_node_id(to_underlying(node.config.node_id));
+  report.set_release(std::string(format::kReleaseName));
+  report.set_newest_format(format::kNewestFormat);
+  const format::Manifest manifest = node.data_directory.get_manifest();
+  report.set_active_format(manifest.active_format);
+  report.set_is_rollback_possible(format::upgrade_manifest(manifest, format::kNewestFormat).features !=
+                                  manifest.features);
+  for (const LoopHandles& handles : node.loops) add_replicas(handles, report);
+  add_clock(node.clock, report);
+  const bool is_clock_ready = call_on_loop(node.loops.front().loop, [&] {
+    report.set_cluster_id(node.membership.get_record().cluster_id());
+    for (const cluster::Member& member : node.membership.get_record().members()) {
+      if (!node.membership.is_live(NodeId{member.node_id()})) report.add_silent_node_ids(member.node_id());
+    }
+    return node.clock_synchronizer.is_ready();
+  });
+  report.set_unready_reason(get_unready_reason(node, report, is_clock_ready));
+  return report;
+}
+
+HttpCredentials get_credentials(const Config& config) {
+  return {.token = config.admin_token, .ca_file = config.tls.ca_file};
+}
+
+HttpCall make_member_call(const cluster::Member& member, std::string path) {
+  return {.address = cluster::parse_address(member.admin_address()).value(), .path = std::move(path)};
+}
+
+ClusterStatus collect_cluster_status(const NodeHandles& node) {
+  const cluster::ClusterRecord record = copy_record(node);
+  std::vector<HttpCall> calls;
+  for (const cluster::Member& member : record.members()) calls.push_back(make_member_call(member, "/v1/node"));
+  std::vector<absl::StatusOr<NodeReport>> reports;
+  for (const absl::StatusOr<std::string>& body : make_http_calls(get_credentials(node.config), calls)) {
+    const cluster::Member& member = record.members(static_cast<int>(reports.size()));
+    absl::StatusOr<NodeReport>& report = reports.emplace_back(decode_json<NodeReport>(body));
+    if (report.ok() && (report->node_id() != member.node_id() || report->cluster_id() != record.cluster_id())) {
+      report = absl::FailedPreconditionError(fmt::format("another node answers at {}", member.admin_address()));
+    }
+  }
+  return summarize_cluster(record, node.config.node_id, reports);
+}
+
+}  // namespace tidemark::server

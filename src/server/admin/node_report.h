@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+
+#include "server/admin/admin.pb.h"
+#include "server/admin/http_client.h"
+#include "server/admin/node_handles.h"
+
+// The functions block, and are called on admin threads.
+namespace tidemark::server {
+
+cluster::ClusterRecord copy_record(const NodeHandles& node);
+
+NodeReport collect_node_report(const NodeHandles& node);
+
+// What a node presents to the other members' admin endpoints.
+HttpCredentials get_credentials(const Config& config);
+
+// Returns a GET request for `path` at the member's admin endpoint.
+HttpCall make_member_call(const cluster::Member& member, std::string path);
+
+// Asks all members for their reports, concurrently.
+ClusterStatus collect_cluster_status(const NodeHandles& node);
+
+}  // namespace tidemark::server

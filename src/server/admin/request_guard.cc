@@ -1,0 +1,40 @@
+#include "server/admin/request_guard.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <openssl/crypto.h>
+
+namespace tidemark::server {
+namespace {
+
+std::string get_presented_token(const std::string& authorization) {
+  const std::string value = authorization.substr(authorization.find(' ') + 1);
+  if (absl::StartsWithIgnoreCase(authorization, "Bearer ")) return value;
+  std::string name_and_password;
+  if (!absl::StartsWithIgnoreCase(authorization, "Basic ") || !absl::Base64Unescape(value, &name_and_password))
+    return "";
+  return name_and_password.substr(name_and_password.find(':') + 1);
+}
+
+bool is_loopback_host(const std::string& host) {
+  const std::string name = host.ends_with(']') ? host : host.substr(0, host.rfind(':'));
+  const absl::StatusOr<cluster::Address> address = cluster::parse_address(name + ":1");
+  return address.ok() ? is_loopback(*address) : absl::EqualsIgnoreCase(name, "localhost");
+}
+
+}  // namespace
+
+std::optional<HttpResponse> check_request(const HttpRequest& request, const std::string& token) {
+  if (token.empty()) {
+    if (!is_loopback_host(request.host)) return HttpResponse{403, "the Host header must name a loopback address\n"};
+  } else if (const std::string presented = get_presented_token(request.authorization);
+             presented.size() != token.size() || CRYPTO_memcmp(presented.data(), token.data(), token.size()) != 0) {
+    return HttpResponse{401, "the admin token is missing or wrong\n"};
+  }
+  if (request.method == "POST" && !absl::StartsWithIgnoreCase(request.content_type, "application/json")) {
+    return HttpResponse{415, "the Content-Type must be application/json\n"};
+  }
+  return std::nullopt;
+}
+
+}  // namespace tidemark::server
