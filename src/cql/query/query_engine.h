@@ -16,6 +16,8 @@ class Catalog;
 
 namespace tidemark::cql {
 
+struct QueryContext;
+
 using ResultCallback = Callback<absl::StatusOr<QueryResult>>;
 
 // Plans and executes DML statements on one event loop. Each callback runs exactly once, on that loop, possibly inside
@@ -32,7 +34,7 @@ class QueryEngine {
   // Resolves the statement's tables, columns and types. Reads the catalog strongly before it reports an unknown name.
   void prepare_statement(const std::shared_ptr<Statement>& statement, Callback<absl::Status> on_done);
 
-  // Prepares `statement` first if necessary.
+  // `statement` must be prepared, as must those of a batch.
   void execute_statement(const std::shared_ptr<Statement>& statement, const QueryOptions& options,
                          ResultCallback on_done);
 
@@ -41,8 +43,7 @@ class QueryEngine {
                      ResultCallback on_done);
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  std::unique_ptr<QueryContext> context_;
 };
 
 }  // namespace tidemark::cql

@@ -70,7 +70,10 @@ class Statement {
   [[nodiscard]] const std::vector<ColumnSpecification>& get_result_columns() const;
 
  private:
-  friend class QueryEngine;
+  friend class StatementPlanner;
+
+  // Returns accesses_.size() if there is none.
+  [[nodiscard]] size_t find_access(const QualifiedName& table) const;
 
   std::unique_ptr<const StatementSyntax> syntax_;
   std::vector<TableAccess> accesses_;

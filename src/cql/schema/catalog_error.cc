@@ -1,20 +1,12 @@
 #include "cql/schema/catalog_error.h"
 
 #include "cql/error.h"
-#include "cql/query/statement.h"
+#include "cql/query/outcome_error.h"
 
 namespace tidemark::cql {
-namespace {
-
-std::string encode_replica_counts(int32_t first_count, int32_t second_count) {
-  return encode_number(static_cast<uint16_t>(Consistency::kQuorum)) + encode_number(first_count) +
-         encode_number(second_count);
-}
-
-}  // namespace
 
 absl::Status make_unavailable_error(std::string_view message) {
-  return make_error(ErrorCode::kUnavailable, message, encode_replica_counts(2, 1));
+  return make_unavailable_error(Consistency::kQuorum, message);
 }
 
 absl::Status convert_catalog_error(const absl::Status& error) {
@@ -22,9 +14,7 @@ absl::Status convert_catalog_error(const absl::Status& error) {
   if (absl::IsUnavailable(error)) return make_unavailable_error(message);
   if (absl::IsAlreadyExists(error) || absl::IsResourceExhausted(error)) return make_error(ErrorCode::kInvalid, message);
   if (!absl::IsDeadlineExceeded(error)) return error;
-  std::string details = encode_replica_counts(1, 2);
-  append_short_bytes(details, "SIMPLE");
-  return make_error(ErrorCode::kWriteTimeout, message, details);
+  return make_write_timeout_error(Consistency::kQuorum, "SIMPLE", message);
 }
 
 }  // namespace tidemark::cql

@@ -13,7 +13,6 @@
 namespace tidemark::cql {
 
 inline constexpr size_t kMaxMarkerCount = 65535;
-inline constexpr size_t kMaxBatchStatementCount = 65535;
 
 enum class Comparison : uint8_t {
   kEqual,

@@ -1,0 +1,108 @@
+#include "cql/query/execution.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "cql/error.h"
+#include "cql/query/outcome_error.h"
+#include "cql/query/statement_planner.h"
+
+namespace tidemark::cql {
+namespace {
+
+constexpr int kMaxRefreshCount = 5;
+constexpr int kMaxClockWaitCount = 100;
+constexpr auto kClockWaitInterval = std::chrono::milliseconds(10);
+
+}  // namespace
+
+void Execution::start_execution(absl::Span<const BatchEntry> entries) {
+  size_t size_bytes = 0;
+  for (const BatchEntry& entry : entries) {
+    const size_t marker_count = entry.statement->get_bind_columns().size();
+    if (entry.values.size() != marker_count) {
+      return finish_execution(
+          make_invalid_error("Invalid amount of bind variables: there were {} markers(?) in CQL but {} bound variables",
+                             marker_count, entry.values.size()));
+    }
+    for (const Value& value : entry.values) size_bytes += value.bytes.size();
+  }
+  value_bytes_.reserve(size_bytes);
+  statements_.resize(entries.size());
+  bool are_plans_current = true;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    BoundStatement& bound = statements_[index];
+    bound.statement = entries[index].statement;
+    bound.values.reserve(entries[index].values.size());
+    for (const Value& value : entries[index].values) {
+      const char* copy = value_bytes_.insert(value_bytes_.end(), value.bytes.begin(), value.bytes.end());
+      bound.values.push_back({{copy, value.bytes.size()}, value.state});
+    }
+    are_plans_current = are_plans_current && StatementPlanner::has_current_plan(context_, *bound.statement);
+  }
+  are_plans_current ? begin_attempt() : update_plans(false);
+}
+
+void Execution::update_plans(bool is_strong) {
+  pending_update_count_ = 1;
+  absl::flat_hash_set<const Statement*> updated_statements;
+  for (size_t index = 0; index < statements_.size(); ++index) {
+    const std::shared_ptr<Statement>& statement = statements_[index].statement;
+    if (!updated_statements.insert(statement.get()).second) continue;
+    ++pending_update_count_;
+    StatementPlanner::update_plan(
+        context_, statement, is_strong, [self = shared_from_this(), index](absl::Status status) {
+          if (!status.ok() && get_error_code(status) == ErrorCode::kUnprepared) {
+            status = make_error(ErrorCode::kUnprepared, std::string(status.message()), std::to_string(index));
+          }
+          self->update_status_.Update(status);
+          self->finish_update();
+        });
+  }
+  finish_update();
+}
+
+void Execution::finish_update() {
+  if (--pending_update_count_ > 0) return;
+  update_status_.ok() ? begin_attempt() : fail_execution(update_status_);
+}
+
+void Execution::begin_attempt() {
+  for (BoundStatement& bound : statements_) {
+    bound.plan = StatementPlanner::get_plan(*bound.statement);
+    for (size_t index = 0; index < bound.values.size(); ++index) {
+      if (!bound.values[index].is_present()) continue;
+      const ColumnSpecification& column = bound.plan->bind_columns[index];
+      const absl::Status status = validate_value(*column.type, bound.values[index].bytes);
+      if (status.ok()) continue;
+      return handle_error(
+          make_unknown_name_error("{} (bind variable {}, {})", std::string(status.message()), index, column.name));
+    }
+  }
+  run_attempt();
+}
+
+void Execution::refresh_plans() {
+  if (++refresh_count_ <= kMaxRefreshCount) return update_plans(true);
+  fail_execution(make_unavailable_error(consistency_, "The table is being dropped or truncated repeatedly"));
+}
+
+void Execution::handle_error(absl::Status error) {
+  absl::IsNotFound(error) && !has_refreshed_plans() ? refresh_plans() : fail_execution(std::move(error));
+}
+
+void Execution::wait_for_clock() {
+  if (++clock_wait_count_ > kMaxClockWaitCount) {
+    return fail_execution(make_unavailable_error(consistency_, "The node's clock is not synchronized with its peers"));
+  }
+  context_.scheduler.schedule_task(kClockWaitInterval, [self = shared_from_this()] { self->run_attempt(); });
+}
+
+replication::ReadLevel Execution::get_read_level() const {
+  const bool is_local = consistency_ == Consistency::kOne || consistency_ == Consistency::kLocalOne ||
+                        consistency_ == Consistency::kLocalQuorum || consistency_ == Consistency::kAny;
+  return is_local ? replication::ReadLevel::kLocal : replication::ReadLevel::kStrong;
+}
+
+}  // namespace tidemark::cql

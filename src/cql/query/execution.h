@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <string>
+
+#include "cql/query/plan.h"
+#include "cql/query/query_context.h"
+#include "cql/query/query_engine.h"
+#include "cql/types/value.h"
+
+namespace tidemark::cql {
+
+// One request in progress: it owns the bound values, and restarts with new plans when the schema turns out to be stale.
+// The callbacks that it waits for keep it alive.
+class Execution : public std::enable_shared_from_this<Execution> {
+ public:
+  Execution(QueryContext& context, Consistency consistency, ResultCallback on_done)
+      : context_(context), consistency_(consistency), on_done_(std::move(on_done)) {}
+  virtual ~Execution() = default;
+
+  // Copies the values. The statements must be prepared.
+  void start_execution(absl::Span<const BatchEntry> entries);
+
+ protected:
+  struct BoundStatement {
+    std::shared_ptr<Statement> statement;
+    std::shared_ptr<const StatementPlan> plan;
+    ValueList values;
+  };
+
+  // Runs the request from its beginning, with current plans and valid values.
+  virtual void run_attempt() = 0;
+
+  void finish_execution(absl::StatusOr<QueryResult> result) { std::exchange(on_done_, nullptr)(std::move(result)); }
+  virtual void fail_execution(absl::Status error) { finish_execution(std::move(error)); }
+
+  // Reads the descriptors strongly and runs another attempt, or fails if there were too many.
+  void refresh_plans();
+  // Fails with `error`, unless newer descriptors may resolve it.
+  void handle_error(absl::Status error);
+  // Runs another attempt soon, or fails if the clock has been unsynchronized for too long.
+  void wait_for_clock();
+
+  [[nodiscard]] replication::ReadLevel get_read_level() const;
+  [[nodiscard]] bool has_refreshed_plans() const { return refresh_count_ > 0; }
+
+  template <typename Derived>
+  std::shared_ptr<Derived> share_as() {
+    return std::static_pointer_cast<Derived>(shared_from_this());
+  }
+
+  QueryContext& context_;
+  const Consistency consistency_;
+  absl::InlinedVector<BoundStatement, 1> statements_;
+
+ private:
+  void update_plans(bool is_strong);
+  void finish_update();
+  void begin_attempt();
+
+  ResultCallback on_done_;
+  absl::InlinedVector<char, 256> value_bytes_;
+  size_t pending_update_count_ = 0;
+  absl::Status update_status_;
+  int refresh_count_ = 0;
+  int clock_wait_count_ = 0;
+};
+
+// Defined in select_execution.cc. Copies what it needs of `options`, except the values.
+std::shared_ptr<Execution> create_select_execution(QueryContext& context, const QueryOptions& options,
+                                                   ResultCallback on_done);
+
+// Defined in write_execution.cc.
+std::shared_ptr<Execution> create_write_execution(QueryContext& context, Consistency consistency, bool is_logged,
+                                                  ResultCallback on_done);
+
+}  // namespace tidemark::cql

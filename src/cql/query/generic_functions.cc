@@ -1,0 +1,215 @@
+#include "cql/query/generic_functions.h"
+
+#include <algorithm>
+
+#include "base/status_macros.h"
+#include "cql/error.h"
+#include "cql/query/aggregate.h"
+#include "cql/query/row_view.h"
+#include "cql/query/scalar_functions.h"
+#include "cql/types/json.h"
+#include "cql/types/ordered_encoding.h"
+#include "cql/types/value.h"
+#include "model/token.h"
+
+namespace tidemark::cql {
+namespace {
+
+constexpr std::string_view kCollectionPrefix = "collection";
+
+bool is_metadata_function(std::string_view name) {
+  return name == "ttl" || name == "writetime" || name == "maxwritetime";
+}
+
+Value get_cell_metadata(const Cell& cell, bool is_ttl, Evaluator& evaluator) {
+  if (!is_ttl) return evaluator.store_value(encode_number(cell.version.clock_micros));
+  if (cell.expiry_micros == 0) return Value::make_null();
+  // A cell that another node just wrote may be ahead of this node's clock.
+  const ClockMicros remaining_micros = cell.expiry_micros - std::max(evaluator.now_micros, cell.version.clock_micros);
+  return evaluator.store_value(encode_number(static_cast<int32_t>((remaining_micros + 999'999) / 1'000'000)));
+}
+
+// For a column with one cell per element, ttl and writetime return a list.
+absl::StatusOr<Expression> make_cell_metadata(std::string_view name, const Expression& argument) {
+  const Column* column = argument.column;
+  if (argument.kind != Expression::Kind::kColumn)
+    return make_unsupported_error(fmt::format("{} of anything but a whole column", name));
+  if (column->is_primary_key()) {
+    return make_invalid_error("Cannot use selection function {} on PRIMARY KEY part {}", name, column->name);
+  }
+  const bool is_ttl = name == "ttl";
+  const bool is_list = column->type->is_multi_cell() && name != "maxwritetime";
+  TypePtr type = get_scalar_type(is_ttl ? TypeKind::kInt : TypeKind::kBigint);
+  if (is_list) type = make_composite_type(TypeKind::kList, {type});
+  Expression call = make_call(type, {}, [=](Arguments /*arguments*/, Evaluator& evaluator) {
+    const absl::Span<const Cell> cells = evaluator.row->get_cells(*column);
+    if (cells.empty()) return Value::make_null();
+    if (!is_list) {
+      const auto is_older = [](const Cell& left, const Cell& right) { return left.version < right.version; };
+      return get_cell_metadata(*std::max_element(cells.begin(), cells.end(), is_older), is_ttl, evaluator);
+    }
+    const bool has_fields = column->type->kind == TypeKind::kUserType;
+    ValueList values(has_fields ? column->type->parameters.size() : cells.size(), Value::make_null());
+    for (size_t index = 0; index < cells.size(); ++index) {
+      const size_t target = has_fields ? decode_number<uint16_t>(cells[index].element_key) : index;
+      if (target < values.size()) values[target] = get_cell_metadata(cells[index], is_ttl, evaluator);
+    }
+    return evaluator.store_value(join_value(*type, values));
+  });
+  call.column = column;
+  return call;
+}
+
+absl::StatusOr<Expression> make_map_projection(bool selects_keys, Expression map) {
+  const TypePtr map_type = map.type;
+  if (map_type->kind != TypeKind::kMap) return make_invalid_error("Expected a map, but got {}", format_type(*map_type));
+  const size_t offset = selects_keys ? 0 : 1;
+  const TypePtr type =
+      make_composite_type(selects_keys ? TypeKind::kSet : TypeKind::kList, {map_type->parameters[offset]});
+  return make_call(type, {std::move(map)}, make_strict([=](Arguments arguments, Evaluator& evaluator) {
+                     const ValueList entries = split_value(*map_type, arguments[0].bytes);
+                     ValueList selected;
+                     for (size_t index = offset; index < entries.size(); index += 2) selected.push_back(entries[index]);
+                     return evaluator.store_value(join_value(*type, selected));
+                   }));
+}
+
+absl::StatusOr<Expression> make_collection_aggregate(AggregateKind kind, Expression collection) {
+  const TypePtr type = collection.type;
+  if (!type->is_collection() || (type->kind == TypeKind::kMap && kind != AggregateKind::kCount)) {
+    return make_invalid_error("Expected a set or list, but got {}", format_type(*type));
+  }
+  if (kind == AggregateKind::kCount) {
+    return make_call(get_scalar_type(TypeKind::kInt), {std::move(collection)},
+                     make_strict([](Arguments arguments, Evaluator& /*evaluator*/) {
+                       return Value{arguments[0].bytes.substr(0, sizeof(int32_t))};
+                     }));
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(TypePtr result_type, get_aggregate_type(kind, type->parameters[0]));
+  return make_call(result_type, {std::move(collection)}, make_strict([=](Arguments arguments, Evaluator& evaluator) {
+                     Accumulator accumulator(kind, *result_type);
+                     for (const Value& element : split_value(*type, arguments[0].bytes)) {
+                       accumulator.add_value(element, evaluator);
+                     }
+                     return accumulator.compute_result(evaluator);
+                   }));
+}
+
+Value select_elements(const Type& type, Arguments arguments, Evaluator& evaluator) {
+  const bool is_slice = arguments.size() == 3;
+  const Value& lower = arguments[1];
+  const Value& upper = arguments.back();
+  if (!is_slice && !lower.is_present()) {
+    return evaluator.record_error(
+        make_invalid_error("Invalid {} value for element selection", lower.is_null() ? "null" : "unset"));
+  }
+  if (!arguments[0].is_present()) return Value::make_null();
+  const ValueList components = split_value(type, arguments[0].bytes);
+  const size_t stride = type.parameters.size();
+  ValueList selected;
+  for (size_t index = 0; index < components.size(); index += stride) {
+    if (lower.is_present() && compare_values(*type.parameters[0], components[index].bytes, lower.bytes) < 0) continue;
+    if (upper.is_present() && compare_values(*type.parameters[0], components[index].bytes, upper.bytes) > 0) break;
+    selected.insert(selected.end(), components.begin() + index, components.begin() + index + stride);
+  }
+  if (selected.empty() && (!is_slice || type.is_multi_cell())) return Value::make_null();
+  return is_slice ? evaluator.store_value(join_value(type, selected)) : selected.back();
+}
+
+}  // namespace
+
+Expression make_composite(const TypePtr& type, std::vector<Expression> components) {
+  return make_call(type, std::move(components), [type](Arguments values, Evaluator& evaluator) {
+    for (size_t index = 0; index < values.size(); ++index) {
+      if (values[index].is_unset() && type->kind == TypeKind::kTuple) {
+        return evaluator.record_error(make_invalid_error("Invalid unset value for tuple field number {}", index));
+      }
+      if (values[index].is_unset() && type->kind == TypeKind::kUserType) {
+        return evaluator.record_error(make_invalid_error("Invalid unset value for field '{}' of user defined type {}",
+                                                         type->field_names[index], type->name));
+      }
+      if (!values[index].is_present() && type->is_collection()) {
+        return evaluator.record_error(make_invalid_error("{} is not supported inside collections",
+                                                         values[index].is_null() ? "null" : "unset value"));
+      }
+    }
+    return evaluator.store_value(join_value(*type, values));
+  });
+}
+
+Expression make_normalization(Expression marker) {
+  const TypePtr type = marker.type;
+  return make_call(type, {std::move(marker)}, [type](Arguments values, Evaluator& evaluator) {
+    return values[0].is_present() ? evaluator.store_value(normalize_value(*type, values[0].bytes)) : values[0];
+  });
+}
+
+absl::StatusOr<Expression> make_field_selection(Expression value, std::string_view field_name) {
+  const TypePtr type = value.type;
+  if (type->kind != TypeKind::kUserType) {
+    return make_invalid_error("Invalid field selection: {} is not a user type", format_type(*type));
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(const size_t index, find_field(*type, field_name));
+  return make_call(type->parameters[index], {std::move(value)},
+                   make_strict([=](Arguments values, Evaluator& /*evaluator*/) {
+                     return split_value(*type, values[0].bytes)[index];
+                   }));
+}
+
+Expression make_element_selection(Expression collection, std::vector<Expression> keys) {
+  const TypePtr type = collection.type;
+  const TypePtr result_type = keys.size() == 2 ? type : type->parameters.back();
+  keys.insert(keys.begin(), std::move(collection));
+  return make_call(result_type, std::move(keys), [type](Arguments arguments, Evaluator& evaluator) {
+    return select_elements(*type, arguments, evaluator);
+  });
+}
+
+Expression make_from_json(const TypePtr& type, Expression text) {
+  return make_call(type, {std::move(text)}, make_strict([type](Arguments arguments, Evaluator& evaluator) {
+                     const absl::StatusOr<Term> json = parse_json(arguments[0].bytes);
+                     const auto bytes = json.ok() ? convert_json(*type, *json) : json.status();
+                     if (!bytes.ok()) return evaluator.record_error(bytes.status());
+                     return *bytes ? evaluator.store_value(**bytes) : Value::make_null();
+                   }));
+}
+
+Expression make_token(std::vector<Expression> components) {
+  return make_call(get_scalar_type(TypeKind::kBigint), std::move(components),
+                   make_strict([](Arguments values, Evaluator& evaluator) {
+                     std::string key;
+                     for (const Value& value : values) append_partition_component(key, value.bytes, values.size());
+                     return evaluator.store_value(encode_number(compute_token(key)));
+                   }));
+}
+
+bool is_generic_function(std::string_view name) {
+  return name == "tojson" || name == "mapkeys" || name == "mapvalues" || is_metadata_function(name) ||
+         (name.starts_with(kCollectionPrefix) && find_aggregate_kind(name.substr(kCollectionPrefix.size())));
+}
+
+absl::StatusOr<Expression> make_generic_call(std::string_view name, Expression argument) {
+  if (is_metadata_function(name)) return make_cell_metadata(name, argument);
+  if (name.starts_with("map")) return make_map_projection(name == "mapkeys", std::move(argument));
+  if (name.starts_with(kCollectionPrefix)) {
+    return make_collection_aggregate(*find_aggregate_kind(name.substr(kCollectionPrefix.size())), std::move(argument));
+  }
+  const TypePtr type = argument.type;
+  return make_call(get_scalar_type(TypeKind::kText), {std::move(argument)},
+                   [type](Arguments arguments, Evaluator& evaluator) {
+                     std::string json;
+                     append_json(json, *type, arguments[0]);
+                     return evaluator.store_value(std::move(json));
+                   });
+}
+
+void append_partition_component(std::string& key, std::string_view bytes, size_t column_count) {
+  if (column_count == 1) {
+    key += bytes;
+  } else {
+    append_short_bytes(key, bytes);
+    key += '\0';
+  }
+}
+
+}  // namespace tidemark::cql

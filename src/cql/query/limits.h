@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+// The limits of statement execution (docs/cql.md).
+namespace tidemark::cql {
+
+inline constexpr size_t kMaxKeyValueBytes = 65535;
+// Of the partition keys, or of the clustering keys, that the IN restrictions of one statement combine into.
+inline constexpr size_t kMaxKeyCombinationCount = 65536;
+inline constexpr size_t kMaxKeyCombinationBytes = size_t{16} << 20;
+// Of all mutations of one statement or batch.
+inline constexpr size_t kMaxWriteBytes = size_t{16} << 20;
+inline constexpr size_t kMaxWritePartitionCount = 4096;
+inline constexpr size_t kMaxBatchTableCount = 256;
+inline constexpr size_t kMaxListReadCount = 256;
+inline constexpr int32_t kMaxTtlSeconds = 630'720'000;
+// Of a result without paging, and of the intermediate values of one row or statement.
+inline constexpr size_t kMaxResultBytes = size_t{128} << 20;
+
+}  // namespace tidemark::cql

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <limits>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cql/query/paging_state.h"
+#include "cql/query/plan.h"
+#include "cql/query/row_selection.h"
+#include "cql/query/row_view.h"
+
+namespace tidemark::cql {
+
+// Turns stored rows into one page of a SELECT's result: filters, groups, limits, sorts and encodes them. Errors go to
+// the evaluator.
+class PageBuilder {
+ public:
+  static constexpr uint32_t kUnlimited = std::numeric_limits<uint32_t>::max();
+
+  // The arguments must outlive the builder. It advances `state` to the end of the page.
+  PageBuilder(const StatementPlan& plan, int32_t page_size, bool skips_metadata, PagingState& state,
+              Evaluator& evaluator);
+
+  // Returns false if the page is complete. `state` then has the position after the page's last row, which may precede
+  // `row` if rows are grouped.
+  bool add_row(const ResultRow& row, size_t source_index);
+
+  // Call after the last row of the last source.
+  void finish_rows();
+
+  // Returns the body of the RESULT message.
+  std::string build_body(bool has_more_rows);
+
+  // The limits that a replica may apply to the next read without changing the result.
+  [[nodiscard]] uint32_t get_read_row_limit() const;
+  [[nodiscard]] uint32_t get_read_partition_limit() const;
+
+  // Whether the page may end after any row, and may be empty.
+  [[nodiscard]] bool can_end_early() const { return page_size_ != kUnlimited && !is_grouped(); }
+  [[nodiscard]] bool has_stale_schema() const {
+    return row_.has_unknown_field() || (select_.is_wildcard && row_.has_unknown_attribute());
+  }
+
+ private:
+  [[nodiscard]] bool is_grouped() const { return !select_.aggregates.empty(); }
+  uint32_t evaluate_limit(const std::optional<Expression>& limit, std::string_view name);
+  // Counts one more result row for the partition, and returns false if it exceeds the PER PARTITION LIMIT.
+  bool count_partition_row(std::string_view partition_key);
+  std::string encode_group_key(const ResultRow& row);
+  std::string encode_sort_key(const ResultRow& row);
+  bool add_grouped_row(const ResultRow& row, size_t source_index);
+  void begin_group();
+  void finish_group();
+  void append_result_row(std::string sort_key);
+  void append_json_row();
+  [[nodiscard]] bool is_page_complete() const;
+  void save_position(const ResultRow& row, size_t source_index);
+  void sort_rows();
+
+  const StatementPlan& plan_;
+  const SelectPlan& select_;
+  const bool skips_metadata_;
+  PagingState& state_;
+  Evaluator& evaluator_;
+  RowView row_;
+  RowFilter filter_;
+  const uint32_t limit_;
+  const uint32_t partition_limit_;
+  uint32_t page_size_;
+
+  std::string body_;  // The header without a paging state, then the rows.
+  size_t header_bytes_ = 0;
+  uint32_t row_count_ = 0;
+  std::vector<std::pair<std::string, std::string>> sorted_rows_;  // The sort key and the bytes of each row.
+  size_t sorted_bytes_ = 0;
+
+  std::vector<Accumulator> accumulators_;  // Empty between groups.
+  std::string group_key_;
+  std::string group_sort_key_;
+};
+
+}  // namespace tidemark::cql

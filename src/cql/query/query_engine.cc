@@ -1,0 +1,75 @@
+#include "cql/query/query_engine.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "cql/error.h"
+#include "cql/query/execution.h"
+#include "cql/query/statement_planner.h"
+
+namespace tidemark::cql {
+namespace {
+
+// Appends the named values in marker order. Markers that share a name share its value.
+absl::Status order_named_values(const Statement& statement, const QueryOptions& options, ValueList& values) {
+  absl::flat_hash_map<std::string_view, Value> values_by_name;
+  for (size_t index = 0; index < options.values.size(); ++index) {
+    values_by_name[options.value_names[index]] = options.values[index];
+  }
+  size_t size_bytes = 0;
+  for (const ColumnSpecification& column : statement.get_bind_columns()) {
+    const auto found = values_by_name.find(column.name);
+    if (found == values_by_name.end()) return make_invalid_error("No value is bound to the name {}", column.name);
+    size_bytes += values.emplace_back(found->second).bytes.size();
+  }
+  if (size_bytes > kMaxStatementBytes)
+    return make_invalid_error("The bound values exceed {} bytes", kMaxStatementBytes);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+QueryEngine::QueryEngine(Scheduler& scheduler, Database& database, catalog::Catalog& catalog)
+    : context_(std::make_unique<QueryContext>(QueryContext{scheduler, database, catalog})) {}
+
+QueryEngine::~QueryEngine() = default;
+
+void QueryEngine::register_virtual_table(std::shared_ptr<const TableSchema> table) {
+  auto& slot = context_->virtual_tables[table->keyspace][table->name];
+  slot = std::move(table);
+}
+
+void QueryEngine::prepare_statement(const std::shared_ptr<Statement>& statement, Callback<absl::Status> on_done) {
+  if (StatementPlanner::has_current_plan(*context_, *statement)) return on_done(absl::OkStatus());
+  StatementPlanner::update_plan(*context_, statement, false, std::move(on_done));
+}
+
+void QueryEngine::execute_statement(const std::shared_ptr<Statement>& statement, const QueryOptions& options,
+                                    ResultCallback on_done) {
+  BatchEntry entry{statement, options.values};
+  ValueList named_values;
+  if (!options.value_names.empty()) {
+    if (absl::Status status = order_named_values(*statement, options, named_values); !status.ok())
+      return on_done(status);
+    entry.values = named_values;
+  }
+  const StatementPlan& plan = *StatementPlanner::get_plan(*statement);
+  (plan.select ? create_select_execution(*context_, options, std::move(on_done))
+               : create_write_execution(*context_, options.consistency, plan.is_logged, std::move(on_done)))
+      ->start_execution({&entry, 1});
+}
+
+void QueryEngine::execute_batch(BatchKind kind, absl::Span<const BatchEntry> entries, Consistency consistency,
+                                ResultCallback on_done) {
+  if (kind == BatchKind::kCounter) return on_done(make_unsupported_error("A counter batch"));
+  for (const BatchEntry& entry : entries) {
+    const StatementPlan& plan = *StatementPlanner::get_plan(*entry.statement);
+    if (plan.select || plan.is_batch) {
+      return on_done(
+          make_invalid_error("Invalid statement in batch: only UPDATE, INSERT and DELETE statements are allowed."));
+    }
+  }
+  create_write_execution(*context_, consistency, kind == BatchKind::kLogged, std::move(on_done))
+      ->start_execution(entries);
+}
+
+}  // namespace tidemark::cql

@@ -1,0 +1,96 @@
+#include "cql/query/row_view.h"
+
+#include <algorithm>
+
+#include "cql/types/ordered_encoding.h"
+#include "cql/types/value.h"
+
+namespace tidemark::cql {
+
+void RowView::load_row(const ResultRow& row) {
+  row_ = row;
+  cells_.resize(0);
+  clustering_values_.resize(0);
+  for (std::string& value : assembled_values_) value.clear();
+  std::fill(slots_.begin(), slots_.end(), Slot{});
+  if (!row.static_cells.empty()) load_cells(row.static_cells);
+  load_cells(row.cells);
+}
+
+void RowView::load_cells(std::string_view record) {
+  RecordReader reader(record);
+  for (Cell cell; reader.read_cell(cell);) {
+    if (cell.attribute_id - 1 >= schema_.indexes_by_attribute_id.size()) {
+      has_unknown_attribute_ = true;
+      continue;
+    }
+    Slot& slot = slots_[schema_.indexes_by_attribute_id[cell.attribute_id - 1]];
+    if (slot.cell_count++ == 0) slot.first_cell = static_cast<uint32_t>(cells_.size());
+    cells_.push_back(cell);
+  }
+}
+
+Value RowView::get_value(const Column& column) {
+  if (column.kind == ColumnKind::kClustering) return get_clustering_value(column.index - schema_.partition_key_count);
+  Value value = Value::make_null();
+  if (column.kind == ColumnKind::kPartitionKey) {
+    value = get_partition_value(column.index);
+  } else if (const absl::Span<const Cell> cells = get_cells(column); !cells.empty()) {
+    value = cells[0].is_element ? assemble_elements(column) : Value{cells[0].value};
+  }
+  if (!column.type->is_scalar() && value.is_present() && contains_kind(*column.type, TypeKind::kUserType)) {
+    has_unknown_field_ |= absl::IsNotFound(validate_value(*column.type, value.bytes));
+  }
+  return value;
+}
+
+Value RowView::get_partition_value(size_t index) {
+  if (schema_.partition_key_count == 1) return {row_.partition_key};
+  ByteReader reader(row_.partition_key);
+  for (; index > 0; --index) reader.read_bytes(read_big_endian<uint16_t>(reader) + 1);
+  return {reader.read_bytes(read_big_endian<uint16_t>(reader))};
+}
+
+Value RowView::get_clustering_value(size_t index) {
+  if (row_.is_static_only) return Value::make_null();
+  std::string_view input = row_.clustering_key;
+  while (clustering_values_.size() < schema_.clustering_count) {
+    const Column& column = schema_.columns[schema_.partition_key_count + clustering_values_.size()];
+    clustering_values_.push_back(decode_key(input, *column.type, column.is_descending));
+  }
+  return {clustering_values_[index]};
+}
+
+// Stored keys are checksummed, so a key that cannot be decoded has a field that the schema lacks.
+std::string RowView::decode_key(std::string_view& input, const Type& type, bool is_descending) {
+  std::optional<std::string> value = decode_ordered(input, type, is_descending);
+  has_unknown_field_ |= !value;
+  return std::move(value).value_or("");
+}
+
+Value RowView::assemble_elements(const Column& column) {
+  assembled_values_.resize(schema_.columns.size());
+  std::string& bytes = assembled_values_[column.index];
+  if (!bytes.empty()) return {bytes};
+  const Type& type = *column.type;
+  const absl::Span<const Cell> cells = get_cells(column);
+  if (type.kind == TypeKind::kUserType) {
+    ValueList fields(type.parameters.size(), Value::make_null());
+    for (const Cell& cell : cells) {
+      const size_t index = decode_number<uint16_t>(cell.element_key);
+      fields.resize(std::max(fields.size(), index + 1), Value::make_null());
+      fields[index] = {cell.value};
+    }
+    bytes = join_value(type, fields);
+    return {bytes};
+  }
+  append_big_endian(bytes, static_cast<int32_t>(cells.size()));
+  for (const Cell& cell : cells) {
+    std::string_view key = cell.element_key;
+    if (type.kind != TypeKind::kList) append_value(bytes, {decode_key(key, *type.parameters[0], false)});
+    if (type.kind != TypeKind::kSet) append_value(bytes, {cell.value});
+  }
+  return {bytes};
+}
+
+}  // namespace tidemark::cql

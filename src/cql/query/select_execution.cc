@@ -1,0 +1,244 @@
+#include <algorithm>
+
+#include "base/status_macros.h"
+#include "cql/error.h"
+#include "cql/query/execution.h"
+#include "cql/query/outcome_error.h"
+#include "cql/query/page_builder.h"
+#include "cql/query/virtual_source.h"
+#include "model/resume_position.h"
+
+namespace tidemark::cql {
+namespace {
+
+using replication::Outcome;
+using replication::ReadResult;
+
+constexpr size_t kFirstParallelReadCount = 8;
+constexpr size_t kMaxParallelReadCount = 64;
+// Shared by the reads that run in parallel.
+constexpr size_t kReadBudgetBytes = size_t{4} << 20;
+// After this time a page ends even if it is short or empty. Drivers time out after 2 s or more.
+constexpr auto kTargetPageDuration = std::chrono::milliseconds(700);
+// For results that cannot be split: aggregates, and reads without paging.
+constexpr auto kMaxPageDuration = std::chrono::seconds(60);
+
+// Produces one page. A source is one selected partition, or the part of a token range in one shard. Sources are read
+// several at a time and consumed in order.
+class SelectExecution final : public Execution {
+ public:
+  SelectExecution(QueryContext& context, const QueryOptions& options, ResultCallback on_done)
+      : Execution(context, options.consistency, std::move(on_done)),
+        page_size_(options.page_size),
+        skips_metadata_(options.skip_metadata),
+        client_paging_state_(options.paging_state),
+        virtual_rows_(options.virtual_rows) {}
+
+ private:
+  [[nodiscard]] const StatementPlan& get_plan() const { return *statements_[0].plan; }
+  [[nodiscard]] const SelectPlan& get_select() const { return *get_plan().select; }
+
+  void run_attempt() override {
+    const bool is_virtual = get_select().schema->is_virtual;
+    const std::optional<ClockMicros> now_micros = context_.database.read_clock();
+    if (!now_micros && !is_virtual) return wait_for_clock();
+    if (consistency_ == Consistency::kAny && !is_virtual) {
+      return fail_execution(make_invalid_error("ANY ConsistencyLevel is only supported for writes"));
+    }
+    if (skips_metadata_ && get_plan().has_new_result_columns) {
+      return fail_execution(make_error(ErrorCode::kUnprepared, "The result columns have changed"));
+    }
+    evaluator_.emplace(context_, statements_[0].values, now_micros.value_or(0));
+    if (absl::Status status = select_sources(); !status.ok()) return handle_error(std::move(status));
+    results_.clear();
+    consumed_count_ = 0;
+    start_time_ = context_.scheduler.get_time();
+    if (source_index_ >= source_count_) return finish_page(false);
+    read_sources(state_.parallel_read_count == 0 ? kFirstParallelReadCount : state_.parallel_read_count);
+  }
+
+  absl::Status select_sources() {
+    const SelectPlan& select = get_select();
+    const Restrictions& restrictions = select.restrictions;
+    state_ = {};
+    if (!client_paging_state_.empty()) {
+      TIDEMARK_ASSIGN_OR_RETURN(state_, decode_paging_state(client_paging_state_, select.schema->store_name));
+    }
+    builder_.emplace(get_plan(), page_size_, skips_metadata_, state_, *evaluator_);
+    const TokenRange tokens = evaluate_token_range(restrictions, *evaluator_);
+    request_ = {.store_name = select.schema->store_name,
+                .first_token = tokens.first,
+                .last_token = tokens.last,
+                .is_reversed = select.is_reversed,
+                .reads_static_cells = select.schema->static_count > 0,
+                .returns_static_only_rows = select.returns_static_only_rows,
+                .resume_position = state_.resume_position,
+                .partition_row_limit = builder_->get_read_partition_limit(),
+                .now_micros = evaluator_->now_micros};
+    source_index_ = first_source_index_ = state_.source_index;
+    if (is_scan()) {
+      const size_t shard_count =
+          to_underlying(get_token_shard(tokens.last)) - to_underlying(get_token_shard(tokens.first)) + 1;
+      source_count_ = tokens.first > tokens.last ? 0 : select.schema->is_virtual ? 1 : shard_count;
+    } else {
+      partition_keys_ = evaluate_partition_keys(restrictions, *evaluator_);
+      if (!restrictions.token_bounds.empty()) {
+        const auto is_excluded = [&](const std::string& key) { return !is_in_token_range(compute_token(key)); };
+        partition_keys_.erase(std::remove_if(partition_keys_.begin(), partition_keys_.end(), is_excluded),
+                              partition_keys_.end());
+      }
+      source_count_ = partition_keys_.size();
+    }
+    if (restrictions.has_clustering_key_condition() || (!is_scan() && select.schema->clustering_count == 0)) {
+      request_.ranges = evaluate_clustering_ranges(restrictions, *select.schema, *evaluator_);
+      if (request_.ranges.empty()) source_count_ = 0;
+    }
+    TIDEMARK_RETURN_IF_ERROR(evaluator_->get_status());
+    return check_resume_position();
+  }
+
+  [[nodiscard]] bool is_scan() const { return get_select().restrictions.partition_key.empty(); }
+
+  [[nodiscard]] bool is_in_token_range(tidemark::Token token) const {
+    return token >= request_.first_token && token <= request_.last_token;
+  }
+
+  [[nodiscard]] ShardId get_source_shard(size_t index) const {
+    return is_scan() ? static_cast<ShardId>(to_underlying(get_token_shard(request_.first_token)) + index)
+                     : get_partition_shard(partition_keys_[index]);
+  }
+
+  absl::Status check_resume_position() {
+    if (request_.resume_position.empty()) return absl::OkStatus();
+    const ResumePosition position = *decode_resume_position(request_.resume_position);
+    const tidemark::Token token = compute_token(position.partition_key);
+    if (source_index_ >= source_count_) return make_paging_state_error();
+    if (is_scan()) {
+      const bool is_in_source = is_in_token_range(token) && get_token_shard(token) == get_source_shard(source_index_);
+      return is_in_source || get_select().schema->is_virtual ? absl::OkStatus() : make_paging_state_error();
+    }
+    if (position.partition_key != partition_keys_[source_index_]) return make_paging_state_error();
+    // A static-only row is the last row of its partition.
+    if (position.kind != RecordKind::kRow) advance_source();
+    return absl::OkStatus();
+  }
+
+  void advance_source() {
+    ++source_index_;
+    request_.resume_position.clear();
+  }
+
+  // Reads up to `count` sources from the current one, whose earlier result, if any, has been consumed.
+  void read_sources(size_t count) {
+    count = std::min({count, kMaxParallelReadCount, source_count_ - source_index_});
+    if (consumed_count_ == results_.size()) {
+      results_.resize(count);
+      consumed_count_ = 0;
+    }
+    request_.row_limit = builder_->get_read_row_limit();
+    request_.byte_limit = static_cast<uint32_t>(kReadBudgetBytes / std::max<size_t>(count, 4));
+    pending_count_ = count + 1;
+    for (size_t offset = 0; offset < count; ++offset) {
+      if (!is_scan()) request_.partition_key = partition_keys_[source_index_ + offset];
+      read_source(source_index_ + offset, results_[consumed_count_ + offset]);
+      request_.resume_position.clear();
+    }
+    finish_read();
+  }
+
+  void read_source(size_t index, ReadResult& destination) {
+    if (!get_select().schema->is_virtual) {
+      return context_.database.read_rows(get_source_shard(index), get_read_level(), encode_read_request(request_),
+                                         [self = share_as<SelectExecution>(), &destination](ReadResult result) {
+                                           destination = std::move(result);
+                                           self->finish_read();
+                                         });
+    }
+    virtual_rows_->read_virtual_rows(
+        make_virtual_read(get_plan(), request_, *evaluator_),
+        [self = share_as<SelectExecution>(), &destination, request = request_](absl::StatusOr<VirtualRows> rows) {
+          self->evaluator_->record_error(rows.status());
+          if (rows.ok())
+            destination = {Outcome::kSuccess, encode_virtual_rows(*self->get_select().schema, request, *rows)};
+          self->finish_read();
+        });
+  }
+
+  void finish_read() {
+    if (--pending_count_ > 0) return;
+    if (!evaluator_->get_status().ok()) return fail_execution(evaluator_->get_status());
+    for (; consumed_count_ < results_.size(); ++consumed_count_, advance_source()) {
+      const ReadResult result = std::move(results_[consumed_count_]);
+      if (result.outcome == Outcome::kFenced) return refresh_plans();
+      if (result.outcome != Outcome::kSuccess) return fail_execution(make_outcome_error(consistency_, result.outcome));
+      ReadResultReader reader(result.rows);
+      uint32_t unread_count = reader.get_row_count();
+      bool is_page_complete = false;
+      for (ResultRow row; !is_page_complete && evaluator_->get_status().ok() && reader.read_row(row); --unread_count) {
+        is_page_complete = !builder_->add_row(row, source_index_);
+      }
+      if (builder_->has_stale_schema()) return refresh_plans();
+      if (!reader.is_ok()) evaluator_->record_error(absl::InternalError("a replica returned a malformed read result"));
+      if (!evaluator_->get_status().ok()) return fail_execution(evaluator_->get_status());
+      request_.resume_position = reader.get_resume_position();
+      if (is_page_complete) {
+        const bool is_exhausted = unread_count == 0 && request_.resume_position.empty() &&
+                                  source_index_ + 1 == source_count_ && get_select().aggregates.empty();
+        return is_exhausted ? finish_execution(QueryResult{builder_->build_body(false)}) : finish_page(true);
+      }
+      if (!request_.resume_position.empty()) return continue_reading(1);
+    }
+    source_index_ == source_count_ ? finish_page(false) : continue_reading(results_.size() * 8);
+  }
+
+  // Lets other requests run first, which also keeps the stack shallow when reads complete inside the call.
+  void continue_reading(size_t count) {
+    const Duration elapsed = context_.scheduler.get_time() - start_time_;
+    if (elapsed > kTargetPageDuration && builder_->can_end_early()) {
+      state_.source_index = source_index_;
+      state_.resume_position = request_.resume_position;
+      return finish_page(true);
+    }
+    if (elapsed > kMaxPageDuration) {
+      return fail_execution(make_read_timeout_error(
+          consistency_,
+          fmt::format("The query did not finish within {} s; use paging or restrict it", kMaxPageDuration.count())));
+    }
+    context_.scheduler.schedule_task({}, [self = share_as<SelectExecution>(), count] { self->read_sources(count); });
+  }
+
+  void finish_page(bool has_more_rows) {
+    if (!has_more_rows) builder_->finish_rows();
+    if (!evaluator_->get_status().ok()) return fail_execution(evaluator_->get_status());
+    // The next page probably spans as many sources as this one.
+    state_.parallel_read_count = state_.source_index - first_source_index_ + 1;
+    finish_execution(QueryResult{builder_->build_body(has_more_rows)});
+  }
+
+  const int32_t page_size_;
+  const bool skips_metadata_;
+  const std::string client_paging_state_;
+  const std::shared_ptr<VirtualRowProvider> virtual_rows_;
+
+  PagingState state_;
+  std::optional<Evaluator> evaluator_;
+  std::optional<PageBuilder> builder_;
+  ReadRequest request_;  // Its resume position belongs to the current source.
+  KeyList partition_keys_;
+  size_t source_count_ = 0;
+  size_t first_source_index_ = 0;
+  size_t source_index_ = 0;
+  absl::InlinedVector<ReadResult, 1> results_;  // Element consumed_count_ belongs to the current source.
+  size_t consumed_count_ = 0;
+  size_t pending_count_ = 0;
+  MonotonicTime start_time_;
+};
+
+}  // namespace
+
+std::shared_ptr<Execution> create_select_execution(QueryContext& context, const QueryOptions& options,
+                                                   ResultCallback on_done) {
+  return std::make_shared<SelectExecution>(context, options, std::move(on_done));
+}
+
+}  // namespace tidemark::cql

@@ -1,0 +1,128 @@
+#include "cql/query/statement_planner.h"
+
+#include <algorithm>
+
+#include "base/status_macros.h"
+#include "catalog/catalog.h"
+#include "cql/error.h"
+#include "cql/query/outcome_error.h"
+
+namespace tidemark::cql {
+namespace {
+
+// The descriptor loads of one update_plan call.
+struct TableLoads {
+  std::shared_ptr<StatementPlan> plan = std::make_shared<StatementPlan>();
+  size_t pending_count = 1;
+  absl::Status status;
+  Callback<TableLoads&> on_done;
+
+  void finish_load() {
+    if (--pending_count == 0) on_done(*this);
+  }
+};
+
+absl::Status convert_load_error(const absl::Status& error) {
+  if (!absl::IsUnavailable(error) && !absl::IsDeadlineExceeded(error)) return error;
+  return make_unavailable_error(Consistency::kQuorum, std::string(error.message()));
+}
+
+void load_table(QueryContext& context, const QualifiedName& name, size_t index, bool is_strong,
+                const std::shared_ptr<TableLoads>& loads) {
+  if (const auto keyspace = context.virtual_tables.find(name.keyspace); keyspace != context.virtual_tables.end()) {
+    const auto table = keyspace->second.find(name.name);
+    if (table != keyspace->second.end()) {
+      loads->plan->tables[index].schema = table->second;
+    } else {
+      loads->status.Update(make_invalid_error("table {} does not exist in keyspace {}", name.name, name.keyspace));
+    }
+    return;
+  }
+  ++loads->pending_count;
+  context.catalog.load_table(name.keyspace, name.name,
+                             is_strong ? catalog::Freshness::kStrong : catalog::Freshness::kCached,
+                             [loads, index](absl::StatusOr<catalog::TablePointer> table) {
+                               if (table.ok()) {
+                                 auto schema = std::static_pointer_cast<const TableSchema>((*table)->compiled_schema);
+                                 loads->plan->tables[index] = {std::move(schema), *std::move(table)};
+                               }
+                               loads->status.Update(convert_load_error(table.status()));
+                               loads->finish_load();
+                             });
+}
+
+TermCompiler make_compiler(StatementPlan& plan, size_t table_index) {
+  const PlannedTable& table = plan.tables[table_index];
+  return {*table.schema, table.cached_table ? &table.cached_table->keyspace->descriptor : nullptr, plan.bind_columns};
+}
+
+bool have_same_columns(const std::vector<ColumnSpecification>& left, const std::vector<ColumnSpecification>& right) {
+  return std::equal(left.begin(), left.end(), right.begin(), right.end(), [](const auto& first, const auto& second) {
+    return first.name == second.name && is_same_type(*first.type, *second.type);
+  });
+}
+
+}  // namespace
+
+bool StatementPlanner::has_current_plan(QueryContext& context, const Statement& statement) {
+  return statement.plan_ &&
+         std::all_of(statement.plan_->tables.begin(), statement.plan_->tables.end(), [&](const PlannedTable& table) {
+           if (!table.cached_table) return true;
+           const catalog::TablePointer* cached = context.catalog.find_table(table.schema->keyspace, table.schema->name);
+           return cached != nullptr && *cached == table.cached_table;
+         });
+}
+
+void StatementPlanner::update_plan(QueryContext& context, std::shared_ptr<Statement> statement, bool is_strong,
+                                   Callback<absl::Status> on_done) {
+  const std::vector<TableAccess>& accesses = statement->accesses_;
+  const auto loads = std::make_shared<TableLoads>();
+  loads->plan->tables.resize(accesses.size());
+  loads->on_done = [&context, statement = std::move(statement), is_strong,
+                    on_done = std::move(on_done)](TableLoads& result) mutable {
+    if (!result.status.ok()) return on_done(result.status);
+    const absl::Status status = install_plan(*statement, std::move(result.plan));
+    if (status.ok() || is_strong) return on_done(status);
+    update_plan(context, std::move(statement), true, std::move(on_done));
+  };
+  for (size_t index = 0; index < accesses.size(); ++index) {
+    load_table(context, accesses[index].table, index, is_strong, loads);
+  }
+  loads->finish_load();
+}
+
+absl::Status StatementPlanner::install_plan(Statement& statement, std::shared_ptr<StatementPlan> plan) {
+  const auto make_stale_error = [] {
+    return make_error(ErrorCode::kUnprepared, "The schema has changed since the statement was prepared");
+  };
+  for (size_t index = 0; index < plan->tables.size() && statement.prepared_plan_; ++index) {
+    if (plan->tables[index].schema->keyspace_id != statement.accesses_[index].keyspace_id) return make_stale_error();
+  }
+  const StatementSyntax& syntax = *statement.syntax_;
+  plan->is_batch = syntax.is_batch;
+  plan->is_logged = syntax.is_logged;
+  plan->bind_columns.resize(syntax.marker_count);
+  if (syntax.select) {
+    TermCompiler compiler = make_compiler(*plan, 0);
+    TIDEMARK_ASSIGN_OR_RETURN(plan->select, plan_select(*syntax.select, compiler, plan->result_columns));
+    append_rows_metadata(plan->result_metadata, plan->result_columns, {}, false);
+  }
+  for (const WriteSyntax& write : syntax.writes) {
+    TermCompiler compiler = make_compiler(*plan, statement.find_access(write.table));
+    TIDEMARK_ASSIGN_OR_RETURN(plan->writes.emplace_back(), plan_write(write, compiler));
+  }
+  if (statement.prepared_plan_) {
+    if (!have_same_columns(plan->bind_columns, statement.get_bind_columns())) return make_stale_error();
+    plan->has_new_result_columns = !have_same_columns(plan->result_columns, statement.get_result_columns());
+  } else {
+    statement.prepared_plan_ = plan;
+  }
+  for (size_t index = 0; index < plan->tables.size(); ++index) {
+    statement.accesses_[index].keyspace_id = plan->tables[index].schema->keyspace_id;
+    statement.accesses_[index].table_id = plan->tables[index].schema->store_name.table_id;
+  }
+  statement.plan_ = std::move(plan);
+  return absl::OkStatus();
+}
+
+}  // namespace tidemark::cql

@@ -1,0 +1,266 @@
+#include "cql/query/term_compiler.h"
+
+#include <algorithm>
+
+#include "base/status_macros.h"
+#include "cql/error.h"
+#include "cql/query/generic_functions.h"
+#include "cql/query/scalar_functions.h"
+#include "cql/types/scalar_text.h"
+#include "cql/types/value.h"
+
+namespace tidemark::cql {
+namespace {
+
+struct ConstantKind {
+  std::string_view name;
+  TypeKind default_kind;
+};
+
+ConstantKind classify_constant(const Term& term) {
+  switch (term.kind) {
+    case TermKind::kString:
+      return {"STRING", TypeKind::kText};
+    case TermKind::kInteger:
+      return {"INTEGER", TypeKind::kInt};
+    case TermKind::kFloat:
+      return {"FLOAT", TypeKind::kDouble};
+    case TermKind::kBoolean:
+      return {"BOOLEAN", TypeKind::kBoolean};
+    case TermKind::kUuid:
+      return {"UUID", TypeKind::kUuid};
+    case TermKind::kHex:
+      return {"HEX", TypeKind::kBlob};
+    default:
+      return {"DURATION", TypeKind::kDuration};
+  }
+}
+
+absl::StatusOr<Expression> compile_constant(const Term& term, TypePtr type, std::string_view receiver) {
+  if (!type) {
+    TypeKind kind = classify_constant(term).default_kind;
+    if (kind == TypeKind::kInt && !parse_scalar(kind, term.text)) kind = TypeKind::kBigint;
+    if (kind == TypeKind::kBigint && !parse_scalar(kind, term.text)) kind = TypeKind::kVarint;
+    type = get_scalar_type(kind);
+  }
+  if (!accepts_constant(type->kind, term)) {
+    return make_invalid_error("Invalid {} constant ({}) for \"{}\" of type {}", classify_constant(term).name, term.text,
+                              receiver, format_type(*type));
+  }
+  std::optional<std::string> bytes = parse_scalar(type->kind, term.text);
+  if (!bytes) {
+    return make_invalid_error("Unable to make {} from '{}' for \"{}\": it is malformed or out of range",
+                              format_type(*type), term.text, receiver);
+  }
+  return Expression{Expression::Kind::kConstant, std::move(type), *std::move(bytes)};
+}
+
+TypeKind get_literal_kind(const Term& term) {
+  if (term.kind == TermKind::kList) return TypeKind::kList;
+  if (term.kind == TermKind::kSet) return TypeKind::kSet;
+  if (term.kind == TermKind::kMap) return TypeKind::kMap;
+  return term.kind == TermKind::kTuple ? TypeKind::kTuple : TypeKind::kUserType;
+}
+
+absl::Status make_inference_error(const Term& term) {
+  return make_invalid_error("Cannot infer type for term {} in selection clause (try using a cast to force a type)",
+                            format_term(term));
+}
+
+}  // namespace
+
+Expression make_column_expression(const Column& column) {
+  return {.kind = Expression::Kind::kColumn, .type = column.type, .column = &column};
+}
+
+bool has_own_type(const Term& term) {
+  if (term.kind == TermKind::kUserType) return false;
+  if (term.kind == TermKind::kCall && !is_operator_call(term)) return normalize_function_name(term.text) != "fromjson";
+  return term.kind > TermKind::kCall || std::any_of(term.children.begin(), term.children.end(), has_own_type);
+}
+
+bool is_assignable(const Type& expected, const Type& actual) {
+  using enum TypeKind;
+  const auto matches = [&](TypeKind target, TypeKind source) {
+    return expected.kind == target && actual.kind == source;
+  };
+  return is_same_type(expected, actual) || expected.kind == kBlob || matches(kText, kAscii) ||
+         matches(kUuid, kTimeuuid) || matches(kTimestamp, kBigint) || matches(kBigint, kTimestamp) ||
+         matches(kVarint, kInt) || matches(kVarint, kBigint);
+}
+
+absl::StatusOr<const Column*> TermCompiler::find_column(std::string_view name) const {
+  if (const Column* column = schema_.find_column(name)) return column;
+  return make_unknown_name_error("Undefined column name {} in table {}.{}", quote_identifier(name), schema_.keyspace,
+                                 schema_.name);
+}
+
+absl::StatusOr<Expression> TermCompiler::compile_value(const Term& term, const TypePtr& type,
+                                                       std::string_view receiver) {
+  aggregates_ = nullptr;
+  return compile_term(term, type, receiver);
+}
+
+absl::StatusOr<Expression> TermCompiler::compile_selector(const Term& term, std::vector<Aggregate>& aggregates) {
+  aggregates_ = &aggregates;
+  if (!has_own_type(term) && !is_operator_call(term)) return make_inference_error(term);
+  return compile_term(term, nullptr, "[selection]");
+}
+
+TermCompiler::Result TermCompiler::compile_term(const Term& term, const TypePtr& expected, std::string_view receiver) {
+  Result expression = dispatch_term(term, expected, receiver);
+  if (expression.ok() && expected && expression->type != expected && !is_assignable(*expected, *expression->type)) {
+    return make_invalid_error("Type error: cannot assign {} (type {}) to {} (type {})", format_term(term),
+                              format_type(*expression->type), receiver, format_type(*expected));
+  }
+  return expression;
+}
+
+TermCompiler::Result TermCompiler::dispatch_term(const Term& term, const TypePtr& expected, std::string_view receiver) {
+  switch (term.kind) {
+    case TermKind::kNull:
+      return expected ? Result(Expression{.type = expected}) : make_inference_error(term);
+    case TermKind::kMarker:
+      return compile_marker(term, expected, receiver);
+    case TermKind::kColumn:
+      return compile_column(term);
+    case TermKind::kTuple:
+      if (term.children.size() == 1 && (!expected || expected->kind != TypeKind::kTuple)) {
+        return compile_term(term.children[0], expected, receiver);
+      }
+      [[fallthrough]];
+    case TermKind::kList:
+    case TermKind::kSet:
+    case TermKind::kMap:
+    case TermKind::kUserType:
+      return expected ? compile_composite(term, expected, receiver) : infer_composite(term, receiver);
+    case TermKind::kCall:
+      return compile_call(term, expected, receiver);
+    case TermKind::kTypeHint:
+    case TermKind::kCast:
+      return compile_conversion(term, receiver);
+    case TermKind::kField: {
+      TIDEMARK_ASSIGN_OR_RETURN(Expression value, compile_term(term.children[0], nullptr, receiver));
+      return make_field_selection(std::move(value), term.text);
+    }
+    case TermKind::kElement:
+    case TermKind::kSlice:
+      return compile_element(term, receiver);
+    case TermKind::kWildcard:
+      return Expression{.type = expected};
+    default:
+      return compile_constant(term, expected, receiver);
+  }
+}
+
+TermCompiler::Result TermCompiler::compile_marker(const Term& term, const TypePtr& expected,
+                                                  std::string_view receiver) {
+  if (!expected) return make_inference_error(term);
+  bind_columns_[term.marker_index] = {
+      schema_.keyspace, schema_.name,
+      term.text.empty() ? std::string(receiver.substr(0, kMaxIdentifierBytes)) : term.text, expected};
+  Expression marker{.kind = Expression::Kind::kMarker, .type = expected, .index = term.marker_index};
+  if (needs_normalization(*expected)) return make_normalization(std::move(marker));
+  return marker;
+}
+
+TermCompiler::Result TermCompiler::compile_column(const Term& term) {
+  const bool is_column = aggregates_ != nullptr && schema_.find_column(term.text) != nullptr;
+  // An ISO 8601 duration such as P1D is also a valid name.
+  if (!is_column && term.text.starts_with('p') && parse_scalar(TypeKind::kDuration, term.text)) {
+    return compile_constant({TermKind::kDuration, term.text}, nullptr, "");
+  }
+  if (aggregates_ == nullptr) {
+    return make_error(ErrorCode::kSyntaxError, fmt::format("Expected a value, but found the name {}", term.text));
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(const Column* column, find_column(term.text));
+  return make_column_expression(*column);
+}
+
+TermCompiler::Result TermCompiler::compile_composite(const Term& term, const TypePtr& type, std::string_view receiver) {
+  const TypeKind kind = get_literal_kind(term);
+  const bool is_empty_map = kind == TypeKind::kSet && term.children.empty() && type->kind == TypeKind::kMap;
+  if (kind != type->kind && !is_empty_map) {
+    return make_invalid_error("Invalid {} literal for {} of type {}", get_type_name(kind), receiver,
+                              format_type(*type));
+  }
+  if (kind == TypeKind::kUserType) return compile_user_type(term, type, receiver);
+  if (kind == TypeKind::kTuple && (term.children.empty() || term.children.size() > type->parameters.size())) {
+    return make_invalid_error("Invalid tuple literal for {}: too {} elements. Type {} expects {} but got {}", receiver,
+                              term.children.empty() ? "few" : "many", format_type(*type), type->parameters.size(),
+                              term.children.size());
+  }
+  const std::string key_name = fmt::format("key({})", receiver);
+  const std::string value_name = fmt::format("value({})", receiver);
+  std::vector<Expression> components;
+  for (size_t index = 0; index < term.children.size(); ++index) {
+    const std::string tuple_name = kind == TypeKind::kTuple ? fmt::format("{}[{}]", receiver, index) : "";
+    const std::string& name = kind == TypeKind::kTuple                   ? tuple_name
+                              : kind == TypeKind::kMap && index % 2 == 0 ? key_name
+                                                                         : value_name;
+    TIDEMARK_ASSIGN_OR_RETURN(components.emplace_back(),
+                              compile_term(term.children[index], get_component_type(*type, index), name));
+  }
+  return make_composite(type, std::move(components));
+}
+
+TermCompiler::Result TermCompiler::compile_user_type(const Term& term, const TypePtr& type, std::string_view receiver) {
+  std::vector<Expression> fields(type->parameters.size());
+  for (size_t index = 0; index < term.children.size(); index += 2) {
+    const std::string& name = term.children[index].text;
+    TIDEMARK_ASSIGN_OR_RETURN(const size_t field, find_field(*type, name));
+    TIDEMARK_ASSIGN_OR_RETURN(fields[field], compile_term(term.children[index + 1], type->parameters[field],
+                                                          fmt::format("{}.{}", receiver, name)));
+  }
+  return make_composite(type, std::move(fields));
+}
+
+TermCompiler::Result TermCompiler::infer_composite(const Term& term, std::string_view receiver) {
+  const TypeKind kind = term.kind == TermKind::kUserType ? TypeKind::kMap : get_literal_kind(term);
+  if (term.children.empty()) return make_inference_error(term);
+  std::vector<TypePtr> parameters(kind == TypeKind::kTuple ? term.children.size() : kind == TypeKind::kMap ? 2 : 1);
+  std::vector<Expression> components(term.children.size());
+  // The components that have their own type decide that of the others.
+  for (const bool is_typed : {true, false}) {
+    for (size_t index = 0; index < term.children.size(); ++index) {
+      if (has_own_type(term.children[index]) != is_typed) continue;
+      TypePtr& parameter = parameters[index % parameters.size()];
+      TIDEMARK_ASSIGN_OR_RETURN(components[index], compile_term(term.children[index], parameter, receiver));
+      if (!parameter) parameter = components[index].type;
+    }
+  }
+  return make_composite(make_composite_type(kind, std::move(parameters)), std::move(components));
+}
+
+TermCompiler::Result TermCompiler::compile_element(const Term& term, std::string_view receiver) {
+  TIDEMARK_ASSIGN_OR_RETURN(Expression collection, compile_term(term.children[0], nullptr, receiver));
+  const Type& type = *collection.type;
+  const std::string name = format_term(term.children[0]);
+  if (type.kind != TypeKind::kSet && type.kind != TypeKind::kMap) {
+    return make_invalid_error("{} selection is only allowed on sets and maps, but {} is a {}",
+                              term.kind == TermKind::kSlice ? "Slice" : "Element", name, get_type_name(type.kind));
+  }
+  std::vector<Expression> keys;
+  for (size_t index = 1; index < term.children.size(); ++index) {
+    TIDEMARK_ASSIGN_OR_RETURN(keys.emplace_back(),
+                              compile_term(term.children[index], type.parameters[0], fmt::format("key({})", name)));
+  }
+  return make_element_selection(std::move(collection), std::move(keys));
+}
+
+TermCompiler::Result TermCompiler::compile_conversion(const Term& term, std::string_view receiver) {
+  const auto resolve_user_type = [&](const QualifiedName& name) -> absl::StatusOr<TypePtr> {
+    if (keyspace_ != nullptr && (name.keyspace.empty() || name.keyspace == schema_.keyspace)) {
+      return find_user_type(*keyspace_, name.name);
+    }
+    return make_invalid_error("Unknown type {} in keyspace {}", name.name, schema_.keyspace);
+  };
+  TIDEMARK_ASSIGN_OR_RETURN(const TypePtr type, resolve_type(*term.type, resolve_user_type, true));
+  const bool is_cast = term.kind == TermKind::kCast && term.children[0].kind != TermKind::kMarker;
+  TIDEMARK_ASSIGN_OR_RETURN(Expression value, compile_term(term.children[0], is_cast ? nullptr : type, receiver));
+  if (is_cast) return make_cast(std::move(value), type);
+  value.type = type;
+  return value;
+}
+
+}  // namespace tidemark::cql

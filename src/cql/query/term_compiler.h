@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string_view>
+#include <vector>
+
+#include "cql/query/aggregate.h"
+#include "cql/query/expression.h"
+#include "cql/query/statement.h"
+#include "cql/syntax/term.h"
+
+namespace tidemark::cql {
+
+// Checks the types of the terms that one statement applies to one table, and converts them to expressions.
+class TermCompiler {
+ public:
+  // `keyspace` is null for a virtual table. `bind_columns` has one element per marker, and receives their types.
+  TermCompiler(const TableSchema& schema, const catalog::KeyspaceDescriptor* keyspace,
+               std::vector<ColumnSpecification>& bind_columns)
+      : schema_(schema), keyspace_(keyspace), bind_columns_(bind_columns) {}
+
+  // Compiles a term without columns as a value of `type`. `receiver` names it in errors and in bind metadata.
+  absl::StatusOr<Expression> compile_value(const Term& term, const TypePtr& type, std::string_view receiver);
+
+  // Compiles a term that may use columns, and appends its aggregate function calls to `aggregates`.
+  absl::StatusOr<Expression> compile_selector(const Term& term, std::vector<Aggregate>& aggregates);
+
+  [[nodiscard]] absl::StatusOr<const Column*> find_column(std::string_view name) const;
+  [[nodiscard]] const TableSchema& get_schema() const { return schema_; }
+
+ private:
+  using Result = absl::StatusOr<Expression>;
+
+  // With a null `expected`, these infer the type. compile_term checks the result of the others against `expected`.
+  Result compile_term(const Term& term, const TypePtr& expected, std::string_view receiver);
+  Result dispatch_term(const Term& term, const TypePtr& expected, std::string_view receiver);
+  Result compile_marker(const Term& term, const TypePtr& expected, std::string_view receiver);
+  Result compile_column(const Term& term);
+  Result compile_composite(const Term& term, const TypePtr& type, std::string_view receiver);
+  Result compile_user_type(const Term& term, const TypePtr& type, std::string_view receiver);
+  Result infer_composite(const Term& term, std::string_view receiver);
+  Result compile_element(const Term& term, std::string_view receiver);
+  Result compile_conversion(const Term& term, std::string_view receiver);
+
+  // Defined in call_compiler.cc.
+  Result compile_call(const Term& term, const TypePtr& expected, std::string_view receiver);
+  Result compile_operation(const Term& term, const TypePtr& expected, std::string_view receiver);
+  Result compile_aggregate(const Term& term, AggregateKind kind);
+  Result compile_token(const Term& term);
+  Result compile_overloaded(const Term& term, const std::string& name);
+
+  const TableSchema& schema_;
+  const catalog::KeyspaceDescriptor* keyspace_;
+  std::vector<ColumnSpecification>& bind_columns_;
+  std::vector<Aggregate>* aggregates_ = nullptr;  // Set while a selector is compiled.
+  bool is_inside_aggregate_ = false;
+};
+
+Expression make_column_expression(const Column& column);
+
+// Whether `term` determines its own type, unlike a constant or a marker.
+bool has_own_type(const Term& term);
+
+// Whether every value of `actual` is a value of `expected` with the same meaning.
+bool is_assignable(const Type& expected, const Type& actual);
+
+}  // namespace tidemark::cql

@@ -1,0 +1,150 @@
+#include <set>
+
+#include "cql/error.h"
+#include "cql/query/execution.h"
+#include "cql/query/mutation_set.h"
+#include "cql/query/outcome_error.h"
+#include "model/read_request.h"
+#include "model/read_result.h"
+
+namespace tidemark::cql {
+namespace {
+
+using replication::Outcome;
+
+constexpr int32_t kVoidResultKind = 1;
+
+class WriteExecution final : public Execution {
+ public:
+  WriteExecution(QueryContext& context, Consistency consistency, bool is_logged, ResultCallback on_done)
+      : Execution(context, consistency, std::move(on_done)), is_logged_(is_logged) {}
+
+ private:
+  void run_attempt() override {
+    if (consistency_ == Consistency::kSerial || consistency_ == Consistency::kLocalSerial) {
+      return fail_execution(make_unsupported_error("A write at a serial consistency level (lightweight transaction)"));
+    }
+    const std::optional<Version> version = context_.database.assign_version();
+    if (!version) return wait_for_clock();
+    const size_t list_row_count = list_rows_.size();
+    Evaluator evaluator(context_, {}, version->clock_micros);
+    MutationSet mutations(evaluator, list_rows_);
+    for (const BoundStatement& bound : statements_) {
+      evaluator.values = bound.values;
+      for (const WritePlan& write : bound.plan->writes) {
+        mutations.add_write(write);
+        if (!evaluator.get_status().ok()) return handle_error(evaluator.get_status());
+      }
+    }
+    if (is_logged_ && mutations.get_partitions().size() > 1) {
+      return fail_execution(make_unsupported_error(
+          "A logged batch across partitions or tables",
+          "only a batch within one partition of one table is atomic; use an UNLOGGED batch for independent writes"));
+    }
+    if (list_rows_.size() > list_row_count) return read_list_rows(version->clock_micros);
+    write_mutations(mutations, *version);
+  }
+
+  // An error that lets a driver retry would be wrong once a part has been written.
+  void fail_execution(absl::Status error) override {
+    if (!written_stores_.empty()) {
+      error =
+          make_write_timeout_error(consistency_, "UNLOGGED_BATCH",
+                                   fmt::format("Only some partitions were written: {}", std::string(error.message())));
+    }
+    finish_execution(std::move(error));
+  }
+
+  void read_list_rows(ClockMicros now_micros) {
+    pending_count_ = 1;
+    for (auto& [key, record] : list_rows_) {
+      if (record) continue;
+      const bool is_static = !key.clustering_key;
+      const ReadRequest request{.store_name = key.store_name,
+                                .partition_key = key.partition_key,
+                                .ranges = {make_row_range(key.clustering_key.value_or(""))},
+                                .reads_static_cells = is_static,
+                                .returns_static_only_rows = is_static,
+                                .now_micros = now_micros};
+      ++pending_count_;
+      context_.database.read_rows(
+          get_partition_shard(key.partition_key), get_read_level(), encode_read_request(request),
+          [self = share_as<WriteExecution>(), &record = record, is_static](const replication::ReadResult& result) {
+            ResultRow row;
+            ReadResultReader(result.rows).read_row(row);
+            record = is_static ? row.static_cells : row.cells;
+            if (result.outcome != Outcome::kSuccess) self->failure_ = result.outcome;
+            self->finish_list_read();
+          });
+    }
+    finish_list_read();
+  }
+
+  void finish_list_read() {
+    if (--pending_count_ > 0) return;
+    const Outcome outcome = std::exchange(failure_, Outcome::kSuccess);
+    if (outcome == Outcome::kSuccess) return run_attempt();
+    list_rows_.clear();
+    outcome == Outcome::kFenced ? refresh_plans() : fail_execution(make_outcome_error(consistency_, outcome));
+  }
+
+  void write_mutations(MutationSet& mutations, const Version& version) {
+    is_single_partition_ = mutations.get_partitions().size() == 1;
+    const std::set<StoreName> skipped_stores = written_stores_;
+    pending_count_ = 1;
+    for (MutationSet::Partition& partition : mutations.get_partitions()) {
+      if (skipped_stores.contains(partition.store_name)) continue;
+      replication::WriteRequest request{partition.builder.finish_mutation(), version.clock_micros};
+      stamp_mutation(request.mutation, version);
+      ++pending_count_;
+      context_.database.write_mutation(
+          get_partition_shard(partition.key), std::move(request),
+          [self = share_as<WriteExecution>(), store_name = partition.store_name](Outcome outcome) {
+            self->record_outcome(store_name, outcome);
+            self->finish_write();
+          });
+    }
+    finish_write();
+  }
+
+  void record_outcome(const StoreName& store_name, Outcome outcome) {
+    if (outcome == Outcome::kFenced) {
+      fenced_stores_.insert(store_name);
+    } else if (outcome != Outcome::kSuccess) {
+      failure_ = std::max(failure_, outcome);
+    } else if (!is_single_partition_) {
+      written_stores_.insert(store_name);
+    }
+  }
+
+  // A fence ends the whole store, so the next attempt repeats all writes to its table and no others.
+  void finish_write() {
+    if (--pending_count_ > 0) return;
+    if (failure_ == Outcome::kTimeout) {
+      return finish_execution(
+          make_write_timeout_error(consistency_, is_single_partition_ ? "SIMPLE" : "UNLOGGED_BATCH",
+                                   "Two replicas did not confirm the write in time; it may still take effect"));
+    }
+    if (failure_ != Outcome::kSuccess) return fail_execution(make_outcome_error(consistency_, failure_));
+    if (fenced_stores_.empty()) return finish_execution(QueryResult{encode_number(kVoidResultKind)});
+    for (const StoreName& store_name : std::exchange(fenced_stores_, {})) written_stores_.erase(store_name);
+    refresh_plans();
+  }
+
+  const bool is_logged_;
+  bool is_single_partition_ = false;
+  size_t pending_count_ = 0;
+  Outcome failure_ = Outcome::kSuccess;  // kTimeout takes precedence.
+  ListRows list_rows_;
+  std::set<StoreName> written_stores_;
+  std::set<StoreName> fenced_stores_;
+};
+
+}  // namespace
+
+std::shared_ptr<Execution> create_write_execution(QueryContext& context, Consistency consistency, bool is_logged,
+                                                  ResultCallback on_done) {
+  return std::make_shared<WriteExecution>(context, consistency, is_logged, std::move(on_done));
+}
+
+}  // namespace tidemark::cql
