@@ -36,6 +36,7 @@ test: unit-test cluster-test
 unit-test: packages build/release/build.ninja
 	ninja -C build/release -j $(JOBS)
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
+	/usr/bin/python3 tests/simulation/planted_bugs.py build/release
 	cd bench/loadgen && go test ./...
 
 cluster-test: build loadgen python-environment

@@ -5,6 +5,8 @@
 namespace tidemark::replication {
 namespace {
 
+constexpr size_t kMaxJumpCount = 16;  // Per stream.
+
 constexpr uint64_t kEpochMultiplier = (uint64_t{1} << 21) + 1;
 
 }  // namespace
@@ -16,13 +18,7 @@ ApplyResult ReplicaState::apply_entry(const Entry& entry) {
     const bool is_fenced = !entry.mutation.empty() && context.store.is_fenced(shard_id, entry.mutation);
     return is_fenced ? ApplyResult::kFenced : ApplyResult::kApplied;
   }
-  if (entry.span > 1 && stream.applied.overlaps_range(entry.get_previous(), entry.sequence)) {
-    // The origin restarted from an old disk and skipped entries that only this replica holds. The peers fetch them
-    // with a snapshot when they see the new count.
-    ++fork_counts[context.region];
-    spdlog::warn("shard {}: stream {} forked after sequence {}", to_underlying(shard_id), entry.stream,
-                 entry.get_previous());
-  }
+  if (entry.span > 1) record_jump(entry.stream, entry.get_previous(), entry.sequence);
   ApplyResult result = ApplyResult::kApplied;
   if (!entry.mutation.empty()) {
     result = context.store.apply_mutation(shard_id, entry.mutation);
@@ -36,6 +32,18 @@ ApplyResult ReplicaState::apply_entry(const Entry& entry) {
   stream.visible = std::max(stream.visible, entry.sequence);
   handle_progress(stream);
   return result;
+}
+
+void ReplicaState::record_jump(RegionIndex region, Sequence previous, Sequence sequence) {
+  Stream& stream = streams[region];
+  if (!stream.applied.contains(sequence) && stream.applied.overlaps_range(previous, sequence)) {
+    // The origin restarted from an old disk and skipped entries that this replica holds. The peers fetch them with a
+    // snapshot when they see the new count.
+    ++fork_counts[context.region];
+    spdlog::warn("stream forked: shard={} stream={} after_sequence={}", to_underlying(shard_id), region, previous);
+  }
+  stream.jumps[sequence] = previous;
+  if (stream.jumps.size() > kMaxJumpCount) stream.jumps.erase(stream.jumps.begin());
 }
 
 void ReplicaState::handle_progress(Stream& stream) {
@@ -56,6 +64,9 @@ void ReplicaState::index_entry(const Entry& entry, LogPosition position) {
 }
 
 void ReplicaState::merge_state(const proto::ShardState& state) {
+  for (const proto::EntryRange& jump : state.jumps()) {
+    if (jump.stream() < kReplicaCount) record_jump(jump.stream(), jump.after(), jump.through());
+  }
   const Holders new_holders = make_holders(state.holders());
   const Vector applied = make_vector(state.applied());
   const Vector visible = make_vector(state.visible());
@@ -88,7 +99,17 @@ proto::ShardState ReplicaState::capture_state() const {
   store_vector(get_applied(), state.mutable_applied());
   store_vector(get_visible(), state.mutable_visible());
   store_vector(fork_counts, state.mutable_fork_counts());
-  for (const Stream& stream : streams) state.add_closed_micros(stream.closed_micros);
+  for (RegionIndex region = 0; region < kReplicaCount; ++region) {
+    state.add_closed_micros(streams[region].closed_micros);
+    for (const auto& [sequence, previous] : streams[region].jumps) {
+      // A jump beyond a gap is not part of what a snapshot's receiver counts as applied.
+      if (sequence > streams[region].applied.get_prefix_end()) break;
+      proto::EntryRange& jump = *state.add_jumps();
+      jump.set_stream(region);
+      jump.set_after(previous);
+      jump.set_through(sequence);
+    }
+  }
   for (const RegionIndex region : get_other_regions(context.region)) {
     context.log_writer.store_witness(holders[region].disk_id, *state.add_witnesses());
   }

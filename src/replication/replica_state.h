@@ -19,6 +19,7 @@ struct Stream {
   ClockMicros closed_micros = 0;      // The latest closed timestamp in applied's prefix.
   Sequence next_closed_sequence = 0;  // The latest closed timestamp received, which may lie beyond a gap.
   ClockMicros next_closed_micros = 0;
+  std::map<Sequence, Sequence> jumps;  // sequence -> previous, of the latest applied entries that began a boot.
   LogIndex log_index;
 };
 
@@ -115,6 +116,7 @@ struct ReplicaState {
   Task on_progress;
 
  private:
+  void record_jump(RegionIndex region, Sequence previous, Sequence sequence);
   void handle_progress(Stream& stream);
 
   bool is_progress_deferred_ = false;

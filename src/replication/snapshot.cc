@@ -121,6 +121,7 @@ void SnapshotReceiver::finish_transfer(RegionIndex source) {
     proto::ShardState received;
     *received.mutable_applied() = source_state.applied();
     *received.mutable_closed_micros() = source_state.closed_micros();
+    *received.mutable_jumps() = source_state.jumps();
     Vector fork_counts{};
     fork_counts[source] = make_vector(source_state.fork_counts())[source];
     store_vector(fork_counts, received.mutable_fork_counts());

@@ -33,7 +33,8 @@ Cluster::Cluster(Simulator& simulator, const ClusterOptions& options)
     : simulator(simulator), options(options), network(simulator, options.has_wan_delay) {
   for (size_t shard_index = 0; shard_index < options.shard_count; ++shard_index) {
     for (RegionIndex region = 0; region < kReplicaCount; ++region) {
-      const size_t region_size = (options.node_count + kReplicaCount - 1 - region) / kReplicaCount;
+      const size_t region_size =
+          options.has_fixed_placement ? 1 : (options.node_count + kReplicaCount - 1 - region) / kReplicaCount;
       assignments[static_cast<ShardId>(shard_index)].placement[region] =
           static_cast<NodeId>(1 + region + kReplicaCount * simulator.draw_index(region_size));
     }

@@ -27,6 +27,15 @@ void check_digests(Cluster& cluster) {
   }
 }
 
+// Shows in the coverage report that intact replicas took snapshots.
+void record_snapshots(Cluster& cluster) {
+  for (const auto& node : cluster.nodes) {
+    for (const replication::ReplicaStatus& status : node->get_boot()->host->get_replica_statuses()) {
+      if (status.is_founder && status.snapshot_bytes > 0) cluster.simulator.record_event("snapshot past the log cap");
+    }
+  }
+}
+
 // Tombstones must not accumulate: on an idle cluster every purge horizon passes the last write.
 void check_purging(Cluster& cluster) {
   const ClockMicros now_micros = cluster.nodes.front()->get_boot()->clock.read_clock().value();
@@ -72,6 +81,7 @@ void run_replication_scenario(Simulator& simulator) {
   simulator.run_for(seconds(11));
   check_convergence(cluster);
   check_digests(cluster);
+  record_snapshots(cluster);
   row_workload.check_final_state();
   if (simulator.draw_chance(0.25)) {
     check_purging(cluster);

@@ -1,0 +1,65 @@
+// Counts WAN round trips in virtual time. The simulated network adds up to 5% of jitter.
+#include "simulation/scripted_cluster.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::Outcome;
+using replication::ReadLevel;
+
+class LatencyTest : public ScriptedCluster {
+ protected:
+  // Writes through `node_id` every 2 ms for 3 s, calls `inject_fault` after 1 s, and returns the highest latency.
+  Duration measure_worst_write(uint32_t node_id, const std::function<void()>& inject_fault) {
+    Duration worst_latency{};
+    for (int index = 0; index < 1500; ++index) {
+      if (index == 500) inject_fault();
+      start_write(node_id, "key", "value", [&worst_latency](const Answer& answer) {
+        EXPECT_EQ(answer.outcome, Outcome::kSuccess);
+        worst_latency = std::max(worst_latency, answer.latency);
+      });
+      simulator_.run_for(2ms);
+    }
+    simulator_.run_for(2s);
+    return worst_latency;
+  }
+};
+
+TEST_F(LatencyTest, WriteTakesOneRoundTripToNearestRegion) {
+  for (const auto& [node_id, round_trip] :
+       {std::pair{1, 60ms}, {2, 60ms}, {3, 80ms}, {4, 60ms}, {5, 60ms}, {6, 80ms}}) {
+    EXPECT_LT(measure_worst_write(node_id, [] {}), round_trip * 1.05 + 1ms) << "node " << node_id;
+  }
+}
+
+TEST_F(LatencyTest, WriteTakesOneRoundTripWhileHomeReplicaCrashes) {
+  EXPECT_LT(measure_worst_write(4, [this] { get_node(1).crash_node(true); }), 80ms * 1.05 + 5ms);
+}
+
+TEST_F(LatencyTest, WriteTakesOneRoundTripWhileHomeReplicaPauses) {
+  EXPECT_LT(measure_worst_write(4, [this] { get_node(1).set_paused(true); }), 80ms * 1.05 + 5ms);
+}
+
+TEST_F(LatencyTest, WriteTakesOneRoundTripWhileNearestPeerIsCutOff) {
+  EXPECT_LT(measure_worst_write(1, [this] { set_isolated(2, true); }), 80ms * 1.05 + 1ms);
+}
+
+TEST_F(LatencyTest, LocalReadStaysInRegion) {
+  ASSERT_EQ(read_value(4, "key", ReadLevel::kLocal).outcome, Outcome::kSuccess);  // The first read of a boot probes.
+  for (const uint32_t node_id : {1, 4}) {
+    ASSERT_EQ(write_value(node_id, "key", std::to_string(node_id)).outcome, Outcome::kSuccess);
+    const Answer answer = read_value(node_id, "key", ReadLevel::kLocal);
+    EXPECT_EQ(answer.value, std::to_string(node_id));
+    EXPECT_LT(answer.latency, 1ms);
+  }
+}
+
+TEST_F(LatencyTest, MoveFailsNoWrite) {
+  EXPECT_LT(measure_worst_write(1, [this] { cluster_.start_move(kShardId, NodeId{4}); }), 500ms);
+  check_convergence(cluster_);
+  EXPECT_EQ(get_node(1).find_replica_status(kShardId), std::nullopt);
+}
+
+}  // namespace
+}  // namespace tidemark::simulation

@@ -1,0 +1,151 @@
+"""Shows that the simulation catches each planted bug.
+
+Each bug is a one-line change to a copy of a production source file. The copy is compiled with the release build's own
+command and linked in front of the real libraries, so neither the source tree nor the build changes.
+"""
+
+import argparse
+import json
+import os
+import shlex
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+SIMULATE_TARGET = "tests/simulation/simulate"
+MAX_SEED_COUNT = 5000
+
+
+@dataclass(frozen=True)
+class PlantedBug:
+    """Replaces the only occurrence of `original` in `path` with `replacement`."""
+
+    name: str
+    path: str
+    original: str
+    replacement: str
+    scenario: str = "replication"
+
+
+PLANTED_BUGS = [
+    PlantedBug(
+        "acknowledging after one copy",
+        "src/replication/origin.cc",
+        "  if (pending.needs_receipt &&",
+        "  send_reply(pending, WriteState::kCommitted, 0);\n  if (pending.needs_receipt &&",
+    ),
+    PlantedBug(
+        "skipping fsync",
+        "src/storage/log/segmented_log.cc",
+        "open_file(path, OpenMode::kDirectWrite)",
+        "open_file(path, OpenMode::kWrite)",
+    ),
+    PlantedBug(
+        "whole-record overwrite",
+        "src/model/record_merge.cc",
+        "  if (records.size() <= kMaxMergeWidth)",
+        "  if (records.size() == 2) {\n"
+        "    output = records[RecordReader(records[0]).get_stamp() < RecordReader(records[1]).get_stamp()];\n"
+        "    return true;\n"
+        "  }\n"
+        "  if (records.size() <= kMaxMergeWidth)",
+    ),
+    PlantedBug(
+        "ignoring the read floor",
+        "src/replication/read_server.cc",
+        "!covers_vector(applied, read.floor) || ",
+        "",
+    ),
+    PlantedBug(
+        "early tombstone purge",
+        "src/replication/checkpointer.cc",
+        "replica->get_purge_horizon()",
+        "context_.read_clock().value_or(0)",
+    ),
+    PlantedBug(
+        "rebuilding from one peer",
+        "src/replication/join.cc",
+        "bool Join::try_rebuild() {\n  const auto [first, second] = get_other_regions(own_region_);",
+        "bool Join::try_rebuild() {\n  const RegionIndex first = get_other_regions(own_region_)[0], second = first;",
+    ),
+    PlantedBug(
+        "acknowledging across a gap",
+        "src/replication/follower.cc",
+        "entry.get_previous() > std::max(entry.get_committed(), accepted_through_)",
+        "false",
+    ),
+    PlantedBug(
+        "trusting an old disk",
+        "src/replication/peer_tracker.cc",
+        "witness.disk_id() == context_.log.get_disk_id()",
+        "false",
+    ),
+    PlantedBug(
+        "dropping the pending entries in a handover",
+        "src/replication/origin.cc",
+        "if (entry.sequence <= get_committed()) return;",
+        "if (entry.sequence > 0) return;",
+    ),
+    PlantedBug(
+        "ignoring a peer's drop fence",
+        "src/replication/follower.cc",
+        "state_.apply_entry(entry) == ApplyResult::kFenced",
+        "(state_.apply_entry(entry), false)",
+    ),
+]
+
+
+def build_mutant(bug: PlantedBug, build_directory: Path, output_directory: Path) -> Path:
+    """Returns a simulation executable that contains `bug`."""
+    source_path = SOURCE_DIRECTORY / bug.path
+    source = source_path.read_text()
+    if source.count(bug.original) != 1:
+        raise SystemExit(f"{bug.name}: {bug.path} must contain {bug.original!r} exactly once")
+    mutated_path = output_directory / source_path.name
+    mutated_path.write_text(source.replace(bug.original, bug.replacement))
+    object_path = output_directory / "mutant.o"
+    executable_path = output_directory / "simulate"
+
+    commands = json.loads((build_directory / "compile_commands.json").read_text())
+    compile_command = shlex.split(next(entry["command"] for entry in commands if entry["file"] == str(source_path)))
+    compile_command[compile_command.index("-o") :] = ["-w", "-o", str(object_path), "-c", str(mutated_path)]
+    subprocess.run(compile_command, cwd=build_directory, check=True)
+
+    ninja_command = ["ninja", "-t", "commands", "-s", SIMULATE_TARGET]
+    link_line = subprocess.run(ninja_command, cwd=build_directory, check=True, capture_output=True, text=True).stdout
+    link_command = [word for word in shlex.split(link_line) if word not in (":", "&&")]
+    output_index = link_command.index("-o")
+    link_command[output_index : output_index + 2] = [str(object_path), "-o", str(executable_path)]
+    subprocess.run(link_command, cwd=build_directory, check=True)
+    return executable_path
+
+
+def find_violation(bug: PlantedBug, build_directory: Path) -> str | None:
+    """Returns the first violation that the simulation reports with `bug` planted."""
+    with tempfile.TemporaryDirectory() as output_directory:
+        executable_path = build_mutant(bug, build_directory, Path(output_directory))
+        options = f"--scenario {bug.scenario} --first-seed 1 --seed-count {MAX_SEED_COUNT} --max-failures 1"
+        result = subprocess.run([executable_path, *options.split()], capture_output=True, text=True, check=False)
+    if not result.stdout.startswith("violation") and "check failed" not in result.stderr:
+        return None
+    lines = (result.stdout + result.stderr).splitlines()
+    return " ".join([lines[0], *[line.strip() for line in lines if "replay:" in line][:1]])
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("build_directory", type=Path, help="a Ninja build in which `simulate` is built")
+    build_directory = parser.parse_args().build_directory.resolve()
+    with ThreadPoolExecutor(os.cpu_count()) as executor:
+        violations = list(executor.map(lambda bug: find_violation(bug, build_directory), PLANTED_BUGS))
+    for bug, violation in zip(PLANTED_BUGS, violations, strict=True):
+        print(f"{bug.name}: {violation or f'NOT CAUGHT in {MAX_SEED_COUNT} seeds'}")
+    return 0 if all(violations) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

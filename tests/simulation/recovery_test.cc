@@ -1,0 +1,141 @@
+// Scripted recoveries, among them one for each fault that a random seed has found.
+#include "simulation/acceptor_workload.h"
+#include "simulation/scripted_cluster.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::Outcome;
+using replication::ReadLevel;
+using replication::ReplicaPhase;
+
+class RecoveryTest : public ScriptedCluster {
+ protected:
+  RecoveryTest()
+      : ScriptedCluster(
+            {.replication = {.closed_timestamp_lag = 1s, .log_cap_bytes = 16 << 10, .transfer_chunk_bytes = 4 << 10},
+             .log = {.max_delay = 200us}}) {}
+
+  ReplicaPhase get_phase(uint32_t node_id) { return get_node(node_id).find_replica_status(kShardId).value().phase; }
+
+  void wait_for_phase(uint32_t node_id, ReplicaPhase phase) {
+    for (int step = 0; step < 100'000 && get_phase(node_id) != phase; ++step) simulator_.run_for(100us);
+    ASSERT_EQ(get_phase(node_id), phase);
+  }
+
+  void replace_disk(uint32_t node_id, std::optional<Disk> disk) {
+    get_node(node_id).crash_node(true);
+    disk ? get_node(node_id).restore_disk(*std::move(disk)) : get_node(node_id).erase_disk();
+    get_node(node_id).start_node();
+  }
+
+  void expect_value_everywhere(const std::string& key, const std::optional<std::string>& value) {
+    check_convergence(cluster_);
+    simulator_.run_for(2s);
+    for (uint32_t node_id = 1; node_id <= cluster_.nodes.size(); ++node_id) {
+      const Answer answer = read_value(node_id, key, ReadLevel::kStrong);
+      EXPECT_EQ(answer.outcome, Outcome::kSuccess) << "node " << node_id;
+      EXPECT_EQ(answer.value, value) << "node " << node_id;
+    }
+  }
+
+  AcceptorWorkload acceptor_workload_{cluster_};
+};
+
+TEST_F(RecoveryTest, RefusesWritesWithTwoReplicasDown) {
+  get_node(2).crash_node(true);
+  EXPECT_EQ(write_value(1, "key", "kept").outcome, Outcome::kSuccess);
+  get_node(3).crash_node(true);
+  simulator_.run_for(1s);
+  EXPECT_EQ(write_value(1, "key", "refused").outcome, Outcome::kUnavailable);
+  cluster_.start_nodes();
+  expect_value_everywhere("key", "kept");
+}
+
+TEST_F(RecoveryTest, EmptyDiskWaitsForBothPeers) {
+  get_node(3).crash_node(true);
+  ASSERT_EQ(write_value(1, "key", "value").outcome, Outcome::kSuccess);
+  get_node(2).set_paused(true);
+  replace_disk(1, std::nullopt);
+  get_node(3).start_node();
+  simulator_.run_for(20s);
+  EXPECT_EQ(get_phase(1), ReplicaPhase::kJoining);
+  EXPECT_NE(read_value(1, "key", ReadLevel::kLocal).outcome, Outcome::kSuccess);
+  EXPECT_NE(write_value(3, "key", "other").outcome, Outcome::kSuccess);
+  get_node(2).set_paused(false);
+  expect_value_everywhere("key", "value");
+}
+
+TEST_F(RecoveryTest, DeletedRowStaysDeletedAfterSnapshotPastLogCap) {
+  ASSERT_EQ(write_value(1, "deleted", "value").outcome, Outcome::kSuccess);
+  check_convergence(cluster_);
+  get_node(3).crash_node(true);
+  ASSERT_EQ(write_value(1, "deleted", std::nullopt).outcome, Outcome::kSuccess);
+  for (int index = 0; index < 200; ++index) write_value(1, "filler", std::string(1000, 'x'));
+  get_node(3).start_node();
+  expect_value_everywhere("deleted", std::nullopt);
+  EXPECT_GT(get_node(3).find_replica_status(kShardId)->snapshot_bytes, 0);
+}
+
+TEST_F(RecoveryTest, WritesOnBothSidesOfUnwitnessedRestoreSurvive) {
+  Disk old_disk = get_node(1).copy_disk();
+  get_node(3).crash_node(true);
+  ASSERT_EQ(write_value(1, "before", "1").outcome, Outcome::kSuccess);
+  get_node(2).crash_node(true);
+  replace_disk(1, std::move(old_disk));
+  get_node(3).start_node();
+  simulator_.run_for(10s);
+  ASSERT_EQ(write_value(1, "after", "2").outcome, Outcome::kSuccess);
+  get_node(2).start_node();
+  simulator_.run_for(1s);
+  expect_value_everywhere("before", "1");
+  expect_value_everywhere("after", "2");
+  EXPECT_EQ(lost_disk_count_, 1);
+}
+
+TEST_F(RecoveryTest, DetectsOldDiskThatLacksOnlyAcceptorState) {
+  simulator_.run_for(10s);  // Closed timestamps have ended.
+  Disk old_disk = get_node(1).copy_disk();
+  std::optional<bool> is_stored;
+  get_node(1).get_boot()->host->call_replica(kShardId, {0, replication::ServiceId::kScrub, "7", 1s},
+                                             [&](const auto& reply) { is_stored = reply.ok(); });
+  simulator_.run_for(100ms);
+  ASSERT_EQ(is_stored, true);
+  replace_disk(1, std::move(old_disk));
+  simulator_.run_for(1s);
+  EXPECT_EQ(lost_disk_count_, 1);
+}
+
+TEST_F(RecoveryTest, MoveCompletesWhileOnePeerRestartsAndOtherIsEmpty) {
+  ASSERT_EQ(write_value(1, "key", "value").outcome, Outcome::kSuccess);
+  cluster_.start_move(kShardId, NodeId{4});
+  wait_for_phase(1, ReplicaPhase::kSuperseded);
+  replace_disk(2, std::nullopt);
+  get_node(3).crash_node(true);
+  get_node(3).start_node();
+  expect_value_everywhere("key", "value");
+}
+
+TEST_F(RecoveryTest, HandoverIsNotDurableWithoutPendingEntries) {
+  // Node 3 applies entries that stay pending on node 1, because its acknowledgements are lost.
+  get_node(2).crash_node(true);
+  simulator_.run_for(1s);
+  cluster_.network.set_blocked(NodeId{3}, NodeId{1}, true);
+  ASSERT_EQ(write_value(4, "key", "value").outcome, Outcome::kSuccess);
+  ASSERT_GT(get_node(1).find_replica_status(kShardId)->pending_entry_count, 0);
+  // The target copies everything, and its log then fails while it waits for node 3's fence.
+  cluster_.start_move(kShardId, NodeId{4});
+  wait_for_phase(1, ReplicaPhase::kSuperseded);
+  simulator_.run_for(20ms);
+  get_node(4).get_files().fail_next_sync();
+  simulator_.run_for(2s);
+  ASSERT_EQ(get_phase(4), ReplicaPhase::kJoining);
+  get_node(4).crash_node(false);
+  cluster_.network.unblock_all();
+  cluster_.start_nodes();
+  expect_value_everywhere("key", "value");
+}
+
+}  // namespace
+}  // namespace tidemark::simulation

@@ -1,0 +1,31 @@
+#include "replication/log_index.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemark::replication {
+namespace {
+
+constexpr size_t kBucketBytes = 100;
+
+TEST(LogIndexTest, StartsAtEarliestLaterEntryWhenEntriesAreOutOfOrder) {
+  LogIndex index;
+  index.add_entry(0, 1, 1000, kBucketBytes);
+  index.add_entry(8, 9, 2000, kBucketBytes);
+  index.add_entry(1, 2, 3000, kBucketBytes);
+  EXPECT_EQ(index.find_start(0), 1000);
+  EXPECT_EQ(index.find_start(1), 2000);
+  EXPECT_EQ(index.find_start(9), std::nullopt);
+}
+
+TEST(LogIndexTest, ReportsTrimmedEntriesAsMissing) {
+  LogIndex index;
+  index.add_entry(0, 1, 1000, kBucketBytes);
+  index.add_entry(1, 2, 2000, kBucketBytes);
+  ASSERT_TRUE(index.may_contain_successor(0));
+  index.trim_before(1500);
+  EXPECT_FALSE(index.may_contain_successor(0));
+  EXPECT_TRUE(index.may_contain_successor(1));
+}
+
+}  // namespace
+}  // namespace tidemark::replication
