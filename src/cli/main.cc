@@ -10,6 +10,7 @@ namespace {
 int run_command_line(int argument_count, char** arguments) {
   CLI::App app("Tidemark: a sharded, multi-writer, three-region database that speaks CQL", "tidemark");
   app.require_subcommand(1);
+  add_serve_command(app);
   add_local_command(app);
   add_status_command(app);
   add_verify_command(app);

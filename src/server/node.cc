@@ -77,7 +77,10 @@ class NodeSupervisor {
     }
     spdlog::info("accepting clients: cql_address={}", cluster::format_address(config_.cql_address));
     wait_until([&] { return are_replicas_active(node_); }, kNoTimeout, kRebuildPollInterval);
-    if (!stop_reason_) node_.get_data_directory().remove_lost_data();
+    // A replica that was founded instead of copied may have had its only copy in what was set aside.
+    if (!stop_reason_ && check_all_replicas(node_, [](const auto& status) { return !status.is_founder; })) {
+      node_.get_data_directory().remove_lost_data();
+    }
     while (!stop_reason_) stop_reason_ = stop_signal_.wait_for_stop(kNoTimeout);
   }
 
