@@ -135,12 +135,13 @@ std::optional<Duration> VersionAssigner::get_acknowledgement_delay(const Assigne
   const ClockBounds bounds = clock_.get_bounds();
   const MonotonicTime now = clock_.get_hardware_time();
   const ClockMicros version_micros = assigned.version.clock_micros;
-  if (replica_clock_micros > version_micros + get_max_advance_micros(now - assigned.assignment_time)) {
+  const ClockMicros earliest = bounds.get_earliest(std::min(now, bounds.expiry_time));
+  if (std::max(replica_clock_micros, earliest) >
+      version_micros + get_max_advance_micros(now - assigned.assignment_time)) {
     // The version was no upper bound. The current bounds may already have been corrected.
     if (replica_clock_micros > bounds.get_latest(now)) clock_.report_contradiction();
     return std::nullopt;
   }
-  const ClockMicros earliest = bounds.get_earliest(std::min(now, bounds.expiry_time));
   if (earliest > version_micros) return Duration::zero();
   Duration delay = std::chrono::microseconds(version_micros - earliest + 2);
   delay += 2 * delay / kRateErrorDivisor;

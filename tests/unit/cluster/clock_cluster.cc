@@ -1,0 +1,173 @@
+#include "clock_cluster.h"
+
+#include <algorithm>
+
+namespace tidemark::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr ClockMicros kStartMicros = 1'800'000'000'000'000;
+constexpr size_t kMaxTimeServerCount = 9;
+constexpr Duration kLocalDelay = 30us;
+constexpr Duration kSyncDuration = 100us;
+
+}  // namespace
+
+class ClockCluster::Node final : public Transport {
+ public:
+  Node(ClockCluster& cluster, size_t node_index)
+      : index(node_index),
+        process(cluster.simulator),
+        clock([this] { return process.get_time() - suspended_duration; }),
+        assigner(clock, NodeId(index + 1), static_cast<uint32_t>(process.generate_random()), 0),
+        cluster_(cluster) {
+    Machine& machine = cluster.machines[index];
+    ClockEnvironment environment{
+        .node_id = NodeId(index + 1), .scheduler = process, .transport = *this, .clock = clock};
+    for (size_t id = 1; id <= std::min(cluster.machines.size(), kMaxTimeServerCount); ++id) {
+      environment.time_server_ids.push_back(NodeId(id));
+    }
+    if (cluster.options_.planted_bug != PlantedBug::kNoCeiling) environment.stored_ceiling = machine.stored_ceiling;
+    environment.persist_ceiling = [this, &machine](std::string bytes, Task on_durable) {
+      process.schedule_task(cluster_.simulator.draw_duration(100us, 20ms),
+                            [&machine, bytes = std::move(bytes), on_durable = std::move(on_durable)]() mutable {
+                              machine.stored_ceiling = bytes;
+                              on_durable();
+                            });
+    };
+    environment.read_wall_time = [this, &machine] { return cluster_.get_true_time() + machine.wall_offset / 1us; };
+    synchronizer = ClockSynchronizer::start_synchronizer(std::move(environment));
+  }
+
+  bool send_message(const Route& route, std::string_view message) override {
+    cluster_.send_task(index, to_underlying(route.node_id) - 1,
+                       [sender_id = NodeId(index + 1), bytes = std::string(message)](Node& receiver) {
+                         receiver.synchronizer->handle_message(sender_id, bytes);
+                       });
+    return true;
+  }
+
+  LinkStatus get_link_status(NodeId /*node_id*/) override { return {}; }
+
+  const size_t index;
+  simulation::Process process;
+  Duration suspended_duration{};
+  VersionClock clock;
+  VersionAssigner assigner;
+  std::unique_ptr<ClockSynchronizer> synchronizer;
+  std::shared_ptr<bool> lifetime = std::make_shared<bool>();
+
+ private:
+  ClockCluster& cluster_;
+};
+
+ClockCluster::ClockCluster(uint64_t seed, ClockClusterOptions options)
+    : simulator(seed), machines(options.node_count), options_(options), nodes_(options.node_count) {
+  if (!options.has_wan_delay) return;
+  for (const auto& [first, second, round_trip] : {std::tuple{0, 1, 60ms}, {0, 2, 80ms}, {1, 2, 140ms}}) {
+    region_delays_[first][second] = options.is_asymmetric ? simulator.draw_duration({}, round_trip) : round_trip / 2;
+    region_delays_[second][first] = round_trip - region_delays_[first][second];
+  }
+}
+
+ClockCluster::~ClockCluster() = default;
+
+void ClockCluster::start_node(size_t index) { nodes_[index] = std::make_unique<Node>(*this, index); }
+
+void ClockCluster::start_stopped_nodes() {
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (!is_running(index)) start_node(index);
+  }
+}
+
+void ClockCluster::stop_node(size_t index) { nodes_[index].reset(); }
+
+void ClockCluster::pause_node(size_t index, Duration duration, bool stops_hardware_clock) {
+  Node* node = nodes_[index].get();
+  if (node == nullptr || node->process.is_paused()) return;
+  node->process.set_paused(true);
+  simulator.schedule_event(duration, [=, start = node->process.get_time(), lifetime = std::weak_ptr(node->lifetime)] {
+    if (lifetime.expired()) return;
+    if (stops_hardware_clock) node->suspended_duration += node->process.get_time() - start;
+    node->process.set_paused(false);
+  });
+}
+
+bool ClockCluster::is_ready(size_t index) const { return nodes_[index]->synchronizer->is_ready(); }
+
+const VersionClock& ClockCluster::get_clock(size_t index) const { return nodes_[index]->clock; }
+
+ClockMicros ClockCluster::get_true_time() const { return kStartMicros + simulator.get_time() / 1us; }
+
+Duration ClockCluster::get_clock_error(size_t index) const {
+  return static_cast<int64_t>(get_clock(index).read_clock().value_or(0) - get_true_time()) * 1us;
+}
+
+void ClockCluster::send_task(size_t source_index, size_t destination_index, Callback<Node&> task) {
+  if (machines[source_index].is_isolated || machines[destination_index].is_isolated) return;
+  const Duration delay = kLocalDelay + region_delays_[source_index % kReplicaCount][destination_index % kReplicaCount] +
+                         simulator.draw_duration({}, options_.max_jitter);
+  simulator.schedule_event(delay, [this, destination_index, task = std::move(task)]() mutable {
+    Node* node = nodes_[destination_index].get();
+    if (node != nullptr) node->process.run_task([node, task = std::move(task)]() mutable { task(*node); });
+  });
+}
+
+void ClockCluster::run_writes(Duration duration, Duration write_interval) {
+  const Duration end_time = simulator.get_time() + duration;
+  while (simulator.get_time() < end_time) {
+    simulator.run_for(simulator.draw_duration({}, 2 * write_interval / nodes_.size()));
+    Node* entry = nodes_[simulator.draw_index(nodes_.size())].get();
+    if (entry != nullptr && !entry->process.is_paused()) start_write(*entry);
+  }
+}
+
+ClockMicros ClockCluster::read_clock(Node& node) {
+  const std::optional<ClockMicros> reading = node.clock.read_clock();
+  if (!reading) return 0;
+  if (*reading < std::exchange(machines[node.index].last_reading, *reading)) ++results.reading_violation_count;
+  return *reading;
+}
+
+// The entry node logs the write, then one node of each other region does, and the first answer completes it.
+void ClockCluster::start_write(Node& entry) {
+  read_clock(entry);
+  const std::optional<AssignedVersion> assigned = entry.assigner.assign_version();
+  if (!assigned) return;
+  const auto is_finished = std::make_shared<bool>(false);
+  const auto finish = [=, this, preceding = highest_acknowledged_, lifetime = std::weak_ptr(entry.lifetime)](
+                          Node& node, ClockMicros replica_clock) {
+    if (!lifetime.expired() && !std::exchange(*is_finished, true))
+      finish_write(node, *assigned, replica_clock, preceding);
+  };
+  for (size_t distance = 1; distance < kReplicaCount; ++distance) {
+    send_task(entry.index, (entry.index + distance) % nodes_.size(),
+              [=, this, entry_index = entry.index](Node& replica) {
+                // A replica without a clock does not take part, so every answer has a reading.
+                const ClockMicros replica_clock = read_clock(replica);
+                if (replica_clock == 0) return;
+                replica.process.schedule_task(2 * kSyncDuration, [=, this, &replica] {
+                  send_task(replica.index, entry_index, [=](Node& node) { finish(node, replica_clock); });
+                });
+              });
+  }
+}
+
+void ClockCluster::finish_write(Node& entry, const AssignedVersion& assigned, ClockMicros replica_clock,
+                                Version preceding) {
+  if (options_.planted_bug == PlantedBug::kNoReplicaClock) replica_clock = 0;
+  std::optional<Duration> delay = entry.assigner.get_acknowledgement_delay(assigned, replica_clock);
+  if (options_.planted_bug == PlantedBug::kNoAcknowledgementDelay) delay = Duration{};
+  if (!delay) {
+    ++results.timeout_count;
+    return;
+  }
+  results.acknowledgement_delays.push_back(*delay);
+  entry.process.schedule_task(*delay, [this, version = assigned.version, preceding] {
+    if (version <= preceding) ++results.order_violation_count;
+    highest_acknowledged_ = std::max(highest_acknowledged_, version);
+  });
+}
+
+}  // namespace tidemark::cluster

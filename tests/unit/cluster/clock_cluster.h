@@ -1,0 +1,82 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cluster/clock_synchronizer.h"
+#include "simulation/simulator.h"
+
+namespace tidemark::cluster {
+
+enum class PlantedBug : uint8_t { kNone, kNoAcknowledgementDelay, kNoReplicaClock, kNoCeiling };
+
+struct ClockClusterOptions {
+  size_t node_count = 3;  // Node i is in region i % 3. The first nine are time servers.
+  bool has_wan_delay = false;
+  bool is_asymmetric = false;  // Each link divides its round trip between the two directions at random.
+  Duration max_jitter{};       // Of each message.
+  PlantedBug planted_bug = PlantedBug::kNone;
+};
+
+// Version clocks in virtual time, with a model of writes that checks P6 and that no reading decreases.
+class ClockCluster {
+ public:
+  // The state of a machine that outlives its process.
+  struct Machine {
+    Duration wall_offset{};
+    std::string stored_ceiling;
+    bool is_isolated = false;
+    ClockMicros last_reading = 0;
+  };
+
+  struct Results {
+    size_t order_violation_count = 0;
+    size_t reading_violation_count = 0;
+    size_t timeout_count = 0;  // Of writes that two replicas had logged.
+    std::vector<Duration> acknowledgement_delays;
+  };
+
+  // No node runs yet.
+  ClockCluster(uint64_t seed, ClockClusterOptions options);
+  ClockCluster(const ClockCluster&) = delete;
+  ClockCluster& operator=(const ClockCluster&) = delete;
+  ~ClockCluster();
+
+  void start_node(size_t index);
+  void start_stopped_nodes();
+  void stop_node(size_t index);
+  // With `stops_hardware_clock`, the pause is that of a suspended virtual machine.
+  void pause_node(size_t index, Duration duration, bool stops_hardware_clock);
+
+  // Runs the cluster while every node starts a write about every `write_interval`.
+  void run_writes(Duration duration, Duration write_interval = std::chrono::milliseconds(20));
+
+  [[nodiscard]] bool is_running(size_t index) const { return nodes_[index] != nullptr; }
+  [[nodiscard]] bool is_ready(size_t index) const;
+  [[nodiscard]] const VersionClock& get_clock(size_t index) const;
+  // The node's reading minus the true time.
+  [[nodiscard]] Duration get_clock_error(size_t index) const;
+
+  simulation::Simulator simulator;
+  std::vector<Machine> machines;
+  Results results;
+
+ private:
+  class Node;
+
+  [[nodiscard]] ClockMicros get_true_time() const;
+  // Runs `task` on the destination's process, unless the message is lost.
+  void send_task(size_t source_index, size_t destination_index, Callback<Node&> task);
+  void start_write(Node& entry);
+  void finish_write(Node& entry, const AssignedVersion& assigned, ClockMicros replica_clock, Version preceding);
+  ClockMicros read_clock(Node& node);
+
+  const ClockClusterOptions options_;
+  std::vector<std::unique_ptr<Node>> nodes_;
+  std::array<std::array<Duration, kReplicaCount>, kReplicaCount> region_delays_{};
+  Version highest_acknowledged_;
+};
+
+}  // namespace tidemark::cluster

@@ -1,0 +1,239 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "clock_cluster.h"
+
+namespace tidemark::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+void inject_fault(ClockCluster& cluster) {
+  simulation::Simulator& simulator = cluster.simulator;
+  const size_t index = simulator.draw_index(cluster.machines.size());
+  ClockCluster::Machine& machine = cluster.machines[index];
+  switch (simulator.draw_index(8)) {
+    case 0:
+      machine.wall_offset =
+          simulator.draw_chance(0.5) ? simulator.draw_duration(-200ms, 200ms) : simulator.draw_duration(-1h, 1h);
+      break;
+    case 1:
+      machine.is_isolated = !machine.is_isolated;
+      break;
+    case 2:
+      cluster.stop_node(index);
+      break;
+    case 3:
+      cluster.start_node(index);
+      break;
+    case 4:
+      cluster.pause_node(index, simulator.draw_duration(1ms, 5s), /*stops_hardware_clock=*/false);
+      break;
+    case 5:  // A cold start of any subset.
+      for (size_t other_index = 0; other_index < cluster.machines.size(); ++other_index) {
+        if (simulator.draw_chance(0.8)) cluster.stop_node(other_index);
+      }
+      break;
+    case 6:  // Only one disk is ever lost.
+      cluster.stop_node(0);
+      cluster.machines[0].stored_ceiling.clear();
+      break;
+    default:
+      cluster.start_stopped_nodes();
+      for (ClockCluster::Machine& other : cluster.machines) other.is_isolated = false;
+  }
+}
+
+// Returns the number of P6 violations. Without a planted bug, also requires that the cluster recovers.
+size_t run_faults(uint64_t seed, PlantedBug planted_bug) {
+  constexpr std::array<size_t, 4> kNodeCounts = {3, 3, 6, 12};
+  constexpr std::array<Duration, 3> kJitters = {20us, 5ms, 50ms};
+  ClockCluster cluster(seed, {.node_count = kNodeCounts[seed % 4],
+                              .has_wan_delay = seed / 4 % 2 == 0,
+                              .is_asymmetric = true,
+                              .max_jitter = kJitters[seed % 3],
+                              .planted_bug = planted_bug});
+  cluster.start_stopped_nodes();
+  cluster.run_writes(2s);
+  for (int count = 0; count < 30; ++count) {
+    inject_fault(cluster);
+    cluster.run_writes(cluster.simulator.draw_duration(10ms, 3s));
+  }
+  cluster.start_stopped_nodes();
+  for (ClockCluster::Machine& machine : cluster.machines) machine.is_isolated = false;
+  cluster.run_writes(15s);
+  if (planted_bug != PlantedBug::kNone) return cluster.results.order_violation_count;
+
+  const size_t violation_count = cluster.results.order_violation_count;
+  cluster.results = {};
+  cluster.run_writes(3s);
+  EXPECT_EQ(cluster.results.timeout_count, 0) << "seed " << seed;
+  EXPECT_GT(cluster.results.acknowledgement_delays.size(), 100) << "seed " << seed;
+  for (size_t index = 0; index < cluster.machines.size(); ++index) {
+    EXPECT_TRUE(cluster.is_ready(index)) << "seed " << seed << " node " << index;
+  }
+  return violation_count + cluster.results.order_violation_count;
+}
+
+size_t count_failing_seeds(PlantedBug planted_bug) {
+  size_t failing_count = 0;
+  for (uint64_t seed = 0; seed < 24; ++seed) failing_count += run_faults(seed, planted_bug) > 0 ? 1 : 0;
+  return failing_count;
+}
+
+Duration get_delay_percentile(ClockCluster& cluster, size_t percent) {
+  std::vector<Duration>& delays = cluster.results.acknowledgement_delays;
+  std::sort(delays.begin(), delays.end());
+  return delays.at((delays.size() - 1) * percent / 100);
+}
+
+void start_and_settle(ClockCluster& cluster) {
+  cluster.start_stopped_nodes();
+  cluster.run_writes(5s);
+  cluster.results = {};
+}
+
+// TIDEMARK_CLOCK_SEED_COUNT selects a longer run.
+TEST(ClockTest, OrdersWritesUnderRandomFaults) {
+  const char* variable = std::getenv("TIDEMARK_CLOCK_SEED_COUNT");  // NOLINT(concurrency-mt-unsafe)
+  const uint64_t seed_count = variable == nullptr ? 96 : std::stoull(variable);
+  for (uint64_t seed = 0; seed < seed_count; ++seed)
+    EXPECT_EQ(run_faults(seed, PlantedBug::kNone), 0) << "seed " << seed;
+}
+
+TEST(ClockTest, CheckerDetectsMissingAcknowledgementDelay) {
+  EXPECT_GT(count_failing_seeds(PlantedBug::kNoAcknowledgementDelay), 0);
+}
+
+TEST(ClockTest, CheckerDetectsMissingCeiling) { EXPECT_GT(count_failing_seeds(PlantedBug::kNoCeiling), 0); }
+
+TEST(ClockTest, ReplicaClocksExposeSuspendedMachine) {
+  for (const PlantedBug planted_bug : {PlantedBug::kNone, PlantedBug::kNoReplicaClock}) {
+    size_t violation_count = 0;
+    for (uint64_t seed = 0; seed < 12; ++seed) {
+      ClockCluster cluster(
+          seed, {.node_count = seed < 6 ? 3U : 12U, .has_wan_delay = seed % 2 == 0, .planted_bug = planted_bug});
+      start_and_settle(cluster);
+      const size_t index = cluster.machines.size() - 1 - seed % 3;
+      // What is sent to a suspended machine is lost, so nothing but the replicas' clocks warns it.
+      cluster.machines[index].is_isolated = true;
+      cluster.run_writes(300ms);
+      cluster.pause_node(index, 10s, /*stops_hardware_clock=*/true);
+      cluster.run_writes(9990ms, 5ms);
+      cluster.machines[index].is_isolated = false;
+      cluster.run_writes(10s, 5ms);
+      violation_count += cluster.results.order_violation_count;
+      EXPECT_TRUE(cluster.is_ready(index));
+      EXPECT_LT(std::chrono::abs(cluster.get_clock_error(index)), 100ms);
+    }
+    EXPECT_EQ(violation_count > 0, planted_bug != PlantedBug::kNone) << violation_count;
+  }
+}
+
+// In virtual time, so the bounds do not depend on the machine that runs the test.
+TEST(ClockTest, RoundTripHidesAcknowledgementDelay) {
+  for (const size_t node_count : {3, 12}) {
+    for (const bool has_wan_delay : {false, true}) {
+      for (const Duration max_jitter : {Duration(20us), Duration(5ms)}) {
+        ClockCluster cluster(1, {.node_count = node_count, .has_wan_delay = has_wan_delay, .max_jitter = max_jitter});
+        start_and_settle(cluster);
+        cluster.run_writes(60s);
+        const std::string name =
+            fmt::format("nodes={} wan={} jitter_us={}", node_count, has_wan_delay, max_jitter / 1us);
+        RecordProperty(name,
+                       fmt::format("p50_us={} p90_us={} p99_us={}", get_delay_percentile(cluster, 50) / 1us,
+                                   get_delay_percentile(cluster, 90) / 1us, get_delay_percentile(cluster, 99) / 1us));
+        EXPECT_LT(get_delay_percentile(cluster, 90), 300us) << name;
+        EXPECT_EQ(cluster.results.timeout_count, 0) << name;
+      }
+    }
+  }
+}
+
+TEST(ClockTest, RollingRestartCausesNoTimeoutAndRepeatsNoReading) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    ClockCluster cluster(seed, {.has_wan_delay = seed % 2 == 0, .is_asymmetric = true, .max_jitter = 2ms});
+    start_and_settle(cluster);
+    for (size_t count = 0; count < 12; ++count) {
+      cluster.start_node(count % 3);
+      cluster.run_writes(3s);
+      ASSERT_TRUE(cluster.is_ready(count % 3)) << "seed " << seed;
+    }
+    EXPECT_EQ(cluster.results.timeout_count, 0) << "seed " << seed;
+    EXPECT_EQ(cluster.results.reading_violation_count, 0) << "seed " << seed;
+    EXPECT_LT(std::chrono::abs(cluster.get_clock_error(0)), 500ms) << "seed " << seed;
+  }
+}
+
+TEST(ClockTest, StartsAtMedianWallClockAndIgnoresLaterSteps) {
+  ClockCluster cluster(1, {});
+  cluster.machines[0].wall_offset = 1h;
+  cluster.machines[1].wall_offset = -1h;
+  start_and_settle(cluster);
+  EXPECT_LT(std::chrono::abs(cluster.get_clock_error(0)), 2ms);
+  for (ClockCluster::Machine& machine : cluster.machines) machine.wall_offset = 1h;
+  cluster.run_writes(10s);
+  EXPECT_LT(std::chrono::abs(cluster.get_clock_error(0)), 5ms);
+}
+
+TEST(ClockTest, SlewsTowardMedianWallClock) {
+  ClockCluster cluster(2, {});
+  start_and_settle(cluster);
+  for (ClockCluster::Machine& machine : cluster.machines) machine.wall_offset = -20ms;
+  cluster.machines[0].wall_offset = 1h;
+  cluster.simulator.run_for(1h);
+  EXPECT_LT(std::chrono::abs(cluster.get_clock_error(1) + 20ms), 2ms);
+}
+
+TEST(ClockTest, ColdStartWithOneRegionDownStaysAboveCeilings) {
+  ClockCluster cluster(3, {.has_wan_delay = true});
+  start_and_settle(cluster);
+  for (size_t index = 0; index < 3; ++index) {
+    cluster.stop_node(index);
+    cluster.machines[index].wall_offset = -1h;
+  }
+  cluster.start_node(0);
+  cluster.run_writes(10s);
+  EXPECT_FALSE(cluster.get_clock(0).read_clock().has_value());
+  cluster.start_node(2);
+  cluster.run_writes(5s);
+  EXPECT_TRUE(cluster.is_ready(0) && cluster.is_ready(2));
+  EXPECT_GT(cluster.results.acknowledgement_delays.size(), 100);
+  EXPECT_EQ(cluster.results.order_violation_count, 0);
+  EXPECT_EQ(cluster.results.reading_violation_count, 0);
+}
+
+TEST(ClockTest, IsolatedNodeWidensItsBoundsThenAssignsNoVersion) {
+  ClockCluster cluster(4, {});
+  start_and_settle(cluster);
+  cluster.machines[0].is_isolated = true;
+  cluster.run_writes(1s);
+  EXPECT_GT(cluster.get_clock(0).get_uncertainty().value_or(0ms), 500us);
+  cluster.run_writes(2s);
+  EXPECT_FALSE(cluster.get_clock(0).get_uncertainty().has_value());
+  EXPECT_LT(std::chrono::abs(cluster.get_clock_error(0)), 5ms);
+}
+
+TEST(VersionAssignerTest, AssignsIncreasingVersionsWhenUpperBoundDecreases) {
+  const MonotonicTime now(1s);
+  VersionClock clock([now] { return now; });
+  VersionAssigner assigner(clock, NodeId{1}, 7, 0);
+  EXPECT_FALSE(assigner.assign_version().has_value());
+  const auto assign_version = [](VersionAssigner& source) {
+    return source.assign_version().value_or(AssignedVersion{}).version;
+  };
+  clock.publish_bounds({now, now + 1s, 5'000'000, 5'000'900});
+  const Version first = assign_version(assigner);
+  EXPECT_EQ(first.clock_micros, 5'000'900);
+  for (VersionAssigner other :
+       {VersionAssigner(clock, NodeId{2}, 7, 0), {clock, NodeId{1}, 8, 0}, {clock, NodeId{1}, 7, 1}}) {
+    EXPECT_NE(assign_version(other), first);
+  }
+  clock.publish_bounds({now, now + 1s, 5'000'000, 5'000'100});
+  EXPECT_GT(assign_version(assigner), first);
+}
+
+}  // namespace
+}  // namespace tidemark::cluster
