@@ -16,6 +16,15 @@ constexpr int kMaxTimeoutCount = 6;
 constexpr size_t kSliceBytes = size_t{128} << 10;
 constexpr size_t kMaxBufferedChunks = 2;
 
+Sequence get_available_sequence(const ReplicaState& replica, RegionIndex source, RegionIndex stream) {
+  const Peer& peer = replica.peers[source];
+  // A replica that has claimed its region also takes an origin's pending entries, as their second copy. The origin may
+  // be unable to commit them until this replica votes.
+  const bool takes_pending =
+      !replica.is_joined && replica.own_holder.generation != 0 && source == stream && source != replica.context.region;
+  return std::max(peer.applied[stream], takes_pending ? peer.own_logged_sequence : 0);
+}
+
 bool is_same_stream(const proto::EntryRange& left, const proto::EntryRange& right) {
   return left.shard_id() == right.shard_id() && left.stream() == right.stream();
 }
@@ -28,7 +37,7 @@ void CatchUpClient::plan_sessions() {
   const uint64_t first_shard = context_.scheduler.generate_random();
   for (size_t offset = 0; offset < kShardCount; ++offset) {
     ReplicaState* replica = context_.replicas[(first_shard + offset) % kShardCount];
-    if (replica == nullptr || !replica->is_catch_up_allowed) continue;
+    if (replica == nullptr || !replica->is_catch_up_allowed || replica->is_superseded()) continue;
     for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) plan_stream(*replica, stream, new_sessions);
   }
   for (auto& [source_id, session] : new_sessions) {
@@ -56,7 +65,7 @@ void CatchUpClient::plan_stream(ReplicaState& replica, RegionIndex stream, std::
                    [&](RegionIndex left, RegionIndex right) { return round_trips[left] < round_trips[right]; });
   std::optional<RegionIndex> snapshot_source;
   for (const RegionIndex source : sources) {
-    const Sequence available = replica.peers[source].applied[stream];
+    const Sequence available = get_available_sequence(replica, source, stream);
     if (available <= applied.get_prefix_end() || !replica.can_reach_peer(source)) continue;
     if (progress.is_missing_at[source]) {
       snapshot_source = snapshot_source.value_or(source);

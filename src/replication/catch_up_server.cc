@@ -92,10 +92,14 @@ class LogScan {
     if (!decode_body(record.body, entry) || !entry.is_valid()) return false;
     Range& range = ranges_[to_underlying(record.shard_id)][entry.stream];
     if (entry.sequence <= range.after || entry.get_previous() >= range.through) return true;
-    // Neither a pending entry nor one of a removed replica is known to be committed.
+    // A removed replica's entries may have been pending, and a pending entry is sent only on explicit request.
     const ReplicaState& replica = *context_.replicas[to_underlying(record.shard_id)];
-    if (position < replica.start_position || !replica.streams[entry.stream].applied.contains(entry.sequence))
+    const bool is_requested_pending =
+        entry.stream == context_.region && replica.is_active() && entry.sequence <= range.through;
+    if (position < replica.start_position ||
+        (!is_requested_pending && !replica.streams[entry.stream].applied.contains(entry.sequence))) {
       return true;
+    }
     encode_value(*reply_.mutable_records(), record);
     if (entry.sequence >= range.through && !std::exchange(range.has_last_entry, true)) --open_range_count_;
     return true;

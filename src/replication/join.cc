@@ -50,6 +50,7 @@ void Join::handle_snapshot(RegionIndex source, const proto::SnapshotReply& first
 }
 
 Join::Step Join::advance_join() {
+  if (!is_outgoing_responsive()) state_.peers[own_region_] = {};
   const bool has_claim = state_.own_holder.generation != 0;
   if (!has_claim && try_founding()) return Step::kJoined;
   if (!has_claim && is_precopy_running()) return Step::kWait;
@@ -138,10 +139,7 @@ bool Join::try_handover() {
     return has_fenced(region) && reports_[region]->holders[own_region_].predecessor_id == outgoing_id;
   };
   const auto [first, second] = get_other_regions(own_region_);
-  if (!has_fenced_outgoing(own_region_) || !is_outgoing_responsive()) {
-    if (state_.own_holder.generation != 0) state_.needs_snapshot[own_region_] = false;
-    return false;
-  }
+  if (!has_fenced_outgoing(own_region_) || !is_outgoing_responsive()) return false;
   const std::optional<proto::SnapshotReply>& snapshot = fenced_snapshots_[own_region_];
   if (!snapshot) {
     state_.needs_only_local_records = has_precopy_;
@@ -155,7 +153,6 @@ bool Join::try_handover() {
     fenced_snapshots_[own_region_].reset();
     return false;
   }
-  state_.needs_snapshot[first] = state_.needs_snapshot[second] = false;
   // The pending entries of the outgoing replica are inherited; everything else that it holds must be applied.
   Vector target = make_vector(snapshot->state().visible());
   target[own_region_] = make_vector(snapshot->state().applied())[own_region_];

@@ -28,7 +28,7 @@ void Origin::handle_write(NodeId sender_id, const WriteRequestMessage& request) 
   PendingEntry pending{.requester = {sender_id, request.request_id},
                        .attempt = request.attempt,
                        .needs_receipt = request.needs_receipt,
-                       .peers_may_answer = request.version_micros != 0 && sender_id != context_.node_id};
+                       .is_unversioned = request.version_micros == 0};
   const std::optional<ClockMicros> now_micros = context_.read_clock();
   if (const std::optional<WriteState> refusal = find_refusal(now_micros)) return send_reply(pending, *refusal, 0);
   if (request.mutation.empty() || !is_version_acceptable(request.version_micros, *now_micros)) {
@@ -149,7 +149,7 @@ void Origin::commit_entries(const AcknowledgementMessage& acknowledgement) {
     const bool is_fenced = state_.apply_entry(make_entry(pending)) == ApplyResult::kFenced ||
                            std::binary_search(fenced_sequences.begin(), fenced_sequences.end(), pending.sequence);
     if (pending.requester.node_id != NodeId{}) {
-      send_reply(pending, is_fenced ? WriteState::kFenced : WriteState::kCommitted, acknowledgement.clock_micros);
+      answer_write(pending, is_fenced ? WriteState::kFenced : WriteState::kCommitted, acknowledgement.clock_micros);
       const Duration latency = context_.scheduler.get_time() - pending.send_time;
       context_.commit_latency.add_sample(std::min(latency, kMaxResendTimeout));
     }
@@ -157,6 +157,20 @@ void Origin::commit_entries(const AcknowledgementMessage& acknowledgement) {
     pending_.pop_front();
     resend_count_ = 0;
   }
+}
+
+void Origin::answer_write(const PendingEntry& pending, WriteState write_state, ClockMicros clock_micros) {
+  if (!pending.is_unversioned) return send_reply(pending, write_state, clock_micros);
+  // A drop fence must stay applied on both replicas, so its commit is logged: a restart would make it pending again.
+  Vector committed{};
+  committed[context_.region] = pending.sequence;
+  proto::ShardState record;
+  store_vector(committed, record.mutable_applied());
+  context_.log_writer.append_record(
+      RecordType::kState, state_.shard_id, record,
+      [this, write_state, clock_micros,
+       answered = PendingEntry{.sequence = pending.sequence, .requester = pending.requester}](
+          LogPosition, std::string_view) { send_reply(answered, write_state, clock_micros); });
 }
 
 void Origin::resend_pending(RegionIndex peer_region) {
@@ -169,10 +183,10 @@ void Origin::resend_pending(RegionIndex peer_region) {
 bool Origin::send_entry(const PendingEntry& pending, RegionIndex peer_region) {
   const Peer& peer = state_.peers[peer_region];
   if (!state_.is_active() || !peer.is_verified || !peer.is_active) return false;
-  return context_.send_message(
-      state_.holders[peer_region].node_id, state_.shard_id, MessageType::kAppend,
-      AppendMessage{state_.make_header(peer_region), pending.peers_may_answer ? pending.requester : Requester{},
-                    make_entry(pending)});
+  const bool may_answer = !pending.is_unversioned && pending.requester.node_id != context_.node_id;
+  return context_.send_message(state_.holders[peer_region].node_id, state_.shard_id, MessageType::kAppend,
+                               AppendMessage{state_.make_header(peer_region),
+                                             may_answer ? pending.requester : Requester{}, make_entry(pending)});
 }
 
 void Origin::send_reply(const PendingEntry& pending, WriteState write_state, ClockMicros clock_micros) {

@@ -44,7 +44,7 @@ class Origin {
     Requester requester;
     uint8_t attempt = 0;
     bool needs_receipt = false;
-    bool peers_may_answer = false;
+    bool is_unversioned = false;
     MonotonicTime send_time;
   };
 
@@ -54,6 +54,7 @@ class Origin {
   void log_entry(PendingEntry pending);
   void handle_durable_entry(LogPosition position);
   void commit_entries(const AcknowledgementMessage& acknowledgement);
+  void answer_write(const PendingEntry& pending, WriteState write_state, ClockMicros clock_micros);
   bool send_entry(const PendingEntry& pending, RegionIndex peer_region);
   void send_reply(const PendingEntry& pending, WriteState write_state, ClockMicros clock_micros);
   void schedule_resend_check(Duration delay);

@@ -124,6 +124,7 @@ void PeerTracker::update_peer(NodeId sender_id, const proto::Status& status) {
   const Vector applied = make_vector(status.applied());
   if (is_new_boot) peer.applied = {};
   raise_vector(peer.applied, applied);
+  peer.own_logged_sequence = make_vector(status.logged())[region];
   if (!peer.is_verified) raise_vector(state_.overdue, applied);
   peer.is_verified |= status.is_joined();
   peer.is_active = status.is_active();

@@ -44,12 +44,16 @@ void SnapshotReceiver::start_transfers() {
   for (RegionIndex source = 0; source < kReplicaCount; ++source) {
     if (!state_.needs_snapshot[source] || transfers_[source]) continue;
     if (context_.snapshot_count >= context_.options.max_concurrent_snapshots) return;
-    if (!state_.peers[source].is_active || !state_.can_reach_peer(source)) continue;
+    if (!is_source_usable(source)) continue;
     ++context_.snapshot_count;
     ++state_.snapshot_transfer_count;
     transfers_[source] = Transfer{state_.holders[source], source == context_.region && state_.needs_only_local_records};
     request_chunk(source);
   }
+}
+
+bool SnapshotReceiver::is_source_usable(RegionIndex source) const {
+  return state_.peers[source].is_active && state_.can_reach_peer(source);
 }
 
 void SnapshotReceiver::request_chunk(RegionIndex source) {
@@ -150,7 +154,7 @@ void SnapshotReceiver::check_timeouts() {
     state_.needs_snapshot[source] = false;  // Whoever needs the snapshot chooses a source again.
   }
   for (RegionIndex source = 0; source < kReplicaCount; ++source) {
-    if (!transfers_[source] && !state_.can_reach_peer(source)) state_.needs_snapshot[source] = false;
+    if (!transfers_[source] && !is_source_usable(source)) state_.needs_snapshot[source] = false;
   }
 }
 

@@ -45,6 +45,7 @@ class SnapshotReceiver {
     std::optional<proto::SnapshotReply> first_reply;
   };
 
+  [[nodiscard]] bool is_source_usable(RegionIndex source) const;
   void request_chunk(RegionIndex source);
   void import_chunk(RegionIndex source, std::string data, std::string next_cursor);
   void finish_transfer(RegionIndex source);

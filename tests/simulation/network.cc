@@ -65,6 +65,7 @@ bool Network::send_message(NodeId sender_id, const Route& route, std::string_vie
   if (get_link_status(sender_id, route.node_id).state == LinkState::kDown) return false;
   Link& link = links_[{sender_id, route.node_id}];
   if (link.block_time || simulator_.draw_chance(faults.loss_probability)) return true;
+  if (route.channel == Channel::kBulk && route.node_id == blocks_bulk_channel_to) return true;
   const Duration base_delay = get_one_way_delay(sender_id, route.node_id);
   Duration& arrival_time = link.last_arrival_times[to_underlying(route.channel)];
   arrival_time =

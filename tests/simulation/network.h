@@ -41,6 +41,7 @@ class Network {
   void unblock_all();
 
   NetworkFaults faults;
+  NodeId blocks_bulk_channel_to{};  // Zero: no node.
 
  private:
   struct Link {

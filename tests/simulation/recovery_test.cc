@@ -17,7 +17,10 @@ class RecoveryTest : public ScriptedCluster {
             {.replication = {.closed_timestamp_lag = 1s, .log_cap_bytes = 16 << 10, .transfer_chunk_bytes = 4 << 10},
              .log = {.max_delay = 200us}}) {}
 
-  ReplicaPhase get_phase(uint32_t node_id) { return get_node(node_id).find_replica_status(kShardId).value().phase; }
+  std::optional<ReplicaPhase> get_phase(uint32_t node_id) {
+    const auto status = get_node(node_id).find_replica_status(kShardId);
+    return status ? std::optional(status->phase) : std::nullopt;
+  }
 
   void wait_for_phase(uint32_t node_id, ReplicaPhase phase) {
     for (int step = 0; step < 100'000 && get_phase(node_id) != phase; ++step) simulator_.run_for(100us);
@@ -107,6 +110,32 @@ TEST_F(RecoveryTest, DetectsOldDiskThatLacksOnlyAcceptorState) {
   EXPECT_EQ(lost_disk_count_, 1);
 }
 
+TEST_F(RecoveryTest, FenceHoldsAfterItsOriginRestarts) {
+  get_node(3).crash_node(true);
+  std::optional<Outcome> outcome;
+  get_node(1).get_boot()->host->write_mutation(kShardId, {make_fence_mutation(kStore)},
+                                               [&](const auto& result) { outcome = result.outcome; });
+  while (!outcome) simulator_.run_for(100us);
+  ASSERT_EQ(outcome, Outcome::kSuccess);
+  get_node(1).crash_node(true);
+  get_node(1).start_node();
+  get_node(2).crash_node(true);
+  simulator_.run_for(1s);
+  EXPECT_TRUE(get_node(1).get_boot()->store->is_store_fenced(kShardId, kStore));
+}
+
+TEST_F(RecoveryTest, MoveCompletesWhenOutgoingReplicaHasGapPastLogCap) {
+  set_isolated(1, true);
+  for (int index = 0; index < 200; ++index) write_value(2, "key", std::string(1000, 'x'));
+  cluster_.start_move(kShardId, NodeId{4});
+  wait_for_phase(4, ReplicaPhase::kJoining);
+  // Node 1 receives one live entry, and nothing of what it missed.
+  cluster_.network.blocks_bulk_channel_to = NodeId{1};
+  set_isolated(1, false);
+  ASSERT_EQ(write_value(2, "key", "value").outcome, Outcome::kSuccess);
+  expect_value_everywhere("key", "value");
+}
+
 TEST_F(RecoveryTest, MoveCompletesWhileOnePeerRestartsAndOtherIsEmpty) {
   ASSERT_EQ(write_value(1, "key", "value").outcome, Outcome::kSuccess);
   cluster_.start_move(kShardId, NodeId{4});
@@ -114,6 +143,23 @@ TEST_F(RecoveryTest, MoveCompletesWhileOnePeerRestartsAndOtherIsEmpty) {
   replace_disk(2, std::nullopt);
   get_node(3).crash_node(true);
   get_node(3).start_node();
+  expect_value_everywhere("key", "value");
+}
+
+TEST_F(RecoveryTest, MoveCompletesWhenOriginCannotCommitWhatOutgoingReplicaHolds) {
+  // Node 3 commits the first write alone. Node 1 holds only the second, which stays pending on node 2.
+  cluster_.network.blocks_bulk_channel_to = NodeId{1};
+  cluster_.network.set_blocked(NodeId{1}, NodeId{2}, true);
+  cluster_.network.set_blocked(NodeId{2}, NodeId{1}, true);
+  ASSERT_EQ(write_value(2, "key", "first").outcome, Outcome::kSuccess);
+  cluster_.network.set_blocked(NodeId{2}, NodeId{1}, false);
+  get_node(3).crash_node(true);
+  ASSERT_EQ(write_value(5, "key", "value").outcome, Outcome::kSuccess);
+  get_node(3).erase_disk();
+  cluster_.start_move(kShardId, NodeId{4});
+  wait_for_phase(1, ReplicaPhase::kSuperseded);
+  cluster_.network.unblock_all();
+  cluster_.start_nodes();
   expect_value_everywhere("key", "value");
 }
 
