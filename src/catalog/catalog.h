@@ -53,27 +53,32 @@ struct SchemaEvent {
 // Ends a subscription when it is destroyed, which must happen on the catalog's loop.
 using Watch = std::shared_ptr<void>;
 
+// The part of Catalog that queries use. These functions follow the contracts of find_role and load_role below.
+class TableLookup {
+ public:
+  virtual ~TableLookup() = default;
+
+  virtual const TablePointer* find_table(std::string_view keyspace_name, std::string_view table_name) = 0;
+  virtual void load_table(std::string_view keyspace_name, std::string_view table_name, Freshness freshness,
+                          ResultCallback<TablePointer> on_done) = 0;
+};
+
 // One event loop's interface to keyspaces, tables and roles. Not thread-safe. Each callback runs exactly once, on that
 // loop, possibly inside the call. Names are case-sensitive. The catalog checks no permission and parses no CQL type.
 //
 // Errors carry a message for the client: NotFound, AlreadyExists, InvalidArgument, ResourceExhausted (a quota or a size
 // limit), Unavailable (too few replicas; nothing changed) and DeadlineExceeded (the change may still take effect).
 // After a change succeeds, this node's cache reflects it, and strong reads on all nodes do.
-class Catalog {
+class Catalog : public TableLookup {
  public:
-  virtual ~Catalog() = default;
-
   // The request path: one hash lookup, no lock, allocation or reference count on a hit. Returns nullptr on a miss; call
   // the matching load function then. The result is valid until the next call on this catalog; copy the shared pointer
   // to keep the descriptor. Call these for every request, since the hit also drives the periodic revalidation.
-  virtual const TablePointer* find_table(std::string_view keyspace_name, std::string_view table_name) = 0;
   virtual const RolePointer* find_role(std::string_view role_name) = 0;
 
   // Concurrent loads of one name are coalesced. Use kStrong after Outcome::kFenced or an unknown attribute, type field
   // or type; for a table it also completes an unfinished TRUNCATE, so that the resulting store is not fenced by it.
   // Use kStrong for a role before refusing a login or a permission.
-  virtual void load_table(std::string_view keyspace_name, std::string_view table_name, Freshness freshness,
-                          ResultCallback<TablePointer> on_done) = 0;
   virtual void load_keyspace(std::string_view keyspace_name, Freshness freshness,
                              ResultCallback<KeyspacePointer> on_done) = 0;
   virtual void load_role(std::string_view role_name, Freshness freshness, ResultCallback<RolePointer> on_done) = 0;

@@ -11,7 +11,7 @@
 #include "cql/query/table_schema.h"
 
 namespace tidemark::catalog {
-class Catalog;
+class TableLookup;
 }
 
 namespace tidemark::cql {
@@ -20,7 +20,7 @@ namespace tidemark::cql {
 struct QueryContext {
   Scheduler& scheduler;
   Database& database;
-  catalog::Catalog& catalog;
+  catalog::TableLookup& catalog;
   // By keyspace name, then table name.
   absl::flat_hash_map<std::string, absl::flat_hash_map<std::string, std::shared_ptr<const TableSchema>>> virtual_tables;
   // now() returns increasing times, and low bits that differ between loops.

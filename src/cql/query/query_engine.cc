@@ -28,7 +28,7 @@ absl::Status order_named_values(const Statement& statement, const QueryOptions& 
 
 }  // namespace
 
-QueryEngine::QueryEngine(Scheduler& scheduler, Database& database, catalog::Catalog& catalog)
+QueryEngine::QueryEngine(Scheduler& scheduler, Database& database, catalog::TableLookup& catalog)
     : context_(std::make_unique<QueryContext>(QueryContext{scheduler, database, catalog})) {}
 
 QueryEngine::~QueryEngine() = default;

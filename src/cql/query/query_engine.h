@@ -11,7 +11,7 @@
 #include "cql/query/table_schema.h"
 
 namespace tidemark::catalog {
-class Catalog;
+class TableLookup;
 }
 
 namespace tidemark::cql {
@@ -25,7 +25,7 @@ using ResultCallback = Callback<absl::StatusOr<QueryResult>>;
 // engine must outlive the loop's last task.
 class QueryEngine {
  public:
-  QueryEngine(Scheduler& scheduler, Database& database, catalog::Catalog& catalog);
+  QueryEngine(Scheduler& scheduler, Database& database, catalog::TableLookup& catalog);
   ~QueryEngine();
 
   // Makes `table` readable through QueryOptions::virtual_rows. Its keyspace is then never looked up in the catalog.

@@ -1,0 +1,215 @@
+// What a running cluster cannot reproduce on demand: stale caches, refusals, slow reads and forged paging states.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "cql/error.h"
+#include "cql/query/virtual_table.h"
+#include "query_harness.h"
+
+namespace tidemark::cql {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::Outcome;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+MATCHER_P(FailsWith, code, "") {
+  *result_listener << arg.status();
+  return !arg.ok() && get_error_code(arg.status()) == code;
+}
+
+const std::vector<std::string> kColumns = {"key k int", "asc c int", "v text"};
+
+class QueryEngineTest : public testing::Test, public QueryHarness {
+ protected:
+  QueryEngineTest() {
+    define_table("t", kColumns, {1000, 1});
+    run_write("INSERT INTO t (k, c, v) VALUES (1, 1, 'a')");
+  }
+
+  void run_write(const std::string& text) { ASSERT_EQ(execute_text(text).status(), absl::OkStatus()) << text; }
+};
+
+TEST_F(QueryEngineTest, MapsWriteOutcomesToErrors) {
+  for (const auto& [outcome, code] : {std::pair{Outcome::kUnavailable, ErrorCode::kUnavailable},
+                                      {Outcome::kOverloaded, ErrorCode::kOverloaded},
+                                      {Outcome::kTimeout, ErrorCode::kWriteTimeout}}) {
+    forced_outcomes = {outcome};
+    EXPECT_THAT(execute_text("DELETE FROM t WHERE k = 1"), FailsWith(code));
+  }
+  forced_outcomes = {Outcome::kTimeout};
+  EXPECT_THAT(execute_text("SELECT * FROM t"), FailsWith(ErrorCode::kReadTimeout));
+}
+
+TEST_F(QueryEngineTest, ReportsRefusalOnlyIfNoPartitionWasWritten) {
+  forced_outcomes = {Outcome::kUnavailable, Outcome::kUnavailable};
+  EXPECT_THAT(execute_text("DELETE FROM t WHERE k IN (2, 3)"), FailsWith(ErrorCode::kUnavailable));
+  forced_outcomes = {Outcome::kSuccess, Outcome::kUnavailable};
+  EXPECT_THAT(execute_text("DELETE FROM t WHERE k IN (2, 3)"), FailsWith(ErrorCode::kWriteTimeout));
+  forced_outcomes = {Outcome::kTimeout, Outcome::kOverloaded};
+  EXPECT_THAT(execute_text("DELETE FROM t WHERE k IN (2, 3)"), FailsWith(ErrorCode::kWriteTimeout));
+}
+
+TEST_F(QueryEngineTest, RefusesRequestsWhileClockIsUnsynchronized) {
+  is_clock_synchronized = false;
+  EXPECT_THAT(execute_text("DELETE FROM t WHERE k = 1"), FailsWith(ErrorCode::kUnavailable));
+  schedule_task(50ms, [this] { is_clock_synchronized = true; });
+  EXPECT_THAT(read_all_rows("SELECT v FROM t WHERE k = 1"), ElementsAre("\"a\""));
+}
+
+TEST_F(QueryEngineTest, ReadsStronglyAboveLocalQuorum) {
+  ASSERT_TRUE(execute_text("SELECT * FROM t WHERE k = 1", {.consistency = Consistency::kLocalQuorum}).ok());
+  EXPECT_EQ(last_read_level, replication::ReadLevel::kLocal);
+  ASSERT_TRUE(execute_text("SELECT * FROM t WHERE k = 1", {.consistency = Consistency::kQuorum}).ok());
+  EXPECT_EQ(last_read_level, replication::ReadLevel::kStrong);
+}
+
+TEST_F(QueryEngineTest, RepeatsFencedWriteInNextGeneration) {
+  const auto insert = prepare_text("INSERT INTO t (k, c, v) VALUES (2, 2, 'b')").value();
+  define_table("t", kColumns, {1000, 2});
+  ASSERT_TRUE(execute_prepared(insert).ok());
+  EXPECT_THAT(read_all_rows("SELECT * FROM t"), ElementsAre("2 2 \"b\""));
+}
+
+TEST_F(QueryEngineTest, RepeatsOnlyFencedPartOfUnloggedBatch) {
+  define_table("lists", {"key k int", "l list<int>"}, {1001, 1});
+  define_table("t", kColumns, {1000, 2});
+  run_write(
+      "BEGIN UNLOGGED BATCH UPDATE lists SET l = l + [7] WHERE k = 1; INSERT INTO t (k, c) VALUES (5, 5) APPLY BATCH");
+  EXPECT_THAT(read_all_rows("SELECT l FROM lists"), ElementsAre("[7]"));
+  EXPECT_THAT(read_all_rows("SELECT k FROM t"), ElementsAre("5"));
+}
+
+TEST_F(QueryEngineTest, NeverWritesValuesThatWereBoundForAnotherType) {
+  const auto insert = prepare_text("INSERT INTO t (k, c) VALUES (1, ?)").value();
+  define_table("t", {"key k int", "asc c float", "v text"}, {1002, 2});
+  const std::string value = encode_number<int32_t>(7);
+  EXPECT_THAT(execute_prepared(insert, {.values = {Value{value}}}), FailsWith(ErrorCode::kUnprepared));
+  EXPECT_THAT(read_all_rows("SELECT * FROM t"), IsEmpty());
+}
+
+TEST_F(QueryEngineTest, DoesNotFollowNameIntoRecreatedKeyspace) {
+  const auto select = prepare_text("SELECT * FROM t").value();
+  keyspace_id = 2;
+  define_table("t", kColumns, {1002, 2});
+  EXPECT_THAT(execute_prepared(select), FailsWith(ErrorCode::kUnprepared));
+}
+
+TEST_F(QueryEngineTest, RefreshesDescriptorBeforeReportingErrors) {
+  define_table("t", {"key k int", "asc c int", "v text", "w int"}, {1000, 1});
+  run_write("UPDATE t SET w = 3 WHERE k = 1 AND c = 1");
+  define_table("t", {"key k text"}, {1002, 2});
+  run_write("INSERT INTO t (k) VALUES ('text')");
+  EXPECT_THAT(read_all_rows("SELECT missing FROM t"), ElementsAre(HasSubstr("Undefined column name missing")));
+}
+
+TEST_F(QueryEngineTest, WildcardLearnsOfColumnsAndFieldsFromStoredRows) {
+  // "writer" is the same store as another node sees it.
+  define_type("point", {"x int"});
+  define_table("reader", {"key k int", "p frozen<point>"}, {1003, 1});
+  const auto select = prepare_text("SELECT * FROM reader").value();
+  define_table("reader", {"key k int", "p frozen<point>", "w int"}, {1003, 1});
+  define_table("writer", {"key k int", "p frozen<point>", "w int"}, {1003, 1});
+  run_write("INSERT INTO writer (k, w) VALUES (1, 2)");
+  EXPECT_THAT(execute_prepared(select)->rows, ElementsAre("1 null 2"));
+  EXPECT_THAT(execute_prepared(select, {.skip_metadata = true}), FailsWith(ErrorCode::kUnprepared));
+
+  define_type("point", {"x int", "y int"});
+  for (const char* name : {"reader", "writer"})
+    define_table(name, {"key k int", "p frozen<point>", "w int"}, {1003, 1});
+  run_write("INSERT INTO writer (k, p) VALUES (1, {x: 3, y: 4})");
+  EXPECT_THAT(execute_prepared(select)->rows, ElementsAre(R"(1 {"x": 3, "y": 4} 2)"));
+}
+
+TEST_F(QueryEngineTest, WritesNothingIfAnyStatementOfBatchIsInvalid) {
+  const size_t count = write_count;
+  EXPECT_THAT(execute_text("BEGIN UNLOGGED BATCH DELETE FROM t WHERE k = 1; DELETE FROM t WHERE k = null APPLY BATCH"),
+              FailsWith(ErrorCode::kInvalid));
+  const std::string value(9 << 20, 'x');
+  EXPECT_THAT(execute_text("UPDATE t SET v = ? WHERE k IN (1, 2) AND c = 1", {.values = {Value{value}}}),
+              FailsWith(ErrorCode::kInvalid));
+  EXPECT_EQ(write_count, count);
+}
+
+TEST_F(QueryEngineTest, ExpiresCellsAtTheirTtl) {
+  run_write("UPDATE t USING TTL 10 SET v = 'b' WHERE k = 1 AND c IN (1, 2)");
+  advance_time(9500ms);
+  EXPECT_THAT(read_all_rows("SELECT c, ttl(v) FROM t"), ElementsAre("1 1", "2 1"));
+  advance_time(500ms);
+  EXPECT_THAT(read_all_rows("SELECT c, v FROM t"), ElementsAre("1 null"));
+}
+
+TEST_F(QueryEngineTest, ScansAllShardsInFewRoundTrips) {
+  read_delay = 60ms;
+  const MonotonicTime start_time = get_time();
+  EXPECT_THAT(read_all_rows("SELECT k FROM t", 5000), ElementsAre("1"));
+  EXPECT_EQ((get_time() - start_time) / read_delay, 5);
+}
+
+TEST_F(QueryEngineTest, EndsPageEarlyInLongRunOfTombstones) {
+  const auto remove = prepare_text("DELETE FROM t WHERE k = 2 AND c = ?").value();
+  for (int32_t clustering = 0; clustering < 45'000; ++clustering) {
+    ASSERT_TRUE(execute_prepared(remove, {.values = {Value{encode_number(clustering)}}}).ok());
+  }
+  run_write("INSERT INTO t (k, c) VALUES (2, 50000)");
+  read_delay = 400ms;
+  const TestPage first_page = execute_text("SELECT c FROM t WHERE k = 2", {.page_size = 10}).value();
+  EXPECT_THAT(first_page.rows, IsEmpty());
+  EXPECT_FALSE(first_page.paging_state.empty());
+  EXPECT_THAT(read_all_rows("SELECT c FROM t WHERE k = 2", 10), ElementsAre("50000"));
+  EXPECT_THAT(execute_text("SELECT count(*) FROM t WHERE k = 2", {.page_size = 10})->rows, ElementsAre("1"));
+}
+
+TEST_F(QueryEngineTest, RefusesPagingStateOfAnotherPartitionOrGeneration) {
+  run_write("UPDATE t SET v = 'b' WHERE k IN (1, 2) AND c IN (2, 3)");
+  const std::string state = execute_text("SELECT * FROM t WHERE k = 1", {.page_size = 1})->paging_state;
+  const QueryOptions options{.page_size = 1, .paging_state = state};
+  EXPECT_THAT(execute_text("SELECT * FROM t WHERE k = 1", options)->rows, ElementsAre("1 2 \"b\""));
+  EXPECT_THAT(execute_text("SELECT * FROM t WHERE k = 2", options), FailsWith(ErrorCode::kProtocolError));
+  define_table("t", kColumns, {1000, 2});
+  EXPECT_THAT(execute_text("SELECT * FROM t WHERE k = 1", options), FailsWith(ErrorCode::kInvalid));
+}
+
+TEST_F(QueryEngineTest, ReturnsSameRowsAtEveryPageSize) {
+  define_table("wide", {"key k int", "asc a int", "desc b int", "static s int", "v int"}, {1004, 1});
+  run_write("UPDATE wide SET s = 1 WHERE k IN (1, 2, 8, 9)");
+  run_write("UPDATE wide SET v = 1 WHERE k IN (1, 3, 4, 5) AND a IN (1, 2, 3) AND b IN (1, 2)");
+  run_write("UPDATE wide SET v = 2 WHERE k IN (1, 4) AND a IN (2, 3) AND b = 1");
+  for (const char* text : {"SELECT * FROM wide", "SELECT * FROM wide LIMIT 11", "SELECT DISTINCT k, s FROM wide",
+                           "SELECT * FROM wide WHERE k IN (1, 2, 3, 8) PER PARTITION LIMIT 4",
+                           "SELECT * FROM wide WHERE v = 1 PER PARTITION LIMIT 3 ALLOW FILTERING",
+                           "SELECT * FROM wide WHERE k = 1 AND (a, b) > (1, 1) ORDER BY a DESC",
+                           "SELECT k, a, sum(v) FROM wide GROUP BY k, a PER PARTITION LIMIT 2 LIMIT 9"}) {
+    const std::vector<std::string> expected = read_all_rows(text);
+    EXPECT_GE(expected.size(), 5) << text;
+    for (const int32_t page_size : {1, 2, 3, 7}) EXPECT_EQ(read_all_rows(text, page_size), expected) << text;
+  }
+}
+
+// Returns one partition per call.
+class LetterProvider final : public VirtualRowProvider {
+  void read_virtual_rows(const VirtualRead& read, Callback<absl::StatusOr<VirtualRows>> on_done) override {
+    const std::string key =
+        read.key_values[0] ? read.key_values[0]->at(0) : std::max<std::string>("a", read.first_partition_key);
+    on_done(VirtualRows{{{key, "y", "2"}, {key, "x"}}, key == "a" ? std::optional<std::string>("b") : std::nullopt});
+  }
+};
+
+TEST_F(QueryEngineTest, FiltersSortsAndPagesVirtualRows) {
+  const TypePtr& text = get_scalar_type(TypeKind::kText);
+  engine.register_virtual_table(TableSchema::create_virtual_schema(
+      "system", "letters",
+      {{"k", text, ColumnKind::kPartitionKey}, {"c", text, ColumnKind::kClustering}, {"v", text}}));
+  QueryOptions options{.page_size = 3, .virtual_rows = std::make_shared<LetterProvider>()};
+  EXPECT_THAT(execute_text("SELECT v FROM system.letters WHERE k = 'b' AND c = 'y'", options)->rows,
+              ElementsAre("\"2\""));
+  const TestPage page = execute_text("SELECT k + c FROM system.letters", options).value();
+  EXPECT_THAT(page.rows, ElementsAre("\"ax\"", "\"ay\"", "\"bx\""));
+  options.paging_state = page.paging_state;
+  EXPECT_THAT(execute_text("SELECT k + c FROM system.letters", options)->rows, ElementsAre("\"by\""));
+}
+
+}  // namespace
+}  // namespace tidemark::cql

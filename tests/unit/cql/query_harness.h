@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/catalog.h"
+#include "cql/query/query_engine.h"
+#include "support/memory_store.h"
+
+namespace tidemark::cql {
+
+struct TestPage {
+  std::vector<std::string> rows;  // Each is the JSON of its values, separated by spaces.
+  std::string paging_state;
+};
+
+// A query engine above one MemoryStore and the keyspace "ks", in virtual time. Its descriptor cache changes only on a
+// strong load, as if every notification were lost.
+class QueryHarness : public Scheduler, public Database, public catalog::TableLookup {
+ public:
+  QueryHarness();
+
+  // Each column is "name type", optionally preceded by "key ", "asc ", "desc " or "static ". With the same `store_name`
+  // and more columns it alters the table. Another `store_name` re-creates or truncates it, and fences the old store.
+  void define_table(const std::string& name, const std::vector<std::string>& columns, const StoreName& store_name);
+  // Each field is "name type". Applies to the tables that are defined afterwards.
+  void define_type(const std::string& name, const std::vector<std::string>& fields);
+
+  absl::StatusOr<std::shared_ptr<Statement>> prepare_text(std::string_view text);
+  absl::StatusOr<TestPage> execute_prepared(const std::shared_ptr<Statement>& statement,
+                                            const QueryOptions& options = {});
+  absl::StatusOr<TestPage> execute_text(std::string_view text, const QueryOptions& options = {});
+  // Returns the rows of all pages, or the error message as the only row.
+  std::vector<std::string> read_all_rows(std::string_view text, int32_t page_size = 0);
+
+  [[nodiscard]] MonotonicTime get_time() const override { return now_; }
+  void schedule_task(Duration delay, Task task) override { tasks_.emplace(now_ + delay, std::move(task)); }
+  void defer_task(Task task) override { schedule_task({}, std::move(task)); }
+  uint64_t generate_random() override { return ++random_count_ * 0x9e3779b97f4a7c15; }
+
+  std::optional<Version> assign_version() override;
+  std::optional<ClockMicros> read_clock() override;
+  void write_mutation(ShardId shard_id, replication::WriteRequest request,
+                      Callback<replication::Outcome> on_done) override;
+  void read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
+                 Callback<replication::ReadResult> on_done) override;
+
+  const catalog::TablePointer* find_table(std::string_view keyspace_name, std::string_view table_name) override;
+  void load_table(std::string_view keyspace_name, std::string_view table_name, catalog::Freshness freshness,
+                  catalog::ResultCallback<catalog::TablePointer> on_done) override;
+
+  // Runs the next task, which must exist.
+  void run_task();
+  void advance_time(Duration duration) { now_ += duration; }
+
+  QueryEngine engine{*this, *this, *this};
+  uint64_t keyspace_id = 1;  // Of the tables that are defined next.
+  bool is_clock_synchronized = true;
+  Duration read_delay{};  // Zero answers inside the call.
+  // The outcomes of the next reads and writes. Any but kSuccess leaves the store unchanged.
+  std::deque<replication::Outcome> forced_outcomes;
+  size_t write_count = 0;
+  replication::ReadLevel last_read_level{};
+
+ private:
+  replication::Outcome take_outcome();
+
+  MonotonicTime now_;
+  std::multimap<MonotonicTime, Task> tasks_;
+  uint64_t random_count_ = 0;
+  uint32_t version_count_ = 0;
+  storage::MemoryStore store_{*this};
+  catalog::KeyspaceDescriptor keyspace_;
+  std::map<std::string, catalog::TablePointer, std::less<>> latest_tables_;
+  std::map<std::string, catalog::TablePointer, std::less<>> cached_tables_;
+};
+
+}  // namespace tidemark::cql
