@@ -6,7 +6,8 @@ PYTEST_WORKERS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := build/venv/bin/python
 
 .NOTPARALLEL:
-.PHONY: build loadgen run packages python-environment test unit-test cluster-test lint test-asan test-tsan clean
+.PHONY: build loadgen run packages python-environment test unit-test cluster-test lint test-asan test-tsan
+.PHONY: release-binary previous-releases package clean
 
 build: packages build/release/build.ninja
 	ninja -C build/release -j $(JOBS) tidemark
@@ -39,7 +40,7 @@ unit-test: packages build/release/build.ninja
 	/usr/bin/python3 tests/simulation/planted_bugs.py build/release
 	cd bench/loadgen && go test ./...
 
-cluster-test: build loadgen python-environment
+cluster-test: build loadgen previous-releases python-environment
 	ninja -C build/release disk_faults
 	$(PYTHON) -m pytest --numprocesses $(PYTEST_WORKERS) --dist loadfile --durations 10 $(PYTEST_ARGUMENTS)
 
@@ -53,6 +54,21 @@ test-asan test-tsan: test-%: packages
 	cmake -G Ninja -B build/$* -DTIDEMARK_SANITIZER=$(SANITIZER)
 	ninja -C build/$* -j $(JOBS)
 	ctest --test-dir build/$* --parallel $(JOBS) --output-on-failure
+
+release-binary: packages
+	/usr/bin/python3 scripts/build_release.py --jobs $(JOBS) --release "$(RELEASE)"
+
+previous-releases: packages
+	/usr/bin/python3 scripts/build_release.py --jobs $(JOBS) --previous
+
+package: build
+	scripts/build_package.sh
+
+# Runs bench/NAME.py. ARGUMENTS=--help lists its options.
+BENCHMARKS := bench-compare bench-latency bench-failure bench-emulator
+.PHONY: $(BENCHMARKS)
+$(BENCHMARKS): bench-%: build loadgen python-environment
+	PYTHONPATH=tests $(PYTHON) -m bench.$* $(ARGUMENTS)
 
 clean:
 	rm -rf build

@@ -1,8 +1,11 @@
+#include <fmt/format.h>
+
 #include <csignal>
 #include <cstdio>
 #include <exception>
 
 #include "cli/command.h"
+#include "format/release.h"
 
 namespace tidemark::cli {
 namespace {
@@ -10,6 +13,8 @@ namespace {
 int run_command_line(int argument_count, char** arguments) {
   CLI::App app("Tidemark: a sharded, multi-writer, three-region database that speaks CQL", "tidemark");
   app.require_subcommand(1);
+  app.set_version_flag("--version", fmt::format("tidemark {} (formats {} to {})", format::kReleaseName,
+                                                format::kOldestFormat, format::kNewestFormat));
   add_serve_command(app);
   add_local_command(app);
   add_status_command(app);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstring>
 #include <utility>
 
 #include "net/socket.h"
@@ -19,6 +20,8 @@ constexpr size_t kMaxInFlightBytes = size_t{32} << 20;
 constexpr size_t kMaxBlockedBytes = size_t{4} << 20;
 // Under a bandwidth cap, a connection queues about this much transmission time, so that it cannot starve the others.
 constexpr Duration kMaxUplinkBacklog = std::chrono::milliseconds(2);
+// Socket timestamps use the wall clock, so this bounds the effect of a step.
+constexpr Duration kMaxTimestampAge = std::chrono::milliseconds(10);
 constexpr size_t kMaxBuffersPerWrite = 64;
 constexpr MonotonicTime kNever = MonotonicTime::max();
 
@@ -32,10 +35,34 @@ MonotonicTime reserve_uplink(UplinkIdleTime& idle_time, MonotonicTime now, size_
   return std::max(start_time, now) + transmission_time;
 }
 
+// Returns the result of recvmsg, and when the last of the bytes reached the socket. Counting the delay from the
+// kernel's timestamp keeps this thread's wake-up latency out of it.
+std::pair<ssize_t, MonotonicTime> receive_bytes(const net::FileDescriptor& socket, std::span<char> buffer) {
+  iovec data{buffer.data(), buffer.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr message{.msg_iov = &data, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  const ssize_t result = ::recvmsg(socket.get_value(), &message, 0);
+  Duration age{};
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message); result > 0 && header != nullptr) {
+    timespec timestamp{};
+    std::memcpy(&timestamp, CMSG_DATA(header), sizeof(timestamp));
+    age = std::chrono::system_clock::now().time_since_epoch() - std::chrono::seconds(timestamp.tv_sec) -
+          Duration(timestamp.tv_nsec);
+  }
+  return {result, std::chrono::steady_clock::now() - std::clamp(age, Duration::zero(), kMaxTimestampAge)};
+}
+
 }  // namespace
 
 ProxyConnection::Side::Side(ProxyConnection& owner, Endpoint endpoint)
     : owner(owner), endpoint(endpoint), queue(owner.loop_.generate_random()) {}
+
+void ProxyConnection::Side::attach_socket(net::FileDescriptor new_socket) {
+  socket = std::move(new_socket);
+  const int is_enabled = 1;
+  ::setsockopt(socket.get_value(), SOL_SOCKET, SO_TIMESTAMPNS, &is_enabled, sizeof(is_enabled));
+  owner.loop_.add_descriptor(socket.get_value(), kWatchedEvents, *this);
+}
 
 void ProxyConnection::Side::handle_events(uint32_t events) {
   has_hung_up |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
@@ -47,8 +74,7 @@ void ProxyConnection::Side::handle_events(uint32_t events) {
 ProxyConnection::ProxyConnection(net::EventLoop& loop, net::FileDescriptor socket, Endpoint source, Endpoint target,
                                  std::function<void(ProxyConnection&)> on_finished)
     : loop_(loop), source_(*this, source), target_(*this, target), on_finished_(std::move(on_finished)) {
-  source_.socket = std::move(socket);
-  loop_.add_descriptor(source_.socket.get_value(), kWatchedEvents, source_);
+  source_.attach_socket(std::move(socket));
 }
 
 ProxyConnection::~ProxyConnection() {
@@ -81,8 +107,7 @@ void ProxyConnection::connect_target(int peer_port) {
   auto socket = net::open_connecting_socket(get_node_address(source_.endpoint.node_index, 0),
                                             get_node_address(target_.endpoint.node_index, peer_port));
   if (socket.ok()) {
-    target_.socket = *std::move(socket);
-    loop_.add_descriptor(target_.socket.get_value(), kWatchedEvents, target_);
+    target_.attach_socket(*std::move(socket));
   } else {
     target_.has_read_end = target_.has_failed = true;
     target_.queue.push_bytes({}, target_.last_send_time, target_.conditions);
@@ -133,7 +158,7 @@ MonotonicTime ProxyConnection::read_bytes(Side& sender, const Side& receiver) {
     buffer = buffer.first(std::clamp(backlog_bytes, DelayQueue::kSegmentBytes, buffer.size()));
   }
 
-  const ssize_t result = ::recv(sender.socket.get_value(), buffer.data(), buffer.size(), 0);
+  const auto [result, arrival_time] = receive_bytes(sender.socket, buffer);
   if (result < 0 && errno == EAGAIN) {
     sender.is_readable = false;
     return kNever;
@@ -145,7 +170,8 @@ MonotonicTime ProxyConnection::read_bytes(Side& sender, const Side& receiver) {
   sender.is_readable = size_bytes == buffer.size() || sender.has_hung_up;
 
   const MonotonicTime send_time =
-      bytes_per_second > 0 ? reserve_uplink(*sender.endpoint.uplink_idle_time, now, size_bytes, bytes_per_second) : now;
+      bytes_per_second > 0 ? reserve_uplink(*sender.endpoint.uplink_idle_time, now, size_bytes, bytes_per_second)
+                           : arrival_time;
   sender.last_send_time = std::max(sender.last_send_time, send_time);
   sender.queue.push_bytes({buffer.data(), size_bytes}, sender.last_send_time, sender.conditions);
   return sender.is_readable ? now : kNever;

@@ -41,6 +41,7 @@ class ProxyConnection : public std::enable_shared_from_this<ProxyConnection> {
   // One node's socket, and the bytes read from it that the other node has not received.
   struct Side final : net::EventHandler {
     Side(ProxyConnection& owner, Endpoint endpoint);
+    void attach_socket(net::FileDescriptor new_socket);
     void handle_events(uint32_t events) override;
 
     ProxyConnection& owner;

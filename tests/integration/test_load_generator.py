@@ -1,0 +1,27 @@
+"""The load generator's checker fails when the data is changed behind its back."""
+
+import pytest
+
+from support.cluster import LocalCluster
+from support.load_generator import start_load
+
+
+@pytest.mark.parametrize(
+    ("workload", "planted_statement", "expected_message"),
+    [
+        ("read", "DELETE FROM {keyspace}.records WHERE id = 7", "key 7: returned"),
+        ("read", "UPDATE {keyspace}.records SET a3 = 'wrong' WHERE id = 7", 'key 7: a3 is "wrong"'),
+        ("append", "DELETE FROM {keyspace}.events WHERE stream = 1 AND sequence = 9", "event 9 is missing"),
+    ],
+)
+def test_lost_or_changed_data_is_reported(
+    shared_cluster: LocalCluster, workload: str, planted_statement: str, expected_message: str
+) -> None:
+    keyspace_prefix = f"planted_{workload}_{len(planted_statement)}"
+    with start_load(shared_cluster, workload=workload, keyspace=keyspace_prefix) as load:
+        shared_cluster.connect_node(0).execute(planted_statement.format(keyspace=f"{keyspace_prefix}_0"))
+        report = load.finish_load(check=False)
+
+    assert load.process.returncode == 1
+    (violation,) = report["verifications"][0]["violations"]
+    assert expected_message in violation
