@@ -39,6 +39,13 @@ absl::StatusOr<KeyspaceDescriptor> resolve_reference(const TableReference& refer
   return make_not_found_error(make_table_key(reference));
 }
 
+// Whether the drop of its keyspace has hidden `table` and has yet to drop it.
+bool is_hidden_table(const TableDescriptor& table, const RegisterRecord& parent) {
+  const KeyspaceDescriptor keyspace = parse_descriptor<KeyspaceDescriptor>(parent).value_or(KeyspaceDescriptor());
+  return is_visible(table) && keyspace.state() == OBJECT_STATE_DROPPING &&
+         keyspace.keyspace_id() == table.keyspace_id();
+}
+
 // Appends those of `attributes` whose names are new, and assigns their ids.
 template <typename Attributes>
 absl::Status append_attributes(TableDescriptor& table, const Attributes& attributes, const KeyspaceDescriptor& keyspace,
@@ -94,7 +101,8 @@ void run_fenced_operation(Context& context, const TableReference& reference, Obj
         const absl::Status status = resolve_reference(reference, table, parent).status();
         *outcome = status.ok();
         if (!status.ok() && (conditional == Conditional::kNo || !absl::IsNotFound(status))) *outcome = status;
-        if (!status.ok() || table.state() == state) return Edit{};
+        const bool is_affected = status.ok() || (state == OBJECT_STATE_DROPPING && is_hidden_table(table, parent));
+        if (!is_affected || table.state() == state) return Edit{};
         table.set_state(state);
         return make_silent_edit();
       },

@@ -96,6 +96,17 @@ TEST_F(KeyspaceTest, ReplicaResumesAnAbandonedDrop) {
   EXPECT_THAT(list_stores(), testing::IsEmpty());
 }
 
+TEST_F(KeyspaceTest, DropOfATableInADroppingKeyspaceFencesIt) {
+  ASSERT_THAT(create_table(3, "t"), Yields(true));
+  const StoreName store = get_store_name(read_table("t").value());
+  start_change(3, &Catalog::drop_keyspace, "shop", 0, Conditional::kNo);
+  get_cluster().run_for(150ms);
+  get_cluster().stop_node(3);
+  get_cluster().run_for(100ms);
+  ASSERT_TRUE(drop_table(4, "t", Conditional::kYes).ok());
+  EXPECT_EQ(get_cluster().count_fenced_shards(store), kShardCount);
+}
+
 TEST_F(KeyspaceTest, ListsMoreThanOnePageOfTablesAndEveryKeyspace) {
   std::vector<std::string> keyspace_names = {"shop"};
   for (int index = 0; index < 1100; ++index) {
