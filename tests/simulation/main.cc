@@ -7,12 +7,14 @@
 #include <mutex>
 #include <thread>
 
+#include "simulation/catalog_workload.h"
 #include "simulation/scenario.h"
 
 namespace tidemark::simulation {
 namespace {
 
-const std::map<std::string, void (*)(Simulator&)> kScenarios{{"replication", run_replication_scenario}};
+const std::map<std::string, void (*)(Simulator&)> kScenarios{{"replication", run_replication_scenario},
+                                                             {"catalog", run_catalog_scenario}};
 
 struct Arguments {
   std::string scenario = "replication";

@@ -1,0 +1,253 @@
+#include "simulation/catalog_workload.h"
+
+#include <algorithm>
+
+#include "catalog/descriptor_listing.h"
+#include "catalog/descriptor_records.h"
+#include "model/mutation.h"
+#include "simulation/fault_injector.h"
+#include "simulation/scenario.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using catalog::Conditional;
+using catalog::Freshness;
+using catalog::TableDescriptor;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr const char* kPermanentKeyspace = "permanent";
+constexpr std::array<const char*, 2> kVolatileKeyspaces = {"first", "second"};
+constexpr size_t kVolatileTableCount = 3;
+
+bool has_attribute(const TableDescriptor& table, const std::string& name) {
+  return std::any_of(table.attributes().begin(), table.attributes().end(),
+                     [&](const catalog::Attribute& attribute) { return attribute.name() == name; });
+}
+
+}  // namespace
+
+CatalogWorkload::CatalogWorkload(Cluster& cluster) : cluster_(cluster), simulator_(cluster.simulator) {
+  const catalog::Options options{.max_cache_bytes = simulator_.draw_chance(0.3) ? size_t{2000} : size_t{1} << 20,
+                                 .revalidation_interval = simulator_.draw_duration(milliseconds(200), seconds(20)),
+                                 .resume_delay = simulator_.draw_duration(milliseconds(100), seconds(3))};
+  for (const auto& node : cluster.nodes) {
+    node->boot_listeners.emplace_back([this, options](Node& booted) {
+      auto catalog_node = std::make_shared<CatalogNode>(cluster_, booted, options);
+      catalog_nodes_[booted.get_id()] = catalog_node;
+      booted.get_boot()->attachments.push_back(std::move(catalog_node));
+    });
+  }
+  start_next_statement();
+}
+
+void CatalogWorkload::run_on_random_node(const std::function<void(CatalogNode&)>& action) {
+  const Node& node = cluster_.draw_node();
+  if (node.is_responsive()) action(*catalog_nodes_.at(node.get_id()).lock());
+}
+
+void CatalogWorkload::load_table(const Reference& reference, Freshness freshness,
+                                 std::function<void(const Table&)> on_loaded) {
+  run_on_random_node([&](CatalogNode& node) {
+    node.get_catalog().load_table(
+        reference.keyspace_name, reference.table_name, freshness,
+        [this, on_loaded = std::move(on_loaded)](const absl::StatusOr<catalog::TablePointer>& cached) {
+          if (absl::IsNotFound(cached.status())) return on_loaded(std::nullopt);
+          if (!cached.ok()) return;
+          const auto& table = *static_cast<const TableDescriptor*>((*cached)->compiled_schema.get());
+          history_.record_table((*cached)->revision, table);
+          on_loaded(table);
+        });
+  });
+}
+
+catalog::ChangeCallback CatalogWorkload::expect_result(const std::string& statement,
+                                                       std::function<void(bool)> on_success) {
+  return [this, statement, on_success = std::move(on_success)](const absl::StatusOr<bool>& result) {
+    const absl::StatusCode code = result.status().code();
+    simulator_.record_event(fmt::format("{}: {}", statement, absl::StatusCodeToString(code)),
+                            result.status().ToString());
+    if (result.ok()) return on_success(*result);
+    // Attribute names are unique, so InvalidArgument would mean that an addition was applied twice.
+    if (code != absl::StatusCode::kNotFound && code != absl::StatusCode::kUnavailable &&
+        code != absl::StatusCode::kDeadlineExceeded) {
+      throw Violation("P3: {} failed with {}", statement, result.status().ToString());
+    }
+  };
+}
+
+void CatalogWorkload::start_next_statement() {
+  simulator_.schedule_event(simulator_.draw_duration({}, milliseconds(120)), [this] { start_next_statement(); });
+  if (!is_running_) return;
+  const bool is_permanent = simulator_.draw_chance(0.5);
+  // A permanent name is in use for about two seconds.
+  const size_t table_index = is_permanent ? simulator_.get_time() / seconds(1) + simulator_.draw_index(2)
+                                          : simulator_.draw_index(kVolatileTableCount);
+  const Reference reference{
+      is_permanent ? kPermanentKeyspace : kVolatileKeyspaces.at(simulator_.draw_index(kVolatileKeyspaces.size())), 0,
+      std::to_string(table_index)};
+  const size_t choice = simulator_.draw_index(10);
+  if (choice < 2) return create_keyspace(reference.keyspace_name);
+  if (choice < 5) return create_table(reference);
+  if (choice < 6) return load_table(reference, Freshness::kCached, [](const Table& /*table*/) {});
+  if (choice < 8 || is_permanent) return add_attribute(reference);
+  retire_store(reference);
+}
+
+void CatalogWorkload::create_keyspace(const std::string& keyspace_name) {
+  catalog::KeyspaceDescriptor keyspace;
+  keyspace.set_name(keyspace_name);
+  run_on_random_node([&](CatalogNode& node) {
+    node.get_catalog().create_keyspace(keyspace, Conditional::kYes, expect_result("create keyspace", [](bool) {}));
+  });
+}
+
+void CatalogWorkload::create_table(const Reference& reference) {
+  const auto check_creation = [this, reference](bool is_created) {
+    const bool is_permanent = reference.keyspace_name == kPermanentKeyspace;
+    if (is_permanent && is_created && !created_permanent_names_.insert(reference.table_name).second) {
+      throw Violation("P3: two CREATEs of {} succeeded", reference.table_name);
+    }
+    if (is_permanent) permanent_attributes_.try_emplace(reference.table_name);
+    load_table(reference, Freshness::kCached, [is_permanent, reference](const Table& table) {
+      if (is_permanent && !table) throw Violation("P3: {} is missing after its CREATE", reference.table_name);
+    });
+  };
+  for (size_t rival_count = 1 + simulator_.draw_index(3); rival_count > 0; --rival_count) {
+    run_on_random_node([&](CatalogNode& node) {
+      node.get_catalog().create_table(
+          history_.propose_table(reference.keyspace_name, reference.table_name, 1 + simulator_.draw_index(5)),
+          Conditional::kYes, expect_result("create table", check_creation));
+    });
+  }
+}
+
+void CatalogWorkload::add_attribute(const Reference& reference) {
+  catalog::Attribute attribute;
+  attribute.set_name(fmt::format("a{}", attribute_count_++));
+  load_table(reference, Freshness::kStrong, [this, reference, attribute](const Table& before) {
+    if (!before) return;
+    const auto check_addition = [this, reference, name = attribute.name(), table_id = before->table_id()](bool) {
+      if (reference.keyspace_name == kPermanentKeyspace) permanent_attributes_[reference.table_name].insert(name);
+      load_table(reference, Freshness::kStrong, [name, table_id](const Table& after) {
+        if (after && after->table_id() == table_id && !has_attribute(*after, name)) {
+          throw Violation("P3: the acknowledged attribute {} is missing", name);
+        }
+      });
+    };
+    run_on_random_node([&](CatalogNode& node) {
+      node.get_catalog().add_attributes(reference, {attribute}, Conditional::kNo,
+                                        expect_result("add attribute", check_addition));
+    });
+  });
+}
+
+void CatalogWorkload::retire_store(const Reference& reference) {
+  load_table(reference, Freshness::kStrong, [this, reference](const Table& before) {
+    if (!before) return;
+    const auto check_fence = [this, store_name = catalog::get_store_name(*before)](bool) {
+      require_fenced(store_name);
+    };
+    run_on_random_node([&](CatalogNode& node) {
+      catalog::Catalog& catalog = node.get_catalog();
+      const size_t choice = simulator_.draw_index(5);
+      if (choice < 2) return catalog.truncate_table(reference, expect_result("truncate", check_fence));
+      if (choice < 4) return catalog.drop_table(reference, Conditional::kYes, expect_result("drop table", check_fence));
+      catalog.drop_keyspace(reference.keyspace_name, 0, Conditional::kYes, expect_result("drop keyspace", check_fence));
+    });
+  });
+}
+
+void CatalogWorkload::require_fenced(const StoreName& store_name) {
+  run_on_random_node([&](CatalogNode& node) {
+    const std::optional<ClockMicros> now_micros = node.get_boot().clock.read_clock();
+    if (!now_micros) return;
+    MutationBuilder builder(store_name, "key");
+    builder.begin_row("");
+    builder.set_row_marker();
+    std::string mutation = builder.finish_mutation();
+    stamp_mutation(mutation, {*now_micros, 0, simulator_.generate_random()});
+    node.write_mutation(
+        cluster_.draw_shard(), {mutation, *now_micros}, [this, store_name](replication::WriteResult result) {
+          if (result.outcome == replication::Outcome::kFenced)
+            simulator_.record_event("write to a dropped store refused");
+          if (result.outcome != replication::Outcome::kSuccess) return;
+          throw Violation("P3: a write to the dropped store {} was acknowledged", format_store_name(store_name));
+        });
+  });
+}
+
+std::set<StoreName> CatalogWorkload::list_described_stores() {
+  const auto store_names = std::make_shared<absl::StatusOr<std::set<StoreName>>>();
+  run_on_random_node([&](CatalogNode& node) {
+    catalog::list_described_stores({node.get_boot().process, node},
+                                   [store_names](auto result) { *store_names = std::move(result); });
+  });
+  if (!simulator_.run_until([&] { return store_names->ok(); }, seconds(30))) {
+    throw Violation("the healed cluster cannot list its tables: {}", store_names->status().ToString());
+  }
+  return **store_names;
+}
+
+void CatalogWorkload::check_fences(const StoreName& store_name, bool is_live) {
+  for (const auto& [shard_id, assignment] : cluster_.assignments) {
+    for (const NodeId node_id : assignment.placement) {
+      if (cluster_.get_node(node_id).get_boot()->store->is_store_fenced(shard_id, store_name) != is_live) continue;
+      throw Violation("P3: the {} store {} is {} on node {}", is_live ? "live" : "dropped",
+                      format_store_name(store_name), is_live ? "fenced" : "not fenced", to_underlying(node_id));
+    }
+  }
+}
+
+void CatalogWorkload::check_final_state() {
+  // Taken first, since a strong load finishes a truncation that the replicas should have finished by themselves.
+  const std::set<StoreName> described_stores = list_described_stores();
+  std::vector<Reference> references;
+  for (int64_t index = 0; index <= simulator_.get_time() / seconds(1); ++index) {
+    references.push_back({kPermanentKeyspace, 0, std::to_string(index)});
+  }
+  for (const char* keyspace_name : kVolatileKeyspaces) {
+    for (size_t index = 0; index < kVolatileTableCount; ++index) {
+      references.push_back({keyspace_name, 0, std::to_string(index)});
+    }
+  }
+  std::set<StoreName> live_stores;
+  size_t loaded_count = 0;
+  for (const Reference& reference : references) {
+    load_table(reference, Freshness::kStrong, [&, reference](const Table& table) {
+      ++loaded_count;
+      if (table) live_stores.insert(catalog::get_store_name(*table));
+      const auto expected = permanent_attributes_.find(reference.table_name);
+      if (reference.keyspace_name != kPermanentKeyspace || expected == permanent_attributes_.end()) return;
+      if (!table || !std::all_of(expected->second.begin(), expected->second.end(),
+                                 [&](const std::string& name) { return has_attribute(*table, name); })) {
+        throw Violation("P3: table {} or one of its acknowledged attributes is lost", reference.table_name);
+      }
+    });
+  }
+  if (!simulator_.run_until([&] { return loaded_count == references.size(); }, seconds(30))) {
+    throw Violation("the healed cluster cannot load its tables");
+  }
+  if (described_stores != live_stores) throw Violation("P3: a table is unfinished, or outlived its keyspace");
+  for (const StoreName& store_name : history_.get_store_names())
+    check_fences(store_name, live_stores.contains(store_name));
+}
+
+void run_catalog_scenario(Simulator& simulator) {
+  Cluster cluster(simulator, draw_cluster_options(simulator));
+  CatalogWorkload workload(cluster);
+  FaultInjector fault_injector(cluster, /*allows_unwitnessed_restore=*/false);
+  cluster.start_nodes();
+  check_convergence(cluster);
+  workload.set_running(true);
+  fault_injector.inject_faults(simulator.draw_duration(seconds(5), seconds(40)));
+  fault_injector.heal_cluster();
+  workload.set_running(false);
+  check_convergence(cluster);
+  simulator.run_for(seconds(30));
+  check_convergence(cluster);
+  workload.check_final_state();
+}
+
+}  // namespace tidemark::simulation

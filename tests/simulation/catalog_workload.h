@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "simulation/catalog_history.h"
+#include "simulation/catalog_node.h"
+
+namespace tidemark::simulation {
+
+// Races schema statements on a few names through random nodes, and checks each acknowledged one through another node.
+// Tables in the keyspace "permanent" are never dropped, so all of their creations and additions must stay visible.
+class CatalogWorkload {
+ public:
+  // Must be created before the nodes start.
+  explicit CatalogWorkload(Cluster& cluster);
+
+  void set_running(bool is_running) { is_running_ = is_running; }
+
+  // On a healed, idle cluster: every operation is finished, acknowledged changes are visible, and each store that was
+  // ever seen either belongs to a live table or is fenced on every replica.
+  void check_final_state();
+
+ private:
+  using Reference = catalog::Catalog::TableReference;
+  using Table = std::optional<catalog::TableDescriptor>;
+
+  // Runs `action` on a random node, unless that is stopped or paused.
+  void run_on_random_node(const std::function<void(CatalogNode&)>& action);
+  // Calls `on_loaded` unless the load fails; NotFound yields nullopt.
+  void load_table(const Reference& reference, catalog::Freshness freshness,
+                  std::function<void(const Table&)> on_loaded);
+  // Returns the callback that counts the result of a statement and passes on that of a successful one.
+  catalog::ChangeCallback expect_result(const std::string& statement, std::function<void(bool)> on_success);
+
+  void start_next_statement();
+  void create_keyspace(const std::string& keyspace_name);
+  void create_table(const Reference& reference);
+  void add_attribute(const Reference& reference);
+  // Runs a DROP TABLE, TRUNCATE or DROP KEYSPACE, then requires that the table's former store refuses writes.
+  void retire_store(const Reference& reference);
+  void require_fenced(const StoreName& store_name);
+
+  [[nodiscard]] std::set<StoreName> list_described_stores();
+  void check_fences(const StoreName& store_name, bool is_live);
+
+  Cluster& cluster_;
+  Simulator& simulator_;
+  CatalogHistory history_;
+  std::map<NodeId, std::weak_ptr<CatalogNode>> catalog_nodes_;
+  bool is_running_ = false;
+  size_t attribute_count_ = 0;
+  std::set<std::string> created_permanent_names_;                      // Those whose CREATE reported a change.
+  std::map<std::string, std::set<std::string>> permanent_attributes_;  // By the name of each table known to exist.
+};
+
+// One seed's run of the catalog workload under random faults. Throws Violation.
+void run_catalog_scenario(Simulator& simulator);
+
+}  // namespace tidemark::simulation
