@@ -96,6 +96,48 @@ PLANTED_BUGS = [
         "state_.apply_entry(entry) == ApplyResult::kFenced",
         "(state_.apply_entry(entry), false)",
     ),
+    PlantedBug(
+        "a proposer that ignores accepted values",
+        "src/catalog/paxos/proposer.cc",
+        "highest.accepted_ballot().revision() == ballot_.revision()",
+        "false",
+        "catalog",
+    ),
+    PlantedBug(
+        "a proposer that ignores its keyspace's drop",
+        "src/catalog/paxos/proposer.cc",
+        "reply.parent_revision() <= request_.parent_revision()",
+        "true",
+        "catalog",
+    ),
+    PlantedBug(
+        "not recognizing an own proposal",
+        "src/catalog/paxos/register_update.cc",
+        "static_cast<int>(age)) == update_id_",
+        "static_cast<int>(age)) == 2",
+        "catalog",
+    ),
+    PlantedBug(
+        "skipping one shard's drop fence",
+        "src/catalog/store_fence.cc",
+        "static_cast<ShardId>(index)",
+        "static_cast<ShardId>(index | 1)",
+        "catalog",
+    ),
+    PlantedBug(
+        "reporting a missing table after a local read",
+        "src/catalog/descriptor_loader.cc",
+        "if (!is_strong) return read_again();",
+        "",
+        "catalog",
+    ),
+    PlantedBug(
+        "not resuming an abandoned drop",
+        "src/catalog/paxos/update_resumer.cc",
+        "is_published && !operations_.is_unfinished(key, record)",
+        "is_published",
+        "catalog",
+    ),
 ]
 
 
