@@ -79,6 +79,7 @@ void EventLoop::run_task_and_wait(Task task) {
 void EventLoop::post_tasks(std::span<Task> tasks) {
   {
     const std::lock_guard lock(posted_mutex_);
+    if (posted_tasks_.empty()) first_post_time_.store(get_time(), std::memory_order_relaxed);
     std::move(tasks.begin(), tasks.end(), std::back_inserter(posted_tasks_));
     has_posted_tasks_.store(true);
   }
@@ -170,6 +171,7 @@ void EventLoop::run_posted_tasks() {
   {
     const std::lock_guard lock(posted_mutex_);
     running_tasks_.swap(posted_tasks_);
+    first_post_time_.store(MonotonicTime::max(), std::memory_order_relaxed);
     has_posted_tasks_.store(false, std::memory_order_relaxed);
   }
   for (Task& task : running_tasks_) task();

@@ -87,6 +87,9 @@ class EventLoop final : public Scheduler {
     return stalled_poll_count_ > 0 || get_time() - iteration_time_ > kStallThreshold;
   }
 
+  // Thread-safe. When the oldest task that the loop has not yet taken was posted; MonotonicTime::max() without one.
+  [[nodiscard]] MonotonicTime get_first_post_time() const { return first_post_time_.load(std::memory_order_relaxed); }
+
   // Scratch space for reads, shared by all handlers of this loop.
   [[nodiscard]] std::span<char> get_read_buffer() const { return {read_buffer_.get(), kReadBufferBytes}; }
 
@@ -136,6 +139,7 @@ class EventLoop final : public Scheduler {
   alignas(64) std::mutex posted_mutex_;
   std::vector<Task> posted_tasks_;  // Guarded by posted_mutex_.
   std::atomic<bool> has_posted_tasks_ = false;
+  std::atomic<MonotonicTime> first_post_time_ = MonotonicTime::max();
   std::atomic<bool> is_sleeping_ = false;
 };
 

@@ -30,15 +30,24 @@ std::unique_ptr<replication::ShardHost> create_shard_host(const SharedServices& 
 std::unique_ptr<catalog::CatalogHost> create_catalog_host(const SharedServices& shared, net::EventLoop& loop,
                                                           size_t loop_index, const cluster::ClusterRecord& record,
                                                           ShardRouter& router) {
-  return catalog::CatalogHost::create_host({.node_id = shared.config.node_id,
-                                            .region = get_local_region(shared, record),
-                                            .loop_shard_id = static_cast<ShardId>(loop_index),
-                                            .scheduler = loop,
-                                            .transport = shared.network.get_transport(loop_index),
-                                            .shard_client = router,
-                                            .get_store_format = [] { return kPlainStoreFormat; },
-                                            .compile_table = cql::compile_table},
-                                           shared.catalog_cache);
+  return catalog::CatalogHost::create_host(
+      {.node_id = shared.config.node_id,
+       .region = get_local_region(shared, record),
+       .loop_shard_id = static_cast<ShardId>(loop_index),
+       .scheduler = loop,
+       .transport = shared.network.get_transport(loop_index),
+       .shard_client = router,
+       .get_store_format = [] { return kPlainStoreFormat; },
+       .compile_table = cql::compile_table,
+       .options = {.default_max_table_count = shared.config.session.tenant_quotas.max_tables_per_keyspace}},
+      shared.catalog_cache);
+}
+
+Duration get_node_lag(const std::vector<ShardOwner>& owners) {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  MonotonicTime oldest_time = now;
+  for (const ShardOwner& owner : owners) oldest_time = std::min(oldest_time, owner.loop->get_first_post_time());
+  return now - oldest_time;
 }
 
 }  // namespace
@@ -69,7 +78,8 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
                    {.scheduler = loop,
                     .database = database,
                     .catalog = catalog_host->get_catalog(),
-                    .post_task = [this](Task task) { loop.post_task(std::move(task)); }},
+                    .post_task = [this](Task task) { loop.post_task(std::move(task)); },
+                    .get_node_lag = [&owners = shared.shard_owners] { return get_node_lag(owners); }},
                    make_topology(record, shared.config.node_id, [](NodeId) { return true; })),
       clients(loop, session_host, shared.client_tls_context, shared.max_client_count) {
   shard_host->register_service(replication::ServiceId::kPaxos, catalog_host->get_paxos_service());

@@ -3,6 +3,7 @@
 #include "cql/error.h"
 #include "cql/protocol/response.h"
 #include "cql/session/client_state.h"
+#include "cql/session/request_recorder.h"
 
 namespace tidemark::cql {
 
@@ -22,14 +23,24 @@ void ClientRequest::retain_body() {
   body_ = retained_body_;
 }
 
-void ClientRequest::send_response(Opcode response_opcode, std::string_view body,
-                                  absl::Span<const std::string> warnings) {
-  if (is_started) client->loop.tenant_scheduler.finish_request(*this);
+void ClientRequest::finish_request(const absl::Status& status, size_t response_bytes) {
+  LoopState& loop = client->loop;
+  if (is_started) TenantScheduler::finish_request(*tenant, response_bytes);
+  if (tenant != nullptr) record_request(*this, status, loop.scheduler.get_time() - arrival_time, loop.statistics);
   client->pending_bytes -= get_size_bytes();
+}
+
+void ClientRequest::send_response(Opcode response_opcode, std::string_view body, absl::Span<const std::string> warnings) {
+  finish_request(absl::OkStatus(), body.size());
   client->send_frame(stream_id, response_opcode, body, warnings);
 }
 
-void ClientRequest::send_error(const absl::Status& error) { send_response(Opcode::kError, encode_error(error)); }
+void ClientRequest::send_error(const absl::Status& error) { send_encoded_error(error, encode_error(error)); }
+
+void ClientRequest::send_encoded_error(const absl::Status& error, std::string_view body) {
+  finish_request(error, 0);
+  client->send_frame(stream_id, Opcode::kError, body);
+}
 
 void ClientRequest::send_result(const absl::StatusOr<QueryResult>& result) {
   if (!result.ok()) return send_error(result.status());

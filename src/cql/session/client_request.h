@@ -35,6 +35,7 @@ class ClientRequest {
 
   void send_response(Opcode response_opcode, std::string_view body, absl::Span<const std::string> warnings = {});
   void send_error(const absl::Status& error);
+  void send_encoded_error(const absl::Status& error, std::string_view body);
   void send_result(const absl::StatusOr<QueryResult>& result);
 
   const std::shared_ptr<ClientState> client;
@@ -48,6 +49,8 @@ class ClientRequest {
 
  private:
   static constexpr int kMaxRetryCount = 3;
+
+  void finish_request(const absl::Status& status, size_t response_bytes);
 
   int retry_count_ = 0;
   std::string_view body_;

@@ -8,6 +8,7 @@
 #include "cql/query/query_engine.h"
 #include "cql/session/compiled_statement.h"
 #include "cql/session/event_publisher.h"
+#include "cql/session/hot_key_sampler.h"
 #include "cql/session/password_service.h"
 #include "cql/session/session.h"
 #include "cql/session/tenant_scheduler.h"
@@ -67,10 +68,12 @@ struct LoopState {
   catalog::Catalog& catalog;
   std::shared_ptr<Mailbox> mailbox;
   std::shared_ptr<const Topology> topology;
+  HotKeySampler hot_key_sampler;
   QueryEngine engine;
   PreparedCache<CompiledPointer> prepared_statements;
   TenantScheduler tenant_scheduler;
   EventPublisher event_publisher;
+  SessionStatistics statistics;  // Without the parts that the members above keep.
   size_t output_bytes = 0;  // Of all sessions together.
 };
 

@@ -29,8 +29,9 @@ LoopState::LoopState(NodeState& node_state, SessionEnvironment environment,
       catalog(environment.catalog),
       mailbox(std::make_shared<Mailbox>(std::move(environment.post_task))),
       topology(std::move(initial_topology)),
-      engine(scheduler, environment.database, catalog),
-      tenant_scheduler(scheduler, node.tenant_accounts, node.options.tenant_quotas, run_statement_request) {
+      hot_key_sampler(scheduler, environment.database),
+ engine(scheduler, hot_key_sampler, catalog),
+      tenant_scheduler(scheduler, node.tenant_accounts, node.options.tenant_quotas, std::move(environment.get_node_lag), run_statement_request) {
   ++node.loop_count;
   for (const std::shared_ptr<const TableSchema>& table : get_system_table_schemas())
     engine.register_virtual_table(table);
@@ -62,10 +63,23 @@ void SessionHost::publish_node_start(NodeId node_id) {
   }
 }
 
-Session::Session(SessionHost& host, Task on_change)
-    : client_(std::make_shared<ClientState>(*host.state_, std::move(on_change))) {}
+SessionStatistics SessionHost::get_statistics() const {
+  SessionStatistics statistics = state_->statistics;
+  statistics.prepared_bytes = state_->prepared_statements.get_size_bytes();
+  statistics.tenants = state_->tenant_scheduler.get_tenant_counters();
+  statistics.hot_keys = state_->hot_key_sampler.get_hot_keys();
+  return statistics;
+}
 
-Session::~Session() { client_->close_connection(); }
+Session::Session(SessionHost& host, Task on_change)
+    : client_(std::make_shared<ClientState>(*host.state_, std::move(on_change))) {
+ ++client_->loop.statistics.connection_count;
+}
+
+Session::~Session() {
+ --client_->loop.statistics.connection_count;
+ client_->close_connection();
+}
 
 void Session::receive_bytes(std::string_view bytes, Admission admission) { dispatch_bytes(client_, bytes, admission); }
 

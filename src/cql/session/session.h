@@ -7,6 +7,7 @@
 
 #include "base/scheduler.h"
 #include "cql/session/session_options.h"
+#include "cql/session/statistics.h"
 #include "cql/session/topology.h"
 
 namespace tidemark::catalog {
@@ -39,6 +40,8 @@ struct SessionEnvironment {
   catalog::Catalog& catalog;
   // Runs a task on the event loop. Called from other threads, never after the SessionHost's destructor has returned.
   std::function<void(Task)> post_task;
+  // Returns for how long the most delayed loop of the node has left work from other loops waiting.
+  std::function<Duration()> get_node_lag;
 };
 
 // What the sessions of one event loop share: compiled statements, tenant queues and event subscriptions. Used on that
@@ -53,6 +56,8 @@ class SessionHost {
 
   // Sends an UP event for a node that has begun to accept clients, so that drivers reconnect at once.
   void publish_node_start(NodeId node_id);
+
+  [[nodiscard]] SessionStatistics get_statistics() const;
 
  private:
   friend class Session;

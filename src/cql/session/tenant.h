@@ -12,6 +12,7 @@
 #include "base/scheduler.h"
 #include "catalog/descriptors.pb.h"
 #include "cql/session/session_options.h"
+#include "cql/session/statistics.h"
 
 namespace tidemark::cql {
 
@@ -49,6 +50,9 @@ struct Tenant {
   std::list<std::shared_ptr<ClientRequest>> queue;  // Requests that wait for their start, oldest first.
   size_t queued_bytes = 0;
   size_t running_count = 0;
+  int64_t credit = 0;  // In units of request cost. Requests start while it is positive.
+  MonotonicTime refill_time;
+  TenantCounters counters;
 };
 
 // Returns `defaults`, overridden by the quotas that `role` sets.

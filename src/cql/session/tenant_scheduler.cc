@@ -1,6 +1,9 @@
 #include "cql/session/tenant_scheduler.h"
 
+#include <algorithm>
+
 #include "cql/error.h"
+#include "cql/protocol/response.h"
 
 namespace tidemark::cql {
 namespace {
@@ -11,21 +14,41 @@ using namespace std::chrono_literals;
 constexpr Duration kMaxQueueDelay = 500ms;
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
 constexpr size_t kMaxRunningCount = 16384;
-constexpr Duration kQueuePollInterval = 500us;
 constexpr Duration kCleanupInterval = 10min;
 
-const absl::Status& get_overloaded_error() {
-  static const absl::Status kError =
-      make_error(ErrorCode::kOverloaded,
-                 "The tenant exceeds its request rate quota or its share of the node; the request was not executed");
-  return kError;
+// A request costs one unit, plus one for each kBytesPerCostUnit of its body and of its response.
+constexpr size_t kBytesPerCostUnit = 1024;
+// journal/fair-scheduling.md has the measurements behind these values.
+constexpr int64_t kQuantum = 64;
+constexpr Duration kMaxNodeLag = 200us;
+// A tenant without a queue regains its quantum after this interval, without waiting for a round.
+constexpr Duration kRefillInterval = 1ms;
+// The delay of the next round if the node lags or no queue waits for credit.
+constexpr Duration kRoundRetryDelay = 200us;
+
+void refuse_request(ClientRequest& request) {
+  static const absl::Status kError = make_error(ErrorCode::kOverloaded,
+      "The tenant exceeds its request rate quota or its share of the node; the request was not executed");
+  static const std::string kBody = encode_error(kError);
+  request.send_encoded_error(kError, kBody);
+}
+
+void add_quantum(Tenant& tenant, MonotonicTime now) {
+  tenant.credit = std::min(tenant.credit + kQuantum, kQuantum);
+  tenant.refill_time = now;
+}
+
+bool admit_request(Tenant& tenant, MonotonicTime now) {
+  const uint32_t max_rate = tenant.quotas.max_requests_per_second;
+  return tenant.credit > 0 && tenant.running_count < kMaxRunningCount &&
+         (max_rate == 0 || tenant.account->take_request_token(now, max_rate));
 }
 
 }  // namespace
 
 TenantScheduler::TenantScheduler(Scheduler& scheduler, TenantAccounts& accounts, const TenantQuotas& default_quotas,
-                                 RequestRunner run_request)
-    : scheduler_(scheduler), accounts_(accounts), default_quotas_(default_quotas), run_request_(run_request) {
+                                 std::function<Duration()> get_node_lag, RequestRunner run_request)
+    : scheduler_(scheduler), accounts_(accounts), default_quotas_(default_quotas), get_node_lag_(std::move(get_node_lag)), run_request_(run_request) {
   scheduler_.schedule_task(kCleanupInterval, [this] { remove_idle_tenants(); });
 }
 
@@ -42,51 +65,65 @@ const std::shared_ptr<Tenant>& TenantScheduler::get_tenant(const std::string& na
 
 void TenantScheduler::submit_request(const RequestPointer& request) {
   Tenant& tenant = *request->tenant;
-  if (tenant.queue.empty() && admit_request(tenant, request->arrival_time)) [[likely]] {
-    return start_request(request);
+  const MonotonicTime now = request->arrival_time;
+  if (tenant.queue.empty()) [[likely]] {
+    if (now - tenant.refill_time >= kRefillInterval) add_quantum(tenant, now);
+    if (admit_request(tenant, now)) return start_request(request);
+    if (waiting_tenants_.empty()) scheduler_.schedule_task(0ns, [this] { run_round(); });
+    waiting_tenants_.push_back(request->tenant);
   }
-  if (tenant.queued_bytes > kMaxQueuedBytes) return request->send_error(get_overloaded_error());
-  if (waiting_tenants_.empty()) scheduler_.schedule_task(kQueuePollInterval, [this] { serve_queues(); });
-  if (tenant.queue.empty()) waiting_tenants_.push_back(request->tenant);
+  if (tenant.queued_bytes > kMaxQueuedBytes) return refuse_request(*request);
   request->retain_body();
   tenant.queued_bytes += request->get_size_bytes();
   tenant.queue.push_back(request);
 }
 
-void TenantScheduler::finish_request(const ClientRequest& request) { --request.tenant->running_count; }
+void TenantScheduler::finish_request(Tenant& tenant, size_t response_bytes) {
+  --tenant.running_count;
+  tenant.credit -= static_cast<int64_t>(response_bytes / kBytesPerCostUnit);
+}
 
-bool TenantScheduler::admit_request(Tenant& tenant, MonotonicTime now) {
-  const uint32_t max_rate = tenant.quotas.max_requests_per_second;
-  return tenant.running_count < kMaxRunningCount &&
-         (max_rate == 0 || tenant.account->take_request_token(now, max_rate));
+std::map<std::string, TenantCounters> TenantScheduler::get_tenant_counters() const {
+  std::map<std::string, TenantCounters> counters;
+  for (const auto& [name, tenant] : tenants_) counters[name] = tenant->counters;
+  return counters;
 }
 
 void TenantScheduler::start_request(const RequestPointer& request) {
   ++request->tenant->running_count;
+  request->tenant->credit -= static_cast<int64_t>(1 + request->get_body().size() / kBytesPerCostUnit);
   request->is_started = true;
   run_request_(request);
 }
 
-void TenantScheduler::serve_queue(Tenant& tenant) {
-  const MonotonicTime now = scheduler_.get_time();
+void TenantScheduler::serve_queue(Tenant& tenant, MonotonicTime now) {
   while (!tenant.queue.empty()) {
-    const bool is_expired = now - tenant.queue.front()->arrival_time > kMaxQueueDelay;
+    const ClientRequest& oldest = *tenant.queue.front();
+    const bool is_expired = now - oldest.arrival_time > kMaxQueueDelay;
     if (!is_expired && !admit_request(tenant, now)) return;
+    tenant.queued_bytes -= oldest.get_size_bytes();
     const RequestPointer request = std::move(tenant.queue.front());
     tenant.queue.pop_front();
-    tenant.queued_bytes -= request->get_size_bytes();
     if (is_expired) {
-      request->send_error(get_overloaded_error());
+      refuse_request(*request);
     } else {
       start_request(request);
     }
   }
 }
 
-void TenantScheduler::serve_queues() {
-  for (const std::shared_ptr<Tenant>& tenant : waiting_tenants_) serve_queue(*tenant);
+void TenantScheduler::run_round() {
+  const MonotonicTime now = scheduler_.get_time();
+  const bool is_lagging = get_node_lag_() > kMaxNodeLag;
+  bool needs_credit = false;
+  for (const std::shared_ptr<Tenant>& tenant : waiting_tenants_) {
+    if (!is_lagging) add_quantum(*tenant, now);
+    serve_queue(*tenant, now);
+    needs_credit |= !tenant->queue.empty() && tenant->credit <= 0;
+  }
   std::erase_if(waiting_tenants_, [](const std::shared_ptr<Tenant>& tenant) { return tenant->queue.empty(); });
-  if (!waiting_tenants_.empty()) scheduler_.schedule_task(kQueuePollInterval, [this] { serve_queues(); });
+  if (waiting_tenants_.empty()) return;
+  scheduler_.schedule_task(needs_credit && !is_lagging ? 0ns : kRoundRetryDelay, [this] { run_round(); });
 }
 
 void TenantScheduler::remove_idle_tenants() {

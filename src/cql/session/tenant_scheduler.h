@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -11,14 +13,18 @@
 
 namespace tidemark::cql {
 
-// Decides when the requests of one event loop start. A request waits in its tenant's queue while the tenant is at its
-// rate or concurrency limit, and is refused with kOverloaded if it waits too long.
+// Decides when the requests of one event loop start, by deficit round robin between tenants.
+//
+// A tenant starts requests at once while it has credit. The rest wait in its queue, and get one quantum of credit per
+// round. A round begins only when every loop of the node has caught up with the work of the previous ones, so the
+// backlog of a tenant that exceeds the node's capacity stays in its own queue, not in queues that it shares with others.
+// A request that waits too long, for credit or for the tenant's rate quota, is refused with kOverloaded.
 class TenantScheduler {
  public:
   using RequestRunner = void (*)(const RequestPointer&);
 
   TenantScheduler(Scheduler& scheduler, TenantAccounts& accounts, const TenantQuotas& default_quotas,
-                  RequestRunner run_request);
+                  std::function<Duration()> get_node_lag, RequestRunner run_request);
   ~TenantScheduler();
 
   // Creates the tenant on first use.
@@ -28,18 +34,20 @@ class TenantScheduler {
   void submit_request(const RequestPointer& request);
 
   // Called once for each request that was started.
-  void finish_request(const ClientRequest& request);
+  static void finish_request(Tenant& tenant, size_t response_bytes);
+
+  [[nodiscard]] std::map<std::string, TenantCounters> get_tenant_counters() const;
 
  private:
-  bool admit_request(Tenant& tenant, MonotonicTime now);
   void start_request(const RequestPointer& request);
-  void serve_queue(Tenant& tenant);
-  void serve_queues();
+  void serve_queue(Tenant& tenant, MonotonicTime now);
+  void run_round();
   void remove_idle_tenants();
 
   Scheduler& scheduler_;
   TenantAccounts& accounts_;
   const TenantQuotas& default_quotas_;
+  std::function<Duration()> get_node_lag_;
   RequestRunner run_request_;
   absl::flat_hash_map<std::string, std::shared_ptr<Tenant>> tenants_;
   std::vector<std::shared_ptr<Tenant>> waiting_tenants_;  // Those with a queue. A timer is pending unless it is empty.

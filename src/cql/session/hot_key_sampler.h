@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cql/query/database.h"
+#include "cql/session/statistics.h"
+#include "cql/syntax/token_cursor.h"
+
+namespace tidemark::cql {
+
+// Forwards to a Database, and counts the partitions of a random sample of requests in bounded memory (Misra-Gries).
+class HotKeySampler final : public Database {
+ public:
+  HotKeySampler(Scheduler& scheduler, Database& database) : scheduler_(scheduler), database_(database) {}
+
+  // The first read or write between these two calls belongs to a statement on `table`, which outlives them.
+  void begin_statement(const QualifiedName& table) {
+    if (--skip_count_ == 0) start_sample(table);
+  }
+  void end_statement() { sampled_table_ = nullptr; }
+
+  std::vector<HotKey> get_hot_keys();
+
+  std::optional<Version> assign_version() override { return database_.assign_version(); }
+  std::optional<ClockMicros> read_clock() override { return database_.read_clock(); }
+  void write_mutation(ShardId shard_id, replication::WriteRequest request,
+                      Callback<replication::Outcome> on_done) override;
+  void read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
+                 Callback<replication::ReadResult> on_done) override;
+
+ private:
+  using Counts = std::map<std::pair<int64_t, std::string>, uint64_t>;  // By token and table name.
+
+  void start_sample(const QualifiedName& table);
+  void count_partition(std::string_view partition_key);
+  void advance_window();
+
+  Scheduler& scheduler_;
+  Database& database_;
+  uint64_t skip_count_ = 1;
+  const QualifiedName* sampled_table_ = nullptr;
+  int64_t window_index_ = 0;
+  Counts current_counts_;
+  Counts previous_counts_;
+};
+
+}  // namespace tidemark::cql

@@ -1,0 +1,57 @@
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
+import com.datastax.oss.driver.api.core.cql.BatchStatement;
+import com.datastax.oss.driver.api.core.cql.BatchType;
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Row;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Uses Tidemark as one tenant through the Java driver at its default settings.
+ *
+ * <p>Arguments: HOST PORT ROLE PASSWORD KEYSPACE
+ */
+public final class Client {
+  private static final int ROW_COUNT = 120;
+
+  public static void main(String[] arguments) {
+    try (CqlSession session =
+        CqlSession.builder()
+            .addContactPoint(new InetSocketAddress(arguments[0], Integer.parseInt(arguments[1])))
+            .withLocalDatacenter("east")
+            .withAuthCredentials(arguments[2], arguments[3])
+            .withKeyspace(arguments[4])
+            .build()) {
+      runWorkload(session);
+    }
+  }
+
+  private static void runWorkload(CqlSession session) {
+    session.execute(
+        "CREATE TABLE events (id text, sequence int, note text, tags set<text>, PRIMARY KEY (id, sequence))");
+    PreparedStatement insert = session.prepare("INSERT INTO events (id, sequence, note, tags) VALUES (?, ?, ?, ?)");
+    PreparedStatement select = session.prepare("SELECT * FROM events WHERE id = ?");
+    BatchStatement batch = BatchStatement.newInstance(BatchType.LOGGED);
+    for (int sequence = 1; sequence < ROW_COUNT; sequence++) {
+      batch = batch.add(insert.bind("parcel", sequence, "note " + sequence, Set.of("java")));
+    }
+    session.execute(batch);
+    session.execute("ALTER TABLE events ADD weight double");
+    session.execute(insert.bind("parcel", 0, "note 0", Set.of("java")));
+    session.execute("UPDATE events SET weight = ? WHERE id = ? AND sequence = ?", 2.5, "parcel", 0);
+
+    BoundStatement query = select.bind("parcel").setPageSize(50).setConsistencyLevel(DefaultConsistencyLevel.QUORUM);
+    List<Row> rows = session.execute(query).all();
+    for (Row row : rows) {
+      String tag = row.getSet("tags", String.class).iterator().next();
+      System.out.println(row.getInt("sequence") + " " + row.getString("note") + " " + tag);
+    }
+    System.out.println("weight " + rows.get(0).getDouble("weight"));
+
+    var keyspace = session.getMetadata().getKeyspace(session.getKeyspace().orElseThrow()).orElseThrow();
+    System.out.println("columns " + keyspace.getTable("events").orElseThrow().getColumns().size());
+  }
+}
