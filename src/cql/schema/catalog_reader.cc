@@ -114,18 +114,21 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
 
   void read_keyspace(Candidate& candidate, catalog::Freshness freshness) {
     ++pending_count_;
-    catalog_.load_keyspace(
-        std::string(candidate.contents.keyspace.name()), freshness, [this, self = shared_from_this(), &candidate, freshness](const absl::StatusOr<catalog::KeyspacePointer>& keyspace) {
-          if (keyspace.ok() && is_visible((*keyspace)->descriptor.keyspace_id())) {
-            candidate.contents.keyspace = (*keyspace)->descriptor;
-            candidate.has_keyspace = true;
-          }
-          const bool is_unreachable = absl::IsUnavailable(keyspace.status()) || absl::IsDeadlineExceeded(keyspace.status());
- if (!is_unreachable || freshness == catalog::Freshness::kCached) return finish_read(keyspace.status());
- // Like the catalog's listings: drivers must be able to connect to a node that is cut off.
- read_keyspace(candidate, catalog::Freshness::kCached);
- finish_read(absl::OkStatus());
-        });
+    catalog_.load_keyspace(std::string(candidate.contents.keyspace.name()), freshness,
+                           [this, self = shared_from_this(), &candidate,
+                            freshness](const absl::StatusOr<catalog::KeyspacePointer>& keyspace) {
+                             if (keyspace.ok() && is_visible((*keyspace)->descriptor.keyspace_id())) {
+                               candidate.contents.keyspace = (*keyspace)->descriptor;
+                               candidate.has_keyspace = true;
+                             }
+                             const bool is_unreachable =
+                                 absl::IsUnavailable(keyspace.status()) || absl::IsDeadlineExceeded(keyspace.status());
+                             if (!is_unreachable || freshness == catalog::Freshness::kCached)
+                               return finish_read(keyspace.status());
+                             // Like the catalog's listings: drivers must be able to connect to a node that is cut off.
+                             read_keyspace(candidate, catalog::Freshness::kCached);
+                             finish_read(absl::OkStatus());
+                           });
   }
 
   void read_tables(const std::string& keyspace_name, Candidate& candidate) {

@@ -30,7 +30,8 @@ void ClientRequest::finish_request(const absl::Status& status, size_t response_b
   client->pending_bytes -= get_size_bytes();
 }
 
-void ClientRequest::send_response(Opcode response_opcode, std::string_view body, absl::Span<const std::string> warnings) {
+void ClientRequest::send_response(Opcode response_opcode, std::string_view body,
+                                  absl::Span<const std::string> warnings) {
   finish_request(absl::OkStatus(), body.size());
   client->send_frame(stream_id, response_opcode, body, warnings);
 }

@@ -6,7 +6,7 @@
 #include "cql/error.h"
 #include "cql/protocol/request.h"
 #include "cql/protocol/response.h"
-#include "cql/schema/catalog_error.h"
+#include "cql/query/outcome_error.h"
 #include "cql/session/handshake.h"
 #include "cql/session/statement_handler.h"
 
@@ -112,7 +112,7 @@ void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std:
     default:
       if (admission == Admission::kAccept) return submit_statement_request(request);
       request->send_error(
-          make_unavailable_error("The node was stalled or is shutting down; the request was not executed"));
+          make_unavailable_error(Consistency::kQuorum, "The node was stalled or is shutting down; the request was not executed"));
   }
 }
 

@@ -74,7 +74,7 @@ struct LoopState {
   TenantScheduler tenant_scheduler;
   EventPublisher event_publisher;
   SessionStatistics statistics;  // Without the parts that the members above keep.
-  size_t output_bytes = 0;  // Of all sessions together.
+  size_t output_bytes = 0;       // Of all sessions together.
 };
 
 }  // namespace tidemark::cql

@@ -30,8 +30,9 @@ LoopState::LoopState(NodeState& node_state, SessionEnvironment environment,
       mailbox(std::make_shared<Mailbox>(std::move(environment.post_task))),
       topology(std::move(initial_topology)),
       hot_key_sampler(scheduler, environment.database),
- engine(scheduler, hot_key_sampler, catalog),
-      tenant_scheduler(scheduler, node.tenant_accounts, node.options.tenant_quotas, std::move(environment.get_node_lag), run_statement_request) {
+      engine(scheduler, hot_key_sampler, catalog),
+      tenant_scheduler(scheduler, node.tenant_accounts, node.options.tenant_quotas, std::move(environment.get_node_lag),
+                       run_statement_request) {
   ++node.loop_count;
   for (const std::shared_ptr<const TableSchema>& table : get_system_table_schemas())
     engine.register_virtual_table(table);
@@ -73,12 +74,12 @@ SessionStatistics SessionHost::get_statistics() const {
 
 Session::Session(SessionHost& host, Task on_change)
     : client_(std::make_shared<ClientState>(*host.state_, std::move(on_change))) {
- ++client_->loop.statistics.connection_count;
+  ++client_->loop.statistics.connection_count;
 }
 
 Session::~Session() {
- --client_->loop.statistics.connection_count;
- client_->close_connection();
+  --client_->loop.statistics.connection_count;
+  client_->close_connection();
 }
 
 void Session::receive_bytes(std::string_view bytes, Admission admission) { dispatch_bytes(client_, bytes, admission); }

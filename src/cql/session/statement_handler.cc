@@ -69,13 +69,14 @@ void execute_statement(const RequestPointer& request) {
     message.options.virtual_rows =
         std::make_shared<SystemRowProvider>(client.loop.catalog, client.role, client.loop.topology);
   }
-  if (statement.keyspace_tenant != nullptr) client.loop.hot_key_sampler.begin_statement(statement.dml->get_accesses().front().table);
+  if (statement.keyspace_tenant != nullptr)
+    client.loop.hot_key_sampler.begin_statement(statement.dml->get_accesses().front().table);
   client.loop.engine.execute_statement(statement.dml, message.options,
                                        [request](const absl::StatusOr<QueryResult>& result) {
                                          if (!result.ok() && get_error_code(result.status()) == ErrorCode::kUnprepared)
                                            return handle_stale_statement(request);
                                          request->send_result(result);
-  });
+                                       });
   client.loop.hot_key_sampler.end_statement();
 }
 

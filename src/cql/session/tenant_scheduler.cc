@@ -27,8 +27,9 @@ constexpr Duration kRefillInterval = 1ms;
 constexpr Duration kRoundRetryDelay = 200us;
 
 void refuse_request(ClientRequest& request) {
-  static const absl::Status kError = make_error(ErrorCode::kOverloaded,
-      "The tenant exceeds its request rate quota or its share of the node; the request was not executed");
+  static const absl::Status kError =
+      make_error(ErrorCode::kOverloaded,
+                 "The tenant exceeds its request rate quota or its share of the node; the request was not executed");
   static const std::string kBody = encode_error(kError);
   request.send_encoded_error(kError, kBody);
 }
@@ -48,7 +49,11 @@ bool admit_request(Tenant& tenant, MonotonicTime now) {
 
 TenantScheduler::TenantScheduler(Scheduler& scheduler, TenantAccounts& accounts, const TenantQuotas& default_quotas,
                                  std::function<Duration()> get_node_lag, RequestRunner run_request)
-    : scheduler_(scheduler), accounts_(accounts), default_quotas_(default_quotas), get_node_lag_(std::move(get_node_lag)), run_request_(run_request) {
+    : scheduler_(scheduler),
+      accounts_(accounts),
+      default_quotas_(default_quotas),
+      get_node_lag_(std::move(get_node_lag)),
+      run_request_(run_request) {
   scheduler_.schedule_task(kCleanupInterval, [this] { remove_idle_tenants(); });
 }
 
