@@ -121,9 +121,9 @@ def test_options_without_effect_get_a_warning(session: Session, keyspace: str) -
 
 def test_schema_tables_page_without_gaps(session: Session) -> None:
     for index in range(70):
-        session.execute_async(f"CREATE KEYSPACE paged_{index} WITH replication = {REPLICATION}").result()
+        session.execute(f"CREATE KEYSPACE paged_{index} WITH replication = {REPLICATION}")
         session.execute(f"CREATE TABLE paged_{index}.items (id int PRIMARY KEY, name text)")
-    for query in ["SELECT * FROM system_schema.columns", "DESCRIBE TABLES"]:
+    for query in ["SELECT * FROM system_schema.columns", "DESCRIBE SCHEMA"]:
         expected = session.execute(SimpleStatement(query, fetch_size=None)).all()
         assert len({row.keyspace_name for row in expected if row.keyspace_name.startswith("paged_")}) == 70
         assert session.execute(SimpleStatement(query, fetch_size=37)).all() == expected

@@ -14,7 +14,7 @@ from support.native_client import ErrorCode, NativeClient, Opcode, encode_frame,
 from support.tenants import Tenant, create_tenant
 from support.waiting import wait_until
 
-SYSTEM_KEYSPACES = {"system", "system_schema", "system_virtual_schema"}
+SYSTEM_KEYSPACES = {"system", "system_auth", "system_schema", "system_virtual_schema"}
 
 
 @pytest.fixture(scope="module")
@@ -226,7 +226,7 @@ def test_table_quota(session: Session, client: NativeClient, tenant: Tenant) -> 
     assert client.run_query(f"CREATE TABLE {tenant.name}.second (id int PRIMARY KEY)").opcode == Opcode.RESULT
     code, message = client.run_query(f"CREATE TABLE {tenant.name}.third (id int PRIMARY KEY)").get_error()
     assert code == ErrorCode.INVALID
-    assert "2 tables" in message
+    assert "limit of 2" in message
 
 
 def test_connection_quota(shared_cluster: LocalCluster, session: Session, other: Tenant) -> None:

@@ -5,10 +5,6 @@
 
 namespace tidemark::cql {
 
-absl::Status make_unavailable_error(std::string_view message) {
-  return make_unavailable_error(Consistency::kQuorum, message);
-}
-
 absl::Status convert_catalog_error(const absl::Status& error) {
   const std::string message(error.message());
   if (absl::IsUnavailable(error)) return make_unavailable_error(Consistency::kQuorum, message);

@@ -111,8 +111,8 @@ void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std:
       return handle_register(*request);
     default:
       if (admission == Admission::kAccept) return submit_statement_request(request);
-      request->send_error(
-          make_unavailable_error(Consistency::kQuorum, "The node was stalled or is shutting down; the request was not executed"));
+      request->send_error(make_unavailable_error(
+          Consistency::kQuorum, "The node was stalled or is shutting down; the request was not executed"));
   }
 }
 

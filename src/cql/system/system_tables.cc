@@ -10,9 +10,8 @@
 namespace tidemark::cql {
 namespace {
 
-constexpr std::array<std::string_view, 3> kSystemKeyspaceNames = {"system", "system_schema", "system_virtual_schema"};
-constexpr std::array<std::string_view, 4> kOtherReservedNames = {"system_auth", "system_distributed", "system_traces",
-                                                                 "system_views"};
+constexpr std::array<std::string_view, 4> kSystemKeyspaceNames = {"system", "system_auth", "system_schema", "system_virtual_schema"};
+constexpr std::array<std::string_view, 3> kOtherReservedNames = {"system_distributed", "system_traces", "system_views"};
 
 constexpr std::string_view kColumnsDefinition =
     "(keyspace_name text, table_name text, column_name text, clustering_order text, column_name_bytes blob, kind text, "
@@ -96,6 +95,8 @@ const SystemSchema& get_system_schema() {
   static const SystemSchema kSystemSchema = [] {
     SystemSchema system;
     for (const std::string& definition : list_definitions()) add_table(definition, system);
+    // It has no tables, but cqlsh looks it up to print the result of LIST ROLES.
+    system.keyspaces.emplace_back().keyspace.set_name("system_auth");
     return system;
   }();
   return kSystemSchema;

@@ -10,7 +10,7 @@ namespace tidemark::cql {
 namespace {
 
 // The Cassandra release whose system tables these imitate. Drivers choose their queries by it.
-constexpr const char* kReleaseVersion = "5.0.2";
+constexpr const char* kReleaseVersion = "5.0.0";
 
 // The same on every node and in every release, so that drivers never wait for schema agreement: a change is usable on
 // all nodes once it is acknowledged.
