@@ -6,7 +6,7 @@ PYTEST_WORKERS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := build/venv/bin/python
 
 .NOTPARALLEL:
-.PHONY: build loadgen run packages python-environment test unit-test cluster-test lint test-asan test-tsan
+.PHONY: build loadgen driver-clients run packages python-environment test unit-test cluster-test lint test-asan test-tsan
 .PHONY: release-binary previous-releases package clean
 
 build: packages build/release/build.ninja
@@ -17,6 +17,9 @@ loadgen: packages
 
 run: build loadgen python-environment
 	@scripts/run_demo.sh
+
+driver-clients: packages
+	scripts/build_driver_clients.sh
 
 packages:
 	@scripts/install_packages.sh
@@ -40,7 +43,7 @@ unit-test: packages build/release/build.ninja
 	/usr/bin/python3 tests/simulation/planted_bugs.py build/release
 	cd bench/loadgen && go test ./...
 
-cluster-test: build loadgen previous-releases python-environment
+cluster-test: build loadgen driver-clients previous-releases python-environment
 	ninja -C build/release disk_faults
 	$(PYTHON) -m pytest --numprocesses $(PYTEST_WORKERS) --dist loadfile --durations 10 $(PYTEST_ARGUMENTS)
 
@@ -65,7 +68,7 @@ package: build
 	scripts/build_package.sh
 
 # Runs bench/NAME.py. ARGUMENTS=--help lists its options.
-BENCHMARKS := bench-compare bench-latency bench-failure bench-emulator
+BENCHMARKS := bench-compare bench-latency bench-failure bench-emulator bench-fairness
 .PHONY: $(BENCHMARKS)
 $(BENCHMARKS): bench-%: build loadgen python-environment
 	PYTHONPATH=tests $(PYTHON) -m bench.$* $(ARGUMENTS)

@@ -9,7 +9,6 @@ install_if_missing() {
   command -v "$program" > /dev/null || scripts/install_packages.sh "$@"
 }
 
-install_if_missing go golang-go
 install_if_missing javac default-jdk-headless
 install_if_missing mvn maven
 install_if_missing npm nodejs npm

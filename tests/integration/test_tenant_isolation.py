@@ -184,7 +184,9 @@ def test_grant_does_not_cover_a_recreated_keyspace(
     assert tenant.name.encode() not in client.run_query("SELECT * FROM system_schema.tables").body
 
 
-def test_role_changes_reach_open_connections(shared_cluster: LocalCluster, client: NativeClient, tenant: Tenant) -> None:
+def test_role_changes_reach_open_connections(
+    shared_cluster: LocalCluster, client: NativeClient, tenant: Tenant
+) -> None:
     superuser = shared_cluster.connect_node(2)
     select, delete = f"SELECT * FROM {tenant.name}.items", f"DELETE FROM {tenant.name}.items WHERE id = 2"
     delete_id = client.prepare_statement(delete)

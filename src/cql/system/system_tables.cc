@@ -10,7 +10,8 @@
 namespace tidemark::cql {
 namespace {
 
-constexpr std::array<std::string_view, 4> kSystemKeyspaceNames = {"system", "system_auth", "system_schema", "system_virtual_schema"};
+constexpr std::array<std::string_view, 4> kSystemKeyspaceNames = {"system", "system_auth", "system_schema",
+                                                                  "system_virtual_schema"};
 constexpr std::array<std::string_view, 3> kOtherReservedNames = {"system_distributed", "system_traces", "system_views"};
 
 constexpr std::string_view kColumnsDefinition =
