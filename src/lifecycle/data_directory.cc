@@ -63,7 +63,7 @@ class DataDirectoryImpl final : public DataDirectory {
   ~DataDirectoryImpl() override {
     is_closing_ = true;
     state_thread_.reset();
-    if (row_store_) storage::check_disk_write(journal_->sync_changes());
+    if (log_) prepare_exit();
   }
 
   absl::Status open_when_space_allows() {
@@ -168,6 +168,11 @@ class DataDirectoryImpl final : public DataDirectory {
       const absl::Status status = file_system_.remove_entry(layout_.get_lost_path());
       if (!status.ok()) spdlog::warn("cannot remove lost data: {}", std::string(status.message()));
     });
+  }
+
+  void prepare_exit() final {
+    log_->stop_writer();
+    storage::check_disk_write(journal_->sync_changes());
   }
 
  private:

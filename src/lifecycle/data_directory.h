@@ -83,6 +83,10 @@ class DataDirectory {
 
   // Removes, in the background, what was set aside. Call once every replica of this node has been rebuilt.
   virtual void remove_lost_data() = 0;
+
+  // For a process that exits without the destructor: stops and seals the log, and syncs the journal. Blocks. Omitting
+  // it loses no data.
+  virtual void prepare_exit() = 0;
 };
 
 }  // namespace tidemark::lifecycle

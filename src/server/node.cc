@@ -123,6 +123,7 @@ absl::Status run_node(const Config& config) {
   absl::Status status = NodeSupervisor(config, *node, stop_signal).supervise_node();
   if (absl::IsDataLoss(status)) status = restart_with_empty_disk(*node, std::string(status.message()));
   if (status.ok()) {
+    node->get_data_directory().prepare_exit();
     spdlog::info("stopped");
   } else {
     fmt::print(stderr, "error: {}\n", std::string(status.message()));

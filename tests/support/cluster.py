@@ -17,6 +17,7 @@ from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile, S
 from cassandra.policies import ConstantReconnectionPolicy, FallthroughRetryPolicy, WhiteListRoundRobinPolicy
 
 from support.ports import reserve_ports
+from support.waiting import wait_until
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("TIDEMARK_BINARY", ROOT_DIRECTORY / "build/release/tidemark"))
@@ -104,6 +105,9 @@ class LocalCluster:
         if "admin_user" in status:
             self.admin_credentials = (status["admin_user"], status["admin_password"])
         return self.nodes
+
+    def wait_until_serving(self) -> None:
+        wait_until(lambda: all(node.state == "serving" for node in self.read_status()), "every node serves")
 
     def kill_nodes(self, *indexes: int) -> None:
         self.run_local("kill", "--node", join_indexes(indexes))

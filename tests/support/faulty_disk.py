@@ -92,15 +92,14 @@ class FaultyDisk:
         self._control_directory = self._root.parent / "disk-faults"
         self._clear_control_directory()
 
-    def restart_node(self, wait: bool = True, crash_index: int | None = None) -> None:
-        """With `crash_index`, the node kills itself before the file operation with that index."""
-        environment = {
-            "LD_PRELOAD": str(LIBRARY),
-            "DISK_FAULT_ROOT": str(self._root),
-            "DISK_FAULT_CONTROL": str(self._control_directory),
-            "DISK_FAULT_CRASH_INDEX": "" if crash_index is None else str(crash_index),
-        }
-        self._cluster.restart_nodes(self._index, environment=environment, wait=wait)
+    def restart_node(self, wait: bool = True) -> None:
+        self._cluster.restart_nodes(self._index, environment=self._make_environment(), wait=wait)
+
+    def restart_node_until_crash(self, crash_index: int) -> None:
+        """Starts a node that kills itself before the file operation with `crash_index`, possibly at once."""
+        environment = {**self._make_environment(), "DISK_FAULT_CRASH_INDEX": str(crash_index)}
+        with suppress(RuntimeError):
+            self._cluster.restart_nodes(self._index, environment=environment, wait=False)
 
     def fill_disk(self) -> None:
         (self._control_directory / "full").touch()
@@ -126,3 +125,10 @@ class FaultyDisk:
         shutil.rmtree(self._control_directory, ignore_errors=True)
         self._control_directory.mkdir()
         (self._control_directory / "events").touch()
+
+    def _make_environment(self) -> dict[str, str]:
+        return {
+            "LD_PRELOAD": str(LIBRARY),
+            "DISK_FAULT_ROOT": str(self._root),
+            "DISK_FAULT_CONTROL": str(self._control_directory),
+        }

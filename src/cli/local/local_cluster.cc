@@ -26,6 +26,8 @@ constexpr Duration kProbeInterval = std::chrono::milliseconds(20);
 constexpr Duration kProgressInterval = std::chrono::seconds(3);
 // A node that answers may still refuse to run, for example after its first handshake with a peer.
 constexpr Duration kRefusalPeriod = std::chrono::seconds(2);
+// A node that waits for disk space runs without answering.
+constexpr std::chrono::seconds kSilentStartPeriod{5};
 
 // `processes` holds the process of each element of `node_indexes`.
 absl::Status wait_for_nodes(std::vector<size_t> node_indexes, const std::map<size_t, BackgroundProcess>& processes,
@@ -42,8 +44,10 @@ absl::Status wait_for_nodes(std::vector<size_t> node_indexes, const std::map<siz
       if (const BackgroundProcess& process = processes.at(index); process.has_exited()) {
         return absl::UnavailableError(fmt::format("node {} did not start: {}", index, process.read_last_message()));
       }
-      const bool is_settled = !options.requires_serving && results[position] == Readiness::kNotReady &&
-                              now - first_answer_times.try_emplace(index, now).first->second >= kRefusalPeriod;
+      const bool is_running = results[position] == Readiness::kNotReady
+                                  ? now - first_answer_times.try_emplace(index, now).first->second >= kRefusalPeriod
+                                  : now - start_time >= kSilentStartPeriod;
+      const bool is_settled = !options.requires_serving && is_running;
       if (results[position] != Readiness::kReady && !is_settled) pending_indexes.push_back(index);
     }
     node_indexes = std::move(pending_indexes);

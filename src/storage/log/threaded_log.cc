@@ -84,13 +84,15 @@ ThreadedLog::ThreadedLog(std::unique_ptr<SegmentedLog> log, std::vector<PostFunc
   pthread_setname_np(writer_.native_handle(), "log-writer");
 }
 
-ThreadedLog::~ThreadedLog() {
+ThreadedLog::~ThreadedLog() { stop_writer(); }
+
+void ThreadedLog::stop_writer() {
   {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
   work_available_.notify_one();
-  writer_.join();
+  if (writer_.joinable()) writer_.join();
 }
 
 Log& ThreadedLog::get_handle(size_t loop_index) { return *handles_.at(loop_index); }

@@ -31,6 +31,9 @@ class ThreadedLog {
 
   Log& get_handle(size_t loop_index);
 
+  // Finishes the group in progress and seals it. No later batch becomes durable. The loops may still be running.
+  void stop_writer();
+
  private:
   class Handle;
   struct QueuedBatch {

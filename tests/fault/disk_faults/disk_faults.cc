@@ -5,7 +5,8 @@
 //   fail-sync  The next sync or synchronous write of a path that contains its text fails with EIO, and removes it.
 //   events     Written here, before each operation: what is needed to undo the operation if it is never synced.
 //
-// If $DISK_FAULT_CRASH_INDEX is set, the process kills itself before the file operation with that index.
+// If $DISK_FAULT_CRASH_INDEX is set, the process kills itself before the file operation with that index. Appends
+// to the replication log are not counted, because they would outnumber everything else.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -88,7 +89,7 @@ bool consume_sync_failure(const TrackedFile& file) {
 int prepare_write(int descriptor, off_t offset, size_t size_bytes) {
   const std::optional<TrackedFile> file = find_tracked_file(descriptor);
   if (!file) return 0;
-  count_operation();
+  if (file->path.find("/log/segment-") == std::string::npos) count_operation();
   const int flags = fcntl(descriptor, F_GETFL);
   const off_t file_bytes = file->attributes.st_size;
   if (offset < 0) offset = (flags & O_APPEND) != 0 ? file_bytes : lseek(descriptor, 0, SEEK_CUR);

@@ -1,0 +1,156 @@
+"""A node with a damaged file reports it, never serves or spreads it, and recovers from its peers."""
+
+import json
+import os
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from support.cluster import LocalCluster, run_tidemark
+from support.row_writer import SMALL_MEMORY_MIB, RowWriter, make_value
+from support.waiting import wait_until
+
+VALUE_BYTES = 2000
+FILLER_BYTES = 500_000
+BLOCK_BYTES = 4096
+TABLE_FILES = "rows/*.sst"
+
+
+def flip_byte(path: Path, offset: int) -> None:
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+
+
+def find_rows(directory: Path, pattern: str, key: int) -> list[tuple[Path, int]]:
+    """Returns each file that holds the row's value, which is incompressible, with an offset inside that value."""
+    needle = make_value(key, VALUE_BYTES)[100:120]
+    matches = []
+    for path in sorted(directory.glob(pattern)):
+        with suppress(FileNotFoundError):  # A running node removes files.
+            matches.append((path, path.read_bytes().find(needle)))
+    return [(path, offset) for path, offset in matches if offset >= 0]
+
+
+def write_until_flushed(cluster: LocalCluster, key: int) -> None:
+    session = cluster.connect_node(0)
+    filler = RowWriter(session, "filler", FILLER_BYTES)
+    directory = cluster.nodes[0].data_directory
+
+    def is_flushed() -> bool:
+        # The mark is written after the flush has been committed, so a later mark covers the file that was found.
+        flush_marks = [path.stat().st_mtime for path in directory.glob("rows/FLUSHED")]
+        return any(
+            path.stat().st_mtime < max(flush_marks, default=0) for path, _ in find_rows(directory, TABLE_FILES, key)
+        )
+
+    wait_until(lambda: filler.try_write(session) and is_flushed(), "the row is flushed", 60, (FileNotFoundError,))
+
+
+def flip_log_byte(directory: Path, key: int) -> None:
+    flip_byte(*find_rows(directory, "log/segment-*", key)[0])
+
+
+def truncate_log_at_record_boundary(directory: Path, key: int) -> None:
+    path, offset = find_rows(directory, "log/segment-*", key)[0]
+    os.truncate(path, offset // BLOCK_BYTES * BLOCK_BYTES)
+
+
+def delete_last_log_segment(directory: Path, _key: int) -> None:
+    max(directory.glob("log/segment-*")).unlink()
+
+
+def flip_journal_byte(directory: Path, _key: int) -> None:
+    flip_byte(min(directory.glob("journal/segment-*")), 40)
+
+
+def flip_table_file_byte(directory: Path, key: int) -> None:
+    for path, offset in find_rows(directory, TABLE_FILES, key):
+        flip_byte(path, offset)
+
+
+def delete_table_file(directory: Path, key: int) -> None:
+    for path, _ in find_rows(directory, TABLE_FILES, key):
+        path.unlink()
+
+
+def truncate_row_store_manifest(directory: Path, _key: int) -> None:
+    path = directory / "rows" / (directory / "rows/CURRENT").read_text().strip()
+    os.truncate(path, path.stat().st_size // 4)
+
+
+def wait_for_lost_disk_report(cluster: LocalCluster, index: int) -> None:
+    log_file = cluster.nodes[index].log_file
+    wait_until(lambda: "will be moved to" in log_file.read_text(), "the node reports the damage")
+
+
+@pytest.mark.parametrize(
+    "damage_files", [flip_log_byte, truncate_log_at_record_boundary, delete_last_log_segment], ids=lambda f: f.__name__
+)
+def test_node_rebuilds_after_log_damage(cluster: LocalCluster, damage_files: Callable[[Path, int], None]) -> None:
+    session = cluster.connect_node(0)
+    writer = RowWriter(session, value_bytes=VALUE_BYTES)
+    writer.write_rows(session, 100)
+    cluster.kill_nodes(0)
+    directory = cluster.nodes[0].data_directory
+    damage_files(directory, sorted(writer.acknowledged_keys)[-5])
+
+    inspection = run_tidemark("inspect", "--data-directory", directory, "--verify-log", "--json", check=False)
+    assert inspection.returncode == 1
+    assert "log/segment-" in json.loads(inspection.stdout)["problems"][0]
+
+    cluster.restart_nodes(0, wait=False)
+    writer.check_rows(cluster, 0)
+    wait_for_lost_disk_report(cluster, 0)
+    cluster.wait_until_serving()
+    cluster.verify_replicas()
+
+
+@pytest.mark.parametrize(
+    "damage_files",
+    [flip_journal_byte, flip_table_file_byte, delete_table_file, truncate_row_store_manifest],
+    ids=lambda f: f.__name__,
+)
+def test_node_rebuilds_after_damage_to_flushed_files(
+    new_cluster: LocalCluster, damage_files: Callable[[Path, int], None]
+) -> None:
+    cluster = new_cluster
+    cluster.start(memory_mib=SMALL_MEMORY_MIB)
+    session = cluster.connect_node(0)
+    writer = RowWriter(session, value_bytes=VALUE_BYTES)
+    writer.write_rows(session, 100)
+    key = min(writer.acknowledged_keys)
+    write_until_flushed(cluster, key)
+    cluster.kill_nodes(0)
+    damage_files(cluster.nodes[0].data_directory, key)
+
+    cluster.restart_nodes(0, wait=False)
+    writer.check_rows(cluster, 0)
+    wait_for_lost_disk_report(cluster, 0)
+    cluster.wait_until_serving()
+    cluster.verify_replicas()
+
+
+def test_corrupt_snapshot_source_does_not_spread_damage(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    cluster.start(memory_mib=SMALL_MEMORY_MIB, config={"log_cap_mib": 1})
+    session = cluster.connect_node(0)
+    writer = RowWriter(session, value_bytes=VALUE_BYTES)
+    cluster.kill_nodes(1)
+    writer.write_rows(session, 100)
+    key = min(writer.acknowledged_keys)
+    write_until_flushed(cluster, key)
+    directory = cluster.nodes[0].data_directory
+    filler = RowWriter(session, "filler", FILLER_BYTES)
+    wait_until(lambda: filler.try_write(session) and not find_rows(directory, "log/segment-*", key), "the log is cut")
+    cluster.kill_nodes(0, 2)
+    flip_table_file_byte(directory, key)
+
+    # Node 0 is the only source for node 1, which is behind the log cap.
+    cluster.restart_nodes(0, 1, wait=False)
+    wait_for_lost_disk_report(cluster, 0)
+    cluster.restart_nodes(2, wait=False)
+    cluster.wait_until_serving()
+    cluster.verify_replicas()
+    writer.check_rows(cluster, 1)
