@@ -2,6 +2,7 @@
 
 #include <rocksdb/snapshot.h>
 
+#include "storage/engine/cached_source.h"
 #include "storage/engine/engine_source.h"
 #include "storage/rows/page_reader.h"
 #include "storage/rows/shard_scan.h"
@@ -31,6 +32,7 @@ EngineHandle::EngineHandle(Engine& engine, BootState state, Scheduler& scheduler
     : MergingStore(engine.get_options().purge_interval_micros),
       engine_(engine),
       state_(std::move(state)),
+      row_cache_(engine.get_budget().row_cache_bytes),
       channel_(scheduler, std::move(post_task)),
       read_threads_("store-read", engine.get_options().worker_count),
       scan_threads_("store-scan", kScanThreadCount),
@@ -45,6 +47,7 @@ ApplyResult EngineHandle::apply_mutation(ShardId shard_id, std::string_view muta
 
 void EngineHandle::merge_record(ShardId shard_id, std::string_view key, std::string_view record) {
   pipeline_.merge_record(shard_id, key, record);
+  row_cache_.merge_record(key, record);
 }
 
 void EngineHandle::handle_fence(ShardId shard_id, const StoreName& store_name) {
@@ -100,7 +103,10 @@ std::optional<absl::StatusOr<std::string>> EngineHandle::read_on_loop(ShardId sh
   base.limit_skipped_keys(kLoopSkippedKeyCount);
   BufferedSource source(base, pipeline_.get_buffers(shard_id));
   source.limit_work(kLoopWorkLimitBytes);
-  absl::StatusOr<std::string> result = read_page(source, shard_id, request);
+  std::optional<CachedSource> cached_source;
+  if (is_point_read(request)) cached_source.emplace(source, scope, row_cache_, shard_id, request);
+  absl::StatusOr<std::string> result =
+      read_page(cached_source ? static_cast<RecordSource&>(*cached_source) : source, shard_id, request);
   // The worker also reproduces and reports real errors.
   if (!result.ok() || scope.has_refused_read()) return std::nullopt;
   return result;
@@ -156,10 +162,13 @@ void EngineHandle::compute_digest(ShardId shard_id, DigestRequest request,
 
 void EngineHandle::reclaim_store(ShardId shard_id, const StoreName& store_name) {
   pipeline_.remove_range(shard_id, get_store_range(shard_id, store_name));
+  // The rows of a fenced store are never read again.
+  if (!is_store_fenced(shard_id, store_name)) row_cache_.invalidate_shard(shard_id);
 }
 
 void EngineHandle::clear_shard(ShardId shard_id) {
   pipeline_.remove_range(shard_id, get_shard_range(shard_id));
+  row_cache_.invalidate_shard(shard_id);
   purge_scheduler_.reset_shard(shard_id);
   state_.checkpoints[to_underlying(shard_id)].clear();
   for (auto& [store_name, shards] : state_.fenced_shards) shards.reset(to_underlying(shard_id));

@@ -8,6 +8,7 @@
 
 #include "model/read_request.h"
 #include "storage/engine/purge_scheduler.h"
+#include "storage/engine/row_cache.h"
 #include "storage/engine/write_pipeline.h"
 #include "storage/rows/merging_store.h"
 
@@ -64,6 +65,7 @@ class EngineHandle final : public MergingStore {
 
   Engine& engine_;
   BootState state_;  // The fences are kept up to date.
+  RowCache row_cache_;
   LoopChannel channel_;
   net::WorkerPool read_threads_;
   net::WorkerPool scan_threads_;  // Separate, so that scans do not delay partition reads.

@@ -33,6 +33,9 @@ absl::StatusOr<SnapshotChunk> encode_chunk(RecordSource& source, ShardId shard_i
   };
   TIDEMARK_ASSIGN_OR_RETURN(chunk.next_cursor,
                             scan_shard(source, shard_id, {.start = cursor}, max_bytes, append_record));
+  chunk.is_past_system_stores =
+      chunk.next_cursor.empty() ||
+      chunk.next_cursor >= make_store_prefix(shard_id, {.table_id = kFirstUserTableId, .format = 0});
   append_fixed<uint64_t>(chunk.data, XXH3_64bits(chunk.data.data(), chunk.data.size()));
   return chunk;
 }

@@ -167,6 +167,11 @@ class RowStoreModelTest : public RowStoreFixture, public testing::WithParamInter
                         .dead_row_limit = draw_limit(3, 10000),
                         .partition_row_limit = draw_limit(3, kNoRowLimit),
                         .now_micros = now_};
+    if (draw_one_in(2)) {  // Frequent enough to hit the row cache.
+      request.partition_key = draw_partition_key();
+      request.ranges = {make_row_range(std::string(draw_below(2), 'a'))};
+      return request;
+    }
     if (!draw_one_in(4)) {
       request.partition_key = draw_partition_key();
       request.is_reversed = draw_one_in(2);

@@ -93,6 +93,21 @@ TEST_F(RowStoreTest, FenceRefusesOneGenerationInOneShardAcrossRestartAndSnapshot
   EXPECT_EQ(copy.get_record_count(), 2);  // The fence and the kept row.
 }
 
+TEST_F(RowStoreTest, ChunkReportsEndOfSystemStores) {
+  for (const char* partition_key : {"p", "q"}) {
+    write_row(partition_key, "", 1, "v", kAcceptorStore);
+    write_row(partition_key, "", 1, "v");
+  }
+  SnapshotChunk chunk;
+  for (const bool expected : {false, true, true, true}) {
+    chunk = wait_for_result<absl::StatusOr<SnapshotChunk>>([&](auto on_done) {
+              store_->export_chunk(kTestShard, chunk.next_cursor, 1, on_done);
+            }).value();
+    EXPECT_EQ(chunk.is_past_system_stores, expected);
+  }
+  EXPECT_EQ(chunk.next_cursor, "");
+}
+
 TEST_F(RowStoreTest, ImportDoesNotRecreateFencedStore) {
   write_row("p", "a", 1, "dropped");
   MemoryStore stale_peer(loop_);
