@@ -133,9 +133,15 @@ void WritePipeline::seal_next_shard() {
       std::partition_point(flush_waiters_.begin(), flush_waiters_.end(),
                            [&](const FlushWaiter& candidate) { return candidate.sweep_position < sweep_position_; });
   if (waiter == flush_waiters_.end() || waiter->sweep_position != sweep_position_) return;
-  submit_batch(nullptr, [this, sweep_position = sweep_position_] {
-    assign_sequence(sweep_position, engine_.get_database().GetLatestSequenceNumber());
-  });
+  // The sequence is read on the writer thread, before later batches raise it.
+  submit_batch(
+      [this, sweep_position = sweep_position_](rocksdb::WriteBatch& /*batch*/) {
+        const Sequence sequence = engine_.get_database().GetLatestSequenceNumber();
+        if (!is_stopping_)
+          channel_.post_task([this, sweep_position, sequence] { assign_sequence(sweep_position, sequence); });
+        return absl::OkStatus();
+      },
+      nullptr);
 }
 
 void WritePipeline::wait_for_flush(FlushUrgency urgency, Task on_flushed) {
