@@ -1,0 +1,144 @@
+"""A cluster under TLS, set up as docs/tls.md describes."""
+
+import json
+import os
+import socket
+import ssl
+import stat
+import subprocess
+import sys
+import urllib.request
+from collections.abc import Iterator
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from cassandra.auth import PlainTextAuthProvider
+from cassandra.cluster import Cluster
+
+from support.cluster import BINARY, REPLICATION, REQUEST_TIMEOUT_SECONDS, run_tidemark
+from support.ports import reserve_ports
+from support.waiting import wait_until
+
+HOSTS = {"east": "127.0.0.1", "west": "127.0.0.2", "europe": "127.0.0.3"}
+PASSWORD = "test-password"
+ADMIN_TOKEN = "test-token-0123456789"
+CQL_OPTIONS_FRAME = b"\x04\x00\x00\x00\x05\x00\x00\x00\x00"
+TLS_ALERT_RECORD_TYPE = b"\x15"
+
+
+@dataclass(frozen=True)
+class TlsCluster:
+    directory: Path
+    cql_port: int
+
+    def create_context(self) -> ssl.SSLContext:
+        return ssl.create_default_context(cafile=self.directory / "ca.pem")
+
+    def create_driver(self) -> Cluster:
+        return Cluster(
+            [HOSTS["east"]],
+            self.cql_port,
+            ssl_context=self.create_context(),
+            auth_provider=PlainTextAuthProvider("admin", PASSWORD),
+            connect_timeout=REQUEST_TIMEOUT_SECONDS,
+            control_connection_timeout=REQUEST_TIMEOUT_SECONDS,
+        )
+
+    def is_ready(self, host: str) -> bool:
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.create_context())
+        )
+        with opener.open(f"https://{host}:{self.cql_port + 2}/ready", timeout=REQUEST_TIMEOUT_SECONDS) as response:
+            return bool(response.status == 200)
+
+
+def format_config(node_id: int, host: str, cql_port: int) -> str:
+    members = "".join(
+        f"""
+        [[cluster.members]]
+        node_id = {member_id}
+        region = "{region}"
+        cql_address = "{member_host}:{cql_port}"
+        peer_address = "{member_host}:{cql_port + 1}"
+        admin_address = "{member_host}:{cql_port + 2}"
+        """
+        for member_id, (region, member_host) in enumerate(HOSTS.items(), 1)
+    )
+    return f"""
+        node_id = {node_id}
+        data_directory = "data-{node_id}"
+        loop_count = 2
+        tls = {{ca_file = "ca.pem", certificate_file = "{host}.pem", private_key_file = "{host}.key"}}
+        authentication = {{superuser_name = "admin", superuser_password = "{PASSWORD}"}}
+        admin.token = "{ADMIN_TOKEN}"
+        [cluster]
+        name = "tls"
+        regions = {json.dumps(list(HOSTS))}
+        {members}"""
+
+
+@pytest.fixture(scope="module")
+def tls_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[TlsCluster]:
+    directory = tmp_path_factory.mktemp("tls")
+    with ExitStack() as stack:
+        cluster = TlsCluster(directory, stack.enter_context(reserve_ports()))
+        for node_id, host in enumerate(HOSTS.values(), 1):
+            run_tidemark("certificates", "--dir", directory, "--node", host)
+            config_file = directory / f"{node_id}.toml"
+            config_file.write_text(format_config(node_id, host, cluster.cql_port))
+            process = stack.enter_context(subprocess.Popen([BINARY, "serve", "--config", config_file]))
+            stack.callback(process.kill)
+        wait_until(lambda: all(map(cluster.is_ready, HOSTS.values())), "all nodes are ready", 120, (OSError,))
+        yield cluster
+
+
+def test_driver_writes_and_reads_large_value(tls_cluster: TlsCluster) -> None:
+    value = os.urandom(1 << 19)
+    with tls_cluster.create_driver() as driver:
+        session = driver.connect()
+        session.default_timeout = REQUEST_TIMEOUT_SECONDS
+        session.execute(f"CREATE KEYSPACE files WITH replication = {REPLICATION}")
+        session.execute("CREATE TABLE files.contents (id int PRIMARY KEY, value blob)")
+        session.execute(session.prepare("INSERT INTO files.contents (id, value) VALUES (1, ?)"), [value])
+        assert session.execute("SELECT value FROM files.contents WHERE id = 1").one().value == value
+
+
+def test_cqlsh_connects(tls_cluster: TlsCluster) -> None:
+    command = [Path(sys.executable).with_name("cqlsh"), "--ssl", "-u", "admin", "-p", PASSWORD]
+    result = subprocess.run(
+        [*map(str, command), "--connect-timeout=60", "-e", "SHOW HOST", HOSTS["east"], str(tls_cluster.cql_port)],
+        env={**os.environ, "SSL_CERTFILE": str(tls_cluster.directory / "ca.pem"), "HOME": str(tls_cluster.directory)},
+        capture_output=True,
+        text=True,
+    )
+    assert "Connected to tls" in result.stdout, result.stderr
+
+
+def test_plaintext_client_is_refused(tls_cluster: TlsCluster) -> None:
+    with socket.create_connection((HOSTS["east"], tls_cluster.cql_port), REQUEST_TIMEOUT_SECONDS) as connection:
+        connection.sendall(CQL_OPTIONS_FRAME)
+        assert connection.makefile("rb").read()[:1] in (b"", TLS_ALERT_RECORD_TYPE)
+
+
+def test_peer_port_requires_certificate(tls_cluster: TlsCluster) -> None:
+    host = HOSTS["east"]
+    with (
+        socket.create_connection((host, tls_cluster.cql_port + 1), REQUEST_TIMEOUT_SECONDS) as connection,
+        tls_cluster.create_context().wrap_socket(connection, server_hostname=host) as tls_connection,
+        pytest.raises(ssl.SSLError, match="certificate required"),
+    ):
+        tls_connection.recv(1)
+
+
+def test_certificates_command_protects_keys_and_existing_files(tmp_path: Path) -> None:
+    report = json.loads(run_tidemark("certificates", "--dir", tmp_path, "--node", "10.0.0.1,db1", "--json").stdout)
+    for key_file in (Path(report["nodes"][0]["private_key_file"]), tmp_path / "ca.key"):
+        assert stat.S_IMODE(key_file.stat().st_mode) == 0o600
+
+    contents = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    for bad_node in ("10.0.0.1", "../escape", "ca", "db2,"):
+        result = run_tidemark("certificates", "--dir", tmp_path, "--node", "10.0.0.2", "--node", bad_node, check=False)
+        assert result.returncode == 1
+    assert {path: path.read_bytes() for path in tmp_path.iterdir()} == contents
