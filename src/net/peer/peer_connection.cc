@@ -19,7 +19,9 @@ constexpr Duration kSilenceMargin = 600ms;
 // A new connection recovers sooner than one whose retransmission timer has backed off.
 constexpr Duration kSilenceTimeout = 3s;
 constexpr Duration kIdleTimeout = 15s;
-constexpr Duration kRoundTripInterval = 2s;
+constexpr Duration kRoundTripInterval = 5s;
+// Periodic messages such as gossip are normally answered before their next round, and then cost no ping.
+constexpr int kUsesUntilPing = 2;
 
 }  // namespace
 
@@ -66,19 +68,20 @@ void PeerConnection::send_ping() {
   send_frame({.type = FrameType::kPing});
 }
 
-void PeerConnection::handle_tick(bool is_in_use) {
+void PeerConnection::handle_tick(bool was_used) {
   if (!is_established_) {
     if (++handshake_tick_count_ * kTickInterval > kHandshakeTimeout) {
       connection_.close_connection(absl::DeadlineExceededError("the handshake timed out"));
     }
     return;
   }
-  if (is_in_use && stream_.is_protectable()) check_retransmissions();
+  if (was_used && stream_.is_protectable()) check_retransmissions();
   const Duration quiet_time = quiet_tick_count_++ * kTickInterval;
   if (is_ping_outstanding_) {
     check_silence();
-  } else if (is_in_use) {
-    if (quiet_time >= kTickInterval || loop_->get_iteration_time() - ping_time_ >= kRoundTripInterval) send_ping();
+  } else if (was_used) {
+    if (++unconfirmed_use_count_ >= kUsesUntilPing || loop_->get_iteration_time() - ping_time_ >= kRoundTripInterval)
+      send_ping();
   } else if (quiet_time >= kIdleTimeout) {
     connection_.close_connection(absl::CancelledError("the connection is idle"));
   }
@@ -100,6 +103,7 @@ void PeerConnection::check_silence() {
 void PeerConnection::parse_input(std::string_view bytes) {
   if (!parse_status_.ok()) return;
   quiet_tick_count_ = 0;
+  unconfirmed_use_count_ = 0;
   unanswered_tick_count_ = 0;
   is_silent_ = false;
   parse_status_ = parser_.parse_frames(bytes, [this](const Frame& frame) { return handle_frame(frame); });

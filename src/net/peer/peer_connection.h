@@ -46,8 +46,9 @@ class PeerConnection final : private ConnectionHandler {
   void send_frame(const Frame& frame);
   void send_encoded_frames(std::string_view frames);
 
-  // `is_in_use` enables heartbeats. Closes the connection after a handshake timeout, a long silence or long disuse.
-  void handle_tick(bool is_in_use);
+  // `was_used` refers to the time since the last tick, and enables heartbeats. Closes the connection after a handshake
+  // timeout, a long silence or long disuse.
+  void handle_tick(bool was_used);
 
   // Measures the round trip now.
   void send_ping();
@@ -84,6 +85,7 @@ class PeerConnection final : private ConnectionHandler {
   uint32_t retransmission_count_ = 0;
   int quiet_tick_count_ = 0;       // Since the last input.
   int unanswered_tick_count_ = 0;  // Since the outstanding ping or the last input, whichever is later.
+  int unconfirmed_use_count_ = 0;  // The ticks with use since the last input.
   int handshake_tick_count_ = 0;
   bool is_established_ = false;
   bool is_ping_outstanding_ = false;

@@ -56,7 +56,8 @@ bool PeerLink::is_in_use() const { return unused_tick_count_ < kInUseTickCount; 
 bool PeerLink::is_expired() const { return connections_.empty() && unused_tick_count_ >= kExpiryTickCount; }
 
 void PeerLink::handle_tick() {
-  for (const auto& connection : connections_) connection->handle_tick(connection.get() == sending_ && is_in_use());
+  for (const auto& connection : connections_)
+    connection->handle_tick(connection.get() == sending_ && unused_tick_count_ == 0);
   unused_tick_count_ = std::min(unused_tick_count_ + 1, kExpiryTickCount);
 }
 
