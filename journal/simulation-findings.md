@@ -1,0 +1,20 @@
+# What the simulation found
+
+A seed takes about 50 ms. Each fault below is now a scripted test in `tests/simulation/recovery_test.cc`, because a seed
+stops reproducing a fault as soon as the code draws its random numbers differently.
+
+| Found in | Violation | Cause | Fix |
+| --- | --- | --- | --- |
+| 7 of 3,000 seeds | A quorum reported an older acceptor value (P7) | Only appends and acknowledgements carried the log position, so a restored disk that lacked only Paxos state was not detected. | Statuses carry it too, and one is sent after each local record. |
+| 10 of 3,000 | No convergence | During a move, one peer was rebuilding and the other had restarted. It waited for a witness, and the only candidate was the superseded replica. | The outgoing replica counts as a witness. |
+| 1 of 3,000 | A stale read after a move (P5) | The store flushed a checkpoint that said "joined" while the log write with the inherited pending entries failed. | No checkpoint between deciding to join and logging it. |
+| A scripted test, after 8,000 clean seeds | A write was missing on one replica (P2) | A fork was detected only on receiving the jumping entry. The witness caught up by snapshot and never saw it. | Snapshots carry the latest jumps. |
+| 1 of 30,000 | A write succeeded after its store's fence (P3) | The fence's origin restarted, so the fence was pending again and not applied. | The commit of a fence is logged before it is acknowledged. |
+| 2 of 30,000 | No convergence | The handover cancelled the snapshot that catch-up had just requested from a peer. | It no longer cancels any. |
+| 1 of 30,000 | No convergence | The outgoing replica held entries that their origin could not commit until the target voted, and the target waited for them. | A claiming replica fetches an origin's pending entries as their second copy. |
+
+Reading the store's contract found one more: a snapshot chunk in flight can hold a row whose tombstone the receiver purges
+before the chunk arrives. The purge horizon now stands still during a transfer.
+
+A wrong guess: that random seeds would cover the unwitnessed restore. 8,000 found nothing there; the scripted case
+failed at once.
