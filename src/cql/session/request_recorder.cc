@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cql/error.h"
-#include "cql/session/tenant.h"
+#include "cql/session/client_state.h"
 
 namespace tidemark::cql {
 namespace {
@@ -51,7 +51,11 @@ void record_slow_request(const ClientRequest& request, SlowRequest entry, std::v
 void record_request(const ClientRequest& request, const absl::Status& status, Duration latency,
                     SessionStatistics& statistics) {
   const RequestKind kind = get_request_kind(request);
-  TenantCounters& counters = request.tenant->counters;
+  // A superuser's statement was queued before its keyspace was known.
+  Tenant& tenant = kind == RequestKind::kOther || request.statement == nullptr
+                       ? *request.tenant
+                       : *request.client->select_tenant(request.statement.get());
+  TenantCounters& counters = tenant.counters;
   ++counters.request_counts[to_underlying(kind)];
   if (!status.ok()) {
     ++counters.error_count;
@@ -60,8 +64,7 @@ void record_request(const ClientRequest& request, const absl::Status& status, Du
   if (!request.is_started) {
     ++counters.throttled_count;
   } else if (latency >= SessionStatistics::kSlowRequestThreshold) {
-    record_slow_request(request,
-                        {std::chrono::system_clock::now(), latency, kind, request.tenant->name, "", !status.ok()},
+    record_slow_request(request, {std::chrono::system_clock::now(), latency, kind, tenant.name, "", !status.ok()},
                         statistics.slow_requests);
   }
   LatencyHistogram& histogram = statistics.latencies[to_underlying(kind)];

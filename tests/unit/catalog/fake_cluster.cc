@@ -56,7 +56,8 @@ class FakeCluster::Node final : public Scheduler,
     };
     host_ = CatalogHost::create_host(
         {static_cast<NodeId>(index_ + 1), static_cast<RegionIndex>(index_ % kReplicaCount), ShardId{}, *this, *this,
-         *this, [] { return kPlainStoreFormat; }, copy_descriptor, cluster_.options_},
+         *this, [] { return kPlainStoreFormat; }, cluster_.compile_table_ ? cluster_.compile_table_ : copy_descriptor,
+         cluster_.options_},
         create_node_cache(cluster_.options_));
     if (index_ >= kReplicaCount) return;
     std::vector<ShardId> shard_ids;
@@ -169,7 +170,8 @@ class FakeCluster::Node final : public Scheduler,
   std::unique_ptr<CatalogHost> host_;
 };
 
-FakeCluster::FakeCluster(uint64_t seed, Options options) : options_(options), random_(seed) {
+FakeCluster::FakeCluster(uint64_t seed, Options options, TableCompiler compile_table)
+    : options_(options), compile_table_(std::move(compile_table)), random_(seed) {
   for (auto& store : replica_stores_) store = std::make_unique<storage::MemoryStore>(*this);
   for (size_t index = 0; index < kNodeCount; ++index) start_node(index);
 }

@@ -30,7 +30,8 @@ class FakeCluster final : public Scheduler {
  public:
   static constexpr size_t kNodeCount = 6;
 
-  explicit FakeCluster(uint64_t seed = 1, Options options = {});
+  // Without `compile_table`, a cached table's compiled_schema is its TableDescriptor.
+  explicit FakeCluster(uint64_t seed = 1, Options options = {}, TableCompiler compile_table = nullptr);
   FakeCluster(const FakeCluster&) = delete;
   FakeCluster& operator=(const FakeCluster&) = delete;
   ~FakeCluster() override;
@@ -81,6 +82,7 @@ class FakeCluster final : public Scheduler {
   void commit_mutation(size_t node_index, ShardId shard_id, const std::string& mutation);
 
   Options options_;
+  TableCompiler compile_table_;
   Faults faults_;
   std::mt19937_64 random_;
   MonotonicTime now_;

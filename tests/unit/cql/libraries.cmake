@@ -1,0 +1,2 @@
+# The session tests run the production catalog.
+target_sources(cql_test PRIVATE catalog/fake_cluster.cc)
