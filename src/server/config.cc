@@ -148,17 +148,19 @@ absl::StatusOr<Config> parse_config(std::string_view text, const std::string& pa
     return add_path(path, fmt::format("line {}: {}", error.source().begin.line, error.description()));
   }
   absl::Status status;
-  ConfigTable root(
-      &document, "",
-      {"node_id", "data_directory", "loop_count", "memory_limit_mib", "log_cap_mib", "scrub_interval_seconds",
-       "cql_address", "peer_address", "admin_address", "cluster", "authentication", "quotas", "tls", "admin"},
-      status);
+  ConfigTable root(&document, "",
+                   {"node_id", "data_directory", "loop_count", "memory_limit_mib", "log_cap_mib",
+                    "log_commit_interval_micros", "scrub_interval_seconds", "cql_address", "peer_address",
+                    "admin_address", "cluster", "authentication", "quotas", "tls", "admin"},
+                   status);
   Config config;
   config.node_id = NodeId(root.read_integer("node_id", 1, cluster::kMaxNodeId));
   config.data_directory = read_path(root, "data_directory", path);
   config.loop_count = root.read_integer("loop_count", 1, kMaxLoopCount, std::min(count_usable_cores(), kMaxLoopCount));
   config.memory_limit_bytes = read_size_bytes(root, "memory_limit_mib", 32, config.memory_limit_bytes);
   config.log_cap_bytes = read_size_bytes(root, "log_cap_mib", 1, config.log_cap_bytes);
+  config.log_commit_interval =
+      std::chrono::microseconds(root.read_integer("log_commit_interval_micros", 0, 100'000, 0));
   config.scrub_interval =
       std::chrono::seconds(root.read_integer("scrub_interval_seconds", 1, INT32_MAX, config.scrub_interval.count()));
   read_cluster(root, config);

@@ -36,7 +36,8 @@ struct Config {
   size_t loop_count = 0;                        // loop_count = 4 (default: the usable cores; never zero after parsing)
   size_t memory_limit_bytes = size_t{2} << 30;  // memory_limit_mib = 2048
   uint64_t log_cap_bytes = uint64_t{16} << 30;  // log_cap_mib = 16384
-  std::chrono::seconds scrub_interval{3600};    // scrub_interval_seconds = 3600
+  std::chrono::microseconds log_commit_interval{0};  // log_commit_interval_micros = 0
+  std::chrono::seconds scrub_interval{3600};         // scrub_interval_seconds = 3600
 
   // The listeners. Each defaults to the address of this node's entry in [[cluster.members]]. The member's addresses are
   // the advertised ones, which others dial, so set these keys where a proxy or NAT makes the two differ.

@@ -25,6 +25,11 @@ enum class OpenMode : uint8_t {
   kDirectWrite,  // As kWrite, but bypasses the page cache, and each write is durable when it returns.
 };
 
+struct VolumeSpace {
+  uint64_t capacity_bytes = 0;
+  uint64_t free_bytes = 0;  // Available to this process.
+};
+
 // An open file. All methods block.
 class File {
  public:
@@ -69,8 +74,8 @@ class FileSystem {
 
   virtual absl::Status sync_directory(const std::string& path) = 0;
 
-  // The space that is available to this process on the volume that holds `path`.
-  virtual absl::StatusOr<uint64_t> get_free_bytes(const std::string& path) = 0;
+  // Describes the volume that holds `path`.
+  virtual absl::StatusOr<VolumeSpace> get_volume_space(const std::string& path) = 0;
 };
 
 // Returns the process-wide POSIX implementation.

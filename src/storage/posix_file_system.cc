@@ -124,11 +124,11 @@ class PosixFileSystem final : public FileSystem {
     return directory->sync_contents();
   }
 
-  absl::StatusOr<uint64_t> get_free_bytes(const std::string& path) override {
+  absl::StatusOr<VolumeSpace> get_volume_space(const std::string& path) override {
     std::error_code error;
     const std::filesystem::space_info space = std::filesystem::space(path, error);
     TIDEMARK_RETURN_IF_ERROR(make_status("statvfs", path, error.value()));
-    return space.available;
+    return VolumeSpace{.capacity_bytes = space.capacity, .free_bytes = space.available};
   }
 };
 

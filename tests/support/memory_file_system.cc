@@ -126,9 +126,10 @@ absl::Status MemoryFileSystem::sync_directory(const std::string& path) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<uint64_t> MemoryFileSystem::get_free_bytes(const std::string& /*path*/) {
+absl::StatusOr<VolumeSpace> MemoryFileSystem::get_volume_space(const std::string& /*path*/) {
   const std::lock_guard lock(mutex_);
-  return capacity_bytes_ - std::min(capacity_bytes_, sum_file_sizes());
+  return VolumeSpace{.capacity_bytes = capacity_bytes_,
+                     .free_bytes = capacity_bytes_ - std::min(capacity_bytes_, sum_file_sizes())};
 }
 
 void MemoryFileSystem::crash_after(uint64_t operation_count) {

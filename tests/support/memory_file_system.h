@@ -26,7 +26,7 @@ class MemoryFileSystem final : public FileSystem {
   absl::Status rename_entry(const std::string& source_path, const std::string& target_path) override;
   absl::Status remove_entry(const std::string& path) override;
   absl::Status sync_directory(const std::string& path) override;
-  absl::StatusOr<uint64_t> get_free_bytes(const std::string& path) override;
+  absl::StatusOr<VolumeSpace> get_volume_space(const std::string& path) override;
 
   // Lets `operation_count` modifying operations succeed. The next one takes effect without being synced and returns
   // Aborted, as do all later ones, until one of the two functions below is called.

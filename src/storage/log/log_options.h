@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 
@@ -16,11 +17,16 @@ struct LogOptions {
   // file metadata.
   size_t zero_fill_bytes = size_t{256} << 10;
   // Released segments that are kept for reuse while the log is busy.
-  size_t max_spare_segments = 8;
-  // The log is overloaded while the volume has less free space, which leaves room for flushes of the row store.
+  size_t max_spare_segments = 16;
+  // The log is overloaded while the volume has less free space than this, and less than an eighth of its size. That
+  // leaves room for flushes of the row store.
   uint64_t min_free_bytes = uint64_t{256} << 20;
   // The log is overloaded while more bytes await a sync.
   size_t max_queued_bytes = size_t{128} << 20;
+  // The shortest time between the starts of two commits. One millisecond saves CPU at medium load, but adds up to that
+  // much to each of a write's two syncs, so it is off. Set it where CPU or disk operations are scarcer than latency.
+  // See journal/replication-log.md.
+  std::chrono::microseconds min_commit_interval{0};
 };
 
 }  // namespace tidemark::storage

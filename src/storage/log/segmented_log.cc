@@ -100,10 +100,12 @@ absl::Status SegmentedLog::start_segment(uint64_t group_bytes) {
                   .capacity_bytes = round_up_to_block(std::max(target_bytes, group_bytes))};
   const std::string path = get_segment_path(base_position);
   uint64_t written_bytes = 0;
-  if (const std::optional<Segment> spare = take_spare_segment(0)) {
+  if (const std::optional<Segment> spare = take_newest_spare()) {
     TIDEMARK_RETURN_IF_ERROR(file_system_.rename_entry(get_segment_path(spare->base_position), path));
     written_bytes = round_down_to_block(get_used_bytes(*spare));
-    segment.capacity_bytes = std::max(segment.capacity_bytes, spare->capacity_bytes);
+    // Extending a spare that is nearly large enough would only add unwritten blocks.
+    if (spare->capacity_bytes >= std::max(target_bytes / 2, group_bytes))
+      segment.capacity_bytes = spare->capacity_bytes;
   }
   TIDEMARK_ASSIGN_OR_RETURN(auto file, file_system_.open_file(path, OpenMode::kDirectWrite));
   TIDEMARK_RETURN_IF_ERROR(file->allocate_space(segment.capacity_bytes));
@@ -144,17 +146,25 @@ absl::Status SegmentedLog::release_before(LogPosition position) {
   return store_changed_control();
 }
 
-std::optional<Segment> SegmentedLog::take_spare_segment(size_t kept_count) {
+std::optional<Segment> SegmentedLog::take_newest_spare() {
   const std::lock_guard lock(mutex_);
-  if (spare_segments_.size() <= kept_count) return std::nullopt;
+  if (spare_segments_.empty()) return std::nullopt;
   const Segment spare = spare_segments_.back();
   spare_segments_.pop_back();
   return spare;
 }
 
 absl::Status SegmentedLog::remove_spare_segments(size_t kept_count) {
-  while (const std::optional<Segment> spare = take_spare_segment(kept_count)) {
-    TIDEMARK_RETURN_IF_ERROR(file_system_.remove_entry(get_segment_path(spare->base_position)));
+  std::vector<Segment> removed_segments;
+  {
+    const std::lock_guard lock(mutex_);
+    const auto first_kept =
+        spare_segments_.end() - static_cast<ptrdiff_t>(std::min(kept_count, spare_segments_.size()));
+    removed_segments.assign(spare_segments_.begin(), first_kept);
+    spare_segments_.erase(spare_segments_.begin(), first_kept);
+  }
+  for (const Segment& segment : removed_segments) {
+    TIDEMARK_RETURN_IF_ERROR(file_system_.remove_entry(get_segment_path(segment.base_position)));
   }
   return absl::OkStatus();
 }
@@ -182,8 +192,8 @@ absl::StatusOr<LogChunk> SegmentedLog::read_batches(LogPosition start, size_t ma
 }
 
 absl::StatusOr<bool> SegmentedLog::is_space_low() const {
-  TIDEMARK_ASSIGN_OR_RETURN(const uint64_t free_bytes, file_system_.get_free_bytes(directory_));
-  return free_bytes < options_.min_free_bytes;
+  TIDEMARK_ASSIGN_OR_RETURN(const VolumeSpace space, file_system_.get_volume_space(directory_));
+  return space.free_bytes < std::min(options_.min_free_bytes, space.capacity_bytes / 8);
 }
 
 bool SegmentedLog::contains_mark(DurableMark mark) const {

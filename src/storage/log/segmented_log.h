@@ -43,13 +43,13 @@ class SegmentedLog {
   absl::Status release_before(LogPosition position);
   [[nodiscard]] bool has_segment_before(LogPosition position) const;
 
-  // Removes spare files until `kept_count` remain.
+  // Removes the oldest spare files, which tend to be the smallest, until `kept_count` remain.
   absl::Status remove_spare_segments(size_t kept_count);
 
   // As Log::read_batches. A chunk has at least one batch unless it is the end.
   [[nodiscard]] absl::StatusOr<LogChunk> read_batches(LogPosition start, size_t max_bytes) const;
 
-  // Whether the volume has less than LogOptions::min_free_bytes.
+  // Whether the volume has less free space than LogOptions::min_free_bytes describes.
   [[nodiscard]] absl::StatusOr<bool> is_space_low() const;
 
   [[nodiscard]] LogPosition get_begin_position() const { return begin_position_; }
@@ -66,7 +66,7 @@ class SegmentedLog {
   absl::Status remove_unlisted_segments();
   absl::Status start_segment(uint64_t group_bytes);
   absl::Status store_changed_control();
-  std::optional<Segment> take_spare_segment(size_t kept_count);
+  std::optional<Segment> take_newest_spare();
   [[nodiscard]] std::string get_segment_path(LogPosition base_position) const;
 
   FileSystem& file_system_;
@@ -79,6 +79,7 @@ class SegmentedLog {
   std::vector<Segment> spare_segments_;
   std::atomic<LogPosition> begin_position_ = 0;
   std::atomic<LogPosition> end_position_ = 0;
+  std::atomic<bool> is_sealed_ = true;
 
   // The writer's state.
   LogControlFile control_file_;
@@ -86,7 +87,6 @@ class SegmentedLog {
   std::vector<Segment> released_segments_;  // Still listed in the control file.
   std::unique_ptr<File> active_file_;       // The last segment. Null until this boot's first write.
   uint64_t written_bytes_ = 0;              // The prefix of active_file_ whose blocks have ever been written.
-  bool is_sealed_ = true;
   AlignedBuffer buffer_;
 };
 

@@ -15,8 +15,8 @@ namespace {
 // A group takes no further batch beyond this size, which bounds the delay of the batches at its start.
 constexpr size_t kTargetGroupBytes = size_t{8} << 20;
 constexpr std::chrono::seconds kMaintenanceInterval{1};
-// A log that grows by less than this per interval keeps no spare segment.
-constexpr uint64_t kBusyBytesPerInterval = uint64_t{1} << 20;
+// Each interval in which the log grows by less than this lowers the number of spare segments that it keeps by one.
+constexpr uint64_t kBusyBytesPerInterval = 32 * kBlockBytes;
 
 }  // namespace
 
@@ -116,7 +116,12 @@ void ThreadedLog::request_release(size_t loop_index, LogPosition position) {
 }
 
 void ThreadedLog::run_writer() {
+  MonotonicTime next_commit_time;
   while (wait_for_work()) {
+    if (const Duration interval = log_->get_options().min_commit_interval; interval > Duration::zero()) {
+      std::this_thread::sleep_until(next_commit_time);
+      next_commit_time = std::chrono::steady_clock::now() + interval;
+    }
     LogPosition release_position = 0;
     bool is_seal_requested = false;
     {
@@ -179,19 +184,22 @@ void ThreadedLog::set_disk_full(bool is_disk_full) {
 void ThreadedLog::maintain_files() {
   const LogPosition end_position = log_->get_end_position();
   const uint64_t growth_bytes = end_position - std::exchange(maintained_end_position_, end_position);
-  if (growth_bytes == 0) {
+  if (growth_bytes == 0 && !log_->is_sealed()) {
     const std::lock_guard lock(mutex_);
     is_seal_requested_ = true;
     work_available_.notify_one();
   }
 
-  const bool keeps_spares = growth_bytes >= kBusyBytesPerInterval && !is_space_low_;
-  check_disk_write(log_->remove_spare_segments(keeps_spares ? log_->get_options().max_spare_segments : 0));
+  if (growth_bytes >= kBusyBytesPerInterval) {
+    kept_spare_count_ = log_->get_options().max_spare_segments;
+  } else if (kept_spare_count_ > 0) {
+    --kept_spare_count_;
+  }
+  check_disk_write(log_->remove_spare_segments(is_space_low_ ? 0 : kept_spare_count_));
 
   const absl::StatusOr<bool> is_space_low = log_->is_space_low();
   if (!check_disk_write(is_space_low.status()) || is_space_low_.exchange(*is_space_low) == *is_space_low) return;
-  spdlog::warn("free disk space is {} min_free_bytes={}: writes are {}", *is_space_low ? "below" : "above",
-               log_->get_options().min_free_bytes, *is_space_low ? "refused" : "accepted");
+  spdlog::warn(*is_space_low ? "the disk is nearly full: new writes are refused" : "the disk has free space again");
 }
 
 }  // namespace tidemark::storage

@@ -72,7 +72,9 @@ class ThreadedLog {
   std::vector<size_t> group_loop_indexes_;
   size_t group_bytes_ = 0;
 
-  LogPosition maintained_end_position_ = 0;  // At the previous maintain_files.
+  // The state of maintain_files.
+  LogPosition maintained_end_position_ = 0;
+  size_t kept_spare_count_ = 0;
 
   std::thread writer_;
   BackgroundThread reader_;

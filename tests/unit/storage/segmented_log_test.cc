@@ -189,6 +189,11 @@ TEST_F(SegmentedLogTest, OpensAndReleasesOnFullDiskThenWritesAgain) {
   EXPECT_EQ(read_all(*log).value(), BatchMap(expected.lower_bound(log->get_begin_position()), expected.end()));
 }
 
+TEST_F(SegmentedLogTest, EmptyVolumeBelowMinFreeBytesIsNotLowOnSpace) {
+  disk.set_capacity(LogOptions{}.min_free_bytes / 2);
+  EXPECT_FALSE(SegmentedLog::open_log(disk, kDirectory, 2, {}).value()->is_space_low().value());
+}
+
 // What a client of the log knows across crashes.
 struct History {
   BatchMap durable;  // Acknowledged, or returned by a read.
