@@ -13,7 +13,6 @@
 namespace tidemark::cli {
 namespace {
 
-constexpr size_t kMaxNodeCount = 1000;
 constexpr int kMaxCqlPort = 65535 - kProxyPortOffset;
 
 // The options of all subcommands; each uses some.
@@ -83,7 +82,7 @@ void add_start_subcommand(CLI::App& parent, const SharedOptions& options) {
   CLI::App& command = add_subcommand(parent, options, "start", "Create or reopen a cluster and wait until it serves");
   StartOptions& start = options->start;
   command.add_option("--nodes", start.node_count, "Number of nodes, assigned in turn to east, west and europe [3]")
-      ->check(CLI::Range(kReplicaCount, kMaxNodeCount));
+      ->check(CLI::Range(kReplicaCount, kMaxLocalNodeCount));
   command.add_option("--cql-port", start.cql_port, "CQL port of all nodes; the next three are used too [9042]")
       ->check(CLI::Range(1, kMaxCqlPort));
   command.add_option("--wan", start.wan_profile, "Network between the regions [none]")

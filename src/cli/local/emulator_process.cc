@@ -2,10 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <csignal>
 #include <fstream>
-#include <thread>
 
 #include "base/status_macros.h"
 #include "cli/local/cluster_settings.h"
@@ -19,7 +17,6 @@ namespace {
 constexpr const char* kDirectoryName = "wan";
 constexpr const char* kRevisionPath = "wan/revision";
 constexpr Duration kUpdateTimeout = std::chrono::seconds(60);
-constexpr unsigned kMaxThreadCount = 8;
 
 }  // namespace
 
@@ -53,8 +50,7 @@ absl::Status run_emulator_process(const std::filesystem::path& cluster_directory
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 
   server::raise_descriptor_limit();
-  const unsigned thread_count = std::clamp(std::thread::hardware_concurrency() / 2, 1U, kMaxThreadCount);
-  TIDEMARK_ASSIGN_OR_RETURN(const auto emulator, WanEmulator::start_emulator(thread_count));
+  TIDEMARK_ASSIGN_OR_RETURN(WanEmulator* const emulator, WanEmulator::start_emulator());
   for (int signal_number = SIGHUP; signal_number == SIGHUP; sigwait(&signals, &signal_number)) {
     TIDEMARK_ASSIGN_OR_RETURN(const ClusterSettings settings, load_settings(cluster_directory));
     TIDEMARK_RETURN_IF_ERROR(emulator->apply_topology(settings.topology));

@@ -1,97 +1,102 @@
 #include "cli/wan/emulator.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <sched.h>
 
+#include <span>
 #include <utility>
 
 #include "base/status_macros.h"
 #include "cli/wan/datagram_relay.h"
-#include "cli/wan/proxy_connection.h"
-#include "net/event_loop.h"
 #include "net/listener.h"
 #include "net/socket.h"
 
 namespace tidemark::cli {
+namespace {
 
-struct WanEmulator::Worker {
-  void add_connection(net::FileDescriptor socket, ProxyConnection::Endpoint source, ProxyConnection::Endpoint target) {
-    const auto connection = std::make_shared<ProxyConnection>(
-        *loop, std::move(socket), source, target, [this](ProxyConnection& finished) { connections.erase(&finished); });
-    connections.emplace(connection.get(), connection);
-    connection->apply_topology(topology);
+constexpr size_t kThreadCount = 16;
+
+}  // namespace
+
+// Relays all traffic to some of the nodes.
+class WanEmulator::Worker {
+ public:
+  Worker(net::EventLoop& loop, std::span<UplinkIdleTime> uplink_idle_times)
+      : loop_(loop), uplink_idle_times_(uplink_idle_times) {}
+
+  absl::Status add_node(size_t node_index) {
+    const net::SocketAddress address = get_node_address(node_index, topology_.cql_port + kProxyPortOffset);
+    TIDEMARK_ASSIGN_OR_RETURN(auto socket, net::open_listening_socket(address));
+    TIDEMARK_ASSIGN_OR_RETURN(auto datagram_sockets, net::open_datagram_sockets(address, 1));
+    listeners_.push_back(std::make_unique<net::Listener>(loop_, std::move(socket),
+                                                         std::bind_front(&Worker::add_connection, this, node_index)));
+    relays_.push_back(std::make_unique<DatagramRelay>(loop_, topology_, node_index, std::move(datagram_sockets[0])));
+    return absl::OkStatus();
   }
 
-  void apply_topology(const WanTopology& new_topology) {
-    const bool is_reset = new_topology.reset_count != topology.reset_count;
-    topology = new_topology;
+  void apply_topology(const WanTopology& topology) {
+    const bool is_reset = topology.reset_count != topology_.reset_count;
+    topology_ = topology;
     // Iterates over a copy, because a connection may finish.
-    for (const auto& [address, connection] : decltype(connections)(connections)) {
+    for (const auto& [address, connection] : decltype(connections_)(connections_)) {
       if (is_reset) {
         connection->prepare_reset();
-        connections.erase(address);
+        connections_.erase(address);
       } else {
-        connection->apply_topology(topology);
+        connection->apply_topology(topology_);
       }
     }
   }
 
-  std::unique_ptr<net::EventLoop> loop;
-  WanTopology topology;
-  absl::flat_hash_map<ProxyConnection*, std::shared_ptr<ProxyConnection>> connections;
-  std::vector<std::unique_ptr<DatagramRelay>> relays;
-};
+ private:
+  ProxyConnection::Endpoint get_endpoint(size_t node_index) { return {node_index, &uplink_idle_times_[node_index]}; }
 
-struct WanEmulator::Node {
-  std::unique_ptr<net::Listener> listener;
-  UplinkIdleTime uplink_idle_time;
+  void add_connection(size_t target_index, net::FileDescriptor socket) {
+    const std::optional<size_t> source_index = find_remote_node(socket.get_value());
+    if (!source_index.has_value() || *source_index >= uplink_idle_times_.size()) return;
+    const auto connection = std::make_shared<ProxyConnection>(
+        loop_, std::move(socket), get_endpoint(*source_index), get_endpoint(target_index),
+        [this](ProxyConnection& finished) { connections_.erase(&finished); });
+    connections_.emplace(connection.get(), connection);
+    connection->apply_topology(topology_);
+  }
+
+  net::EventLoop& loop_;
+  std::span<UplinkIdleTime> uplink_idle_times_;
+  WanTopology topology_;
+  std::vector<std::unique_ptr<net::Listener>> listeners_;
+  std::vector<std::unique_ptr<DatagramRelay>> relays_;
+  absl::flat_hash_map<ProxyConnection*, std::shared_ptr<ProxyConnection>> connections_;
 };
 
 WanEmulator::WanEmulator() = default;
+WanEmulator::~WanEmulator() = default;
 
-absl::StatusOr<std::unique_ptr<WanEmulator>> WanEmulator::start_emulator(size_t thread_count) {
-  std::unique_ptr<WanEmulator> emulator(new WanEmulator());
-  for (size_t index = 0; index < thread_count; ++index) {
+absl::StatusOr<WanEmulator*> WanEmulator::start_emulator() {
+  auto* emulator = new WanEmulator();
+  for (size_t index = 0; index < kThreadCount; ++index) {
     TIDEMARK_ASSIGN_OR_RETURN(auto loop, net::EventLoop::create_loop());
     loop->start_thread("wan");
-    emulator->workers_.push_back(std::make_unique<Worker>(Worker{.loop = std::move(loop)}));
+    // The limit on open files applies to each descriptor table, and 300 nodes need more than 20,000 sockets. Where a
+    // sandbox forbids the call, the threads share one table.
+    loop->run_task_and_wait([] { ::unshare(CLONE_FILES); });
+    emulator->workers_.push_back(std::make_unique<Worker>(*loop, emulator->uplink_idle_times_));
+    emulator->loops_.push_back(std::move(loop));
   }
   return emulator;
 }
 
-WanEmulator::~WanEmulator() {
-  for (const auto& worker : workers_) worker->loop->stop_thread();
-}
-
 absl::Status WanEmulator::apply_topology(const WanTopology& topology) {
-  for (const auto& worker : workers_) worker->loop->run_task_and_wait([&] { worker->apply_topology(topology); });
-
-  net::EventLoop& accepting_loop = *workers_.front()->loop;
-  for (size_t node_index = nodes_.size(); node_index < topology.node_count; ++node_index) {
-    const net::SocketAddress address = get_node_address(node_index, topology.cql_port + kProxyPortOffset);
-    TIDEMARK_ASSIGN_OR_RETURN(auto socket, net::open_listening_socket(address));
-    accepting_loop.run_task_and_wait([&] {
-      nodes_.emplace_back(std::make_unique<Node>())->listener = std::make_unique<net::Listener>(
-          accepting_loop, std::move(socket), std::bind_front(&WanEmulator::assign_connection, this, node_index));
-    });
-    TIDEMARK_ASSIGN_OR_RETURN(auto datagram_sockets, net::open_datagram_sockets(address, 1));
-    Worker& worker = *workers_[node_index % workers_.size()];
-    worker.loop->run_task_and_wait([&] {
-      worker.relays.push_back(
-          std::make_unique<DatagramRelay>(*worker.loop, worker.topology, node_index, std::move(datagram_sockets[0])));
-    });
+  for (size_t index = 0; index < kThreadCount; ++index) {
+    loops_[index]->run_task_and_wait([&] { workers_[index]->apply_topology(topology); });
+  }
+  for (; node_count_ < topology.node_count; ++node_count_) {
+    const size_t index = node_count_ % kThreadCount;
+    absl::Status status;
+    loops_[index]->run_task_and_wait([&] { status = workers_[index]->add_node(node_count_); });
+    TIDEMARK_RETURN_IF_ERROR(status);
   }
   return absl::OkStatus();
-}
-
-void WanEmulator::assign_connection(size_t target_index, net::FileDescriptor socket) {
-  const std::optional<size_t> source_index = find_remote_node(socket.get_value());
-  if (!source_index.has_value() || *source_index >= nodes_.size()) return;
-  const ProxyConnection::Endpoint source{*source_index, &nodes_[*source_index]->uplink_idle_time};
-  const ProxyConnection::Endpoint target{target_index, &nodes_[target_index]->uplink_idle_time};
-  Worker& worker = *workers_[accepted_count_++ % workers_.size()];
-  worker.loop->post_task([&worker, socket = std::move(socket), source, target]() mutable {
-    worker.add_connection(std::move(socket), source, target);
-  });
 }
 
 }  // namespace tidemark::cli

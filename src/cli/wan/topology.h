@@ -17,6 +17,8 @@ namespace tidemark::cli {
 // Node i of a local cluster is in region i % kReplicaCount.
 inline constexpr std::array<std::string_view, kReplicaCount> kRegionNames = {"east", "west", "europe"};
 
+inline constexpr size_t kMaxLocalNodeCount = 1000;
+
 // Every node has its own loopback address and the same ports, at these offsets from the CQL port.
 inline constexpr int kPeerPortOffset = 1;
 inline constexpr int kAdminPortOffset = 2;
