@@ -18,7 +18,7 @@ def measure_interference(arguments: argparse.Namespace) -> dict[str, Any]:
     options = {"wan": arguments.wan, "loop_count": arguments.loops, "memory_mib": 2048, "binary": arguments.binary}
     with open_tidemark(arguments.directory, cores, *flags, **options) as cluster:
         common = {"tenants": 1, "records": 10_000, "regions": "east", "duration": f"{arguments.seconds}s"}
-        heavy = {**common, "workload": arguments.heavy_workload, "connections": 4, "allow_failures": True}
+        heavy = {**common, "workload": arguments.heavy_workload, "connections": 8, "allow_failures": True}
         light = {**common, "workload": arguments.light_workload, "rate": arguments.light_rate}
 
         def run_phase(options: dict[str, object]) -> Phase:
@@ -34,7 +34,10 @@ def measure_interference(arguments: argparse.Namespace) -> dict[str, Any]:
             (overloaded,) = heavy_load.finish_load()["phases"]
         recovered = run_phase(light)
 
-    print(f"capacity {capacity:.0f}/s; under overload the heavy tenant got {overloaded['requests_per_second']:.0f}/s")
+    print(
+        f"capacity {capacity:.0f}/s; the heavy tenant's client ran {overloaded['schedule_lag']['p99_ms']:.0f} ms late "
+        f"(p99) and got {overloaded['requests_per_second']:.0f}/s"
+    )
     phases = {"alone": alone, "shared": shared, "recovered": recovered}
     for kind in ("writes", "reads"):
         figures = [f"{name} {phase[kind]['p50_ms']:.2f}/{phase[kind]['p99_ms']:.2f}" for name, phase in phases.items()]

@@ -32,6 +32,8 @@ type keyHistory struct {
 type historyStripe struct {
 	sync.Mutex
 	inFlight []writeRef // In the order in which they started.
+	// Elements of inFlight that finished while they were too far from its start to be searched for.
+	finished map[writeRef]bool
 	// True if the write was refused. Otherwise its outcome is unknown, so it may take effect at any later time.
 	failures map[writeRef]bool
 }
@@ -57,18 +59,36 @@ func (h *history) beginWrite(key int, idCount uint32) (write writeRef, oldestCon
 	h.keys[key].lastID += idCount
 	stripe.inFlight = append(stripe.inFlight, write)
 	oldest := 0
-	for stripe.inFlight[oldest].key != key {
+	for stripe.inFlight[oldest].key != key || stripe.finished[stripe.inFlight[oldest]] {
 		oldest++
 	}
 	return write, stripe.inFlight[oldest].id
 }
 
+// removeInFlight takes constant time, also with the backlog of an overloaded hot key.
 func (s *historyStripe) removeInFlight(write writeRef) {
+	const maxSearchLength = 32
 	index := 0
-	for s.inFlight[index] != write {
+	for index < maxSearchLength && s.inFlight[index] != write {
 		index++
 	}
-	s.inFlight = append(s.inFlight[:index], s.inFlight[index+1:]...)
+	if index == maxSearchLength {
+		if s.finished == nil {
+			s.finished = map[writeRef]bool{}
+		}
+		s.finished[write] = true
+		return
+	}
+	if len(s.inFlight) <= maxSearchLength {
+		s.inFlight = append(s.inFlight[:index], s.inFlight[index+1:]...)
+	} else {
+		copy(s.inFlight[1:], s.inFlight[:index])
+		s.inFlight = s.inFlight[1:]
+	}
+	for len(s.inFlight) > 0 && s.finished[s.inFlight[0]] {
+		delete(s.finished, s.inFlight[0])
+		s.inFlight = s.inFlight[1:]
+	}
 }
 
 // acknowledgeWrite records the success of a write to the groups from firstGroup up to but excluding endGroup.
