@@ -22,6 +22,7 @@ class BufferCursor {
   BufferCursor(const WriteBufferList& buffers, const KeyRange& range, ScanDirection direction)
       : is_ascending_(direction == ScanDirection::kAscending) {
     for (const auto& buffer : buffers) {
+      buffer->update_order();
       spans_.emplace_back(buffer->find_lower_bound(range.start), buffer->find_lower_bound(range.end));
     }
     find_next_row();

@@ -15,7 +15,8 @@ using WriteBufferList = absl::InlinedVector<std::shared_ptr<WriteBuffer>, 2>;
 // Merges write buffers over another source. Merging is idempotent, so `base` may already hold their records.
 class BufferedSource final : public RecordSource {
  public:
-  // The arguments must outlive the source and must not change.
+  // The arguments must outlive the source and must not change. Scans call update_order, so buffers that several threads
+  // read must already be ordered.
   BufferedSource(RecordSource& base, const WriteBufferList& buffers) : base_(base), buffers_(buffers) {}
 
   // Makes reads return ResourceExhausted once they have cost about as much as copying `max_bytes`.

@@ -24,7 +24,8 @@ bool absorbs_record(const WriteBuffer::Operand& operand, size_t record_bytes) {
 
 }  // namespace
 
-WriteBuffer::Entry::Entry(Row& target, std::string_view key) : row(&target) {
+WriteBuffer::Entry::Entry(const Row& target) : row(&target) {
+  const std::string_view key = target.key;
   std::array<uint64_t, 2> words{};
   if (key.size() > sizeof(words)) [[likely]] {
     std::memcpy(words.data(), key.data() + 1, sizeof(words));
@@ -37,12 +38,13 @@ WriteBuffer::Entry::Entry(Row& target, std::string_view key) : row(&target) {
 
 void WriteBuffer::merge_record(std::string_view key, std::string_view record) {
   Row probe{.key = key};
-  const auto [entry, is_new] = entries_.insert(Entry(probe, key));
-  if (!is_new) return merge_operand(entry->row->operand, record);
+  const auto [slot, is_new] = slots_.insert(make_slot(probe));
+  if (!is_new) return merge_operand(slot->row->operand, record);
   char* const storage = allocate_bytes(sizeof(Row) + key.size());
-  entry->row = new (storage) Row{.key = {storage + sizeof(Row), key.size()}};
+  slot->row = new (storage) Row{.key = {storage + sizeof(Row), key.size()}};
   std::copy(key.begin(), key.end(), storage + sizeof(Row));
-  assign_record(entry->row->operand, record, record.size());
+  assign_record(slot->row->operand, record, record.size());
+  entries_.emplace_back(*slot->row);
 }
 
 void WriteBuffer::merge_operand(Operand& operand, std::string_view record) {
@@ -90,13 +92,24 @@ char* WriteBuffer::allocate_bytes(size_t size_bytes) {
 
 const WriteBuffer::Row* WriteBuffer::find_row(std::string_view key) const {
   Row probe{.key = key};
-  const auto entry = entries_.find(Entry(probe, key));
-  return entry == entries_.end() ? nullptr : entry->row;
+  const auto slot = slots_.find(make_slot(probe));
+  return slot == slots_.end() ? nullptr : slot->row;
+}
+
+std::vector<WriteBuffer::Entry> WriteBuffer::list_entries() const {
+  std::vector<Entry> entries = entries_;
+  std::sort(entries.begin(), entries.end());
+  return entries;
+}
+
+void WriteBuffer::update_order() {
+  for (size_t index = ordered_entries_.size(); index < entries_.size(); ++index)
+    ordered_entries_.insert(entries_[index]);
 }
 
 WriteBuffer::Iterator WriteBuffer::find_lower_bound(std::string_view key) const {
-  Row probe{.key = key};
-  return entries_.lower_bound(Entry(probe, key));
+  const Row probe{.key = key};
+  return ordered_entries_.lower_bound(Entry(probe));
 }
 
 }  // namespace tidemark::storage

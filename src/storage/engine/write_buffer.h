@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
 #include <memory>
@@ -9,8 +10,9 @@
 
 namespace tidemark::storage {
 
-// Coalesces the recent writes of one shard in key order, so that RocksDB receives each row once, in a sorted run.
-// One thread writes; once that has stopped, any thread may read.
+// Coalesces the recent writes of one shard, so that RocksDB receives each row once, in a sorted run. Writes use a hash
+// table; the ordered index is brought up to date only for range reads. One thread calls the non-const methods.
+// After the last merge_record any thread may call find_row and list_entries, and after update_order all const methods.
 class WriteBuffer {
  public:
   // A record to merge. A key has a list of them, because a small write does not rewrite a large record.
@@ -30,7 +32,7 @@ class WriteBuffer {
 
   // The 16 key bytes after the shard id decide most comparisons without a memory access.
   struct Entry {
-    Entry(Row& target, std::string_view key);
+    explicit Entry(const Row& target);
     bool operator<(const Entry& other) const {
       if (high != other.high) return high < other.high;
       return low != other.low ? low < other.low : row->key < other.row->key;
@@ -38,7 +40,7 @@ class WriteBuffer {
 
     uint64_t high;
     uint64_t low;
-    mutable Row* row;
+    const Row* row;
   };
 
   using Iterator = absl::btree_set<Entry>::const_iterator;
@@ -49,20 +51,42 @@ class WriteBuffer {
   // Returns null if `key` is absent.
   [[nodiscard]] const Row* find_row(std::string_view key) const;
 
-  // Returns the first entry at or above `key`, which is in this shard.
+  // Returns all rows in key order.
+  [[nodiscard]] std::vector<Entry> list_entries() const;
+
+  void update_order();
+
+  // Returns the first entry at or above `key`, which is in this shard, as of the last update_order.
   [[nodiscard]] Iterator find_lower_bound(std::string_view key) const;
 
-  [[nodiscard]] Iterator begin() const { return entries_.begin(); }
-  [[nodiscard]] Iterator end() const { return entries_.end(); }
-
-  [[nodiscard]] size_t get_size_bytes() const { return allocated_bytes_ + entries_.size() * sizeof(Entry) * 3 / 2; }
+  [[nodiscard]] size_t get_row_count() const { return entries_.size(); }
+  [[nodiscard]] size_t get_size_bytes() const { return allocated_bytes_ + entries_.size() * kIndexBytesPerRow; }
 
  private:
+  // The average over the three containers, with their unused capacity.
+  static constexpr size_t kIndexBytesPerRow = 80;
+
+  // The stored hash lets the table grow without reading the rows.
+  struct Slot {
+    bool operator==(const Slot& other) const { return hash == other.hash && row->key == other.row->key; }
+
+    size_t hash;
+    mutable Row* row;
+  };
+
+  struct SlotHash {
+    size_t operator()(const Slot& slot) const { return slot.hash; }
+  };
+
+  static Slot make_slot(Row& row) { return {absl::Hash<std::string_view>()(row.key), &row}; }
+
   char* allocate_bytes(size_t size_bytes);
   void assign_record(Operand& operand, std::string_view record, size_t capacity_bytes);
   void merge_operand(Operand& operand, std::string_view record);
 
-  absl::btree_set<Entry> entries_;
+  absl::flat_hash_set<Slot, SlotHash> slots_;
+  std::vector<Entry> entries_;                   // In insertion order.
+  absl::btree_set<Entry> ordered_entries_;       // A prefix of `entries_`.
   std::vector<std::unique_ptr<char[]>> blocks_;  // NOLINT(modernize-avoid-c-arrays): uninitialized storage.
   char* free_begin_ = nullptr;
   size_t free_bytes_ = 0;

@@ -11,10 +11,18 @@ namespace {
 // all reads until it is compacted.
 constexpr size_t kMinRangeDeletionKeyCount = 4096;
 
+// Bounds the time for which ordering or growing a buffer holds up the loop.
+constexpr size_t kMaxBufferRowCount = 4096;
+
 // Appending to a WriteBatch fails only for a key or value above 4 GiB.
 void append_buffer(const WriteBuffer& buffer, rocksdb::WriteBatch& batch) {
   batch = rocksdb::WriteBatch(buffer.get_size_bytes());
-  for (const WriteBuffer::Entry& entry : buffer) {
+  const std::vector<WriteBuffer::Entry> entries = buffer.list_entries();
+  for (size_t index = 0; index < entries.size(); ++index) {
+    // The rows were written by another core, in another order. A small row and its record are adjacent.
+    const auto* next_row = reinterpret_cast<const char*>(entries[std::min(index + 8, entries.size() - 1)].row);
+    for (size_t offset = 0; offset < 256; offset += 64) __builtin_prefetch(next_row + offset);
+    const WriteBuffer::Entry& entry = entries[index];
     for (const WriteBuffer::Operand* operand = &entry.row->operand; operand != nullptr; operand = operand->larger) {
       batch.Merge(entry.row->key, operand->get_record());
     }
@@ -55,6 +63,12 @@ void WritePipeline::merge_record(ShardId shard_id, std::string_view key, std::st
   open_bytes_ += buffer.get_size_bytes();
 }
 
+void WritePipeline::enforce_budget(ShardId shard_id) {
+  const Shard& shard = shards_[to_underlying(shard_id)];
+  if (shard.is_last_buffer_open && shard.buffers.back()->get_row_count() >= kMaxBufferRowCount) seal_shard(shard_id);
+  while (open_bytes_ > engine_.get_budget().write_buffer_bytes) seal_next_shard();
+}
+
 void WritePipeline::put_checkpoint(ShardId shard_id, std::string_view checkpoint) {
   shards_[to_underlying(shard_id)].checkpoint = checkpoint;
 }
@@ -85,6 +99,7 @@ void WritePipeline::seal_shard(ShardId shard_id) {
 WriteBufferList WritePipeline::share_buffers(ShardId shard_id, const KeyRange& range) {
   const Shard& shard = shards_[to_underlying(shard_id)];
   WriteBufferList buffers = shard.buffers;
+  for (const auto& buffer : buffers) buffer->update_order();
   if (!shard.is_last_buffer_open) return buffers;
   if (buffers.back()->find_lower_bound(range.start) == buffers.back()->find_lower_bound(range.end)) {
     buffers.pop_back();

@@ -29,10 +29,9 @@ class WritePipeline {
 
   void merge_record(ShardId shard_id, std::string_view key, std::string_view record);
 
-  // Seals buffers until the rest fit their budget. Called between mutations, so that a batch holds whole ones.
-  void enforce_budget() {
-    while (open_bytes_ > engine_.get_budget().write_buffer_bytes) seal_next_shard();
-  }
+  // Seals buffers until the rest fit their budget. Called after each mutation of a shard, so that a batch holds whole
+  // ones.
+  void enforce_budget(ShardId shard_id);
 
   void put_checkpoint(ShardId shard_id, std::string_view checkpoint);
 
