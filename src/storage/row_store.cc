@@ -16,6 +16,7 @@ absl::StatusOr<BootState> load_boot_state(Engine& engine) {
     const auto shard_id = static_cast<ShardId>(index);
     TIDEMARK_ASSIGN_OR_RETURN(state.checkpoints[index],
                               source.get_record(make_store_prefix(shard_id, kCheckpointStore)));
+    TIDEMARK_RETURN_IF_ERROR(state.tombstone_filter.load_shard(source, shard_id));
     TIDEMARK_ASSIGN_OR_RETURN(const std::vector<StoreName> fenced_stores, list_fenced_stores(source, shard_id));
     for (const StoreName& store_name : fenced_stores) state.fenced_shards[store_name].set(index);
   }

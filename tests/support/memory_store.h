@@ -82,6 +82,8 @@ class MemoryStore final : public MergingStore {
   }
 
   void merge_record(ShardId shard_id, std::string_view key, std::string_view record) override;
+  void handle_partition_tombstones(ShardId /*shard_id*/, const StoreName& /*store_name*/,
+                                   std::string_view /*key*/) override {}
   void handle_fence(ShardId /*shard_id*/, const StoreName& /*store_name*/) override {}
   void handle_purge_index_entry(ShardId /*shard_id*/, ClockMicros /*index_time*/) override {}
 

@@ -3,8 +3,8 @@
 namespace tidemark::storage {
 
 CachedSource::CachedSource(RecordSource& base, const NonblockingReadScope& scope, RowCache& cache, ShardId shard_id,
-                           const ReadRequest& request)
-    : base_(base), scope_(scope), cache_(cache) {
+                           const ReadRequest& request, bool may_have_tombstones)
+    : base_(base), scope_(scope), cache_(cache), lacks_tombstones_(!may_have_tombstones) {
   const std::string_view partition_key = *request.partition_key;  // NOLINT(bugprone-unchecked-optional-access)
   const std::string_view clustering_key = request.ranges.front().start;
   row_key_.reserve(kTokenPrefixBytes + kMaxVarintBytes + partition_key.size() + clustering_key.size());
@@ -12,16 +12,17 @@ CachedSource::CachedSource(RecordSource& base, const NonblockingReadScope& scope
   kind_offset_ = row_key_.size();
   row_key_.append(1, static_cast<char>(RecordKind::kRow)).append(clustering_key);
   cached_record_ = cache_.find_record(row_key_);
+  lacks_tombstones_ |= cached_record_.has_value();
 }
 
 absl::StatusOr<std::string_view> CachedSource::get_record(std::string_view key) {
   const auto kind = static_cast<RecordKind>(key[kind_offset_]);
-  if (cached_record_ && kind == RecordKind::kPartitionTombstones) return std::string_view();
+  if (lacks_tombstones_ && kind == RecordKind::kPartitionTombstones) return std::string_view();
   if (cached_record_ && kind == RecordKind::kRow) return *cached_record_;
   absl::StatusOr<std::string_view> record = base_.get_record(key);
   if (!record.ok() || scope_.has_refused_read()) return record;
-  if (kind == RecordKind::kPartitionTombstones) is_cacheable_ = record->empty();
-  if (kind == RecordKind::kRow && is_cacheable_) cache_.insert_record(row_key_, *record);
+  if (kind == RecordKind::kPartitionTombstones) lacks_tombstones_ = record->empty();
+  if (kind == RecordKind::kRow && lacks_tombstones_) cache_.insert_record(row_key_, *record);
   return record;
 }
 

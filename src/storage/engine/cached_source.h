@@ -19,7 +19,7 @@ class CachedSource final : public RecordSource {
  public:
   // `base` is the loop's current state, read within `scope`. The arguments must outlive the source.
   CachedSource(RecordSource& base, const NonblockingReadScope& scope, RowCache& cache, ShardId shard_id,
-               const ReadRequest& request);
+               const ReadRequest& request, bool may_have_tombstones);
 
   absl::StatusOr<std::string_view> get_record(std::string_view key) override;
 
@@ -34,7 +34,7 @@ class CachedSource final : public RecordSource {
   std::string row_key_;
   size_t kind_offset_ = 0;
   std::optional<std::string_view> cached_record_;
-  bool is_cacheable_ = false;  // The partition is known to have no tombstone record.
+  bool lacks_tombstones_;  // The partition is known to have no tombstone record.
 };
 
 }  // namespace tidemark::storage

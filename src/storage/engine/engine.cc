@@ -40,10 +40,6 @@ class Engine::Listener final : public rocksdb::EventListener {
     engine_.advance_durable_sequence(flush.largest_seqno);
   }
 
-  void OnStallConditionsChanged(const rocksdb::WriteStallInfo& stall) override {
-    engine_.is_stalled_ = stall.condition.cur != rocksdb::WriteStallCondition::kNormal;
-  }
-
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
     engine_.fail_engine(convert_error(*status));
   }

@@ -52,7 +52,8 @@ class Engine {
   // Stops all later writes and flush notifications, and passes `status` to RowStoreOptions::on_failure.
   void fail_engine(const absl::Status& status);
 
-  [[nodiscard]] bool is_overloaded() const { return is_stalled_ || has_failed_ || file_system_->is_disk_full(); }
+  // A stall of RocksDB does not count: it shows as a backlog of sealed buffers if it lasts.
+  [[nodiscard]] bool refuses_writes() const { return has_failed_ || file_system_->is_disk_full(); }
 
  private:
   class Listener;
@@ -68,7 +69,6 @@ class Engine {
   const std::unique_ptr<rocksdb::Env> environment_;
 
   std::atomic<Sequence> durable_sequence_ = 0;
-  std::atomic<bool> is_stalled_ = false;
   std::atomic<bool> has_failed_ = false;
   std::atomic<bool> is_closing_ = false;
 

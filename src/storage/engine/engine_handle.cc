@@ -50,6 +50,12 @@ void EngineHandle::merge_record(ShardId shard_id, std::string_view key, std::str
   row_cache_.merge_record(key, record);
 }
 
+void EngineHandle::handle_partition_tombstones(ShardId shard_id, const StoreName& store_name, std::string_view key) {
+  row_cache_.invalidate_partition(key);
+  if (const auto filter_key = state_.tombstone_filter.add_store(shard_id, store_name))
+    pipeline_.merge_record(shard_id, *filter_key, {});
+}
+
 void EngineHandle::handle_fence(ShardId shard_id, const StoreName& store_name) {
   state_.fenced_shards[store_name].set(to_underlying(shard_id));
 }
@@ -104,7 +110,10 @@ std::optional<absl::StatusOr<std::string>> EngineHandle::read_on_loop(ShardId sh
   BufferedSource source(base, pipeline_.get_buffers(shard_id));
   source.limit_work(kLoopWorkLimitBytes);
   std::optional<CachedSource> cached_source;
-  if (is_point_read(request)) cached_source.emplace(source, scope, row_cache_, shard_id, request);
+  if (is_point_read(request)) {
+    cached_source.emplace(source, scope, row_cache_, shard_id, request,
+                          state_.tombstone_filter.may_have_tombstones(shard_id, request.store_name));
+  }
   absl::StatusOr<std::string> result =
       read_page(cached_source ? static_cast<RecordSource&>(*cached_source) : source, shard_id, request);
   // The worker also reproduces and reports real errors.
@@ -170,6 +179,7 @@ void EngineHandle::clear_shard(ShardId shard_id) {
   pipeline_.remove_range(shard_id, get_shard_range(shard_id));
   row_cache_.invalidate_shard(shard_id);
   purge_scheduler_.reset_shard(shard_id);
+  state_.tombstone_filter.clear_shard(shard_id);
   state_.checkpoints[to_underlying(shard_id)].clear();
   for (auto& [store_name, shards] : state_.fenced_shards) shards.reset(to_underlying(shard_id));
 }

@@ -9,6 +9,7 @@
 #include "model/read_request.h"
 #include "storage/engine/purge_scheduler.h"
 #include "storage/engine/row_cache.h"
+#include "storage/engine/tombstone_filter.h"
 #include "storage/engine/write_pipeline.h"
 #include "storage/rows/merging_store.h"
 
@@ -18,6 +19,7 @@ namespace tidemark::storage {
 struct BootState {
   std::array<std::string, kShardCount> checkpoints;
   absl::flat_hash_map<StoreName, std::bitset<kShardCount>> fenced_shards;
+  TombstoneFilter tombstone_filter;
 };
 
 // One loop's handle on the Engine. A read first runs on the loop, within a work limit and without waiting for the disk;
@@ -60,11 +62,12 @@ class EngineHandle final : public MergingStore {
                       Callback<Result> on_done);
 
   void merge_record(ShardId shard_id, std::string_view key, std::string_view record) override;
+  void handle_partition_tombstones(ShardId shard_id, const StoreName& store_name, std::string_view key) override;
   void handle_fence(ShardId shard_id, const StoreName& store_name) override;
   void handle_purge_index_entry(ShardId shard_id, ClockMicros index_time) override;
 
   Engine& engine_;
-  BootState state_;  // The fences are kept up to date.
+  BootState state_;  // The fences and the filter are kept up to date.
   RowCache row_cache_;
   LoopChannel channel_;
   net::WorkerPool read_threads_;

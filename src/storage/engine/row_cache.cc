@@ -56,11 +56,6 @@ void RowCache::insert_record(std::string_view key, std::string_view record) {
 }
 
 void RowCache::update_entry(std::string_view key, std::string_view record) {
-  const std::optional<RecordKey> parsed = parse_record_key(key);
-  if (parsed && parsed->kind == RecordKind::kPartitionTombstones) {
-    get_partition_epoch(key) = ++epoch_;
-    return;
-  }
   Entry* entry = find_entry(key);
   if (entry == nullptr) return;
   if (++entry->unread_write_count > kMaxUnreadWriteCount || entry->bytes.size() + record.size() > kMaxEntryBytes ||

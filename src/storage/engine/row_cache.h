@@ -29,6 +29,9 @@ class RowCache {
     if (!entries_.empty()) update_entry(key, record);
   }
 
+  // Must follow every write of a partition or range tombstone. `key` is any key of the partition.
+  void invalidate_partition(std::string_view key) { get_partition_epoch(key) = ++epoch_; }
+
   void invalidate_shard(ShardId shard_id) { shard_epochs_[to_underlying(shard_id)] = ++epoch_; }
 
  private:

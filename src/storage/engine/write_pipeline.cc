@@ -14,6 +14,9 @@ constexpr size_t kMinRangeDeletionKeyCount = 4096;
 // Bounds the time for which ordering or growing a buffer holds up the loop.
 constexpr size_t kMaxBufferRowCount = 4096;
 
+// Each seal may add an operand to a hot row, which reads merge until the memtable is flushed.
+constexpr uint64_t kReadSealsPerFlush = 1024;
+
 // Appending to a WriteBatch fails only for a key or value above 4 GiB.
 void append_buffer(const WriteBuffer& buffer, rocksdb::WriteBatch& batch) {
   batch = rocksdb::WriteBatch(buffer.get_size_bytes());
@@ -103,9 +106,10 @@ WriteBufferList WritePipeline::share_buffers(ShardId shard_id, const KeyRange& r
   if (!shard.is_last_buffer_open) return buffers;
   if (buffers.back()->find_lower_bound(range.start) == buffers.back()->find_lower_bound(range.end)) {
     buffers.pop_back();
-  } else {
-    seal_shard(shard_id);
+    return buffers;
   }
+  seal_shard(shard_id);
+  if (++read_seal_count_ % kReadSealsPerFlush == 0) request_flush();
   return buffers;
 }
 
@@ -174,6 +178,10 @@ void WritePipeline::wait_for_flush(FlushUrgency urgency, Task on_flushed) {
 void WritePipeline::start_flush(uint64_t sweep_position) {
   if (flush_waiters_.empty() || flush_waiters_.front().sweep_position > sweep_position) return;
   while (sweep_position_ < flush_waiters_.back().sweep_position) seal_next_shard();
+  request_flush();
+}
+
+void WritePipeline::request_flush() {
   submit_batch(nullptr, [this] { engine_.request_flush(engine_.get_database().GetLatestSequenceNumber()); });
 }
 

@@ -62,7 +62,7 @@ class WritePipeline {
   void wait_for_flush(FlushUrgency urgency, Task on_flushed);
 
   [[nodiscard]] bool is_overloaded() const {
-    return sealed_bytes_ > engine_.get_budget().sealed_buffer_bytes || engine_.is_overloaded();
+    return sealed_bytes_ > engine_.get_budget().sealed_buffer_bytes || engine_.refuses_writes();
   }
 
  private:
@@ -81,6 +81,7 @@ class WritePipeline {
 
   void seal_next_shard();
   void start_flush(uint64_t sweep_position);
+  void request_flush();
   void assign_sequence(uint64_t sweep_position, Sequence sequence);
   void notify_flush_waiters();
 
@@ -89,6 +90,7 @@ class WritePipeline {
   std::array<Shard, kShardCount> shards_;
   size_t open_bytes_ = 0;
   size_t sealed_bytes_ = 0;
+  uint64_t read_seal_count_ = 0;
 
   // Shards are sealed round-robin, which spreads the work and keeps RocksDB's inserts ascending.
   uint64_t sweep_position_ = 0;

@@ -22,7 +22,7 @@ ApplyResult MergingStore::apply_mutation(ShardId shard_id, std::string_view muta
         key_.resize(prefix_bytes);
         key_.push_back(static_cast<char>(kind));
         key_.append(clustering_key);
-        merge_indexed_record(shard_id, header.store_name, key_, record);
+        merge_indexed_record(shard_id, header.store_name, kind, key_, record);
       });
   TIDEMARK_CHECK(is_well_formed, "shard {}, store {}: mutation of {} bytes is malformed", to_underlying(shard_id),
                  format_store_name(header.store_name), mutation.size());
@@ -39,16 +39,17 @@ absl::Status MergingStore::merge_chunk(ShardId shard_id, std::string_view chunk_
   TIDEMARK_ASSIGN_OR_RETURN(const std::vector<ChunkRecord> records, decode_chunk(shard_id, chunk_data));
   for (const auto& [key, parsed_key, record] : records) {
     if (is_store_fenced(shard_id, parsed_key.store_name)) continue;
-    merge_indexed_record(shard_id, parsed_key.store_name, key, record);
+    merge_indexed_record(shard_id, parsed_key.store_name, parsed_key.kind, key, record);
     if (const std::optional<StoreName> fenced_store = get_fenced_store(parsed_key))
       handle_fence(shard_id, *fenced_store);
   }
   return absl::OkStatus();
 }
 
-void MergingStore::merge_indexed_record(ShardId shard_id, const StoreName& store_name, std::string_view key,
-                                        std::string_view record) {
+void MergingStore::merge_indexed_record(ShardId shard_id, const StoreName& store_name, RecordKind kind,
+                                        std::string_view key, std::string_view record) {
   merge_record(shard_id, key, record);
+  if (kind == RecordKind::kPartitionTombstones) handle_partition_tombstones(shard_id, store_name, key);
   if (is_system_store(store_name)) return;
   const ClockMicros index_time = get_purge_index_time(record, purge_interval_micros_);
   if (index_time == kNeverPurged) return;

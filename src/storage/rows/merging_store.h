@@ -3,6 +3,7 @@
 #include <string>
 
 #include "model/record_filter.h"
+#include "model/row_key.h"
 #include "storage/store_handle.h"
 
 namespace tidemark::storage {
@@ -27,6 +28,9 @@ class MergingStore : public StoreHandle {
   // Merges the well-formed `record` into what is stored for `key`.
   virtual void merge_record(ShardId shard_id, std::string_view key, std::string_view record) = 0;
 
+  // Follows the merge_record call that stored a partition's tombstone record at `key`.
+  virtual void handle_partition_tombstones(ShardId shard_id, const StoreName& store_name, std::string_view key) = 0;
+
   // Follows the merge_record call that stored the fence of `store_name`.
   virtual void handle_fence(ShardId shard_id, const StoreName& store_name) = 0;
 
@@ -34,7 +38,7 @@ class MergingStore : public StoreHandle {
   virtual void handle_purge_index_entry(ShardId shard_id, ClockMicros index_time) = 0;
 
  private:
-  void merge_indexed_record(ShardId shard_id, const StoreName& store_name, std::string_view key,
+  void merge_indexed_record(ShardId shard_id, const StoreName& store_name, RecordKind kind, std::string_view key,
                             std::string_view record);
 
   ClockMicros purge_interval_micros_;

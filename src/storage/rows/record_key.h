@@ -20,6 +20,7 @@ inline constexpr size_t kTokenPrefixBytes = kStorePrefixBytes + sizeof(Token);
 // Table id 0 holds what is local to a replica. It is never read by requests, exported or hashed.
 inline constexpr StoreName kCheckpointStore{.table_id = 0, .generation = 0};
 inline constexpr StoreName kPurgeIndexStore{.table_id = 0, .generation = 1};
+inline constexpr StoreName kTombstoneFilterStore{.table_id = 0, .generation = 2};
 
 // The keys in [start, end).
 struct KeyRange {
