@@ -13,7 +13,7 @@ build: packages build/release/build.ninja
 	ninja -C build/release -j $(JOBS) tidemark
 
 loadgen: packages
-	cd bench/loadgen && go build -buildvcs=false -o ../../build/bench/loadgen .
+	cd bench/loadgen && go build -buildvcs=false -o ../../build/bench/ . ./tenantgen
 
 run: build loadgen python-environment
 	@scripts/run_demo.sh
@@ -68,8 +68,9 @@ package: build
 	scripts/build_package.sh
 
 # Runs bench/NAME.py. ARGUMENTS=--help lists its options.
-BENCHMARKS := bench-compare bench-latency bench-failure bench-emulator bench-fairness
+BENCHMARKS := bench-compare bench-latency bench-failure bench-emulator bench-onboarding bench-tables bench-fairness
 .PHONY: $(BENCHMARKS)
+bench-onboarding: driver-clients
 $(BENCHMARKS): bench-%: build loadgen python-environment
 	PYTHONPATH=tests $(PYTHON) -m bench.$* $(ARGUMENTS)
 

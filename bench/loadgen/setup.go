@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidemark/loadgen/cql"
+	"tidemark/loadgen/driver"
 	"tidemark/loadgen/workload"
 )
 
@@ -45,28 +46,13 @@ func discoverNodes(o *options) (nodes, entryNodes []*cql.Node, err error) {
 	return nodes, entryNodes, nil
 }
 
-// runInParallel calls task for each index below concurrency, all at once, and returns the first error.
-func runInParallel(concurrency int, task func(index int) error) error {
-	results := make(chan error)
-	for index := 0; index < concurrency; index++ {
-		go func(index int) { results <- task(index) }(index)
-	}
-	var firstError error
-	for index := 0; index < concurrency; index++ {
-		if err := <-results; firstError == nil {
-			firstError = err
-		}
-	}
-	return firstError
-}
-
 // runOnNode calls task for each index below taskCount, over at most concurrency new connections to host.
 func runOnNode(o *options, host string, taskCount, concurrency int, task func(*cql.Connection, int) error) error {
 	if concurrency > taskCount {
 		concurrency = taskCount
 	}
 	var nextIndex atomic.Int64
-	return runInParallel(concurrency, func(int) error {
+	return driver.RunInParallel(concurrency, func(int) error {
 		connection, err := cql.Dial(host, o.client.Dial)
 		if err != nil {
 			return err
@@ -105,7 +91,7 @@ func createSchemas(o *options, dataset *workload.Dataset) error {
 	if err != nil {
 		return err
 	}
-	return runInParallel(len(o.client.EntryNodes), func(index int) error {
+	return driver.RunInParallel(len(o.client.EntryNodes), func(index int) error {
 		host := o.client.EntryNodes[index].Host
 		return runOnNode(o, host, 1, 1, func(connection *cql.Connection, _ int) error {
 			for start := time.Now(); time.Since(start) < schemaAgreementTimeout; time.Sleep(100 * time.Millisecond) {
@@ -139,5 +125,5 @@ func prepareStatements(o *options, statements []*cql.Statement) error {
 		return err
 	}
 	otherNodes := o.client.EntryNodes[1:]
-	return runInParallel(len(otherNodes), func(index int) error { return prepareOnNode(otherNodes[index], prepareConcurrency) })
+	return driver.RunInParallel(len(otherNodes), func(index int) error { return prepareOnNode(otherNodes[index], prepareConcurrency) })
 }

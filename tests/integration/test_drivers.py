@@ -13,17 +13,11 @@ from cassandra import ConsistencyLevel
 from cassandra.cluster import NoHostAvailable, Session
 from cassandra.query import BatchStatement, dict_factory
 
-from support.cluster import ROOT_DIRECTORY, LocalCluster, open_cluster
+from support.cluster import LocalCluster, open_cluster
+from support.driver_clients import CLIENT_COMMANDS, make_client_command
 from support.tenants import Tenant, create_tenant
 from support.waiting import wait_until
 
-CLIENT_DIRECTORY = ROOT_DIRECTORY / "build/drivers"
-CLIENT_COMMANDS = {
-    "go": [f"{CLIENT_DIRECTORY}/go/client"],
-    "java": ["java", "-cp", f"{CLIENT_DIRECTORY}/java:{CLIENT_DIRECTORY}/java/target/dependency/*", "Client"],
-    "node": ["node", f"{CLIENT_DIRECTORY}/node/client.js"],
-    "rust": [f"{CLIENT_DIRECTORY}/rust/target/debug/client"],
-}
 ROW_COUNT = 120
 
 
@@ -37,11 +31,6 @@ def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCl
 @pytest.fixture
 def tenant(session: Session) -> Tenant:
     return create_tenant(session)
-
-
-def make_client_command(language: str, cluster: LocalCluster, tenant: Tenant) -> list[str]:
-    address = [cluster.nodes[0].cql_host, str(cluster.cql_port)]
-    return [*CLIENT_COMMANDS[language], *address, *tenant.credentials, tenant.name]
 
 
 def run_cqlsh(cluster: LocalCluster, tenant: Tenant, script: str, directory: Path) -> str:
