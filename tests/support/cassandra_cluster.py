@@ -11,6 +11,9 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from cassandra.cluster import EXEC_PROFILE_DEFAULT, Cluster, ExecutionProfile, NoHostAvailable
+from cassandra.policies import WhiteListRoundRobinPolicy
+
 from support.cluster import ROOT_DIRECTORY
 from support.ports import reserve_ports
 from support.waiting import wait_until
@@ -119,6 +122,18 @@ def wait_for_node(process: subprocess.Popen[bytes], log_path: Path, address: tup
     wait_until(is_serving, f"Cassandra serves; see {log_path}", START_TIMEOUT_SECONDS, (ConnectionError,))
 
 
+def wait_for_peer_rows(hosts: list[str], cql_port: int) -> None:
+    """Gossip fills system.peers, which clients read from the first node, a moment after a peer is up."""
+    profile = ExecutionProfile(load_balancing_policy=WhiteListRoundRobinPolicy(hosts[:1]), request_timeout=60)
+
+    def count_complete_rows() -> int:
+        with Cluster(hosts[:1], port=cql_port, execution_profiles={EXEC_PROFILE_DEFAULT: profile}) as driver:
+            return sum(all(row) for row in driver.connect().execute("SELECT rpc_address, tokens FROM system.peers"))
+
+    if len(hosts) > 1:
+        wait_until(lambda: count_complete_rows() == len(hosts) - 1, "system.peers is complete", 120, (NoHostAvailable,))
+
+
 @contextmanager
 def open_cassandra(
     directory: Path,
@@ -150,4 +165,5 @@ def open_cassandra(
         hosts = [f"127.0.0.{index + 1}" for index in range(node_count)]
         for index, process in enumerate(processes):
             wait_for_node(process, directory / f"node{index}/output.log", (hosts[index], cql_port), node_count - 1)
+        wait_for_peer_rows(hosts, cql_port)
         yield CassandraCluster(hosts, cql_port, [process.pid for process in processes])

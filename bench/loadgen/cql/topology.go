@@ -33,6 +33,9 @@ func DiscoverNodes(connection *Connection) ([]*Node, error) {
 				}
 				node.tokens = append(node.tokens, token)
 			}
+			if net.ParseIP(node.Host) == nil || len(node.tokens) == 0 {
+				return nil, fmt.Errorf("a row of %s has no rpc_address or no tokens; a node is still joining", table)
+			}
 			nodes = append(nodes, node)
 		}
 	}
