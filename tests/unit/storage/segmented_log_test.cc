@@ -234,11 +234,17 @@ absl::Status run_boot(MemoryFileSystem& disk, History& history, std::mt19937_64&
 }
 
 TEST(SegmentedLogCrashTest, KeepsDurableBatchesAfterCrashAtEveryOperationAndDuringRecovery) {
-  const size_t case_count = test::run_crash_pairs([](test::CrashCase& crashes) {
+  // Enough boots that a control file spans two sectors and can be torn.
+  MemoryFileSystem initial_disk(1);
+  ASSERT_TRUE(SegmentedLog::create_log(initial_disk, kDirectory, kDiskId).ok());
+  for (uint32_t boot_id = 100; boot_id < 160; ++boot_id) {
+    ASSERT_TRUE(SegmentedLog::open_log(initial_disk, kDirectory, boot_id, kOptions).ok());
+  }
+  const size_t case_count = test::run_crash_pairs([&](test::CrashCase& crashes) {
     MemoryFileSystem& disk = crashes.get_disk();
     std::mt19937_64 random(1);
     History history;
-    ASSERT_TRUE(SegmentedLog::create_log(disk, kDirectory, kDiskId).ok());
+    disk.restore_disk(initial_disk);
     crashes.run_first([&] { return run_boot(disk, history, random, 16); });
     crashes.run_second([&] { return run_boot(disk, history, random, 1); });
     EXPECT_EQ(run_boot(disk, history, random, 1), absl::OkStatus());
