@@ -8,7 +8,7 @@ namespace {
 using UpdatedKeyspace = absl::StatusOr<Updated<KeyspaceDescriptor>>;
 
 // A dropped table has one fence write in flight per shard.
-constexpr size_t kMaxConcurrentTables = 32;
+constexpr size_t kMaxConcurrentTables = 64;
 
 RegisterKey make_keyspace_key(const std::string& name) { return make_descriptor_key(DescriptorKind::kKeyspace, name); }
 
