@@ -1,7 +1,8 @@
-"""Stock drivers and cqlsh at their default settings, as a tenant."""
+"""Stock drivers and cqlsh as a tenant. Settings are the defaults, except timeouts too short for a busy machine."""
 
 import csv
 import json
+import os
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
@@ -13,11 +14,15 @@ from cassandra import ConsistencyLevel
 from cassandra.cluster import NoHostAvailable, Session
 from cassandra.query import BatchStatement, dict_factory
 
-from support.cluster import LocalCluster, open_cluster
+from support.cluster import REQUEST_TIMEOUT_SECONDS, LocalCluster, open_cluster
 from support.driver_clients import CLIENT_COMMANDS, make_client_command
 from support.tenants import Tenant, create_tenant
 from support.waiting import wait_until
 
+JAVA_TIMEOUTS = " ".join(
+    f"-Ddatastax-java-driver.{setting}={REQUEST_TIMEOUT_SECONDS}s"
+    for setting in ("basic.request.timeout", "advanced.connection.init-query-timeout")
+)
 ROW_COUNT = 120
 
 
@@ -36,6 +41,7 @@ def tenant(session: Session) -> Tenant:
 def run_cqlsh(cluster: LocalCluster, tenant: Tenant, script: str, directory: Path) -> str:
     command = [str(Path(sys.executable).with_name("cqlsh")), cluster.nodes[0].cql_host, str(cluster.cql_port)]
     command += ["-u", tenant.name, "-p", tenant.password, "-k", tenant.name, "-e", script]
+    command += [f"--{name}-timeout={REQUEST_TIMEOUT_SECONDS}" for name in ("connect", "request")]
     result = subprocess.run(command, capture_output=True, text=True, cwd=directory, env={"HOME": str(directory)})
     assert result.returncode == 0, result.stdout + result.stderr
     return result.stdout
@@ -43,14 +49,16 @@ def run_cqlsh(cluster: LocalCluster, tenant: Tenant, script: str, directory: Pat
 
 @pytest.mark.parametrize("language", CLIENT_COMMANDS)
 def test_driver_creates_writes_and_pages(shared_cluster: LocalCluster, tenant: Tenant, language: str) -> None:
-    result = subprocess.run(make_client_command(language, shared_cluster, tenant), capture_output=True, text=True)
+    command = make_client_command(language, shared_cluster, tenant)
+    environment = {**os.environ, "JAVA_TOOL_OPTIONS": JAVA_TIMEOUTS}
+    result = subprocess.run(command, capture_output=True, text=True, env=environment)
     assert result.returncode == 0, result.stderr
     rows = [f"{sequence} note {sequence} {language}" for sequence in range(ROW_COUNT)]
     assert result.stdout.splitlines() == [*rows, "weight 2.5", "columns 5"]
 
 
 def test_python_driver_creates_writes_and_pages(shared_cluster: LocalCluster, tenant: Tenant) -> None:
-    session = shared_cluster.connect(tenant.credentials)
+    session = shared_cluster.connect(tenant.credentials, control_connection_timeout=REQUEST_TIMEOUT_SECONDS)
     session.set_keyspace(tenant.name)
     session.execute("CREATE TABLE events (id text, sequence int, note text, PRIMARY KEY (id, sequence))")
     insert = session.prepare("INSERT INTO events (id, sequence, note) VALUES (?, ?, ?)")
@@ -91,7 +99,7 @@ def test_prepared_wildcard_select_follows_a_new_column(shared_cluster: LocalClus
     writer.execute(f"INSERT INTO {tenant.name}.items (k, a, z) VALUES (1, 'in a', 'in z')")
 
     def start_python_client() -> Callable[[], object]:
-        session = shared_cluster.connect(tenant.credentials)
+        session = shared_cluster.connect(tenant.credentials, control_connection_timeout=REQUEST_TIMEOUT_SECONDS)
         session.row_factory = dict_factory
         select = session.prepare(text)
         select.consistency_level = ConsistencyLevel.QUORUM
@@ -123,7 +131,14 @@ def test_prepared_wildcard_select_follows_a_new_column(shared_cluster: LocalClus
         expected = {"k": 1, "a": "in a", "m": "in m", "z": "in z"}
         check_clients(expected)
         shared_cluster.restart_nodes(0)
-        for read_rows in clients:
+
+        def wait_for_rows(read_rows: Callable[[], object]) -> object:
             # Until a driver has reconnected it may report an error, which the Go client prints as a string.
-            wait_until(lambda: isinstance(read_rows(), list), "the client reconnects", 60, (NoHostAvailable,))  # noqa: B023
-        check_clients(expected)
+            return wait_until(
+                lambda: rows if isinstance(rows := read_rows(), list) else None,
+                "the client has reconnected",
+                ignored_errors=(NoHostAvailable,),
+            )
+
+        for read_rows in clients * 6:
+            assert wait_for_rows(read_rows) == [expected]

@@ -10,6 +10,7 @@ from cassandra.cluster import Session
 from cassandra.query import BatchStatement
 
 from support.cluster import REPLICATION, LocalCluster, open_cluster
+from support.load_generator import run_load, start_load
 from support.native_client import ErrorCode, NativeClient, Opcode, encode_frame, encode_query, encode_string
 from support.tenants import Tenant, create_tenant
 from support.waiting import wait_until
@@ -271,3 +272,23 @@ def test_prepared_statement_quota(
         assert neighbor.execute_statement(neighbor_id).opcode == Opcode.RESULT
     with pytest.raises(InvalidRequest, match="max_prepared_bytes=20000"):
         shared_cluster.connect_node(0, tenant.credentials).prepare(f"USE system /* {'x' * 20000} */")
+
+
+def test_overloaded_hot_key_fails_no_request_of_another_tenant(shared_cluster: LocalCluster) -> None:
+    options = {"tenants": 1, "records": 100, "workload": "update:hottest", "regions": "east"}
+    with start_load(shared_cluster, rate=0, concurrency=16384, allow_failures=True, **options) as heavy:
+        light = run_load(shared_cluster, rate=200, **options)
+        assert heavy.finish_load()["phases"][0]["writes"]["count"] > 0
+    assert light["failure_count"] == 0
+    assert light["phases"][0]["writes"]["count"] > 0
+
+
+def test_tenant_connects_to_a_node_that_is_cut_off(new_cluster: LocalCluster) -> None:
+    new_cluster.start(auth=True)
+    tenant = create_tenant_with_data(new_cluster.connect_node(0))
+    query = f"SELECT owner FROM {tenant.name}.items WHERE id = 1"
+    assert new_cluster.connect_node(0, tenant.credentials).execute(query).all() == [(tenant.name,)]
+    new_cluster.partition_nodes(0)
+    session = new_cluster.connect_node(0, tenant.credentials)
+    assert "items" in session.cluster.metadata.keyspaces[tenant.name].tables
+    assert session.execute(query).all() == [(tenant.name,)]

@@ -42,6 +42,7 @@ class ClientRequest {
   const StreamId stream_id;
   const Opcode opcode;
   bool is_started = false;  // The TenantScheduler has started it.
+  size_t weight = 1;        // Its share of the tenant's concurrency limit.
   const MonotonicTime arrival_time;
   std::shared_ptr<Tenant> tenant;  // Null in the handshake.
   CompiledPointer statement;       // Of a QUERY or EXECUTE, once it is known.

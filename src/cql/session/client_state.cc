@@ -1,6 +1,7 @@
 #include "cql/session/client_state.h"
 
 #include "cql/protocol/response.h"
+#include "cql/schema/authorization.h"
 
 namespace tidemark::cql {
 namespace {
@@ -46,6 +47,28 @@ void ClientState::set_role(catalog::RolePointer new_role) {
     role_tenant->quotas = get_role_quotas(role->descriptor, loop.node.options.tenant_quotas);
   }
   loop.event_publisher.update_watches(*this);
+}
+
+bool ClientState::is_role_current() const {
+  if (role->descriptor.role_id() == 0) return true;
+  const catalog::RolePointer* cached_role = loop.catalog.find_role(role->descriptor.name());
+  return cached_role != nullptr && *cached_role == role;
+}
+
+void ClientState::refresh_role(Callback<absl::Status> on_done) {
+  loop.catalog.load_role(role->descriptor.name(), catalog::Freshness::kCached,
+                         [self = shared_from_this(),
+                          on_done = std::move(on_done)](const absl::StatusOr<catalog::RolePointer>& latest) mutable {
+                           const absl::Status status = check_role_current(self->role->descriptor, latest);
+                           if (status.ok()) self->set_role(*latest);
+                           on_done(status);
+                         });
+}
+
+void ClientState::expire_handshake() {
+  if (is_closed() || handshake_state >= HandshakeState::kVerifyingCredentials) return;
+  has_failed = true;
+  on_change_();
 }
 
 bool ClientState::reserve_connection() {

@@ -29,6 +29,14 @@ class ClientState : public std::enable_shared_from_this<ClientState> {
   // Makes `new_role` the connection's role, or a later revision of it current.
   void set_role(catalog::RolePointer new_role);
 
+  // Whether `role` is the latest revision that this node knows.
+  [[nodiscard]] bool is_role_current() const;
+  // Loads the latest revision. Fails with kUnauthorized if the role was dropped or may no longer log in.
+  void refresh_role(Callback<absl::Status> on_done);
+
+  // Ends the connection unless the client has logged in or is being verified.
+  void expire_handshake();
+
   // Counts the connection against the quota of `role_tenant`. Returns false if that is exhausted.
   bool reserve_connection();
 

@@ -102,6 +102,8 @@ void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std:
   const auto request = std::make_shared<ClientRequest>(client, header, body);
   switch (header.opcode) {
     case Opcode::kOptions:
+      // A heartbeat lets an idle connection receive the events of a keyspace that was granted meanwhile.
+      if (client->role != nullptr && !client->is_role_current()) client->refresh_role([](const absl::Status&) {});
       return request->send_response(Opcode::kSupported, encode_supported());
     case Opcode::kStartup:
       return handle_startup(*request);

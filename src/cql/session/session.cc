@@ -8,6 +8,8 @@ namespace tidemark::cql {
 namespace {
 
 constexpr size_t kMaxPendingBytes = size_t{32} << 20;
+// Without it, clients that never log in could hold all of the node's descriptors.
+constexpr Duration kHandshakeTimeout = std::chrono::seconds(30);
 
 catalog::RolePointer make_superuser(const SessionOptions& options) {
   auto role = std::make_shared<catalog::CachedRole>();
@@ -75,6 +77,9 @@ SessionStatistics SessionHost::get_statistics() const {
 Session::Session(SessionHost& host, Task on_change)
     : client_(std::make_shared<ClientState>(*host.state_, std::move(on_change))) {
   ++client_->loop.statistics.connection_count;
+  client_->loop.scheduler.schedule_task(kHandshakeTimeout, [weak_client = std::weak_ptr(client_)] {
+    if (const std::shared_ptr<ClientState> client = weak_client.lock()) client->expire_handshake();
+  });
 }
 
 Session::~Session() {

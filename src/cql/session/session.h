@@ -75,9 +75,9 @@ enum class Admission : uint8_t {
 // destroyed at any time outside its own calls: running requests finish, and their responses are discarded.
 class Session {
  public:
-  // `on_change` is called when has_output() becomes true; check is_accepting_input() and is_finished() after each
-  // take_output. It may be called inside receive_bytes, and must not call or destroy the session: defer a task instead,
-  // which also lets one write carry many responses.
+  // `on_change` is called when has_output() or is_finished() becomes true; check is_accepting_input() and is_finished()
+  // after each take_output. It may be called inside receive_bytes, and must not call or destroy the session: defer a
+  // task instead, which also lets one write carry many responses.
   Session(SessionHost& host, Task on_change);
   ~Session();
   Session(const Session&) = delete;
@@ -96,7 +96,8 @@ class Session {
   // reading from the socket.
   [[nodiscard]] bool is_accepting_input() const;
 
-  // True after a fatal protocol error, once no request is running: write the remaining output, then close.
+  // True after a fatal protocol error, a failed login or a handshake timeout, once no request is running: write the
+  // remaining output, then close.
   [[nodiscard]] bool is_finished() const;
 
   // Whether a request awaits its response. A draining node closes a connection once this and has_output() are false.

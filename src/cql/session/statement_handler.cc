@@ -2,7 +2,6 @@
 
 #include "cql/error.h"
 #include "cql/protocol/request.h"
-#include "cql/schema/authorization.h"
 #include "cql/schema/catalog_error.h"
 #include "cql/schema/schema_executor.h"
 #include "cql/session/batch_handler.h"
@@ -21,6 +20,8 @@ void execute_schema_statement(const RequestPointer& request, const QueryOptions&
   }
   LoopState& loop = request->client->loop;
   const catalog::RolePointer& role = request->client->role;
+  // An operator's onboarding tool runs many schema statements at once.
+  if (!role->descriptor.is_superuser()) TenantScheduler::charge_schema_statement(*request);
   const std::string requester = role->descriptor.is_superuser() ? "" : "role " + role->descriptor.name();
   execute_operation(std::make_shared<SchemaOperation>(SchemaOperation{
       .catalog = loop.catalog,
@@ -137,20 +138,14 @@ void submit_with_current_role(const RequestPointer& request) {
 
 void submit_statement_request(const RequestPointer& request) {
   ClientState& client = *request->client;
-  const catalog::RoleDescriptor& role = client.role->descriptor;
-  if (role.role_id() == 0) return submit_with_current_role(request);
-  const catalog::RolePointer* cached_role = client.loop.catalog.find_role(role.name());
-  if (cached_role != nullptr && *cached_role == client.role) [[likely]] {
+  if (client.is_role_current()) [[likely]] {
     return submit_with_current_role(request);
   }
   request->retain_body();
-  client.loop.catalog.load_role(
-      role.name(), catalog::Freshness::kCached, [request](const absl::StatusOr<catalog::RolePointer>& latest) {
-        const absl::Status status = check_role_current(request->client->role->descriptor, latest);
-        if (!status.ok()) return request->send_error(convert_catalog_error(status));
-        request->client->set_role(*latest);
-        submit_with_current_role(request);
-      });
+  client.refresh_role([request](const absl::Status& status) {
+    if (!status.ok()) return request->send_error(convert_catalog_error(status));
+    submit_with_current_role(request);
+  });
 }
 
 void run_statement_request(const RequestPointer& request) {

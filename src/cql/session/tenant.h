@@ -49,8 +49,8 @@ struct Tenant {
 
   std::list<std::shared_ptr<ClientRequest>> queue;  // Requests that wait for their start, oldest first.
   size_t queued_bytes = 0;
-  size_t running_count = 0;
-  int64_t credit = 0;  // In units of request cost. Requests start while it is positive.
+  size_t running_weight = 0;  // The sum over the started requests.
+  int64_t credit = 0;         // In units of request cost. Requests start while it is positive.
   MonotonicTime refill_time;
   TenantCounters counters;
 };

@@ -10,19 +10,23 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Well below the shortest default timeout of a driver, 2 s, so that no abandoned request starts.
-constexpr Duration kMaxQueueDelay = 500ms;
+// Below the shortest default timeout of a driver, 2 s, so that no abandoned request starts.
+constexpr Duration kMaxQueueDelay = 1s;
 constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
-constexpr size_t kMaxRunningCount = 16384;
+constexpr size_t kMaxRunningWeight = 16384;
+// A schema statement may write to every shard.
+constexpr size_t kSchemaStatementWeight = kShardCount;
 constexpr Duration kCleanupInterval = 10min;
 
 // A request costs one unit, plus one for each kBytesPerCostUnit of its body and of its response.
-constexpr size_t kBytesPerCostUnit = 1024;
+constexpr size_t kBytesPerCostUnit = 4096;
 // journal/fair-scheduling.md has the measurements behind these values.
 constexpr int64_t kQuantum = 64;
 constexpr Duration kMaxNodeLag = 200us;
 // A tenant without a queue regains its quantum after this interval, without waiting for a round.
 constexpr Duration kRefillInterval = 1ms;
+// A tenant with a queue gets a quantum at least this often, even if other tenants keep the node lagging.
+constexpr Duration kMaxRoundInterval = 5ms;
 // The delay of the next round if the node lags or no queue waits for credit.
 constexpr Duration kRoundRetryDelay = 200us;
 
@@ -34,14 +38,14 @@ void refuse_request(ClientRequest& request) {
   request.send_encoded_error(kError, kBody);
 }
 
-void add_quantum(Tenant& tenant, MonotonicTime now) {
-  tenant.credit = std::min(tenant.credit + kQuantum, kQuantum);
+void add_quanta(Tenant& tenant, int64_t count, MonotonicTime now) {
+  tenant.credit = std::min(tenant.credit + count * kQuantum, kQuantum);
   tenant.refill_time = now;
 }
 
 bool admit_request(Tenant& tenant, MonotonicTime now) {
   const uint32_t max_rate = tenant.quotas.max_requests_per_second;
-  return tenant.credit > 0 && tenant.running_count < kMaxRunningCount &&
+  return tenant.credit > 0 && tenant.running_weight < kMaxRunningWeight &&
          (max_rate == 0 || tenant.account->take_request_token(now, max_rate));
 }
 
@@ -72,7 +76,7 @@ void TenantScheduler::submit_request(const RequestPointer& request) {
   Tenant& tenant = *request->tenant;
   const MonotonicTime now = request->arrival_time;
   if (tenant.queue.empty()) [[likely]] {
-    if (now - tenant.refill_time >= kRefillInterval) add_quantum(tenant, now);
+    if (const int64_t count = (now - tenant.refill_time) / kRefillInterval; count > 0) add_quanta(tenant, count, now);
     if (admit_request(tenant, now)) return start_request(request);
     if (waiting_tenants_.empty()) scheduler_.schedule_task(0ns, [this] { run_round(); });
     waiting_tenants_.push_back(request->tenant);
@@ -83,9 +87,14 @@ void TenantScheduler::submit_request(const RequestPointer& request) {
   tenant.queue.push_back(request);
 }
 
-void TenantScheduler::finish_request(Tenant& tenant, size_t response_bytes) {
-  --tenant.running_count;
-  tenant.credit -= static_cast<int64_t>(response_bytes / kBytesPerCostUnit);
+void TenantScheduler::charge_schema_statement(ClientRequest& request) {
+  request.tenant->running_weight += kSchemaStatementWeight - std::exchange(request.weight, kSchemaStatementWeight);
+  request.tenant->credit -= kQuantum;
+}
+
+void TenantScheduler::finish_request(const ClientRequest& request, size_t response_bytes) {
+  request.tenant->running_weight -= request.weight;
+  request.tenant->credit -= static_cast<int64_t>(response_bytes / kBytesPerCostUnit);
 }
 
 std::map<std::string, TenantCounters> TenantScheduler::get_tenant_counters() const {
@@ -95,7 +104,7 @@ std::map<std::string, TenantCounters> TenantScheduler::get_tenant_counters() con
 }
 
 void TenantScheduler::start_request(const RequestPointer& request) {
-  ++request->tenant->running_count;
+  request->tenant->running_weight += request->weight;
   request->tenant->credit -= static_cast<int64_t>(1 + request->get_body().size() / kBytesPerCostUnit);
   request->is_started = true;
   run_request_(request);
@@ -122,7 +131,7 @@ void TenantScheduler::run_round() {
   const bool is_lagging = get_node_lag_() > kMaxNodeLag;
   bool needs_credit = false;
   for (const std::shared_ptr<Tenant>& tenant : waiting_tenants_) {
-    if (!is_lagging) add_quantum(*tenant, now);
+    if (!is_lagging || now - tenant->refill_time >= kMaxRoundInterval) add_quanta(*tenant, 1, now);
     serve_queue(*tenant, now);
     needs_credit |= !tenant->queue.empty() && tenant->credit <= 0;
   }

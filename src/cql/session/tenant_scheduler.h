@@ -33,8 +33,11 @@ class TenantScheduler {
   // Starts, queues or refuses `request`, whose tenant is set.
   void submit_request(const RequestPointer& request);
 
+  // Raises the cost of a started request that turned out to be a schema statement.
+  static void charge_schema_statement(ClientRequest& request);
+
   // Called once for each request that was started.
-  static void finish_request(Tenant& tenant, size_t response_bytes);
+  static void finish_request(const ClientRequest& request, size_t response_bytes);
 
   [[nodiscard]] std::map<std::string, TenantCounters> get_tenant_counters() const;
 

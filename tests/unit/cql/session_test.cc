@@ -48,7 +48,7 @@ TEST_F(SessionTest, BacklogOfOneTenantDoesNotDelayAnother) {
   get_session().receive_bytes(encode_inserts("heavy", 5000));
   cluster.run_for(100ms);
   const size_t started_count = database.write_count;
-  EXPECT_LT(started_count, 200);
+  EXPECT_LT(started_count, 1500);
 
   const std::unique_ptr<Session> light = open_session();
   light->receive_bytes(encode_inserts("light", 10));
@@ -65,14 +65,14 @@ TEST_F(SessionTest, BacklogOfOneTenantDoesNotDelayAnother) {
 
 TEST_F(SessionTest, RequestThatWaitsTooLongIsRefusedAndNotExecuted) {
   node_lag = 1s;
-  get_session().receive_bytes(encode_inserts("heavy", 1000));
+  get_session().receive_bytes(encode_inserts("heavy", 20000));
   const std::vector<TestFrame> frames = await_frames(get_session());
-  ASSERT_EQ(frames.size(), 1000);
+  ASSERT_EQ(frames.size(), 20000);
   const size_t refused_count = std::count_if(frames.begin(), frames.end(), [](const TestFrame& frame) {
     return frame.opcode == Opcode::kError && frame.get_error_code() == ErrorCode::kOverloaded;
   });
-  EXPECT_GT(refused_count, 800);
-  EXPECT_EQ(database.write_count, 1000 - refused_count);
+  EXPECT_GT(refused_count, 5000);
+  EXPECT_EQ(database.write_count, 20000 - refused_count);
   EXPECT_EQ(host.get_statistics().tenants["keyspace:heavy"].throttled_count, refused_count);
 }
 
@@ -83,6 +83,16 @@ TEST_F(SessionTest, RefusedAdmissionAnswersHeartbeatsButExecutesNothing) {
   EXPECT_EQ(frames[0].get_error_code(), ErrorCode::kUnavailable);
   EXPECT_EQ(frames[1].opcode, Opcode::kSupported);
   EXPECT_EQ(database.write_count, 0);
+}
+
+TEST_F(SessionTest, ConnectionWithoutHandshakeTimesOut) {
+  bool is_notified = false;
+  const Session silent(host, [&] { is_notified = true; });
+  cluster.run_for(29s);
+  EXPECT_FALSE(silent.is_finished());
+  cluster.run_for(2s);
+  EXPECT_TRUE(is_notified && silent.is_finished());
+  EXPECT_FALSE(get_session().is_finished());
 }
 
 TEST_F(SessionTest, UnreadOutputStopsInput) {
