@@ -7,6 +7,12 @@
 #include "cli/command.h"
 #include "format/release.h"
 
+// jemalloc's defaults, which MALLOC_CONF overrides. Few arenas keep freed memory reusable by other threads, and make
+// huge pages affordable for an idle node; see journal/event-loop.md.
+extern "C" {
+const char* malloc_conf = "narenas:2,thp:always";  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+}
+
 namespace tidemark::cli {
 namespace {
 

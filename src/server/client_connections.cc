@@ -7,6 +7,8 @@
 namespace tidemark::server {
 namespace {
 
+// Frees the slots of clients that connect and never log in.
+constexpr Duration kLoginTimeout = std::chrono::seconds(30);
 // After its FIN the server keeps reading for this long, because closing a socket with unread input sends a reset, which
 // can discard the last responses.
 constexpr Duration kLingerTimeout = std::chrono::seconds(1);
@@ -29,6 +31,8 @@ class ClientConnections::Client final : private net::ConnectionHandler {
         session_(owner.session_host_, [this] { connection_.request_flush(); }) {
     connection_.attach_to_loop(owner.loop_, *this);
   }
+
+  [[nodiscard]] bool is_logged_in() const { return session_.is_logged_in(); }
 
   void close_if_quiet(bool is_overdue) {
     const bool is_quiet = !std::exchange(has_recent_traffic_, false);
@@ -92,6 +96,10 @@ void ClientConnections::add_connection(net::FileDescriptor socket) {
   if (clients_.size() >= max_connection_count_) return;
   const uint64_t client_id = next_client_id_++;
   clients_.emplace(client_id, std::make_unique<Client>(*this, client_id, std::move(socket)));
+  loop_.schedule_task(kLoginTimeout, [this, client_id] {
+    const auto entry = clients_.find(client_id);
+    if (entry != clients_.end() && !entry->second->is_logged_in()) clients_.erase(entry);
+  });
   if (clients_.size() == max_connection_count_) {
     spdlog::warn("further client connections are refused; raise the open file limit: loop_connection_count={}",
                  clients_.size());

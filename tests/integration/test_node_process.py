@@ -41,6 +41,14 @@ def test_startup_errors_take_one_line(cluster: LocalCluster) -> None:
         assert "in use" in line
 
 
+def test_connection_that_never_logs_in_is_closed(cluster: LocalCluster) -> None:
+    session = cluster.connect_node(0)
+    connection = session.cluster.control_connection._connection
+    with socket.create_connection((cluster.nodes[0].cql_host, cluster.cql_port), timeout=120) as silent_client:
+        assert silent_client.recv(1) == b""
+    assert not connection.is_closed
+
+
 def test_request_that_waited_during_pause_is_refused(cluster: LocalCluster) -> None:
     paused_session, other_session = cluster.connect_node(0), cluster.connect_node(1)
     create_table(paused_session)

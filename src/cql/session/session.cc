@@ -99,6 +99,8 @@ bool Session::is_accepting_input() const {
 
 bool Session::is_finished() const { return client_->has_failed && !has_pending_requests(); }
 
+bool Session::is_logged_in() const { return client_->handshake_state == HandshakeState::kReady; }
+
 std::string_view Session::get_driver_name() const { return client_->driver_name; }
 
 bool Session::has_pending_requests() const { return client_->pending_bytes > 0; }

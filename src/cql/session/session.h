@@ -103,6 +103,9 @@ class Session {
   // Whether a request awaits its response. A draining node closes a connection once this and has_output() are false.
   [[nodiscard]] bool has_pending_requests() const;
 
+  // Whether STARTUP, and authentication if it is enabled, have succeeded.
+  [[nodiscard]] bool is_logged_in() const;
+
   // The DRIVER_NAME of STARTUP, or an empty string.
   [[nodiscard]] std::string_view get_driver_name() const;
 
