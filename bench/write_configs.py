@@ -1,0 +1,73 @@
+"""Writes the certificates and configuration files of a cluster on separate machines.
+
+Hosts are assigned in turn to east, west and europe. Copy the output directory to each host, and run
+`tidemark serve --config DIRECTORY/HOST.toml` there. `credentials.sh` has the variables that clients need.
+"""
+
+import argparse
+import json
+import secrets
+import subprocess
+from pathlib import Path
+
+REGIONS = ["east", "west", "europe"]
+
+
+def format_member(index: int, host: str, cql_port: int) -> str:
+    return f"""
+[[cluster.members]]
+node_id = {index + 1}
+region = "{REGIONS[index % len(REGIONS)]}"
+cql_address = "{host}:{cql_port}"
+peer_address = "{host}:{cql_port + 1}"
+admin_address = "{host}:{cql_port + 2}"
+"""
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("hosts", nargs="+", help="the nodes' IPv4 addresses")
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--data-directory", required=True, help="on each host")
+    parser.add_argument("--binary", default="build/release/tidemark")
+    parser.add_argument("--cql-port", type=int, default=9042, help="the next two ports are used too")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a top-level key in TOML")
+    arguments = parser.parse_args()
+
+    output_directory: Path = arguments.output_directory
+    output_directory.mkdir(mode=0o700, parents=True)
+    node_options = [f"--node={host}" for host in arguments.hosts]
+    subprocess.run(
+        [arguments.binary, "certificates", "--dir", output_directory, *node_options],
+        check=True,
+        stdout=subprocess.DEVNULL,
+    )
+    password, token = secrets.token_hex(16), secrets.token_hex(16)
+    (output_directory / "credentials.sh").write_text(f"export CQL_PASSWORD={password} TIDEMARK_ADMIN_TOKEN={token}\n")
+    members = "".join(format_member(index, host, arguments.cql_port) for index, host in enumerate(arguments.hosts))
+    extra_keys = "\n".join(arguments.set)
+    for index, host in enumerate(arguments.hosts):
+        (output_directory / f"{host}.toml").write_text(f"""node_id = {index + 1}
+data_directory = {json.dumps(arguments.data_directory)}
+{extra_keys}
+
+[authentication]
+superuser_name = "admin"
+superuser_password = "{password}"
+
+[admin]
+token = "{token}"
+
+[tls]
+ca_file = "ca.pem"
+certificate_file = "{host}.pem"
+private_key_file = "{host}.key"
+
+[cluster]
+name = "benchmark"
+regions = {json.dumps(REGIONS)}
+{members}""")
+
+
+if __name__ == "__main__":
+    main()
