@@ -1,0 +1,64 @@
+"""Runs seeded random statements on Tidemark and on Apache Cassandra 5, and compares every result.
+
+TIDEMARK_DIFFERENTIAL_SEEDS=FIRST:END selects the seeds; each has its own table.
+"""
+
+import os
+from collections.abc import Iterator
+
+import pytest
+from cassandra import InvalidRequest
+from cassandra.cluster import Cluster, Session
+from cassandra.protocol import SyntaxException
+from cassandra.query import SimpleStatement
+
+from differential.statement_generator import USER_TYPE, StatementGenerator
+from support.cassandra_cluster import open_cassandra
+
+SEEDS = range(*map(int, os.environ.get("TIDEMARK_DIFFERENTIAL_SEEDS", "0:100").split(":")))
+STATEMENT_COUNT = 400
+
+
+@pytest.fixture(scope="module")
+def sessions(session: Session, tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Session, Session]]:
+    """Sessions with Tidemark and with Cassandra, in an empty keyspace."""
+    config = {"commitlog_sync": "periodic", "commitlog_sync_period": "10s"}
+    with (
+        open_cassandra(tmp_path_factory.mktemp("cassandra") / "cluster", config=config) as cassandra,
+        Cluster(cassandra.hosts, port=cassandra.cql_port, protocol_version=4) as driver,
+    ):
+        pair = (session, driver.connect())
+        for target in pair:
+            target.execute("CREATE KEYSPACE ks WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}")
+            target.set_keyspace("ks")
+            target.execute(USER_TYPE)
+        yield pair
+
+
+def run_statement(session: Session, text: str, page_size: int | None) -> object:
+    """Returns the column names and the rows of all pages, or the class of the error."""
+    try:
+        result = session.execute(SimpleStatement(text, fetch_size=page_size))
+        return result.column_names, [repr(tuple(row)) for row in result]
+    except (InvalidRequest, SyntaxException) as error:
+        return type(error)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_results_equal_those_of_cassandra(sessions: tuple[Session, Session], seed: int) -> None:
+    tidemark, cassandra = sessions
+    generator = StatementGenerator(seed)
+    for target in sessions:
+        target.execute(generator.format_table())
+    row_count = 0
+    for _ in range(STATEMENT_COUNT):
+        statement = generator.draw_statement()
+        page_size = generator.draw_page_size(statement)
+        checks = [] if statement.startswith("SELECT") else [(f"SELECT * FROM {generator.table}", None)]
+        for text, size in [(statement, page_size), *checks]:
+            # Without paging, because Cassandra refuses some of its own paging states under GROUP BY.
+            expected = run_statement(cassandra, text, None)
+            actual = run_statement(tidemark, text, size)
+            assert actual == expected, f"{generator.format_table()}\n{statement}\npage_size={size}"
+            row_count += len(expected[1]) if isinstance(expected, tuple) else 0
+    assert row_count > 0
