@@ -50,7 +50,7 @@ class MutationBuilder {
   void delete_element(AttributeId attribute_id, std::string_view element_key);
 
   // Adds a list element whose key derives from the version, so it follows (or precedes) the elements of all earlier
-  // mutations. The elements that one mutation appends, and those that it prepends, are returned in call order.
+  // mutations. Within one mutation, too, each call adds an element at that end.
   void append_list_element(AttributeId attribute_id, std::string_view value, uint32_t ttl_seconds = 0);
   void prepend_list_element(AttributeId attribute_id, std::string_view value, uint32_t ttl_seconds = 0);
 

@@ -124,7 +124,7 @@ class MutationDecoder {
     append_big_endian(key, row_version_.clock_micros ^ mask);
     append_big_endian(key, static_cast<uint32_t>(row_version_.logical_counter ^ mask));
     append_big_endian(key, row_version_.writer_id ^ mask);
-    append_big_endian(key, list_element_count_++);
+    append_big_endian(key, static_cast<uint32_t>(list_element_count_++ ^ mask));
     return key;
   }
 

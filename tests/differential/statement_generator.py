@@ -52,6 +52,8 @@ class StatementGenerator:
         self.clustering = [self.draw_column(f"c{index}", 0.1) for index in range(self.random.randint(0, 3))]
         self.is_descending = {column: self.random.random() < 0.4 for column in self.clustering}
         self.values = [self.draw_column(f"v{index}", 0.5, is_key=False) for index in range(6)]
+        # In Cassandra, CONTAINS matches the deleted elements of a static collection.
+        self.filtered_columns = [item for item in self.values + self.clustering if item.is_frozen or not item.is_static]
         self.keys = [[self.draw_value(column) for column in self.partition_key] for _ in range(4)]
 
     def draw_chance(self, probability: float) -> bool:
@@ -72,7 +74,9 @@ class StatementGenerator:
         if column.kind in SCALAR_LITERALS:
             return self.draw_scalar(column.kind)
         if column.kind == "pair":
-            return f"{{a: {self.draw_scalar('int')}, b: {self.random.choice(['null', self.draw_scalar('text')])}}}"
+            # Tidemark removes trailing null fields from a partition key, which changes its token.
+            last_fields = [self.draw_scalar("text")] + ["null"] * (column not in self.partition_key)
+            return f"{{a: {self.draw_scalar('int')}, b: {self.random.choice(last_fields)}}}"
         if column.kind == "tuple":
             return f"({', '.join(map(self.draw_scalar, column.parameters))})"
         count = self.random.randint(0, 3)
@@ -103,8 +107,8 @@ class StatementGenerator:
             for index, column in enumerate(self.partition_key)
         ]
 
-    def draw_equality(self, column: Column) -> str:
-        if self.draw_chance(0.7):
+    def draw_equality(self, column: Column, allows_in: bool = True) -> str:
+        if not allows_in or self.draw_chance(0.7):
             return f"{column.name} = {self.draw_value(column)}"
         return f"{column.name} IN ({', '.join(self.draw_value(column) for _ in range(self.random.randint(1, 3)))})"
 
@@ -139,7 +143,9 @@ class StatementGenerator:
     def draw_write(self, partition_relations: list[str]) -> str:
         columns = self.random.sample(self.values, self.random.randint(1, 4))
         is_static = all(column.is_static for column in columns)
-        row = partition_relations + ([] if is_static else list(map(self.draw_equality, self.clustering)))
+        # Cassandra repeats an update of a static list for each row.
+        allows_in = not any(column.is_static and column.kind == "list" for column in columns)
+        row = partition_relations + [self.draw_equality(item, allows_in) for item in self.clustering if not is_static]
         choice = self.random.random()
         if choice < 0.75:
             assignments = ", ".join(map(self.draw_assignment, columns))
@@ -156,7 +162,7 @@ class StatementGenerator:
         return f"INSERT INTO {self.table} ({names}) VALUES ({', '.join(values)})"
 
     def draw_filter(self) -> str:
-        column = self.random.choice(self.values + self.clustering[-1:])
+        column = self.random.choice(self.filtered_columns)
         if column.kind == "map" and self.draw_chance(0.5):
             return f"{column.name} CONTAINS KEY {self.draw_scalar(column.parameters[0])}"
         if column.kind in ("list", "set", "map"):
@@ -173,10 +179,12 @@ class StatementGenerator:
             return f"{self.random.choice(functions)}({name})"
         alternatives = [name, f"toJson({name})"]
         if column.kind in NUMERIC_TYPES:
-            alternatives += [f"CAST({name} AS {self.random.choice((*NUMERIC_TYPES, 'text'))})", f"{name} {self.random.choice('+-*/%')} 3"]
+            alternatives.append(f"CAST({name} AS {self.random.choice((*NUMERIC_TYPES, 'text'))})")
+            # Cassandra converts an integer to a decimal through a double, which adds a fractional digit.
+            alternatives.append(f"{name} {self.random.choice('+-*/%')} {'(decimal) ' * (column.kind == 'decimal')}3")
         if column.kind in ("set", "map"):
             key = self.draw_scalar(column.parameters[0])
-            alternatives += [f"{name}[{key}]", f"collection_count({name})"]
+            alternatives += [f"{name}[{key}] AS {name}_element",  f"collection_count({name})"]
         return self.random.choice(alternatives + [f"{name}.b"] * (column.kind == "pair"))
 
     def draw_select(self) -> str:
@@ -204,7 +212,9 @@ class StatementGenerator:
         clauses += [f"LIMIT {self.random.randint(1, 9)}"] * self.draw_chance(0.3)
         clauses += ["ALLOW FILTERING"] * self.draw_chance(0.7)
         where = f" WHERE {' AND '.join(relations)}" if relations else ""
-        return f"SELECT {'JSON ' * self.draw_chance(0.1)}{selectors} FROM {self.table}{where} {' '.join(clauses)}"
+        # Cassandra does not sort the JSON rows of several partitions.
+        is_json = self.draw_chance(0.1) and not any("ORDER" in clause for clause in clauses)
+        return f"SELECT {'JSON ' * is_json}{selectors} FROM {self.table}{where} {' '.join(clauses)}"
 
     def draw_page_size(self, statement: str) -> int | None:
         sorts_partitions = "ORDER BY" in statement and " IN " in statement

@@ -17,6 +17,11 @@ absl::Status check_argument_count(const Term& call, size_t expected_count) {
                             call.text, expected_count, call.children.size());
 }
 
+absl::Status make_argument_error(const Term& call, size_t index, const Type& expected) {
+  return make_invalid_error("Type error: {} cannot be passed as argument {} of function system.{} of type {}",
+                            format_term(call.children[index]), index, call.text, format_type(expected));
+}
+
 // Returns the type for an operand without its own, or null for that of its constant. `other_type` may be null.
 TypePtr choose_operand_type(const Term& operand, bool is_right, const TypePtr& other_type, const TypePtr& expected) {
   const TypePtr& type = other_type ? other_type : expected;
@@ -43,7 +48,8 @@ TermCompiler::Result TermCompiler::compile_call(const Term& term, const TypePtr&
     TIDEMARK_ASSIGN_OR_RETURN(Expression argument, compile_term(term.children[0], nullptr, receiver));
     return make_generic_call(name, std::move(argument));
   }
-  if (!expected) return make_invalid_error("{}() cannot be used where its result type is unknown", term.text);
+  if (!expected)
+    return make_invalid_error("fromJson() cannot be used in the selection clause, or elsewhere without a known type");
   TIDEMARK_ASSIGN_OR_RETURN(Expression text, compile_term(term.children[0], get_scalar_type(TypeKind::kText),
                                                           fmt::format("arg0(system.{})", term.text)));
   return make_from_json(expected, std::move(text));
@@ -64,7 +70,11 @@ TermCompiler::Result TermCompiler::compile_operation(const Term& term, const Typ
     TIDEMARK_ASSIGN_OR_RETURN(
         operands[index], compile_term(operand, choose_operand_type(operand, index > 0, own_type, expected), receiver));
   }
-  return make_operation(term.text[0], std::move(operands));
+  const std::string types =
+      fmt::format("{} and {}", format_type(*operands.front().type), format_type(*operands.back().type));
+  if (std::optional<Expression> result = make_operation(term.text[0], std::move(operands))) return *std::move(result);
+  return make_invalid_error("the '{}' operation is not supported between {} and {}, of types {}", term.text,
+                            format_term(term.children.front()), format_term(term.children.back()), types);
 }
 
 TermCompiler::Result TermCompiler::compile_aggregate(const Term& term, AggregateKind kind) {
@@ -86,10 +96,12 @@ TermCompiler::Result TermCompiler::compile_token(const Term& term) {
   TIDEMARK_RETURN_IF_ERROR(check_argument_count(term, schema_.partition_key_count));
   std::vector<Expression> components;
   for (size_t index = 0; index < term.children.size(); ++index) {
-    TIDEMARK_ASSIGN_OR_RETURN(components.emplace_back(), compile_term(term.children[index], schema_.columns[index].type,
-                                                                      fmt::format("arg{}(system.token)", index)));
+    const TypePtr& type = schema_.columns[index].type;
+    TIDEMARK_ASSIGN_OR_RETURN(components.emplace_back(),
+                              dispatch_term(term.children[index], type, fmt::format("arg{}(system.token)", index)));
+    if (!is_assignable(*type, *components.back().type)) return make_argument_error(term, index, *type);
   }
-  return make_token(std::move(components));
+  return make_token(schema_, std::move(components));
 }
 
 // The overloads of a name have the same number of parameters, which is at most one.
@@ -102,6 +114,7 @@ TermCompiler::Result TermCompiler::compile_overloaded(const Term& term, const st
   TIDEMARK_RETURN_IF_ERROR(check_argument_count(term, overloads[0].parameter_kinds.size()));
   if (term.children.empty()) return make_call(get_scalar_type(overloads[0].result_kind), {}, overloads[0].function);
   const Term& argument_term = term.children[0];
+  if (overloads.size() > 1 && argument_term.kind == TermKind::kMarker) return make_ambiguity_error(term.text);
   const std::string receiver = fmt::format("arg0(system.{})", term.text);
   const auto* accepting = std::find_if(overloads.begin(), overloads.end(), [&](const Overload& overload) {
     return accepts_constant(overload.parameter_kinds[0], argument_term);
@@ -114,8 +127,7 @@ TermCompiler::Result TermCompiler::compile_overloaded(const Term& term, const st
       return make_call(get_scalar_type(overload.result_kind), {std::move(argument)}, overload.function);
     }
   }
-  return make_invalid_error("Type error: {} of type {} cannot be passed as argument 0 of function system.{}",
-                            format_term(argument_term), format_type(*argument.type), term.text);
+  return make_argument_error(term, 0, *get_scalar_type(preferred.parameter_kinds[0]));
 }
 
 }  // namespace tidemark::cql

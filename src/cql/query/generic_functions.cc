@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "cql/error.h"
 #include "cql/query/aggregate.h"
+#include "cql/query/outcome_error.h"
 #include "cql/query/row_view.h"
 #include "cql/query/scalar_functions.h"
 #include "cql/types/json.h"
@@ -166,19 +167,25 @@ Expression make_element_selection(Expression collection, std::vector<Expression>
 }
 
 Expression make_from_json(const TypePtr& type, Expression text) {
-  return make_call(type, {std::move(text)}, make_strict([type](Arguments arguments, Evaluator& evaluator) {
-                     const absl::StatusOr<Term> json = parse_json(arguments[0].bytes);
-                     const auto bytes = json.ok() ? convert_json(*type, *json) : json.status();
-                     if (!bytes.ok()) return evaluator.record_error(bytes.status());
-                     return *bytes ? evaluator.store_value(**bytes) : Value::make_null();
-                   }));
+  return make_call(
+      type, {std::move(text)}, make_strict([type](Arguments arguments, Evaluator& evaluator) {
+        const absl::StatusOr<Term> json = parse_json(arguments[0].bytes);
+        const auto bytes = json.ok() ? convert_json(*type, *json) : json.status();
+        if (absl::IsNotFound(bytes.status())) return evaluator.record_error(bytes.status());
+        if (!bytes.ok()) {
+          return evaluator.record_error(make_function_error("from_json", std::string(bytes.status().message())));
+        }
+        return *bytes ? evaluator.store_value(**bytes) : Value::make_null();
+      }));
 }
 
-Expression make_token(std::vector<Expression> components) {
+Expression make_token(const TableSchema& schema, std::vector<Expression> components) {
   return make_call(get_scalar_type(TypeKind::kBigint), std::move(components),
-                   make_strict([](Arguments values, Evaluator& evaluator) {
+                   make_strict([&schema](Arguments values, Evaluator& evaluator) {
                      std::string key;
-                     for (const Value& value : values) append_partition_component(key, value.bytes, values.size());
+                     for (size_t index = 0; index < values.size(); ++index) {
+                       append_partition_component(key, *schema.columns[index].type, values[index].bytes, values.size());
+                     }
                      return evaluator.store_value(encode_number(compute_token(key)));
                    }));
 }
@@ -203,7 +210,9 @@ absl::StatusOr<Expression> make_generic_call(std::string_view name, Expression a
                    });
 }
 
-void append_partition_component(std::string& key, std::string_view bytes, size_t column_count) {
+void append_partition_component(std::string& key, const Type& type, std::string_view bytes, size_t column_count) {
+  std::string trimmed;
+  if (!type.is_scalar()) bytes = trimmed = normalize_value(type, bytes, true);
   if (column_count == 1) {
     key += bytes;
   } else {

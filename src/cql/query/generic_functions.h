@@ -25,13 +25,13 @@ Expression make_element_selection(Expression collection, std::vector<Expression>
 Expression make_from_json(const TypePtr& type, Expression text);
 
 // `components` has one element per partition key column.
-Expression make_token(std::vector<Expression> components);
+Expression make_token(const TableSchema& schema, std::vector<Expression> components);
 
 // Whether the normalized `name` is a function of one argument that make_generic_call handles.
 bool is_generic_function(std::string_view name);
 absl::StatusOr<Expression> make_generic_call(std::string_view name, Expression argument);
 
 // Appends one value to the serialized partition key, which drivers hash, of a table with `column_count` key columns.
-void append_partition_component(std::string& key, std::string_view bytes, size_t column_count);
+void append_partition_component(std::string& key, const Type& type, std::string_view bytes, size_t column_count);
 
 }  // namespace tidemark::cql

@@ -51,7 +51,7 @@ class RowWriter {
     for (size_t index = 0; index < components.size(); ++index) {
       const std::string_view bytes = components[index].bytes;
       if (type.kind == TypeKind::kList) {
-        is_prepend ? builder_.prepend_list_element(id, bytes, ttl_seconds_)
+        is_prepend ? builder_.prepend_list_element(id, components[components.size() - 1 - index].bytes, ttl_seconds_)
                    : builder_.append_list_element(id, bytes, ttl_seconds_);
       } else if (type.kind != TypeKind::kUserType) {
         builder_.set_element(id, encode_ordered(*type.parameters[0], bytes),
@@ -90,7 +90,7 @@ class RowWriter {
     }
     if (value.is_unset()) return;
     std::optional<std::string> element_key(key.bytes);
-    if (kind == TypeKind::kList) element_key = find_list_key(column, decode_number<int32_t>(key.bytes));
+    if (kind == TypeKind::kList) element_key = find_list_key(column, decode_number<int32_t>(key.bytes), is_deletion);
     if (kind == TypeKind::kSet || kind == TypeKind::kMap)
       element_key = encode_ordered(*column.type->parameters[0], key.bytes);
     if (!element_key) return;
@@ -98,12 +98,13 @@ class RowWriter {
                     : builder_.set_element(column.attribute_id, *element_key, value.bytes, ttl_seconds_);
   }
 
-  std::optional<std::string> find_list_key(const Column& column, int32_t index) {
+  std::optional<std::string> find_list_key(const Column& column, int32_t index, bool is_deletion) {
     const std::optional<std::vector<Cell>> cells = read_list(column);
     if (!cells) return std::nullopt;
     if (index >= 0 && static_cast<size_t>(index) < cells->size()) return std::string((*cells)[index].element_key);
     evaluator_.record_error(
-        cells->empty() ? make_invalid_error("Attempted to set or delete an element on a list which is null")
+        cells->empty() ? make_invalid_error("Attempted to {} a list which is null",
+                                            is_deletion ? "delete an element from" : "set an element on")
                        : make_invalid_error("List index {} out of bound, list has size {}", index, cells->size()));
     return std::nullopt;
   }
@@ -157,7 +158,10 @@ void MutationSet::add_write(const WritePlan& plan) {
 
 ValueList MutationSet::evaluate_json_columns(const WritePlan& plan) {
   ValueList values(plan.schema->columns.size(), plan.is_default_unset ? Value::make_unset() : Value::make_null());
-  const absl::StatusOr<Term> json = parse_json(evaluator_.evaluate_expression(*plan.json).bytes);
+  const Value text = evaluator_.evaluate_expression(*plan.json);
+  const absl::StatusOr<Term> json = parse_json(text.is_present() ? text.bytes : "null");
+  if (json.ok() && json->kind == TermKind::kNull)
+    evaluator_.record_error(make_invalid_error("Got null for INSERT JSON values"));
   if (!json.ok() || json->kind != TermKind::kMap) {
     evaluator_.record_error(json.ok() ? make_invalid_error("Could not decode JSON string as a map") : json.status());
     return values;

@@ -27,6 +27,14 @@ absl::Status make_read_timeout_error(Consistency consistency, std::string_view m
   return make_error(ErrorCode::kReadTimeout, message, encode_counts(consistency, 0, 1) + '\0');
 }
 
+absl::Status make_function_error(std::string_view function_name, std::string_view message) {
+  std::string details;
+  append_short_bytes(details, "system");
+  append_short_bytes(details, function_name);
+  append_big_endian<uint16_t>(details, 0);  // The list of argument types.
+  return make_error(ErrorCode::kFunctionFailure, message, details);
+}
+
 absl::Status make_outcome_error(Consistency consistency, replication::Outcome outcome) {
   if (outcome == replication::Outcome::kTimeout) {
     return make_read_timeout_error(consistency, "No current replica answered the read in time");

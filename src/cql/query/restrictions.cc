@@ -17,6 +17,11 @@ using Target = Condition::Target;
 // Compiles the left side of a relation on a tuple or the token.
 absl::Status compile_column_list(const Term& list, TermCompiler& compiler, Condition& condition) {
   const bool is_token = list.kind == TermKind::kCall;
+  const size_t key_count = compiler.get_schema().partition_key_count;
+  if (is_token && list.children.size() > key_count) {
+    return make_invalid_error("Invalid number of arguments of the token function: the partition key has {} columns",
+                              key_count);
+  }
   std::vector<Expression> components;
   std::vector<TypePtr> types;
   for (const Term& name : list.children) {
@@ -37,7 +42,7 @@ absl::Status compile_column_list(const Term& list, TermCompiler& compiler, Condi
     components.push_back(make_column_expression(*column));
     types.push_back(column->type);
   }
-  if (is_token && components.size() != compiler.get_schema().partition_key_count) {
+  if (is_token && components.size() != key_count) {
     return make_invalid_error("The token() function must be applied to all partition key components or none of them");
   }
   if (is_token && condition.comparison == Comparison::kIn) {
@@ -45,7 +50,7 @@ absl::Status compile_column_list(const Term& list, TermCompiler& compiler, Condi
   }
   condition.target = is_token ? Target::kToken : Target::kTuple;
   condition.column_count = components.size();
-  condition.left = is_token ? make_token(std::move(components))
+  condition.left = is_token ? make_token(compiler.get_schema(), std::move(components))
                             : make_composite(make_composite_type(TypeKind::kTuple, types), std::move(components));
   return absl::OkStatus();
 }
@@ -69,11 +74,11 @@ absl::Status compile_column(const Term& left, TermCompiler& compiler, Condition&
     if (!type.is_collection()) return make_invalid_error("Cannot use CONTAINS on non-collection column {}", name);
   } else if (condition.comparison == Comparison::kContainsKey) {
     if (type.kind != TypeKind::kMap) return make_invalid_error("Cannot use CONTAINS KEY on non-map column {}", name);
+  } else if (condition.is_slice() && contains_kind(type, TypeKind::kDuration)) {
+    return make_invalid_error("Slice restrictions are not supported on duration columns or types containing durations");
   } else if (type.is_multi_cell()) {
     return make_invalid_error("{} column '{}' ({}) cannot be restricted by a comparison",
                               type.is_collection() ? "Collection" : "Non-frozen UDT", name, format_type(type));
-  } else if (condition.is_slice() && contains_kind(type, TypeKind::kDuration)) {
-    return make_invalid_error("Slice restrictions are not supported on duration columns or types containing durations");
   }
   return absl::OkStatus();
 }
@@ -207,7 +212,7 @@ absl::Status check_clustering_prefix(const Restrictions& restrictions, const Tab
   for (const Condition& filter : restrictions.filters) {
     if (filter.column->kind != ColumnKind::kClustering) continue;
     const Column& preceding = schema.columns[schema.partition_key_count + restrictions.clustering_prefix_size];
-    if (filter.column == &preceding) {
+    if (filter.comparison >= Comparison::kContains || filter.target == Target::kElement) {
       return make_invalid_error(
           "Clustering columns can only be restricted with CONTAINS with a secondary index or filtering");
     }

@@ -152,10 +152,11 @@ ValueList evaluate_operands(const Condition& condition, Evaluator& evaluator) {
 
 KeyList evaluate_partition_keys(const Restrictions& restrictions, Evaluator& evaluator) {
   const size_t column_count = restrictions.partition_key.size();
-  KeyList keys = combine_operands(restrictions.partition_key, evaluator,
-                                  [&](std::string& key, const Condition& /*condition*/, const ValueList& values) {
-                                    append_partition_component(key, values[0].bytes, column_count);
-                                  });
+  KeyList keys =
+      combine_operands(restrictions.partition_key, evaluator,
+                       [&](std::string& key, const Condition& condition, const ValueList& values) {
+                         append_partition_component(key, *condition.column->type, values[0].bytes, column_count);
+                       });
   for (const std::string& key : keys) {
     if (key.empty()) evaluator.record_error(make_invalid_error("Key may not be empty"));
     if (key.size() > kMaxPartitionKeyBytes) {
@@ -238,11 +239,15 @@ void check_clustering_size(std::string_view key, Evaluator& evaluator) {
 RowFilter::RowFilter(const std::vector<Condition>& conditions, Evaluator& evaluator) : conditions_(conditions) {
   for (const Condition& condition : conditions) {
     auto& operands = operands_.emplace_back();
+    if (condition.target == Condition::Target::kElement) {
+      const Value key = evaluator.evaluate_expression(condition.left.arguments[1]);
+      if (!key.is_present()) {
+        evaluator.record_error(make_invalid_error("Unsupported {} map key for column {}",
+                                                  key.is_null() ? "null" : "unset", condition.column->name));
+      }
+    }
     for (const Value& operand : evaluate_operands(condition, evaluator)) {
       operands.insert(encode_ordered(get_operand_type(condition), operand.bytes));
-    }
-    if (condition.target == Condition::Target::kElement) {
-      check_presence(evaluator.evaluate_expression(condition.left.arguments[1]), *condition.column, evaluator);
     }
   }
 }

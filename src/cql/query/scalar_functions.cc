@@ -54,15 +54,12 @@ Function make_instant_conversion(TypeKind source, TypeKind target) {
   return make_unary([=](std::string_view bytes) { return encode_millis(target, decode_millis(source, bytes)); });
 }
 
-// Returns the lowest or highest timeuuid of a millisecond.
-Function make_timeuuid_bound(TypeKind source, bool is_highest) {
-  return make_unary([=](std::string_view bytes) -> Bytes {
+// Returns the lowest or highest timeuuid of a millisecond. Saturates, so that any timestamp serves as a bound.
+Function make_timeuuid_bound(bool is_highest) {
+  return make_unary([=](std::string_view bytes) {
     constexpr int64_t kMinMillis = -12'219'292'800'000;
     constexpr int64_t kMaxMillis = kMinMillis + (int64_t{1} << 60) / kTicksPerMilli - 1;
-    const int64_t millis = decode_millis(source, bytes);
-    if (millis < kMinMillis || millis > kMaxMillis) {
-      return make_invalid_error("Timestamp {} is outside the range of timeuuid", millis);
-    }
+    const int64_t millis = std::clamp(decode_integer(bytes), kMinMillis, kMaxMillis);
     return is_highest ? make_timeuuid((millis + 1) * kTicksPerMilli - 1, 0x7f7f7f7f7f7f7f7f)
                       : make_timeuuid(millis * kTicksPerMilli, 0x8080808080808080);
   });
@@ -102,9 +99,9 @@ void add_time_functions(OverloadTable& table) {
     table["todate"].push_back({{source}, kDate, make_instant_conversion(source, kDate)});
     table["totimestamp"].push_back({{source}, kTimestamp, make_instant_conversion(source, kTimestamp)});
     table["tounixtimestamp"].push_back({{source}, kBigint, make_instant_conversion(source, kBigint)});
-    table["mintimeuuid"].push_back({{source}, kTimeuuid, make_timeuuid_bound(source, false)});
-    table["maxtimeuuid"].push_back({{source}, kTimeuuid, make_timeuuid_bound(source, true)});
   }
+  table["mintimeuuid"] = {{{kTimestamp}, kTimeuuid, make_timeuuid_bound(false)}};
+  table["maxtimeuuid"] = {{{kTimestamp}, kTimeuuid, make_timeuuid_bound(true)}};
   table["dateof"] = {{{kTimeuuid}, kTimestamp, make_instant_conversion(kTimeuuid, kTimestamp)}};
   table["unixtimestampof"] = {{{kTimeuuid}, kBigint, make_instant_conversion(kTimeuuid, kBigint)}};
 }
@@ -114,9 +111,11 @@ void add_blob_functions(OverloadTable& table) {
        {"ascii", "bigint", "boolean", "date", "decimal", "double", "duration", "float", "inet", "int", "smallint",
         "text", "time", "timestamp", "timeuuid", "tinyint", "uuid", "varchar", "varint"}) {
     const TypeKind kind = *find_type_kind(name);
-    const auto check_bytes = [kind](std::string_view bytes) -> Bytes {
-      TIDEMARK_RETURN_IF_ERROR(validate_value(*get_scalar_type(kind), bytes));
-      return std::string(bytes);
+    const auto check_bytes = [kind, name](std::string_view bytes) -> Bytes {
+      if (validate_value(*get_scalar_type(kind), bytes).ok()) return std::string(bytes);
+      return make_invalid_error(
+          "In call to function system.blobas{0}, value {1} is not a valid binary representation for type {0}", name,
+          format_scalar(TypeKind::kBlob, bytes));
     };
     table[name + "asblob"] = {{{kind}, TypeKind::kBlob, make_unary(check_bytes, true)}};
     table["blobas" + name] = {{{TypeKind::kBlob}, kind, make_unary(check_bytes, true)}};
@@ -197,12 +196,16 @@ absl::StatusOr<Expression> make_cast(Expression argument, const TypePtr& target)
   return make_call(target, {std::move(argument)}, std::move(function));
 }
 
-absl::StatusOr<Expression> make_operation(char operation, std::vector<Expression> operands) {
+std::optional<Expression> make_operation(char operation, std::vector<Expression> operands) {
   const TypeKind left = operands.front().type->kind;
   const TypeKind right = operands.back().type->kind;
   const auto make_result = [&](TypeKind kind, auto compute) {
-    const auto function = [compute](Arguments values, Evaluator& evaluator) {
-      return evaluator.store_value(compute(values));
+    const auto function = [=](Arguments values, Evaluator& evaluator) {
+      Bytes result = compute(values);
+      if (result.ok()) return evaluator.store_value(std::move(result));
+      return evaluator.record_error(make_function_error(
+          std::string(1, operation), fmt::format("the operation '{} {} {}' failed: {}", get_type_name(left), operation,
+                                                 get_type_name(right), std::string(result.status().message()))));
     };
     return make_call(get_scalar_type(kind), std::move(operands), make_strict(function, is_text_kind(kind)));
   };
@@ -223,8 +226,7 @@ absl::StatusOr<Expression> make_operation(char operation, std::vector<Expression
       right == TypeKind::kDuration) {
     return make_result(left, [=](Arguments values) { return shift_instant(left, values, operation == '+' ? 1 : -1); });
   }
-  return make_invalid_error("the '{}' operation is not supported between {} and {}", operation, get_type_name(left),
-                            get_type_name(right));
+  return std::nullopt;
 }
 
 }  // namespace tidemark::cql

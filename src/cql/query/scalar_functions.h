@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,7 +30,7 @@ Function make_strict(Function function, bool accepts_empty = true);
 
 absl::StatusOr<Expression> make_cast(Expression argument, const TypePtr& target);
 
-// `operands` has one element for a negation, and two otherwise.
-absl::StatusOr<Expression> make_operation(char operation, std::vector<Expression> operands);
+// `operands` has one element for a negation, and two otherwise. Returns nullopt if their types have no such operation.
+std::optional<Expression> make_operation(char operation, std::vector<Expression> operands);
 
 }  // namespace tidemark::cql

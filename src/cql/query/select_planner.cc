@@ -73,7 +73,10 @@ class SelectPlanner {
     }
     for (const SelectorSyntax& selector : syntax_.selectors) {
       TIDEMARK_ASSIGN_OR_RETURN(Expression expression, compiler_.compile_selector(selector.term, plan_.aggregates));
-      std::string name = selector.alias.empty() ? format_term(selector.term) : selector.alias;
+      // A cast to the column's own type keeps the column's name.
+      std::string name = selector.alias;
+      if (name.empty())
+        name = expression.kind == Expression::Kind::kColumn ? expression.column->name : format_term(selector.term);
       if (name.size() > kMaxIdentifierBytes) {
         return make_invalid_error("A selector is longer than {} bytes; name it with AS", kMaxIdentifierBytes);
       }

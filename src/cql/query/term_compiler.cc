@@ -49,8 +49,8 @@ absl::StatusOr<Expression> compile_constant(const Term& term, TypePtr type, std:
   }
   std::optional<std::string> bytes = parse_scalar(type->kind, term.text);
   if (!bytes) {
-    return make_invalid_error("Unable to make {} from '{}' for \"{}\": it is malformed or out of range",
-                              format_type(*type), term.text, receiver);
+    return make_invalid_error("Unable to make {} from '{}' for \"{}\". {}", format_type(*type), term.text, receiver,
+                              describe_scalar_syntax(type->kind));
   }
   return Expression{Expression::Kind::kConstant, std::move(type), *std::move(bytes)};
 }
@@ -71,6 +71,11 @@ absl::Status make_inference_error(const Term& term) {
 
 Expression make_column_expression(const Column& column) {
   return {.kind = Expression::Kind::kColumn, .type = column.type, .column = &column};
+}
+
+absl::Status make_ambiguity_error(std::string_view function_name) {
+  return make_invalid_error("Ambiguous call to function {}: give the bind marker a type, as in (timestamp) ?",
+                            function_name);
 }
 
 bool has_own_type(const Term& term) {
@@ -103,7 +108,7 @@ absl::StatusOr<Expression> TermCompiler::compile_value(const Term& term, const T
 
 absl::StatusOr<Expression> TermCompiler::compile_selector(const Term& term, std::vector<Aggregate>& aggregates) {
   aggregates_ = &aggregates;
-  if (!has_own_type(term) && !is_operator_call(term)) return make_inference_error(term);
+  if (!has_own_type(term) && term.kind != TermKind::kCall) return make_inference_error(term);
   return compile_term(term, nullptr, "[selection]");
 }
 
@@ -185,10 +190,9 @@ TermCompiler::Result TermCompiler::compile_composite(const Term& term, const Typ
                               format_type(*type));
   }
   if (kind == TypeKind::kUserType) return compile_user_type(term, type, receiver);
-  if (kind == TypeKind::kTuple && (term.children.empty() || term.children.size() > type->parameters.size())) {
-    return make_invalid_error("Invalid tuple literal for {}: too {} elements. Type {} expects {} but got {}", receiver,
-                              term.children.empty() ? "few" : "many", format_type(*type), type->parameters.size(),
-                              term.children.size());
+  if (kind == TypeKind::kTuple && term.children.size() > type->parameters.size()) {
+    return make_invalid_error("Invalid tuple literal for {}: too many elements. Type {} expects {} but got {}",
+                              receiver, format_type(*type), type->parameters.size(), term.children.size());
   }
   const std::string key_name = fmt::format("key({})", receiver);
   const std::string value_name = fmt::format("value({})", receiver);
@@ -256,7 +260,8 @@ TermCompiler::Result TermCompiler::compile_conversion(const Term& term, std::str
     return make_invalid_error("Unknown type {} in keyspace {}", name.name, schema_.keyspace);
   };
   TIDEMARK_ASSIGN_OR_RETURN(const TypePtr type, resolve_type(*term.type, resolve_user_type, true));
-  const bool is_cast = term.kind == TermKind::kCast && term.children[0].kind != TermKind::kMarker;
+  const bool is_cast = term.kind == TermKind::kCast;
+  if (is_cast && term.children[0].kind == TermKind::kMarker) return make_ambiguity_error("CAST");
   TIDEMARK_ASSIGN_OR_RETURN(Expression value, compile_term(term.children[0], is_cast ? nullptr : type, receiver));
   if (is_cast) return make_cast(std::move(value), type);
   value.type = type;

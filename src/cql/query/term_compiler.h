@@ -59,6 +59,9 @@ class TermCompiler {
 
 Expression make_column_expression(const Column& column);
 
+// For a bind marker whose type the overloads of a function leave open.
+absl::Status make_ambiguity_error(std::string_view function_name);
+
 // Whether `term` determines its own type, unlike a constant or a marker.
 bool has_own_type(const Term& term);
 

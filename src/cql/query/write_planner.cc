@@ -97,15 +97,20 @@ class WritePlanner {
     const Type& type = *column.type;
     const bool is_field = assignment.target.kind == TermKind::kField;
     const bool is_prepend = assignment.kind == AssignmentKind::kPrepend;
+    if (!type.is_collection() &&
+        (assignment.kind == AssignmentKind::kAdd || assignment.kind == AssignmentKind::kSubtract)) {
+      return make_invalid_error("Invalid operation ({0} = {0} {1} {2}) for {3} column {0}", column.name,
+                                assignment.kind == AssignmentKind::kAdd ? '+' : '-', format_term(assignment.value),
+                                type.is_scalar() ? "non counter" : get_type_name(type.kind));
+    }
     if (is_field     ? type.kind != TypeKind::kUserType
         : is_prepend ? type.kind != TypeKind::kList
                      : !type.is_collection()) {
-      return make_invalid_error("Invalid operation for non {} column {} of type {}{}",
+      return make_invalid_error("Invalid operation for non {} column {} of type {}",
                                 is_field     ? "UDT"
                                 : is_prepend ? "list"
                                              : "collection",
-                                column.name, format_type(type),
-                                type.is_scalar() ? "; counters are not supported by Tidemark" : "");
+                                column.name, format_type(type));
     }
     if (type.is_multi_cell()) return absl::OkStatus();
     return make_invalid_error("Invalid operation for frozen {} column {}", is_field ? "UDT" : "collection",

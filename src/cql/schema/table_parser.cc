@@ -71,7 +71,7 @@ CreateTable SchemaParser::parse_create_table() {
   statement.table = parse_object_name();
   cursor_.expect_symbol("(");
   do {
-    parse_table_element(statement);
+    if (!cursor_.is_symbol(",")) parse_table_element(statement);
   } while (cursor_.accept_symbol(",") && !cursor_.is_symbol(")"));
   cursor_.expect_symbol(")");
   if (cursor_.accept_keyword("with")) {

@@ -145,6 +145,12 @@ class DmlParser {
       relation.left = cursor_.is_symbol("(") ? parse_column_list({TermKind::kTuple}) : parse_target();
     }
     if (relation.left.kind == TermKind::kField) cursor_.fail_expecting("a column; a field cannot be restricted");
+    if (cursor_.accept_symbol("!=")) {
+      cursor_.set_error(make_invalid_error("Unsupported \"!=\" relation: {} != {}", format_term(relation.left),
+                                           format_term(parse_value())));
+    } else if (cursor_.is_keyword("is")) {
+      cursor_.set_error(make_invalid_error("Unsupported restriction: {} IS NOT NULL", format_term(relation.left)));
+    }
     relation.comparison = parse_comparison();
     if (relation.left.kind != TermKind::kColumn && relation.comparison >= Comparison::kContains) {
       cursor_.fail_expecting("a column before CONTAINS");
@@ -173,8 +179,6 @@ class DmlParser {
     if (cursor_.accept_keyword("contains")) {
       return cursor_.accept_keyword("key") ? Comparison::kContainsKey : Comparison::kContains;
     }
-    if (cursor_.is_symbol("!=")) cursor_.set_error(make_invalid_error("Unsupported \"!=\" relation"));
-    if (cursor_.is_keyword("is")) cursor_.set_error(make_invalid_error("Unsupported restriction: IS NOT NULL"));
     if (cursor_.is_keyword("like")) cursor_.set_error(make_unsupported_error("LIKE, which needs a secondary index,"));
     cursor_.fail_expecting("a comparison operator");
     return Comparison::kEqual;

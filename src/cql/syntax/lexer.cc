@@ -40,7 +40,9 @@ Token scan_number(std::string_view input) {
   }
   TokenKind kind = TokenKind::kInteger;
   size_t end = skip_digits(input, 1);
-  if (get_character(input, end) == '.' && get_character(input, end + 1) != '.') {
+  // "1..2" is a slice of integers, and "1...2" starts with a float.
+  if (get_character(input, end) == '.' &&
+      (get_character(input, end + 1) != '.' || get_character(input, end + 2) == '.')) {
     kind = TokenKind::kFloat;
     end = skip_digits(input, end + 1);
   }

@@ -1,5 +1,7 @@
 #include "cql/syntax/term.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 
 #include "cql/error.h"
@@ -128,6 +130,7 @@ class TermParser {
       cursor_.fail_expecting("a value");
       return {};
     }
+    if (cursor_.is_symbol(")")) cursor_.fail_expecting("a value");
     if (!is_type_hint()) return parse_sequence({TermKind::kTuple}, ")", depth);
     auto type = std::make_shared<const TypeSyntax>(parse_nested_type(cursor_, depth + 1));
     cursor_.expect_symbol(")");
@@ -281,6 +284,8 @@ std::string format_term(const Term& term) {
     case TermKind::kSlice:
       return fmt::format("{}[{}..{}]", format_term(term.children[0]), format_term(term.children[1]),
                          format_term(term.children[2]));
+    case TermKind::kFloat:
+      return absl::StrReplaceAll(term.text, {{"nan", "NaN"}, {"infinity", "Infinity"}});
     default:
       return term.text;
   }

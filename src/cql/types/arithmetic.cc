@@ -126,7 +126,7 @@ absl::StatusOr<std::string> compute_arithmetic(char operation, TypeKind kind, st
     return encode_floating(kind, compute_floating(operation, decode_floating(left), decode_floating(right)));
   }
   if ((operation == '/' || operation == '%') && decode_exact(kind, right).unscaled == 0) {
-    return make_invalid_error("Division by zero");
+    return make_invalid_error("{} by zero", operation);
   }
   if (get_fixed_size(kind) != 0) {
     return encode_integer(kind, compute_integer(operation, decode_integer(left), decode_integer(right)));

@@ -65,8 +65,7 @@ class TermBuilder final : public nlohmann::json_sax<nlohmann::json> {
 };
 
 absl::Status make_mismatch_error(const Type& type, const Term& json) {
-  return make_invalid_error("Error decoding JSON: expected a value of type {}, but got {}", format_type(type),
-                            format_term(json));
+  return make_invalid_error("Error decoding JSON: Unable to make {} from {}", format_type(type), format_term(json));
 }
 
 // Returns the JSON of each component, in split_value's order; null for a missing field.

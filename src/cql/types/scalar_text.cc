@@ -163,6 +163,30 @@ std::optional<std::string> parse_scalar(TypeKind kind, std::string_view text) {
   }
 }
 
+std::string_view describe_scalar_syntax(TypeKind kind) {
+  switch (kind) {
+    case TypeKind::kAscii:
+      return "Invalid ASCII character";
+    case TypeKind::kBlob:
+      return "Expected an even number of hexadecimal digits";
+    case TypeKind::kDate:
+      return "Expected yyyy-mm-dd, or an unsigned int that counts days with 1970-01-01 at 2^31";
+    case TypeKind::kTime:
+      return "Expected hh:mm:ss[.fffffffff], or the nanoseconds since midnight";
+    case TypeKind::kTimestamp:
+      return "Expected yyyy-mm-dd[ hh:mm[:ss[.fff]]][+hhmm], or the milliseconds since 1970";
+    case TypeKind::kDuration:
+      return "Invalid duration. The units must descend, as in 1y2mo3d4h, and the number of months and the number of "
+             "days must be less than or equal to 2147483647";
+    case TypeKind::kInet:
+      return "Expected a numeric IPv4 or IPv6 address";
+    case TypeKind::kTimeuuid:
+      return "Expected a version 1 UUID";
+    default:
+      return "The value is malformed or out of range";
+  }
+}
+
 std::string format_scalar(TypeKind kind, std::string_view bytes) {
   if (kind == TypeKind::kBlob) return "0x" + absl::BytesToHexString(to_absl(bytes));
   if (bytes.empty() || is_text_kind(kind)) return std::string(bytes);

@@ -16,6 +16,9 @@ bool accepts_constant(TypeKind kind, const Term& constant);
 // Returns the valid value that `text`, without quotes, denotes, or nullopt if it is malformed or out of range.
 std::optional<std::string> parse_scalar(TypeKind kind, std::string_view text);
 
+// Describes the text that parse_scalar accepts, for error messages.
+std::string_view describe_scalar_syntax(TypeKind kind);
+
 // Formats a valid value as Cassandra's JSON output does, without quotes. An empty value gives an empty string.
 std::string format_scalar(TypeKind kind, std::string_view bytes);
 

@@ -141,13 +141,16 @@ bool needs_normalization(const Type& type) {
   return !type.is_scalar() && (contains_kind(type, TypeKind::kSet) || contains_kind(type, TypeKind::kMap));
 }
 
-std::string normalize_value(const Type& type, std::string_view bytes) {
-  if (!needs_normalization(type)) return std::string(bytes);
+std::string normalize_value(const Type& type, std::string_view bytes, bool trims_user_types) {
+  if (!needs_normalization(type) && !(trims_user_types && contains_kind(type, TypeKind::kUserType)))
+    return std::string(bytes);
   ValueList components = split_value(type, bytes);
+  while (trims_user_types && type.kind == TypeKind::kUserType && components.size() > 1 && components.back().is_null())
+    components.pop_back();
   std::vector<std::string> normalized(components.size());
   for (size_t index = 0; index < components.size(); ++index) {
     if (!components[index].is_present()) continue;
-    normalized[index] = normalize_value(*get_component_type(type, index), components[index].bytes);
+    normalized[index] = normalize_value(*get_component_type(type, index), components[index].bytes, trims_user_types);
     components[index].bytes = normalized[index];
   }
   return join_value(type, components);

@@ -33,10 +33,11 @@ inline const TypePtr& get_component_type(const Type& type, size_t index) {
   return type.parameters[index % type.parameters.size()];
 }
 
-// Whether normalize_value may change a value of `type`.
+// Whether `type` contains a set or a map.
 bool needs_normalization(const Type& type);
 
-// Sorts the sets and maps in a valid value, at every depth.
-std::string normalize_value(const Type& type, std::string_view bytes);
+// Sorts the sets and maps in a valid value, at every depth. `trims_user_types` also removes their trailing null fields
+// after the first, so that the bytes do not change when a user type gains fields.
+std::string normalize_value(const Type& type, std::string_view bytes, bool trims_user_types = false);
 
 }  // namespace tidemark::cql

@@ -94,8 +94,8 @@ class QueryFuzzTest : public testing::Test, public QueryHarness {
 
   static void expect_client_error(const absl::Status& status) {
     if (status.ok()) return;
-    EXPECT_THAT(get_error_code(status),
-                testing::AnyOf(ErrorCode::kInvalid, ErrorCode::kSyntaxError, ErrorCode::kProtocolError))
+    EXPECT_THAT(get_error_code(status), testing::AnyOf(ErrorCode::kInvalid, ErrorCode::kSyntaxError,
+                                                       ErrorCode::kProtocolError, ErrorCode::kFunctionFailure))
         << status;
   }
 

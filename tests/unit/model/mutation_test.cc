@@ -73,8 +73,8 @@ TEST_F(MutationTest, ListOrderFollowsVersionsInsteadOfArrival) {
       const std::string name = std::to_string(clock_micros);
       builder.append_list_element(1, name + "c");
       builder.append_list_element(1, name + "d");
-      builder.prepend_list_element(1, name + "a");
       builder.prepend_list_element(1, name + "b");
+      builder.prepend_list_element(1, name + "a");
     });
   }
   EXPECT_THAT(read_values(), ElementsAre("256a", "256b", "255a", "255b", "255c", "255d", "256c", "256d"));
