@@ -4,7 +4,7 @@
 600,000 requests/s while leaving most cores to the servers.
 
 **Client.** A stock driver spends a goroutine or a future on each request. The generator has its own CQL client of about
-400 lines instead: each connection has one reader and one writer, and all requests that become due together leave in
+600 lines instead: each connection has one reader and one writer, and all requests that become due together leave in
 one write. It made 766,000 checked point reads/s on 3.2 cores and 442,000 updates/s on 1.8 cores, on a loaded machine.
 Because an own client could share a misreading of the protocol with an own server, it was first run against Cassandra 5,
 and `--workloads ycsb` repeats the write figure with go-ycsb.

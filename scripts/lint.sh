@@ -15,8 +15,8 @@ scripts/install_packages.sh clang-format clang-tidy
 make --silent python-environment
 
 select_files() { printf '%s\n' "${files[@]}" | grep --extended-regexp "$1" || true; }
-mapfile -t cpp_files < <(select_files '\.(cc|h|proto)$')
-mapfile -t source_files < <(select_files '\.cc$')
+mapfile -t cpp_files < <(select_files '\.(cc|h)$')
+mapfile -t source_files < <(select_files '^(src|tests)/.*\.cc$')
 mapfile -t python_files < <(select_files '\.py$')
 mapfile -t go_files < <(select_files '\.go$')
 
