@@ -76,7 +76,7 @@ class MutationDecoder {
       cell.attribute_id = kRowMarkerId;
       return read_expiry(cell);
     }
-    cell.attribute_id = read_number(kRowMarkerId - 1);
+    cell.attribute_id = read_number(kRangeTombstoneId - 1);
     switch (operation) {
       case MutationOperation::kSetCell:
         break;
@@ -132,8 +132,11 @@ class MutationDecoder {
     const std::string_view start = reader_.read_sized();
     std::string& key = element_keys_.emplace_front();
     append_range_tombstone_key(key, start, reader_.read_sized());
-    range_tombstones_.push_back(
-        {.is_element = true, .is_tombstone = true, .element_key = key, .version = header_.version});
+    range_tombstones_.push_back({.attribute_id = kRangeTombstoneId,
+                                 .is_element = true,
+                                 .is_tombstone = true,
+                                 .element_key = key,
+                                 .version = header_.version});
   }
 
   void begin_row(RecordKind kind, std::string_view clustering_key) {

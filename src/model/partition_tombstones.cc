@@ -1,6 +1,8 @@
 #include "model/partition_tombstones.h"
 
 #include <algorithm>
+#include <map>
+#include <numeric>
 #include <queue>
 
 namespace tidemark {
@@ -13,7 +15,57 @@ bool is_before_end(std::string_view clustering_key, const RangeTombstone& range)
   return range.end.empty() || clustering_key < range.end;
 }
 
+RangeTombstone read_range(ByteReader& key, const Version& version) {
+  return {.start = key.read_sized(), .end = key.read_remaining(), .version = version};
+}
+
+// Orders the ends of ranges, with the unbounded end last.
+struct EndOrder {
+  bool operator()(std::string_view left, std::string_view right) const {
+    return !left.empty() && (right.empty() || left < right);
+  }
+};
+
+// Returns for each of the distinct `ranges` whether another covers it.
+std::vector<bool> find_covered_ranges(const std::vector<RangeTombstone>& ranges) {
+  std::vector<size_t> order(ranges.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::sort(order.begin(), order.end(), [&](size_t left, size_t right) {
+    if (ranges[left].start != ranges[right].start) return ranges[left].start < ranges[right].start;
+    return EndOrder()(ranges[right].end, ranges[left].end);
+  });
+  std::vector<bool> is_covered(ranges.size());
+  std::map<std::string_view, Version, EndOrder> versions;  // Of the earlier ranges; they descend as the end ascends.
+  for (const size_t index : order) {
+    const RangeTombstone& range = ranges[index];
+    const auto enclosing = versions.lower_bound(range.end);
+    is_covered[index] = enclosing != versions.end() && enclosing->second >= range.version;
+    if (is_covered[index]) continue;
+    const auto entry = versions.insert_or_assign(enclosing, range.end, range.version);
+    while (entry != versions.begin() && std::prev(entry)->second <= range.version) versions.erase(std::prev(entry));
+  }
+  return is_covered;
+}
+
 }  // namespace
+
+void remove_covered_ranges(std::string& output, size_t offset) {
+  const std::string record = output.substr(offset);
+  std::vector<RangeTombstone> ranges;
+  Cell cell;
+  for (RecordReader reader(record); reader.read_cell(cell);) {
+    ByteReader key(cell.element_key);
+    ranges.push_back(read_range(key, cell.version));
+  }
+  const std::vector<bool> is_covered = find_covered_ranges(ranges);
+  output.resize(offset);
+  RecordReader reader(record);
+  RecordWriter writer(output, reader.get_format(), reader.get_delete_version(), record.size());
+  for (size_t index = 0; reader.read_cell(cell); ++index) {
+    if (!is_covered[index]) writer.append_cell(cell);
+  }
+  writer.finish_record();
+}
 
 void append_range_tombstone_key(std::string& output, std::string_view start, std::string_view end) {
   append_sized(output, start);
@@ -29,7 +81,7 @@ bool PartitionTombstones::load_record(std::string_view record) {
   partition_version_ = reader.get_delete_version();
   for (Cell cell; reader.read_cell(cell);) {
     ByteReader key(cell.element_key);
-    ranges_.push_back({.start = key.read_sized(), .end = key.read_remaining(), .version = cell.version});
+    ranges_.push_back(read_range(key, cell.version));
     if (!key.is_ok()) return false;
   }
   return reader.is_ok();

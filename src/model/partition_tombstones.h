@@ -8,11 +8,15 @@
 #include "model/record.h"
 
 // A partition's tombstones are one ordinary record, so merge_records combines them: its row tombstone is the partition
-// tombstone, and each range tombstone is an element tombstone whose key encodes the range.
+// tombstone, and each range tombstone is an element tombstone of kRangeTombstoneId whose key encodes the range.
 namespace tidemark {
 
 // Appends the element key of the range tombstone over [start, end). An empty `end` is unbounded.
 void append_range_tombstone_key(std::string& output, std::string_view start, std::string_view end);
+
+// Rewrites the record at the end of `output`, from `offset` on, without the range tombstones that lie within another of
+// at least their version. Part of the merge rule; it keeps repeated `DELETE ... WHERE time < ?` at one tombstone.
+void remove_covered_ranges(std::string& output, size_t offset);
 
 struct RangeTombstone {
   std::string_view start;

@@ -13,11 +13,14 @@
 // The encoded state of one row. Only RecordReader and RecordWriter know the bytes (docs/formats/records.md).
 namespace tidemark {
 
-// Any value except kRowMarkerId.
+// Any value below kRangeTombstoneId.
 using AttributeId = uint32_t;
 
 // The cell that an INSERT writes to keep its row alive without attributes. It is the last cell of a record.
 inline constexpr AttributeId kRowMarkerId = std::numeric_limits<AttributeId>::max();
+
+// The attribute whose elements are range tombstones (model/partition_tombstones.h). Its record has no other cells.
+inline constexpr AttributeId kRangeTombstoneId = kRowMarkerId - 1;
 
 // The value of an attribute, or one element of a collection. A cell that is not an element covers the elements of its
 // attribute up to its version, so a collection deletion is an ordinary tombstone.

@@ -6,6 +6,7 @@
 #include <array>
 #include <tuple>
 
+#include "model/partition_tombstones.h"
 #include "model/record.h"
 
 namespace tidemark {
@@ -46,6 +47,8 @@ class SurvivorFilter {
     element_key_ = cell.element_key;
     return cell.version > covering_version_;
   }
+
+  [[nodiscard]] bool has_range_tombstones() const { return attribute_id_ == kRangeTombstoneId; }
 
  private:
   Version delete_version_;
@@ -90,6 +93,7 @@ bool merge_few_records(std::span<const std::string_view> records, std::string& o
     first->has_cell = first->reader.read_cell(first->cell);
   }
   writer.finish_record();
+  if (filter.has_range_tombstones()) remove_covered_ranges(output, 0);
   return std::all_of(inputs.begin(), inputs.end(), [](const MergeInput& input) { return input.reader.is_ok(); });
 }
 
@@ -100,12 +104,14 @@ void append_record(std::string& output, StoreFormat format, const Version& delet
   if (!std::is_sorted(cells.begin(), cells.end(), is_before)) std::sort(cells.begin(), cells.end(), is_before);
   size_t size_hint_bytes = 0;
   for (const Cell& cell : cells) size_hint_bytes += 2 * kVersionBytes + cell.element_key.size() + cell.value.size();
+  const size_t offset = output.size();
   RecordWriter writer(output, format, delete_version, size_hint_bytes);
   SurvivorFilter filter(delete_version);
   for (const Cell& cell : cells) {
     if (filter.accept_cell(cell)) writer.append_cell(cell);
   }
   writer.finish_record();
+  if (filter.has_range_tombstones()) remove_covered_ranges(output, offset);
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): the depth is logarithmic in the number of records.

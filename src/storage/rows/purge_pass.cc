@@ -23,20 +23,15 @@ ClockMicros read_index_time(std::string_view index_key) {
   return read_big_endian<ClockMicros>(reader);
 }
 
-bool is_purgeable(const Version& version, ClockMicros horizon) {
-  return version != Version{} && version.clock_micros <= horizon;
-}
-
-// Returns the keys under the tombstones up to `horizon`, ordered by start.
-std::vector<KeyRange> list_covered_ranges(std::string_view partition_prefix, const PartitionTombstones& tombstones,
-                                          ClockMicros horizon) {
-  if (is_purgeable(tombstones.get_partition_version(), horizon)) {
+// Returns the keys under the tombstones, ordered by start.
+std::vector<KeyRange> list_covered_ranges(std::string_view partition_prefix, const PartitionTombstones& tombstones) {
+  if (tombstones.get_partition_version() != Version{}) {
     return {{.start = make_record_key(partition_prefix, RecordKind::kStaticRow),
              .end = get_partition_end(partition_prefix)}};
   }
   std::vector<KeyRange> ranges;
   for (const RangeTombstone& range : tombstones.get_ranges()) {
-    if (is_purgeable(range.version, horizon)) ranges.push_back(get_row_range(partition_prefix, range.start, range.end));
+    ranges.push_back(get_row_range(partition_prefix, range.start, range.end));
   }
   std::sort(ranges.begin(), ranges.end(),
             [](const KeyRange& left, const KeyRange& right) { return left.start < right.start; });
@@ -120,12 +115,12 @@ absl::Status PurgePass::purge_covered_rows(RecordSource& source, std::string_vie
     const bool is_static_row = static_cast<RecordKind>(key[partition_prefix.size()]) == RecordKind::kStaticRow;
     const Version version = is_static_row ? tombstones.get_partition_version()
                                           : tombstones.find_covering_version(key.substr(partition_prefix.size() + 1));
-    // A tombstone above the horizon remains, and covers all that the purged ones do.
-    status = purge_row(key, record, is_purgeable(version, horizon_) ? version : Version{});
+    // A tombstone above the horizon also removes data up to the horizon: in a queue it is renewed before it is purged.
+    status = purge_row(key, record, std::min(version, Version{horizon_, UINT32_MAX, UINT64_MAX}));
     return status.ok();
   };
   std::string cursor = std::exchange(row_cursor_, {});
-  for (KeyRange& range : list_covered_ranges(partition_prefix, tombstones, horizon_)) {
+  for (KeyRange& range : list_covered_ranges(partition_prefix, tombstones)) {
     range.start = std::max(range.start, cursor);
     cursor = std::max(cursor, range.end);
     TIDEMARK_RETURN_IF_ERROR(source.scan_records(range, ScanDirection::kAscending, visit_row));

@@ -163,7 +163,7 @@ TEST(RecordMergeTest, RejectsTruncatedRecordAndUnknownFormat) {
   }
 }
 
-TEST(PartitionTombstonesTest, FindsHighestCoveringVersion) {
+TEST(PartitionTombstonesTest, MergesInAnyOrderAndFindsHighestCoveringVersion) {
   check_property([] {
     const std::vector<std::string_view> keys{"", "a", "b", "bb", "c", "d", "\xff"};
     const Version partition_version = generate_choice<int>({0, 0, 1}) == 1 ? generate_version() : Version{};
@@ -173,11 +173,18 @@ TEST(PartitionTombstonesTest, FindsHighestCoveringVersion) {
       range = {.start = generate_choice(keys), .end = generate_choice(keys), .version = generate_version()};
       std::string key;
       append_range_tombstone_key(key, range.start, range.end);
-      records.push_back(
-          make_record({}, {{.is_element = true, .is_tombstone = true, .element_key = key, .version = range.version}}));
+      records.push_back(make_record({}, {{.attribute_id = kRangeTombstoneId,
+                                          .is_element = true,
+                                          .is_tombstone = true,
+                                          .element_key = key,
+                                          .version = range.version}}));
     }
+    std::string merged;
+    for (auto record = records.rbegin(); record != records.rend(); ++record)
+      merged = merge_all({*record, merged, merged});
+    RC_ASSERT(merge_all(records) == merged);
     PartitionTombstones tombstones;
-    RC_ASSERT(tombstones.load_record(merge_all(records)));
+    RC_ASSERT(tombstones.load_record(merged));
     for (size_t index = 0; index < 3 * keys.size(); ++index) {  // Covers the linear and the binary search.
       const std::string_view key = keys[index % keys.size()];
       Version expected = partition_version;
@@ -187,6 +194,21 @@ TEST(PartitionTombstonesTest, FindsHighestCoveringVersion) {
       RC_ASSERT(tombstones.find_covering_version(key) == expected);
     }
   });
+}
+
+TEST(PartitionTombstonesTest, GrowingRangeReplacesItsPredecessors) {
+  std::string merged;
+  for (ClockMicros time = 10; time < 100; ++time) {
+    std::string key;
+    append_range_tombstone_key(key, "", std::to_string(time));
+    const Cell cell{.attribute_id = kRangeTombstoneId,
+                    .is_element = true,
+                    .is_tombstone = true,
+                    .element_key = key,
+                    .version = {time}};
+    merged = merge_all({merged, make_record({}, {cell})});
+    ASSERT_THAT(list_cells(merged), testing::ElementsAre(cell));
+  }
 }
 
 }  // namespace

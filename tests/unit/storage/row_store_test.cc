@@ -175,6 +175,19 @@ TEST_F(RowStoreTest, PurgeResumesAfterRestartAndSparesLaterTombstonesAndSystemSt
   purge_until(11, 1);
 }
 
+// In a queue, the newest tombstone covers every consumed row and always lies above the horizon.
+TEST_F(RowStoreTest, PurgesRowsUnderTombstoneThatIsRenewedContinuously) {
+  for (ClockMicros time = 10; time <= 1000; time += 10) {
+    const std::string clustering_key = fmt::format("{:04}", time);
+    for (const char* partition_key : {"range", "partition"}) write_row(partition_key, clustering_key, time, "v");
+    apply_changes("range", time + 1,
+                  [&](MutationBuilder& builder) { builder.delete_range({.end = clustering_key + "x"}); });
+    apply_changes("partition", time + 1, [](MutationBuilder& builder) { builder.delete_partition(); });
+  }
+  purge_until(995, 4);  // The last row and the tombstones of each partition.
+  EXPECT_THAT(read_pages(*store_, {.store_name = kTestStore}).value(), IsEmpty());
+}
+
 TEST_F(RowStoreTest, PurgesExpiredRows) {
   apply_changes("p", 1, [](MutationBuilder& builder) {
     builder.begin_row("a");
