@@ -12,6 +12,8 @@ stops reproducing a fault as soon as the code draws its random numbers different
 | 1 of 30,000 | A write succeeded after its store's fence (P3) | The fence's origin restarted, so the fence was pending again and not applied. | The commit of a fence is logged before it is acknowledged. |
 | 2 of 30,000 | No convergence | The handover cancelled the snapshot that catch-up had just requested from a peer. | It no longer cancels any. |
 | 1 of 30,000 | No convergence | The outgoing replica held entries that their origin could not commit until the target voted, and the target waited for them. | A claiming replica fetches an origin's pending entries as their second copy. |
+| 2 of 143,000 | A strong read missed an acknowledged write | Probe replies had no epoch, on the argument that a reply was true when it was sent. That holds for a lost disk, but a replica that was replaced while cut off lives on and answers. | Two replies count only under one epoch. |
+| 12 of 143,000 | No convergence, four causes | A snapshot exported the bound of pending entries that were then lost with their disk. A target could not fetch the outgoing replica's entries beyond a gap. A replaced replica was never told. A peer that had missed a whole move did not count as having fenced the direct predecessor. | Each fixed where it arose; predecessors are compared by rank. |
 
 Reading the store's contract found one more: a snapshot chunk in flight can hold a row whose tombstone the receiver purges
 before the chunk arrives. The purge horizon now stands still during a transfer.

@@ -18,11 +18,11 @@ constexpr size_t kMaxBufferedChunks = 2;
 
 Sequence get_available_sequence(const ReplicaState& replica, RegionIndex source, RegionIndex stream) {
   const Peer& peer = replica.peers[source];
-  // A replica that has claimed its region also takes an origin's pending entries, as their second copy. The origin may
-  // be unable to commit them until this replica votes.
-  const bool takes_pending =
-      !replica.is_joined && replica.own_holder.generation != 0 && source == stream && source != replica.context.region;
-  return std::max(peer.applied[stream], takes_pending ? peer.own_logged_sequence : 0);
+  if (replica.is_joined || replica.own_holder.generation == 0) return peer.applied[stream];
+  // A replica that has claimed its region also takes what cannot spread until it votes: the outgoing replica's entries
+  // beyond a gap, and a peer's pending entries, as their second copy.
+  const bool takes_logged = source == replica.context.region ? stream != source : stream == source;
+  return std::max(peer.applied[stream], takes_logged ? peer.logged[stream] : 0);
 }
 
 bool is_same_stream(const proto::EntryRange& left, const proto::EntryRange& right) {

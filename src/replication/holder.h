@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <tuple>
 
 #include "base/ids.h"
 #include "replication/control.pb.h"
@@ -15,8 +14,8 @@ struct Holder {
   NodeId node_id{};
   uint64_t disk_id = 0;  // Zero if the holder is unknown.
   uint32_t move_count = 0;
-  // The replica id of the previous holder known to this replica. Not part of the holder's identity.
-  uint64_t predecessor_id = 0;
+  // The rank of the previous holder known to this replica. Not part of the holder's identity.
+  uint64_t predecessor_rank = 0;
 
   bool operator==(const Holder& other) const {
     return generation == other.generation && get_replica_id() == other.get_replica_id();
@@ -25,17 +24,21 @@ struct Holder {
   // Identifies one copy of the shard, also across the claims that it makes and if a node holds the shard twice.
   [[nodiscard]] uint64_t get_replica_id() const { return disk_id + move_count; }
 
+  [[nodiscard]] uint64_t get_rank() const { return (uint64_t{move_count} << 32) + generation; }
+
   [[nodiscard]] bool supersedes(const Holder& other) const {
-    return disk_id != 0 &&
-           (other.disk_id == 0 || std::tie(move_count, generation) > std::tie(other.move_count, other.generation));
+    return disk_id != 0 && (other.disk_id == 0 || get_rank() > other.get_rank());
   }
+
+  // Whether this replica knows of no holder between `earlier` and this one.
+  [[nodiscard]] bool directly_follows(const Holder& earlier) const { return predecessor_rank <= earlier.get_rank(); }
 
   // Becomes `successor` if that supersedes this holder, and returns whether it did.
   bool adopt_successor(const Holder& successor) {
     if (!successor.supersedes(*this)) return false;
-    const uint64_t previous_id = successor.get_replica_id() == get_replica_id() ? predecessor_id : get_replica_id();
+    const uint64_t previous_rank = successor.get_replica_id() == get_replica_id() ? predecessor_rank : get_rank();
     *this = successor;
-    predecessor_id = previous_id;
+    predecessor_rank = previous_rank;
     return true;
   }
 };
@@ -44,7 +47,7 @@ using Holders = std::array<Holder, kReplicaCount>;
 
 inline Holder make_holder(const proto::Holder& holder) {
   return {holder.generation(), NodeId{holder.node_id()}, holder.disk_id(), holder.move_count(),
-          holder.predecessor_id()};
+          holder.predecessor_rank()};
 }
 
 inline void store_holder(const Holder& holder, proto::Holder& output) {
@@ -52,7 +55,7 @@ inline void store_holder(const Holder& holder, proto::Holder& output) {
   output.set_node_id(to_underlying(holder.node_id));
   output.set_disk_id(holder.disk_id);
   output.set_move_count(holder.move_count);
-  output.set_predecessor_id(holder.predecessor_id);
+  output.set_predecessor_rank(holder.predecessor_rank);
 }
 
 inline Holders make_holders(const google::protobuf::RepeatedPtrField<proto::Holder>& repeated) {

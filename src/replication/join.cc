@@ -37,8 +37,7 @@ bool Join::is_latest_holder(const Holder& outgoing) const {
          std::all_of(reports_.begin(), reports_.end(), [&](const std::optional<Report>& report) {
            if (!report || !report->holders[own_region_].supersedes(outgoing)) return true;
            const Holder& holder = report->holders[own_region_];
-           return holder.get_replica_id() == state_.own_holder.get_replica_id() &&
-                  holder.predecessor_id == outgoing.get_replica_id();
+           return holder.get_replica_id() == state_.own_holder.get_replica_id() && holder.directly_follows(outgoing);
          });
 }
 
@@ -121,8 +120,7 @@ Join::Step Join::advance_claim() {
     is_contested |= holder != claim && holder.generation >= claim.generation;
     // Another holder followed the copied one, and may have let the peers purge tombstones that the copy lacks.
     const Holder& outgoing = state_.holders[own_region_];
-    if (holder == claim && region != own_region_ && outgoing.disk_id != 0 &&
-        holder.predecessor_id != outgoing.get_replica_id()) {
+    if (holder == claim && region != own_region_ && outgoing.disk_id != 0 && !holder.directly_follows(outgoing)) {
       return Step::kRestart;
     }
   }
@@ -134,9 +132,9 @@ Join::Step Join::advance_claim() {
 }
 
 bool Join::try_handover() {
-  const uint64_t outgoing_id = state_.holders[own_region_].get_replica_id();
+  const Holder& outgoing = state_.holders[own_region_];
   const auto has_fenced_outgoing = [&](RegionIndex region) {
-    return has_fenced(region) && reports_[region]->holders[own_region_].predecessor_id == outgoing_id;
+    return has_fenced(region) && reports_[region]->holders[own_region_].directly_follows(outgoing);
   };
   const auto [first, second] = get_other_regions(own_region_);
   if (!has_fenced_outgoing(own_region_) || !is_outgoing_responsive()) return false;

@@ -135,8 +135,9 @@ struct ProbeReplyMessage {
   RequestId request_id = 0;
   RegionIndex region = 0;
   bool is_refused = false;
+  uint64_t epoch = 0;
   Vector logged{};
-  TIDEMARK_FIELDS(request_id, region, is_refused, logged)
+  TIDEMARK_FIELDS(request_id, region, is_refused, epoch, logged)
 };
 
 struct CallRequestMessage {

@@ -55,21 +55,23 @@ void PeerTracker::handle_snapshot(RegionIndex source, const proto::SnapshotReply
 
 void PeerTracker::handle_status(NodeId sender_id, const proto::Status& status) {
   if (status.region() >= kReplicaCount || !check_own_disk(status)) return;
+  const Holder sender = make_holder(status.sender());
   const bool is_from_this_boot = status.recipient_boot_id() == context_.log.get_boot_id();
   const Contact previous =
       std::exchange(contacts_[sender_id], {status.sender().disk_id(), status.boot_id(), is_from_this_boot});
   if (context_.log_writer.record_witness(status.sender().disk_id(), {status.boot_id(), status.log_position()})) {
     state_.needs_checkpoint = true;
   }
-  // A joining replica is not among the holders, to which statuses are broadcast.
-  if (previous.boot_id != status.boot_id() || !is_from_this_boot || (state_.is_joined && !status.is_joined())) {
+  // Statuses are broadcast to the holders only, which excludes a joining replica and one that missed its replacement.
+  const bool is_sender_uninformed = !status.is_joined() || (state_.holders[status.region()].supersedes(sender) &&
+                                                            make_holders(status.holders())[status.region()] == sender);
+  if (previous.boot_id != status.boot_id() || !is_from_this_boot || (state_.is_joined && is_sender_uninformed)) {
     send_status(sender_id);
   }
   adopt_holders(sender_id, status);
   if (!is_from_this_boot) return;
-  has_outgoing_witness_ |=
-      status.is_joined() && status.region() != context_.region &&
-      state_.holders[status.region()].predecessor_id == make_holder(status.sender()).get_replica_id();
+  has_outgoing_witness_ |= status.is_joined() && status.region() != context_.region &&
+                           state_.holders[status.region()].directly_follows(sender);
   if (!state_.is_joined) join_->handle_status(status);
   if (status.region() != context_.region || !state_.is_joined) update_peer(sender_id, status);
 }
@@ -124,7 +126,7 @@ void PeerTracker::update_peer(NodeId sender_id, const proto::Status& status) {
   const Vector applied = make_vector(status.applied());
   if (is_new_boot) peer.applied = {};
   raise_vector(peer.applied, applied);
-  peer.own_logged_sequence = make_vector(status.logged())[region];
+  peer.logged = make_vector(status.logged());
   if (!peer.is_verified) raise_vector(state_.overdue, applied);
   peer.is_verified |= status.is_joined();
   peer.is_active = status.is_active();

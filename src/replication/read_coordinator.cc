@@ -15,8 +15,12 @@ ReadCoordinator::ReadCoordinator(HostContext& context, EntryShards& shards)
       shards_(shards),
       reads_(context.scheduler, [this](RequestId id, Read& read) { handle_timer(id, read); }) {}
 
-size_t ReadCoordinator::Read::count_probe_replies() const {
-  return std::count_if(logged.begin(), logged.end(), [](const auto& vector) { return vector.has_value(); });
+bool ReadCoordinator::Read::is_in_quorum(RegionIndex region) const {
+  const auto has_same_epoch = [&](RegionIndex other) {
+    return probe_replies[other] && probe_replies[other]->epoch == probe_replies[region]->epoch;
+  };
+  const auto [first, second] = get_other_regions(region);
+  return probe_replies[region] && (has_same_epoch(first) || has_same_epoch(second));
 }
 
 void ReadCoordinator::start_read(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done) {
@@ -61,8 +65,8 @@ bool ReadCoordinator::send_request(RequestId id, const Read& read, NodeId replic
     return context_.send_message(replica_id, read.shard_id, MessageType::kProbeRequest, ProbeRequestMessage{id});
   }
   ReadRequestMessage message{.request_id = id, .floor = read.floor, .request = read.request};
-  for (const std::optional<Vector>& logged : read.logged) {
-    if (logged) message.probed.push_back(*logged);
+  for (RegionIndex region = 0; region < kReplicaCount; ++region) {
+    if (read.is_in_quorum(region)) message.probed.push_back(read.probe_replies[region]->logged);
   }
   return context_.send_message(replica_id, read.shard_id, MessageType::kReadRequest, message);
 }
@@ -73,13 +77,12 @@ void ReadCoordinator::handle_timer(RequestId id, Read& read) {
   }
   if (std::count(read.is_open.begin(), read.is_open.end(), true) > 0) ++read.timeout_count;
   if (read.is_probing()) {
-    for (RegionIndex region = 0; region < kReplicaCount; ++region)
-      read.is_tried[region] = read.logged[region].has_value();
+    read.is_tried = {};
     return try_replicas(id, read, kReplicaCount);
   }
   // A probed replica may hold a pending entry that it cannot commit. With the third vector, any two suffice.
   for (RegionIndex region = 0; region < kReplicaCount && read.probe_demand != 0; ++region) {
-    if (read.logged[region]) continue;
+    if (read.is_in_quorum(region)) continue;
     context_.send_message(shards_[to_underlying(read.shard_id)].select_route(context_, region), read.shard_id,
                           MessageType::kProbeRequest, ProbeRequestMessage{id});
   }
@@ -89,10 +92,11 @@ void ReadCoordinator::handle_timer(RequestId id, Read& read) {
 
 void ReadCoordinator::handle_probe_reply(NodeId sender_id, const ProbeReplyMessage& reply) {
   Read* read = reads_.find_request(reply.request_id);
-  if (read == nullptr || reply.region >= kReplicaCount || read->probe_demand == 0 || read->logged[reply.region]) return;
+  if (read == nullptr || reply.region >= kReplicaCount || read->probe_demand == 0 || read->is_in_quorum(reply.region))
+    return;
   if (reply.is_refused) shards_[to_underlying(read->shard_id)].avoid_node(sender_id);
   if (reply.is_refused && !read->is_probing()) return;
-  if (!reply.is_refused) read->logged[reply.region] = reply.logged;
+  if (!reply.is_refused) read->probe_replies[reply.region] = reply;
   if (read->is_probing()) {
     read->is_open[reply.region] = false;
     const bool is_waiting = std::count(read->is_open.begin(), read->is_open.end(), true) > 0;

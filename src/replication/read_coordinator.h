@@ -28,14 +28,15 @@ class ReadCoordinator {
     uint64_t probe_demand = 0;  // Nonzero if the read probes.
     MonotonicTime start_time;
     MonotonicTime timer_time;
-    std::array<std::optional<Vector>, kReplicaCount> logged;
+    std::array<std::optional<ProbeReplyMessage>, kReplicaCount> probe_replies;
     // For the probes, and then for the read itself.
     std::array<bool, kReplicaCount> is_tried{};
     std::array<bool, kReplicaCount> is_open{};
     int timeout_count = 0;
 
-    [[nodiscard]] size_t count_probe_replies() const;
-    [[nodiscard]] bool is_probing() const { return probe_demand != 0 && count_probe_replies() < 2; }
+    // A replica that has been replaced without knowing it still answers, so only replies of one epoch form a quorum.
+    [[nodiscard]] bool is_in_quorum(RegionIndex region) const;
+    [[nodiscard]] bool is_probing() const { return probe_demand != 0 && !is_in_quorum(0) && !is_in_quorum(1); }
   };
 
   // Sends the probe or the read to up to `max_count` replicas that were not tried, nearest first, and sets the timer.

@@ -29,7 +29,8 @@ void ReadServer::handle_read(NodeId sender_id, const ReadRequestMessage& read) {
 
 void ReadServer::handle_probe(NodeId sender_id, const ProbeRequestMessage& probe) {
   context_.send_message(sender_id, state_.shard_id, MessageType::kProbeReply,
-                        ProbeReplyMessage{probe.request_id, context_.region, !state_.is_active(), state_.get_logged()});
+                        ProbeReplyMessage{probe.request_id, context_.region, !state_.is_active(), state_.get_epoch(),
+                                          state_.get_logged()});
 }
 
 void ReadServer::serve_waiting_reads() {

@@ -30,7 +30,7 @@ struct Peer {
   bool is_active = false;
   bool is_overloaded = false;
   Vector applied{};
-  Sequence own_logged_sequence = 0;
+  Vector logged{};
   Vector fork_counts{};
   ClockMicros flushed_closed_micros = 0;
 };

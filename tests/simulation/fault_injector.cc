@@ -21,6 +21,10 @@ FaultInjector::FaultInjector(Cluster& cluster, bool allows_unwitnessed_restore)
     if (simulator_.draw_chance(0.5)) faults_.push_back(fault);
   }
   if (allows_unwitnessed_restore) faults_.insert(faults_.end(), 3, &FaultInjector::restore_disk);
+  if (simulator_.draw_chance(0.3)) {
+    faults_.insert(faults_.end(), 4, &FaultInjector::move_replica);
+    faults_.insert(faults_.end(), 2, &FaultInjector::erase_disk);
+  }
   faults_.push_back(&FaultInjector::copy_disk);
   faults_.push_back(&FaultInjector::restart_nodes);
   for (const auto& node : cluster.nodes) {

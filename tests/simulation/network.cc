@@ -14,10 +14,8 @@ constexpr Duration kLanDelay = microseconds(100);
 // Indexed by the sum of the two regions' indexes.
 constexpr std::array<Duration, 4> kWanDelays{Duration{}, milliseconds(30), milliseconds(40), milliseconds(70)};
 
-// A replica that refuses one copy of a write could accept another, so Transport never duplicates these.
-bool is_write_request(const Route& route, std::string_view message) {
-  return route.protocol == Protocol::kReplication &&
-         message.starts_with(static_cast<char>(replication::MessageType::kWriteRequest));
+bool has_type(const Route& route, std::string_view message, replication::MessageType type) {
+  return route.protocol == Protocol::kReplication && message.starts_with(static_cast<char>(type));
 }
 
 }  // namespace
@@ -66,12 +64,14 @@ bool Network::send_message(NodeId sender_id, const Route& route, std::string_vie
   Link& link = links_[{sender_id, route.node_id}];
   if (link.block_time || simulator_.draw_chance(faults.loss_probability)) return true;
   if (route.channel == Channel::kBulk && route.node_id == blocks_bulk_channel_to) return true;
+  if (sender_id == drops_appends_from && has_type(route, message, replication::MessageType::kAppend)) return true;
   const Duration base_delay = get_one_way_delay(sender_id, route.node_id);
   Duration& arrival_time = link.last_arrival_times[to_underlying(route.channel)];
   arrival_time =
       std::max(arrival_time, simulator_.get_time() + simulator_.draw_duration(base_delay, base_delay * 21 / 20));
-  const bool is_duplicated =
-      simulator_.draw_chance(faults.duplication_probability) && !is_write_request(route, message);
+  // A replica that refuses one copy of a write could accept another, so the production transport never duplicates.
+  const bool is_duplicated = simulator_.draw_chance(faults.duplication_probability) &&
+                             !has_type(route, message, replication::MessageType::kWriteRequest);
   for (int copy_index = 0; copy_index < (is_duplicated ? 2 : 1); ++copy_index) {
     const bool is_late = copy_index > 0 || simulator_.draw_chance(faults.reordering_probability);
     const Duration extra_delay = is_late ? simulator_.draw_duration({}, faults.max_reordering_delay) : Duration{};

@@ -41,7 +41,9 @@ class Network {
   void unblock_all();
 
   NetworkFaults faults;
-  NodeId blocks_bulk_channel_to{};  // Zero: no node.
+  // For scripted scenarios. Zero names no node.
+  NodeId blocks_bulk_channel_to{};
+  NodeId drops_appends_from{};
 
  private:
   struct Link {

@@ -128,7 +128,7 @@ void Node::set_paused(bool is_paused) {
 }
 
 void Node::update_assignments(const Assignments& assignments) {
-  if (!is_responsive()) return;
+  if (!is_responsive() || is_record_frozen) return;
   disk_.assignments = assignments;
   for (const auto& [shard_id, assignment] : assignments) boot_->host->update_assignment(shard_id, assignment);
 }

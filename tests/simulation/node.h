@@ -74,6 +74,7 @@ class Node {
   [[nodiscard]] std::optional<replication::ReplicaStatus> find_replica_status(ShardId shard_id) const;
 
   Duration wall_clock_error{};
+  bool is_record_frozen = false;  // The node misses every change of the cluster record.
   // Called at each boot, before recovery.
   std::vector<std::function<void(Node&)>> boot_listeners;
   // Called when the node has found its disk old or corrupt.

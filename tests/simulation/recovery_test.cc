@@ -163,6 +163,55 @@ TEST_F(RecoveryTest, MoveCompletesWhenOriginCannotCommitWhatOutgoingReplicaHolds
   expect_value_everywhere("key", "value");
 }
 
+TEST_F(RecoveryTest, ReplacedReplicaIsIgnoredByProbesAndLearnsOfItsReplacement) {
+  // Node 1 hears only from node 5, which has an old cluster record and no replica.
+  get_node(5).is_record_frozen = true;
+  for (const uint32_t peer_id : {2, 3, 4}) cluster_.network.set_blocked(NodeId{peer_id}, NodeId{1}, true);
+  cluster_.network.set_blocked(NodeId{1}, NodeId{4}, true);
+  get_node(1).is_record_frozen = true;
+  cluster_.start_move(kShardId, NodeId{4});
+  wait_for_phase(4, ReplicaPhase::kActive);
+  simulator_.run_for(1s);
+  ASSERT_EQ(get_phase(1), ReplicaPhase::kActive);
+  // Nodes 3 and 4 commit a write that node 2 does not receive.
+  for (const uint32_t peer_id : {3, 4}) cluster_.network.set_blocked(NodeId{peer_id}, NodeId{2}, true);
+  ASSERT_EQ(write_value(3, "key", "value").outcome, Outcome::kSuccess);
+  const Answer answer = read_value(5, "key", ReadLevel::kStrong);
+  EXPECT_EQ(answer.outcome, Outcome::kSuccess);
+  EXPECT_EQ(answer.value, "value");
+  cluster_.network.unblock_all();
+  wait_for_phase(1, ReplicaPhase::kSuperseded);
+}
+
+TEST_F(RecoveryTest, SnapshotDoesNotMakeItsReceiverWaitForLostPendingEntries) {
+  get_node(3).crash_node(true);
+  for (int index = 0; index < 200; ++index) write_value(1, "key", std::string(1000, 'x'));
+  ASSERT_EQ(write_value(1, "key", "value").outcome, Outcome::kSuccess);
+  // Node 1 restarts with an entry that no peer receives, while node 3 asks it for a snapshot.
+  cluster_.network.drops_appends_from = NodeId{1};
+  start_write(1, "pending", "lost", [](const Answer&) {});
+  simulator_.run_for(10ms);
+  get_node(1).crash_node(true);
+  cluster_.start_nodes();
+  simulator_.run_for(10s);
+  cluster_.network.drops_appends_from = NodeId{};
+  replace_disk(1, std::nullopt);
+  simulator_.run_for(10s);
+  expect_value_everywhere("key", "value");
+}
+
+TEST_F(RecoveryTest, MoveCompletesWithPeerThatMissedThePreviousMove) {
+  ASSERT_EQ(write_value(1, "key", "value").outcome, Outcome::kSuccess);
+  get_node(2).crash_node(true);
+  cluster_.start_move(kShardId, NodeId{4});
+  ASSERT_TRUE(simulator_.run_until([this] { return !get_phase(1); }, 30s));
+  replace_disk(3, std::nullopt);
+  cluster_.start_move(kShardId, NodeId{1});
+  simulator_.run_for(10s);
+  get_node(2).start_node();
+  expect_value_everywhere("key", "value");
+}
+
 TEST_F(RecoveryTest, HandoverIsNotDurableWithoutPendingEntries) {
   // Node 3 applies entries that stay pending on node 1, because its acknowledgements are lost.
   get_node(2).crash_node(true);
