@@ -103,6 +103,7 @@ void ReadCoordinator::handle_probe_reply(NodeId sender_id, const ProbeReplyMessa
     if (reply.is_refused || !is_waiting) try_replicas(reply.request_id, *read, 1);
     return;
   }
+  if (!read->is_in_quorum(reply.region)) return;
   read->is_tried = {};
   read->is_open = {};
   try_replicas(reply.request_id, *read, 1);
