@@ -44,7 +44,7 @@ unit-test: packages build/release/build.ninja
 	cd bench/loadgen && go test ./...
 
 cluster-test: build loadgen driver-clients previous-releases python-environment
-	ninja -C build/release disk_faults
+	ninja -C build/release disk_faults plant_row wall_offset
 	$(PYTHON) -m pytest --numprocesses $(PYTEST_WORKERS) --dist loadfile --durations 10 $(PYTEST_ARGUMENTS)
 
 lint: packages build/release/build.ninja

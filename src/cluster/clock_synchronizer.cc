@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <span>
 
 #include "cluster/clock_samples.h"
 #include "cluster/time_server.h"
@@ -17,6 +18,11 @@ constexpr Duration kStartupPeriod = std::chrono::seconds(5);
 // Samples that expire soon are used only if no majority remains without them, so that the published bounds outlast a
 // delay of this loop.
 constexpr std::array<Duration, 3> kMinLeases = {milliseconds(1000), milliseconds(400), Duration::zero()};
+// Each level of the relay tree uses up to one poll interval of the lease, so relayed bounds start from newer samples.
+constexpr std::array<Duration, 4> kRelayedMinLeases = {milliseconds(1500), milliseconds(1300), milliseconds(1100),
+                                                       milliseconds(900)};
+// A node polls the time servers themselves for this long after it last assigned a version or lacked relayed bounds.
+constexpr Duration kDirectPollPeriod = std::chrono::seconds(10);
 
 class Synchronizer final : public ClockSynchronizer {
  public:
@@ -35,6 +41,7 @@ class Synchronizer final : public ClockSynchronizer {
                                          [this] { poll_servers(); });
     if (environment_.clock.is_contradicted()) {
       for (auto& [node_id, samples] : samples_) samples.clear_samples();
+      relayed_samples_.clear_samples();
       environment_.clock.revoke_bounds();
     }
     ClockMessage message;
@@ -47,25 +54,29 @@ class Synchronizer final : public ClockSynchronizer {
       samples_[environment_.node_id].add_reply(time_server_->answer_request(request, now), now);
     }
     publish_bounds(now);
-    for (const NodeId node_id : environment_.time_server_ids) {
-      if (node_id != environment_.node_id) send_message(node_id, message);
+    if (environment_.clock.take_use() || !relayed_samples_.get_bounds(now, kRelayedMinLeases.back())) {
+      direct_poll_end_time_ = now + kDirectPollPeriod;
     }
+    for (const NodeId node_id : environment_.time_server_ids) {
+      if (node_id != environment_.node_id && now < direct_poll_end_time_) send_message(node_id, message);
+    }
+    request.set_is_relayed(true);
+    if (environment_.relay_id) send_message(*environment_.relay_id, message);
   }
 
   void handle_message(NodeId sender_id, std::string_view bytes) override {
     ClockMessage message;
     if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return;
     const MonotonicTime now = environment_.clock.get_hardware_time();
-    if (message.has_request() && time_server_) {
-      ClockMessage answer;
-      *answer.mutable_reply() = time_server_->answer_request(message.request(), now);
-      send_message(sender_id, answer);
-    } else if (message.has_reply() && message.reply().request().boot_nonce() == boot_nonce_) {
-      const auto found = samples_.find(sender_id);
-      if (found == samples_.end()) return;
-      found->second.add_reply(message.reply(), now);
-      publish_bounds(now);
+    if (message.has_request()) return answer_request(sender_id, message.request(), now);
+    const ClockReply& reply = message.reply();
+    if (reply.request().boot_nonce() != boot_nonce_) return;
+    if (reply.request().is_relayed()) {
+      relayed_samples_.add_reply(reply, now);
+    } else if (const auto found = samples_.find(sender_id); found != samples_.end()) {
+      found->second.add_reply(reply, now);
     }
+    publish_bounds(now);
   }
 
   [[nodiscard]] bool is_ready() const override {
@@ -89,24 +100,51 @@ class Synchronizer final : public ClockSynchronizer {
     return peers;
   }
 
-  void publish_bounds(MonotonicTime now) {
-    if (environment_.clock.is_contradicted()) return;
+  void answer_request(NodeId sender_id, const ClockRequest& request, MonotonicTime now) {
+    ClockMessage message;
+    ClockReply& reply = *message.mutable_reply();
+    if (request.is_relayed()) {
+      const std::optional<ClockBounds> bounds = compute_bounds(now, kRelayedMinLeases);
+      if (!bounds) return;
+      const auto lease_micros = (bounds->expiry_time - now) / std::chrono::microseconds(1);
+      *reply.mutable_request() = request;
+      reply.set_time_micros(bounds->earliest);
+      reply.set_step_micros(bounds->latest - bounds->earliest);
+      reply.set_lease_micros(lease_micros - lease_micros / 1000);
+    } else if (time_server_) {
+      reply = time_server_->answer_request(request, now);
+    } else {
+      return;
+    }
+    send_message(sender_id, message);
+  }
+
+  // Uses the first of `min_leases` for which there are enough samples.
+  [[nodiscard]] std::optional<ClockBounds> compute_bounds(MonotonicTime now,
+                                                          std::span<const Duration> min_leases) const {
+    if (environment_.clock.is_contradicted()) return std::nullopt;
     const size_t majority_size = samples_.size() / 2 + 1;
-    for (const Duration min_lease : kMinLeases) {
+    for (const Duration min_lease : min_leases) {
       std::vector<ClockBounds> server_bounds;
       for (const auto& [node_id, samples] : samples_) {
         if (const auto bounds = samples.get_bounds(now, min_lease)) server_bounds.push_back(*bounds);
       }
-      if (server_bounds.size() < majority_size) continue;
-      environment_.clock.publish_bounds(combine_bounds(server_bounds, majority_size));
-      return;
+      if (server_bounds.size() >= majority_size) return combine_bounds(server_bounds, majority_size);
+      if (const auto bounds = relayed_samples_.get_bounds(now, min_lease)) return bounds;
     }
+    return std::nullopt;
+  }
+
+  void publish_bounds(MonotonicTime now) {
+    if (const auto bounds = compute_bounds(now, kMinLeases)) environment_.clock.publish_bounds(*bounds);
   }
 
   ClockEnvironment environment_;
   const uint64_t boot_nonce_;
   const MonotonicTime boot_time_;
   std::map<NodeId, ClockSamples> samples_;  // One element for each time server.
+  ClockSamples relayed_samples_;
+  MonotonicTime direct_poll_end_time_;
   std::optional<TimeServer> time_server_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,6 +20,8 @@ inline constexpr const char* kCeilingFileName = "clock-ceiling";
 struct ClockEnvironment {
   NodeId node_id{};
   std::vector<NodeId> time_server_ids;  // get_time_server_ids(record).
+  // get_time_relay_id(record, node_id). While the node assigns no versions, it polls only this one.
+  std::optional<NodeId> relay_id;
   Scheduler& scheduler;
   Transport& transport;
   VersionClock& clock;

@@ -15,6 +15,7 @@ namespace tidemark::cluster {
 namespace {
 
 constexpr size_t kMaxTimeServersPerRegion = 3;
+constexpr int kTimeRelayFanOut = 8;
 
 using RegionMembers = std::array<std::vector<uint32_t>, kReplicaCount>;
 
@@ -179,6 +180,21 @@ std::vector<NodeId> get_time_server_ids(const ClusterRecord& record) {
   std::vector<NodeId> node_ids;
   for (const uint32_t node_id : record.time_server_ids()) node_ids.push_back(NodeId{node_id});
   return node_ids;
+}
+
+std::optional<NodeId> get_time_relay_id(const ClusterRecord& record, NodeId node_id) {
+  const uint32_t region = find_member(record, node_id)->region();
+  std::vector<NodeId> tree;
+  for (const Member& member : record.members()) {
+    if (member.region() == region) tree.push_back(NodeId{member.node_id()});
+  }
+  const std::vector<NodeId> server_ids = get_time_server_ids(record);
+  const auto first_child = std::stable_partition(tree.begin(), tree.end(), [&server_ids](NodeId member_id) {
+    return std::find(server_ids.begin(), server_ids.end(), member_id) != server_ids.end();
+  });
+  const auto child = std::find(first_child, tree.end(), node_id);
+  if (child == tree.end() || first_child == tree.begin()) return std::nullopt;
+  return tree[(child - first_child) / kTimeRelayFanOut];
 }
 
 }  // namespace tidemark::cluster

@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include <array>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -41,5 +42,9 @@ replication::Placement get_placement(const ClusterRecord& record, ShardId shard_
 replication::ShardAssignment get_assignment(const ClusterRecord& record, ShardId shard_id);
 
 std::vector<NodeId> get_time_server_ids(const ClusterRecord& record);
+
+// Returns the parent of the member `node_id` in a tree of its region whose roots are the time servers, or nullopt for a
+// time server. No node has more than eight children.
+std::optional<NodeId> get_time_relay_id(const ClusterRecord& record, NodeId node_id);
 
 }  // namespace tidemark::cluster

@@ -119,6 +119,7 @@ VersionAssigner::VersionAssigner(VersionClock& clock, NodeId node_id, uint32_t b
 }
 
 std::optional<AssignedVersion> VersionAssigner::assign_version() {
+  clock_.report_use();
   if (clock_.is_contradicted()) return std::nullopt;
   const ClockBounds bounds = clock_.get_bounds();
   const MonotonicTime now = clock_.get_hardware_time();

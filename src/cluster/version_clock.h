@@ -60,6 +60,13 @@ class VersionClock {
   void report_contradiction() { is_contradicted_.store(true, std::memory_order_relaxed); }
   [[nodiscard]] bool is_contradicted() const { return is_contradicted_.load(std::memory_order_relaxed); }
 
+  // Reports that a version is needed, so that the synchronizer keeps the bounds tight.
+  void report_use() {
+    if (!is_used_.load(std::memory_order_relaxed)) is_used_.store(true, std::memory_order_relaxed);
+  }
+  // For the synchronizer only: whether report_use was called since the last call.
+  bool take_use() { return is_used_.exchange(false, std::memory_order_relaxed); }
+
   // For the synchronizer only.
   void publish_bounds(const ClockBounds& bounds);
   // For the synchronizer only: expires the bounds and clears the contradiction.
@@ -78,6 +85,7 @@ class VersionClock {
   std::atomic<ClockMicros> reading_floor_ = UINT64_MAX;
   bool has_started_reading_ = false;  // Used by the synchronizer's thread only.
   std::atomic<bool> is_contradicted_ = false;
+  std::atomic<bool> is_used_ = false;
 };
 
 struct AssignedVersion {

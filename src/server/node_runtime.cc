@@ -117,6 +117,7 @@ void NodeRuntime::create_cluster_services(const cluster::ClusterRecord& record) 
   clock_synchronizer_ = cluster::ClockSynchronizer::start_synchronizer(
       {.node_id = config_.node_id,
        .time_server_ids = cluster::get_time_server_ids(record),
+       .relay_id = cluster::get_time_relay_id(record, config_.node_id),
        .scheduler = *loops_.front(),
        .transport = network_->get_transport(0),
        .clock = clock_,
@@ -137,7 +138,8 @@ absl::Status NodeRuntime::start_admin_server() {
     handles.loops.push_back({.loop = services.loop,
                              .shard_host = *services.shard_host,
                              .router = services.router,
-                             .scrubber = services.scrubber});
+                             .scrubber = services.scrubber,
+                             .session_host = services.session_host});
   }
   TIDEMARK_ASSIGN_OR_RETURN(admin_server_, AdminServer::start_server(std::move(handles)));
   return absl::OkStatus();

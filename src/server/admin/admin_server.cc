@@ -4,6 +4,7 @@
 #include <map>
 
 #include "net/worker_pool.h"
+#include "server/admin/activity.h"
 #include "server/admin/finalization.h"
 #include "server/admin/json.h"
 #include "server/admin/metrics.h"
@@ -68,7 +69,7 @@ HttpResponse send_metrics(const NodeHandles& node, const std::string& /*body*/) 
 }
 
 HttpResponse send_status_page(const NodeHandles& node, const std::string& /*body*/) {
-  return {200, render_status_page(collect_cluster_status(node)), "text/html; charset=utf-8"};
+  return {200, render_status_page(collect_cluster_status(node), collect_activity(node)), "text/html; charset=utf-8"};
 }
 
 std::map<std::string, Endpoint> make_endpoints() {
@@ -78,6 +79,7 @@ std::map<std::string, Endpoint> make_endpoints() {
       {"/metrics", {"GET", Queue::kNodeState, send_metrics}},
       {"/v1/record", {"GET", Queue::kNodeState, send_record}},
       {"/v1/node", make_get_endpoint(Queue::kNodeState, collect_node_report)},
+      {"/v1/node/activity", make_get_endpoint(Queue::kNodeState, collect_activity)},
       {"/v1/node/stores", make_get_endpoint(Queue::kNodeDisk, verify_local_stores)},
       {"/v1/node/require-format", make_post_endpoint(Queue::kNodeDisk, require_format)},
       {"/", {"GET", Queue::kClusterState, send_status_page}},

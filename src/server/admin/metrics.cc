@@ -3,6 +3,9 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <limits>
+
+#include "server/admin/activity.h"
 #include "server/admin/loop_call.h"
 #include "server/admin/node_report.h"
 
@@ -31,6 +34,19 @@ class MetricList {
   void add_gauge(const std::string& name, std::string help, Number value, Labels labels = {}) {
     begin_family(name, std::move(help));
     add_sample(value, std::move(labels));
+  }
+
+  void add_histogram(const cql::LatencyHistogram& latencies, Labels labels) {
+    add_sample(0, std::move(labels));
+    auto& histogram = families_.back().metric.back().histogram;
+    histogram.sample_sum = std::chrono::duration<double>(latencies.total_latency).count();
+    const auto& bounds = cql::LatencyHistogram::kBoundsMicros;
+    for (size_t index = 0; index < latencies.counts.size(); ++index) {
+      histogram.sample_count += latencies.counts[index];
+      histogram.bucket.push_back(
+          {.cumulative_count = histogram.sample_count,
+           .upper_bound = index < bounds.size() ? bounds[index] / 1e6 : std::numeric_limits<double>::infinity()});
+    }
   }
 
   [[nodiscard]] std::string format_text() const {
@@ -65,6 +81,31 @@ void add_replica_metrics(const NodeReport& report, MetricList& metrics) {
   for (const ReplicaReport& replica : report.replicas()) {
     metrics.add_sample(replica.lag_millis() / 1e3, {{"shard", std::to_string(replica.shard())}});
   }
+}
+
+void add_request_metrics(const cql::SessionStatistics& statistics, MetricList& metrics) {
+  metrics.add_gauge("client_connections", "Open CQL connections.", statistics.connection_count);
+  metrics.add_gauge("prepared_bytes", "The memory of prepared statements.", statistics.prepared_bytes);
+  metrics.begin_family("request_duration_seconds", "From a request's arrival to its response.", MetricType::Histogram);
+  for (size_t kind = 0; kind < cql::kRequestKindNames.size(); ++kind) {
+    metrics.add_histogram(statistics.latencies[kind], {{"kind", cql::kRequestKindNames[kind]}});
+  }
+  metrics.begin_family("request_errors_total", "Requests that were answered with an error.", MetricType::Counter);
+  for (const auto& [name, count] : statistics.error_counts) metrics.add_sample(count, {{"error", name}});
+}
+
+void add_tenant_metrics(const cql::SessionStatistics& statistics, MetricList& metrics) {
+  metrics.begin_family("tenant_requests_total", "Requests of the busiest tenants.", MetricType::Counter);
+  for (const auto& [name, counters] : statistics.tenants) {
+    for (size_t kind = 0; kind < cql::kRequestKindNames.size(); ++kind) {
+      metrics.add_sample(counters.request_counts[kind], {{"tenant", name}, {"kind", cql::kRequestKindNames[kind]}});
+    }
+  }
+  metrics.begin_family("tenant_errors_total", "Errors of the busiest tenants.", MetricType::Counter);
+  for (const auto& [name, counters] : statistics.tenants) metrics.add_sample(counters.error_count, {{"tenant", name}});
+  metrics.begin_family("tenant_throttled_total", "Errors for exceeding a rate or share.", MetricType::Counter);
+  for (const auto& [name, counters] : statistics.tenants)
+    metrics.add_sample(counters.throttled_count, {{"tenant", name}});
 }
 
 void add_storage_metrics(const NodeHandles& node, MetricList& metrics) {
@@ -102,6 +143,9 @@ std::string format_metrics(const NodeHandles& node) {
   MetricList metrics;
   add_node_metrics(report, metrics);
   add_replica_metrics(report, metrics);
+  const cql::SessionStatistics statistics = collect_session_statistics(node);
+  add_request_metrics(statistics, metrics);
+  add_tenant_metrics(statistics, metrics);
   add_storage_metrics(node, metrics);
   add_scrub_metrics(node, metrics);
   return metrics.format_text();

@@ -6,8 +6,8 @@
 
 namespace tidemark::server {
 
-// Returns this node's metrics in the Prometheus text format. The number of series does not depend on the data or on the
-// clients. Blocks, and is called on an admin thread.
+// Returns this node's metrics in the Prometheus text format: at most about 1,200 series, whatever the numbers of tables
+// and tenants. Blocks, and is called on an admin thread.
 std::string format_metrics(const NodeHandles& node);
 
 }  // namespace tidemark::server

@@ -7,6 +7,7 @@
 #include "cluster/clock_synchronizer.h"
 #include "cluster/membership.h"
 #include "cluster/scrub/scrubber.h"
+#include "cql/session/session.h"
 #include "lifecycle/data_directory.h"
 #include "net/event_loop.h"
 #include "net/tls.h"
@@ -21,6 +22,7 @@ struct LoopHandles {
   replication::ShardHost& shard_host;
   replication::ShardClient& router;  // Reaches all shards.
   const cluster::Scrubber& scrubber;
+  const cql::SessionHost& session_host;
 };
 
 // What the admin endpoint may use of a running node. Everything must outlive the AdminServer.

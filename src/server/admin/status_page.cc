@@ -14,7 +14,7 @@ namespace {
 constexpr std::string_view kHead = R"(<!DOCTYPE html><html lang="en"><meta charset="utf-8">
 <meta name="viewport" content="width=device-width"><meta http-equiv="refresh" content="10"><style>
 body { font: 14px/1.4 system-ui, sans-serif; margin: 24px auto; padding: 0 16px; max-width: 1200px; color: #1c2530;
-       overflow-wrap: anywhere }
+       overflow-wrap: break-word }
 h1 { font-size: 22px; margin: 0 } h2 { font-size: 16px; margin: 24px 0 8px } h3 { font-size: 14px; margin: 0 0 6px }
 p { margin: 4px 0 } .note { color: #5a6775 }
 .summary { padding: 10px 14px; margin-top: 14px; border-radius: 4px; font-size: 16px }
@@ -22,8 +22,10 @@ p { margin: 4px 0 } .note { color: #5a6775 }
 .cells { display: grid; grid-template-columns: repeat(auto-fill, minmax(33px, 1fr)); gap: 2px }
 .cells span { text-align: center; font-size: 12px; padding: 3px 0; border-radius: 2px }
 .good { background: #d5eddb } .warning { background: #ffd666 } .bad { background: #c62f2f; color: #fff }
-table { border-collapse: collapse; width: 100% } td:last-child { width: 30% }
-th, td { text-align: left; padding: 3px 8px; border-bottom: 1px solid #dde2e8 }
+.plot { display: grid; grid-template-columns: 90px 1fr 80px; gap: 2px 6px; font-size: 12px; text-align: right }
+.plot div { background: #4a7fb5; min-width: 1px }
+table { border-collapse: collapse; width: 100% } td.text { white-space: normal; overflow-wrap: anywhere }
+th, td { text-align: left; white-space: nowrap; padding: 3px 8px; border-bottom: 1px solid #dde2e8 }
 </style>)";
 
 std::string escape_html(const std::string& text) {
@@ -85,18 +87,57 @@ std::string render_shards(const ClusterStatus& status) {
       status.max_lag_millis(), cells);
 }
 
+std::string render_latency_plot(const ActivityReport::Latencies& latencies) {
+  double total_count = 0;
+  for (const ActivityReport::Bucket& bucket : latencies.buckets()) total_count += bucket.request_count();
+  std::string bars;
+  for (const ActivityReport::Bucket& bucket : latencies.buckets()) {
+    if (bucket.request_count() == 0) continue;
+    bars += fmt::format(R"(<span>{}</span><div style="width: {:.1f}%"></div><span>{:.0f}</span>)",
+                        bucket.has_max_millis() ? fmt::format("&le; {} ms", bucket.max_millis()) : "slower",
+                        100 * bucket.request_count() / total_count, bucket.request_count());
+  }
+  return fmt::format(R"(<div><h3>{}: {:.0f} requests</h3><div class="plot">{}</div></div>)",
+                     escape_html(latencies.kind()), total_count, bars);
+}
+
+std::string render_activity(const ActivityReport& activity) {
+  std::string html = R"(<h2>Latency on this node since its start</h2><div class="regions">)";
+  for (const ActivityReport::Latencies& latencies : activity.latencies()) html += render_latency_plot(latencies);
+  html += "</div>";
+  if (!activity.hot_keys().empty()) {
+    html += "<h2>Hot keys on this node</h2><table><tr><th>Table<th>Token<th>Requests per second";
+    for (const ActivityReport::HotKey& key : activity.hot_keys()) {
+      html += fmt::format(R"(<tr><td class="text">{}<td>{}<td>{})", escape_html(key.table()), key.token(),
+                          key.requests_per_second());
+    }
+    html += "</table>";
+  }
+  if (!activity.slow_requests().empty()) {
+    html += "<h2>Slow requests on this node</h2><table><tr><th>End<th>Latency<th>Kind<th>Tenant<th>Table<th>Result";
+    for (const ActivityReport::SlowRequest& request : activity.slow_requests()) {
+      html += fmt::format(R"(<tr><td>{}<td>{} ms<td>{}<td class="text">{}<td class="text">{}<td>{})",
+                          escape_html(request.end_time()), request.latency_millis(), escape_html(request.kind()),
+                          escape_html(request.tenant()), escape_html(request.table()),
+                          request.has_failed() ? "error" : "success");
+    }
+    html += "</table>";
+  }
+  return html;
+}
+
 // The nodes that need attention come first.
 std::string render_node_table(const ClusterStatus& status) {
   std::vector<NodeStatus> nodes(status.nodes().begin(), status.nodes().end());
   std::stable_partition(nodes.begin(), nodes.end(),
                         [](const NodeStatus& node) { return node.state() != kServingState; });
   std::string html =
-      "<h2>Details</h2><table><tr><th>Node<th>Region<th>State<th>CQL address<th>Release<th>Voting<th>Lag"
+      "<h2>Node details</h2><table><tr><th>Node<th>Region<th>State<th>CQL address<th>Release<th>Voting<th>Lag"
       "<th>Clock uncertainty<th>Problem";
   for (const NodeStatus& node : nodes) {
     const std::string uncertainty =
         node.has_clock_uncertainty_micros() ? fmt::format("{:.1f} ms", node.clock_uncertainty_micros() / 1e3) : "";
-    html += fmt::format(R"(<tr><td>{}<td>{}<td class="{}">{}<td>{}<td>{}<td>{}/{}<td>{} ms<td>{}<td>{})",
+    html += fmt::format(R"(<tr><td>{}<td>{}<td class="{}">{}<td>{}<td>{}<td>{}/{}<td>{} ms<td>{}<td class="text">{})",
                         node.node_id(), escape_html(node.region()), get_node_class(node), escape_html(node.state()),
                         escape_html(node.cql_address()), escape_html(node.release()), node.voting_replica_count(),
                         node.replica_count(), node.lag_millis(), uncertainty, escape_html(node.detail()));
@@ -113,11 +154,11 @@ std::string describe_fault_tolerance(const ClusterStatus& status) {
   return fmt::format("Unavailable: {} shards have no quorum and refuse writes.", status.unavailable_shard_count());
 }
 
-std::string render_status_page(const ClusterStatus& status) {
+std::string render_status_page(const ClusterStatus& status, const ActivityReport& activity) {
   std::string regions;
   for (const std::string& region : status.regions()) regions += render_region(status, region);
-  return fmt::format(R"({}{}<h2>Nodes</h2><div class="regions">{}</div>{}{}</html>)", kHead, render_summary(status),
-                     regions, render_shards(status), render_node_table(status));
+  return fmt::format(R"({}{}<h2>Nodes</h2><div class="regions">{}</div>{}{}{}</html>)", kHead, render_summary(status),
+                     regions, render_shards(status), render_activity(activity), render_node_table(status));
 }
 
 }  // namespace tidemark::server

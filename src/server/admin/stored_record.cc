@@ -46,6 +46,10 @@ absl::Status claim_directory(const Config& config, lifecycle::DataDirectory& dat
       fmt::format("{} belongs to node {}, but node_id is {}", config.data_directory, *stored_id, node_id));
 }
 
+std::array<std::string, 3> list_addresses(const cluster::Member& member) {
+  return {member.cql_address(), member.peer_address(), member.admin_address()};
+}
+
 // Once stored, the record takes precedence over the configuration, which must not contradict it unnoticed.
 absl::Status compare_with_configuration(const Config& config, const ClusterRecord& stored) {
   if (!config.seeds.empty()) return absl::OkStatus();
@@ -54,10 +58,9 @@ absl::Status compare_with_configuration(const Config& config, const ClusterRecor
         fmt::format("{} belongs to cluster {:?}, whose name, regions or founding members differ from [cluster]",
                     config.data_directory, stored.cluster_name()));
   }
-  if (stored.revision() > 1) return absl::OkStatus();
   for (const cluster::Member& member : config.founding_record.members()) {
-    if (member.SerializeAsString() == cluster::find_member(stored, NodeId{member.node_id()})->SerializeAsString())
-      continue;
+    const cluster::Member* stored_member = cluster::find_member(stored, NodeId{member.node_id()});
+    if (stored_member == nullptr || list_addresses(*stored_member) == list_addresses(member)) continue;
     return absl::FailedPreconditionError(
         fmt::format("the addresses of node {} in [[cluster.members]] differ from the cluster record in {}",
                     member.node_id(), config.data_directory));

@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "support/cluster_records.h"
+
 namespace tidemark::cluster {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr ClockMicros kStartMicros = 1'800'000'000'000'000;
-constexpr size_t kMaxTimeServerCount = 9;
 constexpr Duration kLocalDelay = 30us;
 constexpr Duration kSyncDuration = 100us;
 
@@ -25,9 +26,8 @@ class ClockCluster::Node final : public Transport {
     Machine& machine = cluster.machines[index];
     ClockEnvironment environment{
         .node_id = NodeId(index + 1), .scheduler = process, .transport = *this, .clock = clock};
-    for (size_t id = 1; id <= std::min(cluster.machines.size(), kMaxTimeServerCount); ++id) {
-      environment.time_server_ids.push_back(NodeId(id));
-    }
+    environment.time_server_ids = get_time_server_ids(cluster.record_);
+    environment.relay_id = get_time_relay_id(cluster.record_, environment.node_id);
     if (cluster.options_.planted_bug != PlantedBug::kNoCeiling) environment.stored_ceiling = machine.stored_ceiling;
     environment.persist_ceiling = [this, &machine](std::string bytes, Task on_durable) {
       process.schedule_task(cluster_.simulator.draw_duration(100us, 20ms),
@@ -41,6 +41,7 @@ class ClockCluster::Node final : public Transport {
   }
 
   bool send_message(const Route& route, std::string_view message) override {
+    ++cluster_.machines[index].sent_message_count;
     cluster_.send_task(index, to_underlying(route.node_id) - 1,
                        [sender_id = NodeId(index + 1), bytes = std::string(message)](Node& receiver) {
                          receiver.synchronizer->handle_message(sender_id, bytes);
@@ -63,7 +64,11 @@ class ClockCluster::Node final : public Transport {
 };
 
 ClockCluster::ClockCluster(uint64_t seed, ClockClusterOptions options)
-    : simulator(seed), machines(options.node_count), options_(options), nodes_(options.node_count) {
+    : simulator(seed),
+      machines(options.node_count),
+      options_(options),
+      record_(test::make_record(options.node_count)),
+      nodes_(options.node_count) {
   if (!options.has_wan_delay) return;
   for (const auto& [first, second, round_trip] : {std::tuple{0, 1, 60ms}, {0, 2, 80ms}, {1, 2, 140ms}}) {
     region_delays_[first][second] = options.is_asymmetric ? simulator.draw_duration({}, round_trip) : round_trip / 2;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/clock_synchronizer.h"
+#include "cluster/cluster_record.h"
 #include "simulation/simulator.h"
 
 namespace tidemark::cluster {
@@ -29,6 +30,7 @@ class ClockCluster {
     std::string stored_ceiling;
     bool is_isolated = false;
     ClockMicros last_reading = 0;
+    size_t sent_message_count = 0;
   };
 
   struct Results {
@@ -74,6 +76,7 @@ class ClockCluster {
   ClockMicros read_clock(Node& node);
 
   const ClockClusterOptions options_;
+  const ClusterRecord record_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::array<std::array<Duration, kReplicaCount>, kReplicaCount> region_delays_{};
   Version highest_acknowledged_;

@@ -14,7 +14,7 @@ void inject_fault(ClockCluster& cluster) {
   simulation::Simulator& simulator = cluster.simulator;
   const size_t index = simulator.draw_index(cluster.machines.size());
   ClockCluster::Machine& machine = cluster.machines[index];
-  switch (simulator.draw_index(8)) {
+  switch (simulator.draw_index(9)) {
     case 0:
       machine.wall_offset =
           simulator.draw_chance(0.5) ? simulator.draw_duration(-200ms, 200ms) : simulator.draw_duration(-1h, 1h);
@@ -39,6 +39,9 @@ void inject_fault(ClockCluster& cluster) {
     case 6:  // Only one disk is ever lost.
       cluster.stop_node(0);
       cluster.machines[0].stored_ceiling.clear();
+      break;
+    case 7:  // Idle nodes switch to relayed bounds.
+      simulator.run_for(11s);
       break;
     default:
       cluster.start_stopped_nodes();
@@ -150,6 +153,34 @@ TEST(ClockTest, RoundTripHidesAcknowledgementDelay) {
       }
     }
   }
+}
+
+TEST(ClockTest, IdleNodesRelayBoundsAtConstantCost) {
+  std::vector<size_t> max_message_counts;
+  for (const size_t node_count : {30, 300}) {
+    ClockCluster cluster(1,
+                         {.node_count = node_count, .has_wan_delay = true, .is_asymmetric = true, .max_jitter = 1ms});
+    cluster.start_stopped_nodes();
+    cluster.simulator.run_for(12s);
+    for (ClockCluster::Machine& machine : cluster.machines) machine.sent_message_count = 0;
+    cluster.simulator.run_for(5s);
+    size_t& max_count = max_message_counts.emplace_back();
+    for (const auto& machine : cluster.machines) max_count = std::max(max_count, machine.sent_message_count);
+
+    // The children of a failed relay go back to the time servers before their bounds expire.
+    cluster.stop_node(0);
+    const auto is_any_unready = [&] {
+      for (size_t index = 1; index < node_count; ++index) {
+        if (!cluster.is_ready(index)) return true;
+      }
+      return false;
+    };
+    EXPECT_FALSE(cluster.simulator.run_until(is_any_unready, 3s));
+    cluster.run_writes(1s, 100ms);
+    EXPECT_GT(cluster.results.acknowledgement_delays.size(), node_count);
+    EXPECT_EQ(cluster.results.order_violation_count + cluster.results.timeout_count, 0);
+  }
+  EXPECT_LT(max_message_counts[1], max_message_counts[0] * 3 / 2);
 }
 
 TEST(ClockTest, RollingRestartCausesNoTimeoutAndRepeatsNoReading) {

@@ -1,0 +1,3 @@
+add_executable(plant_row plant_row.cc)
+target_link_libraries(plant_row PRIVATE tidemark_test_support)
+set_target_properties(plant_row PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})

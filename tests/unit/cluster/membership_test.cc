@@ -1,0 +1,154 @@
+#include "cluster/membership.h"
+
+#include <gtest/gtest.h>
+
+#include "format/release.h"
+#include "simulation/network.h"
+#include "support/cluster_records.h"
+
+namespace tidemark::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Gossiping nodes on the reference WAN, with 2% of the messages lost.
+class GossipCluster {
+ public:
+  struct Node {
+    Node(GossipCluster& cluster, NodeId node_id, const ClusterRecord& record)
+        : process(cluster.simulator),
+          transport(cluster.network, node_id),
+          membership({.node_id = node_id,
+                      .scheduler = process,
+                      .transport = transport,
+                      .persist_record =
+                          [this](std::string bytes, Task on_durable) {
+                            stored_record = std::move(bytes);
+                            process.schedule_task(5ms, std::move(on_durable));
+                          },
+                      .on_change = [&cluster] { ++cluster.change_count; },
+                      .on_unsupported_format = [this](const absl::Status& status) { failure = status; }},
+                     record) {}
+
+    simulation::Process process;
+    simulation::NodeTransport transport;
+    Membership membership;
+    std::string stored_record;
+    absl::Status failure;
+  };
+
+  explicit GossipCluster(uint32_t node_count) : record(test::make_record(node_count)), nodes(node_count) {
+    network.faults.loss_probability = 0.02;
+    for (size_t index = 0; index < node_count; ++index) start_node(index);
+    simulator.run_for(10s);
+  }
+
+  void start_node(size_t index) {
+    nodes[index] = std::make_unique<Node>(*this, NodeId(index + 1), record);
+    network.set_receiver(NodeId(index + 1), [this, index](NodeId sender_id, const Route&, const std::string& message) {
+      received_bytes += message.size();
+      nodes[index]->membership.handle_message(sender_id, message);
+    });
+    nodes[index]->membership.start_gossip();
+  }
+
+  void stop_node(size_t index) {
+    network.set_receiver(NodeId(index + 1), nullptr);
+    nodes[index].reset();
+  }
+
+  // Whether every running node knows exactly which nodes run.
+  [[nodiscard]] bool is_liveness_exact() const {
+    for (const auto& node : nodes) {
+      for (size_t index = 0; node != nullptr && index < nodes.size(); ++index) {
+        if (node->membership.is_live(NodeId(index + 1)) != (nodes[index] != nullptr)) return false;
+      }
+    }
+    return true;
+  }
+
+  bool wait_for_exact_liveness(Duration timeout) {
+    return simulator.run_until([this] { return is_liveness_exact(); }, timeout);
+  }
+
+  simulation::Simulator simulator{1};
+  simulation::Network network{simulator, /*has_wan_delay=*/true};
+  const ClusterRecord record;
+  std::vector<std::unique_ptr<Node>> nodes;
+  size_t change_count = 0;
+  size_t received_bytes = 0;
+};
+
+TEST(MembershipTest, LossCausesNoFalseFailureAndTrafficPerNodeIsConstant) {
+  std::vector<size_t> bytes_per_node;
+  for (const uint32_t node_count : {30, 300}) {
+    GossipCluster cluster(node_count);
+    cluster.received_bytes = 0;
+    cluster.simulator.run_for(120s);
+    EXPECT_EQ(cluster.change_count, 0);
+    bytes_per_node.push_back(cluster.received_bytes / node_count);
+  }
+  EXPECT_LT(bytes_per_node[1], bytes_per_node[0] * 3 / 2);
+}
+
+TEST(MembershipTest, EveryNodeDetectsFailureAndReturn) {
+  for (const uint32_t node_count : {3, 9, 300}) {
+    GossipCluster cluster(node_count);
+    cluster.stop_node(1);
+    EXPECT_TRUE(cluster.wait_for_exact_liveness(30s)) << node_count;
+    cluster.start_node(1);
+    EXPECT_TRUE(cluster.wait_for_exact_liveness(15s)) << node_count;
+  }
+}
+
+TEST(MembershipTest, DetectsLossOfConsecutiveThirdOfNodes) {
+  GossipCluster cluster(150);
+  for (size_t index = 50; index < 100; ++index) cluster.stop_node(index);
+  EXPECT_TRUE(cluster.wait_for_exact_liveness(90s));
+  for (size_t index = 50; index < 100; ++index) cluster.start_node(index);
+  EXPECT_TRUE(cluster.wait_for_exact_liveness(15s));
+}
+
+TEST(MembershipTest, RecoversAfterPartition) {
+  GossipCluster cluster(30);
+  for (uint32_t inside = 3; inside <= 30; inside += 3) {
+    for (uint32_t outside = 1; outside <= 30; ++outside) {
+      cluster.network.set_blocked(NodeId{inside}, NodeId{outside}, outside % 3 != 0);
+      cluster.network.set_blocked(NodeId{outside}, NodeId{inside}, outside % 3 != 0);
+    }
+  }
+  cluster.simulator.run_for(60s);
+  EXPECT_FALSE(cluster.nodes[0]->membership.is_live(NodeId{30}));
+  cluster.network.unblock_all();
+  EXPECT_TRUE(cluster.wait_for_exact_liveness(15s));
+}
+
+TEST(MembershipTest, SpreadsAndPersistsNewestRecord) {
+  GossipCluster cluster(300);
+  ClusterRecord record = cluster.record;
+  record.set_revision(3);
+  cluster.nodes[17]->membership.adopt_record(record);
+  ClusterRecord older = cluster.record;
+  older.set_revision(2);
+  cluster.nodes[200]->membership.adopt_record(older);
+  cluster.simulator.run_for(5s);
+  for (const auto& node : cluster.nodes) {
+    ASSERT_EQ(node->membership.get_record().revision(), 3);
+    ASSERT_EQ(node->stored_record, record.SerializeAsString());
+  }
+}
+
+TEST(MembershipTest, ReportsUnsupportedFormatWithoutPersistingIt) {
+  GossipCluster cluster(3);
+  GossipMessage gossip;
+  gossip.set_cluster_id(cluster.record.cluster_id());
+  *gossip.mutable_record() = cluster.record;
+  gossip.mutable_record()->set_revision(2);
+  gossip.mutable_record()->set_active_format(format::kNewestFormat + 1);
+  cluster.nodes[0]->membership.handle_message(NodeId{2}, gossip.SerializeAsString());
+  EXPECT_TRUE(absl::IsFailedPrecondition(cluster.nodes[0]->failure));
+  EXPECT_EQ(cluster.nodes[0]->stored_record, "");
+}
+
+}  // namespace
+}  // namespace tidemark::cluster
