@@ -55,6 +55,9 @@ class Log {
   // True while the disk is nearly full or too many bytes await a sync; the caller then refuses new writes.
   [[nodiscard]] virtual bool is_overloaded() const = 0;
 
+  // True from well before the disk is nearly full; the caller then retains no batch for the sake of other nodes.
+  [[nodiscard]] virtual bool is_space_low() const = 0;
+
   // Random and nonzero, chosen when the log was created.
   [[nodiscard]] virtual uint64_t get_disk_id() const = 0;
   [[nodiscard]] virtual uint32_t get_boot_id() const = 0;

@@ -147,7 +147,7 @@ class DataDirectoryImpl final : public DataDirectory {
       const auto promise = std::make_shared<std::promise<absl::StatusOr<StoreReport>>>();
       loops_[index].post_task([this, index, promise] {
         lifecycle::check_stores(
-            *stores_[index], *journal_, list_loop_shards(index), UnexplainedData::kReport,
+            *stores_[index], *journal_, list_loop_shards(index, loops_.size()), UnexplainedData::kReport,
             [promise](absl::StatusOr<StoreReport> report) { promise->set_value(std::move(report)); });
       });
       TIDEMARK_ASSIGN_OR_RETURN(StoreReport report, promise->get_future().get());
@@ -232,19 +232,11 @@ class DataDirectoryImpl final : public DataDirectory {
   }
 
   void recover_stores(size_t loop_index) {
-    stores_[loop_index]->settle_intents(list_loop_shards(loop_index));
+    stores_[loop_index]->settle_intents(list_loop_shards(loop_index, loops_.size()));
     loops_[loop_index].scheduler.schedule_task(kReconciliationDelay, [this, loop_index] {
-      lifecycle::check_stores(*stores_[loop_index], *journal_, list_loop_shards(loop_index),
+      lifecycle::check_stores(*stores_[loop_index], *journal_, list_loop_shards(loop_index, loops_.size()),
                               UnexplainedData::kQuarantine, log_store_problems);
     });
-  }
-
-  [[nodiscard]] std::vector<ShardId> list_loop_shards(size_t loop_index) const {
-    std::vector<ShardId> shard_ids;
-    for (size_t shard = loop_index; shard < kShardCount; shard += loops_.size()) {
-      shard_ids.push_back(static_cast<ShardId>(shard));
-    }
-    return shard_ids;
   }
 
   DataDirectoryOptions options_;

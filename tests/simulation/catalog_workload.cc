@@ -248,6 +248,7 @@ void run_catalog_scenario(Simulator& simulator) {
   simulator.run_for(seconds(30));
   check_convergence(cluster);
   workload.check_final_state();
+  check_lifecycle_journals(cluster);
 }
 
 }  // namespace tidemark::simulation

@@ -1,5 +1,7 @@
 #include "simulation/node.h"
 
+#include "base/status_macros.h"
+
 namespace tidemark::simulation {
 namespace {
 
@@ -23,24 +25,36 @@ void Node::erase_disk() {
 }
 
 Disk Node::copy_disk() {
-  const storage::MemoryStore* store = boot_ ? boot_->store.get() : disk_.store.get();
-  Disk copy{disk_.files->clone_disk(), store != nullptr ? store->clone_after_crash(offline_process_) : nullptr,
-            disk_.assignments, disk_.clock_ceiling};
+  std::unique_ptr<storage::MemoryStore> store = capture_store();
+  Disk copy{disk_.files->clone_disk(), std::move(store), disk_.assignments, disk_.clock_ceiling};
   copy.files->simulate_power_loss();
   return copy;
+}
+
+std::unique_ptr<storage::MemoryStore> Node::capture_store() {
+  if (!boot_) return disk_.store ? disk_.store->clone_after_crash(offline_process_) : nullptr;
+  // Unflushed writes reach the disk only in a flush, which begins with a sync of the journal.
+  const bool is_flushing = simulator_.draw_chance(0.7) && boot_->lifecycle->sync_journal();
+  return boot_->store->clone_after_crash(offline_process_, is_flushing);
+}
+
+absl::Status Node::open_disk(Boot& boot) {
+  TIDEMARK_ASSIGN_OR_RETURN(auto journal, TableLifecycle::open_journal(*disk_.files));
+  TIDEMARK_ASSIGN_OR_RETURN(boot.log, storage::SimulatedLog::open_log(boot.process, *disk_.files, options_.log));
+  boot.store = disk_.store ? std::exchange(disk_.store, nullptr)->clone_after_crash(boot.process)
+                           : std::make_unique<storage::MemoryStore>(boot.process, options_.store);
+  boot.lifecycle = std::make_unique<TableLifecycle>(std::move(journal), *boot.store, *boot.log);
+  return absl::OkStatus();
 }
 
 void Node::start_node() {
   if (boot_) return;
   simulator_.record_event("boot", fmt::format("node {}", to_underlying(node_id_)));
   auto boot = std::make_unique<Boot>(simulator_, network_, node_id_);
-  auto log = storage::SimulatedLog::open_log(boot->process, *disk_.files, options_.log);
-  if (absl::IsResourceExhausted(log.status()) || absl::IsInternal(log.status())) return;  // An injected disk fault.
-  if (absl::IsDataLoss(log.status())) return handle_lost_disk(log.status().ToString());
-  if (!log.ok()) throw Violation("cannot open the log: {}", log.status().ToString());
-  boot->log = *std::move(log);
-  boot->store = disk_.store ? std::exchange(disk_.store, nullptr)->clone_after_crash(boot->process)
-                            : std::make_unique<storage::MemoryStore>(boot->process, options_.store);
+  const absl::Status status = open_disk(*boot);
+  if (absl::IsResourceExhausted(status) || absl::IsInternal(status)) return;  // An injected disk fault.
+  if (absl::IsDataLoss(status)) return handle_lost_disk(status.ToString());
+  if (!status.ok()) throw Violation("cannot open the disk: {}", status.ToString());
   boot_ = std::move(boot);
   network_.set_receiver(node_id_, [this](NodeId sender_id, const Route& route, std::string message) {
     boot_->process.run_task(
@@ -75,7 +89,7 @@ void Node::start_services() {
                                                    .scheduler = boot.process,
                                                    .transport = boot.transport,
                                                    .log = *boot.log,
-                                                   .store = *boot.store,
+                                                   .store = boot.lifecycle->get_store(),
                                                    .read_clock = [&boot] { return boot.clock.read_clock(); },
                                                    .report_lost_disk =
                                                        [this, &boot](const std::string& reason) {
@@ -113,9 +127,10 @@ void Node::handle_lost_disk(const std::string& reason) {
 void Node::crash_node(bool loses_power) {
   if (!boot_) return;
   network_.set_receiver(node_id_, nullptr);
-  disk_.files->crash_after(simulator_.draw_index(2));
+  if (simulator_.draw_chance(0.2)) disk_.files->crash_after(simulator_.draw_index(8));  // Inside the journal's sync.
+  disk_.store = capture_store();
+  if (!disk_.files->has_crashed()) disk_.files->crash_after(simulator_.draw_index(2));
   boot_->log->write_queued_batches();
-  disk_.store = boot_->store->clone_after_crash(offline_process_);
   boot_.reset();
   if (loses_power) return disk_.files->simulate_power_loss();
   disk_.files->restart_process();

@@ -8,6 +8,7 @@
 #include "replication/shard_host.h"
 #include "server/node_database.h"
 #include "simulation/network.h"
+#include "simulation/table_lifecycle.h"
 #include "support/memory_file_system.h"
 #include "support/memory_store.h"
 #include "support/simulated_log.h"
@@ -16,7 +17,7 @@ namespace tidemark::simulation {
 
 using Assignments = std::map<ShardId, replication::ShardAssignment>;
 
-// What one boot of a node runs: the production log, replication, version clock and write path.
+// What one boot of a node runs: the production log, lifecycle journal, replication, version clock and write path.
 struct Boot {
   Boot(Simulator& simulator, Network& network, NodeId node_id) : process(simulator), transport(network, node_id) {}
 
@@ -24,6 +25,7 @@ struct Boot {
   NodeTransport transport;
   std::unique_ptr<storage::SimulatedLog> log;
   std::unique_ptr<storage::MemoryStore> store;
+  std::unique_ptr<TableLifecycle> lifecycle;
   cluster::VersionClock clock{[this] { return process.get_time(); }};
   std::unique_ptr<cluster::ClockSynchronizer> synchronizer;
   std::unique_ptr<replication::ShardHost> host;
@@ -81,6 +83,8 @@ class Node {
   std::function<void(const std::string& reason)> on_lost_disk;
 
  private:
+  absl::Status open_disk(Boot& boot);
+  std::unique_ptr<storage::MemoryStore> capture_store();
   void start_services();
   void handle_message(NodeId sender_id, const Route& route, std::string_view message);
   void handle_lost_disk(const std::string& reason);

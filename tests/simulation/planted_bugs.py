@@ -132,6 +132,20 @@ PLANTED_BUGS = [
         "catalog",
     ),
     PlantedBug(
+        "not reclaiming a dropped store",
+        "src/lifecycle/journaled_store.cc",
+        "  store_.reclaim_store(shard_id, store_name);\n",
+        "",
+        "catalog",
+    ),
+    PlantedBug(
+        "not settling a drop intent after a crash",
+        "src/lifecycle/journaled_store.cc",
+        "state.drop_intent_shards[to_underlying(shard_id)]",
+        "false",
+        "catalog",
+    ),
+    PlantedBug(
         "not resuming an abandoned drop",
         "src/catalog/paxos/update_resumer.cc",
         "is_published && !operations_.is_unfinished(key, record)",

@@ -56,6 +56,22 @@ TEST_F(RecoveryTest, RefusesWritesWithTwoReplicasDown) {
   expect_value_everywhere("key", "kept");
 }
 
+// Has the default log cap, which is far above the size of the disk.
+using SmallDiskTest = ScriptedCluster;
+
+TEST_F(SmallDiskTest, LogRetainedForDeadPeerDoesNotFillDisk) {
+  constexpr uint64_t kCapacityBytes = 2 << 20;
+  get_node(1).get_files().set_capacity(kCapacityBytes);
+  get_node(3).crash_node(true);
+  const std::string value(4000, 'v');
+  for (size_t written_bytes = 0; written_bytes < 2 * kCapacityBytes; written_bytes += value.size()) {
+    ASSERT_EQ(write_value(1, "key", value).outcome, Outcome::kSuccess) << "after " << written_bytes << " bytes";
+  }
+  cluster_.start_nodes();
+  check_convergence(cluster_);
+  EXPECT_EQ(read_value(3, "key", ReadLevel::kStrong).value, value);
+}
+
 TEST_F(RecoveryTest, EmptyDiskWaitsForBothPeers) {
   get_node(3).crash_node(true);
   ASSERT_EQ(write_value(1, "key", "value").outcome, Outcome::kSuccess);

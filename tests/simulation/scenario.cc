@@ -62,6 +62,19 @@ void check_convergence(Cluster& cluster) {
   }
 }
 
+void check_lifecycle_journals(Cluster& cluster) {
+  for (const auto& node : cluster.nodes) {
+    TableLifecycle& lifecycle = *node->get_boot()->lifecycle;
+    std::optional<std::vector<std::string>> problems;
+    lifecycle.find_problems([&](std::vector<std::string> result) { problems = std::move(result); });
+    const auto is_settled = [&] { return problems && !lifecycle.has_unfinished_intent(); };
+    if (!cluster.simulator.run_until(is_settled, seconds(30))) {
+      throw Violation("P3: node {} has an unfinished intent", to_underlying(node->get_id()));
+    }
+    if (!problems->empty()) throw Violation("P3: node {}: {}", to_underlying(node->get_id()), problems->front());
+  }
+}
+
 void run_replication_scenario(Simulator& simulator) {
   Cluster cluster(simulator, draw_cluster_options(simulator));
   const bool allows_unwitnessed_restore = simulator.draw_chance(0.1);
@@ -81,6 +94,7 @@ void run_replication_scenario(Simulator& simulator) {
   simulator.run_for(seconds(11));
   check_convergence(cluster);
   check_digests(cluster);
+  check_lifecycle_journals(cluster);
   record_snapshots(cluster);
   row_workload.check_final_state();
   if (simulator.draw_chance(0.25)) {

@@ -64,10 +64,10 @@ void MemoryStore::simulate_crash() {
   }
 }
 
-std::unique_ptr<MemoryStore> MemoryStore::clone_after_crash(Scheduler& scheduler) const {
+std::unique_ptr<MemoryStore> MemoryStore::clone_after_crash(Scheduler& scheduler, bool is_flushing) const {
   auto clone = std::make_unique<MemoryStore>(scheduler, options_);
   clone->durable_records_ = durable_records_;
-  clone->unflushed_writes_ = unflushed_writes_;
+  if (is_flushing) clone->unflushed_writes_ = unflushed_writes_;
   clone->simulate_crash();
   return clone;
 }
@@ -143,6 +143,7 @@ std::string MemoryStore::get_checkpoint(ShardId shard_id) { return boot_checkpoi
 void MemoryStore::wait_for_flush(FlushUrgency urgency, Task on_flushed) {
   run_later(urgency == FlushUrgency::kImmediate ? options_.immediate_flush_delay : options_.lazy_flush_delay,
             [this, on_flushed = std::move(on_flushed)]() mutable {
+              if (!before_flush_()) return wait_for_flush(FlushUrgency::kLazy, std::move(on_flushed));
               for (const Write& write : std::exchange(unflushed_writes_, {})) apply_write(write, durable_records_);
               on_flushed();
             });

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <chrono>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -31,8 +32,11 @@ class MemoryStore final : public MergingStore {
   void simulate_crash();
 
   // Returns the store of a restarted node: a copy on `scheduler`, after simulate_crash. Does not use this store's
-  // scheduler.
-  [[nodiscard]] std::unique_ptr<MemoryStore> clone_after_crash(Scheduler& scheduler) const;
+  // scheduler. Unless `is_flushing`, no unflushed write survives.
+  [[nodiscard]] std::unique_ptr<MemoryStore> clone_after_crash(Scheduler& scheduler, bool is_flushing = true) const;
+
+  // As RowStoreOptions::before_flush. A flush is postponed while `before_flush` returns false.
+  void set_before_flush(std::function<bool()> before_flush) { before_flush_ = std::move(before_flush); }
 
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 
@@ -94,6 +98,7 @@ class MemoryStore final : public MergingStore {
   std::vector<Write> unflushed_writes_;
   std::vector<RecordReplacement> merged_records_;  // Of the current mutation or chunk.
   std::array<std::string, kShardCount> boot_checkpoints_;
+  std::function<bool()> before_flush_ = [] { return true; };
   bool is_overloaded_ = false;
   std::shared_ptr<bool> boot_token_ = std::make_shared<bool>();  // Timers hold it weakly.
 };

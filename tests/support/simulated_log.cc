@@ -8,17 +8,19 @@
 
 namespace tidemark::storage {
 
+absl::Status create_missing_log(FileSystem& file_system, const std::string& directory, uint64_t disk_id) {
+  if (absl::IsNotFound(file_system.list_directory(directory).status())) {
+    const std::string temporary_directory = directory + ".tmp";
+    TIDEMARK_RETURN_IF_ERROR(file_system.remove_entry(temporary_directory));
+    TIDEMARK_RETURN_IF_ERROR(SegmentedLog::create_log(file_system, temporary_directory, disk_id));
+    TIDEMARK_RETURN_IF_ERROR(file_system.rename_entry(temporary_directory, directory));
+  }
+  return file_system.sync_directory(std::filesystem::path(directory).parent_path());
+}
+
 absl::StatusOr<std::unique_ptr<SimulatedLog>> SimulatedLog::open_log(Scheduler& scheduler, FileSystem& file_system,
                                                                      const SimulatedLogOptions& options) {
-  if (absl::IsNotFound(file_system.list_directory(options.directory).status())) {
-    // The rename makes the creation atomic.
-    const std::string temporary_directory = options.directory + ".tmp";
-    TIDEMARK_RETURN_IF_ERROR(file_system.remove_entry(temporary_directory));
-    TIDEMARK_RETURN_IF_ERROR(
-        SegmentedLog::create_log(file_system, temporary_directory, scheduler.generate_random() | 1));
-    TIDEMARK_RETURN_IF_ERROR(file_system.rename_entry(temporary_directory, options.directory));
-  }
-  TIDEMARK_RETURN_IF_ERROR(file_system.sync_directory(std::filesystem::path(options.directory).parent_path()));
+  TIDEMARK_RETURN_IF_ERROR(create_missing_log(file_system, options.directory, scheduler.generate_random() | 1));
   const uint32_t boot_id = static_cast<uint32_t>(scheduler.generate_random()) | 1;
   TIDEMARK_ASSIGN_OR_RETURN(auto log, SegmentedLog::open_log(file_system, options.directory, boot_id, options.log));
   return std::make_unique<SimulatedLog>(scheduler, std::move(log), options.max_delay);
@@ -49,7 +51,11 @@ void SimulatedLog::release_before(LogPosition position) {
   });
 }
 
-bool SimulatedLog::is_overloaded() const { return is_disk_full_ || log_->is_space_low().value_or(true); }
+bool SimulatedLog::is_overloaded() const {
+  return is_disk_full_ || log_->measure_free_space().value() == FreeSpace::kCritical;
+}
+
+bool SimulatedLog::is_space_low() const { return log_->measure_free_space().value() != FreeSpace::kSufficient; }
 
 void SimulatedLog::write_queued_batches() {
   if (failure_.ok() && !batches_.empty()) log_->write_group(batches_).IgnoreError();

@@ -22,6 +22,9 @@ struct SimulatedLogOptions {
                  .min_free_bytes = 64 << 10};
 };
 
+// Atomically creates an empty log unless `directory` exists.
+absl::Status create_missing_log(FileSystem& file_system, const std::string& directory, uint64_t disk_id);
+
 // Drives the production SegmentedLog from one simulated event loop. Timers that outlive it do nothing. After a disk
 // error other than a full disk it stops, where the production driver would end the process: see get_failure.
 class SimulatedLog final : public LogHandle {
@@ -36,10 +39,14 @@ class SimulatedLog final : public LogHandle {
   void read_batches(LogPosition start, size_t max_bytes, Callback<absl::StatusOr<LogChunk>> on_done) override;
   void release_before(LogPosition position) override;
   [[nodiscard]] bool is_overloaded() const override;
+  [[nodiscard]] bool is_space_low() const override;
 
   // Writes the queued batches now, without calling back, and stops. After MemoryFileSystem::crash_after(0) this leaves
   // an unsynced write for a power loss to tear.
   void write_queued_batches();
+
+  // Returns status.ok(), and stops on an error other than a full disk.
+  bool check_status(const absl::Status& status);
 
   void set_max_delay(Duration max_delay) { max_delay_ = max_delay; }
   [[nodiscard]] const absl::Status& get_failure() const { return failure_; }
@@ -48,7 +55,6 @@ class SimulatedLog final : public LogHandle {
   void schedule_disk_task(Task task);
   void commit_group();
   void continue_commits();
-  bool check_status(const absl::Status& status);
 
   Scheduler& scheduler_;
   std::unique_ptr<SegmentedLog> log_;

@@ -191,9 +191,11 @@ absl::StatusOr<LogChunk> SegmentedLog::read_batches(LogPosition start, size_t ma
   }
 }
 
-absl::StatusOr<bool> SegmentedLog::is_space_low() const {
+absl::StatusOr<FreeSpace> SegmentedLog::measure_free_space() const {
   TIDEMARK_ASSIGN_OR_RETURN(const VolumeSpace space, file_system_.get_volume_space(directory_));
-  return space.free_bytes < std::min(options_.min_free_bytes, space.capacity_bytes / 8);
+  if (space.free_bytes < std::min(options_.min_free_bytes, space.capacity_bytes / 8)) return FreeSpace::kCritical;
+  const bool is_low = space.free_bytes < std::min(4 * options_.min_free_bytes, space.capacity_bytes / 4);
+  return is_low ? FreeSpace::kLow : FreeSpace::kSufficient;
 }
 
 bool SegmentedLog::contains_mark(DurableMark mark) const {

@@ -18,6 +18,13 @@
 
 namespace tidemark::storage {
 
+// Relative to the reserve that LogOptions::min_free_bytes describes.
+enum class FreeSpace : uint8_t {
+  kSufficient,
+  kLow,       // Below four times the reserve, and below a quarter of the volume.
+  kCritical,  // Below the reserve.
+};
+
 // The synchronous core of a checksummed, segmented log (docs/formats/log.md). It has no threads and reads no clock.
 // One thread at a time calls the writer's methods; the others are thread-safe. After ResourceExhausted (a full disk) a
 // call may be repeated; after any other error of a writer's method the log must be reopened.
@@ -49,8 +56,7 @@ class SegmentedLog {
   // As Log::read_batches. A chunk has at least one batch unless it is the end.
   [[nodiscard]] absl::StatusOr<LogChunk> read_batches(LogPosition start, size_t max_bytes) const;
 
-  // Whether the volume has less free space than LogOptions::min_free_bytes describes.
-  [[nodiscard]] absl::StatusOr<bool> is_space_low() const;
+  [[nodiscard]] absl::StatusOr<FreeSpace> measure_free_space() const;
 
   [[nodiscard]] LogPosition get_begin_position() const { return begin_position_; }
   [[nodiscard]] LogPosition get_end_position() const { return end_position_; }

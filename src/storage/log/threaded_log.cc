@@ -18,6 +18,12 @@ constexpr std::chrono::seconds kMaintenanceInterval{1};
 // Each interval in which the log grows by less than this lowers the number of spare segments that it keeps by one.
 constexpr uint64_t kBusyBytesPerInterval = 32 * kBlockBytes;
 
+const char* describe_space(FreeSpace space) {
+  if (space == FreeSpace::kCritical) return "the disk is nearly full: new writes are refused";
+  if (space == FreeSpace::kLow) return "disk space is low: the log is not retained for lagging peers";
+  return "the disk has free space again";
+}
+
 }  // namespace
 
 class ThreadedLog::Handle final : public LogHandle {
@@ -42,9 +48,11 @@ class ThreadedLog::Handle final : public LogHandle {
   void release_before(LogPosition position) override { owner_.request_release(loop_index_, position); }
 
   [[nodiscard]] bool is_overloaded() const override {
-    return owner_.is_disk_full_ || owner_.is_space_low_ ||
+    return owner_.is_disk_full_ || owner_.free_space_ == FreeSpace::kCritical ||
            owner_.queued_bytes_ > owner_.log_->get_options().max_queued_bytes;
   }
+
+  [[nodiscard]] bool is_space_low() const override { return owner_.free_space_ != FreeSpace::kSufficient; }
 
   // Called by the writer for each of this loop's batches in a group, and then once for the group.
   void add_durable_position(LogPosition position) { durable_positions_.push_back(position); }
@@ -195,11 +203,10 @@ void ThreadedLog::maintain_files() {
   } else if (kept_spare_count_ > 0) {
     --kept_spare_count_;
   }
-  check_disk_write(log_->remove_spare_segments(is_space_low_ ? 0 : kept_spare_count_));
+  check_disk_write(log_->remove_spare_segments(free_space_ == FreeSpace::kSufficient ? kept_spare_count_ : 0));
 
-  const absl::StatusOr<bool> is_space_low = log_->is_space_low();
-  if (!check_disk_write(is_space_low.status()) || is_space_low_.exchange(*is_space_low) == *is_space_low) return;
-  spdlog::warn(*is_space_low ? "the disk is nearly full: new writes are refused" : "the disk has free space again");
+  const absl::StatusOr<FreeSpace> space = log_->measure_free_space();
+  if (check_disk_write(space.status()) && free_space_.exchange(*space) != *space) spdlog::warn(describe_space(*space));
 }
 
 }  // namespace tidemark::storage

@@ -57,7 +57,7 @@ class ThreadedLog {
   std::vector<std::unique_ptr<Handle>> handles_;
   std::atomic<size_t> queued_bytes_ = 0;
   std::atomic<bool> is_disk_full_ = false;  // The writer's last attempt failed.
-  std::atomic<bool> is_space_low_ = false;
+  std::atomic<FreeSpace> free_space_ = FreeSpace::kSufficient;
 
   std::mutex mutex_;  // Guards the members down to is_stopping_.
   std::condition_variable work_available_;

@@ -180,7 +180,7 @@ TEST_F(SegmentedLogTest, OpensAndReleasesOnFullDiskThenWritesAgain) {
   append_groups(15);
   disk.set_capacity(disk.get_used_bytes());
   ASSERT_TRUE(reopen_log().ok());
-  EXPECT_TRUE(log->is_space_low().value());
+  EXPECT_EQ(log->measure_free_space().value(), FreeSpace::kCritical);
   EXPECT_TRUE(absl::IsResourceExhausted(log->write_group(std::vector<std::string>{"refused"}).status()));
   EXPECT_EQ(read_all(*log).value(), expected);
 
@@ -189,9 +189,15 @@ TEST_F(SegmentedLogTest, OpensAndReleasesOnFullDiskThenWritesAgain) {
   EXPECT_EQ(read_all(*log).value(), BatchMap(expected.lower_bound(log->get_begin_position()), expected.end()));
 }
 
-TEST_F(SegmentedLogTest, EmptyVolumeBelowMinFreeBytesIsNotLowOnSpace) {
-  disk.set_capacity(LogOptions{}.min_free_bytes / 2);
-  EXPECT_FALSE(SegmentedLog::open_log(disk, kDirectory, 2, {}).value()->is_space_low().value());
+TEST_F(SegmentedLogTest, ScalesFreeSpaceThresholdsToSmallVolume) {
+  log = SegmentedLog::open_log(disk, kDirectory, 2, {}).value();
+  const auto measure_at_percent_used = [&](uint64_t percent) {
+    disk.set_capacity(disk.get_used_bytes() * 100 / percent);
+    return log->measure_free_space().value();
+  };
+  EXPECT_EQ(measure_at_percent_used(70), FreeSpace::kSufficient);
+  EXPECT_EQ(measure_at_percent_used(80), FreeSpace::kLow);
+  EXPECT_EQ(measure_at_percent_used(90), FreeSpace::kCritical);
 }
 
 // What a client of the log knows across crashes.
