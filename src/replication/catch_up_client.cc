@@ -68,7 +68,8 @@ void CatchUpClient::plan_stream(ReplicaState& replica, RegionIndex stream, std::
     const Sequence available = get_available_sequence(replica, source, stream);
     if (available <= applied.get_prefix_end() || !replica.can_reach_peer(source)) continue;
     if (progress.is_missing_at[source]) {
-      snapshot_source = snapshot_source.value_or(source);
+      if (!snapshot_source && replica.peers[source].applied[stream] > applied.get_prefix_end())
+        snapshot_source = source;
       continue;
     }
     const NodeId source_id = replica.holders[source].node_id;
