@@ -53,6 +53,7 @@ lint: packages build/release/build.ninja
 
 test-asan: SANITIZER := address,undefined
 test-tsan: SANITIZER := thread
+test-tsan: export TSAN_OPTIONS := suppressions=$(CURDIR)/scripts/tsan_suppressions.txt
 test-asan test-tsan: test-%: packages
 	cmake -G Ninja -B build/$* -DTIDEMARK_SANITIZER=$(SANITIZER)
 	ninja -C build/$* -j $(JOBS)
