@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <rocksdb/file_system.h>
 
@@ -5,6 +6,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "net/file_descriptor.h"
 #include "row_store_fixture.h"
 #include "support/memory_store.h"
 
@@ -136,6 +138,19 @@ TEST_F(RowStoreFaultTest, FailedSyncIsFinal) {
   EXPECT_FALSE(absl::IsDataLoss(get_failures().front()));
   EXPECT_TRUE(store_->is_overloaded());
   EXPECT_EQ(read_partition("second").size(), kRowCount);
+}
+
+TEST_F(RowStoreFaultTest, PageCacheMissIsNeitherErrorNorCachedAsAbsent) {
+  const net::FileDescriptor table_file(::open(find_file(".sst").c_str(), O_RDONLY | O_CLOEXEC));
+  write_row("first", "0", 2, "buffered");
+  for (size_t index = 0; index < kRowCount; index += 100) {
+    ASSERT_EQ(::posix_fadvise(table_file.get_value(), 0, 0, POSIX_FADV_DONTNEED), 0);
+    const std::string key = std::to_string(index);
+    const ReadRequest request{.store_name = kTestStore, .partition_key = "first", .ranges = {make_row_range(key)}};
+    const std::vector<RowText> expected{"first/" + key + (index == 0 ? " 1=buffered" : " 1=value")};
+    for (int count = 0; count < 3; ++count) EXPECT_EQ(read_pages(*store_, request).value(), expected);
+  }
+  EXPECT_THAT(get_failures(), IsEmpty());
 }
 
 TEST_F(RowStoreFaultTest, CorruptBlockIsDataLossForReadsAndSnapshots) {

@@ -74,6 +74,21 @@ TEST_F(RowStoreTest, LazyFlushCompletesBySizeAfterBeforeFlushHook) {
   close_store();
 }
 
+TEST_F(RowStoreTest, FlushCoversOwnLoopWhileAnotherLoopWritesAndCloses) {
+  std::unique_ptr<StoreHandle> other_loop = row_store_->create_handle(loop_, loop_.get_post_function());
+  write_row("p", "a", 1, "v");
+  other_loop->apply_mutation(ShardId{0}, make_fence_mutation(kTestStore));
+  bool is_flushed = false;
+  other_loop->wait_for_flush(FlushUrgency::kImmediate, [&] { is_flushed = true; });
+  loop_.run_until([&] { return is_flushed; });
+  other_loop->list_stores(ShardId{0}, [](const auto& /*result*/) { ADD_FAILURE() << "ran after its handle closed"; });
+  other_loop.reset();
+  flush_store();
+  ASSERT_TRUE(reopen_store().ok());
+  EXPECT_TRUE(store_->is_store_fenced(ShardId{0}, kTestStore));
+  EXPECT_THAT(read_partition("p"), ElementsAre("p/a 1=v"));
+}
+
 TEST_F(RowStoreTest, FenceRefusesOneGenerationInOneShardAcrossRestartAndSnapshot) {
   write_row("p", "a", 1, "dropped");
   write_row("p", "a", 1, "kept", kOtherStore);
