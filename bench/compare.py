@@ -1,6 +1,7 @@
 """Measures requests per server CPU second of Tidemark and Apache Cassandra, alternately, on saturated clusters."""
 
 import argparse
+import json
 import statistics
 from pathlib import Path
 from typing import Any
@@ -40,11 +41,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--cores-per-node", type=int, default=max(1, min(4, len(CORES) // 4)), help="pinned")
     parser.add_argument("--loops", type=int, help="Tidemark's event loops per node, if not one per core")
     parser.add_argument("--memory-mib", type=int, default=min(8192, MEMORY_MIB // 8), help="limit or heap per node")
-    parser.add_argument("--records", type=int, default=500_000 if len(CORES) >= 8 else 100_000, help="of 400 bytes")
+    parser.add_argument("--records", type=int, default=300_000 if len(CORES) >= 8 else 100_000, help="of 400 bytes")
     parser.add_argument("--tenants", type=int, default=4, help="keyspaces")
     parser.add_argument("--connections", type=int, default=4, help="per node")
     parser.add_argument("--concurrency", type=int, default=4096, help="requests in flight")
     parser.add_argument("--warmup", type=int, default=15, help="seconds per workload")
+    parser.add_argument("--cassandra-warmup", type=int, default=60, help="the same, long enough for the JIT compiler")
+    parser.add_argument("--cassandra-config", type=json.loads, default={}, help="cassandra.yaml overrides, as JSON")
     parser.add_argument("--duration", type=int, default=20, help="measured seconds per workload")
     arguments = parser.parse_args()
     arguments.workloads = ALL_WORKLOADS if arguments.workloads == ["all"] else arguments.workloads
@@ -91,7 +94,7 @@ def measure_system(name: str, workloads: str, arguments: argparse.Namespace, cor
 
 
 def measure_alternately(workloads: str, arguments: argparse.Namespace) -> list[Run]:
-    """Of Cassandra's two durable modes, only one that was the faster on a workload in the first round is repeated."""
+    """Of Cassandra's modes, only a durable one that was the faster on a workload in the first round is repeated."""
     cores = assign_cores(3, arguments.cores_per_node)
     runs: list[Run] = []
     names = arguments.systems
@@ -101,7 +104,7 @@ def measure_alternately(workloads: str, arguments: argparse.Namespace) -> list[R
             runs += measure_system(name, workloads, arguments, cores)
         if repeat == 0:
             fastest_names = {summary.get("cassandra_system") for summary in summarize_runs(runs).values()}
-            names = [name for name in names if name not in DURABLE_CASSANDRA_SYSTEMS or name in fastest_names]
+            names = [name for name in names if name not in CASSANDRA_SYNC_MODES or name in fastest_names]
     return runs
 
 

@@ -69,12 +69,13 @@ def open_system(name: str, arguments: argparse.Namespace, cores: CoreAssignment)
     """Yields a new, empty cluster. `name` is tidemark, baseline or a key of CASSANDRA_SYNC_MODES."""
     if name in CASSANDRA_SYNC_MODES:
         jvm_options = [*JVM_OPTIONS, f"-Xms{arguments.memory_mib}m", f"-Xmx{arguments.memory_mib}m"]
-        config = {**CASSANDRA_TUNING, **CASSANDRA_SYNC_MODES[name]}
+        config = {**CASSANDRA_TUNING, **CASSANDRA_SYNC_MODES[name], **arguments.cassandra_config}
         with (
             open_data_directory(arguments.directory) as directory,
             open_cassandra(directory, len(cores.nodes), config, jvm_options, cores.nodes) as cassandra,
         ):
-            yield RunningSystem(cassandra.cql_port, cassandra.pids, CASSANDRA_LOAD_OPTIONS)
+            load_options = {**CASSANDRA_LOAD_OPTIONS, "warmup": f"{arguments.cassandra_warmup}s"}
+            yield RunningSystem(cassandra.cql_port, cassandra.pids, load_options)
         return
     options = {
         "binary": arguments.baseline_binary if name == "baseline" else arguments.binary,
