@@ -66,7 +66,7 @@ previous-releases: packages
 	/usr/bin/python3 scripts/build_release.py --jobs $(JOBS) --previous
 
 package: build
-	scripts/build_package.sh
+	scripts/build_package.sh build
 
 # Runs bench/NAME.py. ARGUMENTS=--help lists its options.
 BENCHMARKS := bench-compare bench-latency bench-failure bench-emulator bench-onboarding bench-tables bench-fairness

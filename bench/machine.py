@@ -7,7 +7,7 @@ import platform
 import subprocess
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -56,9 +56,9 @@ def open_tidemark(parent_directory: Path, cores: CoreAssignment, *flags: str, **
     with open_data_directory(parent_directory) as directory, open_cluster(directory) as cluster:
         cluster.start(*flags, node_count=len(cores.nodes), **options)
         for node, cpu_set in zip(cluster.nodes, cores.nodes, strict=True):
-            cpu_list = ",".join(map(str, cpu_set))
-            command = ["taskset", "--all-tasks", "--pid", "--cpu-list", cpu_list, str(node.pid)]
-            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+            for thread_id in os.listdir(f"/proc/{node.pid}/task"):
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread_id), cpu_set)
         yield cluster
 
 

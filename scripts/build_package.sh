@@ -1,6 +1,8 @@
 #!/usr/bin/env bash
-# Packs build/release/tidemark, its systemd unit, its configuration and the manual as build/tidemark_VERSION_ARCH.deb.
+# Packs build/release/tidemark, its systemd unit, its configuration and the manual as tidemark_VERSION_ARCH.deb.
+# Usage: build_package.sh OUTPUT_DIRECTORY
 set -euo pipefail
+output_directory=$(realpath "$1")
 cd "$(dirname "$0")/.."
 umask 022
 
@@ -15,7 +17,7 @@ install -D build/release/tidemark "$root/usr/bin/tidemark"
 strip --strip-debug "$root/usr/bin/tidemark"
 install -D --mode 644 --target-directory "$root/lib/systemd/system" packaging/tidemark.service
 install -D --mode 640 --target-directory "$root/etc/tidemark" packaging/tidemark.toml
-install -D --mode 644 --target-directory "$root/usr/share/doc/tidemark" README.md
+mkdir --parents "$root/usr/share/doc/tidemark"
 cp --recursive --no-preserve=mode docs "$root/usr/share/doc/tidemark"
 install -D --target-directory "$root/DEBIAN" packaging/debian/{postinst,prerm}
 echo /etc/tidemark/tidemark.toml >"$root/DEBIAN/conffiles"
@@ -35,4 +37,4 @@ Depends: adduser, ${libraries#shlibs:Depends=}
 Description: sharded, multi-writer, three-region database that speaks CQL
  One binary runs a node, a local test cluster and the administrative commands.
 END
-dpkg-deb --root-owner-group -Zzstd --build "$root" "build/tidemark_${version}_$architecture.deb"
+dpkg-deb --root-owner-group -Zzstd --build "$root" "$output_directory/tidemark_${version}_$architecture.deb"

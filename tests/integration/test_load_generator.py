@@ -1,5 +1,7 @@
 """The load generator's checker fails when the data is changed behind its back."""
 
+import uuid
+
 import pytest
 
 from support.cluster import LocalCluster
@@ -17,7 +19,7 @@ from support.load_generator import start_load
 def test_lost_or_changed_data_is_reported(
     shared_cluster: LocalCluster, workload: str, planted_statement: str, expected_message: str
 ) -> None:
-    keyspace_prefix = f"planted_{workload}_{len(planted_statement)}"
+    keyspace_prefix = f"planted_{uuid.uuid4().hex}"
     with start_load(shared_cluster, workload=workload, keyspace=keyspace_prefix) as load:
         shared_cluster.connect_node(0).execute(planted_statement.format(keyspace=f"{keyspace_prefix}_0"))
         report = load.finish_load(check=False)
