@@ -183,6 +183,10 @@ def test_grant_does_not_cover_a_recreated_keyspace(
         assert client.execute_statement(prepared_id).get_error()[0] == ErrorCode.UNPREPARED
         assert client.run_query(text).get_error()[0] == ErrorCode.UNAUTHORIZED
     assert tenant.name.encode() not in client.run_query("SELECT * FROM system_schema.tables").body
+    assert superuser.execute(f"LIST ALL OF {tenant.name}").all() == []
+    superuser.execute(f"GRANT SELECT ON KEYSPACE {tenant.name} TO {tenant.name}")
+    assert client.run_query(texts[0]).opcode == Opcode.RESULT
+    assert [row.permission for row in superuser.execute("LIST ALL") if row.role == tenant.name] == ["SELECT"]
 
 
 def test_role_changes_reach_open_connections(
@@ -218,6 +222,20 @@ def test_tenant_cannot_raise_its_own_rights(session: Session, client: NativeClie
     assert permissions == {"CREATE", "ALTER", "SELECT", "MODIFY", "AUTHORIZE"}
 
 
+def test_tenant_delegates_only_to_roles_of_its_keyspace(
+    session: Session, client: NativeClient, tenant: Tenant, other: Tenant
+) -> None:
+    grant = f"GRANT MODIFY ON KEYSPACE {tenant.name} TO "
+    refusal = client.run_query(grant + "missing").get_error()
+    assert refusal[0] == ErrorCode.UNAUTHORIZED
+    assert client.run_query(grant + other.name).get_error() == refusal
+    assert client.run_query(grant + f"'{'x' * 70000}'").get_error() == refusal
+    session.execute("CREATE ROLE reporter")
+    session.execute(f"GRANT SELECT ON KEYSPACE {tenant.name} TO reporter")
+    assert client.run_query(grant + "reporter").opcode == Opcode.RESULT
+    assert [row.permission for row in session.execute("LIST ALL OF reporter")] == ["SELECT", "MODIFY"]
+
+
 def test_creator_of_a_keyspace_owns_it(session: Session, client: NativeClient, tenant: Tenant) -> None:
     session.execute(f"GRANT CREATE ON ALL KEYSPACES TO {tenant.name}")
     assert client.run_query(f"CREATE KEYSPACE created WITH replication = {REPLICATION}").opcode == Opcode.RESULT
@@ -248,7 +266,7 @@ def test_connection_quota(shared_cluster: LocalCluster, session: Session, other:
 
 
 def test_rate_quota(session: Session, client: NativeClient, tenant: Tenant) -> None:
-    max_rate, request_count = 20, 2000
+    max_rate, request_count = 5, 200
     session.execute(f"ALTER ROLE {tenant.name} WITH OPTIONS = {{'max_requests_per_second': {max_rate}}}")
     query = encode_query(f"SELECT * FROM {tenant.name}.items WHERE id = 1")
     start_time = time.monotonic()

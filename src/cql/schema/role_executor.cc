@@ -1,6 +1,6 @@
 #include "cql/schema/role_executor.h"
 
-#include <algorithm>
+#include <set>
 
 #include "base/status_macros.h"
 #include "cql/error.h"
@@ -87,9 +87,9 @@ void store_role(const OperationPointer& operation, const DefineRole& statement,
   operation->catalog.alter_role(statement.role_name, edit_role, finish_with_void(operation, statement.conditional));
 }
 
-// Passes the roles that the caller may see, in name order, to `format_result`, which returns the result's body.
+// Calls `on_listed` with the roles that the caller may see, in name order, or fails the operation.
 void list_visible_roles(const OperationPointer& operation, const std::optional<std::string>& role_name,
-                        std::function<std::string(const std::vector<RoleDescriptor>&)> format_result) {
+                        const std::function<void(std::vector<RoleDescriptor>)>& on_listed) {
   const RoleDescriptor& caller = operation->role->descriptor;
   absl::Status status = check_authentication_enabled(*operation);
   if (!caller.is_superuser() && role_name && *role_name != caller.name()) {
@@ -101,20 +101,20 @@ void list_visible_roles(const OperationPointer& operation, const std::optional<s
   superuser.set_name(operation->superuser_name);
   superuser.set_is_superuser(true);
   superuser.set_can_login(true);
-  if (role_name == superuser.name()) return operation->finish_with_body(format_result({superuser}));
+  if (role_name == superuser.name()) return on_listed({superuser});
   if (role_name || !caller.is_superuser()) {
     return operation->catalog.load_role(role_name.value_or(caller.name()), catalog::Freshness::kStrong,
-                                        [operation, format_result](const absl::StatusOr<catalog::RolePointer>& role) {
+                                        [operation, on_listed](const absl::StatusOr<catalog::RolePointer>& role) {
                                           if (!role.ok()) return operation->finish_with_error(role.status());
-                                          operation->finish_with_body(format_result({(*role)->descriptor}));
+                                          on_listed({(*role)->descriptor});
                                         });
   }
   read_all_roles(operation->catalog,
-                 [operation, format_result, superuser](absl::StatusOr<std::vector<RoleDescriptor>> roles) {
+                 [operation, on_listed, superuser](absl::StatusOr<std::vector<RoleDescriptor>> roles) {
                    if (!roles.ok()) return operation->finish_with_error(roles.status());
                    roles->push_back(superuser);
                    sort_by_name(*roles);
-                   operation->finish_with_body(format_result(*roles));
+                   on_listed(*std::move(roles));
                  });
 }
 
@@ -152,10 +152,14 @@ std::string encode_user_list(const std::vector<RoleDescriptor>& roles) {
       rows);
 }
 
-std::string encode_permission_list(const ListPermissions& statement, const std::vector<RoleDescriptor>& roles) {
+std::string encode_permission_list(const ListPermissions& statement, const std::vector<RoleDescriptor>& roles,
+                                   const SchemaPage& schema) {
+  std::set<uint64_t> keyspace_ids = {0};
+  for (const KeyspaceContents& contents : schema.keyspaces) keyspace_ids.insert(contents.keyspace.keyspace_id());
   std::vector<Row> rows;
   for (const RoleDescriptor& role : roles) {
     for (const catalog::Grant& grant : role.grants()) {
+      if (!keyspace_ids.contains(grant.keyspace_id())) continue;  // The keyspace was dropped.
       const bool is_inherited = statement.is_recursive && grant.keyspace_name().empty();
       if (statement.keyspace && *statement.keyspace != grant.keyspace_name() && !is_inherited) continue;
       for (const auto& [bit, name] : kPermissionNames) {
@@ -183,6 +187,23 @@ void store_grant(const OperationPointer& operation, const ChangePermissions& sta
   }
 }
 
+// A tenant must not learn of other tenants' roles, nor make its keyspace appear in their schema.
+void check_grantee(const OperationPointer& operation, const ChangePermissions& statement, uint64_t keyspace_id) {
+  if (operation->role->descriptor.is_superuser()) return store_grant(operation, statement, keyspace_id);
+  operation->catalog.load_role(
+      statement.role_name, catalog::Freshness::kStrong,
+      [operation, &statement, keyspace_id](const absl::StatusOr<catalog::RolePointer>& grantee) {
+        if (!grantee.ok() && !absl::IsNotFound(grantee.status())) return operation->finish_with_error(grantee.status());
+        if (grantee.ok() && !(*grantee)->descriptor.is_superuser() &&
+            has_permission((*grantee)->descriptor, keyspace_id, catalog::PERMISSION_ALL)) {
+          return store_grant(operation, statement, keyspace_id);
+        }
+        operation->on_done(make_unauthorized_error(
+            fmt::format("Only superusers may change the permissions of a role that has none on {}",
+                        format_resource(statement.keyspace))));
+      });
+}
+
 // Checks AUTHORIZE and then each permission of the statement, lowest bit first: a role passes on only what it has.
 void authorize_grant(const OperationPointer& operation, const ChangePermissions& statement, uint32_t unchecked_bits) {
   const uint32_t permission = unchecked_bits & ~(unchecked_bits - 1);
@@ -192,7 +213,7 @@ void authorize_grant(const OperationPointer& operation, const ChangePermissions&
                      [operation, &statement, remaining_bits](const absl::StatusOr<catalog::KeyspacePointer>& keyspace) {
                        if (!keyspace.ok()) return operation->finish_with_error(keyspace.status());
                        if (remaining_bits != 0) return authorize_grant(operation, statement, remaining_bits);
-                       store_grant(operation, statement, *keyspace ? (*keyspace)->descriptor.keyspace_id() : 0);
+                       check_grantee(operation, statement, *keyspace ? (*keyspace)->descriptor.keyspace_id() : 0);
                      });
 }
 
@@ -219,18 +240,31 @@ void execute_statement(const OperationPointer& operation, const DropRole& statem
 }
 
 void execute_statement(const OperationPointer& operation, const ChangePermissions& statement) {
-  const absl::Status status = check_role_editable(*operation, statement.role_name);
+  const absl::Status status = operation->role->descriptor.is_superuser()
+                                  ? check_role_editable(*operation, statement.role_name)
+                                  : absl::OkStatus();
   if (!status.ok()) return operation->on_done(status);
   authorize_grant(operation, statement, statement.permissions | catalog::PERMISSION_AUTHORIZE);
 }
 
 void execute_statement(const OperationPointer& operation, const ListRoles& statement) {
-  list_visible_roles(operation, statement.role_name, statement.is_user_list ? encode_user_list : encode_role_list);
+  list_visible_roles(operation, statement.role_name, [operation, &statement](const std::vector<RoleDescriptor>& roles) {
+    operation->finish_with_body(statement.is_user_list ? encode_user_list(roles) : encode_role_list(roles));
+  });
 }
 
 void execute_statement(const OperationPointer& operation, const ListPermissions& statement) {
-  list_visible_roles(operation, statement.role_name, [&statement](const std::vector<RoleDescriptor>& roles) {
-    return encode_permission_list(statement, roles);
+  list_visible_roles(operation, statement.role_name, [operation, &statement](std::vector<RoleDescriptor> roles) {
+    SchemaRequest request;
+    if (roles.size() == 1) {
+      request.keyspace_names.emplace();
+      for (const catalog::Grant& grant : roles[0].grants()) request.keyspace_names->push_back(grant.keyspace_name());
+    }
+    read_schema(operation->catalog, operation->role, std::move(request),
+                [operation, &statement, roles = std::move(roles)](const absl::StatusOr<SchemaPage>& schema) {
+                  if (!schema.ok()) return operation->finish_with_error(schema.status());
+                  operation->finish_with_body(encode_permission_list(statement, roles, *schema));
+                });
   });
 }
 

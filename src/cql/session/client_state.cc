@@ -6,6 +6,8 @@
 namespace tidemark::cql {
 namespace {
 
+constexpr size_t kMaxPendingBytes = size_t{32} << 20;
+constexpr size_t kMaxQueuedCount = 256;
 constexpr size_t kBacklogBytes = size_t{4} << 20;
 constexpr size_t kMaxLoopOutputBytes = size_t{256} << 20;
 constexpr size_t kSmallResponseBytes = 1024;
@@ -79,6 +81,14 @@ bool ClientState::reserve_connection() {
   }
   connection_account_ = role_tenant->account;
   return true;
+}
+
+void ClientState::remove_queued_request() {
+  if (queued_count_-- == kMaxQueuedCount && !is_closed()) on_change_();
+}
+
+bool ClientState::is_accepting_input() const {
+  return !has_failed && pending_bytes < kMaxPendingBytes && queued_count_ < kMaxQueuedCount && !is_output_backlogged();
 }
 
 bool ClientState::is_output_backlogged() const { return output_.size() > kBacklogBytes; }

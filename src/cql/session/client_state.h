@@ -50,6 +50,11 @@ class ClientState : public std::enable_shared_from_this<ClientState> {
     if (statement.keyspace_tenant != nullptr) recent_tenant = statement.keyspace_tenant;
   }
 
+  // Count the connection's requests in tenant queues.
+  void add_queued_request() { ++queued_count_; }
+  void remove_queued_request();
+
+  [[nodiscard]] bool is_accepting_input() const;
   [[nodiscard]] bool is_closed() const { return on_change_ == nullptr; }
   [[nodiscard]] bool has_output() const { return !output_.empty(); }
   [[nodiscard]] bool is_output_backlogged() const;
@@ -75,6 +80,7 @@ class ClientState : public std::enable_shared_from_this<ClientState> {
  private:
   Task on_change_;
   std::string output_;
+  size_t queued_count_ = 0;
   std::shared_ptr<TenantAccount> connection_account_;
 };
 

@@ -7,7 +7,6 @@
 namespace tidemark::cql {
 namespace {
 
-constexpr size_t kMaxPendingBytes = size_t{32} << 20;
 // Without it, clients that never log in could hold all of the node's descriptors.
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(30);
 
@@ -93,9 +92,7 @@ void Session::take_output(std::string& buffer) { client_->take_output(buffer); }
 
 bool Session::has_output() const { return client_->has_output(); }
 
-bool Session::is_accepting_input() const {
-  return !client_->has_failed && client_->pending_bytes < kMaxPendingBytes && !client_->is_output_backlogged();
-}
+bool Session::is_accepting_input() const { return client_->is_accepting_input(); }
 
 bool Session::is_finished() const { return client_->has_failed && !has_pending_requests(); }
 

@@ -75,7 +75,8 @@ enum class Admission : uint8_t {
 // destroyed at any time outside its own calls: running requests finish, and their responses are discarded.
 class Session {
  public:
-  // `on_change` is called when has_output() or is_finished() becomes true; check is_accepting_input() and is_finished()
+  // `on_change` is called when has_output(), is_accepting_input() or is_finished() may have become true; check the last
+  // two
   // after each take_output. It may be called inside receive_bytes, and must not call or destroy the session: defer a
   // task instead, which also lets one write carry many responses.
   Session(SessionHost& host, Task on_change);

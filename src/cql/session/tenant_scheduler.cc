@@ -4,6 +4,7 @@
 
 #include "cql/error.h"
 #include "cql/protocol/response.h"
+#include "cql/session/client_state.h"
 
 namespace tidemark::cql {
 namespace {
@@ -85,6 +86,7 @@ void TenantScheduler::submit_request(const RequestPointer& request) {
   request->retain_body();
   tenant.queued_bytes += request->get_size_bytes();
   tenant.queue.push_back(request);
+  request->client->add_queued_request();
 }
 
 void TenantScheduler::charge_schema_statement(ClientRequest& request) {
@@ -118,6 +120,7 @@ void TenantScheduler::serve_queue(Tenant& tenant, MonotonicTime now) {
     tenant.queued_bytes -= oldest.get_size_bytes();
     const RequestPointer request = std::move(tenant.queue.front());
     tenant.queue.pop_front();
+    request->client->remove_queued_request();
     if (is_expired) {
       refuse_request(*request);
     } else {

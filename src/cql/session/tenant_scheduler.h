@@ -17,8 +17,9 @@ namespace tidemark::cql {
 //
 // A tenant starts requests at once while it has credit. The rest wait in its queue, and get one quantum of credit per
 // round. A round begins only when every loop of the node has caught up with the work of the previous ones, so the
-// backlog of a tenant that exceeds the node's capacity stays in its own queue, not in queues that it shares with
-// others. A request that waits too long, for credit or for the tenant's rate quota, is refused with kOverloaded.
+// backlog of a tenant that exceeds the node's capacity stays out of the queues that it shares with others. A connection
+// with many queued requests is not read, so that the excess costs the node nothing. A request that waits too long, for
+// credit or for the tenant's rate quota, is refused with kOverloaded.
 class TenantScheduler {
  public:
   using RequestRunner = void (*)(const RequestPointer&);

@@ -49,6 +49,7 @@ TEST_F(SessionTest, BacklogOfOneTenantDoesNotDelayAnother) {
   cluster.run_for(100ms);
   const size_t started_count = database.write_count;
   EXPECT_LT(started_count, 1500);
+  EXPECT_FALSE(get_session().is_accepting_input());
 
   const std::unique_ptr<Session> light = open_session();
   light->receive_bytes(encode_inserts("light", 10));
@@ -56,6 +57,7 @@ TEST_F(SessionTest, BacklogOfOneTenantDoesNotDelayAnother) {
 
   node_lag = 0s;
   const std::vector<TestFrame> frames = await_frames(get_session());
+  EXPECT_TRUE(get_session().is_accepting_input());
   ASSERT_EQ(frames.size(), 5000);
   for (size_t index = 0; index < frames.size(); ++index) {
     ASSERT_EQ(frames[index].opcode, Opcode::kResult);
