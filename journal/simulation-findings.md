@@ -14,6 +14,8 @@ stops reproducing a fault as soon as the code draws its random numbers different
 | 1 of 30,000 | No convergence | The outgoing replica held entries that their origin could not commit until the target voted, and the target waited for them. | A claiming replica fetches an origin's pending entries as their second copy. |
 | 2 of 143,000 | A strong read missed an acknowledged write | Probe replies had no epoch, on the argument that a reply was true when it was sent. That holds for a lost disk, but a replica that was replaced while cut off lives on and answers. | Two replies count only under one epoch. |
 | 12 of 143,000 | No convergence, four causes | A snapshot exported the bound of pending entries that were then lost with their disk. A target could not fetch the outgoing replica's entries beyond a gap. A replaced replica was never told. A peer that had missed a whole move did not count as having fenced the direct predecessor. | Each fixed where it arose; predecessors are compared by rank. |
+| 7 of 130,000 | No convergence | The first fix for the exported bound refused snapshots until recovered pending entries had committed, which a handover can depend on. | Snapshots are always served. Targets and probes use the highest entry held, not the bound. |
+| 3 of 130,000 | Convergence took over 30 s | Catch-up moved one chunk per round trip, and these seeds had 512-byte chunks. The same limit in production is 14 MB/s per loop from europe to west. | The reply size doubles up to eight chunks. |
 
 Reading the store's contract found one more: a snapshot chunk in flight can hold a row whose tombstone the receiver purges
 before the chunk arrives. The purge horizon now stands still during a transfer.

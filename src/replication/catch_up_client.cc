@@ -90,9 +90,10 @@ void CatchUpClient::send_request(NodeId source_id, Session& session) {
   proto::CatchUpRequest request;
   request.set_request_id(session.request_id);
   request.set_position(session.position);
+  request.set_chunk_count(session.chunk_count);
   request.mutable_ranges()->Assign(session.ranges.begin(), session.ranges.end());
   context_.send_message(source_id, session.route_shard_id, MessageType::kCatchUpRequest, request);
-  const Duration timeout = kBaseTimeout + 2 * context_.get_link_status(source_id).round_trip;
+  const Duration timeout = kBaseTimeout * session.chunk_count + 2 * context_.get_link_status(source_id).round_trip;
   context_.scheduler.schedule_task(timeout * (1 << session.timeout_count),
                                    [this, source_id, id = session.request_id] { handle_timeout(source_id, id); });
 }
@@ -114,6 +115,7 @@ void CatchUpClient::handle_reply(NodeId sender_id, proto::CatchUpReply reply) {
   if (found == sessions_.end() || found->second.request_id != reply.request_id() || reply.request_id() == 0) return;
   Session& session = found->second;
   session.request_id = 0;
+  session.chunk_count = session.timeout_count > 0 ? 1 : std::min(2 * session.chunk_count, kMaxCatchUpChunkCount);
   session.timeout_count = 0;
   session.position = reply.next_position();
   session.is_end = reply.is_end();

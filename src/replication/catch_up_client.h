@@ -32,6 +32,7 @@ class CatchUpClient {
     LogPosition position = 0;
     bool is_end = false;
     int timeout_count = 0;
+    uint32_t chunk_count = 1;        // Doubles with each reply, so that the round trip does not limit a long catch-up.
     std::deque<std::string> chunks;  // Received records that are not logged yet.
     size_t chunk_offset = 0;
     bool is_logging = false;

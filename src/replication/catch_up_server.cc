@@ -10,8 +10,10 @@
 namespace tidemark::replication {
 namespace {
 
-// Bounds the log that one request scans, as a multiple of Options::transfer_chunk_bytes.
-constexpr int kMaxReadsPerRequest = 32;
+// A reply's entries are scattered over the log, so it is read in larger pieces. Filtering one piece occupies the loop.
+constexpr size_t kReadAheadFactor = 8;
+constexpr size_t kMaxReadBytes = size_t{1} << 20;
+constexpr int kMaxReadsPerRequest = 128;
 
 // One request's pass over the log.
 class LogScan {
@@ -21,6 +23,8 @@ class LogScan {
 
   static void start_scan(std::unique_ptr<LogScan> scan, const proto::CatchUpRequest& request) {
     scan->reply_.set_request_id(request.request_id());
+    scan->max_reply_bytes_ =
+        scan->context_.options.transfer_chunk_bytes * std::min(request.chunk_count(), kMaxCatchUpChunkCount);
     LogPosition start = std::numeric_limits<LogPosition>::max();
     for (const proto::EntryRange& range : request.ranges()) {
       start = std::min(start, scan->add_range(range, request.position() == 0).value_or(start));
@@ -59,10 +63,10 @@ class LogScan {
 
   static void read_log(std::unique_ptr<LogScan> scan, LogPosition position) {
     HostContext& context = scan->context_;
-    context.log.read_batches(position, context.options.transfer_chunk_bytes,
-                             [scan = std::move(scan)](absl::StatusOr<LogChunk> chunk) mutable {
-                               if (scan->add_chunk(chunk)) read_log(std::move(scan), chunk->next_position);
-                             });
+    const size_t read_bytes = std::min(kReadAheadFactor * scan->max_reply_bytes_, kMaxReadBytes);
+    context.log.read_batches(position, read_bytes, [scan = std::move(scan)](absl::StatusOr<LogChunk> chunk) mutable {
+      if (scan->add_chunk(chunk)) read_log(std::move(scan), chunk->next_position);
+    });
   }
 
   // Returns true if the scan continues.
@@ -81,7 +85,7 @@ class LogScan {
     reply_.set_next_position(chunk->next_position);
     reply_.set_is_end(chunk->is_end);
     const bool is_reply_due = chunk->is_end || open_range_count_ == 0 || ++read_count_ == kMaxReadsPerRequest ||
-                              reply_.records().size() >= context_.options.transfer_chunk_bytes;
+                              reply_.records().size() >= max_reply_bytes_;
     if (is_reply_due) send_reply();
     return !is_reply_due;
   }
@@ -114,6 +118,7 @@ class LogScan {
   const ShardId shard_id_;
   std::array<std::array<Range, kReplicaCount>, kShardCount> ranges_{};
   size_t open_range_count_ = 0;
+  size_t max_reply_bytes_ = 0;
   int read_count_ = 0;
   proto::CatchUpReply reply_;
 };

@@ -152,7 +152,7 @@ bool Join::try_handover() {
     return false;
   }
   // The pending entries of the outgoing replica are inherited; everything else that it holds must be applied.
-  Vector target = make_vector(snapshot->state().visible());
+  Vector target = make_vector(snapshot->logged());
   target[own_region_] = make_vector(snapshot->state().applied())[own_region_];
   return catch_up_to(target) && (has_fenced_outgoing(first) || has_fenced_outgoing(second));
 }

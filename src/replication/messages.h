@@ -31,6 +31,9 @@ enum class MessageType : uint8_t {
 
 using RequestId = uint64_t;
 
+// The limit of proto::CatchUpRequest::chunk_count.
+inline constexpr uint32_t kMaxCatchUpChunkCount = 8;
+
 // One element of a stream. It covers the sequences in (get_previous(), sequence].
 struct Entry {
   RegionIndex stream = 0;

@@ -161,7 +161,7 @@ Vector ReplicaState::get_applied() const {
 Vector ReplicaState::get_visible() const { return {streams[0].visible, streams[1].visible, streams[2].visible}; }
 
 Vector ReplicaState::get_logged() const {
-  Vector logged = get_visible();
+  Vector logged{streams[0].applied.get_max(), streams[1].applied.get_max(), streams[2].applied.get_max()};
   logged[context.region] = std::max(logged[context.region], own_logged_sequence);
   return logged;
 }

@@ -65,7 +65,7 @@ struct ReplicaState {
 
   [[nodiscard]] Vector get_applied() const;
   [[nodiscard]] Vector get_visible() const;
-  // The highest durable sequences, pending entries included.
+  // The highest durable sequences, pending entries included. Unlike `visible`, which is only a bound, they exist.
   [[nodiscard]] Vector get_logged() const;
   [[nodiscard]] uint64_t get_epoch() const;
   // All three replicas have flushed every entry with a version up to this one.

@@ -20,6 +20,8 @@ class SequenceSet {
   // Every sequence up to this one is in the set.
   [[nodiscard]] Sequence get_prefix_end() const { return prefix_end_; }
 
+  [[nodiscard]] Sequence get_max() const { return has_gap() ? ranges_.rbegin()->second : prefix_end_; }
+
   [[nodiscard]] bool has_gap() const { return !ranges_.empty(); }
 
   // The last sequence of the last gap. Requires has_gap().

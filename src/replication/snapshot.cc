@@ -16,13 +16,12 @@ void serve_snapshot(ReplicaState& state, const Origin& origin, NodeId sender_id,
   if (!state.is_verified() || !covers_vector(state.get_applied(), make_vector(request.applied()))) {
     return;
   }
-  // After a restart, `visible` includes pending entries. They may never commit, so no other replica may wait for them.
-  if (!state.is_superseded() && state.get_visible()[region] > state.get_applied()[region]) return;
   // The target of a move is served once this replica knows of the move, and therefore holds back tombstone purging.
   if (request.move_count() > state.assignment.move_counts[region]) return;
   proto::SnapshotReply reply;
   reply.set_request_id(request.request_id());
   *reply.mutable_state() = state.capture_state();
+  store_vector(state.get_logged(), reply.mutable_logged());
   reply.mutable_state()->clear_holders();
   store_holders(state.durable_holders, reply.mutable_state()->mutable_holders());
   if (state.is_superseded() && request.cursor().empty()) origin.export_pending(*reply.mutable_pending_entries());
