@@ -6,7 +6,7 @@ PYTEST_WORKERS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 PYTHON := build/venv/bin/python
 
 .NOTPARALLEL:
-.PHONY: build loadgen driver-clients run packages python-environment test unit-test cluster-test lint test-asan test-tsan
+.PHONY: build loadgen driver-clients run packages python-environment test unit-test cluster-test differential-test lint test-asan test-tsan
 .PHONY: release-binary previous-releases package clean
 
 build: packages build/release/build.ninja
@@ -46,6 +46,9 @@ unit-test: packages build/release/build.ninja
 cluster-test: build loadgen driver-clients previous-releases python-environment
 	ninja -C build/release disk_faults plant_row wall_offset
 	$(PYTHON) -m pytest --numprocesses $(PYTEST_WORKERS) --dist loadfile --durations 10 $(PYTEST_ARGUMENTS)
+
+differential-test: build python-environment
+	$(PYTHON) -m pytest tests/differential $(PYTEST_ARGUMENTS)
 
 lint: packages build/release/build.ninja
 	ninja -C build/release -j $(JOBS)

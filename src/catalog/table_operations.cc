@@ -64,6 +64,11 @@ absl::Status append_attributes(TableDescriptor& table, const Attributes& attribu
   return absl::OkStatus();
 }
 
+bool has_attribute_kind(const TableDescriptor& table, AttributeKind kind) {
+  return std::any_of(table.attributes().begin(), table.attributes().end(),
+                     [kind](const Attribute& attribute) { return attribute.kind() == kind; });
+}
+
 absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& definition, Conditional conditional,
                                     TableDescriptor& table, const RegisterRecord& parent) {
   TIDEMARK_ASSIGN_OR_RETURN(const KeyspaceDescriptor keyspace,
@@ -149,6 +154,9 @@ void add_attributes(Context& context, const TableReference& reference, std::vect
         const int previous_count = table.attributes_size();
         TIDEMARK_RETURN_IF_ERROR(append_attributes(table, attributes, keyspace, conditional));
         if (table.attributes_size() == previous_count) return Edit{};
+        if (has_attribute_kind(table, ATTRIBUTE_KIND_STATIC) && !has_attribute_kind(table, ATTRIBUTE_KIND_CLUSTERING)) {
+          return absl::InvalidArgumentError("Static columns are only allowed in a table with a clustering column");
+        }
         table.set_keyspace_revision(parent.revision());
         return make_table_edit(EventMessage::CHANGE_UPDATED, table);
       },

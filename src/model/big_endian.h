@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <string>
 
@@ -8,8 +9,18 @@
 // Integers that are encoded big-endian sort bytewise.
 namespace tidemark {
 
-inline uint32_t swap_bytes(uint32_t value) { return __builtin_bswap32(value); }
-inline uint64_t swap_bytes(uint64_t value) { return __builtin_bswap64(value); }
+template <typename Number>
+Number swap_bytes(Number value) {
+  if constexpr (sizeof(Number) == 8) {
+    return std::bit_cast<Number>(__builtin_bswap64(std::bit_cast<uint64_t>(value)));
+  } else if constexpr (sizeof(Number) == 4) {
+    return std::bit_cast<Number>(__builtin_bswap32(std::bit_cast<uint32_t>(value)));
+  } else if constexpr (sizeof(Number) == 2) {
+    return std::bit_cast<Number>(__builtin_bswap16(std::bit_cast<uint16_t>(value)));
+  } else {
+    return value;
+  }
+}
 
 template <typename Integer>
 void append_big_endian(std::string& output, Integer value) {

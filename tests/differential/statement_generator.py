@@ -19,9 +19,17 @@ SCALAR_LITERALS = {
     "text": ["'a'", "'a b'", "'it''s'", "'é'"],
     "time": ["'00:00:00'", "'12:34:56.789'", "'23:59:59.999999999'"],
     "timestamp": ["-1", "'2020-01-31 10:00+0100'", "'2020-01-31T09:00:00.001Z'"],
-    "timeuuid": [f"{time}-{node}" for time in ("ffffffff-0001-11e5", "00000000-0002-11e5") for node in ("8000-7f0000000000", "8000-800000000000")],
+    "timeuuid": [
+        f"{time}-{node}"
+        for time in ("ffffffff-0001-11e5", "00000000-0002-11e5")
+        for node in ("8000-7f0000000000", "8000-800000000000")
+    ],
     "tinyint": ["-128", "0", "127"],
-    "uuid": ["ffffffff-0001-11e5-8000-000000000000", "00000000-0002-11e5-8000-000000000000", "10000000-0000-4000-8000-000000000000"],
+    "uuid": [
+        "ffffffff-0001-11e5-8000-000000000000",
+        "00000000-0002-11e5-8000-000000000000",
+        "10000000-0000-4000-8000-000000000000",
+    ],
     "varint": ["-129", "-128", "127", "100000000000000000000"],
 }
 NUMERIC_TYPES = ("bigint", "decimal", "double", "float", "int", "smallint", "tinyint", "varint")
@@ -180,11 +188,12 @@ class StatementGenerator:
         alternatives = [name, f"toJson({name})"]
         if column.kind in NUMERIC_TYPES:
             alternatives.append(f"CAST({name} AS {self.random.choice((*NUMERIC_TYPES, 'text'))})")
+            alternatives.append(f"{self.random.choice(('abs', 'round'))}({name})")
             # Cassandra converts an integer to a decimal through a double, which adds a fractional digit.
             alternatives.append(f"{name} {self.random.choice('+-*/%')} {'(decimal) ' * (column.kind == 'decimal')}3")
         if column.kind in ("set", "map"):
             key = self.draw_scalar(column.parameters[0])
-            alternatives += [f"{name}[{key}] AS {name}_element",  f"collection_count({name})"]
+            alternatives += [f"{name}[{key}] AS {name}_element", f"collection_count({name})"]
         return self.random.choice(alternatives + [f"{name}.b"] * (column.kind == "pair"))
 
     def draw_select(self) -> str:
@@ -208,7 +217,9 @@ class StatementGenerator:
             clauses.append(f"GROUP BY {join_names(key)}")
         if self.clustering and not is_scan and choice >= 0.1 and self.draw_chance(0.3):
             clauses.append(f"ORDER BY c0 {self.random.choice(('ASC', 'DESC'))}")
-        clauses += [f"PER PARTITION LIMIT {self.random.randint(1, 3)}"] * (0.1 <= choice <= 0.8 and self.draw_chance(0.2))
+        clauses += [f"PER PARTITION LIMIT {self.random.randint(1, 3)}"] * (
+            0.1 <= choice <= 0.8 and self.draw_chance(0.2)
+        )
         clauses += [f"LIMIT {self.random.randint(1, 9)}"] * self.draw_chance(0.3)
         clauses += ["ALLOW FILTERING"] * self.draw_chance(0.7)
         where = f" WHERE {' AND '.join(relations)}" if relations else ""

@@ -28,7 +28,8 @@ void Execution::start_execution(absl::Span<const BatchEntry> entries) {
     }
     for (const Value& value : entry.values) size_bytes += value.bytes.size();
   }
-  value_bytes_.reserve(size_bytes);
+  value_bytes_ = std::make_unique_for_overwrite<char[]>(size_bytes);
+  char* copy = value_bytes_.get();
   statements_.resize(entries.size());
   bool are_plans_current = true;
   for (size_t index = 0; index < entries.size(); ++index) {
@@ -36,8 +37,8 @@ void Execution::start_execution(absl::Span<const BatchEntry> entries) {
     bound.statement = entries[index].statement;
     bound.values.reserve(entries[index].values.size());
     for (const Value& value : entries[index].values) {
-      const char* copy = value_bytes_.insert(value_bytes_.end(), value.bytes.begin(), value.bytes.end());
       bound.values.push_back({{copy, value.bytes.size()}, value.state});
+      copy += value.bytes.copy(copy, value.bytes.size());
     }
     are_plans_current = are_plans_current && StatementPlanner::has_current_plan(context_, *bound.statement);
   }

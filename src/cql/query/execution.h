@@ -62,7 +62,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void begin_attempt();
 
   ResultCallback on_done_;
-  absl::InlinedVector<char, 256> value_bytes_;
+  std::unique_ptr<char[]> value_bytes_;
   size_t pending_update_count_ = 0;
   absl::Status update_status_;
   int refresh_count_ = 0;

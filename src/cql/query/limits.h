@@ -13,9 +13,14 @@ inline constexpr size_t kMaxKeyCombinationBytes = size_t{16} << 20;
 // Of all mutations of one statement or batch.
 inline constexpr size_t kMaxWriteBytes = size_t{16} << 20;
 inline constexpr size_t kMaxWritePartitionCount = 4096;
+inline constexpr size_t kMaxWriteRowCount = 65536;
+inline constexpr size_t kMaxWriteOperationCount = size_t{1} << 20;
 inline constexpr size_t kMaxBatchTableCount = 256;
 inline constexpr size_t kMaxListReadCount = 256;
 inline constexpr int32_t kMaxTtlSeconds = 630'720'000;
+// These bound the work per row that a SELECT examines.
+inline constexpr size_t kMaxSelectorTermCount = 4096;
+inline constexpr size_t kMaxRelationCount = 256;
 // Of a result without paging, and of the intermediate values of one row or statement.
 inline constexpr size_t kMaxResultBytes = size_t{128} << 20;
 

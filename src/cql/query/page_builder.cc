@@ -1,6 +1,7 @@
 #include "cql/query/page_builder.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "cql/error.h"
 #include "cql/query/limits.h"
@@ -12,6 +13,7 @@ namespace tidemark::cql {
 namespace {
 
 constexpr int32_t kRowsResultKind = 2;
+constexpr size_t kInitialBodyBytes = 1000;
 // A page ends with the row that exceeds this size.
 constexpr size_t kTargetPageBytes = size_t{4} << 20;
 // The number of rows to read at a time if the number of result rows does not follow from it.
@@ -42,7 +44,7 @@ PageBuilder::PageBuilder(const StatementPlan& plan, int32_t page_size, bool skip
     }
     page_size_ = kUnlimited;
   }
-  body_.reserve(512 + (skips_metadata ? 0 : plan.result_metadata.size()));
+  body_.reserve(kInitialBodyBytes);
   append_big_endian(body_, kRowsResultKind);
   if (skips_metadata) {
     append_rows_metadata(body_, plan.result_columns, {}, true);
@@ -162,16 +164,7 @@ void PageBuilder::finish_group() {
 }
 
 void PageBuilder::append_result_row(std::string sort_key) {
-  if (!select_.json_names.empty()) append_json_row();
-  for (size_t index = 0; index < select_.selectors.size() && select_.json_names.empty(); ++index) {
-    const Value value = evaluator_.evaluate_expression(select_.selectors[index]);
-    append_value(body_, value.is_present() ? value : Value::make_null());
-    if (body_.size() > kMaxResultBytes) break;
-  }
-  if (body_.size() + sorted_bytes_ > kMaxResultBytes) {
-    evaluator_.record_error(
-        make_invalid_error("The result exceeds the limit of {} bytes; use paging", kMaxResultBytes));
-  }
+  select_.json_names.empty() ? append_selected_values() : append_json_row();
   if (select_.sorts_partitions) {
     sorted_bytes_ += sort_key.size() + body_.size() - header_bytes_ + sizeof(sorted_rows_[0]);
     sorted_rows_.emplace_back(std::move(sort_key), body_.substr(header_bytes_));
@@ -182,6 +175,35 @@ void PageBuilder::append_result_row(std::string sort_key) {
   }
 }
 
+void PageBuilder::append_selected_values() {
+  values_.resize(select_.selectors.size());
+  for (size_t index = 0; index < values_.size(); ++index) {
+    const Expression& selector = select_.selectors[index];
+    values_[index] = selector.kind == Expression::Kind::kColumn ? row_.get_value(*selector.column)
+                                                                : evaluator_.evaluate_expression(selector);
+  }
+  append_values(values_);
+}
+
+// Grows the body once per row, which is much faster than an append per value.
+void PageBuilder::append_values(absl::Span<const Value> values) {
+  const size_t offset = body_.size();
+  size_t end_offset = offset + values.size() * sizeof(int32_t);
+  for (const Value& value : values) end_offset += value.bytes.size();
+  if (end_offset + sorted_bytes_ > kMaxResultBytes) {
+    evaluator_.record_error(
+        make_invalid_error("The result exceeds the limit of {} bytes; use paging", kMaxResultBytes));
+    return;
+  }
+  body_.resize(end_offset);
+  char* output = body_.data() + offset;
+  for (const Value& value : values) {
+    const int32_t size_field = swap_bytes(value.is_present() ? static_cast<int32_t>(value.bytes.size()) : -1);
+    std::memcpy(output, &size_field, sizeof(size_field));
+    output = std::copy(value.bytes.begin(), value.bytes.end(), output + sizeof(size_field));
+  }
+}
+
 void PageBuilder::append_json_row() {
   std::string json = "{";
   for (size_t index = 0; index < select_.selectors.size() && json.size() <= kMaxResultBytes; ++index) {
@@ -189,7 +211,7 @@ void PageBuilder::append_json_row() {
     append_json_name(json, select_.json_names[index]);
     append_json(json, *select_.selectors[index].type, evaluator_.evaluate_expression(select_.selectors[index]));
   }
-  append_value(body_, {json += '}'});
+  append_values({Value{json += '}'}});
 }
 
 void PageBuilder::finish_rows() {

@@ -53,7 +53,9 @@ class PageBuilder {
   void begin_group();
   void finish_group();
   void append_result_row(std::string sort_key);
+  void append_selected_values();
   void append_json_row();
+  void append_values(absl::Span<const Value> values);
   [[nodiscard]] bool is_page_complete() const;
   void save_position(const ResultRow& row, size_t source_index);
   void sort_rows();
@@ -71,6 +73,7 @@ class PageBuilder {
 
   std::string body_;  // The header without a paging state, then the rows.
   size_t header_bytes_ = 0;
+  absl::InlinedVector<Value, 20> values_;
   uint32_t row_count_ = 0;
   std::vector<std::pair<std::string, std::string>> sorted_rows_;  // The sort key and the bytes of each row.
   size_t sorted_bytes_ = 0;

@@ -8,6 +8,7 @@
 #include "base/status_macros.h"
 #include "cql/error.h"
 #include "cql/query/generic_functions.h"
+#include "cql/query/limits.h"
 
 namespace tidemark::cql {
 namespace {
@@ -28,8 +29,10 @@ absl::Status compile_column_list(const Term& list, TermCompiler& compiler, Condi
     TIDEMARK_ASSIGN_OR_RETURN(const Column* column, compiler.find_column(name.text));
     if (components.empty()) condition.column = column;
     if (is_token && (column->kind != ColumnKind::kPartitionKey || column->index != components.size())) {
-      return make_invalid_error("The token function arguments must be in the partition key order, and {} is not",
-                                column->name);
+      return make_invalid_error(
+          "The token function arguments must be in the partition key order, and {} is not: the function must be "
+          "applied to all partition key components or none of them",
+          column->name);
     }
     if (!is_token && column->kind != ColumnKind::kClustering) {
       return make_invalid_error(
@@ -165,6 +168,9 @@ bool Restrictions::has_filter(ColumnKind kind) const {
 }
 
 absl::StatusOr<Restrictions> compile_restrictions(const std::vector<Relation>& relations, TermCompiler& compiler) {
+  if (relations.size() > kMaxRelationCount) {
+    return make_invalid_error("The WHERE clause has more than {} relations", kMaxRelationCount);
+  }
   std::vector<Condition> conditions;
   conditions.reserve(relations.size());
   for (const Relation& relation : relations) {
@@ -212,7 +218,8 @@ absl::Status check_clustering_prefix(const Restrictions& restrictions, const Tab
   for (const Condition& filter : restrictions.filters) {
     if (filter.column->kind != ColumnKind::kClustering) continue;
     const Column& preceding = schema.columns[schema.partition_key_count + restrictions.clustering_prefix_size];
-    if (filter.comparison >= Comparison::kContains || filter.target == Target::kElement) {
+    const bool is_containment = filter.comparison >= Comparison::kContains || filter.target == Target::kElement;
+    if (filter.column == &preceding || (is_containment && restrictions.clustering_bounds.empty())) {
       return make_invalid_error(
           "Clustering columns can only be restricted with CONTAINS with a secondary index or filtering");
     }

@@ -59,19 +59,18 @@ template <typename Appender>
 KeyList combine_operands(const std::vector<Condition>& conditions, Evaluator& evaluator, Appender append_operand) {
   KeyList keys(1);
   for (const Condition& condition : conditions) {
-    ValueList operands = evaluate_operands(condition, evaluator);
+    const ValueList operands = evaluate_operands(condition, evaluator);
     if (keys.size() == 1 && operands.size() == 1) {
       append_operand(keys[0], condition, split_operand(condition, operands[0], evaluator));
       continue;
     }
-    std::vector<std::pair<std::string, size_t>> order;
-    for (const Value& operand : operands) {
-      order.emplace_back(encode_ordered(*condition.left.type, operand.bytes), order.size());
-    }
+    std::vector<std::pair<std::string, std::string_view>> order;
+    for (const Value& operand : operands)
+      order.emplace_back(encode_ordered(*condition.left.type, operand.bytes), operand.bytes);
     std::sort(order.begin(), order.end());
     KeyList suffixes;
-    for (const auto& [sort_key, index] : order) {
-      append_operand(suffixes.emplace_back(), condition, split_operand(condition, operands[index], evaluator));
+    for (const auto& [sort_key, bytes] : order) {
+      append_operand(suffixes.emplace_back(), condition, split_operand(condition, {bytes}, evaluator));
     }
     suffixes.erase(std::unique(suffixes.begin(), suffixes.end()), suffixes.end());
     multiply_keys(keys, suffixes, evaluator);
@@ -241,9 +240,11 @@ RowFilter::RowFilter(const std::vector<Condition>& conditions, Evaluator& evalua
     auto& operands = operands_.emplace_back();
     if (condition.target == Condition::Target::kElement) {
       const Value key = evaluator.evaluate_expression(condition.left.arguments[1]);
-      if (!key.is_present()) {
-        evaluator.record_error(make_invalid_error("Unsupported {} map key for column {}",
-                                                  key.is_null() ? "null" : "unset", condition.column->name));
+      const Value value = key.is_present() ? evaluator.evaluate_expression(condition.operands[0]) : key;
+      if (!value.is_present()) {
+        evaluator.record_error(make_invalid_error("Unsupported {} map {} for column {}",
+                                                  value.is_null() ? "null" : "unset",
+                                                  key.is_present() ? "value" : "key", condition.column->name));
       }
     }
     for (const Value& operand : evaluate_operands(condition, evaluator)) {

@@ -19,18 +19,19 @@ void RowView::load_row(const ResultRow& row) {
 
 void RowView::load_cells(std::string_view record) {
   RecordReader reader(record);
-  for (Cell cell; reader.read_cell(cell);) {
-    if (cell.attribute_id - 1 >= schema_.indexes_by_attribute_id.size()) {
+  // Decodes in place, because copying a cell that was just written field by field stalls the CPU.
+  while (reader.read_cell(cells_.emplace_back())) {
+    const AttributeId attribute_id = cells_.back().attribute_id;
+    if (attribute_id - 1 >= schema_.indexes_by_attribute_id.size()) {
       has_unknown_attribute_ = true;
       continue;
     }
-    Slot& slot = slots_[schema_.indexes_by_attribute_id[cell.attribute_id - 1]];
-    if (slot.cell_count++ == 0) slot.first_cell = static_cast<uint32_t>(cells_.size());
-    cells_.push_back(cell);
+    Slot& slot = slots_[schema_.indexes_by_attribute_id[attribute_id - 1]];
+    if (slot.cell_count++ == 0) slot.first_cell = static_cast<uint32_t>(cells_.size() - 1);
   }
 }
 
-Value RowView::get_value(const Column& column) {
+Value RowView::decode_value(const Column& column) {
   if (column.kind == ColumnKind::kClustering) return get_clustering_value(column.index - schema_.partition_key_count);
   Value value = Value::make_null();
   if (column.kind == ColumnKind::kPartitionKey) {

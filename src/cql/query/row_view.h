@@ -21,7 +21,11 @@ class RowView {
   void load_row(const ResultRow& row);
 
   // The result is valid until the next load_row.
-  Value get_value(const Column& column);
+  Value get_value(const Column& column) {
+    const Slot& slot = slots_[column.index];
+    return slot.cell_count == 1 && column.type->is_scalar() ? Value{cells_[slot.first_cell].value}
+                                                            : decode_value(column);
+  }
 
   // Returns the live cells of a static or regular column.
   [[nodiscard]] absl::Span<const Cell> get_cells(const Column& column) const {
@@ -39,6 +43,7 @@ class RowView {
   };
 
   void load_cells(std::string_view record);
+  Value decode_value(const Column& column);
   Value get_partition_value(size_t index);
   Value get_clustering_value(size_t index);
   Value assemble_elements(const Column& column);

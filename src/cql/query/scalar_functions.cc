@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/status_macros.h"
 #include "cql/error.h"
@@ -131,6 +132,36 @@ Bytes negate_value(TypeKind kind, std::string_view bytes) {
   return negated;
 }
 
+Bytes compute_absolute(TypeKind kind, std::string_view bytes) {
+  const bool is_negative = static_cast<int8_t>(bytes[kind == TypeKind::kDecimal ? sizeof(int32_t) : 0]) < 0;
+  return is_negative ? negate_value(kind, bytes) : std::string(bytes);
+}
+
+// Computes in double precision and converts the result back to `kind`.
+Function make_floating_function(TypeKind kind, double (*compute)(double)) {
+  return make_unary([=](std::string_view bytes) {
+    const double result = compute(decode_number<double>(*convert_number(kind, TypeKind::kDouble, bytes)));
+    return convert_number(TypeKind::kDouble, kind, encode_number(result));
+  });
+}
+
+void add_math_functions(OverloadTable& table) {
+  using enum TypeKind;
+  for (const TypeKind kind : {kInt, kTinyint, kSmallint, kBigint, kDouble, kFloat, kVarint, kDecimal}) {
+    table["abs"].push_back(
+        {{kind}, kind, make_unary([=](std::string_view bytes) { return compute_absolute(kind, bytes); })});
+    table["round"].push_back(
+        {{kind}, kind, make_unary([=](std::string_view bytes) { return round_number(kind, bytes); })});
+    if (get_fixed_size(kind) == 0) continue;
+    table["exp"].push_back(
+        {{kind}, kind, make_floating_function(kind, [](double number) { return std::exp(number); })});
+    table["log"].push_back(
+        {{kind}, kind, make_floating_function(kind, [](double number) { return std::log(number); })});
+    table["log10"].push_back(
+        {{kind}, kind, make_floating_function(kind, [](double number) { return std::log10(number); })});
+  }
+}
+
 Bytes shift_instant(TypeKind kind, Arguments operands, int sign) {
   const CalendarDuration duration = *decode_duration(operands[1].bytes);
   if (kind == TypeKind::kDate ? duration.nanos != 0 : duration.nanos % 1'000'000 != 0) {
@@ -172,6 +203,7 @@ absl::Span<const Overload> find_overloads(const std::string& name) {
     auto* table = new OverloadTable{{"uuid", {{{}, TypeKind::kUuid, generate_uuid}}}};
     add_time_functions(*table);
     add_blob_functions(*table);
+    add_math_functions(*table);
     return table;
   }();
   const auto found = kTable->find(name);

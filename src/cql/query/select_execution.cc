@@ -18,6 +18,8 @@ constexpr size_t kFirstParallelReadCount = 8;
 constexpr size_t kMaxParallelReadCount = 64;
 // Shared by the reads that run in parallel.
 constexpr size_t kReadBudgetBytes = size_t{4} << 20;
+// Other requests run after about this many rows have been processed.
+constexpr size_t kRowsPerTask = 4096;
 // After this time a page ends even if it is short or empty. Drivers time out after 2 s or more.
 constexpr auto kTargetPageDuration = std::chrono::milliseconds(700);
 // For results that cannot be split: aggregates, and reads without paging.
@@ -130,7 +132,10 @@ class SelectExecution final : public Execution {
 
   // Reads up to `count` sources from the current one, whose earlier result, if any, has been consumed.
   void read_sources(size_t count) {
-    count = std::min({count, kMaxParallelReadCount, source_count_ - source_index_});
+    size_t request_bytes = 1;
+    for (const ClusteringRange& range : request_.ranges) request_bytes += range.start.size() + range.end.size();
+    count =
+        std::min({count, kMaxParallelReadCount, source_count_ - source_index_, 1 + kReadBudgetBytes / request_bytes});
     if (consumed_count_ == results_.size()) {
       results_.resize(count);
       consumed_count_ = 0;
@@ -166,13 +171,20 @@ class SelectExecution final : public Execution {
 
   void finish_read() {
     if (--pending_count_ > 0) return;
-    if (!evaluator_->get_status().ok()) return fail_execution(evaluator_->get_status());
-    for (; consumed_count_ < results_.size(); ++consumed_count_, advance_source()) {
+    evaluator_->get_status().ok() ? consume_results() : fail_execution(evaluator_->get_status());
+  }
+
+  void consume_results() {
+    for (size_t row_count = 0; consumed_count_ < results_.size(); ++consumed_count_, advance_source()) {
+      if (row_count >= kRowsPerTask) {
+        return context_.scheduler.schedule_task({}, [self = share_as<SelectExecution>()] { self->consume_results(); });
+      }
       const ReadResult result = std::move(results_[consumed_count_]);
       if (result.outcome == Outcome::kFenced) return refresh_plans();
       if (result.outcome != Outcome::kSuccess) return fail_execution(make_outcome_error(consistency_, result.outcome));
       ReadResultReader reader(result.rows);
       uint32_t unread_count = reader.get_row_count();
+      row_count += unread_count;
       bool is_page_complete = false;
       for (ResultRow row; !is_page_complete && evaluator_->get_status().ok() && reader.read_row(row); --unread_count) {
         is_page_complete = !builder_->add_row(row, source_index_);

@@ -7,8 +7,6 @@
 namespace tidemark::cql {
 namespace {
 
-constexpr size_t kMaxSelectorCount = 4096;
-
 constexpr std::string_view kFilteringMessage =
     "Cannot execute this query as it might involve data filtering and thus may have unpredictable performance. If you "
     "want to execute this query despite the performance unpredictability, use ALLOW FILTERING";
@@ -61,9 +59,6 @@ class SelectPlanner {
   absl::Status compile_selectors() {
     if (syntax_.is_json) {
       result_columns_.push_back({schema_.keyspace, schema_.name, "[json]", get_scalar_type(TypeKind::kText)});
-    }
-    if (syntax_.selectors.size() > kMaxSelectorCount) {
-      return make_invalid_error("SELECT has more than {} selectors", kMaxSelectorCount);
     }
     plan_.is_wildcard = syntax_.selectors.empty();
     plan_.selectors.reserve(plan_.is_wildcard ? schema_.columns.size() : syntax_.selectors.size());

@@ -5,12 +5,16 @@
 #include "base/status_macros.h"
 #include "cql/error.h"
 #include "cql/query/generic_functions.h"
+#include "cql/query/limits.h"
 #include "cql/query/scalar_functions.h"
 #include "cql/types/scalar_text.h"
 #include "cql/types/value.h"
 
 namespace tidemark::cql {
 namespace {
+
+// Bounds the cost of naming each component of a literal.
+constexpr size_t kMaxReceiverBytes = 256;
 
 struct ConstantKind {
   std::string_view name;
@@ -113,6 +117,9 @@ absl::StatusOr<Expression> TermCompiler::compile_selector(const Term& term, std:
 }
 
 TermCompiler::Result TermCompiler::compile_term(const Term& term, const TypePtr& expected, std::string_view receiver) {
+  if (aggregates_ != nullptr && ++selector_term_count_ > kMaxSelectorTermCount) {
+    return make_invalid_error("The selection clause has more than {} terms", kMaxSelectorTermCount);
+  }
   Result expression = dispatch_term(term, expected, receiver);
   if (expression.ok() && expected && expression->type != expected && !is_assignable(*expected, *expression->type)) {
     return make_invalid_error("Type error: cannot assign {} (type {}) to {} (type {})", format_term(term),
@@ -194,16 +201,22 @@ TermCompiler::Result TermCompiler::compile_composite(const Term& term, const Typ
     return make_invalid_error("Invalid tuple literal for {}: too many elements. Type {} expects {} but got {}",
                               receiver, format_type(*type), type->parameters.size(), term.children.size());
   }
-  const std::string key_name = fmt::format("key({})", receiver);
-  const std::string value_name = fmt::format("value({})", receiver);
+  receiver = receiver.substr(0, kMaxReceiverBytes);
   std::vector<Expression> components;
   for (size_t index = 0; index < term.children.size(); ++index) {
-    const std::string tuple_name = kind == TypeKind::kTuple ? fmt::format("{}[{}]", receiver, index) : "";
-    const std::string& name = kind == TypeKind::kTuple                   ? tuple_name
-                              : kind == TypeKind::kMap && index % 2 == 0 ? key_name
-                                                                         : value_name;
-    TIDEMARK_ASSIGN_OR_RETURN(components.emplace_back(),
-                              compile_term(term.children[index], get_component_type(*type, index), name));
+    const bool is_tuple = kind == TypeKind::kTuple;
+    const std::string_view role = kind == TypeKind::kMap && index % 2 == 0 ? "key" : "value";
+    const TypePtr& component_type = get_component_type(*type, index);
+    Result component =
+        compile_term(term.children[index], component_type,
+                     is_tuple ? fmt::format("{}[{}]", receiver, index) : fmt::format("{}({})", role, receiver));
+    if (!component.ok() && get_error_code(component.status()) == ErrorCode::kInvalid) {
+      return make_invalid_error(
+          "Invalid {} literal for {}: {} is not of type {}. {}", get_type_name(kind), receiver,
+          is_tuple ? fmt::format("component {}", index) : fmt::format("{} {}", role, format_term(term.children[index])),
+          format_type(*component_type), std::string(component.status().message()));
+    }
+    TIDEMARK_ASSIGN_OR_RETURN(components.emplace_back(), std::move(component));
   }
   return make_composite(type, std::move(components));
 }

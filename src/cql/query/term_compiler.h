@@ -55,6 +55,7 @@ class TermCompiler {
   std::vector<ColumnSpecification>& bind_columns_;
   std::vector<Aggregate>* aggregates_ = nullptr;  // Set while a selector is compiled.
   bool is_inside_aggregate_ = false;
+  size_t selector_term_count_ = 0;
 };
 
 Expression make_column_expression(const Column& column);

@@ -92,7 +92,7 @@ class WriteExecution final : public Execution {
     is_single_partition_ = mutations.get_partitions().size() == 1;
     const std::set<StoreName> skipped_stores = written_stores_;
     pending_count_ = 1;
-    for (MutationSet::Partition& partition : mutations.get_partitions()) {
+    for (PartitionWrite& partition : mutations.get_partitions()) {
       if (skipped_stores.contains(partition.store_name)) continue;
       replication::WriteRequest request{partition.builder.finish_mutation(), version.clock_micros};
       stamp_mutation(request.mutation, version);

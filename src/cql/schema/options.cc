@@ -79,7 +79,10 @@ absl::StatusOr<TextMap> parse_text_map(std::string_view name, const Term& value)
   }
   TextMap entries;
   for (size_t index = 0; index < value.children.size(); index += 2) {
-    entries[value.children[index].text] = value.children[index + 1].text;
+    if (!entries.emplace(value.children[index].text, value.children[index + 1].text).second) {
+      return make_error(ErrorCode::kSyntaxError, fmt::format("Multiple definitions for key '{}' of property '{}'",
+                                                             value.children[index].text, name));
+    }
   }
   return entries;
 }

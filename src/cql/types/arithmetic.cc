@@ -44,15 +44,16 @@ int64_t count_integer_digits(const Decimal& decimal) {
   return static_cast<int64_t>(mpz_class(abs(decimal.unscaled)).get_str().size()) - decimal.scale;
 }
 
+// Divides by ten, and rounds a half away from zero.
+mpz_class round_last_digit(const mpz_class& number) { return (number + 5 * sgn(number)) / 10; }
+
 std::optional<Decimal> divide_decimals(const Decimal& left, const Decimal& right) {
   const int64_t precision_scale = kMinQuotientScale - (count_integer_digits(left) - count_integer_digits(right));
   const int64_t scale =
       std::min(kMaxQuotientScale, std::max({kMinQuotientScale, precision_scale, left.scale, right.scale}));
   const std::optional<mpz_class> dividend = rescale_decimal(left, scale + 1 + right.scale);
   if (!dividend) return std::nullopt;
-  // Computes one more digit, and rounds half away from zero.
-  const mpz_class quotient = *dividend / right.unscaled;
-  Decimal result{(quotient + 5 * sgn(quotient)) / 10, scale};
+  Decimal result{round_last_digit(*dividend / right.unscaled), scale};
   strip_trailing_zeros(result, std::numeric_limits<int32_t>::min());
   return result;
 }
@@ -136,6 +137,16 @@ absl::StatusOr<std::string> compute_arithmetic(char operation, TypeKind kind, st
           ? divide_decimals(decode_decimal(left), decode_decimal(right))
           : compute_exact(operation, decode_exact(kind, left), decode_exact(kind, right));
   return result ? encode_result(kind, *result) : make_range_error();
+}
+
+absl::StatusOr<std::string> round_number(TypeKind kind, std::string_view bytes) {
+  if (is_integer_kind(kind)) return std::string(bytes);
+  if (is_floating_kind(kind)) {
+    const double number = decode_floating(bytes);
+    return encode_floating(kind, std::floor(number) + (number - std::floor(number) >= 0.5 ? 1 : 0));
+  }
+  const std::optional<mpz_class> tenths = rescale_decimal(decode_decimal(bytes), 1);
+  return tenths ? encode_result(kind, {round_last_digit(*tenths)}) : make_range_error();
 }
 
 absl::StatusOr<std::string> compute_decimal_mean(std::string_view sum, int64_t count) {

@@ -19,6 +19,9 @@ absl::StatusOr<std::string> convert_number(TypeKind source, TypeKind target, std
 absl::StatusOr<std::string> compute_arithmetic(char operation, TypeKind kind, std::string_view left,
                                                std::string_view right);
 
+// Rounds to an integer: a half rounds up in a float or double, and away from zero in a decimal.
+absl::StatusOr<std::string> round_number(TypeKind kind, std::string_view bytes);
+
 // Returns the decimal `sum` / `count`, rounded half to even at the scale of `sum`.
 absl::StatusOr<std::string> compute_decimal_mean(std::string_view sum, int64_t count);
 

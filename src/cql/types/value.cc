@@ -37,7 +37,8 @@ absl::Status validate_scalar(TypeKind kind, std::string_view bytes) {
       return check_condition(decode_number<uint64_t>(bytes) < kNanosPerDay, "A time must be within one day");
     case TypeKind::kDuration:
       return check_condition(decode_duration(bytes).has_value(),
-                             "A duration needs 32-bit months, 32-bit days and nanoseconds, all of the same sign");
+                             "The duration months, days and nanoseconds must be all of the same sign, and months and "
+                             "days must be 32 bit integers");
     case TypeKind::kDecimal:
       TIDEMARK_RETURN_IF_ERROR(check_condition(bytes.size() > 4, "Expected 0 or at least 5 bytes for a decimal"));
       [[fallthrough]];

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <bit>
 #include <cstdint>
 #include <string>
 #include <string_view>
 
 #include "base/bytes.h"
+#include "model/big_endian.h"
 
 // The big-endian notation of CQL values.
 namespace tidemark::cql {
@@ -24,35 +24,12 @@ struct Value {
   [[nodiscard]] bool is_unset() const { return state == State::kUnset; }
 };
 
-template <typename Number>
-Number reverse_bytes(Number value) {
-  if constexpr (sizeof(Number) == 8) {
-    return std::bit_cast<Number>(__builtin_bswap64(std::bit_cast<uint64_t>(value)));
-  } else if constexpr (sizeof(Number) == 4) {
-    return std::bit_cast<Number>(__builtin_bswap32(std::bit_cast<uint32_t>(value)));
-  } else if constexpr (sizeof(Number) == 2) {
-    return std::bit_cast<Number>(__builtin_bswap16(std::bit_cast<uint16_t>(value)));
-  } else {
-    return value;
-  }
-}
-
-template <typename Number>
-void append_big_endian(std::string& output, Number value) {
-  append_fixed(output, reverse_bytes(value));
-}
-
 // Returns the value of type tinyint, smallint, int, bigint, float or double.
 template <typename Number>
 std::string encode_number(Number value) {
   std::string output;
   append_big_endian(output, value);
   return output;
-}
-
-template <typename Number>
-Number read_big_endian(ByteReader& reader) {
-  return reverse_bytes(reader.read_fixed<Number>());
 }
 
 // Decodes the first bytes of `bytes`; returns zero if there are too few.

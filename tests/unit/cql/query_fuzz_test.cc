@@ -33,7 +33,7 @@ constexpr std::string_view kStatements[] = {
     "1",
     "SELECT count(*), avg(a), sum(v), max(b), min(w) FROM t WHERE token(k, p) > -9223372036854775808 GROUP BY k, p, a",
     "SELECT CAST(a AS varint), CAST(w AS text), w + 1mo, a / 3, -v, (bigint) 1, [k, 2], blobAsInt(intAsBlob(v)) FROM t",
-    "SELECT DISTINCT k, p, s, collection_max([s]) FROM t WHERE s >= 0 ALLOW FILTERING",
+    "SELECT DISTINCT k, p, s, collection_max([s]), abs(s), round(s), log(k) FROM t WHERE s >= 0 ALLOW FILTERING",
     "SELECT toDate(z), minTimeuuid(w), map_keys(m) FROM t WHERE e CONTAINS 'x' AND m[1] = (2, 'y') AND v IN (3) ALLOW "
     "FILTERING",
     "SELECT v FROM t WHERE k = fromJson('1') AND p = 'p' AND z = 50554d6e-29bb-11e5-b345-feff819cdc9f ALLOW FILTERING"};
@@ -171,6 +171,9 @@ TEST_F(QueryFuzzTest, RefusesInputPastLimits) {
       {"SELECT u" + repeat(".x", 100'000), "nesting limit"},
       {"SELECT (" + repeat("list<", 100'000), "nesting limit"},
       {"SELECT " + repeat("v,", 1'000'000), "tokens"},
+      {"SELECT " + repeat("v,", 5000) + "v FROM t", "more than 4096 terms"},
+      {"SELECT v FROM t WHERE k = 1" + repeat(" AND l CONTAINS 1", 300), "more than 256 relations"},
+      {"DELETE FROM t WHERE p = 'p' AND k IN (" + make_list(300) + ") AND a IN (" + make_list(300) + ")", "65536 rows"},
       {"INSERT INTO t JSON '" + repeat("[", 1'000'000) + "'", "nesting exceeds"},
       {"SELECT * FROM t WHERE k = 1 AND p = '" + repeat("x", 65'536) + "'", "longer than maximum"},
       {"SELECT * FROM t WHERE k = 1 AND p = 'p' AND a = " + repeat("9", 1'000'000), "Unable to make decimal"},

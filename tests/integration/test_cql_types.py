@@ -1,0 +1,144 @@
+"""Values of every CQL type, written and read by the stock Python driver."""
+
+import json
+import uuid
+from datetime import datetime
+from decimal import Decimal
+from typing import Any
+
+import pytest
+from cassandra import FunctionFailure, InvalidRequest
+from cassandra.cluster import Session
+from cassandra.query import UNSET_VALUE
+from cassandra.util import Date, Duration, Time, uuid_from_time
+
+from support.rows import read_rows
+
+pytestmark = pytest.mark.usefixtures("keyspace")
+
+# Per type: (literal, value) in ascending order.
+ORDERED_VALUES: dict[str, list[tuple[str, Any]]] = {
+    "ascii": [("'a'", "a"), ("'it''s'", "it's")],
+    "bigint": [("-9223372036854775808", -(2**63)), ("1", 1)],
+    "blob": [("0x00", b"\0"), ("0x00FF", b"\0\xff"), ("0xff", b"\xff")],
+    "boolean": [("false", False), ("TRUE", True)],
+    "date": [("'1969-12-31'", Date(-1)), ("'2024-02-29'", Date("2024-02-29"))],
+    "decimal": [("-1000", Decimal(-1000)), ("0.25", Decimal("0.25")), ("100", Decimal(100))],
+    "double": [("-Infinity", float("-inf")), ("-0.5", -0.5), ("1e100", 1e100)],
+    "float": [("-2", -2.0), ("0.5", 0.5)],
+    "inet": [("'::1'", "::1"), ("'10.0.0.1'", "10.0.0.1")],
+    "int": [("-1", -1), ("2147483647", 2**31 - 1)],
+    "smallint": [("-32768", -32768), ("256", 256)],
+    "text": [("$$a'b$$", "a'b"), ("'z'", "z"), ("'é'", "é")],
+    "time": [("1", Time(1)), ("'12:00:00.5'", Time("12:00:00.5"))],
+    "timestamp": [("-1000", datetime(1969, 12, 31, 23, 59, 59)), ("'2020-01-01 01:00+0100'", datetime(2020, 1, 1))],
+    "timeuuid": [(str(value), value) for value in (uuid_from_time(1.0, 1, 1), uuid_from_time(1e9, 0, 0))],
+    "tinyint": [("-128", -128), ("127", 127)],
+    "uuid": [(str(value), value) for value in (uuid_from_time(1.0, 1, 1), uuid.UUID(int=1, version=4))],
+    "varint": [("-129", -129), ("0", 0), (str(10**30), 10**30)],
+    "frozen<list<int>>": [("[-1, 5]", [-1, 5]), ("[1]", [1])],
+    "tuple<int, text>": [("(1, null)", (1, None)), ("(1, 'a')", (1, "a"))],
+}
+
+
+@pytest.mark.parametrize("cql_type", ORDERED_VALUES)
+def test_type_serves_as_key_and_value(session: Session, cql_type: str) -> None:
+    session.execute(
+        f"CREATE TABLE t (k {cql_type}, a {cql_type}, d {cql_type}, v {cql_type}, PRIMARY KEY (k, a, d))"
+        " WITH CLUSTERING ORDER BY (a ASC, d DESC)"
+    )
+    key_literal, key = ORDERED_VALUES[cql_type][0]
+    values = [value for _, value in ORDERED_VALUES[cql_type]]
+    insert = session.prepare("INSERT INTO t (k, a, d) VALUES (?, ?, ?)")
+    for first_literal, first in ORDERED_VALUES[cql_type]:
+        for second_literal, second in ORDERED_VALUES[cql_type]:
+            session.execute(insert, (key, first, second))
+            relations = f"k = {key_literal} AND a = {first_literal} AND d = {second_literal}"
+            session.execute(f"UPDATE t SET v = {second_literal} WHERE {relations}")
+    expected = [(key, first, second, second) for first in values for second in reversed(values)]
+    assert read_rows(session, "SELECT * FROM t") == expected
+
+    json_rows = read_rows(session, "SELECT JSON k, a, d FROM t")
+    if cql_type != "double":  # JSON has no infinity.
+        session.execute(f"DELETE FROM t WHERE k = {key_literal}")
+        for row in json_rows:
+            session.execute("INSERT INTO t JSON %s", row)
+        assert read_rows(session, "SELECT k, a, d FROM t") == [row[:3] for row in expected]
+
+
+def test_null_deletes_value_and_unset_keeps_it(session: Session) -> None:
+    session.execute("CREATE TABLE t (k int PRIMARY KEY, a text, b text, c text)")
+    insert = session.prepare("INSERT INTO t (k, a, b, c) VALUES (?, ?, ?, ?)")
+    session.execute(insert, (1, "a", "b", "c"))
+    session.execute(insert, (1, None, UNSET_VALUE, ""))
+    assert read_rows(session, "SELECT * FROM t") == [(1, None, "b", "")]
+
+
+def test_collections_change_by_element(session: Session) -> None:
+    session.execute("CREATE TABLE t (k int PRIMARY KEY, l list<int>, m map<text, int>, s set<int>)")
+    session.execute("INSERT INTO t (k, l, m, s) VALUES (1, [3, 4, 3], {'b': 2, 'c': 3}, {5, -1})")
+    session.execute("UPDATE t SET l = [1, 2] + l, m['a'] = 1, s = s + {0} WHERE k = 1")
+    session.execute("UPDATE t SET l = l - [3], m = m - {'c'}, s = s - {5} WHERE k = 1")
+    session.execute("UPDATE t SET l[2] = 9 WHERE k = 1")
+    session.execute("DELETE l[0] FROM t WHERE k = 1")
+    assert read_rows(session, "SELECT l, m, s, m['b'], s[0..] FROM t") == [([2, 9], {"a": 1, "b": 2}, {-1, 0}, 2, {0})]
+    session.execute("UPDATE t SET l = [7], m = {}, s = null WHERE k = 1")
+    assert read_rows(session, "SELECT l, m, s FROM t") == [([7], None, None)]
+
+
+def test_batch_prepends_in_statement_order(session: Session) -> None:
+    session.execute("CREATE TABLE t (k int PRIMARY KEY, l list<int>)")
+    updates = [f"UPDATE t SET l = {elements} + l WHERE k = 1" for elements in ([3, 4], [1, 2])]
+    session.execute(f"BEGIN BATCH {';'.join(updates)} APPLY BATCH")
+    assert read_rows(session, "SELECT l FROM t") == [([1, 2, 3, 4],)]
+
+
+def test_rows_keep_their_keys_when_user_type_gains_field(session: Session) -> None:
+    session.execute("CREATE TYPE point (x int)")
+    session.execute("CREATE TABLE t (k frozen<point>, c frozen<point>, v point, PRIMARY KEY (k, c))")
+    session.execute("INSERT INTO t (k, c, v) VALUES ({x: 1}, {x: 2}, {x: 3})")
+    session.execute("ALTER TYPE point ADD y text")
+    session.execute("UPDATE t SET v.y = 'new' WHERE k = {x: 1} AND c = {x: 2, y: null}")
+    assert read_rows(session, "SELECT * FROM t") == [((1, None), (2, None), (3, "new"))]
+
+
+def test_json_round_trip_keeps_nested_values_and_digits(session: Session) -> None:
+    session.execute('CREATE TABLE t (k int PRIMARY KEY, "Map" map<int, frozen<set<text>>>, n decimal, d duration)')
+    document = '{"k": 1, "\\"Map\\"": {"2": ["a\\n", "b"]}, "d": "1mo2h", "n": 0.10000000000000000000001}'
+    session.execute("INSERT INTO t JSON %s", (document,))
+    session.execute("INSERT INTO t JSON %s DEFAULT UNSET", (json.dumps({"K": 1}),))
+    assert read_rows(session, "SELECT JSON * FROM t") == [(document,)]
+    assert read_rows(session, "SELECT d FROM t") == [(Duration(1, 0, 7200 * 10**9),)]
+
+
+def test_functions_casts_and_operators(session: Session) -> None:
+    session.execute("CREATE TABLE t (k int, c timeuuid, v double, w timestamp, PRIMARY KEY (k, c))")
+    for value in (1.5, -2.75):
+        session.execute(f"INSERT INTO t (k, c, v, w) VALUES (7, now(), {value}, '2024-01-31')")
+    selectors = "k / 2, CAST(v AS int), abs(v), CAST(k AS text), toDate(w + 1mo), blobAsInt(intAsBlob(k))"
+    relations = "k = 7 AND c > minTimeuuid(currentTimestamp() - 1h) AND c < maxTimeuuid('9999-12-31')"
+    assert read_rows(session, f"SELECT {selectors} FROM t WHERE {relations}") == [
+        (3, 1, 1.5, "7", Date("2024-02-29"), 7),
+        (3, -2, 2.75, "7", Date("2024-02-29"), 7),
+    ]
+    with pytest.raises(FunctionFailure, match="by zero"):
+        session.execute("SELECT k / 0 FROM t")
+
+
+def test_invalid_value_names_its_cause_and_writes_nothing(session: Session) -> None:
+    session.execute("CREATE TABLE t (k text PRIMARY KEY, i tinyint, d date, s set<int>)")
+    for assignment, message in [
+        ("i = 128", "Unable to make tinyint from '128'"),
+        ("i = 'one'", "Invalid STRING constant"),
+        ("d = '2023-02-29'", "Expected yyyy-mm-dd"),
+        ("s = {1, null}", "null is not supported inside collections"),
+        ("i = blobAsTinyint(0x0102)", "not a valid binary representation"),
+    ]:
+        with pytest.raises(InvalidRequest, match=message):
+            session.execute(
+                f"BEGIN BATCH INSERT INTO t (k) VALUES ('a') UPDATE t SET {assignment} WHERE k = 'a' APPLY BATCH"
+            )
+    for key, message in [("", "Key may not be empty"), ("x" * 65536, "longer than maximum of 65535")]:
+        with pytest.raises(InvalidRequest, match=message):
+            session.execute("INSERT INTO t (k) VALUES (%s)", (key,))
+    assert read_rows(session, "SELECT * FROM t") == []
