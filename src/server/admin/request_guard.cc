@@ -8,7 +8,7 @@ namespace tidemark::server {
 namespace {
 
 std::string get_presented_token(const std::string& authorization) {
-  const std::string value = authorization.substr(authorization.find(' ') + 1);
+  std::string value = authorization.substr(authorization.find(' ') + 1);
   if (absl::StartsWithIgnoreCase(authorization, "Bearer ")) return value;
   std::string name_and_password;
   if (!absl::StartsWithIgnoreCase(authorization, "Basic ") || !absl::Base64Unescape(value, &name_and_password))

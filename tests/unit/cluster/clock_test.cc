@@ -69,6 +69,7 @@ size_t run_faults(uint64_t seed, PlantedBug planted_bug) {
   cluster.run_writes(15s);
   if (planted_bug != PlantedBug::kNone) return cluster.results.order_violation_count;
 
+  EXPECT_EQ(cluster.results.reading_violation_count, 0) << "seed " << seed;
   const size_t violation_count = cluster.results.order_violation_count;
   cluster.results = {};
   cluster.run_writes(3s);

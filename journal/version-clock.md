@@ -1,0 +1,66 @@
+# Version clock: bounds on a majority of time servers
+
+## Problem
+
+A write that starts after another was acknowledged must win (P6), with wrong wall clocks, and without adding to a write's
+one WAN round trip (60 ms from east and west, 80 ms from europe). The starting design said "monotonic clock plus an offset
+estimated from peers, and wait out the uncertainty", but not relative to what the uncertainty is measured.
+
+## Options
+
+The first four were rejected on paper; the figures are arithmetic on the reference WAN.
+
+| Option | Why not |
+| --- | --- |
+| Every node advances to the highest clock that it hears of | The wait is the one-way delay to the farthest node: 70 ms from west, against a round trip of 60 ms. It also follows any outlier. |
+| Midpoint offsets, with an assumed limit on path asymmetry | Queueing is entirely asymmetric. A first sample that includes a connection set-up, or a saturated loop, breaks the assumption silently. |
+| Bounds against the three replicas of each shard | Sound, but every entry node must poll all 300 nodes. |
+| Majority bounds with unlimited holdover | A restarted server must then resume inside bounds that others still hold, so it can only narrow its interval by slewing: about 150 s for 30 ms at 200 ppm, during which west waits 140 ms. |
+| **Majority bounds with two-second leases** | Chosen. |
+
+The version is an upper bound on a majority of up to nine time servers, and the acknowledgement waits for a lower bound on
+a majority. The surprise was that no asymmetry assumption is needed: the full width of the interval is the *minimum* round
+trip to the nearest other region, and the write itself takes a *typical* round trip plus two syncs. Safety does not need
+the servers to agree either. Disagreement only widens the interval, and on the WAN not at all while it is below the
+one-way delay.
+
+Leases make restarts simple: a server is silent for one lease, then resumes above its ceiling. Forward steps are announced
+one lease ahead, so a laggard catches up without going silent. A new cluster skips the silence when all servers report
+empty disks; `local start` took 0.29 s.
+
+The price: writes anywhere need a majority of the time servers, where the starting design needed only the shard's replicas.
+With nine servers that takes five particular failures, or a region and two more.
+
+A ceiling far ahead (say 60 s) would save syncs, but every cold start would jump the clock ahead of the wall by that much,
+and expire TTLs early. It is 2.5 s ahead and renewed about twice a second, and a starting server waits for it instead of
+jumping to it.
+
+## Results
+
+`docs/clock.md` has the real-process table: no acknowledgement delayed without WAN delay, saturated or not; 0.03% on the
+reference WAN and 0.14% on the lossy one. `assign_version` takes 56 ns of CPU time in a tight loop on a loaded machine.
+
+The simulation is less kind, because its syncs take only 0.2 ms. With up to 5 ms of jitter per message, the delay is 0 at
+p90 and 1.6 to 2.1 ms at p99; it falls on the writes that were faster than the best recent sample. With 20 µs of jitter, p99
+is 12 µs.
+
+5,000 seeds of random faults gave no violation, before and after the relay tree below. The checker fails when the wait, the
+ceiling or the replicas' clocks are removed.
+
+## Wrong guess: polling is cheap enough
+
+At first every node polled all nine servers. With 300 idle local nodes each server answered 1,500 polls per second and used
+7% of a core, against a median of 0.6%. Relaying bounds down a tree for all nodes would add each hop's round trip and
+scheduling spikes to the uncertainty, where nothing hides them. So only idle nodes use the tree, and a node polls directly
+for ten seconds after it assigns a version. That
+brought the idle servers to 1.2-1.3% of a core and the median to 0.3% (20 s of `/proc/PID/stat`, 300 local nodes). Under
+load on all 300 nodes, the servers still carry the 1,500 polls per second.
+
+## Not done
+
+- A hardware clock that stops for less than about two round trips is not detected until the next poll.
+- The clock does not advance past versions that reads return. A read can return an unacknowledged write whose version is up
+  to one uncertainty ahead, and a write that follows at once can lose to it. The two writes overlap in time, so P6 holds.
+
+libfaketime was the first choice for the real-process test, but a node never answered under it (the cause was not
+investigated), so `tests/fault/wall_offset` offsets the one clock that matters.
