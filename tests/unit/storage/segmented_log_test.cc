@@ -153,6 +153,23 @@ TEST_F(SegmentedLogTest, DetectsFlippedByteInEveryBatchOfSealedLog) {
   }
 }
 
+TEST_F(SegmentedLogTest, RandomDamageGivesEveryBatchOrDataLoss) {
+  append_groups(15);
+  ASSERT_TRUE(log->seal_last_group().ok());
+  const auto intact = disk.clone_disk();
+  std::vector<std::string> paths = list_segment_paths();
+  paths.insert(paths.end(), {"/log/control-0", "/log/control-1"});
+  for (int round = 0; round < 2000; ++round) {
+    disk.restore_disk(*intact);
+    const std::string& path = paths[random() % paths.size()];
+    const auto file = disk.open_file(path, OpenMode::kWrite).value();
+    const uint64_t offset = random() % file->get_size().value();
+    // Within one block: damage that covers both the last group and its seal looks like a torn write.
+    ASSERT_TRUE(file->write_at(offset, make_batch(random, 1 + random() % (kBlockBytes - offset % kBlockBytes))).ok());
+    ASSERT_TRUE(detects_data_loss() || read_all(*log).value() == expected) << path << " at offset " << offset;
+  }
+}
+
 TEST_F(SegmentedLogTest, DetectsEveryMissingOrTruncatedSegment) {
   append_groups(15);
   const auto intact = disk.clone_disk();
