@@ -3,7 +3,6 @@
 #include "base/status_macros.h"
 #include "storage/engine/engine_handle.h"
 #include "storage/engine/engine_source.h"
-#include "storage/rows/shard_scan.h"
 
 namespace tidemark::storage {
 namespace {
@@ -17,8 +16,7 @@ absl::StatusOr<BootState> load_boot_state(Engine& engine) {
     TIDEMARK_ASSIGN_OR_RETURN(state.checkpoints[index],
                               source.get_record(make_store_prefix(shard_id, kCheckpointStore)));
     TIDEMARK_RETURN_IF_ERROR(state.tombstone_filter.load_shard(source, shard_id));
-    TIDEMARK_ASSIGN_OR_RETURN(const std::vector<StoreName> fenced_stores, list_fenced_stores(source, shard_id));
-    for (const StoreName& store_name : fenced_stores) state.fenced_shards[store_name].set(index);
+    TIDEMARK_RETURN_IF_ERROR(state.fences.load_shard(source, shard_id));
   }
   return state;
 }

@@ -57,7 +57,7 @@ void EngineHandle::handle_partition_tombstones(ShardId shard_id, const StoreName
 }
 
 void EngineHandle::handle_fence(ShardId shard_id, const StoreName& store_name) {
-  state_.fenced_shards[store_name].set(to_underlying(shard_id));
+  state_.fences.add_fence(shard_id, store_name);
 }
 
 void EngineHandle::handle_purge_index_entry(ShardId shard_id, ClockMicros index_time) {
@@ -65,9 +65,8 @@ void EngineHandle::handle_purge_index_entry(ShardId shard_id, ClockMicros index_
 }
 
 bool EngineHandle::is_store_fenced(ShardId shard_id, const StoreName& store_name) {
-  if (state_.fenced_shards.empty()) return false;
-  const auto entry = state_.fenced_shards.find(store_name);
-  return entry != state_.fenced_shards.end() && entry->second[to_underlying(shard_id)];
+  return state_.fences.contains_fence(shard_id, store_name) ||
+         (!state_.fences.is_complete(shard_id) && read_stored_fence(shard_id, store_name));
 }
 
 template <typename Result, typename Read>
@@ -96,6 +95,26 @@ void EngineHandle::read_on_worker(net::WorkerPool& threads, ShardId shard_id, co
         return absl::OkStatus();
       },
       nullptr);
+}
+
+bool EngineHandle::read_stored_fence(ShardId shard_id, const StoreName& store_name) {
+  if (!has_started_fence_load_[to_underlying(shard_id)]) {
+    has_started_fence_load_.set(to_underlying(shard_id));
+    // Reads RocksDB directly: the fences that were applied since start-up are in the set already.
+    scan_threads_.post_task([this, shard_id] {
+      EngineSource source(engine_.get_database(), nullptr);
+      source.bypass_cache();
+      absl::StatusOr<std::vector<StoreName>> fenced_stores = list_fenced_stores(source, shard_id, SIZE_MAX);
+      if (!fenced_stores.ok()) return engine_.fail_engine(fenced_stores.status());
+      channel_.post_task(
+          [this, shard_id, stores = *std::move(fenced_stores)] { state_.fences.complete_shard(shard_id, stores); });
+    });
+  }
+  // The only read on the loop that may wait for the disk. Bloom filters answer it for nearly all unfenced stores.
+  EngineSource source(engine_.get_database(), nullptr);
+  const absl::StatusOr<std::string_view> fence = source.get_record(make_fence_key(shard_id, store_name));
+  if (!fence.ok()) engine_.fail_engine(fence.status());
+  return fence.ok() && !fence->empty();
 }
 
 std::optional<absl::StatusOr<std::string>> EngineHandle::read_on_loop(ShardId shard_id, const ReadRequest& request) {
@@ -181,7 +200,7 @@ void EngineHandle::clear_shard(ShardId shard_id) {
   purge_scheduler_.reset_shard(shard_id);
   state_.tombstone_filter.clear_shard(shard_id);
   state_.checkpoints[to_underlying(shard_id)].clear();
-  for (auto& [store_name, shards] : state_.fenced_shards) shards.reset(to_underlying(shard_id));
+  state_.fences.clear_shard(shard_id);
 }
 
 }  // namespace tidemark::storage

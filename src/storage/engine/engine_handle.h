@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <array>
 #include <bitset>
 #include <memory>
 
 #include "model/read_request.h"
+#include "storage/engine/fence_set.h"
 #include "storage/engine/purge_scheduler.h"
 #include "storage/engine/row_cache.h"
 #include "storage/engine/tombstone_filter.h"
@@ -18,7 +17,7 @@ namespace tidemark::storage {
 // What the store held when it was opened, and the loops need without waiting for the disk.
 struct BootState {
   std::array<std::string, kShardCount> checkpoints;
-  absl::flat_hash_map<StoreName, std::bitset<kShardCount>> fenced_shards;
+  FenceSet fences;
   TombstoneFilter tombstone_filter;
 };
 
@@ -53,6 +52,9 @@ class EngineHandle final : public MergingStore {
   void compute_digest(ShardId shard_id, DigestRequest request, Callback<absl::StatusOr<DigestResult>> on_done) override;
 
  private:
+  // Answers is_store_fenced while the fences of the shard are being loaded.
+  bool read_stored_fence(ShardId shard_id, const StoreName& store_name);
+
   // Returns nullopt if the read has to wait for the disk or is too large for the loop.
   std::optional<absl::StatusOr<std::string>> read_on_loop(ShardId shard_id, const ReadRequest& request);
 
@@ -68,6 +70,7 @@ class EngineHandle final : public MergingStore {
 
   Engine& engine_;
   BootState state_;  // The fences and the filter are kept up to date.
+  std::bitset<kShardCount> has_started_fence_load_;
   RowCache row_cache_;
   LoopChannel channel_;
   net::WorkerPool read_threads_;

@@ -132,7 +132,7 @@ absl::StatusOr<std::vector<StoreName>> list_user_stores(RecordSource& source, Sh
   }
 }
 
-absl::StatusOr<std::vector<StoreName>> list_fenced_stores(RecordSource& source, ShardId shard_id) {
+absl::StatusOr<std::vector<StoreName>> list_fenced_stores(RecordSource& source, ShardId shard_id, size_t max_count) {
   std::vector<StoreName> store_names;
   absl::Status status;
   TIDEMARK_RETURN_IF_ERROR(source.scan_records(
@@ -143,7 +143,7 @@ absl::StatusOr<std::vector<StoreName>> list_fenced_stores(RecordSource& source, 
         } else if (const std::optional<StoreName> store_name = get_fenced_store(*parsed)) {
           store_names.push_back(*store_name);
         }
-        return status.ok();
+        return status.ok() && store_names.size() < max_count;
       }));
   TIDEMARK_RETURN_IF_ERROR(status);
   return store_names;

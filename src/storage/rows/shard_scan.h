@@ -29,7 +29,8 @@ absl::StatusOr<std::string> scan_shard(RecordSource& source, ShardId shard_id, c
 // Implements StoreHandle::list_stores.
 absl::StatusOr<std::vector<StoreName>> list_user_stores(RecordSource& source, ShardId shard_id);
 
-absl::StatusOr<std::vector<StoreName>> list_fenced_stores(RecordSource& source, ShardId shard_id);
+// Returns at most `max_count` stores, which is nonzero.
+absl::StatusOr<std::vector<StoreName>> list_fenced_stores(RecordSource& source, ShardId shard_id, size_t max_count);
 
 // Implements StoreHandle::compute_digest.
 absl::StatusOr<DigestResult> compute_live_digest(RecordSource& source, ShardId shard_id, const DigestRequest& request);

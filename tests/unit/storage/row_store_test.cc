@@ -108,6 +108,30 @@ TEST_F(RowStoreTest, FenceRefusesOneGenerationInOneShardAcrossRestartAndSnapshot
   EXPECT_EQ(copy.get_record_count(), 2);  // The fence and the kept row.
 }
 
+TEST_F(RowStoreTest, ManyFencesHoldBeforeAndAfterTheirBackgroundLoad) {
+  constexpr uint32_t kFenceCount = 2000;
+  const auto count_fences = [&] {
+    uint32_t count = 0;
+    for (uint32_t generation = 0; generation < 2 * kFenceCount; ++generation) {
+      count += static_cast<uint32_t>(store_->is_store_fenced(kTestShard, {kTestStore.table_id, generation}));
+    }
+    return count;
+  };
+  for (uint32_t generation = 0; generation < kFenceCount; ++generation) {
+    store_->apply_mutation(kTestShard, make_fence_mutation({kTestStore.table_id, generation}));
+  }
+  flush_store();
+  for (const bool clears_shard : {false, true}) {
+    ASSERT_TRUE(reopen_store().ok());
+    EXPECT_EQ(count_fences(), kFenceCount);
+    if (clears_shard) store_->clear_shard(kTestShard);
+    for (int iteration = 0; iteration < 20; ++iteration) {  // Runs the loop while the load completes.
+      EXPECT_EQ(count_stored_records(), clears_shard ? 0 : kFenceCount);
+      EXPECT_EQ(count_fences(), clears_shard ? 0 : kFenceCount);
+    }
+  }
+}
+
 TEST_F(RowStoreTest, ChunkReportsEndOfSystemStores) {
   for (const char* partition_key : {"p", "q"}) {
     write_row(partition_key, "", 1, "v", kAcceptorStore);
