@@ -64,7 +64,7 @@ size_t begin_frame(std::string& output, StreamId stream_id, Opcode opcode, uint8
 void finish_frame(std::string& output, size_t frame_offset, bool is_lz4_enabled) {
   const size_t body_offset = frame_offset + kFrameHeaderBytes;
   if (is_lz4_enabled && output.size() - body_offset >= kMinCompressedBodyBytes) compress_body(output, frame_offset);
-  const uint32_t length = reverse_bytes(static_cast<uint32_t>(output.size() - body_offset));
+  const uint32_t length = swap_bytes(static_cast<uint32_t>(output.size() - body_offset));
   std::memcpy(&output[frame_offset + kLengthOffset], &length, sizeof(length));
 }
 
