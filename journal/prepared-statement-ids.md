@@ -47,5 +47,7 @@ only what the client already knew.
 
 ## Surprises
 
+- The Node.js driver neither adopts nor checks the new id: it prepares again and resends the old one without a limit. The
+  first half of an id now depends only on the text, so a connection can recognize that cycle and end it with Invalid.
 - cqlsh fails `LIST ROLES` unless the driver's metadata has a keyspace `system_auth`, although it needs none of its tables.
 - cqlsh 6.2.2 warns on every start unless `release_version` is exactly 5.0.0.

@@ -13,7 +13,7 @@ def test_id_is_the_same_on_every_node_and_in_every_release(shared_cluster: Local
         with NativeClient(node) as client:
             client.start_session()
             prepared_id = client.prepare_statement("SELECT rack FROM system.local WHERE key = ?")
-            assert prepared_id.hex() == "13fda8bf4169addab8c911f03553b3be"
+            assert prepared_id.hex() == "54abb50096ebf8f713fda8bf4169adda"
 
 
 def test_every_connection_of_a_node_can_execute(shared_cluster: LocalCluster) -> None:
@@ -63,6 +63,26 @@ def test_stale_statement_never_writes_another_type(
     with pytest.raises(DriverException, match="ID mismatch"):
         stale_session.execute(stale_insert, (1, value))
     assert stale_session.execute(f"SELECT * FROM {keyspace}.items").all() == []
+
+
+def test_resending_a_superseded_id_ends_in_an_error(
+    shared_cluster: LocalCluster, session: Session, keyspace: str
+) -> None:
+    """The Node.js driver prepares again after UNPREPARED, but keeps the old id."""
+    text = f"SELECT size FROM {keyspace}.items"
+    session.execute("CREATE TABLE items (id int PRIMARY KEY, size int)")
+    with NativeClient(shared_cluster.nodes[0]) as client:
+        client.start_session(DRIVER_NAME="DataStax Node.js Driver")
+        stale_id = client.prepare_statement(text)
+        session.execute("DROP TABLE items")
+        session.execute("CREATE TABLE items (id int PRIMARY KEY, size float)")
+        for _ in range(2):
+            assert client.execute_statement(stale_id).get_error()[0] == ErrorCode.UNPREPARED
+        current_id = client.prepare_statement(text)
+        code, message = client.execute_statement(stale_id).get_error()
+        assert code == ErrorCode.INVALID
+        assert "prepare the statement again" in message
+        assert client.execute_statement(current_id).opcode == Opcode.RESULT
 
 
 def test_statements_survive_a_new_field_of_a_user_type(session: Session, keyspace: str) -> None:

@@ -9,6 +9,7 @@ from support.cluster import REQUEST_TIMEOUT_SECONDS, Node
 
 HEADER = struct.Struct(">BBhBI")
 CONSISTENCY_ONE = b"\x00\x01"
+SKIP_METADATA = b"\x02"
 
 
 class Opcode(IntEnum):
@@ -59,7 +60,7 @@ def encode_query(text: str | bytes) -> bytes:
 
 
 def encode_execute(prepared_id: bytes) -> bytes:
-    return encode_string(prepared_id) + CONSISTENCY_ONE + b"\x00"
+    return encode_string(prepared_id) + CONSISTENCY_ONE + SKIP_METADATA
 
 
 def encode_frame(opcode: int, body: bytes = b"", stream_id: int = 1, flags: int = 0, version: int = 4) -> bytes:

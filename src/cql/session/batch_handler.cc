@@ -72,7 +72,7 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
     const BatchMessage::Entry& entry = message_.entries[index];
     if (entry.is_prepared) {
       request_->client->loop.prepared_statements.remove_entry(*decode_prepared_id(entry.statement));
-      return request_->send_error(make_unprepared_error(entry.statement));
+      return request_->send_error(refuse_prepared_id(*request_->client, entry.statement));
     }
     if (!request_->allow_retry()) return request_->send_error(make_schema_race_error());
     compile_entries();

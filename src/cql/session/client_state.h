@@ -8,6 +8,7 @@
 
 #include "cql/protocol/frame.h"
 #include "cql/session/loop_state.h"
+#include "cql/session/stale_id_tracker.h"
 
 namespace tidemark::cql {
 
@@ -72,6 +73,7 @@ class ClientState : public std::enable_shared_from_this<ClientState> {
   size_t missing_bytes = 0;    // Of the header or body in partial_frame.
   size_t discarded_bytes = 0;  // How much of a refused frame's body has yet to arrive.
   std::string default_keyspace;
+  StaleIdTracker stale_ids;
   catalog::RolePointer role;            // Set once the handshake is complete.
   std::shared_ptr<Tenant> role_tenant;  // Null for a superuser, whose requests belong to keyspaces.
   // For a superuser: the tenant of the previous statement, which is charged for one that has yet to be parsed.

@@ -68,6 +68,12 @@ void append_columns(std::string& output, const std::vector<ColumnSpecification>&
   }
 }
 
+uint64_t compute_digest_prefix(std::string_view input) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(input.data()), input.size(), digest.data());
+  return ByteReader({reinterpret_cast<const char*>(digest.data()), digest.size()}).read_fixed<uint64_t>();
+}
+
 void append_signature(std::string& output, const Statement& dml, bool is_result_metadata_fixed) {
   append_columns(output, dml.get_bind_columns(), /*has_fields=*/false);
   if (is_result_metadata_fixed || !dml.is_wildcard_select()) {
@@ -120,12 +126,11 @@ PreparedId compute_prepared_id(const StatementSource& source, const CompiledStat
   const bool uses_default_keyspace = statement.dml == nullptr || statement.dml->uses_default_keyspace();
   append_sized(input, uses_default_keyspace ? source.default_keyspace : "");
   append_sized(input, source.text);
+  const uint64_t text_digest = compute_digest_prefix(input);
   if (statement.dml != nullptr) {
     append_signature(input, *statement.dml, source.is_result_metadata_fixed && statement.has_growing_result);
   }
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(input.data()), input.size(), digest.data());
-  return *decode_prepared_id({reinterpret_cast<const char*>(digest.data()), sizeof(PreparedId)});
+  return {text_digest, compute_digest_prefix(input)};
 }
 
 size_t estimate_compiled_bytes(const StatementSource& source, const CompiledStatement& statement) {

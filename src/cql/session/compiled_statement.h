@@ -41,9 +41,9 @@ void compile_statement(QueryEngine& engine, catalog::Catalog& catalog, const cat
 // Whether `role` may execute the DML `statement`, judged without the catalog.
 bool is_authorized(const catalog::RoleDescriptor& role, const CompiledStatement& statement);
 
-// Returns the id of a prepared statement. It depends on the types that the client encodes and decodes with, so an id
-// from before a table was re-created with other types matches nothing. Drivers compare ids between nodes and across
-// restarts: the computation must never change.
+// Returns the id of a prepared statement. Its first element depends on the text. The second also depends on the types
+// that the client encodes and decodes with, so an id from before a table was re-created with other types matches
+// nothing. Drivers compare ids between nodes and across restarts: the computation must never change.
 PreparedId compute_prepared_id(const StatementSource& source, const CompiledStatement& statement);
 
 // Returns an estimate of the memory that `statement` occupies.

@@ -48,7 +48,7 @@ void execute_schema_statement(const RequestPointer& request, const QueryOptions&
 void handle_stale_statement(const RequestPointer& request) {
   if (request->opcode == Opcode::kExecute) {
     request->client->loop.prepared_statements.remove_entry(request->prepared_id);
-    return request->send_error(make_unprepared_error(encode_prepared_id(request->prepared_id)));
+    return request->send_error(refuse_prepared_id(*request->client, encode_prepared_id(request->prepared_id)));
   }
   if (!request->allow_retry()) return request->send_error(make_schema_race_error());
   compile_query(request, decode_prepare(request->get_body()).value());

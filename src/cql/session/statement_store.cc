@@ -39,6 +39,7 @@ absl::StatusOr<std::string> store_statement(ClientState& client, const SourcePoi
         size_bytes, owner.max_bytes);
   }
   const PreparedId id = compute_prepared_id(*source, *statement);
+  client.stale_ids.record_prepared(id);
   store_on_loop(client, id, *source, statement);
   NodeState& node = client.loop.node;
   {
@@ -106,22 +107,27 @@ const CompiledPointer* find_prepared_statement(ClientState& client, const Prepar
 void load_prepared_statement(ClientState& client, std::string_view id_bytes,
                              catalog::ResultCallback<CompiledPointer> on_done) {
   const std::optional<PreparedId> id = decode_prepared_id(id_bytes);
-  if (!id) return on_done(make_unprepared_error(id_bytes));
+  if (!id) return on_done(refuse_prepared_id(client, id_bytes));
   if (const CompiledPointer* statement = find_prepared_statement(client, *id)) return on_done(*statement);
   const SourcePointer source = find_source(client.loop.node, *id);
-  if (source == nullptr) return on_done(make_unprepared_error(id_bytes));
+  if (source == nullptr) return on_done(refuse_prepared_id(client, id_bytes));
   compile_for_client(client, source->text, source->default_keyspace,
                      [client = client.shared_from_this(), id = *id, source,
                       on_done = std::move(on_done)](absl::StatusOr<CompiledPointer> statement) mutable {
                        if (!statement.ok() || compute_prepared_id(*source, **statement) != id) {
-                         return on_done(make_unprepared_error(encode_prepared_id(id)));
+                         return on_done(refuse_prepared_id(*client, encode_prepared_id(id)));
                        }
                        store_on_loop(*client, id, *source, *statement);
                        on_done(std::move(statement));
                      });
 }
 
-absl::Status make_unprepared_error(std::string_view id_bytes) {
+absl::Status refuse_prepared_id(ClientState& client, std::string_view id_bytes) {
+  const std::optional<PreparedId> id = decode_prepared_id(id_bytes);
+  // gocql adopts the new id, but its other requests may still carry the old one.
+  if (id && !client.is_result_metadata_fixed && client.stale_ids.record_refusal(*id)) {
+    return make_invalid_error("The statement's table was re-created with other types; prepare the statement again");
+  }
   std::string details;
   append_short_bytes(details, id_bytes);
   return make_error(ErrorCode::kUnprepared,

@@ -24,7 +24,8 @@ const CompiledPointer* find_prepared_statement(ClientState& client, const Prepar
 void load_prepared_statement(ClientState& client, std::string_view id_bytes,
                              catalog::ResultCallback<CompiledPointer> on_done);
 
-absl::Status make_unprepared_error(std::string_view id_bytes);
+// Returns kUnprepared, or kInvalid if the client has just prepared the statement again and received another id.
+absl::Status refuse_prepared_id(ClientState& client, std::string_view id_bytes);
 
 // The error of an unprepared statement whose table changed during each attempt to execute it.
 absl::Status make_schema_race_error();
