@@ -1,6 +1,6 @@
 # What the simulation found
 
-A seed takes about 50 ms. Each fault below is now a scripted test in `tests/simulation/recovery_test.cc`, because a seed
+A seed takes about 50 ms. Each wrong answer below, and most of the stalls, is now a scripted test in `tests/simulation/recovery_test.cc`, because a seed
 stops reproducing a fault as soon as the code draws its random numbers differently.
 
 | Found in | Violation | Cause | Fix |
@@ -16,6 +16,8 @@ stops reproducing a fault as soon as the code draws its random numbers different
 | 12 of 143,000 | No convergence, four causes | A snapshot exported the bound of pending entries that were then lost with their disk. A target could not fetch the outgoing replica's entries beyond a gap. A replaced replica was never told. A peer that had missed a whole move did not count as having fenced the direct predecessor. | Each fixed where it arose; predecessors are compared by rank. |
 | 7 of 130,000 | No convergence | The first fix for the exported bound refused snapshots until recovered pending entries had committed, which a handover can depend on. | Snapshots are always served. Targets and probes use the highest entry held, not the bound. |
 | 3 of 130,000 | Convergence took over 30 s | Catch-up moved one chunk per round trip, and these seeds had 512-byte chunks. The same limit in production is 14 MB/s per loop from europe to west. | The reply size doubles up to eight chunks. |
+| 1 of 110,000 | A write succeeded after its store's fence (P3) | The outgoing replica committed and acknowledged a fence that its successor had inherited as pending. | A superseded replica does not acknowledge a fence. |
+| 3 of 110,000 | No convergence | The outgoing replica's gap could be filled only from beyond a peer's gap; a wiped peer was chosen as the snapshot source for ever. | A claiming replica fetches entries beyond any gap; a snapshot source must be active. |
 
 Reading the store's contract found one more: a snapshot chunk in flight can hold a row whose tombstone the receiver purges
 before the chunk arrives. The purge horizon now stands still during a transfer.

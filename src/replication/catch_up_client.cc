@@ -19,10 +19,10 @@ constexpr size_t kMaxBufferedChunks = 2;
 Sequence get_available_sequence(const ReplicaState& replica, RegionIndex source, RegionIndex stream) {
   const Peer& peer = replica.peers[source];
   if (replica.is_joined || replica.own_holder.generation == 0) return peer.applied[stream];
-  // A replica that has claimed its region also takes what cannot spread until it votes: the outgoing replica's entries
-  // beyond a gap, and a peer's pending entries, as their second copy.
-  const bool takes_logged = source == replica.context.region ? stream != source : stream == source;
-  return std::max(peer.applied[stream], takes_logged ? peer.logged[stream] : 0);
+  // A replica that has claimed its region also takes what cannot spread until it votes: entries beyond a gap, and a
+  // peer's pending entries, as their second copy. Those of the outgoing replica are inherited instead.
+  const bool is_inherited = source == replica.context.region && stream == source;
+  return std::max(peer.applied[stream], is_inherited ? 0 : peer.logged[stream]);
 }
 
 bool is_same_stream(const proto::EntryRange& left, const proto::EntryRange& right) {
@@ -68,7 +68,8 @@ void CatchUpClient::plan_stream(ReplicaState& replica, RegionIndex stream, std::
     const Sequence available = get_available_sequence(replica, source, stream);
     if (available <= applied.get_prefix_end() || !replica.can_reach_peer(source)) continue;
     if (progress.is_missing_at[source]) {
-      if (!snapshot_source && replica.peers[source].applied[stream] > applied.get_prefix_end())
+      const Peer& peer = replica.peers[source];
+      if (!snapshot_source && peer.is_active && peer.applied[stream] > applied.get_prefix_end())
         snapshot_source = source;
       continue;
     }

@@ -161,7 +161,9 @@ void Origin::commit_entries(const AcknowledgementMessage& acknowledgement) {
 
 void Origin::answer_write(const PendingEntry& pending, WriteState write_state, ClockMicros clock_micros) {
   if (!pending.is_unversioned) return send_reply(pending, write_state, clock_micros);
-  // A drop fence must stay applied on both replicas, so its commit is logged: a restart would make it pending again.
+  // A drop fence must stay applied on both replicas. A successor may have inherited it as pending, and a restart would
+  // make it pending again unless its commit is logged.
+  if (!state_.is_active()) return;
   Vector committed{};
   committed[context_.region] = pending.sequence;
   proto::ShardState record;

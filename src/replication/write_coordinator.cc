@@ -39,6 +39,13 @@ std::optional<Duration> WriteCoordinator::find_hedge_delay(const EntryShard& sha
   return delay;
 }
 
+Duration WriteCoordinator::get_retry_delay(const EntryShard& shard) {
+  if (!find_hedge_delay(shard)) return kMinRetryDelay + kLatencyMultiplier * write_latency_.get_average();
+  // A home replica that is cut off after its receipt is noticed once even the further region would have answered.
+  const Duration round_trip = shard.get_round_trip(context_, shard.get_remote_regions(context_)[1]);
+  return std::max(round_trip, write_latency_.get_average()) * 5 / 4;
+}
+
 bool WriteCoordinator::send_attempt(RequestId id, Write& write, RegionIndex region) {
   const NodeId replica_id = shards_[to_underlying(write.shard_id)].select_route(context_, region);
   const bool is_local = replica_id == context_.node_id;
@@ -61,7 +68,7 @@ void WriteCoordinator::send_to_remote_replicas(RequestId id, Write& write, size_
 void WriteCoordinator::wait_for_replies(RequestId id, Write& write) {
   const MonotonicTime now = context_.scheduler.get_time();
   const Duration timeout = context_.options.request_timeout;
-  Duration delay = (kMinRetryDelay + kLatencyMultiplier * write_latency_.get_average()) * (write.round_count + 1);
+  Duration delay = get_retry_delay(shards_[to_underlying(write.shard_id)]) * (write.round_count + 1);
   if (write.open_attempts == 0) {
     if (write.is_overloaded) return finish_write(id, write, Outcome::kOverloaded);
     if (now - write.start_time >= timeout / kRefusalTimeoutDivisor) {

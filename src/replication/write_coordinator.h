@@ -43,6 +43,7 @@ class WriteCoordinator {
   void wait_for_replies(RequestId id, Write& write);
   void finish_write(RequestId id, Write& write, Outcome outcome);
   [[nodiscard]] std::optional<Duration> find_hedge_delay(const EntryShard& shard);
+  [[nodiscard]] Duration get_retry_delay(const EntryShard& shard);
 
   HostContext& context_;
   EntryShards& shards_;

@@ -140,6 +140,28 @@ TEST_F(RecoveryTest, FenceHoldsAfterItsOriginRestarts) {
   EXPECT_TRUE(get_node(1).get_boot()->store->is_store_fenced(kShardId, kStore));
 }
 
+TEST_F(RecoveryTest, SupersededReplicaDoesNotAcknowledgeFenceThatItsSuccessorInherits) {
+  get_node(2).crash_node(true);
+  cluster_.start_move(kShardId, NodeId{4});
+  wait_for_phase(4, ReplicaPhase::kJoining);
+  // Fences start every 5 ms during the move, so some are in flight at the handover.
+  int acknowledged_count = 0;
+  for (uint32_t generation = 1; generation <= 600; ++generation) {
+    const StoreName store{.table_id = kFirstUserTableId, .generation = generation};
+    get_node(1).get_boot()->host->write_mutation(
+        kShardId, {make_fence_mutation(store)}, [&, store](const auto& result) {
+          if (result.outcome != Outcome::kSuccess) return;
+          ++acknowledged_count;
+          const uint32_t holder_id = get_phase(1) == ReplicaPhase::kActive ? 1 : 4;
+          EXPECT_TRUE(get_node(holder_id).get_boot()->store->is_store_fenced(kShardId, store) ||
+                      get_phase(holder_id) != ReplicaPhase::kActive);
+        });
+    simulator_.run_for(5ms);
+  }
+  simulator_.run_for(3s);
+  EXPECT_EQ(acknowledged_count, 600);
+}
+
 TEST_F(RecoveryTest, MoveCompletesWhenOutgoingReplicaHasGapPastLogCap) {
   set_isolated(1, true);
   for (int index = 0; index < 200; ++index) write_value(2, "key", std::string(1000, 'x'));
