@@ -16,8 +16,9 @@ void PeerTracker::start_verifying() {
   if (state_.is_removing) return;
   state_.phase = ReplicaPhase::kVerifying;
   state_.is_catch_up_allowed = true;
+  // A replica that has just joined was checked by its sources, so it does not wait for a second witness.
+  witness_deadline_ = context_.scheduler.get_time() + (join_ ? Duration{} : context_.options.witness_timeout);
   join_.reset();
-  witness_deadline_ = context_.scheduler.get_time() + context_.options.witness_timeout;
   advance_phase();
   if (!state_.is_verified()) broadcast_status();
 }
