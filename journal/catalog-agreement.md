@@ -1,0 +1,79 @@
+# Catalog agreement: how few round trips a raced CREATE needs
+
+## Problem
+
+`CREATE TABLE` must have a p99 of at most 300 ms on the reference WAN while three nodes in three regions race for each
+name. Europe is 80 ms from its nearest neighbor. Paxos needs prepare and accept, and the decided descriptor must then be
+published as a row, because reads and listings use rows. The keyspace must be checked too.
+
+## Options
+
+Only the chosen one was built. The others' figures are arithmetic on the round trips, not measurements.
+
+| Option | From Europe | Problem |
+| --- | --- | --- |
+| Entry node proposes: strong read, prepare, accept, publish | 4 x 80 = 320 ms | Over the target before any race |
+| The same with a local read first | 3 x 80 = 240 ms | Three proposers preempt each other; one retry adds 160 ms or more |
+| Forward the statement to one replica, which serializes | 80 + 3 x 60 = 260 ms | Unsafe: see below |
+| **Forward a compare-and-set to one replica, which coalesces** | 260 ms alone, 220 ms when it joins a proposal from the east | Chosen |
+| Skip prepare with a ballot reserved for that replica | 200 ms | After a disk loss it could propose two values at that ballot |
+| Answer before publishing | 200 ms | Every strong read and listing would have to ask the acceptors as well |
+| One register per keyspace, as a log of batches | Up to 2 x 180 + 80 = 440 ms | A tenant's concurrent creates wait for each other |
+
+My first plan was to forward whole statements. It fails on a late copy: `DROP TABLE IF EXISTS` goes to a paused replica,
+fails over, finds nothing and returns; the client creates the table; the paused replica resumes and drops it. A no-op
+leaves no trace by which to recognize the duplicate. A compare-and-set on a revision has no such case, and it keeps all
+schema logic on the entry node.
+
+The loser of a race must not answer from a stale record. A strong read after losing would add 80 ms, so the entry node
+starts it together with the proposal and uses the later of the two records.
+
+## An acceptor without state or locks
+
+Local reads and writes are asynchronous, so a textbook check-then-write acceptor needs a queue per name, and snapshot
+imports would bypass it. Ballots are cell versions, so a write can only raise them. The acceptor therefore writes first
+and answers with what it reads afterwards. An accept below the promise is stored but is no vote, which is safe because a
+promise may report any value that was proposed.
+
+## DROP KEYSPACE against CREATE TABLE
+
+- Checking the keyspace after the create costs a fourth round trip, and a reader can see the table in between.
+- Letting acceptors refuse tables of a dropping keyspace blocks the name for good: a later proposer must adopt a value
+  that one acceptor holds and the other two refuse.
+- Chosen: the prepare reply reports the keyspace's revision, and the drop records its revision on the acceptors before
+  it lists their names. One side sees the other. It costs no round trip, and `DROP TYPE` reuses it.
+
+The drop must write a new revision even for a name that looks absent. Otherwise a value that one acceptor holds could
+still be completed later.
+
+## Abandoned work
+
+A value that one acceptor holds takes effect whenever the next proposer finds it. A `DROP TABLE` that timed out could
+thus run weeks later, on an unrelated `ALTER`. A periodic scan for such values costs time per table, for ever. Instead
+each acceptor follows what it accepted with a timer until it is published and finished, and scans once after a boot.
+
+## What the simulation found
+
+In 10 of the first 103 seeds a write was acknowledged after `DROP TABLE IF EXISTS` had returned. The table's keyspace was
+being dropped, so the statement reported "nothing to do" although the table had no fence yet. It now drops such a table
+itself. All 98 unit tests had passed with that bug. After the fix 2,000 seeds passed, and the checker caught each of six
+planted bugs within 400 seeds.
+
+## Result
+
+The unit test's model gives 270 ms of virtual time as an upper bound for a raced create. On nine real processes, 500 tenants
+x 25 tables x 3 racers, with other work on the machine:
+
+| Load average (32 cores) | Duration | CREATE p50 | CREATE p99 |
+| --- | --- | --- | --- |
+| 32, no other writes, no authentication | 9.3 s | 240 ms | 274 ms |
+| 21 to 40, with 3,000 writes/s | 10.7, 9.0 s | 268, 235 ms | 342, 353 ms |
+| 88 to 164, with 3,000 writes/s | 10.6, 10.9, 10.0 s | 271, 273, 257 ms | 331, 357, 309 ms |
+
+I suspected the catalog's CPU time. In a profile of a proposing node the Paxos service took 3.4% of the samples and row
+reads 8%; system calls took 44%. Writes without any onboarding had a p99 of 88 to 206 ms in the same sessions,
+against a floor of 80 ms, so the machine explains a tail of that size.
+
+From Europe, `ALTER TABLE` took 0.42 s, `TRUNCATE` and `DROP TABLE` 0.8 s. `DROP KEYSPACE` took 1.7 s for 25 tables, 4.0 s
+for 100 and 47 s for 2,000 at 32 tables at a time. It is bound by round trips, so I doubled that number. I did not go
+higher, because each table puts 256 fence writes in flight in front of other tenants' requests.
