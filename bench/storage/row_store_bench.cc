@@ -8,6 +8,7 @@
 #include <cmath>
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "base/check.h"
 #include "model/big_endian.h"
@@ -38,6 +39,7 @@ struct Settings {
   uint64_t row_count = 2'000'000;
   uint64_t write_count = 10'000'000;
   uint64_t read_count = 500'000;
+  uint64_t rate = 0;
   size_t memory_mib = 512;
   std::string distribution = "zipf";
   std::vector<std::string> workloads{"update", "read", "mixed", "hottest", "scan", "append", "range", "blob"};
@@ -241,7 +243,11 @@ class Benchmark {
   void measure(std::string_view name, uint64_t count, MakeOperation make_operation) {
     report_costs(name, count, [&] {
       std::vector<Operation> batch;
+      const Clock::time_point start = Clock::now();
       for (uint64_t index = 0; index < count;) {
+        if (settings_.rate != 0 && name != "load") {
+          std::this_thread::sleep_until(start + std::chrono::microseconds(index * 1'000'000 / settings_.rate));
+        }
         const double start_seconds = get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
         batch.clear();
         for (size_t batch_bytes = 0; index < count && batch.size() < kBatchSize && batch_bytes < kBlobBytes;) {
@@ -313,6 +319,7 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--rows", settings.row_count, "Rows of 12 attributes to load")->check(CLI::PositiveNumber);
   app.add_option("--writes", settings.write_count, "Updates of 2 attributes")->check(CLI::PositiveNumber);
   app.add_option("--reads", settings.read_count, "Point reads")->check(CLI::PositiveNumber);
+  app.add_option("--rate", settings.rate, "Operations per second after loading; 0 saturates the store");
   app.add_option("--memory-mib", settings.memory_mib, "Memory budget of the store")->check(CLI::PositiveNumber);
   app.add_option("--distribution", settings.distribution)->check(CLI::IsMember({"zipf", "uniform"}));
   app.add_option("--workloads", settings.workloads)->delimiter(',')->check(CLI::IsMember(settings.workloads));

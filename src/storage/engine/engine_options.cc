@@ -8,6 +8,7 @@
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdio>
 
@@ -137,7 +138,8 @@ rocksdb::Options make_engine_options(const MemoryBudget& budget, size_t loop_cou
   options.memtable_prefix_bloom_size_ratio = 0.01;
 
   options.max_background_flushes = 1;
-  options.max_background_compactions = static_cast<int>(1 + loop_count / 2);
+  // With one thread, level 0 would fill while a lower level is being compacted.
+  options.max_background_compactions = static_cast<int>(std::max<size_t>(2, 1 + loop_count / 2));
   options.max_subcompactions = options.max_background_compactions;
   options.compaction_readahead_size = size_t{2} << 20;
   options.level_compaction_dynamic_level_bytes = true;
