@@ -3,6 +3,7 @@
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
+from typing import Any
 
 import pytest
 from cassandra import InvalidRequest, Unauthorized
@@ -293,7 +294,7 @@ def test_prepared_statement_quota(
 
 
 def test_overloaded_hot_key_fails_no_request_of_another_tenant(shared_cluster: LocalCluster) -> None:
-    options = {"tenants": 1, "records": 100, "workload": "update:hottest", "regions": "east"}
+    options: dict[str, Any] = {"tenants": 1, "records": 100, "workload": "update:hottest", "regions": "east"}
     with start_load(shared_cluster, rate=0, concurrency=16384, allow_failures=True, **options) as heavy:
         light = run_load(shared_cluster, rate=200, **options)
         assert heavy.finish_load()["phases"][0]["writes"]["count"] > 0
