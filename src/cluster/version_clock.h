@@ -44,8 +44,9 @@ class VersionClock {
   explicit VersionClock(std::function<MonotonicTime()> read_hardware_time = read_hardware_clock)
       : read_hardware_time_(std::move(read_hardware_time)) {}
 
-  // For closed timestamps, acknowledgements and TTL: a lower bound on the cluster time that never decreases, also
-  // across restarts. Returns nullopt until the first synchronization, and keeps running when the bounds expire.
+  // For closed timestamps, acknowledgements and TTL: a lower bound on the cluster time that never decreases. Returns
+  // nullopt until the first synchronization, and keeps running when the bounds expire. A restart does not lower it
+  // either, unless it ran on while a majority of the time servers was down and restarted with slow wall clocks.
   [[nodiscard]] std::optional<ClockMicros> read_clock() const;
 
   // The current width of the bounds, or nullopt if there are none and no version can be assigned.

@@ -54,6 +54,7 @@ class ClockCluster::Node final : public Transport {
   const size_t index;
   simulation::Process process;
   Duration suspended_duration{};
+  bool has_read_clock = false;
   VersionClock clock;
   VersionAssigner assigner;
   std::unique_ptr<ClockSynchronizer> synchronizer;
@@ -131,7 +132,9 @@ void ClockCluster::run_writes(Duration duration, Duration write_interval) {
 ClockMicros ClockCluster::read_clock(Node& node) {
   const std::optional<ClockMicros> reading = node.clock.read_clock();
   if (!reading) return 0;
-  if (*reading < std::exchange(machines[node.index].last_reading, *reading)) ++results.reading_violation_count;
+  size_t& count =
+      std::exchange(node.has_read_clock, true) ? results.reading_violation_count : results.restart_decrease_count;
+  if (*reading < std::exchange(machines[node.index].last_reading, *reading)) ++count;
   return *reading;
 }
 

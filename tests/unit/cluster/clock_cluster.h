@@ -36,7 +36,8 @@ class ClockCluster {
   struct Results {
     size_t order_violation_count = 0;
     size_t reading_violation_count = 0;
-    size_t timeout_count = 0;  // Of writes that two replicas had logged.
+    size_t restart_decrease_count = 0;  // First readings of a boot that are below the previous boot's last one.
+    size_t timeout_count = 0;           // Of writes that two replicas had logged.
     std::vector<Duration> acknowledgement_delays;
   };
 

@@ -194,7 +194,7 @@ TEST(ClockTest, RollingRestartCausesNoTimeoutAndRepeatsNoReading) {
       ASSERT_TRUE(cluster.is_ready(count % 3)) << "seed " << seed;
     }
     EXPECT_EQ(cluster.results.timeout_count, 0) << "seed " << seed;
-    EXPECT_EQ(cluster.results.reading_violation_count, 0) << "seed " << seed;
+    EXPECT_EQ(cluster.results.reading_violation_count + cluster.results.restart_decrease_count, 0) << "seed " << seed;
     EXPECT_LT(std::chrono::abs(cluster.get_clock_error(0)), 500ms) << "seed " << seed;
   }
 }
@@ -234,7 +234,7 @@ TEST(ClockTest, ColdStartWithOneRegionDownStaysAboveCeilings) {
   EXPECT_TRUE(cluster.is_ready(0) && cluster.is_ready(2));
   EXPECT_GT(cluster.results.acknowledgement_delays.size(), 100);
   EXPECT_EQ(cluster.results.order_violation_count, 0);
-  EXPECT_EQ(cluster.results.reading_violation_count, 0);
+  EXPECT_EQ(cluster.results.reading_violation_count + cluster.results.restart_decrease_count, 0);
 }
 
 TEST(ClockTest, IsolatedNodeWidensItsBoundsThenAssignsNoVersion) {
