@@ -9,7 +9,7 @@ their first write, inside `apply_mutation`, which can neither wait nor fail.
 | Hold back the checkpoint until the intent is durable, so that log replay records it again | Data is unexplained until replay and catch-up have finished, so quarantine could never be sure |
 | Sync the journal before every flush (chosen) | The row store has no write-ahead log, so a flush is the only way for data to reach the disk. One hook, and no write waits |
 
-The crash test covers 1,643 pairs of a crash in create, drop, truncate or compaction and a crash during recovery. It
+The first crash test covered 1,643 pairs of a crash in create, drop, truncate or compaction and a crash during recovery. It
 also runs without the hook, and then finds orphans. On real processes with RocksDB, power was cut before each of a node's
 first 120 file operations, and again during each recovery, with no orphan
 (`TIDEMARK_TEST_CRASH_STRIDE=1 pytest tests/fault/test_power_loss.py`).

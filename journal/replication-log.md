@@ -74,7 +74,7 @@ and the gain is within the noise. It is off, behind `log_commit_interval_micros`
 | Records of a torn group reappear after the next crash | Zeroing the tail at start-up | Each boot starts a segment |
 | Damage in the last group | It is indistinguishable from a torn write | A seal after an idle second; until then, the peers' marks |
 
-The crash test runs 1,641 pairs of a crash and a crash during recovery. Of four planted bugs it and the corruption tests
+The first crash test ran 1,641 pairs of a crash and a crash during recovery. Of four planted bugs it and the corruption tests
 first caught three. The fourth, not syncing the loaded control file before overwriting the other, passed because the
 test's control file fitted in one sector and could not tear. The test now starts with 60 boots.
 

@@ -18,6 +18,7 @@ stops reproducing a fault as soon as the code draws its random numbers different
 | 3 of 130,000 | Convergence took over 30 s | Catch-up moved one chunk per round trip, and these seeds had 512-byte chunks. The same limit in production is 14 MB/s per loop from europe to west. | The reply size doubles up to eight chunks. |
 | 1 of 110,000 | A write succeeded after its store's fence (P3) | The outgoing replica committed and acknowledged a fence that its successor had inherited as pending. | A superseded replica does not acknowledge a fence. |
 | 3 of 110,000 | No convergence | The outgoing replica's gap could be filled only from beyond a peer's gap; a wiped peer was chosen as the snapshot source for ever. | A claiming replica fetches entries beyond any gap; a snapshot source must be active. |
+| 1 of 80,000 | An intact disk was discarded | A process died before its last log write was synced. The next boot's fsync failed, which left the data readable but never written. The boot after that synced successfully, recorded the group as durable, and lost it at the next power loss. | Recovery writes the last group and the control file again instead of syncing them. The test is in `tests/unit/storage/segmented_log_test.cc`. |
 
 Reading the store's contract found one more: a snapshot chunk in flight can hold a row whose tombstone the receiver purges
 before the chunk arrives. The purge horizon now stands still during a transfer.

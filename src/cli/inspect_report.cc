@@ -17,7 +17,8 @@ using Json = nlohmann::ordered_json;
 
 absl::StatusOr<Json> describe_log(storage::FileSystem& file_system, const std::string& path, bool verifies_log) {
   storage::LogControlFile control_file(file_system, path);
-  TIDEMARK_ASSIGN_OR_RETURN(const storage::LogControl control, storage::scan_log(file_system, path, control_file));
+  TIDEMARK_ASSIGN_OR_RETURN(const storage::ScannedLog scanned, storage::scan_log(file_system, path, control_file));
+  const storage::LogControl& control = scanned.control;
   Json log{{"disk_id", fmt::format("{:016x}", control.disk_id)},
            {"boot_count", control.boots.size()},
            {"end_position", storage::get_end_position(control)},

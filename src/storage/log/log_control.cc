@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/status_macros.h"
 #include "storage/log/aligned_buffer.h"
+#include "storage/log/rewrite_blocks.h"
 
 namespace tidemark::storage {
 namespace {
@@ -91,9 +92,9 @@ absl::Status LogControlFile::store_control(const LogControl& control) {
 }
 
 absl::Status LogControlFile::sync_loaded_copy() {
-  TIDEMARK_ASSIGN_OR_RETURN(const auto file,
-                            file_system_.open_file(get_copy_path(1 - next_copy_index_), OpenMode::kWrite));
-  return file->sync_contents();
+  const std::string path = get_copy_path(1 - next_copy_index_);
+  TIDEMARK_ASSIGN_OR_RETURN(const std::string contents, read_file(file_system_, path));
+  return rewrite_blocks(file_system_, path, 0, contents.size());
 }
 
 std::string LogControlFile::get_copy_path(size_t copy_index) const {

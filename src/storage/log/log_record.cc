@@ -96,6 +96,7 @@ absl::StatusOr<std::optional<LogRecord>> SegmentReader::read_record(LogPosition 
   }
   return LogRecord{.is_batch = header->type == RecordType::kBatch,
                    .data = data,
+                   .group_position = header->synced_position,
                    .next_position = data_position + data.size() + header->padding_bytes};
 }
 

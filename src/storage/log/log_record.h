@@ -26,6 +26,7 @@ std::vector<LogPosition> encode_group(uint64_t disk_id, LogPosition group_positi
 struct LogRecord {
   bool is_batch = false;  // False for a seal, which only proves that the records before it were synced.
   std::string_view data;  // Valid until the reader's next call.
+  LogPosition group_position = 0;
   LogPosition next_position = 0;
 };
 

@@ -29,14 +29,15 @@ absl::StatusOr<std::unique_ptr<File>> open_segment(FileSystem& file_system, cons
   return file;
 }
 
-absl::Status find_segment_end(FileSystem& file_system, const std::string& directory, uint64_t disk_id,
-                              Segment& segment) {
+absl::Status find_log_end(FileSystem& file_system, const std::string& directory, ScannedLog& log) {
+  Segment& segment = log.control.segments.back();
   TIDEMARK_ASSIGN_OR_RETURN(auto file, open_segment(file_system, directory, segment));
-  SegmentReader reader(std::move(file), disk_id, segment.base_position, segment.base_position + segment.capacity_bytes,
-                       kMaxWindowBytes);
+  SegmentReader reader(std::move(file), log.control.disk_id, segment.base_position,
+                       segment.base_position + segment.capacity_bytes, kMaxWindowBytes);
   while (true) {
     TIDEMARK_ASSIGN_OR_RETURN(const std::optional<LogRecord> record, reader.read_record(segment.end_position));
     if (!record) break;
+    log.synced_position = record->group_position;
     segment.end_position = record->next_position;
   }
   TIDEMARK_ASSIGN_OR_RETURN(const bool was_synced, reader.find_later_group(segment.end_position));
@@ -49,9 +50,12 @@ LogPosition get_end_position(const LogControl& control) {
   return control.segments.empty() ? kFirstLogPosition : control.segments.back().end_position;
 }
 
-absl::StatusOr<LogControl> scan_log(FileSystem& file_system, const std::string& directory,
+absl::StatusOr<ScannedLog> scan_log(FileSystem& file_system, const std::string& directory,
                                     LogControlFile& control_file) {
-  TIDEMARK_ASSIGN_OR_RETURN(LogControl control, control_file.load_control());
+  ScannedLog log;
+  LogControl& control = log.control;
+  TIDEMARK_ASSIGN_OR_RETURN(control, control_file.load_control());
+  log.synced_position = get_end_position(control);
   for (const Segment& segment : control.segments) {
     TIDEMARK_ASSIGN_OR_RETURN(const auto file, open_segment(file_system, directory, segment));
     TIDEMARK_ASSIGN_OR_RETURN(const uint64_t size_bytes, file->get_size());
@@ -61,10 +65,10 @@ absl::StatusOr<LogControl> scan_log(FileSystem& file_system, const std::string& 
     }
   }
   if (!control.segments.empty()) {
-    TIDEMARK_RETURN_IF_ERROR(find_segment_end(file_system, directory, control.disk_id, control.segments.back()));
+    TIDEMARK_RETURN_IF_ERROR(find_log_end(file_system, directory, log));
   }
   if (!control.boots.empty()) control.boots.back().position = get_end_position(control);
-  return control;
+  return log;
 }
 
 absl::Status read_segment(FileSystem& file_system, const std::string& directory, uint64_t disk_id,
@@ -87,7 +91,8 @@ absl::Status read_segment(FileSystem& file_system, const std::string& directory,
 absl::Status read_closed_log(FileSystem& file_system, const std::string& directory,
                              const std::function<absl::Status(const LogBatch&)>& visit_batch) {
   LogControlFile control_file(file_system, directory);
-  TIDEMARK_ASSIGN_OR_RETURN(const LogControl control, scan_log(file_system, directory, control_file));
+  TIDEMARK_ASSIGN_OR_RETURN(const ScannedLog log, scan_log(file_system, directory, control_file));
+  const LogControl& control = log.control;
   for (const Segment& segment : control.segments) {
     LogChunk chunk;
     TIDEMARK_RETURN_IF_ERROR(read_segment(file_system, directory, control.disk_id, segment, SIZE_MAX, chunk));

@@ -14,10 +14,15 @@ inline constexpr LogPosition kFirstLogPosition = kBlockBytes;
 
 LogPosition get_end_position(const LogControl& control);
 
+struct ScannedLog {
+  LogControl control;
+  LogPosition synced_position = 0;  // The records from here to the end are intact, but may not be durable.
+};
+
 // Loads the control file, checks that every segment exists at its full size, and advances the end positions over the
 // intact records of the last segment. Reads no other segment and changes nothing. Returns DataLoss if a file is missing
 // or truncated, or if the first damaged record is followed by a group that was written after that record was synced.
-absl::StatusOr<LogControl> scan_log(FileSystem& file_system, const std::string& directory,
+absl::StatusOr<ScannedLog> scan_log(FileSystem& file_system, const std::string& directory,
                                     LogControlFile& control_file);
 
 // Reads the batches of `segment` from chunk.next_position into `chunk`, until it has one and has advanced by

@@ -8,6 +8,7 @@
 #include "base/status_macros.h"
 #include "storage/log/log_record.h"
 #include "storage/log/log_recovery.h"
+#include "storage/log/rewrite_blocks.h"
 
 namespace tidemark::storage {
 
@@ -32,15 +33,16 @@ SegmentedLog::SegmentedLog(FileSystem& file_system, std::string directory, const
       control_file_(file_system, directory_) {}
 
 absl::Status SegmentedLog::recover_log(uint32_t boot_id) {
-  TIDEMARK_ASSIGN_OR_RETURN(control_, scan_log(file_system_, directory_, control_file_));
+  TIDEMARK_ASSIGN_OR_RETURN(const ScannedLog scanned, scan_log(file_system_, directory_, control_file_));
+  control_ = scanned.control;
   end_position_ = storage::get_end_position(control_);
   begin_position_ = control_.segments.empty() ? end_position_.load() : control_.segments.front().base_position;
 
   // The previous process may have died between a write and its sync.
-  if (!control_.segments.empty()) {
-    const std::string path = get_segment_path(control_.segments.back().base_position);
-    TIDEMARK_ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path, OpenMode::kWrite));
-    TIDEMARK_RETURN_IF_ERROR(file->sync_contents());
+  if (scanned.synced_position < end_position_) {
+    const Segment& segment = control_.segments.back();
+    TIDEMARK_RETURN_IF_ERROR(rewrite_blocks(file_system_, get_segment_path(segment.base_position),
+                                            scanned.synced_position - segment.base_position, get_used_bytes(segment)));
   }
   TIDEMARK_RETURN_IF_ERROR(control_file_.sync_loaded_copy());
 

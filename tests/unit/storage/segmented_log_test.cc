@@ -275,5 +275,19 @@ TEST(SegmentedLogCrashTest, KeepsDurableBatchesAfterCrashAtEveryOperationAndDuri
   EXPECT_GT(case_count, 1000);
 }
 
+TEST(SegmentedLogCrashTest, DoesNotTrustCachedDataAfterSyncFailedDuringEarlierRecovery) {
+  test::run_crash_pairs([](test::CrashCase& crashes) {
+    MemoryFileSystem& disk = crashes.get_disk();
+    std::mt19937_64 random(1);
+    History history;
+    ASSERT_TRUE(SegmentedLog::create_log(disk, kDirectory, kDiskId).ok());
+    crashes.run_first([&] { return run_boot(disk, history, random, 6); });
+    disk.fail_next_sync();
+    EXPECT_TRUE(absl::IsInternal(run_boot(disk, history, random, 0)));
+    crashes.run_second([&] { return run_boot(disk, history, random, 1); });
+    EXPECT_EQ(run_boot(disk, history, random, 1), absl::OkStatus());
+  });
+}
+
 }  // namespace
 }  // namespace tidemark::storage
