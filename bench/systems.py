@@ -8,9 +8,11 @@ from dataclasses import dataclass, field
 from bench.machine import CoreAssignment, open_data_directory, open_tidemark
 from support.cassandra_cluster import open_cassandra
 
+# A write holds a thread until its sync, so these bound the size of a group commit (journal/cassandra-comparison.md).
+SYNC_THREAD_COUNTS = {"concurrent_writes": 256, "native_transport_max_threads": 256}
 CASSANDRA_SYNC_MODES: dict[str, dict[str, object]] = {
-    "cassandra-batch": {"commitlog_sync": "batch"},
-    "cassandra-group": {"commitlog_sync": "group", "commitlog_sync_group_window": "2ms"},
+    "cassandra-batch": {"commitlog_sync": "batch", **SYNC_THREAD_COUNTS},
+    "cassandra-group": {"commitlog_sync": "group", "commitlog_sync_group_window": "2ms", **SYNC_THREAD_COUNTS},
     # Cassandra's default, which acknowledges a write before it is on disk.
     "cassandra-periodic": {"commitlog_sync": "periodic", "commitlog_sync_period": "10000ms"},
 }
@@ -27,9 +29,6 @@ CASSANDRA_TUNING: dict[str, object] = {
     "commitlog_disk_access_mode": "auto",
     "trickle_fsync": True,
     "key_cache_size": "0MiB",
-    # A write holds a thread until its sync, so the thread counts bound the size of a group commit.
-    "concurrent_writes": 256,
-    "native_transport_max_threads": 256,
     # The regions are on one machine, where compression would only cost CPU time.
     "internode_compression": "none",
     "compaction_throughput": "0MiB/s",
