@@ -23,7 +23,7 @@ struct RowStoreOptions {
   // True creates an empty store, unless `directory` already holds one. False requires an existing store.
   bool creates_if_missing = false;
 
-  // Bounds the write buffers, memtables and caches together. Memory is allocated on use.
+  // Bounds the write buffers, memtables and caches together, without allocator overhead. Memory is allocated on use.
   size_t memory_budget_bytes = size_t{512} << 20;
 
   size_t loop_count = 1;

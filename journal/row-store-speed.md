@@ -1,0 +1,71 @@
+# CPU cost of the row store
+
+## Problem
+
+Three replicas apply each write, so the store is the largest fixed part of a write's cost. Measurements made before this
+design gave 6.6 µs (Zipf) and 11.3 µs (uniform) for a merge operand written straight to RocksDB, and 17 to 22 µs for a
+point read. The goal was 3 µs for each write.
+
+## Method
+
+`row_store_bench --writes 8000000 --reads 300000`: 2 million rows, one loop, a budget of 512 MiB. Variants ran at the same
+time, three rounds. The machine's load average was 60 to 190 on 32 vCPUs and it has no performance counters, so all
+figures are inflated and differences below about 15% are noise. Read costs also depend on how many level 0 files a run
+happens to end with. Cells are CPU µs for each operation: median (minimum–maximum).
+
+## What each change gains
+
+| Change | Measure | Without | With |
+| --- | --- | --- | --- |
+| Write buffer of 51 MiB, against 0.5 MB | Update, Zipf | 7.4 (7.3–7.7) | 3.2 (3.0–4.4) |
+| | Update, uniform | 12.0 (11.9–12.2) | 6.3 (5.8–6.8) |
+| Hash index in the buffer, against a B-tree (8f353ec) | Update on the loop, Zipf | 1.9 (1.8–2.0) | 1.5 (1.5–1.5) |
+| | Update on the loop, uniform | 1.7 (1.6–1.8) | 1.0 (0.9–1.0) |
+| Row cache (4c89055) | Point read, Zipf | 36.5 (35.3–43.7) | 19.4 (19.4–23.8) |
+| | Point read, uniform | 25.8 (23.5–42.1) | 28.0 (26.1–44.4) |
+| | Hottest key, on the loop | 6.4 (4.4–9.4) | 1.3 (1.0–1.4) |
+| No tombstone lookup in stores without any (1b728c9) | Point read, uniform | 28.0 (26.1–44.4) | 24.7 (23.0–28.0) |
+| Page cache reads on the loop, with `RWF_NOWAIT` | Point read, uniform | 50.7 (45.1–58.7) | 24.7 (23.0–28.0) |
+
+The "with" builds of the hash index and the tombstone lookup hold both changes; one affects writes and the other reads.
+The tombstone lookup's gain is within the noise; one earlier pair of runs gave 37.6 against 27.0.
+
+- **Write buffer.** Uniform keys hardly coalesce. They gain because RocksDB receives long ascending runs, and because the
+  writer thread wakes less often. The small buffer pays for one wake-up every few rows, so it overstates the gain against
+  writing directly.
+- **Hash index.** The first buffer was a B-tree, because range reads need order. It was the top entry of the profile.
+  The tree is now brought up to date only when a range read needs it. The writer thread sorts for itself, which gives back
+  part of the gain: 7.0 (7.0–7.3) to 6.3 in total.
+- **`RWF_NOWAIT`.** RocksDB's own nonblocking mode stops at the block cache, which sends nearly every uniform read to a
+  worker although the page cache holds the block. The thread hand-off cost as much as the read.
+
+## RocksDB options that were tried
+
+One run each, uniform keys, before the row cache and the hash index.
+
+| Option | Update | Bytes written | Point read |
+| --- | --- | --- | --- |
+| **Leveled, LZ4, 4 KiB blocks, partitioned index and filter** | 7.0 | 322 | 23 |
+| No compression above the last level | 7.1 | 601 | 20 |
+| Whole-file index and filter in the cache | 7.1 | 362 | 50 |
+| Level multiplier 4 | 6.7 | 291 | 31 |
+| 8 files in level 0, base level of 400 MB | 5.8 | 242 | 46 |
+| Universal compaction | 5.4 | 241 | 72 |
+| 16 KiB blocks | 6.9 | 327 | 35 |
+
+LZ4 was the top entry of the compaction profile, yet turning it off gained nothing, with twice the bytes to write. Every
+option that makes writes cheaper keeps more sorted runs, and a read must merge an operand from each. None wins overall.
+
+Debian's RocksDB contains no CRC32 instruction, so the XXH3 checksum is pinned.
+
+## What bounds the result
+
+Zipf updates are close to the goal; uniform updates miss it by a factor of two. In the first build's uniform profile,
+compaction took 46% of the samples, the writer thread 14% and flushes 12%: an operand of about 130 bytes eventually
+rewrites a row of about 690. Two steps remain untried:
+
+- Ingest sealed buffers as table files, which would save most of the writer thread's share.
+- Shrink the records: versions take 260 of those 690 bytes.
+
+A write of 1 MiB costs 3.7 ms in an otherwise empty store (one run), and 11 ms next to small rows, which its compactions
+then rewrite too: keys start with the shard, so all tables interleave. Blob files were not tried.
