@@ -60,7 +60,7 @@ def test_stale_statement_never_writes_another_type(
     session.execute("CREATE TYPE size (length float)")
     session.execute(f"CREATE TABLE items (id int PRIMARY KEY, size {first_type.replace('int', 'float')})")
     shared_cluster.connect_node(1).prepare(text)
-    with pytest.raises(DriverException, match="ID mismatch"):
+    with pytest.raises(DriverException, match="ID mismatch|prepare the statement again"):
         stale_session.execute(stale_insert, (1, value))
     assert stale_session.execute(f"SELECT * FROM {keyspace}.items").all() == []
 
