@@ -47,8 +47,9 @@ def test_load_continues_without_error_while_one_replica_is_down(new_cluster: Loc
 def test_writes_are_refused_while_two_replicas_are_down(cluster: LocalCluster) -> None:
     session = cluster.connect_node(0)
     session.execute(f"CREATE KEYSPACE outage WITH replication = {REPLICATION}")
-    session.execute("CREATE TABLE outage.items (id int PRIMARY KEY)")
-    insert = session.prepare("INSERT INTO outage.items (id) VALUES (?)")
+    # One partition, because each event loop notices a failure by itself.
+    session.execute("CREATE TABLE outage.items (bucket int, id int, PRIMARY KEY (bucket, id))")
+    insert = session.prepare("INSERT INTO outage.items (bucket, id) VALUES (0, ?)")
     session.execute(insert, (0,))
     cluster.kill_nodes(1, 2)
 
@@ -69,6 +70,6 @@ def test_writes_are_refused_while_two_replicas_are_down(cluster: LocalCluster) -
     wait_until(lambda: session.execute(insert, (3,)) is not None, "a write succeeds", 60, (Unavailable, WriteTimeout))
     cluster.verify_replicas()
     select = SimpleStatement(
-        "SELECT id FROM outage.items WHERE id IN (0, 2, 3)", consistency_level=ConsistencyLevel.ALL
+        "SELECT id FROM outage.items WHERE bucket = 0 AND id IN (0, 2, 3)", consistency_level=ConsistencyLevel.ALL
     )
     assert sorted(row.id for row in cluster.connect_node(2).execute(select)) == [0, 3]
