@@ -61,7 +61,9 @@ class StatementGenerator:
         self.is_descending = {column: self.random.random() < 0.4 for column in self.clustering}
         self.values = [self.draw_column(f"v{index}", 0.5, is_key=False) for index in range(6)]
         # In Cassandra, CONTAINS matches the deleted elements of a static collection.
-        self.filtered_columns = [item for item in self.values + self.clustering if item.is_frozen or not item.is_static]
+        self.filtered_columns = [item for item in self.values if item.is_frozen or not item.is_static]
+        # Cassandra fails on, or refuses, some filters on composite clustering columns.
+        self.filtered_columns += [item for item in self.clustering if item.kind in SCALAR_LITERALS]
         self.keys = [[self.draw_value(column) for column in self.partition_key] for _ in range(4)]
 
     def draw_chance(self, probability: float) -> bool:
@@ -87,7 +89,8 @@ class StatementGenerator:
             return f"{{a: {self.draw_scalar('int')}, b: {self.random.choice(last_fields)}}}"
         if column.kind == "tuple":
             return f"({', '.join(map(self.draw_scalar, column.parameters))})"
-        count = self.random.randint(0, 3)
+        # Cassandra fails on an empty map as a descending clustering value.
+        count = self.random.randint(column.kind == "map" and column in self.clustering, 3)
         entries = [list(map(self.draw_scalar, column.parameters)) for _ in range(count)]
         if column.kind == "map":
             # Which of two equal keys Cassandra keeps depends on a hash order.
@@ -220,7 +223,8 @@ class StatementGenerator:
         clauses += [f"PER PARTITION LIMIT {self.random.randint(1, 3)}"] * (
             0.1 <= choice <= 0.8 and self.draw_chance(0.2)
         )
-        clauses += [f"LIMIT {self.random.randint(1, 9)}"] * self.draw_chance(0.3)
+        # Cassandra fails on some queries with both GROUP BY and LIMIT.
+        clauses += [f"LIMIT {self.random.randint(1, 9)}"] * (choice <= 0.88 and self.draw_chance(0.3))
         clauses += ["ALLOW FILTERING"] * self.draw_chance(0.7)
         where = f" WHERE {' AND '.join(relations)}" if relations else ""
         # Cassandra does not sort the JSON rows of several partitions.

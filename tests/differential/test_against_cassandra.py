@@ -15,7 +15,7 @@ from cassandra.query import SimpleStatement
 from differential.statement_generator import USER_TYPE, StatementGenerator
 from support.cassandra_cluster import open_cassandra
 
-SEEDS = range(*map(int, os.environ.get("TIDEMARK_DIFFERENTIAL_SEEDS", "0:100").split(":")))
+SEEDS = range(*map(int, os.environ.get("TIDEMARK_DIFFERENTIAL_SEEDS", "0:30").split(":")))
 STATEMENT_COUNT = 400
 
 

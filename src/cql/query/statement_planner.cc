@@ -44,7 +44,7 @@ void load_table(QueryContext& context, const QualifiedName& name, size_t index, 
                              [loads, index](absl::StatusOr<catalog::TablePointer> table) {
                                if (table.ok()) {
                                  auto schema = std::static_pointer_cast<const TableSchema>((*table)->compiled_schema);
-                                 loads->plan->tables[index] = {std::move(schema), *std::move(table)};
+                                 loads->plan->tables[index] = {std::move(schema), *table};
                                }
                                loads->status.Update(convert_load_error(table.status()));
                                loads->finish_load();

@@ -11,9 +11,15 @@ namespace tidemark::cql {
 namespace {
 
 // The first byte of a scalar that is not a byte string.
-enum ScalarTag : char { kEmpty = 0, kNegative = 1, kZero = 2, kPositive = 3, kFixedSize = 1 };
+constexpr char kEmpty = 0;
+constexpr char kFixedSize = 1;
+constexpr char kNegative = 1;
+constexpr char kZero = 2;
+constexpr char kPositive = 3;
 // The byte before each component of a composite value.
-enum ComponentTag : char { kEnd = 0, kNull = 1, kPresent = 2 };
+constexpr char kEnd = 0;
+constexpr char kNull = 1;
+constexpr char kPresent = 2;
 
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
 // Integers with at most this many trailing zeros decode with a scale of zero.
