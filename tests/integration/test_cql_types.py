@@ -131,10 +131,11 @@ def test_invalid_value_names_its_cause_and_writes_nothing(session: Session) -> N
         ("i = 128", "Unable to make tinyint from '128'"),
         ("i = 'one'", "Invalid STRING constant"),
         ("d = '2023-02-29'", "Expected yyyy-mm-dd"),
+        ("d = fromJson(toJson(1))", "Unable to make date from 1"),
         ("s = {1, null}", "null is not supported inside collections"),
         ("i = blobAsTinyint(0x0102)", "not a valid binary representation"),
     ]:
-        with pytest.raises(InvalidRequest, match=message):
+        with pytest.raises((InvalidRequest, FunctionFailure), match=message):
             session.execute(
                 f"BEGIN BATCH INSERT INTO t (k) VALUES ('a') UPDATE t SET {assignment} WHERE k = 'a' APPLY BATCH"
             )

@@ -135,7 +135,10 @@ absl::StatusOr<std::optional<std::string>> convert_json(const Type& type, const 
   if (json.kind == TermKind::kNull) return std::nullopt;
   if (type.is_scalar()) {
     OptionalBytes bytes;
-    if (json.kind == TermKind::kString || accepts_constant(type.kind, json)) bytes = parse_scalar(type.kind, json.text);
+    // Unlike in CQL, a number is not a date or a time.
+    const bool needs_string = type.kind == TypeKind::kDate || type.kind == TypeKind::kTime;
+    if (json.kind == TermKind::kString || (!needs_string && accepts_constant(type.kind, json)))
+      bytes = parse_scalar(type.kind, json.text);
     if (!bytes) return make_mismatch_error(type, json);
     return bytes;
   }
