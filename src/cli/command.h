@@ -19,6 +19,7 @@ void add_local_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);
+void add_compact_command(CLI::App& app);
 void add_inspect_command(CLI::App& app);
 void add_certificates_command(CLI::App& app);
 

@@ -26,6 +26,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_status_command(app);
   add_verify_command(app);
   add_upgrade_command(app);
+  add_compact_command(app);
   add_inspect_command(app);
   add_certificates_command(app);
 

@@ -30,6 +30,10 @@ class EngineRowStore final : public RowStore {
     return std::make_unique<EngineHandle>(*engine_, state_, scheduler, std::move(post_task));
   }
 
+  absl::Status compact_shards(ShardId first_id, ShardId last_id) override {
+    return engine_->compact_range(get_shard_range(first_id).start, get_shard_range(last_id).end);
+  }
+
   [[nodiscard]] RowStoreStatistics get_statistics() const override {
     using Properties = rocksdb::DB::Properties;
     return {.disk_bytes = get_property(Properties::kTotalSstFilesSize),

@@ -67,6 +67,10 @@ class RowStore {
   // callbacks.
   virtual std::unique_ptr<StoreHandle> create_handle(Scheduler& scheduler, std::function<void(Task)> post_task) = 0;
 
+  // Rewrites the table files that hold the shards from `first_id` to `last_id`, inclusive. Blocks; the store stays in
+  // use.
+  virtual absl::Status compact_shards(ShardId first_id, ShardId last_id) = 0;
+
   [[nodiscard]] virtual RowStoreStatistics get_statistics() const = 0;
 };
 

@@ -5,6 +5,7 @@
 
 #include "net/worker_pool.h"
 #include "server/admin/activity.h"
+#include "server/admin/compaction.h"
 #include "server/admin/finalization.h"
 #include "server/admin/json.h"
 #include "server/admin/metrics.h"
@@ -85,6 +86,7 @@ std::map<std::string, Endpoint> make_endpoints() {
       {"/", {"GET", Queue::kClusterState, send_status_page}},
       {"/v1/status", make_get_endpoint(Queue::kClusterState, collect_cluster_status)},
       {"/v1/upgrade/finalize", make_post_endpoint(Queue::kClusterState, finalize_upgrade)},
+      {"/v1/node/compact", make_post_endpoint(Queue::kClusterScan, compact_shards)},
       {"/v1/verify/range", make_post_endpoint(Queue::kClusterScan, verify_range)},
       {"/v1/verify/stores", make_post_endpoint(Queue::kClusterScan, verify_member_stores)},
   };

@@ -148,6 +148,14 @@ void Engine::request_flush(Sequence sequence) {
   });
 }
 
+absl::Status Engine::compact_range(rocksdb::Slice start, rocksdb::Slice end) {
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;  // Otherwise level 0 would fill meanwhile, and stall writes.
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  const rocksdb::Status status = database_->CompactRange(options, &start, &end);
+  return status.ok() ? absl::OkStatus() : convert_error(status);
+}
+
 void Engine::advance_durable_sequence(Sequence sequence) {
   const std::lock_guard lock(listener_mutex_);
   if (sequence <= durable_sequence_ || has_failed_) return;

@@ -40,6 +40,9 @@ class Engine {
   // Starts a flush unless `sequence` is durable. Does not block.
   void request_flush(Sequence sequence);
 
+  // Rewrites every table file that overlaps the keys from `start` to `end`. Blocks.
+  absl::Status compact_range(rocksdb::Slice start, rocksdb::Slice end);
+
   [[nodiscard]] Sequence get_durable_sequence() const { return durable_sequence_; }
 
   // `on_flush` runs on a background thread whenever the durable sequence has advanced, until remove_flush_listener.

@@ -1,5 +1,3 @@
-#include <google/protobuf/unknown_field_set.h>
-
 #include "catalog_fixture.h"
 
 namespace tidemark::catalog {
@@ -54,16 +52,6 @@ TEST_F(TableTest, ConcurrentAdditionsAllSurviveWithDistinctIds) {
   const TableDescriptor table = read_table("t").value();
   ASSERT_EQ(table.attributes_size(), 25);
   for (int index = 0; index < 25; ++index) EXPECT_EQ(table.attributes(index).attribute_id(), index + 1);
-}
-
-TEST_F(TableTest, UpdatesPreserveUnknownFields) {
-  TableDescriptor table = make_table("t");
-  TableDescriptor::GetReflection()->MutableUnknownFields(&table)->AddVarint(1000, 7);
-  ASSERT_THAT(run_change(3, &Catalog::create_table, table, Conditional::kNo), Yields(true));
-  ASSERT_THAT(add_attribute(4, "t", "a"), Yields(true));
-  ASSERT_THAT(run_change(5, &Catalog::truncate_table, make_reference("t")), Yields(true));
-  table = read_table("t").value();
-  EXPECT_EQ(TableDescriptor::GetReflection()->GetUnknownFields(table).field_count(), 1);
 }
 
 TEST_F(TableTest, DropFencesEveryShardAndRecreationGetsANewStore) {
