@@ -3,7 +3,8 @@
 # `make build loadgen`. The remaining arguments go to the load generator.
 #
 # Usage: run.sh LOSS_PERCENT [-workload update -rate 3000 ...]
-# Environment: NODE_COUNT (3), LOOP_COUNT (2), and BLOCK_UDP=1 to drop the redundant datagrams, which needs nftables.
+# Environment: NODE_COUNT (3), LOOP_COUNT (2), CONGESTION_CONTROL (the default of the host), and
+# BLOCK_UDP=1 to drop the redundant datagrams, which needs nftables.
 set -euo pipefail
 
 if [[ -z "${IS_IN_NAMESPACE:-}" ]]; then
@@ -23,6 +24,7 @@ ip tuntap add wan mode tun
 ip link set wan up txqueuelen 10000
 sysctl --quiet net.ipv4.conf.all.route_localnet=1
 ip route add 127.9.0.0/16 dev wan
+[[ -z "${CONGESTION_CONTROL:-}" ]] || sysctl --quiet "net.ipv4.tcp_congestion_control=$CONGESTION_CONTROL"
 if [[ -n "${BLOCK_UDP:-}" ]]; then
   nft 'add table ip filter; add chain ip filter output { type filter hook output priority 0; }'
   nft 'add rule ip filter output ip protocol udp drop'

@@ -187,12 +187,11 @@ void EventLoop::run_deferred_tasks() {
 }
 
 void EventLoop::flush_outputs() {
-  // A flush may request further flushes, which wait for the next iteration.
-  const size_t request_count = flush_requests_.size();
-  for (size_t index = 0; index < request_count; ++index) {
+  // NOLINTNEXTLINE(modernize-loop-convert): a flush may request further flushes.
+  for (size_t index = 0; index < flush_requests_.size(); ++index) {
     if (Flushable* output = std::exchange(flush_requests_[index], nullptr)) output->flush_output();
   }
-  flush_requests_.erase(flush_requests_.begin(), flush_requests_.begin() + static_cast<ptrdiff_t>(request_count));
+  flush_requests_.clear();
   for (Outbox& outbox : outboxes_) {
     if (outbox.tasks.empty()) continue;
     outbox.target->post_tasks(outbox.tasks);

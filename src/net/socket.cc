@@ -83,6 +83,11 @@ absl::StatusOr<std::vector<FileDescriptor>> open_datagram_sockets(const SocketAd
   return sockets;
 }
 
+void select_reno_congestion_control(int descriptor) {
+  constexpr std::string_view kName = "reno";
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
+}
+
 uint32_t get_retransmission_count(int descriptor) {
   tcp_info information{};
   socklen_t size_bytes = sizeof(information);

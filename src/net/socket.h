@@ -19,6 +19,9 @@ absl::StatusOr<FileDescriptor> open_connecting_socket(const SocketAddress& sourc
 // Returns `socket_count` UDP sockets that share `address`. A datagram arrives at the one whose index is its first byte.
 absl::StatusOr<std::vector<FileDescriptor>> open_datagram_sockets(const SocketAddress& address, size_t socket_count);
 
+// Does nothing if the kernel forbids it.
+void select_reno_congestion_control(int descriptor);
+
 // The number of segments that a TCP socket has retransmitted.
 uint32_t get_retransmission_count(int descriptor);
 

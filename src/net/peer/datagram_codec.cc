@@ -13,8 +13,9 @@
 namespace tidemark::net {
 namespace {
 
-constexpr size_t kHeaderBytes = 13;
+constexpr size_t kHeaderBytes = 37;
 constexpr size_t kTagBytes = 16;
+static_assert(sizeof(StreamFeedback) == 16, "it is copied to and from the wire");
 
 const unsigned char* get_bytes(std::string_view text) { return reinterpret_cast<const unsigned char*>(text.data()); }
 
@@ -23,11 +24,13 @@ void check_result(int result) { TIDEMARK_CHECK(result == 1, "AES-GCM failed: {}"
 }  // namespace
 
 std::optional<DatagramHeader> read_datagram_header(std::string_view datagram) {
-  if (datagram.size() <= kHeaderBytes + kTagBytes) return std::nullopt;
+  if (datagram.size() < kHeaderBytes + kTagBytes) return std::nullopt;
   ByteReader reader(datagram);
   return DatagramHeader{.loop_index = reader.read_fixed<uint8_t>(),
                         .stream_id = reader.read_fixed<uint32_t>(),
-                        .offset = reader.read_fixed<uint64_t>()};
+                        .datagram_number = reader.read_fixed<uint64_t>(),
+                        .offset = reader.read_fixed<uint64_t>(),
+                        .feedback = reader.read_fixed<StreamFeedback>()};
 }
 
 std::string generate_datagram_key() {
@@ -40,15 +43,15 @@ DatagramCipher::DatagramCipher(std::string key) : key_(std::move(key)), context_
   TIDEMARK_CHECK(key_.size() == kDatagramKeyBytes, "key_bytes={}", key_.size());
 }
 
-void DatagramCipher::transform_piece(bool is_sealing, uint64_t offset, std::string_view header_bytes,
+void DatagramCipher::transform_piece(bool is_sealing, uint64_t datagram_number, std::string_view header_bytes,
                                      std::string_view input, char* output) {
   if (context_ == nullptr) {
     context_.reset(EVP_CIPHER_CTX_new());
     check_result(EVP_CipherInit_ex(context_.get(), EVP_aes_128_gcm(), nullptr, get_bytes(key_), nullptr, 1));
   }
   std::string nonce;
-  append_fixed(nonce, offset);
-  append_fixed(nonce, static_cast<uint32_t>(input.size()));
+  append_fixed(nonce, datagram_number);
+  append_fixed(nonce, uint32_t{0});
   check_result(EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, get_bytes(nonce), is_sealing ? 1 : 0));
   int size_bytes = 0;
   check_result(EVP_CipherUpdate(context_.get(), nullptr, &size_bytes, get_bytes(header_bytes), kHeaderBytes));
@@ -60,9 +63,11 @@ void DatagramCipher::seal_datagram(const DatagramHeader& header, std::string_vie
   datagram.clear();
   append_fixed(datagram, header.loop_index);
   append_fixed(datagram, header.stream_id);
+  append_fixed(datagram, header.datagram_number);
   append_fixed(datagram, header.offset);
+  append_fixed(datagram, header.feedback);
   datagram.resize(kHeaderBytes + piece.size() + kTagBytes);
-  transform_piece(/*is_sealing=*/true, header.offset, datagram, piece, &datagram[kHeaderBytes]);
+  transform_piece(/*is_sealing=*/true, header.datagram_number, datagram, piece, &datagram[kHeaderBytes]);
   int size_bytes = 0;
   check_result(EVP_CipherFinal_ex(context_.get(), nullptr, &size_bytes));
   check_result(
@@ -71,7 +76,7 @@ void DatagramCipher::seal_datagram(const DatagramHeader& header, std::string_vie
 
 bool DatagramCipher::open_datagram(const DatagramHeader& header, std::string_view datagram, std::string& piece) {
   piece.resize(datagram.size() - kHeaderBytes - kTagBytes);
-  transform_piece(/*is_sealing=*/false, header.offset, datagram, datagram.substr(kHeaderBytes, piece.size()),
+  transform_piece(/*is_sealing=*/false, header.datagram_number, datagram, datagram.substr(kHeaderBytes, piece.size()),
                   piece.data());
   std::array<char, kTagBytes> tag{};
   datagram.copy(tag.data(), tag.size(), kHeaderBytes + piece.size());

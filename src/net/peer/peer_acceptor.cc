@@ -32,7 +32,7 @@ void PeerAcceptor::start_handshake(FileDescriptor socket) {
 
 void PeerAcceptor::schedule_tick() {
   if (handshakes_.empty() || std::exchange(is_tick_scheduled_, true)) return;
-  loop_.schedule_task(PeerConnection::kTickInterval, [this] {
+  loop_.schedule_task(Heartbeat::kTickInterval, [this] {
     is_tick_scheduled_ = false;
     for (const auto& [key, connection] : handshakes_) connection->handle_tick(/*was_used=*/false);
     schedule_tick();
@@ -42,7 +42,7 @@ void PeerAcceptor::schedule_tick() {
 absl::Status PeerAcceptor::handle_hello(PeerConnection& connection, const Hello& hello) {
   AcceptedConnection accepted{.sender_id = NodeId{hello.sender_id()},
                               .sender_loop_index = hello.loop_index(),
-                              .channel = hello.is_bulk_channel() ? Channel::kBulk : Channel::kLive};
+                              .channel = static_cast<LinkChannel>(hello.channel())};
   if (absl::Status status = directory_.check_hello(hello); !status.ok()) {
     Hello reply = directory_.make_hello(accepted.sender_id);
     reply.set_refusal(std::string(status.message()));

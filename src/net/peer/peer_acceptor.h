@@ -4,7 +4,6 @@
 
 #include <memory>
 
-#include "base/transport.h"
 #include "net/listener.h"
 #include "net/peer/peer_connection.h"
 #include "net/peer/peer_directory.h"
@@ -16,7 +15,7 @@ struct AcceptedConnection {
   std::unique_ptr<PeerConnection> connection;
   NodeId sender_id{};
   uint32_t sender_loop_index = 0;
-  Channel channel = Channel::kLive;
+  LinkChannel channel = LinkChannel::kLive;
 };
 
 // Accepts peer connections on one event loop and checks their hellos. Must outlive the loop's last task.

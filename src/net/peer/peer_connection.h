@@ -6,6 +6,7 @@
 
 #include "net/connection.h"
 #include "net/peer/frame.h"
+#include "net/peer/heartbeat.h"
 #include "net/peer/redundant_stream.h"
 
 namespace tidemark::net {
@@ -27,70 +28,67 @@ class PeerConnectionObserver {
   virtual void handle_close(PeerConnection& connection, const absl::Status& reason) = 0;
 };
 
-// One connection between event loops of two nodes, which carries messages in both directions. Handles frames,
-// heartbeats and timeouts. Used only on the loop to which it is attached.
-class PeerConnection final : private ConnectionHandler {
+// One connection between event loops of two nodes, which carries frames in both directions: directly over TCP or, once
+// the round trip turns out to be long, through a RedundantStream. Used only on the loop to which it is attached.
+class PeerConnection final : private ConnectionHandler, private Flushable {
  public:
-  // The owner calls handle_tick at this interval. Timeouts count ticks, so a local stall cannot make a peer silent.
-  static constexpr Duration kTickInterval = std::chrono::milliseconds(200);
-
   PeerConnection(FileDescriptor socket, std::unique_ptr<TlsSession> tls);
+  ~PeerConnection() override;
 
   void attach_to_loop(EventLoop& loop, PeerConnectionObserver& observer);
   void detach_from_loop() { connection_.detach_from_loop(); }
 
-  // Lets both sides repeat their bytes in datagrams. Called on the connection's final loop, before `hello` is sent.
+  // Lets both sides use a RedundantStream. Called on the connection's final loop, before `hello` is sent.
   void offer_datagrams(DatagramSocket& socket, const SocketAddress& peer_address, Hello& hello);
 
   void send_hello(const Hello& hello);
-  void send_frame(const Frame& frame);
-  void send_encoded_frames(std::string_view frames);
-
-  // `was_used` refers to the time since the last tick, and enables heartbeats. Closes the connection after a handshake
-  // timeout, a long silence or long disuse.
-  void handle_tick(bool was_used);
+  void send_frame(const Frame& frame) { append_frame(prepare_output(), frame); }
+  void send_encoded_frames(std::string_view frames) { prepare_output().append(frames); }
 
   // Measures the round trip now.
   void send_ping();
 
-  [[nodiscard]] size_t get_queued_bytes() const { return output_.size() + connection_.get_unsent_bytes(); }
+  // Called every Heartbeat::kTickInterval. `was_used` refers to the time since the last tick. Closes the connection
+  // after a handshake timeout, a long silence or long disuse.
+  void handle_tick(bool was_used);
 
-  // Whether nothing has arrived for much longer than a ping's round trip.
-  [[nodiscard]] bool is_silent() const { return is_silent_; }
-
-  // Smoothed; zero until measured.
-  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
+  [[nodiscard]] size_t get_queued_bytes() const;
+  [[nodiscard]] const Heartbeat& get_heartbeat() const { return heartbeat_; }
 
  private:
-  void handle_input(std::string_view bytes) override { stream_.handle_input(bytes); }
-  void take_output(std::string& buffer) override;
+  void handle_input(std::string_view bytes) override { parse_input(parser_, bytes); }
+  void take_output(std::string& buffer) override { buffer.swap(output_); }
   void handle_close(const absl::Status& reason) override { observer_->handle_close(*this, reason); }
+  void flush_output() override;
 
-  void parse_input(std::string_view bytes);
-  absl::Status handle_frame(const Frame& frame);
+  std::string& prepare_output();
+  void send_piece(uint64_t offset, std::string_view bytes);
+  void observe_tcp();
+
+  void parse_input(FrameParser& parser, std::string_view bytes);
+  absl::Status handle_frame(const Frame& frame, bool is_from_stream);
   absl::Status handle_first_frame(const Frame& frame);
+  absl::Status handle_piece(std::string_view payload);
   void handle_pong();
-  void check_silence();
-  void check_retransmissions();
 
   Connection connection_;
   EventLoop* loop_ = nullptr;
   PeerConnectionObserver* observer_ = nullptr;
-  RedundantStream stream_;
   FrameParser parser_;
   absl::Status parse_status_;
   std::string output_;
-  MonotonicTime ping_time_;
-  Duration round_trip_{};
-  uint32_t retransmission_count_ = 0;
-  int quiet_tick_count_ = 0;       // Since the last input.
-  int unanswered_tick_count_ = 0;  // Since the outstanding ping or the last input, whichever is later.
-  int unconfirmed_use_count_ = 0;  // The ticks with use since the last input.
+  std::unique_ptr<Hello> peer_hello_;  // Null until the connection is established.
   int handshake_tick_count_ = 0;
-  bool is_established_ = false;
-  bool is_ping_outstanding_ = false;
-  bool is_silent_ = false;
-  bool owes_keepalive_ = false;  // Data has arrived since the last tick, and no frame was sent since.
+  Heartbeat heartbeat_;
+  bool owes_keepalive_ = false;  // Part of a frame has arrived, and no frame was sent since.
+
+  std::unique_ptr<RedundantStream> stream_;
+  FrameParser stream_parser_{kMaxMessageBytes};
+  std::string stream_output_;  // Of the current iteration.
+  uint32_t retransmission_count_ = 0;
+  bool is_sending_on_stream_ = false;
+  bool is_stream_flush_requested_ = false;
+  bool has_set_congestion_control_ = false;
 };
 
 }  // namespace tidemark::net

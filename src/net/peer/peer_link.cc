@@ -13,8 +13,8 @@ namespace {
 
 using std::chrono_literals::operator""ms;
 
-constexpr int kInUseTickCount = 1200ms / PeerConnection::kTickInterval;
-constexpr int kExpiryTickCount = 15'000ms / PeerConnection::kTickInterval;
+constexpr int kInUseTickCount = 1200ms / Heartbeat::kTickInterval;
+constexpr int kExpiryTickCount = 15'000ms / Heartbeat::kTickInterval;
 constexpr Duration kMinRedialDelay = 10ms;
 constexpr Duration kMaxRedialDelay = 400ms;
 // A message of any size is accepted while fewer bytes are queued.
@@ -22,7 +22,7 @@ constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
 
 }  // namespace
 
-PeerLink::PeerLink(LinkEnvironment& environment, NodeId node_id, Channel channel)
+PeerLink::PeerLink(LinkEnvironment& environment, NodeId node_id, LinkChannel channel)
     : environment_(environment), node_id_(node_id), channel_(channel), unused_tick_count_(kInUseTickCount) {}
 
 bool PeerLink::send_frame(const Frame& frame) {
@@ -39,7 +39,8 @@ bool PeerLink::send_frame(const Frame& frame) {
 
 LinkStatus PeerLink::get_status() {
   record_use();
-  if (sending_ != nullptr && sending_->get_round_trip() != Duration::zero()) round_trip_ = sending_->get_round_trip();
+  const Duration round_trip = sending_ != nullptr ? sending_->get_heartbeat().get_round_trip() : Duration::zero();
+  if (round_trip != Duration::zero()) round_trip_ = round_trip;
   if (is_down()) return {.state = LinkState::kDown, .round_trip = round_trip_};
   return {.state = sending_ != nullptr ? LinkState::kUp : LinkState::kUnknown, .round_trip = round_trip_};
 }
@@ -81,9 +82,11 @@ absl::Status PeerLink::open_connection() {
 void PeerLink::send_hello(PeerConnection& connection) {
   Hello hello = environment_.directory.make_hello(node_id_);
   hello.set_loop_index(environment_.loop_index);
-  hello.set_is_bulk_channel(channel_ == Channel::kBulk);
+  hello.set_channel(to_underlying(channel_));
   const std::optional<SocketAddress> address = environment_.directory.find_address(node_id_);
-  if (address && channel_ == Channel::kLive) connection.offer_datagrams(environment_.datagram_socket, *address, hello);
+  if (address && channel_ != LinkChannel::kBulk) {
+    connection.offer_datagrams(environment_.datagram_socket, *address, hello);
+  }
   connection.send_hello(hello);
 }
 
@@ -125,7 +128,7 @@ void PeerLink::adopt_connection(std::unique_ptr<PeerConnection> connection) {
 // the replies. The other connection becomes idle and closes.
 void PeerLink::offer_connection(PeerConnection& connection, bool is_dialled_locally) {
   const bool is_preferred = is_dialled_locally == (environment_.directory.get_identity().node_id < node_id_);
-  if (sending_ != nullptr && !sending_->is_silent() && is_sending_preferred_ && !is_preferred) return;
+  if (sending_ != nullptr && !sending_->get_heartbeat().is_silent() && is_sending_preferred_ && !is_preferred) return;
   sending_ = &connection;
   is_sending_preferred_ = is_preferred;
   has_failed_ = false;
@@ -141,7 +144,7 @@ void PeerLink::offer_connection(PeerConnection& connection, bool is_dialled_loca
 void PeerLink::handle_close(PeerConnection& connection, const absl::Status& reason) {
   const bool was_dialling = &connection == dialling_;
   const bool was_sending = &connection == sending_;
-  const bool was_silent = connection.is_silent();
+  const bool was_silent = connection.get_heartbeat().is_silent();
   std::erase_if(connections_, [&](const auto& other) { return other.get() == &connection; });
   if (was_dialling) {
     dialling_ = nullptr;

@@ -23,7 +23,7 @@ struct LinkEnvironment {
 // them. Dials on first use, and again after a failure for as long as it is in use.
 class PeerLink final : private PeerConnectionObserver {
  public:
-  PeerLink(LinkEnvironment& environment, NodeId node_id, Channel channel);
+  PeerLink(LinkEnvironment& environment, NodeId node_id, LinkChannel channel);
 
   // Returns false if the link is down or its queue is full.
   bool send_frame(const Frame& frame);
@@ -33,7 +33,7 @@ class PeerLink final : private PeerConnectionObserver {
   // Takes over a detached connection whose hello was accepted, and replies to it.
   void adopt_connection(std::unique_ptr<PeerConnection> connection);
 
-  // Called every PeerConnection::kTickInterval.
+  // Called every Heartbeat::kTickInterval.
   void handle_tick();
 
   // Whether the link has no connection and has not been used for a while.
@@ -46,7 +46,9 @@ class PeerLink final : private PeerConnectionObserver {
 
   void record_use();
   [[nodiscard]] bool is_in_use() const;
-  [[nodiscard]] bool is_down() const { return sending_ != nullptr ? sending_->is_silent() : has_failed_; }
+  [[nodiscard]] bool is_down() const {
+    return sending_ != nullptr ? sending_->get_heartbeat().is_silent() : has_failed_;
+  }
   void dial_peer();
   absl::Status open_connection();
   void send_hello(PeerConnection& connection);
@@ -55,7 +57,7 @@ class PeerLink final : private PeerConnectionObserver {
 
   LinkEnvironment& environment_;
   const NodeId node_id_;
-  const Channel channel_;
+  const LinkChannel channel_;
   std::vector<std::unique_ptr<PeerConnection>> connections_;
   PeerConnection* sending_ = nullptr;  // Established.
   PeerConnection* dialling_ = nullptr;

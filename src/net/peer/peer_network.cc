@@ -24,6 +24,12 @@ struct ForwardedHeader {
   ShardId shard_id{};
 };
 
+LinkChannel select_channel(const Route& route) {
+  if (route.channel == Channel::kBulk) return LinkChannel::kBulk;
+  const bool is_control = route.protocol == Protocol::kClock || route.protocol == Protocol::kGossip;
+  return is_control ? LinkChannel::kControl : LinkChannel::kLive;
+}
+
 }  // namespace
 
 class PeerNetwork::LoopTransport final : public Transport {
@@ -45,12 +51,12 @@ class PeerNetwork::LoopTransport final : public Transport {
                    message.size());
     const Frame frame{.type = FrameType{to_underlying(route.protocol)}, .shard_id = route.shard_id, .payload = message};
     if (is_local_node(route.node_id)) return forward_message(route.node_id, frame);
-    return get_link(route.node_id, route.channel).send_frame(frame);
+    return get_link(route.node_id, select_channel(route)).send_frame(frame);
   }
 
   LinkStatus get_link_status(NodeId node_id) override {
     if (is_local_node(node_id)) return {.state = LinkState::kUp};
-    return get_link(node_id, Channel::kLive).get_status();
+    return get_link(node_id, LinkChannel::kLive).get_status();
   }
 
   void adopt_connection(AcceptedConnection accepted) {
@@ -68,8 +74,8 @@ class PeerNetwork::LoopTransport final : public Transport {
     return *network_.transports_[to_underlying(shard_id) % network_.transports_.size()];
   }
 
-  PeerLink& get_link(NodeId node_id, Channel channel) {
-    std::unique_ptr<PeerLink>& link = links_[uint64_t{to_underlying(node_id)} << 1 | to_underlying(channel)];
+  PeerLink& get_link(NodeId node_id, LinkChannel channel) {
+    std::unique_ptr<PeerLink>& link = links_[uint64_t{to_underlying(node_id)} << 8 | to_underlying(channel)];
     if (link == nullptr) [[unlikely]] {
       link = std::make_unique<PeerLink>(environment_, node_id, channel);
       if (links_.size() == 1) schedule_tick();
@@ -78,7 +84,7 @@ class PeerNetwork::LoopTransport final : public Transport {
   }
 
   void schedule_tick() {
-    get_loop().schedule_task(PeerConnection::kTickInterval, [this] {
+    get_loop().schedule_task(Heartbeat::kTickInterval, [this] {
       for (const auto& [key, link] : links_) link->handle_tick();
       absl::erase_if(links_, [](const auto& entry) { return entry.second->is_expired(); });
       if (!links_.empty()) schedule_tick();

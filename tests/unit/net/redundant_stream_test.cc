@@ -10,8 +10,6 @@
 namespace tidemark::net {
 namespace {
 
-using namespace std::chrono_literals;
-
 TEST(StreamMergerTest, DeliversEachByteOnceFromShuffledOverlappingPieces) {
   std::string stream;
   for (int index = 0; index < 300; ++index) stream += std::to_string(index);
@@ -37,7 +35,8 @@ TEST(DatagramCipherTest, HidesThePieceAndRejectsEveryChangedByteAndOtherKeys) {
   const std::string key = generate_datagram_key();
   std::string datagram;
   std::string piece;
-  DatagramCipher(key).seal_datagram({.loop_index = 1, .stream_id = 2, .offset = 3}, "secret", datagram);
+  DatagramCipher(key).seal_datagram({.loop_index = 1, .stream_id = 2, .datagram_number = 4, .offset = 3}, "secret",
+                                    datagram);
   EXPECT_EQ(datagram.find("secret"), std::string::npos);
   DatagramCipher receiver(key);
   for (char& byte : datagram) {
@@ -51,61 +50,35 @@ TEST(DatagramCipherTest, HidesThePieceAndRejectsEveryChangedByteAndOtherKeys) {
   EXPECT_EQ(piece, "secret");
 }
 
-// The test plays the part of TCP. The streams use the first and the second socket of one port.
-class RedundantStreamTest : public ::testing::Test {
- protected:
-  RedundantStreamTest() {
-    const SocketAddress address = find_free_address();
-    std::vector<FileDescriptor> sockets = open_datagram_sockets(address, 2).value();
-    sender_socket_.emplace(*loop_, 0, std::move(sockets[0]));
-    receiver_socket_.emplace(*loop_, 1, std::move(sockets[1]));
-    DatagramOffer offer;
-    sender_.attach_socket(*sender_socket_, address, offer);
-    receiver_.attach_socket(*receiver_socket_, address, offer);
-    sender_.set_peer_offer(offer);
-    sender_.record_round_trip(10ms);
-    receiver_.record_round_trip(10ms);
-    loop_->start_thread("test");
-  }
-  ~RedundantStreamTest() override { loop_->stop_thread(); }
+// The streams use the first and the second socket of one port, and TCP delivers only the first write.
+TEST(RedundantStreamTest, DeliversThroughDatagramsWhileTcpIsStalled) {
+  const std::unique_ptr<EventLoop> loop = EventLoop::create_loop().value();
+  const SocketAddress address = find_free_address();
+  std::vector<FileDescriptor> sockets = open_datagram_sockets(address, 2).value();
+  DatagramSocket sender_socket(*loop, 0, std::move(sockets[0]));
+  DatagramSocket receiver_socket(*loop, 1, std::move(sockets[1]));
+  std::string delivered;
+  DatagramOffer sender_offer;
+  DatagramOffer receiver_offer;
+  RedundantStream sender(
+      sender_socket, address, sender_offer, [](auto) {}, [](auto, auto) {});
+  RedundantStream receiver(
+      receiver_socket, address, receiver_offer, [&](auto bytes) { delivered += bytes; }, [](auto, auto) {});
+  sender.set_peer_offer(receiver_offer);
+  receiver.set_peer_offer(sender_offer);
 
-  bool wait_for_delivery(const std::string& expected) {
-    return wait_until([&] {
-      bool is_delivered = false;
-      loop_->run_task_and_wait([&] { is_delivered = delivered_ == expected; });
-      return is_delivered;
-    });
-  }
-
-  const std::unique_ptr<EventLoop> loop_ = EventLoop::create_loop().value();
-  std::optional<DatagramSocket> sender_socket_;
-  std::optional<DatagramSocket> receiver_socket_;
-  std::string delivered_;
-  int loss_report_count_ = 0;
-  RedundantStream sender_{[](std::string_view) {}, [] {}};
-  RedundantStream receiver_{[this](std::string_view bytes) { delivered_ += bytes; }, [this] { ++loss_report_count_; }};
-};
-
-TEST_F(RedundantStreamTest, DeliversWhileTcpIsStalledAndThenReportsTheLoss) {
-  const std::string text = "first" + std::string(3 * kMaxDatagramPieceBytes, 'x');
-  loop_->run_task_and_wait([&] {
-    sender_.handle_output(text.substr(0, 5));
-    sender_.handle_output(text.substr(5));
-  });
-  ASSERT_TRUE(wait_for_delivery(text));
-  std::this_thread::sleep_for(10ms);
-  loop_->run_task_and_wait([&] { receiver_.handle_input(text + "last"); });
-  ASSERT_TRUE(wait_for_delivery(text + "last"));
-  EXPECT_EQ(loss_report_count_, 1);
-}
-
-TEST_F(RedundantStreamTest, DoesNotProtectShortPaths) {
-  loop_->run_task_and_wait([&] {
-    EXPECT_TRUE(sender_.is_protectable());
-    sender_.record_round_trip(1ms);
-    sender_.record_round_trip(50ms);
-    EXPECT_FALSE(sender_.is_protectable());
-  });
+  const std::string text(3 * kMaxDatagramPieceBytes, 'x');
+  sender.get_sender().write_bytes("first");
+  sender.get_sender().write_bytes(text);
+  EXPECT_FALSE(receiver.handle_reliable_piece(1, "gap"));
+  EXPECT_TRUE(receiver.handle_reliable_piece(0, "first"));
+  loop->start_thread("test");
+  EXPECT_TRUE(wait_until([&] {
+    bool is_delivered = false;
+    loop->run_task_and_wait([&] { is_delivered = delivered == "first" + text; });
+    return is_delivered;
+  }));
+  loop->stop_thread();
 }
 
 }  // namespace

@@ -1,0 +1,169 @@
+#include "net/peer/redundant_sender.h"
+
+#include <algorithm>
+
+#include "net/connection.h"
+#include "net/peer/stream_merger.h"
+
+namespace tidemark::net {
+namespace {
+
+using std::chrono_literals::operator""ms;
+
+// Datagrams are used continuously above a loss rate of about one in this many writes. The last this many writes also go
+// to TCP, which opens its congestion window again. A new stream starts there, to find loss that a TCP proxy hides.
+constexpr uint64_t kProtectedWritesPerLoss = 2000;
+constexpr uint64_t kMaxProtectedWriteCount = 10 * kProtectedWritesPerLoss;
+// The second copy travels with the next write, or alone after this interval. It is also the interval between bursts.
+constexpr Duration kPacingInterval = 2ms;
+// Both copies fit the default receive buffer of a UDP socket.
+constexpr uint64_t kMaxBurstBytes = uint64_t{64} << 10;
+constexpr uint64_t kMinWindowBytes = uint64_t{16} << 10;
+constexpr uint64_t kInitialWindowBytes = uint64_t{512} << 10;
+constexpr uint64_t kMaxWindowBytes = StreamMerger::kMaxBufferedBytes / 2;
+constexpr uint64_t kWindowGrowthDivisor = 4;
+constexpr Duration kRetransmissionMargin = 15ms;
+constexpr Duration kConfirmationLifetime = 500ms;
+
+// The increase of a counter that wraps around. Zero for an older value.
+uint32_t get_increase(uint32_t previous, uint32_t current) {
+  return static_cast<uint32_t>(std::max(0, static_cast<int32_t>(current - previous)));
+}
+
+}  // namespace
+
+RedundantSender::RedundantSender(Scheduler& scheduler, PieceCallback send_reliably, PieceCallback send_datagram)
+    : scheduler_(scheduler),
+      send_reliably_(std::move(send_reliably)),
+      send_datagram_(std::move(send_datagram)),
+      protected_write_count_(kProtectedWritesPerLoss),
+      window_bytes_(kInitialWindowBytes),
+      self_(std::make_shared<RedundantSender*>(this)) {}
+
+void RedundantSender::record_losses(uint32_t loss_count) {
+  protected_write_count_ =
+      std::min(protected_write_count_ + loss_count * kProtectedWritesPerLoss, kMaxProtectedWriteCount);
+}
+
+void RedundantSender::write_bytes(std::string_view bytes) {
+  if (protected_write_count_ <= kProtectedWritesPerLoss || !do_datagrams_arrive()) {
+    secure_buffer();
+    send_reliably_(secured_offset_, bytes);
+    // The first write must not overtake what the connection sent before this stream began.
+    const bool is_repeated = protected_write_count_ > 0 && secured_offset_ > 0 &&
+                             secured_offset_ - sent_offset_ + bytes.size() <= kMaxBurstBytes;
+    secured_offset_ += bytes.size();
+    if (!is_repeated) {
+      reset_buffer(buffer_);
+      buffer_offset_ = sent_offset_ = repeated_offset_ = secured_offset_;
+      return;
+    }
+  }
+  --protected_write_count_;
+  buffer_.append(bytes);
+  transmit_new_bytes();
+}
+
+void RedundantSender::secure_buffer() {
+  if (get_buffered_bytes() == 0) return;
+  send_reliably_(secured_offset_, get_bytes(secured_offset_, get_end_offset()));
+  secured_offset_ = sent_offset_ = repeated_offset_ = get_end_offset();
+  transmissions_.clear();
+}
+
+void RedundantSender::handle_feedback(const StreamFeedback& feedback) {
+  if (get_increase(feedback_.received_datagram_count, feedback.received_datagram_count) > 0) {
+    feedback_.received_datagram_count = feedback.received_datagram_count;
+    confirmation_deadline_ = scheduler_.get_time() + kConfirmationLifetime + 2 * round_trip_;
+  }
+  const uint32_t loss_count = get_increase(feedback_.missing_datagram_count, feedback.missing_datagram_count);
+  feedback_.missing_datagram_count += loss_count;
+  record_losses(loss_count);
+
+  const uint64_t offset = feedback.delivered_offset;
+  if (offset <= feedback_.delivered_offset || offset > get_end_offset()) return;
+  window_bytes_ =
+      std::min(window_bytes_ + (offset - feedback_.delivered_offset) / kWindowGrowthDivisor, kMaxWindowBytes);
+  feedback_.delivered_offset = offset;
+  secured_offset_ = std::max(secured_offset_, offset);
+  sent_offset_ = std::max(sent_offset_, offset);
+  repeated_offset_ = std::max(repeated_offset_, offset);
+  while (!transmissions_.empty() && transmissions_.front().end_offset <= offset) transmissions_.pop_front();
+  transmit_new_bytes();
+}
+
+// Sends what the window and the burst limit allow, together with the second copy of the previous transmission.
+void RedundantSender::transmit_new_bytes() {
+  const MonotonicTime now = scheduler_.get_time();
+  if (now - burst_time_ >= kPacingInterval) {
+    burst_time_ = now;
+    burst_bytes_ = 0;
+  }
+  // TCP's own window applies to the bytes that it carries.
+  const uint64_t window_end = std::max(secured_offset_, feedback_.delivered_offset + window_bytes_);
+  const uint64_t end_offset = std::min({get_end_offset(), window_end, sent_offset_ + kMaxBurstBytes - burst_bytes_});
+  if (end_offset > sent_offset_) {
+    transmit_range(repeated_offset_, end_offset);
+    burst_bytes_ += end_offset - sent_offset_;
+    repeated_offset_ = std::exchange(sent_offset_, end_offset);
+    if (end_offset > secured_offset_) transmissions_.push_back({.end_offset = end_offset, .time = now});
+  }
+  trim_buffer();
+  schedule_timer();
+}
+
+void RedundantSender::transmit_range(uint64_t start_offset, uint64_t end_offset) {
+  transmission_time_ = scheduler_.get_time();
+  for (uint64_t offset = start_offset; offset < end_offset; offset += kMaxDatagramPieceBytes) {
+    send_datagram_(offset, get_bytes(offset, std::min(offset + kMaxDatagramPieceBytes, end_offset)));
+  }
+}
+
+std::string_view RedundantSender::get_bytes(uint64_t start_offset, uint64_t end_offset) const {
+  return std::string_view(buffer_).substr(start_offset - buffer_offset_, end_offset - start_offset);
+}
+
+// Moves the remainder only once it is the smaller half, so that the cost per byte is constant.
+void RedundantSender::trim_buffer() {
+  const uint64_t unneeded_bytes = std::min(secured_offset_, repeated_offset_) - buffer_offset_;
+  if (unneeded_bytes < buffer_.size() - unneeded_bytes) return;
+  buffer_.erase(0, unneeded_bytes);
+  buffer_offset_ += unneeded_bytes;
+  if (buffer_.empty()) reset_buffer(buffer_);
+}
+
+Duration RedundantSender::get_retransmission_timeout() const { return round_trip_ * 5 / 4 + kRetransmissionMargin; }
+
+void RedundantSender::schedule_timer() {
+  const bool has_bytes_to_send = repeated_offset_ < get_end_offset();
+  if (!has_bytes_to_send && get_buffered_bytes() == 0) return;
+  const Duration delay = has_bytes_to_send ? kPacingInterval : kRetransmissionMargin;
+  const MonotonicTime deadline = scheduler_.get_time() + delay;
+  if (deadline >= timer_deadline_) return;
+  timer_deadline_ = deadline;
+  scheduler_.schedule_task(delay, [this, self = std::weak_ptr(self_), deadline] {
+    if (self.expired() || deadline != timer_deadline_) return;
+    timer_deadline_ = MonotonicTime::max();
+    handle_timer();
+  });
+}
+
+void RedundantSender::handle_timer() {
+  const MonotonicTime now = scheduler_.get_time();
+  if (!do_datagrams_arrive()) secure_buffer();
+  // While the receiver waits for bytes that TCP carries, it cannot acknowledge later ones.
+  if (!transmissions_.empty() && feedback_.delivered_offset == secured_offset_ &&
+      now - transmissions_.front().time >= get_retransmission_timeout()) {
+    window_bytes_ = std::max(window_bytes_ / 2, kMinWindowBytes);
+    sent_offset_ = repeated_offset_ = secured_offset_;
+    transmissions_.clear();
+  }
+  transmit_new_bytes();
+  if (repeated_offset_ < sent_offset_ && now - transmission_time_ >= kPacingInterval) {
+    transmit_range(std::exchange(repeated_offset_, sent_offset_), sent_offset_);
+  } else if (get_buffered_bytes() > 0 && now - transmission_time_ >= get_retransmission_timeout()) {
+    transmit_range(secured_offset_, secured_offset_ + 1);  // Asks for feedback.
+  }
+}
+
+}  // namespace tidemark::net

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/scheduler.h"
+#include "net/peer/datagram_codec.h"
+
+namespace tidemark::net {
+
+// Chooses the path for each byte of a stream on a WAN, where a lost TCP segment delays every later byte by a round trip
+// and shrinks the congestion window. See journal/packet-loss.md.
+//   No recent loss:  TCP only.
+//   Little loss, or datagrams not known to arrive:  TCP, and two datagrams.
+//   Repeated loss:  two datagrams, with its own window and go-back-N retransmission.
+// Invariant: before a byte goes to TCP, every earlier one has gone to TCP or is acknowledged. Performs no I/O.
+class RedundantSender {
+ public:
+  // Receives an offset and the bytes that begin there.
+  using PieceCallback = Callback<uint64_t, std::string_view>;
+
+  RedundantSender(Scheduler& scheduler, PieceCallback send_reliably, PieceCallback send_datagram);
+
+  void write_bytes(std::string_view bytes);
+  void handle_feedback(const StreamFeedback& feedback);
+
+  // Each loss extends the use of datagrams by a fixed number of writes, so their cost follows the loss rate.
+  void record_losses(uint32_t loss_count);
+
+  void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
+
+  // Whether the receiver has recently reported new datagrams.
+  [[nodiscard]] bool do_datagrams_arrive() const { return scheduler_.get_time() < confirmation_deadline_; }
+
+  [[nodiscard]] size_t get_buffered_bytes() const { return get_end_offset() - secured_offset_; }
+
+ private:
+  // A transmission that only datagrams carry.
+  struct Transmission {
+    uint64_t end_offset = 0;
+    MonotonicTime time;
+  };
+
+  [[nodiscard]] uint64_t get_end_offset() const { return buffer_offset_ + buffer_.size(); }
+  [[nodiscard]] std::string_view get_bytes(uint64_t start_offset, uint64_t end_offset) const;
+  [[nodiscard]] Duration get_retransmission_timeout() const;
+  void secure_buffer();
+  void trim_buffer();
+  void transmit_new_bytes();
+  void transmit_range(uint64_t start_offset, uint64_t end_offset);
+  void schedule_timer();
+  void handle_timer();
+
+  Scheduler& scheduler_;
+  PieceCallback send_reliably_;
+  PieceCallback send_datagram_;
+  Duration round_trip_{};
+  uint64_t protected_write_count_;
+
+  std::string buffer_;
+  uint64_t buffer_offset_ = 0;
+  // The bytes below each of these offsets:
+  uint64_t secured_offset_ = 0;   // are acknowledged or have gone to TCP.
+  uint64_t sent_offset_ = 0;      // need no first datagram.
+  uint64_t repeated_offset_ = 0;  // need no second datagram.
+  std::deque<Transmission> transmissions_;
+
+  StreamFeedback feedback_;
+  MonotonicTime confirmation_deadline_;
+  uint64_t window_bytes_;
+  uint64_t burst_bytes_ = 0;
+  MonotonicTime burst_time_;
+  MonotonicTime transmission_time_;
+  MonotonicTime timer_deadline_ = MonotonicTime::max();
+  std::shared_ptr<RedundantSender*> self_;  // Timers hold it weakly.
+};
+
+}  // namespace tidemark::net

@@ -1,0 +1,159 @@
+#include "net/peer/redundant_sender.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+
+#include "net/peer/heartbeat.h"
+#include "net/peer/stream_merger.h"
+#include "net/timer_queue.h"
+
+namespace tidemark::net {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kOneWayDelay = 30ms;
+
+// A sender and its receiver in virtual time. TCP is reliable and ordered, and carries 400 KB/s, as under 0.5% loss.
+class SimulatedPath final : private Scheduler {
+ public:
+  explicit SimulatedPath(uint64_t seed) : random_(seed) { sender_.set_round_trip(2 * kOneWayDelay); }
+
+  // Writes `size_bytes` and lets `interval` pass.
+  void write_bytes(size_t size_bytes, Duration interval) {
+    std::string bytes(size_bytes, static_cast<char>(random_()));
+    bytes.back() = static_cast<char>(random_());
+    written += bytes;
+    write_times_.emplace_back(written.size(), now_);
+    sender_.write_bytes(bytes);
+    advance_time(interval);
+  }
+
+  void advance_time(Duration duration) {
+    const MonotonicTime end_time = now_ + duration;
+    while (timers_.get_next_deadline() <= end_time) timers_.run_due_timers(now_ = timers_.get_next_deadline());
+    now_ = end_time;
+  }
+
+  uint64_t generate_random() override { return random_(); }
+
+  double loss_probability = 0;
+  std::string written;
+  std::string delivered;
+  std::vector<Duration> latencies;
+  uint64_t datagram_count = 0;
+
+ private:
+  [[nodiscard]] MonotonicTime get_time() const override { return now_; }
+  void schedule_task(Duration delay, Task task) override { timers_.add_timer(now_ + delay, std::move(task)); }
+  void defer_task(Task task) override { schedule_task({}, std::move(task)); }
+
+  void send_reliably(uint64_t offset, std::string_view bytes) {
+    tcp_idle_time_ = std::max(tcp_idle_time_, now_) + static_cast<int64_t>(bytes.size()) * 2500ns;
+    timers_.add_timer(tcp_idle_time_ + kOneWayDelay, [this, offset, bytes = std::string(bytes)] {
+      EXPECT_LE(offset, merger_.get_delivered_offset());
+      receive_piece(offset, bytes);
+    });
+  }
+
+  void send_datagram(uint64_t offset, std::string_view bytes) {
+    send_packet([this, offset, bytes = std::string(bytes), number = ++datagram_count] {
+      highest_number_ = std::max(highest_number_, number);
+      receive_piece(offset, bytes);
+      ++received_count_;
+      const StreamFeedback feedback{merger_.get_delivered_offset(), received_count_,
+                                    static_cast<uint32_t>(highest_number_ - received_count_)};
+      send_packet([this, feedback] { sender_.handle_feedback(feedback); });
+    });
+  }
+
+  void send_packet(Task on_arrival) {
+    if (std::bernoulli_distribution(loss_probability)(random_)) return;
+    schedule_task(kOneWayDelay + (loss_probability > 0 ? Duration(random_() % 1'000'000) : 0ms), std::move(on_arrival));
+  }
+
+  void receive_piece(uint64_t offset, std::string_view bytes) {
+    merger_.add_piece(offset, bytes, [this](std::string_view contiguous_bytes) { delivered += contiguous_bytes; });
+    for (; !write_times_.empty() && write_times_.front().first <= delivered.size(); write_times_.pop_front()) {
+      latencies.push_back(now_ - write_times_.front().second);
+    }
+  }
+
+  std::mt19937_64 random_;
+  MonotonicTime now_{1h};
+  TimerQueue timers_;
+  MonotonicTime tcp_idle_time_;
+  StreamMerger merger_;
+  uint64_t highest_number_ = 0;
+  uint32_t received_count_ = 0;
+  std::deque<std::pair<size_t, MonotonicTime>> write_times_;
+  RedundantSender sender_{*this, std::bind_front(&SimulatedPath::send_reliably, this),
+                          std::bind_front(&SimulatedPath::send_datagram, this)};
+};
+
+TEST(RedundantSenderTest, DeliversEveryByteWhileLossAndWriteSizesChange) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    SimulatedPath path(seed);
+    for (int phase = 0; phase < 8; ++phase) {
+      path.loss_probability = std::array{0.0, 0.005, 0.05, 0.5, 1.0}[path.generate_random() % 5];
+      for (int index = 0; index < 150; ++index) {
+        const size_t max_bytes = path.generate_random() % 100 == 0 ? 300'000 : 2000;
+        path.write_bytes(1 + path.generate_random() % max_bytes, 1ms * (path.generate_random() % 12));
+      }
+    }
+    path.advance_time(10min);
+    ASSERT_TRUE(path.delivered == path.written) << "seed=" << seed;
+  }
+}
+
+TEST(RedundantSenderTest, HidesLossAtRateThatTcpCannotCarry) {
+  SimulatedPath path(1);
+  path.loss_probability = 0.005;
+  for (int index = 0; index < 20'000; ++index) path.write_bytes(1000, 1ms);
+  std::sort(path.latencies.begin(), path.latencies.end());
+  ASSERT_GT(path.latencies.size(), 19'900);
+  EXPECT_LT(path.latencies[path.latencies.size() * 99 / 100], kOneWayDelay + 5ms);
+}
+
+TEST(RedundantSenderTest, StopsSendingDatagramsWithoutLoss) {
+  SimulatedPath path(1);
+  path.loss_probability = 0.01;
+  for (int index = 0; index < 2000; ++index) path.write_bytes(100, 1ms);
+  path.loss_probability = 0;
+  for (int index = 0; index < 21'000; ++index) path.write_bytes(100, 1ms);
+  const uint64_t datagram_count = path.datagram_count;
+  for (int index = 0; index < 100; ++index) path.write_bytes(100, 1ms);
+  path.advance_time(1s);
+  EXPECT_EQ(path.datagram_count, datagram_count);
+  EXPECT_TRUE(path.delivered == path.written);
+}
+
+TEST(HeartbeatTest, OneShortRoundTripMarksPathAsLocal) {
+  for (const Duration shortest : {1ms, 60ms}) {
+    Heartbeat heartbeat;
+    for (const Duration sample : {Duration(80ms), shortest, Duration(70ms)}) {
+      EXPECT_FALSE(heartbeat.is_wide_area());
+      heartbeat.record_ping(MonotonicTime());
+      heartbeat.record_pong(MonotonicTime(sample));
+    }
+    EXPECT_EQ(heartbeat.get_round_trip(), shortest);
+    EXPECT_EQ(heartbeat.is_wide_area(), shortest == 60ms);
+  }
+}
+
+TEST(HeartbeatTest, CountsSilenceInTicksAndRecoversOnInput) {
+  Heartbeat heartbeat;
+  heartbeat.record_ping(MonotonicTime());
+  for (int tick = 0; tick < 4; ++tick) {
+    EXPECT_FALSE(heartbeat.is_silent());
+    heartbeat.handle_tick(/*was_used=*/true, MonotonicTime(1h));
+  }
+  EXPECT_TRUE(heartbeat.is_silent());
+  heartbeat.record_input();
+  EXPECT_FALSE(heartbeat.is_silent());
+}
+
+}  // namespace
+}  // namespace tidemark::net
