@@ -13,6 +13,7 @@ namespace tidemark::net {
 namespace {
 
 constexpr int kKeepaliveIdleSeconds = 60;
+constexpr socklen_t kMaxAlgorithmNameBytes = 16;
 constexpr int kDatagramReceiveBufferBytes = 4 << 20;  // The kernel caps it at net.core.rmem_max.
 
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
@@ -83,9 +84,16 @@ absl::StatusOr<std::vector<FileDescriptor>> open_datagram_sockets(const SocketAd
   return sockets;
 }
 
-void select_reno_congestion_control(int descriptor) {
-  constexpr std::string_view kName = "reno";
-  ::setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size());
+std::string get_congestion_control(int descriptor) {
+  std::array<char, kMaxAlgorithmNameBytes + 1> name{};
+  socklen_t size_bytes = kMaxAlgorithmNameBytes;
+  TIDEMARK_CHECK(::getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size_bytes) == 0,
+                 "TCP_CONGESTION failed: descriptor={} errno={}", descriptor, errno);
+  return name.data();
+}
+
+void set_congestion_control(int descriptor, const std::string& name) {
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
 }
 
 uint32_t get_retransmission_count(int descriptor) {

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <string>
 #include <vector>
 
 #include "net/file_descriptor.h"
@@ -19,8 +20,10 @@ absl::StatusOr<FileDescriptor> open_connecting_socket(const SocketAddress& sourc
 // Returns `socket_count` UDP sockets that share `address`. A datagram arrives at the one whose index is its first byte.
 absl::StatusOr<std::vector<FileDescriptor>> open_datagram_sockets(const SocketAddress& address, size_t socket_count);
 
-// Does nothing if the kernel forbids it.
-void select_reno_congestion_control(int descriptor);
+std::string get_congestion_control(int descriptor);
+
+// Does nothing if the kernel forbids the algorithm. It always allows "reno" and the default.
+void set_congestion_control(int descriptor, const std::string& name);
 
 // The number of segments that a TCP socket has retransmitted.
 uint32_t get_retransmission_count(int descriptor);

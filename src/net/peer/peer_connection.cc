@@ -1,5 +1,7 @@
 #include "net/peer/peer_connection.h"
 
+#include <algorithm>
+
 #include "base/bytes.h"
 #include "base/status_macros.h"
 #include "net/peer/hello.pb.h"
@@ -56,7 +58,7 @@ std::string& PeerConnection::prepare_output() {
 
 void PeerConnection::flush_output() {
   is_stream_flush_requested_ = false;
-  stream_->get_sender().write_bytes(stream_output_);
+  stream_->get_sender().write_bytes(stream_output_, /*is_tcp_idle=*/connection_.get_unsent_bytes() == 0);
   reset_buffer(stream_output_);
 }
 
@@ -74,7 +76,8 @@ void PeerConnection::send_piece(uint64_t offset, std::string_view bytes) {
 size_t PeerConnection::get_queued_bytes() const {
   const size_t tcp_bytes = output_.size() + connection_.get_unsent_bytes();
   if (!is_sending_on_stream_) return tcp_bytes;
-  return tcp_bytes + stream_output_.size() + stream_->get_sender().get_buffered_bytes();
+  // The same bytes may be in both queues.
+  return stream_output_.size() + std::max(tcp_bytes, stream_->get_sender().get_buffered_bytes());
 }
 
 void PeerConnection::handle_tick(bool was_used) {
@@ -102,11 +105,13 @@ void PeerConnection::observe_tcp() {
   RedundantSender& sender = stream_->get_sender();
   const uint32_t count = get_retransmission_count(connection_.get_descriptor());
   sender.record_losses(count - std::exchange(retransmission_count_, count));
-  // Datagrams take over under loss, so TCP needs an algorithm that adds no delay without it. BBR paces, and pauses for
-  // 200 ms every 10 s.
-  if (sender.do_datagrams_arrive() && !std::exchange(has_set_congestion_control_, true)) {
-    select_reno_congestion_control(connection_.get_descriptor());
-  }
+  // Without loss, Reno adds no delay, whereas BBR paces and pauses for 200 ms every 10 s. Under loss, where TCP carries
+  // only large backlogs, the host's default algorithm is at least as fast.
+  const bool uses_reno = !sender.has_repeated_loss() && (uses_reno_ || sender.do_datagrams_arrive());
+  if (std::exchange(uses_reno_, uses_reno) == uses_reno) return;
+  const int descriptor = connection_.get_descriptor();
+  if (default_congestion_control_.empty()) default_congestion_control_ = get_congestion_control(descriptor);
+  set_congestion_control(descriptor, uses_reno ? "reno" : default_congestion_control_);
 }
 
 void PeerConnection::parse_input(FrameParser& parser, std::string_view bytes) {

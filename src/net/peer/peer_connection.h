@@ -88,7 +88,8 @@ class PeerConnection final : private ConnectionHandler, private Flushable {
   uint32_t retransmission_count_ = 0;
   bool is_sending_on_stream_ = false;
   bool is_stream_flush_requested_ = false;
-  bool has_set_congestion_control_ = false;
+  bool uses_reno_ = false;
+  std::string default_congestion_control_;
 };
 
 }  // namespace tidemark::net

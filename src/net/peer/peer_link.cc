@@ -17,8 +17,6 @@ constexpr int kInUseTickCount = 1200ms / Heartbeat::kTickInterval;
 constexpr int kExpiryTickCount = 15'000ms / Heartbeat::kTickInterval;
 constexpr Duration kMinRedialDelay = 10ms;
 constexpr Duration kMaxRedialDelay = 400ms;
-// A message of any size is accepted while fewer bytes are queued.
-constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
 
 }  // namespace
 
@@ -27,8 +25,9 @@ PeerLink::PeerLink(LinkEnvironment& environment, NodeId node_id, LinkChannel cha
 
 bool PeerLink::send_frame(const Frame& frame) {
   record_use();
-  const size_t queued_bytes = sending_ != nullptr ? sending_->get_queued_bytes() : pending_frames_.size();
-  if (is_down() || queued_bytes >= kMaxQueuedBytes) return false;
+  if (is_down() || !queue_limit_.admit_message(get_queued_bytes(), kFrameHeaderBytes + frame.payload.size())) {
+    return false;
+  }
   if (sending_ != nullptr) {
     sending_->send_frame(frame);
   } else {
@@ -57,6 +56,8 @@ bool PeerLink::is_in_use() const { return unused_tick_count_ < kInUseTickCount; 
 bool PeerLink::is_expired() const { return connections_.empty() && unused_tick_count_ >= kExpiryTickCount; }
 
 void PeerLink::handle_tick() {
+  // Bulk transfers limit their own messages in flight.
+  if (channel_ != LinkChannel::kBulk) queue_limit_.handle_tick(get_queued_bytes());
   for (const auto& connection : connections_)
     connection->handle_tick(connection.get() == sending_ && unused_tick_count_ == 0);
   unused_tick_count_ = std::min(unused_tick_count_ + 1, kExpiryTickCount);

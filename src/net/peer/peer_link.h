@@ -7,6 +7,7 @@
 #include "base/transport.h"
 #include "net/peer/peer_connection.h"
 #include "net/peer/peer_directory.h"
+#include "net/peer/queue_limit.h"
 
 namespace tidemark::net {
 
@@ -49,6 +50,9 @@ class PeerLink final : private PeerConnectionObserver {
   [[nodiscard]] bool is_down() const {
     return sending_ != nullptr ? sending_->get_heartbeat().is_silent() : has_failed_;
   }
+  [[nodiscard]] size_t get_queued_bytes() const {
+    return sending_ != nullptr ? sending_->get_queued_bytes() : pending_frames_.size();
+  }
   void dial_peer();
   absl::Status open_connection();
   void send_hello(PeerConnection& connection);
@@ -62,6 +66,7 @@ class PeerLink final : private PeerConnectionObserver {
   PeerConnection* sending_ = nullptr;  // Established.
   PeerConnection* dialling_ = nullptr;
   std::string pending_frames_;  // Queued while the state is kUnknown.
+  QueueLimit queue_limit_;
   Duration round_trip_{};
   Duration redial_delay_{};
   absl::Status logged_failure_;

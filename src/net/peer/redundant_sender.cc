@@ -18,6 +18,7 @@ constexpr uint64_t kMaxProtectedWriteCount = 10 * kProtectedWritesPerLoss;
 constexpr Duration kPacingInterval = 2ms;
 // Both copies fit the default receive buffer of a UDP socket.
 constexpr uint64_t kMaxBurstBytes = uint64_t{64} << 10;
+constexpr uint64_t kLargeBacklogBytes = 2 * kMaxBurstBytes;
 constexpr uint64_t kMinWindowBytes = uint64_t{16} << 10;
 constexpr uint64_t kInitialWindowBytes = uint64_t{512} << 10;
 constexpr uint64_t kMaxWindowBytes = StreamMerger::kMaxBufferedBytes / 2;
@@ -45,8 +46,10 @@ void RedundantSender::record_losses(uint32_t loss_count) {
       std::min(protected_write_count_ + loss_count * kProtectedWritesPerLoss, kMaxProtectedWriteCount);
 }
 
-void RedundantSender::write_bytes(std::string_view bytes) {
-  if (protected_write_count_ <= kProtectedWritesPerLoss || !do_datagrams_arrive()) {
+bool RedundantSender::has_repeated_loss() const { return protected_write_count_ > kProtectedWritesPerLoss; }
+
+void RedundantSender::write_bytes(std::string_view bytes, bool is_tcp_idle) {
+  if (!has_repeated_loss() || !do_datagrams_arrive()) {
     secure_buffer();
     send_reliably_(secured_offset_, bytes);
     // The first write must not overtake what the connection sent before this stream began.
@@ -62,11 +65,17 @@ void RedundantSender::write_bytes(std::string_view bytes) {
   --protected_write_count_;
   buffer_.append(bytes);
   transmit_new_bytes();
+  if (is_tcp_idle && get_end_offset() - sent_offset_ >= kLargeBacklogBytes) copy_buffer_to_tcp();
+}
+
+void RedundantSender::copy_buffer_to_tcp() {
+  const uint64_t start_offset = std::max(std::exchange(copied_offset_, get_end_offset()), secured_offset_);
+  if (start_offset < copied_offset_) send_reliably_(start_offset, get_bytes(start_offset, copied_offset_));
 }
 
 void RedundantSender::secure_buffer() {
   if (get_buffered_bytes() == 0) return;
-  send_reliably_(secured_offset_, get_bytes(secured_offset_, get_end_offset()));
+  copy_buffer_to_tcp();
   secured_offset_ = sent_offset_ = repeated_offset_ = get_end_offset();
   transmissions_.clear();
 }

@@ -15,7 +15,8 @@ namespace tidemark::net {
 // and shrinks the congestion window. See journal/packet-loss.md.
 //   No recent loss:  TCP only.
 //   Little loss, or datagrams not known to arrive:  TCP, and two datagrams.
-//   Repeated loss:  two datagrams, with its own window and go-back-N retransmission.
+//   Repeated loss:  two datagrams, with its own window and go-back-N retransmission. An idle TCP also gets any
+//                   large backlog, which it may deliver sooner.
 // Invariant: before a byte goes to TCP, every earlier one has gone to TCP or is acknowledged. Performs no I/O.
 class RedundantSender {
  public:
@@ -24,7 +25,7 @@ class RedundantSender {
 
   RedundantSender(Scheduler& scheduler, PieceCallback send_reliably, PieceCallback send_datagram);
 
-  void write_bytes(std::string_view bytes);
+  void write_bytes(std::string_view bytes, bool is_tcp_idle);
   void handle_feedback(const StreamFeedback& feedback);
 
   // Each loss extends the use of datagrams by a fixed number of writes, so their cost follows the loss rate.
@@ -34,6 +35,8 @@ class RedundantSender {
 
   // Whether the receiver has recently reported new datagrams.
   [[nodiscard]] bool do_datagrams_arrive() const { return scheduler_.get_time() < confirmation_deadline_; }
+
+  [[nodiscard]] bool has_repeated_loss() const;
 
   [[nodiscard]] size_t get_buffered_bytes() const { return get_end_offset() - secured_offset_; }
 
@@ -47,6 +50,7 @@ class RedundantSender {
   [[nodiscard]] uint64_t get_end_offset() const { return buffer_offset_ + buffer_.size(); }
   [[nodiscard]] std::string_view get_bytes(uint64_t start_offset, uint64_t end_offset) const;
   [[nodiscard]] Duration get_retransmission_timeout() const;
+  void copy_buffer_to_tcp();
   void secure_buffer();
   void trim_buffer();
   void transmit_new_bytes();
@@ -63,7 +67,8 @@ class RedundantSender {
   std::string buffer_;
   uint64_t buffer_offset_ = 0;
   // The bytes below each of these offsets:
-  uint64_t secured_offset_ = 0;   // are acknowledged or have gone to TCP.
+  uint64_t secured_offset_ = 0;   // are acknowledged or left to TCP.
+  uint64_t copied_offset_ = 0;    // are secured, or have gone to TCP although datagrams remain responsible.
   uint64_t sent_offset_ = 0;      // need no first datagram.
   uint64_t repeated_offset_ = 0;  // need no second datagram.
   std::deque<Transmission> transmissions_;

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "net/peer/heartbeat.h"
+#include "net/peer/queue_limit.h"
 #include "net/peer/stream_merger.h"
 #include "net/timer_queue.h"
 
@@ -27,7 +28,7 @@ class SimulatedPath final : private Scheduler {
     bytes.back() = static_cast<char>(random_());
     written += bytes;
     write_times_.emplace_back(written.size(), now_);
-    sender_.write_bytes(bytes);
+    sender_.write_bytes(bytes, /*is_tcp_idle=*/tcp_idle_time_ <= now_);
     advance_time(interval);
   }
 
@@ -128,6 +129,21 @@ TEST(RedundantSenderTest, StopsSendingDatagramsWithoutLoss) {
   path.advance_time(1s);
   EXPECT_EQ(path.datagram_count, datagram_count);
   EXPECT_TRUE(path.delivered == path.written);
+}
+
+TEST(QueueLimitTest, ShrinksWhileBacklogPersistsAndThenRecovers) {
+  constexpr size_t kMebibyte = size_t{1} << 20;
+  QueueLimit limit;
+  ASSERT_TRUE(limit.admit_message(0, 20 * kMebibyte));
+  for (const size_t queued_mebibytes : {20, 18, 16}) {
+    EXPECT_TRUE(limit.admit_message(20 * kMebibyte, 0));
+    limit.handle_tick(queued_mebibytes * kMebibyte);
+  }
+  EXPECT_FALSE(limit.admit_message(4 * kMebibyte, 0));
+  EXPECT_TRUE(limit.admit_message(3 * kMebibyte, 0));
+  for (int tick = 0; tick < 10; ++tick) limit.handle_tick(0);
+  EXPECT_TRUE(limit.admit_message(63 * kMebibyte, 0));
+  EXPECT_FALSE(limit.admit_message(64 * kMebibyte, 0));
 }
 
 TEST(HeartbeatTest, OneShortRoundTripMarksPathAsLocal) {

@@ -68,8 +68,8 @@ TEST(RedundantStreamTest, DeliversThroughDatagramsWhileTcpIsStalled) {
   receiver.set_peer_offer(sender_offer);
 
   const std::string text(3 * kMaxDatagramPieceBytes, 'x');
-  sender.get_sender().write_bytes("first");
-  sender.get_sender().write_bytes(text);
+  sender.get_sender().write_bytes("first", /*is_tcp_idle=*/true);
+  sender.get_sender().write_bytes(text, /*is_tcp_idle=*/true);
   EXPECT_FALSE(receiver.handle_reliable_piece(1, "gap"));
   EXPECT_TRUE(receiver.handle_reliable_piece(0, "first"));
   loop->start_thread("test");
