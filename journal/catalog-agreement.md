@@ -69,10 +69,14 @@ x 25 tables x 3 racers, with other work on the machine:
 | 32, no other writes, no authentication | 9.3 s | 240 ms | 274 ms |
 | 21 to 40, with 3,000 writes/s | 10.7, 9.0 s | 268, 235 ms | 342, 353 ms |
 | 88 to 164, with 3,000 writes/s | 10.6, 10.9, 10.0 s | 271, 273, 257 ms | 331, 357, 309 ms |
+| 48 to 82, the same | 9.2, 9.7, 9.8 s | 240, 248, 253 ms | 300, 293, 319 ms |
+| 37 to 107, the same | 10.0, 9.3, 11.4 s | 252, 233, 291 ms | 327, 306, 358 ms |
 
 I suspected the catalog's CPU time. In a profile of a proposing node the Paxos service took 3.4% of the samples and row
 reads 8%; system calls took 44%. Writes without any onboarding had a p99 of 88 to 206 ms in the same sessions,
-against a floor of 80 ms, so the machine explains a tail of that size.
+against a floor of 80 ms, so the machine could explain a tail of that size. That is not proven: the 300 ms target was met
+in only two of these twelve runs, and the other writes' p50 was 5 to 22 ms higher during onboarding than just before it.
+If a quiet machine also misses, the next step is to answer before publishing, which saves 60 ms and two syncs.
 
 From Europe, `ALTER TABLE` took 0.42 s, `TRUNCATE` and `DROP TABLE` 0.8 s. `DROP KEYSPACE` took 1.7 s for 25 tables, 4.0 s
 for 100 and 47 s for 2,000 at 32 tables at a time. It is bound by round trips, so I doubled that number. I did not go
