@@ -41,8 +41,9 @@ class ClientRequest {
   const std::shared_ptr<ClientState> client;
   const StreamId stream_id;
   const Opcode opcode;
-  bool is_started = false;  // The TenantScheduler has started it.
-  size_t weight = 1;        // Its share of the tenant's concurrency limit.
+  bool is_started = false;   // The TenantScheduler has started it.
+  size_t weight = 1;         // Its share of the tenant's concurrency limit.
+  int64_t prepaid_cost = 0;  // What the tenant was charged in advance for the response.
   const MonotonicTime arrival_time;
   std::shared_ptr<Tenant> tenant;  // Null in the handshake.
   CompiledPointer statement;       // Of a QUERY or EXECUTE, once it is known.

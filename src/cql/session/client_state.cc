@@ -43,7 +43,7 @@ void ClientState::set_role(catalog::RolePointer new_role) {
   role = std::move(new_role);
   if (role->descriptor.is_superuser()) {
     role_tenant = nullptr;
-    recent_tenant = loop.tenant_scheduler.get_tenant("system");
+    recent_tenant = loop.tenant_scheduler.get_tenant(kSystemTenantName);
   } else {
     role_tenant = loop.tenant_scheduler.get_tenant("role:" + role->descriptor.name());
     role_tenant->quotas = get_role_quotas(role->descriptor, loop.node.options.tenant_quotas);

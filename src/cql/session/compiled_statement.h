@@ -19,6 +19,7 @@ struct CompiledStatement {
   std::shared_ptr<Statement> dml;
   std::shared_ptr<const SchemaStatement> schema_statement;
   std::shared_ptr<Tenant> keyspace_tenant;  // Of the first table; null for other statements.
+  int64_t last_response_cost = 0;           // The TenantScheduler's estimate for the next execution.
   bool is_system_read = false;
   // Whether the result can gain columns or fields under the same prepared id, so that every reply needs its metadata.
   bool has_growing_result = false;

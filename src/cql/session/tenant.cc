@@ -27,6 +27,14 @@ void TenantAccounts::remove_unused_accounts() {
   absl::erase_if(accounts_, [](const auto& entry) { return entry.second.use_count() == 1; });
 }
 
+bool TenantAccounts::has_other_active_tenant(const std::string& tenant_name, MonotonicTime start_time) {
+  const std::scoped_lock lock(mutex_);
+  return std::any_of(accounts_.begin(), accounts_.end(), [&](const auto& entry) {
+    return entry.second->last_request_time.load(std::memory_order_relaxed) > start_time && entry.first != tenant_name &&
+           entry.first != kSystemTenantName;
+  });
+}
+
 TenantQuotas get_role_quotas(const catalog::RoleDescriptor& role, TenantQuotas defaults) {
   const catalog::RoleQuotas& quotas = role.quotas();
   if (quotas.has_max_requests_per_second()) defaults.max_requests_per_second = quotas.max_requests_per_second();

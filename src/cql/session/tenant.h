@@ -18,6 +18,9 @@ namespace tidemark::cql {
 
 class ClientRequest;
 
+// Charged for a superuser's statements outside any keyspace.
+inline constexpr const char* kSystemTenantName = "system";
+
 // A tenant's use of the whole node. Thread-safe.
 class TenantAccount {
  public:
@@ -25,6 +28,7 @@ class TenantAccount {
   bool take_request_token(MonotonicTime now, uint32_t max_requests_per_second);
 
   std::atomic<uint32_t> connection_count = 0;
+  std::atomic<MonotonicTime> last_request_time{};  // Coarse, so that loops rarely write it.
 
  private:
   std::atomic<MonotonicTime> bucket_full_time_{};
@@ -36,6 +40,9 @@ class TenantAccounts {
   std::shared_ptr<TenantAccount> get_account(const std::string& tenant_name);
   void remove_unused_accounts();
 
+  // Whether a tenant other than `tenant_name` and the system tenant has sent a request after `start_time`.
+  bool has_other_active_tenant(const std::string& tenant_name, MonotonicTime start_time);
+
  private:
   std::mutex mutex_;
   absl::flat_hash_map<std::string, std::shared_ptr<TenantAccount>> accounts_;
@@ -43,7 +50,7 @@ class TenantAccounts {
 
 // A tenant's state on one event loop.
 struct Tenant {
-  std::string name;  // "role:NAME", "keyspace:NAME", or "system" for a superuser's statements outside any keyspace.
+  std::string name;  // "role:NAME", "keyspace:NAME", or kSystemTenantName.
   std::shared_ptr<TenantAccount> account;
   TenantQuotas quotas;
 

@@ -31,6 +31,12 @@ constexpr Duration kMaxRoundInterval = 5ms;
 // The delay of the next round if the node lags or no queue waits for credit.
 constexpr Duration kRoundRetryDelay = 200us;
 
+// A tenant is paced while it has a queue, had kDominantPercent of the loop's cost in the last kPacingWindow, and
+// another tenant has used the node within kActivityTimeout.
+constexpr int64_t kDominantPercent = 80;
+constexpr Duration kPacingWindow = 100ms;
+constexpr Duration kActivityTimeout = 2s;
+
 void refuse_request(ClientRequest& request) {
   static const absl::Status kError =
       make_error(ErrorCode::kOverloaded,
@@ -38,6 +44,8 @@ void refuse_request(ClientRequest& request) {
   static const std::string kBody = encode_error(kError);
   request.send_encoded_error(kError, kBody);
 }
+
+int64_t get_size_cost(size_t size_bytes) { return static_cast<int64_t>(size_bytes / kBytesPerCostUnit); }
 
 void add_quanta(Tenant& tenant, int64_t count, MonotonicTime now) {
   tenant.credit = std::min(tenant.credit + count * kQuantum, kQuantum);
@@ -76,10 +84,13 @@ const std::shared_ptr<Tenant>& TenantScheduler::get_tenant(const std::string& na
 void TenantScheduler::submit_request(const RequestPointer& request) {
   Tenant& tenant = *request->tenant;
   const MonotonicTime now = request->arrival_time;
+  std::atomic<MonotonicTime>& last_request_time = tenant.account->last_request_time;
+  if (now - last_request_time.load(std::memory_order_relaxed) > kPacingWindow)
+    last_request_time.store(now, std::memory_order_relaxed);
   if (tenant.queue.empty()) [[likely]] {
     if (const int64_t count = (now - tenant.refill_time) / kRefillInterval; count > 0) add_quanta(tenant, count, now);
     if (admit_request(tenant, now)) return start_request(request);
-    if (waiting_tenants_.empty()) scheduler_.schedule_task(0ns, [this] { run_round(); });
+    if (waiting_tenants_.empty()) schedule_round(0ns);
     waiting_tenants_.push_back(request->tenant);
   }
   if (tenant.queued_bytes > kMaxQueuedBytes) return refuse_request(*request);
@@ -96,7 +107,10 @@ void TenantScheduler::charge_schema_statement(ClientRequest& request) {
 
 void TenantScheduler::finish_request(const ClientRequest& request, size_t response_bytes) {
   request.tenant->running_weight -= request.weight;
-  request.tenant->credit -= static_cast<int64_t>(response_bytes / kBytesPerCostUnit);
+  const int64_t response_cost = get_size_cost(response_bytes);
+  if (response_cost == request.prepaid_cost) return;
+  request.tenant->credit -= response_cost - request.prepaid_cost;
+  if (request.statement != nullptr) request.statement->last_response_cost = response_cost;
 }
 
 std::map<std::string, TenantCounters> TenantScheduler::get_tenant_counters() const {
@@ -107,7 +121,12 @@ std::map<std::string, TenantCounters> TenantScheduler::get_tenant_counters() con
 
 void TenantScheduler::start_request(const RequestPointer& request) {
   request->tenant->running_weight += request->weight;
-  request->tenant->credit -= static_cast<int64_t>(1 + request->get_body().size() / kBytesPerCostUnit);
+  // In advance, or a whole quantum of scans would start before the first is charged.
+  if (request->statement != nullptr) request->prepaid_cost = request->statement->last_response_cost;
+  const int64_t cost = 1 + get_size_cost(request->get_body().size()) + request->prepaid_cost;
+  request->tenant->credit -= cost;
+  window_cost_ += cost;
+  if (request->tenant == window_tenant_) window_tenant_cost_ += cost;
   request->is_started = true;
   run_request_(request);
 }
@@ -129,18 +148,38 @@ void TenantScheduler::serve_queue(Tenant& tenant, MonotonicTime now) {
   }
 }
 
-void TenantScheduler::run_round() {
+void TenantScheduler::schedule_round(Duration delay) {
+  scheduler_.schedule_task(delay, [this, due_time = scheduler_.get_time() + delay] { run_round(due_time); });
+}
+
+void TenantScheduler::select_paced_tenant(MonotonicTime now) {
+  const auto has_shorter_queue = [](const auto& left, const auto& right) {
+    return left->queued_bytes < right->queued_bytes;
+  };
+  const std::shared_ptr<Tenant>& tenant =
+      *std::max_element(waiting_tenants_.begin(), waiting_tenants_.end(), has_shorter_queue);
+  is_paced_ = tenant == window_tenant_ && now - window_start_time_ < 2 * kPacingWindow &&
+              100 * window_tenant_cost_ >= kDominantPercent * window_cost_ &&
+              accounts_.has_other_active_tenant(tenant->name, now - kActivityTimeout);
+  window_tenant_ = tenant;
+  window_start_time_ = now;
+  window_cost_ = window_tenant_cost_ = 0;
+}
+
+void TenantScheduler::run_round(MonotonicTime due_time) {
   const MonotonicTime now = scheduler_.get_time();
-  const bool is_lagging = get_node_lag_() > kMaxNodeLag;
+  if (now - window_start_time_ >= kPacingWindow) select_paced_tenant(now);
+  const Duration lag = get_node_lag_();
   bool needs_credit = false;
   for (const std::shared_ptr<Tenant>& tenant : waiting_tenants_) {
-    if (!is_lagging || now - tenant->refill_time >= kMaxRoundInterval) add_quanta(*tenant, 1, now);
+    const bool is_paced = is_paced_ && tenant == window_tenant_;
+    const bool is_due = is_paced ? pacer_.allow_round(now, std::max(lag, now - due_time)) : lag <= kMaxNodeLag;
+    if (is_due || now - tenant->refill_time >= kMaxRoundInterval) add_quanta(*tenant, 1, now);
     serve_queue(*tenant, now);
-    needs_credit |= !tenant->queue.empty() && tenant->credit <= 0;
+    needs_credit |= !is_paced && !tenant->queue.empty() && tenant->credit <= 0;
   }
   std::erase_if(waiting_tenants_, [](const std::shared_ptr<Tenant>& tenant) { return tenant->queue.empty(); });
-  if (waiting_tenants_.empty()) return;
-  scheduler_.schedule_task(needs_credit && !is_lagging ? 0ns : kRoundRetryDelay, [this] { run_round(); });
+  if (!waiting_tenants_.empty()) schedule_round(needs_credit && lag <= kMaxNodeLag ? 0ns : kRoundRetryDelay);
 }
 
 void TenantScheduler::remove_idle_tenants() {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cql/session/client_request.h"
+#include "cql/session/overload_pacer.h"
 #include "cql/session/tenant.h"
 
 namespace tidemark::cql {
@@ -19,7 +20,7 @@ namespace tidemark::cql {
 // round. A round begins only when every loop of the node has caught up with the work of the previous ones, so the
 // backlog of a tenant that exceeds the node's capacity stays out of the queues that it shares with others. A connection
 // with many queued requests is not read, so that the excess costs the node nothing. A request that waits too long, for
-// credit or for the tenant's rate quota, is refused with kOverloaded.
+// credit or for the tenant's rate quota, is refused with kOverloaded. OverloadPacer further slows a dominant tenant.
 class TenantScheduler {
  public:
   using RequestRunner = void (*)(const RequestPointer&);
@@ -45,7 +46,9 @@ class TenantScheduler {
  private:
   void start_request(const RequestPointer& request);
   void serve_queue(Tenant& tenant, MonotonicTime now);
-  void run_round();
+  void schedule_round(Duration delay);
+  void select_paced_tenant(MonotonicTime now);
+  void run_round(MonotonicTime due_time);
   void remove_idle_tenants();
 
   Scheduler& scheduler_;
@@ -55,6 +58,12 @@ class TenantScheduler {
   RequestRunner run_request_;
   absl::flat_hash_map<std::string, std::shared_ptr<Tenant>> tenants_;
   std::vector<std::shared_ptr<Tenant>> waiting_tenants_;  // Those with a queue. A timer is pending unless it is empty.
+  MonotonicTime window_start_time_;
+  int64_t window_cost_ = 0;
+  std::shared_ptr<Tenant> window_tenant_;  // The tenant whose cost the window measures.
+  int64_t window_tenant_cost_ = 0;
+  bool is_paced_ = false;  // Whether pacer_ applies to window_tenant_.
+  OverloadPacer pacer_;
 };
 
 }  // namespace tidemark::cql

@@ -65,6 +65,26 @@ TEST_F(SessionTest, BacklogOfOneTenantDoesNotDelayAnother) {
   }
 }
 
+TEST_F(SessionTest, SaturatingTenantIsPacedOnlyWhileAnotherIsActive) {
+  const std::unique_ptr<Session> light = open_session();
+  // Counts the heavy tenant's requests that start while the node lags for 99 ms and then is idle for 1 ms.
+  const auto count_heavy_writes = [&](bool has_light_requests) {
+    cluster.run_for(5s);
+    node_lag = 1ms;
+    if (has_light_requests) light->receive_bytes(encode_inserts("light", 2));
+    get_session().receive_bytes(encode_inserts("heavy", 20000));
+    cluster.run_for(250ms);
+    const size_t initial_count = database.write_count;
+    for (int millisecond = 0; millisecond < 100; ++millisecond) {
+      node_lag = millisecond < 99 ? 1ms : 0ms;
+      cluster.run_for(1ms);
+    }
+    return database.write_count - initial_count;
+  };
+  EXPECT_GT(count_heavy_writes(/*has_light_requests=*/false), 10000);
+  EXPECT_LT(count_heavy_writes(/*has_light_requests=*/true), 2000);
+}
+
 TEST_F(SessionTest, RequestThatWaitsTooLongIsRefusedAndNotExecuted) {
   node_lag = 1s;
   get_session().receive_bytes(encode_inserts("heavy", 20000));
