@@ -66,6 +66,22 @@ absl::StatusOr<server::ClusterStatus> AdminClient::fetch_status() const {
   return server::decode_json<server::ClusterStatus>(body);
 }
 
+absl::StatusOr<server::RebalanceStatus> AdminClient::fetch_rebalance_status(
+    const std::vector<std::string>& other_addresses) const {
+  std::vector<server::HttpCall> calls = {{.address = address_, .path = "/v1/rebalance"}};
+  for (const std::string& text : other_addresses) {
+    TIDEMARK_ASSIGN_OR_RETURN(const cluster::Address address, cluster::parse_address(text));
+    // Without TLS, the token must not leave this machine.
+    if (!credentials_.ca_file.empty() || is_loopback(address)) calls.push_back({address, calls.front().path});
+  }
+  absl::StatusOr<server::RebalanceStatus> newest;
+  for (const absl::StatusOr<std::string>& body : make_http_calls(credentials_, calls)) {
+    auto status = server::decode_json<server::RebalanceStatus>(body);
+    if (!newest.ok() || (status.ok() && status->record_revision() > newest->record_revision())) newest = status;
+  }
+  return newest;
+}
+
 std::vector<absl::StatusOr<std::string>> AdminClient::post_requests(const std::string& path,
                                                                     const std::vector<std::string>& bodies) const {
   std::vector<server::HttpCall> calls;

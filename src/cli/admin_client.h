@@ -32,6 +32,10 @@ class AdminClient {
   [[nodiscard]] std::vector<absl::StatusOr<std::string>> post_requests(const std::string& path,
                                                                        const std::vector<std::string>& bodies) const;
 
+  // Asks this node and the members at `other_addresses`, and returns the reply with the highest record revision.
+  [[nodiscard]] absl::StatusOr<server::RebalanceStatus> fetch_rebalance_status(
+      const std::vector<std::string>& other_addresses) const;
+
  private:
   cluster::Address address_;
   server::HttpCredentials credentials_;

@@ -17,6 +17,7 @@ void set_command_action(CLI::App& command, std::function<absl::Status()> action)
 void add_serve_command(CLI::App& app);
 void add_local_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_node_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);
 void add_compact_command(CLI::App& app);

@@ -21,6 +21,7 @@ struct LocalOptions {
   StartOptions start;
   std::vector<std::string> environment;
   int timeout_seconds = 120;
+  size_t spare_count = 1;
   bool requires_serving = false;
   bool is_json = false;
   std::vector<size_t> node_indexes;
@@ -107,6 +108,21 @@ void add_start_subcommand(CLI::App& parent, const SharedOptions& options) {
   });
 }
 
+void add_spare_subcommand(CLI::App& parent, const SharedOptions& options) {
+  CLI::App& command = add_subcommand(parent, options, "add-node", "Start spare nodes for `tidemark node add`");
+  command.add_option("--count", options->spare_count, "Number of nodes, assigned to the next regions in turn")
+      ->check(CLI::Range(size_t{1}, kMaxLocalNodeCount))
+      ->capture_default_str();
+  command.add_flag("--json", options->is_json, "Print the status as JSON");
+  set_command_action(command, [options]() -> absl::Status {
+    TIDEMARK_ASSIGN_OR_RETURN(
+        const LocalCluster cluster,
+        start_spare_nodes(options->get_directory(), options->spare_count, options->get_launch_options(true)));
+    print_cluster_report(cluster, options->is_json);
+    return absl::OkStatus();
+  });
+}
+
 absl::Status run_status(const LocalCluster& cluster, const LocalOptions& options) {
   print_cluster_report(cluster, options.is_json);
   return absl::OkStatus();
@@ -154,6 +170,7 @@ void add_local_command(CLI::App& app) {
   local.require_subcommand(1);
 
   add_start_subcommand(local, options);
+  add_spare_subcommand(local, options);
   add_subcommand(local, options, "status", "Show each node's addresses and state", run_status)
       .add_flag("--json", options->is_json, "Print JSON");
   add_subcommand(local, options, "stop", "Stop every process of the cluster and keep its data", run_stop);

@@ -24,6 +24,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_serve_command(app);
   add_local_command(app);
   add_status_command(app);
+  add_node_command(app);
   add_verify_command(app);
   add_upgrade_command(app);
   add_compact_command(app);

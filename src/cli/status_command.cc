@@ -18,7 +18,7 @@ std::vector<std::string> format_node(const NodeStatus& node) {
   const bool is_down = node.state() == server::kDownState;
   return {node.region(),
           std::to_string(node.node_id()),
-          node.state(),
+          node.membership() == "active" ? node.state() : fmt::format("{} ({})", node.state(), node.membership()),
           node.cql_address(),
           is_down ? "-" : node.release(),
           fmt::format("{}/{}", node.voting_replica_count(), node.replica_count()),
@@ -41,6 +41,7 @@ void print_status(const ClusterStatus& status) {
   fmt::print("\nShards: {} healthy, {} with two replicas, {} without a quorum; highest lag {} ms\n{}\n",
              status.healthy_shard_count(), status.degraded_shard_count(), status.unavailable_shard_count(),
              status.max_lag_millis(), server::describe_fault_tolerance(status));
+  if (status.running_move_count() > 0) fmt::print("Replicas that are moving: {}\n", status.running_move_count());
 }
 
 absl::Status report_stop_check(const ClusterStatus& status, uint32_t node_id, bool prints_json) {

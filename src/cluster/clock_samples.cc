@@ -57,7 +57,8 @@ std::optional<ServerObservation> ClockSamples::get_observation(MonotonicTime now
       .wall_time = move_anchor(make_sample(last_reply_, last_reply_.wall_micros(), last_reply_time_), now),
       .ceiling = last_reply_.ceiling_micros(),
       .boot_nonce = last_reply_.boot_nonce(),
-      .is_founder = last_reply_.is_founder()};
+      .is_founder = last_reply_.is_founder(),
+      .durable_epoch = last_reply_.durable_epoch()};
   if (last_reply_.time_micros() != 0) {
     observation.time =
         get_bounds(now, Duration::zero())

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -12,6 +13,9 @@ namespace tidemark::cluster {
 // The longest time for which a time server's reply bounds its clock.
 inline constexpr Duration kClockLease = std::chrono::seconds(2);
 
+// After this much of one node's hardware time, a lease has expired by every other node's.
+inline constexpr Duration kLeaseExpiryDelay = kClockLease + std::chrono::milliseconds(5);
+
 // A recent reply of a time server, extrapolated to the present.
 struct ServerObservation {
   std::optional<ClockBounds> time;  // Absent while the server is starting.
@@ -19,7 +23,10 @@ struct ServerObservation {
   ClockMicros ceiling = 0;
   uint64_t boot_nonce = 0;
   bool is_founder = false;
+  uint64_t durable_epoch = 0;
 };
+
+using ServerObservations = std::map<NodeId, ServerObservation>;
 
 // What this node knows of one time server's clock. A reply was written between the sending of the request and its own
 // arrival, so the bounds hold however the round trip divides between the two directions.

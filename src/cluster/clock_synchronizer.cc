@@ -5,7 +5,9 @@
 #include <span>
 
 #include "cluster/clock_samples.h"
+#include "cluster/server_change_tracker.h"
 #include "cluster/time_server.h"
+#include "cluster/time_server_set.h"
 
 namespace tidemark::cluster {
 namespace {
@@ -23,16 +25,30 @@ constexpr std::array<Duration, 4> kRelayedMinLeases = {milliseconds(1500), milli
                                                        milliseconds(900)};
 // A node polls the time servers themselves for this long after it last assigned a version or lacked relayed bounds.
 constexpr Duration kDirectPollPeriod = std::chrono::seconds(10);
+// Without bounds, the reading limit is stored this far ahead whenever the reading comes within the margin of it.
+constexpr ClockMicros kReadingLimitLeadMicros = 2'000'000;
+constexpr ClockMicros kReadingLimitMarginMicros = 500'000;
+// After this many polls, the disk counts as full, and reads go on without a durable limit.
+constexpr int kMaxLimitWritePollCount = 5;
 
 class Synchronizer final : public ClockSynchronizer {
  public:
-  explicit Synchronizer(ClockEnvironment environment)
+  Synchronizer(ClockEnvironment environment, const ClusterRecord& record)
       : environment_(std::move(environment)),
         boot_nonce_(environment_.scheduler.generate_random()),
-        boot_time_(environment_.clock.get_hardware_time()) {
-    for (const NodeId node_id : environment_.time_server_ids) samples_[node_id];
-    if (samples_.contains(environment_.node_id)) time_server_.emplace(environment_, boot_nonce_);
+        boot_time_(environment_.clock.get_hardware_time()),
+        time_server_(environment_, file_, boot_nonce_) {
+    environment_.clock.set_previous_limit(file_.reading_limit);
+    update_servers(record);
   }
+
+  void update_servers(const ClusterRecord& record) override {
+    relay_id_ = get_time_relay_id(record, environment_.node_id);
+    durable_epoch_ = record.time_servers().epoch();
+    adopt_servers(record.time_servers());
+  }
+
+  [[nodiscard]] uint64_t get_completed_epoch() const override { return change_tracker_.get_completed_epoch(); }
 
   void poll_servers() {
     const MonotonicTime now = environment_.clock.get_hardware_time();
@@ -48,32 +64,46 @@ class Synchronizer final : public ClockSynchronizer {
     ClockRequest& request = *message.mutable_request();
     request.set_origin_time(now.time_since_epoch().count());
     request.set_boot_nonce(boot_nonce_);
-    request.set_reading_micros(environment_.clock.read_clock().value_or(0));
-    if (time_server_) {
-      time_server_->update_clock(observe_peers(now), now);
-      samples_[environment_.node_id].add_reply(time_server_->answer_request(request, now), now);
+    request.set_reading_micros(
+        std::max(environment_.clock.get_raw_reading() + kReadingLimitLeadMicros, file_.reading_limit) -
+        kReadingLimitLeadMicros);
+    request.set_epoch(servers_.epoch());
+    if (is_time_server()) {
+      ServerObservations peers = observe_servers(now);
+      peers.erase(environment_.node_id);
+      time_server_.update_clock(servers_, peers, now);
+      samples_[environment_.node_id].add_reply(make_reply(request, now), now);
     }
     publish_bounds(now);
-    if (environment_.clock.take_use() || !relayed_samples_.get_bounds(now, kRelayedMinLeases.back())) {
+    extend_reading_limit();
+    const bool is_changing = !servers_.next_node_ids().empty();
+    if (is_changing) change_tracker_.track_change(servers_, samples_, compute_direct_bounds(now, {}), now);
+    if (environment_.clock.take_use() || is_changing || is_time_server() ||
+        !relayed_samples_.get_bounds(now, kRelayedMinLeases.back())) {
       direct_poll_end_time_ = now + kDirectPollPeriod;
     }
-    for (const NodeId node_id : environment_.time_server_ids) {
+    for (const auto& [node_id, samples] : samples_) {
       if (node_id != environment_.node_id && now < direct_poll_end_time_) send_message(node_id, message);
     }
     request.set_is_relayed(true);
-    if (environment_.relay_id) send_message(*environment_.relay_id, message);
+    if (relay_id_) send_message(*relay_id_, message);
   }
 
   void handle_message(NodeId sender_id, std::string_view bytes) override {
     ClockMessage message;
     if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return;
     const MonotonicTime now = environment_.clock.get_hardware_time();
-    if (message.has_request()) return answer_request(sender_id, message.request(), now);
+    if (message.has_request()) {
+      ClockMessage answer;
+      *answer.mutable_reply() = make_reply(message.request(), now);
+      return send_message(sender_id, answer);
+    }
     const ClockReply& reply = message.reply();
     if (reply.request().boot_nonce() != boot_nonce_) return;
+    adopt_servers(reply.time_servers());
     if (reply.request().is_relayed()) {
       relayed_samples_.add_reply(reply, now);
-    } else if (const auto found = samples_.find(sender_id); found != samples_.end()) {
+    } else if (const auto found = samples_.find(sender_id); found != samples_.end() && reply.wall_micros() != 0) {
       found->second.add_reply(reply, now);
     }
     publish_bounds(now);
@@ -82,7 +112,7 @@ class Synchronizer final : public ClockSynchronizer {
   [[nodiscard]] bool is_ready() const override {
     const VersionClock& clock = environment_.clock;
     return clock.get_uncertainty() && clock.read_clock() &&
-           (!time_server_ || time_server_->is_serving(clock.get_hardware_time()));
+           (!is_time_server() || time_server_.is_serving(clock.get_hardware_time()));
   }
 
  private:
@@ -91,48 +121,83 @@ class Synchronizer final : public ClockSynchronizer {
                                         message.SerializeAsString());
   }
 
-  [[nodiscard]] std::vector<ServerObservation> observe_peers(MonotonicTime now) const {
-    std::vector<ServerObservation> peers;
-    for (const auto& [node_id, samples] : samples_) {
-      if (node_id == environment_.node_id) continue;
-      if (const auto observation = samples.get_observation(now)) peers.push_back(*observation);
-    }
-    return peers;
+  [[nodiscard]] bool is_time_server() const { return samples_.contains(environment_.node_id); }
+
+  // `servers` was decided, but need not be durable here.
+  void adopt_servers(const TimeServerSet& servers) {
+    if (servers.node_ids().empty() || (!samples_.empty() && servers.epoch() <= servers_.epoch())) return;
+    servers_ = servers;
+    voting_groups_ = list_voting_groups(servers);
+    std::map<NodeId, ClockSamples> previous_samples = std::exchange(samples_, {});
+    for (const NodeId node_id : list_time_servers(servers)) samples_[node_id] = std::move(previous_samples[node_id]);
+    if (!is_time_server()) time_server_.stop_clock(environment_.clock.get_hardware_time());
   }
 
-  void answer_request(NodeId sender_id, const ClockRequest& request, MonotonicTime now) {
-    ClockMessage message;
-    ClockReply& reply = *message.mutable_reply();
-    if (request.is_relayed()) {
-      const std::optional<ClockBounds> bounds = compute_bounds(now, kRelayedMinLeases);
-      if (!bounds) return;
+  [[nodiscard]] ServerObservations observe_servers(MonotonicTime now) const {
+    ServerObservations observations;
+    for (const auto& [node_id, samples] : samples_) {
+      if (const auto observation = samples.get_observation(now)) observations.emplace(node_id, *observation);
+    }
+    return observations;
+  }
+
+  // The reply has no lease if this node has no bounds to relay, or is no time server.
+  ClockReply make_reply(const ClockRequest& request, MonotonicTime now) {
+    ClockReply reply;
+    if (!request.is_relayed() && is_time_server()) reply = time_server_.answer_request(request, now);
+    *reply.mutable_request() = request;
+    reply.set_durable_epoch(durable_epoch_);
+    if (request.epoch() < servers_.epoch()) *reply.mutable_time_servers() = servers_;
+    if (const auto bounds = request.is_relayed() ? compute_bounds(now, kRelayedMinLeases) : std::nullopt) {
       const auto lease_micros = (bounds->expiry_time - now) / std::chrono::microseconds(1);
-      *reply.mutable_request() = request;
       reply.set_time_micros(bounds->earliest);
       reply.set_step_micros(bounds->latest - bounds->earliest);
       reply.set_lease_micros(lease_micros - lease_micros / 1000);
-    } else if (time_server_) {
-      reply = time_server_->answer_request(request, now);
-    } else {
-      return;
     }
-    send_message(sender_id, message);
+    return reply;
+  }
+
+  // In a joint epoch, the result encloses the bounds of both groups.
+  [[nodiscard]] std::optional<ClockBounds> compute_direct_bounds(MonotonicTime now, Duration min_lease) const {
+    std::vector<ClockBounds> group_bounds;
+    for (const std::vector<NodeId>& group : voting_groups_) {
+      std::vector<ClockBounds> server_bounds;
+      for (const NodeId node_id : group) {
+        if (const auto bounds = samples_.at(node_id).get_bounds(now, min_lease)) server_bounds.push_back(*bounds);
+      }
+      const size_t majority_size = group.size() / 2 + 1;
+      if (server_bounds.size() < majority_size) return std::nullopt;
+      group_bounds.push_back(combine_bounds(server_bounds, majority_size));
+    }
+    return combine_bounds(group_bounds, group_bounds.size());
   }
 
   // Uses the first of `min_leases` for which there are enough samples.
   [[nodiscard]] std::optional<ClockBounds> compute_bounds(MonotonicTime now,
                                                           std::span<const Duration> min_leases) const {
     if (environment_.clock.is_contradicted()) return std::nullopt;
-    const size_t majority_size = samples_.size() / 2 + 1;
     for (const Duration min_lease : min_leases) {
-      std::vector<ClockBounds> server_bounds;
-      for (const auto& [node_id, samples] : samples_) {
-        if (const auto bounds = samples.get_bounds(now, min_lease)) server_bounds.push_back(*bounds);
-      }
-      if (server_bounds.size() >= majority_size) return combine_bounds(server_bounds, majority_size);
+      if (const auto bounds = compute_direct_bounds(now, min_lease)) return bounds;
       if (const auto bounds = relayed_samples_.get_bounds(now, min_lease)) return bounds;
     }
     return std::nullopt;
+  }
+
+  // Lets the reading run on while no lease covers it, such that the next boot does not repeat it.
+  void extend_reading_limit() {
+    VersionClock& clock = environment_.clock;
+    const ClockMicros reading = clock.get_raw_reading();
+    if (limit_write_poll_count_) {
+      if (++*limit_write_poll_count_ > kMaxLimitWritePollCount) clock.raise_limit(reading + kReadingLimitLeadMicros);
+      return;
+    }
+    if (reading == 0 || reading + kReadingLimitMarginMicros < clock.get_limit()) return;
+    limit_write_poll_count_ = 0;
+    file_.reading_limit = std::max(file_.reading_limit, reading + kReadingLimitLeadMicros);
+    file_.persist_values([this] {
+      limit_write_poll_count_.reset();
+      environment_.clock.raise_limit(file_.reading_limit);
+    });
   }
 
   void publish_bounds(MonotonicTime now) {
@@ -142,16 +207,25 @@ class Synchronizer final : public ClockSynchronizer {
   ClockEnvironment environment_;
   const uint64_t boot_nonce_;
   const MonotonicTime boot_time_;
-  std::map<NodeId, ClockSamples> samples_;  // One element for each time server.
+  TimeServerSet servers_;
+  std::vector<std::vector<NodeId>> voting_groups_;  // Of servers_.
+  uint64_t durable_epoch_ = 0;
+  std::map<NodeId, ClockSamples> samples_;  // One element for each current or next time server.
+  std::optional<NodeId> relay_id_;          // While the node assigns no versions, it polls only this one.
   ClockSamples relayed_samples_;
   MonotonicTime direct_poll_end_time_;
-  std::optional<TimeServer> time_server_;
+  ClockFile file_{environment_};
+  // The polls since the reading limit began to be written, if that has not finished.
+  std::optional<int> limit_write_poll_count_;
+  TimeServer time_server_;
+  ServerChangeTracker change_tracker_;
 };
 
 }  // namespace
 
-std::unique_ptr<ClockSynchronizer> ClockSynchronizer::start_synchronizer(ClockEnvironment environment) {
-  auto synchronizer = std::make_unique<Synchronizer>(std::move(environment));
+std::unique_ptr<ClockSynchronizer> ClockSynchronizer::start_synchronizer(ClockEnvironment environment,
+                                                                         const ClusterRecord& record) {
+  auto synchronizer = std::make_unique<Synchronizer>(std::move(environment), record);
   synchronizer->poll_servers();
   return synchronizer;
 }

@@ -2,32 +2,28 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/scheduler.h"
 #include "base/transport.h"
+#include "cluster/cluster_record.h"
 #include "cluster/version_clock.h"
 
 namespace tidemark::cluster {
 
-// The name of the state file that holds a time server's ceiling.
+// The name of the state file that holds a ClockFile.
 inline constexpr const char* kCeilingFileName = "clock-ceiling";
 
 // The references must outlive the ClockSynchronizer. All functions are called on its loop.
 struct ClockEnvironment {
   NodeId node_id{};
-  std::vector<NodeId> time_server_ids;  // get_time_server_ids(record).
-  // get_time_relay_id(record, node_id). While the node assigns no versions, it polls only this one.
-  std::optional<NodeId> relay_id;
   Scheduler& scheduler;
   Transport& transport;
   VersionClock& clock;
   // What persist_ceiling stored last, or empty if the file is missing or corrupt.
   std::string stored_ceiling;
-  // Durably stores the bytes, then calls the task on this loop. A time server calls it twice a second.
+  // Durably stores the bytes, then calls the task on this loop. Calls complete in order.
   std::function<void(std::string, Task)> persist_ceiling;
   std::function<ClockMicros()> read_wall_time = read_wall_clock;
 };
@@ -36,13 +32,21 @@ struct ClockEnvironment {
 // through the environment. Not thread-safe, and must outlive the scheduler's last task.
 class ClockSynchronizer {
  public:
-  // Starts polling the time servers.
-  static std::unique_ptr<ClockSynchronizer> start_synchronizer(ClockEnvironment environment);
+  // Starts polling the time servers of `record`, which is durable.
+  static std::unique_ptr<ClockSynchronizer> start_synchronizer(ClockEnvironment environment,
+                                                               const ClusterRecord& record);
 
   virtual ~ClockSynchronizer() = default;
 
   // Handles a Protocol::kClock message, which is routed to shard 0. Ignores a malformed one.
   virtual void handle_message(NodeId sender_id, std::string_view message) = 0;
+
+  // Follows the time servers of a durable record.
+  virtual void update_servers(const ClusterRecord& record) = 0;
+
+  // The latest epoch that this node has found ready for the next step of a change: the next servers serve, or, in a
+  // joint epoch, their clocks have passed every version that was acknowledged without them.
+  [[nodiscard]] virtual uint64_t get_completed_epoch() const = 0;
 
   // Whether the clock assigns versions and, on a time server, also counts toward the other nodes' majorities.
   [[nodiscard]] virtual bool is_ready() const = 0;

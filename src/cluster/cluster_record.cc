@@ -1,5 +1,6 @@
 #include "cluster/cluster_record.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 #include <xxhash.h>
 
@@ -9,12 +10,12 @@
 #include "base/bytes.h"
 #include "base/status_macros.h"
 #include "cluster/address.h"
+#include "cluster/time_server_set.h"
 #include "format/release.h"
 
 namespace tidemark::cluster {
 namespace {
 
-constexpr size_t kMaxTimeServersPerRegion = 3;
 constexpr int kTimeRelayFanOut = 8;
 
 using RegionMembers = std::array<std::vector<uint32_t>, kReplicaCount>;
@@ -76,15 +77,6 @@ void place_shards(const RegionMembers& region_members, ClusterRecord& record) {
   }
 }
 
-// Every region gets the same number, so that any two regions hold a majority.
-void select_time_servers(const RegionMembers& region_members, ClusterRecord& record) {
-  size_t count_per_region = kMaxTimeServersPerRegion;
-  for (const auto& node_ids : region_members) count_per_region = std::min(count_per_region, node_ids.size());
-  for (const auto& node_ids : region_members) {
-    for (size_t index = 0; index < count_per_region; ++index) record.add_time_server_ids(node_ids[index]);
-  }
-}
-
 // Addresses are excluded, since they do not affect which node holds which data.
 uint64_t compute_cluster_id(const ClusterRecord& record) {
   std::string identity;
@@ -115,7 +107,9 @@ absl::StatusOr<ClusterRecord> create_founding_record(std::string cluster_name,
   RegionMembers region_members;
   for (const Member& member : members) region_members[member.region()].push_back(member.node_id());
   place_shards(region_members, record);
-  select_time_servers(region_members, record);
+  for (const NodeId node_id : select_time_servers(record, [](NodeId) { return true; })) {
+    record.mutable_time_servers()->add_node_ids(to_underlying(node_id));
+  }
   record.set_cluster_id(compute_cluster_id(record));
   return record;
 }
@@ -132,7 +126,13 @@ absl::Status validate_record(const ClusterRecord& record) {
       }
     }
   }
-  if (record.time_server_ids().empty()) return make_error("the record has no time server");
+  const TimeServerSet& servers = record.time_servers();
+  if (servers.node_ids().empty() || (servers.is_joint() && servers.next_node_ids().empty())) {
+    return make_error("the record has no time server");
+  }
+  for (const NodeId node_id : list_required_members(record)) {
+    if (find_member(record, node_id) == nullptr) return make_error("node {} is not a member", to_underlying(node_id));
+  }
   return absl::OkStatus();
 }
 
@@ -161,6 +161,51 @@ const Member* find_member(const ClusterRecord& record, NodeId node_id) {
   return found != record.members().end() && NodeId{found->node_id()} == node_id ? &*found : nullptr;
 }
 
+absl::Status check_not_removed(const ClusterRecord& record, NodeId node_id) {
+  const Member* member = find_member(record, node_id);
+  const bool is_removed = member == nullptr ? absl::c_linear_search(record.removed_node_ids(), to_underlying(node_id))
+                                            : member->state() == Member::DEPARTED;
+  if (!is_removed) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("node {} was removed from cluster {:?}; to join again, use a new node_id and an empty data_directory",
+                  to_underlying(node_id), record.cluster_name()));
+}
+
+void set_member_state(ClusterRecord& record, NodeId node_id, Member::State state) {
+  for (Member& member : *record.mutable_members()) {
+    if (NodeId{member.node_id()} == node_id) member.set_state(state);
+  }
+}
+
+std::vector<NodeId> list_members(const ClusterRecord& record, RegionIndex region, Member::State state) {
+  std::vector<NodeId> node_ids;
+  for (const Member& member : record.members()) {
+    if (member.region() == region && member.state() == state) node_ids.push_back(NodeId{member.node_id()});
+  }
+  return node_ids;
+}
+
+std::set<NodeId> list_required_members(const ClusterRecord& record) {
+  std::set<NodeId> node_ids;
+  for (const replication::ShardAssignment& assignment : list_assignments(record)) {
+    node_ids.insert(assignment.placement.begin(), assignment.placement.end());
+    node_ids.insert(assignment.incoming.begin(), assignment.incoming.end());
+  }
+  for (const NodeId node_id : list_time_servers(record.time_servers())) node_ids.insert(node_id);
+  node_ids.erase(NodeId{});
+  return node_ids;
+}
+
+std::array<std::string, 3> list_addresses(const Member& member) {
+  return {member.cql_address(), member.peer_address(), member.admin_address()};
+}
+
+std::vector<NodeId> make_node_ids(const google::protobuf::RepeatedField<uint32_t>& values) {
+  std::vector<NodeId> node_ids;
+  for (const uint32_t value : values) node_ids.push_back(NodeId{value});
+  return node_ids;
+}
+
 replication::Placement get_placement(const ClusterRecord& record, ShardId shard_id) {
   const auto& node_ids = record.shards(to_underlying(shard_id)).node_ids();
   return {NodeId{node_ids[0]}, NodeId{node_ids[1]}, NodeId{node_ids[2]}};
@@ -176,19 +221,22 @@ replication::ShardAssignment get_assignment(const ClusterRecord& record, ShardId
   return assignment;
 }
 
-std::vector<NodeId> get_time_server_ids(const ClusterRecord& record) {
-  std::vector<NodeId> node_ids;
-  for (const uint32_t node_id : record.time_server_ids()) node_ids.push_back(NodeId{node_id});
-  return node_ids;
+std::vector<replication::ShardAssignment> list_assignments(const ClusterRecord& record) {
+  std::vector<replication::ShardAssignment> assignments(kShardCount);
+  for (size_t index = 0; index < kShardCount; ++index) {
+    assignments[index] = get_assignment(record, static_cast<ShardId>(index));
+  }
+  return assignments;
 }
 
 std::optional<NodeId> get_time_relay_id(const ClusterRecord& record, NodeId node_id) {
-  const uint32_t region = find_member(record, node_id)->region();
+  const Member* own_member = find_member(record, node_id);
+  if (own_member == nullptr) return std::nullopt;
   std::vector<NodeId> tree;
   for (const Member& member : record.members()) {
-    if (member.region() == region) tree.push_back(NodeId{member.node_id()});
+    if (member.region() == own_member->region()) tree.push_back(NodeId{member.node_id()});
   }
-  const std::vector<NodeId> server_ids = get_time_server_ids(record);
+  const std::vector<NodeId> server_ids = make_node_ids(record.time_servers().node_ids());
   const auto first_child = std::stable_partition(tree.begin(), tree.end(), [&server_ids](NodeId member_id) {
     return std::find(server_ids.begin(), server_ids.end(), member_id) != server_ids.end();
   });

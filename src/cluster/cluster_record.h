@@ -4,6 +4,7 @@
 
 #include <array>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -34,17 +35,34 @@ absl::StatusOr<ClusterRecord> decode_record(std::string_view bytes);
 // Returns FailedPrecondition, naming the release that is needed, unless this binary supports the active format.
 absl::Status check_active_format(const ClusterRecord& record);
 
+// Returns FailedPrecondition, with a message for the operator, if `node_id` has departed or is a former member.
+absl::Status check_not_removed(const ClusterRecord& record, NodeId node_id);
+
 // Returns nullptr if `node_id` is not a member.
 const Member* find_member(const ClusterRecord& record, NodeId node_id);
+
+// `node_id` must be a member.
+void set_member_state(ClusterRecord& record, NodeId node_id, Member::State state);
+
+// In ascending order.
+std::vector<NodeId> list_members(const ClusterRecord& record, RegionIndex region, Member::State state);
+
+// Returns the members that hold or receive a replica, or are or become time servers.
+std::set<NodeId> list_required_members(const ClusterRecord& record);
+
+std::array<std::string, 3> list_addresses(const Member& member);
+
+std::vector<NodeId> make_node_ids(const google::protobuf::RepeatedField<uint32_t>& values);
 
 replication::Placement get_placement(const ClusterRecord& record, ShardId shard_id);
 
 replication::ShardAssignment get_assignment(const ClusterRecord& record, ShardId shard_id);
 
-std::vector<NodeId> get_time_server_ids(const ClusterRecord& record);
+// Indexed by shard.
+std::vector<replication::ShardAssignment> list_assignments(const ClusterRecord& record);
 
 // Returns the parent of the member `node_id` in a tree of its region whose roots are the time servers, or nullopt for a
-// time server. No node has more than eight children.
+// time server or a former member. No node has more than eight children.
 std::optional<NodeId> get_time_relay_id(const ClusterRecord& record, NodeId node_id);
 
 }  // namespace tidemark::cluster

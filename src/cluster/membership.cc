@@ -139,6 +139,9 @@ void Membership::adopt_record(ClusterRecord record) {
   std::string bytes = record.SerializeAsString();
   environment_.persist_record(std::move(bytes), [this, record = std::move(record)]() mutable {
     record_ = std::move(record);
+    const auto is_former_member = [this](NodeId node_id) { return find_member(record_, node_id) == nullptr; };
+    std::erase_if(suspicions_, [&](const auto& entry) { return is_former_member(entry.first); });
+    std::erase_if(disputed_ids_, is_former_member);
     environment_.on_change();
     for (const NodeId node_id : select_neighbors()) send_gossip(node_id, /*is_reply=*/false, /*includes_record=*/false);
   });

@@ -25,7 +25,7 @@ struct MembershipEnvironment {
   Transport& transport;
   // Durably stores the serialized record, then calls the task on this loop. Calls complete in order.
   std::function<void(std::string, Task)> persist_record;
-  // The record (then already durable) or the set of live members has changed.
+  // The record (then already durable) or the set of live members has changed. The record may lack this node.
   std::function<void()> on_change;
   // The cluster has activated a format that this binary does not support. The node must exit with this error.
   std::function<void(const absl::Status&)> on_unsupported_format;

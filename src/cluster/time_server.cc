@@ -1,16 +1,14 @@
 #include "cluster/time_server.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 
-#include "base/bytes.h"
+#include "cluster/time_server_set.h"
 
 namespace tidemark::cluster {
 namespace {
 
-using std::chrono::milliseconds;
-
-// After this much of the server's hardware time, a lease has expired by every other node's.
-constexpr Duration kLeaseExpiryDelay = kClockLease + milliseconds(5);
 constexpr uint64_t kLeaseMicros = kClockLease / std::chrono::microseconds(1);
 constexpr uint64_t kCeilingSlackMicros = 500'000;  // Each ceiling lasts for a lease plus this much.
 
@@ -47,11 +45,12 @@ int64_t compute_slew_ppm(ClockMicros time, ClockMicros target_time, int64_t max_
 
 }  // namespace
 
-TimeServer::TimeServer(ClockEnvironment& environment, uint64_t boot_nonce)
+TimeServer::TimeServer(ClockEnvironment& environment, ClockFile& file, uint64_t boot_nonce)
     : environment_(environment),
+      file_(file),
       boot_nonce_(boot_nonce),
-      boot_time_(environment.clock.get_hardware_time()),
-      ceiling_(ByteReader(environment.stored_ceiling).read_fixed<uint64_t>()),
+      stop_time_(environment.clock.get_hardware_time()),
+      ceiling_(file.ceiling),
       floor_(ceiling_) {}
 
 int64_t TimeServer::get_nanos(MonotonicTime now) const {
@@ -83,40 +82,69 @@ ClockReply TimeServer::answer_request(const ClockRequest& request, MonotonicTime
   return reply;
 }
 
-void TimeServer::update_clock(const std::vector<ServerObservation>& peers, MonotonicTime now) {
+void TimeServer::update_clock(const TimeServerSet& servers, const ServerObservations& peers, MonotonicTime now) {
   if (anchor_nanos_ != 0) {
     steer_clock(peers, now);
-  } else if (can_start(peers, now)) {
-    start_clock(peers, now);
+  } else if (can_start(servers, peers, now)) {
+    start_clock(servers, peers, now);
   } else {
     return;
   }
   renew_ceiling(now);
 }
 
-bool TimeServer::can_start(const std::vector<ServerObservation>& peers, MonotonicTime now) const {
-  if (std::any_of(peers.begin(), peers.end(), [](const auto& peer) { return peer.is_founder; })) return true;
-  const size_t majority_size = environment_.time_server_ids.size() / 2 + 1;
-  const bool have_all_answered = peers.size() + 1 == environment_.time_server_ids.size();
-  const auto history_count = static_cast<size_t>(std::count_if(peers.begin(), peers.end(), has_history));
-  const bool is_new_cluster = ceiling_ == 0 && history_count == 0;
-  if (is_new_cluster && have_all_answered) return true;  // No lease has ever been granted.
-  if (now < boot_time_ + kLeaseExpiryDelay || peers.size() + 1 < majority_size) return false;
-  // An empty disk has lost its ceiling, so it must hear from a member of every majority that it was part of.
-  return ceiling_ != 0 || is_new_cluster || have_all_answered || history_count >= majority_size;
+void TimeServer::stop_clock(MonotonicTime now) {
+  if (std::exchange(anchor_nanos_, 0) == 0) return;
+  stop_time_ = now;
+  floor_ = std::max(floor_, ceiling_);
+  slew_ppm_ = 0;
+  step_micros_ = 0;
 }
 
-void TimeServer::start_clock(const std::vector<ServerObservation>& peers, MonotonicTime now) {
+bool TimeServer::is_new_cluster(const TimeServerSet& servers, const ServerObservations& peers) const {
+  return servers.epoch() == 0 && ceiling_ == 0 &&
+         absl::c_none_of(peers, [](const auto& peer) { return has_history(peer.second); });
+}
+
+bool TimeServer::can_start(const TimeServerSet& servers, const ServerObservations& peers, MonotonicTime now) const {
+  const bool is_founder = absl::c_any_of(peers, [](const auto& peer) { return peer.second.is_founder; });
+  if (is_founder && servers.epoch() == 0) return true;
+  const bool have_leases_expired = now >= stop_time_ + kLeaseExpiryDelay;
+  if (is_new_cluster(servers, peers)) {
+    // If all have answered, no lease has ever been granted.
+    const size_t server_count = servers.node_ids_size();
+    return peers.size() + 1 >= (have_leases_expired ? server_count / 2 + 1 : server_count);
+  }
+  return have_leases_expired &&
+         absl::c_all_of(list_voting_groups(servers), [&](const auto& group) { return has_start_quorum(group, peers); });
+}
+
+bool TimeServer::has_start_quorum(const std::vector<NodeId>& group, const ServerObservations& peers) const {
+  const bool is_in_group = absl::c_linear_search(group, environment_.node_id);
+  size_t answer_count = is_in_group ? 1 : 0;
+  size_t history_count = 0;
+  for (const auto& [node_id, peer] : peers) {
+    if (!absl::c_linear_search(group, node_id)) continue;
+    ++answer_count;
+    history_count += has_history(peer) ? 1 : 0;
+  }
+  const size_t majority_size = group.size() / 2 + 1;
+  // An empty disk has lost its ceiling, so it must hear from a member of every majority that it was part of.
+  return answer_count >= majority_size &&
+         (ceiling_ != 0 || answer_count == group.size() || history_count >= majority_size);
+}
+
+void TimeServer::start_clock(const TimeServerSet& servers, const ServerObservations& peers, MonotonicTime now) {
   const ClockMicros wall_time = environment_.read_wall_time();
   std::vector<ClockMicros> wall_times = {wall_time};
   std::vector<ClockMicros> peer_times;
-  const bool is_new_cluster = ceiling_ == 0 && std::none_of(peers.begin(), peers.end(), has_history);
-  for (const ServerObservation& peer : peers) {
+  const bool is_founding = is_new_cluster(servers, peers);
+  for (const auto& [node_id, peer] : peers) {
     wall_times.push_back(estimate_time(peer.wall_time, wall_time));
     if (peer.time) peer_times.push_back(estimate_time(*peer.time, wall_time));
     // The peers stand in for a ceiling that was lost or restored from an old copy.
     floor_ = std::max(floor_, peer.time ? peer.time->latest : peer.ceiling);
-    if (is_new_cluster) founder_nonces_.insert(peer.boot_nonce);
+    if (is_founding) founder_nonces_.insert(peer.boot_nonce);
   }
   // Of two wall clocks the earlier one is used, since the clock can never return from the future.
   const ClockMicros estimate = peer_times.empty() ? compute_median(wall_times).low : compute_median(peer_times).high;
@@ -126,7 +154,7 @@ void TimeServer::start_clock(const std::vector<ServerObservation>& peers, Monoto
   anchor_time_ = now;
 }
 
-void TimeServer::steer_clock(const std::vector<ServerObservation>& peers, MonotonicTime now) {
+void TimeServer::steer_clock(const ServerObservations& peers, MonotonicTime now) {
   anchor_nanos_ = get_nanos(now);
   anchor_time_ = now;
   if (now >= step_time_) anchor_nanos_ += static_cast<int64_t>(std::exchange(step_micros_, 0)) * 1000;
@@ -135,7 +163,7 @@ void TimeServer::steer_clock(const std::vector<ServerObservation>& peers, Monoto
   std::vector<ClockMicros> earliest_times = {time};
   std::vector<ClockMicros> midpoints = {time};
   std::vector<ClockMicros> wall_times = {environment_.read_wall_time()};
-  for (const ServerObservation& peer : peers) {
+  for (const auto& [node_id, peer] : peers) {
     wall_times.push_back(get_midpoint(peer.wall_time));
     if (!peer.time) continue;
     earliest_times.push_back(peer.time->earliest);
@@ -159,11 +187,9 @@ void TimeServer::renew_ceiling(MonotonicTime now) {
   const ClockMicros lease_end = get_time(now) + step_micros_ + kLeaseMicros;
   if (is_persisting_ || ceiling_ >= lease_end) return;
   is_persisting_ = true;
-  const ClockMicros ceiling = lease_end + kCeilingSlackMicros;
-  std::string bytes;
-  append_fixed(bytes, ceiling);
-  environment_.persist_ceiling(std::move(bytes), [this, ceiling] {
-    ceiling_ = ceiling;
+  file_.ceiling = lease_end + kCeilingSlackMicros;
+  file_.persist_values([this] {
+    ceiling_ = file_.ceiling;
     is_persisting_ = false;
   });
 }

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/clock_file.h"
 #include "cluster/clock_samples.h"
 #include "cluster/clock_synchronizer.h"
 
@@ -17,13 +18,16 @@ namespace tidemark::cluster {
 // - A boot grants its first lease after those of the previous boot have expired, and above the previous ceiling.
 class TimeServer {
  public:
-  // `environment` must outlive the server. `boot_nonce` is random.
-  TimeServer(ClockEnvironment& environment, uint64_t boot_nonce);
+  // The references must outlive the server. `boot_nonce` is random.
+  TimeServer(ClockEnvironment& environment, ClockFile& file, uint64_t boot_nonce);
 
   ClockReply answer_request(const ClockRequest& request, MonotonicTime now);
 
-  // Starts or steers the clock, and renews the ceiling. `peers` are the other time servers that answered recently.
-  void update_clock(const std::vector<ServerObservation>& peers, MonotonicTime now);
+  // Starts or steers the clock, and renews the ceiling. `peers` are the others of `servers` that answered recently.
+  void update_clock(const TimeServerSet& servers, const ServerObservations& peers, MonotonicTime now);
+
+  // Ends the service. A later update_clock starts the clock as after a restart.
+  void stop_clock(MonotonicTime now);
 
   [[nodiscard]] bool is_serving(MonotonicTime now) const { return get_lease_micros(now) > 0; }
 
@@ -31,14 +35,17 @@ class TimeServer {
   [[nodiscard]] ClockMicros get_time(MonotonicTime now) const;
   [[nodiscard]] int64_t get_nanos(MonotonicTime now) const;
   [[nodiscard]] uint64_t get_lease_micros(MonotonicTime now) const;
-  [[nodiscard]] bool can_start(const std::vector<ServerObservation>& peers, MonotonicTime now) const;
-  void start_clock(const std::vector<ServerObservation>& peers, MonotonicTime now);
-  void steer_clock(const std::vector<ServerObservation>& peers, MonotonicTime now);
+  [[nodiscard]] bool can_start(const TimeServerSet& servers, const ServerObservations& peers, MonotonicTime now) const;
+  [[nodiscard]] bool has_start_quorum(const std::vector<NodeId>& group, const ServerObservations& peers) const;
+  [[nodiscard]] bool is_new_cluster(const TimeServerSet& servers, const ServerObservations& peers) const;
+  void start_clock(const TimeServerSet& servers, const ServerObservations& peers, MonotonicTime now);
+  void steer_clock(const ServerObservations& peers, MonotonicTime now);
   void renew_ceiling(MonotonicTime now);
 
   ClockEnvironment& environment_;
+  ClockFile& file_;
   const uint64_t boot_nonce_;
-  const MonotonicTime boot_time_;
+  MonotonicTime stop_time_;  // No lease has been granted between this time and the start of the clock.
   ClockMicros ceiling_ = 0;  // Durable. Zero if this disk has never served time.
   bool is_persisting_ = false;
   ClockMicros floor_ = 0;  // No lease is granted below it.

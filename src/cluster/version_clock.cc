@@ -43,10 +43,14 @@ ClockMicros ClockBounds::get_latest(MonotonicTime now) const {
   return latest + get_max_advance_micros(now - anchor_time);
 }
 
-std::optional<ClockMicros> VersionClock::read_clock() const {
+ClockMicros VersionClock::get_raw_reading() const {
   const int64_t offset = reading_offset_.load(std::memory_order_acquire);
-  const ClockMicros reading = offset + get_min_advance_micros(get_hardware_time().time_since_epoch());
-  if (offset == 0 || reading < reading_floor_.load(std::memory_order_relaxed)) return std::nullopt;
+  return offset == 0 ? 0 : offset + get_min_advance_micros(get_hardware_time().time_since_epoch());
+}
+
+std::optional<ClockMicros> VersionClock::read_clock() const {
+  const ClockMicros reading = get_raw_reading();
+  if (reading < reading_floor_.load(std::memory_order_relaxed) || reading > get_limit()) return std::nullopt;
   return reading;
 }
 
@@ -80,24 +84,28 @@ void VersionClock::store_bounds(const ClockBounds& bounds) {
 }
 
 void VersionClock::publish_bounds(const ClockBounds& bounds) {
+  const bool has_run_unbounded = get_bounds().expiry_time < bounds.anchor_time;
   store_bounds(bounds);
-  advance_reading(bounds);
+  advance_reading(bounds, has_run_unbounded);
+  raise_limit(bounds.get_earliest(bounds.expiry_time));
 }
 
-void VersionClock::advance_reading(const ClockBounds& bounds) {
+void VersionClock::advance_reading(const ClockBounds& bounds, bool has_run_unbounded) {
   const int64_t slowed_micros = get_min_advance_micros(bounds.anchor_time.time_since_epoch());
   // One microsecond covers the rounding of the slowed clock.
   const int64_t offset = static_cast<int64_t>(bounds.earliest) - slowed_micros - 1;
   const int64_t previous_offset = reading_offset_.load(std::memory_order_relaxed);
   if (!has_started_reading_) {
-    // Any upper bound of this boot exceeds every reading of the previous boot.
-    reading_floor_.store(std::min(reading_floor_.load(std::memory_order_relaxed), bounds.latest));
+    // Any upper bound of this boot exceeds every reading of the previous boot that a lease covered.
+    reading_floor_.store(
+        std::min(reading_floor_.load(std::memory_order_relaxed), std::max(bounds.latest, previous_limit_)));
     reading_offset_.store(previous_offset == 0 ? offset : std::max(offset, previous_offset));
     has_started_reading_ = bounds.earliest > reading_floor_.load(std::memory_order_relaxed);
-  } else if (const ClockMicros reading = previous_offset + slowed_micros; reading > bounds.latest) {
-    // The reading ran ahead while the cluster time stood still. Withhold it until the cluster time has caught up.
+  } else if (const ClockMicros reading = previous_offset + slowed_micros;
+             reading > (has_run_unbounded ? bounds.earliest : bounds.latest)) {
+    // The reading may have run ahead while the cluster time stood still. Withhold it until that has caught up.
     constexpr ClockMicros kConcurrentReaderMarginMicros = 1000;
-    reading_floor_.store(reading + kConcurrentReaderMarginMicros);
+    reading_floor_.store(std::max(reading + kConcurrentReaderMarginMicros, reading_floor_.load()));
     reading_offset_.store(offset);
   } else {
     reading_offset_.store(std::max(offset, previous_offset));

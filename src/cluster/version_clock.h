@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -44,9 +45,9 @@ class VersionClock {
   explicit VersionClock(std::function<MonotonicTime()> read_hardware_time = read_hardware_clock)
       : read_hardware_time_(std::move(read_hardware_time)) {}
 
-  // For closed timestamps, acknowledgements and TTL: a lower bound on the cluster time that never decreases. Returns
-  // nullopt until the first synchronization, and keeps running when the bounds expire. A restart does not lower it
-  // either, unless it ran on while a majority of the time servers was down and restarted with slow wall clocks.
+  // For closed timestamps, acknowledgements and TTL: a lower bound on the cluster time that never decreases, not even
+  // across a restart. It keeps running when the bounds expire. Returns nullopt until the first synchronization, and
+  // while the reading is past its limit, as just after a pause.
   [[nodiscard]] std::optional<ClockMicros> read_clock() const;
 
   // The current width of the bounds, or nullopt if there are none and no version can be assigned.
@@ -73,9 +74,17 @@ class VersionClock {
   // For the synchronizer only: expires the bounds and clears the contradiction.
   void revoke_bounds();
 
+  // For the synchronizer only. No reading exceeds the limit, which the bounds raise as far as they reach. The
+  // synchronizer stores any higher limit first, and passes the stored one to the next boot's set_previous_limit.
+  void set_previous_limit(ClockMicros limit) { previous_limit_ = limit; }
+  void raise_limit(ClockMicros limit) { reading_limit_.store(std::max(limit, get_limit())); }
+  [[nodiscard]] ClockMicros get_limit() const { return reading_limit_.load(std::memory_order_relaxed); }
+  // The reading, even if read_clock withholds it. Zero until the first synchronization.
+  [[nodiscard]] ClockMicros get_raw_reading() const;
+
  private:
   void store_bounds(const ClockBounds& bounds);
-  void advance_reading(const ClockBounds& bounds);
+  void advance_reading(const ClockBounds& bounds, bool has_run_unbounded);
 
   const std::function<MonotonicTime()> read_hardware_time_;
   // A sequence lock around bounds_words_: odd during a store.
@@ -84,7 +93,10 @@ class VersionClock {
   // read_clock adds the offset to the slowed hardware clock, and returns nullopt below the floor.
   std::atomic<int64_t> reading_offset_ = 0;
   std::atomic<ClockMicros> reading_floor_ = UINT64_MAX;
-  bool has_started_reading_ = false;  // Used by the synchronizer's thread only.
+  std::atomic<ClockMicros> reading_limit_ = 0;
+  // Used by the synchronizer's thread only.
+  bool has_started_reading_ = false;
+  ClockMicros previous_limit_ = 0;
   std::atomic<bool> is_contradicted_ = false;
   std::atomic<bool> is_used_ = false;
 };

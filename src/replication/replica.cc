@@ -57,7 +57,10 @@ void Replica::follow_assignment() {
   }
   if (state_.own_holder.move_count >= assignment.move_counts[region]) return;
   // A joined replica may hold one of the two copies of a write until its successor is active.
-  if (!state_.is_joined || (is_assignee ? state_.is_superseded() : !assignment.is_moving(region))) start_removal();
+  // A move that was redirected to its own source is a rebuild, because the lost target may have claimed the replica.
+  const bool is_own_source = assignment.is_moving(region) && assignment.placement[region] == context_.node_id;
+  const bool is_obsolete = is_assignee ? state_.is_superseded() || is_own_source : !assignment.is_moving(region);
+  if (!state_.is_joined || is_obsolete) start_removal();
 }
 
 void Replica::start_removal() {

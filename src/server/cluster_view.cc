@@ -24,6 +24,8 @@ std::shared_ptr<const cql::Topology> make_topology(const cluster::ClusterRecord&
   topology->local_node_id = local_node_id;
   std::copy(record.region_names().begin(), record.region_names().end(), topology->region_names.begin());
   for (const cluster::Member& member : record.members()) {
+    // Drivers would send requests to a spare, which has to forward them all.
+    if (member.state() == cluster::Member::SPARE && NodeId{member.node_id()} != local_node_id) continue;
     const cluster::Address address = cluster::parse_address(member.cql_address()).value();
     topology->nodes.push_back({.node_id = NodeId{member.node_id()},
                                .region = static_cast<RegionIndex>(member.region()),

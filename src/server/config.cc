@@ -88,6 +88,33 @@ void read_listeners(ConfigTable& root, Config& config) {
   config.admin_address = read_listener("admin_address", member.admin_address());
 }
 
+void read_registration(ConfigTable& root, Config& config) {
+  for (const std::string_view key :
+       {"region", "advertised_cql_address", "advertised_peer_address", "advertised_admin_address"}) {
+    if (root.has_key(key) && config.seeds.empty()) root.report_error(key, "requires cluster.seeds");
+  }
+  if (root.has_key("region")) config.region_name = root.read_string("region");
+  const auto read_advertised = [&root](std::string_view key, const Address& listener) {
+    return format_address(root.has_key(key) ? root.read_address(key) : listener);
+  };
+  cluster::Member& member = config.advertised_member;
+  member.set_node_id(to_underlying(config.node_id));
+  member.set_cql_address(read_advertised("advertised_cql_address", config.cql_address));
+  member.set_peer_address(read_advertised("advertised_peer_address", config.peer_address));
+  member.set_admin_address(read_advertised("advertised_admin_address", config.admin_address));
+}
+
+void read_rebalance(ConfigTable& root, Config& config) {
+  ConfigTable table =
+      root.read_optional_table("rebalance", {"max_moves_per_node", "move_mib_per_second", "replacement_delay_seconds"});
+  cluster::RebalanceOptions& options = config.rebalance;
+  options.max_moves_per_node =
+      static_cast<int>(table.read_integer("max_moves_per_node", 1, kShardCount, options.max_moves_per_node));
+  options.replacement_delay = std::chrono::seconds(
+      table.read_integer("replacement_delay_seconds", 0, INT32_MAX, options.replacement_delay.count()));
+  config.move_bytes_per_second = read_size_bytes(table, "move_mib_per_second", 1, config.move_bytes_per_second);
+}
+
 void read_quotas(ConfigTable& root, cql::TenantQuotas& quotas) {
   ConfigTable table = root.read_optional_table(
       "quotas", {"max_requests_per_second", "max_tables_per_keyspace", "max_connections", "max_prepared_mib"});
@@ -149,9 +176,26 @@ absl::StatusOr<Config> parse_config(std::string_view text, const std::string& pa
   }
   absl::Status status;
   ConfigTable root(&document, "",
-                   {"node_id", "data_directory", "loop_count", "memory_limit_mib", "log_cap_mib",
-                    "log_commit_interval_micros", "scrub_interval_seconds", "cql_address", "peer_address",
-                    "admin_address", "cluster", "authentication", "quotas", "tls", "admin"},
+                   {"node_id",
+                    "data_directory",
+                    "loop_count",
+                    "memory_limit_mib",
+                    "log_cap_mib",
+                    "log_commit_interval_micros",
+                    "scrub_interval_seconds",
+                    "cql_address",
+                    "peer_address",
+                    "admin_address",
+                    "region",
+                    "advertised_cql_address",
+                    "advertised_peer_address",
+                    "advertised_admin_address",
+                    "cluster",
+                    "rebalance",
+                    "authentication",
+                    "quotas",
+                    "tls",
+                    "admin"},
                    status);
   Config config;
   config.node_id = NodeId(root.read_integer("node_id", 1, cluster::kMaxNodeId));
@@ -165,6 +209,8 @@ absl::StatusOr<Config> parse_config(std::string_view text, const std::string& pa
       std::chrono::seconds(root.read_integer("scrub_interval_seconds", 1, INT32_MAX, config.scrub_interval.count()));
   read_cluster(root, config);
   read_listeners(root, config);
+  read_registration(root, config);
+  read_rebalance(root, config);
   read_quotas(root, config.session.tenant_quotas);
   read_security(root, path, config);
   if (!status.ok()) return add_path(path, std::string(status.message()));

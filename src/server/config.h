@@ -12,6 +12,7 @@
 #include "base/ids.h"
 #include "cluster/address.h"
 #include "cluster/cluster_record.h"
+#include "cluster/rebalance_options.h"
 #include "cql/session/session_options.h"
 
 namespace tidemark::server {
@@ -55,6 +56,14 @@ struct Config {
   // [cluster] seeds = ["10.0.0.1:7080"]: the admin addresses from which a member without a stored cluster record
   // fetches it. Replaces `name`, `regions` and `members`, and requires the three listener keys.
   std::vector<Address> seeds;
+  // With seeds, what a node that is no member yet registers with: region = "east", and advertised_cql_address,
+  // advertised_peer_address and advertised_admin_address, which default to the listeners.
+  std::string region_name;
+  cluster::Member advertised_member;  // Has no region index.
+
+  // [rebalance] max_moves_per_node = 4, replacement_delay_seconds = 1800, move_mib_per_second = 32
+  cluster::RebalanceOptions rebalance;
+  uint64_t move_bytes_per_second = uint64_t{32} << 20;
 
   // [authentication] superuser_name = "admin", superuser_password = "..."; the table enables authentication.
   // [quotas] max_requests_per_second, max_tables_per_keyspace, max_connections, max_prepared_mib.

@@ -23,7 +23,8 @@ std::unique_ptr<replication::ShardHost> create_shard_host(const SharedServices& 
        .read_clock = [&clock = shared.clock] { return clock.read_clock(); },
        .report_lost_disk = [&stop_signal = shared.stop_signal](
                                const std::string& reason) { stop_signal.report_failure(absl::DataLossError(reason)); },
-       .options = {.log_cap_bytes = shared.config.log_cap_bytes}},
+       .options = {.log_cap_bytes = shared.config.log_cap_bytes,
+                   .move_bytes_per_second = shared.config.move_bytes_per_second}},
       make_loop_assignments(record, loop_index, shared.config.loop_count));
 }
 

@@ -45,7 +45,7 @@ class NodeSupervisor {
   NodeSupervisor(const Config& config, NodeRuntime& node, StopSignal& stop_signal)
       : config_(config), node_(node), stop_signal_(stop_signal) {}
 
-  // Returns OK after a signal and the drain, or else the node's failure.
+  // Returns OK after a signal or the removal of the node and the drain, or else the node's failure.
   absl::Status supervise_node() {
     serve_clients();
     if (!stop_reason_->ok()) return *stop_reason_;
@@ -76,12 +76,15 @@ class NodeSupervisor {
       return;
     }
     spdlog::info("accepting clients: cql_address={}", cluster::format_address(config_.cql_address));
-    wait_until([&] { return are_replicas_active(node_); }, kNoTimeout, kRebuildPollInterval);
+    wait_until([&] { return are_replicas_active(node_) || node_.has_departed(); }, kNoTimeout, kRebuildPollInterval);
     // A replica that was founded instead of copied may have had its only copy in what was set aside.
     if (!stop_reason_ && check_all_replicas(node_, [](const auto& status) { return !status.is_founder; })) {
       node_.get_data_directory().remove_lost_data();
     }
-    while (!stop_reason_) stop_reason_ = stop_signal_.wait_for_stop(kNoTimeout);
+    wait_until([&] { return node_.has_departed(); }, kNoTimeout, kRebuildPollInterval);
+    if (stop_reason_) return;
+    spdlog::info("the node has been removed from the cluster");
+    stop_reason_ = absl::OkStatus();
   }
 
   void drain_node() {

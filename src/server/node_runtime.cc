@@ -23,7 +23,8 @@ absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::open_runtime(const Con
     TIDEMARK_ASSIGN_OR_RETURN(node->loops_.emplace_back(), net::EventLoop::create_loop());
   }
   TIDEMARK_RETURN_IF_ERROR(node->open_data_directory());
-  TIDEMARK_ASSIGN_OR_RETURN(const cluster::ClusterRecord record, load_cluster_record(config, *node->data_directory_));
+  TIDEMARK_ASSIGN_OR_RETURN(const cluster::ClusterRecord record,
+                            load_cluster_record(config, *node->data_directory_, stop_signal));
   // Only a check: until the node is ready, clients get a refused connection and use another node.
   TIDEMARK_RETURN_IF_ERROR(net::open_listening_socket(make_socket_address(config.cql_address)).status());
   TIDEMARK_RETURN_IF_ERROR(node->open_network(record));
@@ -116,13 +117,29 @@ void NodeRuntime::create_cluster_services(const cluster::ClusterRecord& record) 
       record);
   clock_synchronizer_ = cluster::ClockSynchronizer::start_synchronizer(
       {.node_id = config_.node_id,
-       .time_server_ids = cluster::get_time_server_ids(record),
-       .relay_id = cluster::get_time_relay_id(record, config_.node_id),
        .scheduler = *loops_.front(),
        .transport = network_->get_transport(0),
        .clock = clock_,
        .stored_ceiling = data_directory_->read_state_file(cluster::kCeilingFileName).value_or(""),
-       .persist_ceiling = make_file_writer(cluster::kCeilingFileName)});
+       .persist_ceiling = make_file_writer(cluster::kCeilingFileName)},
+      record);
+  rebalancer_ = std::make_unique<cluster::Rebalancer>(cluster::RebalancerEnvironment{
+      .node_id = config_.node_id,
+      .scheduler = *loops_.front(),
+      .transport = network_->get_transport(0),
+      .membership = *membership_,
+      .clock_synchronizer = *clock_synchronizer_,
+      .register_client = {*loops_.front(), services_.front()->router},
+      .visit_replica_statuses = [this](const auto& visitor) { visit_replica_statuses(visitor); },
+      .options = config_.rebalance});
+}
+
+void NodeRuntime::visit_replica_statuses(const cluster::ReplicaStatusVisitor& visitor) {
+  for (const auto& services : services_) {
+    services->loop.post_task([this, &host = *services->shard_host, visitor] {
+      loops_.front()->post_task([visitor, statuses = host.get_replica_statuses()] { visitor(statuses); });
+    });
+  }
 }
 
 absl::Status NodeRuntime::start_admin_server() {
@@ -149,6 +166,7 @@ void NodeRuntime::start_services() {
   loops_.front()->run_task_and_wait([this] {
     network_->start_accepting();
     membership_->start_gossip();
+    rebalancer_->start_rounds();
   });
   run_on_all_loops(
       [this](LoopServices& services) { services.shard_host->start_recovery([this] { ++recovered_loop_count_; }); });
@@ -209,6 +227,9 @@ void NodeRuntime::handle_message(const net::IncomingMessage& message) {
     case Protocol::kGossip:
       if (message.loop_index == 0) membership_->handle_message(message.sender_id, message.payload);
       break;
+    case Protocol::kRebalance:
+      if (message.loop_index == 0) rebalancer_->handle_message(message.sender_id, message.payload);
+      break;
     default:  // Of a later release.
       break;
   }
@@ -222,6 +243,12 @@ void NodeRuntime::handle_member_start(NodeId node_id) {
 
 void NodeRuntime::handle_membership_change() {
   const cluster::ClusterRecord& record = membership_->get_record();
+  if (const absl::Status removal = cluster::check_not_removed(record, config_.node_id); !removal.ok()) {
+    // A departed member still serves its clients while it drains.
+    if (cluster::find_member(record, config_.node_id) == nullptr) return stop_signal_.report_failure(removal);
+    has_departed_ = true;
+  }
+  clock_synchronizer_->update_servers(record);
   network_->get_directory().set_addresses(make_peer_addresses(record));
   if (!data_directory_->get_format_gate().is_active(record.active_format())) {
     format_activator_.post_task([this, format = record.active_format()] {

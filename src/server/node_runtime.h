@@ -7,6 +7,7 @@
 
 #include "cluster/clock_synchronizer.h"
 #include "cluster/membership.h"
+#include "cluster/rebalancer.h"
 #include "net/listener.h"
 #include "net/worker_pool.h"
 #include "server/admin/admin_server.h"
@@ -29,6 +30,8 @@ class NodeRuntime {
 
   [[nodiscard]] bool is_log_replayed() const { return recovered_loop_count_ == loops_.size(); }
   [[nodiscard]] bool is_clock_ready();
+  // Whether the node has been removed from the cluster, and only has to drain.
+  [[nodiscard]] bool has_departed() const { return has_departed_; }
 
   absl::Status start_accepting_clients();
   void stop_accepting_clients();
@@ -53,6 +56,7 @@ class NodeRuntime {
   // Called on the first loop.
   void handle_membership_change();
   void handle_member_start(NodeId node_id);
+  void visit_replica_statuses(const cluster::ReplicaStatusVisitor& visitor);
   void distribute_client(net::FileDescriptor socket);
 
   const Config& config_;
@@ -69,10 +73,12 @@ class NodeRuntime {
   std::vector<std::unique_ptr<LoopServices>> services_;
   std::atomic<size_t> recovered_loop_count_ = 0;
   std::atomic<bool> is_accepting_clients_ = false;
+  std::atomic<bool> has_departed_ = false;
 
   // Used on the first loop.
   std::unique_ptr<cluster::Membership> membership_;
   std::unique_ptr<cluster::ClockSynchronizer> clock_synchronizer_;
+  std::unique_ptr<cluster::Rebalancer> rebalancer_;
   std::unique_ptr<net::Listener> client_listener_;
   size_t next_client_loop_index_ = 0;
 

@@ -235,7 +235,7 @@ void FaultInjector::move_replica() {
   const NodeId target_id = cluster_.draw_node().get_id();
   const RegionIndex region = get_region(target_id);
   const replication::ShardAssignment& assignment = cluster_.assignments.at(shard_id);
-  if (assignment.placement[region] == target_id || assignment.incoming[region] == target_id) return;
+  if (assignment.get_assignee(region) == target_id) return;
   if (assignment.is_moving(region)) {
     // A move is redirected when its target is lost.
     Node& lost_node = cluster_.get_node(assignment.incoming[region]);

@@ -1,6 +1,7 @@
 #include "simulation/node.h"
 
 #include "base/status_macros.h"
+#include "support/cluster_records.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -15,7 +16,7 @@ Node::Node(Simulator& simulator, Network& network, NodeId node_id, NodeOptions o
       node_id_(node_id),
       options_(std::move(options)),
       offline_process_(simulator),
-      disk_{.assignments = std::move(assignments)} {
+      disk_{.assignments = std::move(assignments), .record = test::make_record(kReplicaCount)} {
   erase_disk();
 }
 
@@ -26,7 +27,7 @@ void Node::erase_disk() {
 
 Disk Node::copy_disk() {
   std::unique_ptr<storage::MemoryStore> store = capture_store();
-  Disk copy{disk_.files->clone_disk(), std::move(store), disk_.assignments, disk_.clock_ceiling};
+  Disk copy{disk_.files->clone_disk(), std::move(store), disk_.assignments, disk_.clock_ceiling, disk_.record};
   copy.files->simulate_power_loss();
   return copy;
 }
@@ -67,7 +68,6 @@ void Node::start_services() {
   Boot& boot = *boot_;
   boot.synchronizer = cluster::ClockSynchronizer::start_synchronizer(
       {.node_id = node_id_,
-       .time_server_ids = {NodeId{1}, NodeId{2}, NodeId{3}},
        .scheduler = boot.process,
        .transport = boot.transport,
        .clock = boot.clock,
@@ -83,7 +83,8 @@ void Node::start_services() {
        .read_wall_time =
            [this] {
              return kStartWallMicros + (simulator_.get_time() + wall_clock_error) / std::chrono::microseconds(1);
-           }});
+           }},
+      disk_.record);
   boot.host = replication::ShardHost::create_host({.node_id = node_id_,
                                                    .region = get_region(node_id_),
                                                    .scheduler = boot.process,

@@ -41,6 +41,7 @@ struct Disk {
   std::unique_ptr<storage::MemoryStore> store;  // Null if the disk is empty or the node is running.
   Assignments assignments;
   std::string clock_ceiling;
+  cluster::ClusterRecord record;  // Only its time servers count, unless a Membership runs.
 };
 
 struct NodeOptions {

@@ -109,6 +109,11 @@ class LocalCluster:
     def wait_until_serving(self) -> None:
         wait_until(lambda: all(node.state == "serving" for node in self.read_status()), "every node serves")
 
+    def start_spare_nodes(self, node_count: int) -> list[int]:
+        """Returns the ids of the new nodes, for run_admin("node", "add", *ids)."""
+        self.run_local("add-node", "--count", node_count)
+        return [node.node_id for node in self.read_status()[-node_count:]]
+
     def kill_nodes(self, *indexes: int) -> None:
         self.run_local("kill", "--node", join_indexes(indexes))
 

@@ -78,7 +78,10 @@ std::string format_node_config(const ClusterSettings& settings, size_t node_inde
                    {"cluster.regions", fmt::format("[\"{}\"]", fmt::join(kRegionNames, "\", \""))},
                    {"cluster.members", format_founders(settings)}});
   } else {
-    values.insert({"cluster.seeds", format_seeds(settings, node_index)});
+    values.insert(
+        {{"cluster.seeds", format_seeds(settings, node_index)},
+         {"region", fmt::format("\"{}\"", kRegionNames[node_index % kReplicaCount])},
+         {"advertised_peer_address", quote_address(settings, node_index, settings.get_advertised_peer_port_offset())}});
   }
   if (!settings.admin_password.empty()) {
     values.insert({{"authentication.superuser_name", fmt::format("\"{}\"", kLocalAdminUser)},

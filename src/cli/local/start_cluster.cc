@@ -116,4 +116,22 @@ absl::StatusOr<LocalCluster> start_cluster(const std::filesystem::path& director
   return status;
 }
 
+absl::StatusOr<LocalCluster> start_spare_nodes(const std::filesystem::path& directory, size_t node_count,
+                                               const LaunchOptions& launch_options) {
+  TIDEMARK_ASSIGN_OR_RETURN(const net::FileDescriptor lock, lock_cluster_directory(directory));
+  TIDEMARK_ASSIGN_OR_RETURN(const ClusterSettings stored_settings, load_settings(directory));
+  LocalCluster cluster(directory, stored_settings);
+  ClusterSettings& settings = cluster.get_settings();
+  std::vector<size_t> node_indexes(node_count);
+  absl::c_iota(node_indexes, settings.topology.node_count);
+  settings.topology.node_count += node_count;
+  if (settings.topology.node_count > kMaxLocalNodeCount) {
+    return absl::InvalidArgumentError(fmt::format("a local cluster has at most {} nodes", kMaxLocalNodeCount));
+  }
+  settings.binaries.resize(settings.topology.node_count, stored_settings.binaries.back());
+  TIDEMARK_RETURN_IF_ERROR(cluster.apply_settings());
+  TIDEMARK_RETURN_IF_ERROR(cluster.launch_nodes(node_indexes, launch_options));
+  return cluster;
+}
+
 }  // namespace tidemark::cli

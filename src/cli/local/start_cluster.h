@@ -30,4 +30,8 @@ struct StartOptions {
 absl::StatusOr<LocalCluster> start_cluster(const std::filesystem::path& directory, const StartOptions& options,
                                            const LaunchOptions& launch_options);
 
+// Starts `node_count` more nodes, in the next regions in turn, and returns when they have registered as spares.
+absl::StatusOr<LocalCluster> start_spare_nodes(const std::filesystem::path& directory, size_t node_count,
+                                               const LaunchOptions& launch_options);
+
 }  // namespace tidemark::cli

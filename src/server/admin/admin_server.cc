@@ -8,6 +8,7 @@
 #include "server/admin/compaction.h"
 #include "server/admin/finalization.h"
 #include "server/admin/json.h"
+#include "server/admin/member_requests.h"
 #include "server/admin/metrics.h"
 #include "server/admin/node_report.h"
 #include "server/admin/request_guard.h"
@@ -87,6 +88,9 @@ std::map<std::string, Endpoint> make_endpoints() {
       {"/v1/status", make_get_endpoint(Queue::kClusterState, collect_cluster_status)},
       {"/v1/upgrade/finalize", make_post_endpoint(Queue::kClusterState, finalize_upgrade)},
       {"/v1/node/compact", make_post_endpoint(Queue::kClusterScan, compact_shards)},
+      {"/v1/rebalance", make_get_endpoint(Queue::kNodeState, collect_rebalance_status)},
+      {"/v1/members/register", make_post_endpoint(Queue::kClusterState, handle_registration)},
+      {"/v1/members/change", make_post_endpoint(Queue::kClusterState, handle_member_change)},
       {"/v1/verify/range", make_post_endpoint(Queue::kClusterScan, verify_range)},
       {"/v1/verify/stores", make_post_endpoint(Queue::kClusterScan, verify_member_stores)},
   };

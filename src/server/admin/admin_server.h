@@ -6,6 +6,7 @@
 
 #include "cluster/cluster_record.h"
 #include "server/admin/node_handles.h"
+#include "server/process_control.h"
 
 namespace tidemark::server {
 
@@ -21,9 +22,11 @@ class AdminServer {
 };
 
 // Returns the cluster record with which this node starts: the stored one, or else the founding record or a seed's,
-// which it stores. Also activates the record's format in `data_directory`. Blocks. Fails if the node is not a member,
-// if the directory belongs to another node or cluster, or if this binary does not support the active format.
+// which it stores. A new node registers as a spare. Also activates the record's format in `data_directory`. Blocks
+// until a seed answers or `stop_signal` fires. Fails if the node was removed, if the directory belongs to another node
+// or cluster, or if this binary does not support the active format.
 absl::StatusOr<cluster::ClusterRecord> load_cluster_record(const Config& config,
-                                                           lifecycle::DataDirectory& data_directory);
+                                                           lifecycle::DataDirectory& data_directory,
+                                                           StopSignal& stop_signal);
 
 }  // namespace tidemark::server

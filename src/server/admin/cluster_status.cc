@@ -1,10 +1,13 @@
 #include "server/admin/cluster_status.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
+
+#include "cluster/move_planner.h"
 
 namespace tidemark::server {
 namespace {
@@ -39,6 +42,7 @@ void copy_report(const NodeReport& report, bool is_node_isolated, NodeStatus& no
     node.set_wall_clock_offset_seconds(report.wall_clock_offset_seconds());
   }
   for (const ReplicaReport& replica : report.replicas()) {
+    if (!replica.is_voting() && replica.is_moving()) continue;
     node.set_lag_millis(std::max(node.lag_millis(), replica.lag_millis()));
   }
 }
@@ -53,7 +57,8 @@ VotingReplicas add_nodes(const cluster::ClusterRecord& record, const std::vector
     node.set_region(record.region_names(static_cast<int>(member.region())));
     node.set_cql_address(member.cql_address());
     node.set_admin_address(member.admin_address());
-    node.set_is_time_server(absl::c_linear_search(record.time_server_ids(), member.node_id()));
+    node.set_is_time_server(absl::c_linear_search(record.time_servers().node_ids(), member.node_id()));
+    node.set_membership(absl::AsciiStrToLower(cluster::Member::State_Name(member.state())));
     if (!report.ok()) {
       node.set_state(kDownState);
       node.set_detail(std::string(report.status().message()));
@@ -73,7 +78,12 @@ void add_shard(const cluster::ShardPlacement& placement, VotingReplicas& voting_
   ShardStatus& shard = *status.add_shards();
   shard.set_shard(status.shards_size() - 1);
   *shard.mutable_node_ids() = placement.node_ids();
-  for (const uint32_t node_id : placement.node_ids()) {
+  // The target of a move votes shortly before the record says so.
+  for (int region = 0; region < std::min(placement.incoming_ids_size(), shard.node_ids_size()); ++region) {
+    const uint32_t target_id = placement.incoming_ids(region);
+    if (voting_replicas[target_id][shard.shard()] != nullptr) shard.set_node_ids(region, target_id);
+  }
+  for (const uint32_t node_id : shard.node_ids()) {
     NodeStatus& node = *nodes.at(node_id);
     node.set_replica_count(node.replica_count() + 1);
     const ReplicaReport* replica = voting_replicas[node_id][shard.shard()];
@@ -86,7 +96,7 @@ void add_shard(const cluster::ShardPlacement& placement, VotingReplicas& voting_
         node.state() == kServingState) {
       continue;
     }
-    for (const uint32_t other_id : placement.node_ids()) {
+    for (const uint32_t other_id : shard.node_ids()) {
       if (other_id == node_id || !nodes.at(other_id)->stop_blocker().empty()) continue;
       nodes.at(other_id)->set_stop_blocker(fmt::format("shard {} also depends on node {}, which is {}", shard.shard(),
                                                        node_id,
@@ -154,7 +164,8 @@ ClusterStatus summarize_cluster(const cluster::ClusterRecord& record, NodeId rep
   for (NodeStatus& node : *status.mutable_nodes()) nodes[node.node_id()] = &node;
   for (const cluster::ShardPlacement& placement : record.shards()) add_shard(placement, voting_replicas, nodes, status);
   count_shards(status);
-  check_time_servers(record.time_server_ids_size(), status);
+  status.set_running_move_count(cluster::count_running_moves(record));
+  check_time_servers(record.time_servers().node_ids_size(), status);
   for (NodeStatus& node : *status.mutable_nodes()) node.set_can_stop(node.stop_blocker().empty());
   return status;
 }

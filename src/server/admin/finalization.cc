@@ -5,11 +5,9 @@
 
 #include <thread>
 
-#include "cluster/record_register.h"
 #include "format/release.h"
 #include "server/admin/cluster_status.h"
 #include "server/admin/json.h"
-#include "server/admin/loop_call.h"
 #include "server/admin/node_report.h"
 
 namespace tidemark::server {
@@ -50,7 +48,7 @@ absl::Status require_format_on_members(const NodeHandles& node, const ClusterSta
   return absl::OkStatus();
 }
 
-absl::Status change_record(const NodeHandles& node, const ClusterStatus& status) {
+absl::Status record_format(const NodeHandles& node, const ClusterStatus& status) {
   const auto editor = [checked_revision = status.record_revision()](ClusterRecord& record) {
     if (record.active_format() >= format::kNewestFormat) return absl::OkStatus();
     if (record.revision() != checked_revision) return absl::AbortedError("the cluster record has changed meanwhile");
@@ -58,14 +56,7 @@ absl::Status change_record(const NodeHandles& node, const ClusterStatus& status)
     record.set_required_release(std::string(format::kReleaseName));
     return absl::OkStatus();
   };
-  const LoopHandles& handles = node.loops.front();
-  return wait_for_callback<absl::Status>(handles.loop, [&](Callback<absl::Status> on_done) {
-    cluster::update_record({handles.loop, handles.router}, node.membership.get_record(), editor,
-                           [&node, on_done = std::move(on_done)](absl::StatusOr<ClusterRecord> record) mutable {
-                             if (record.ok()) node.membership.adopt_record(*record);
-                             on_done(record.status());
-                           });
-  });
+  return change_record(node, editor).status();
 }
 
 absl::Status activate_format(const NodeHandles& node, const FinalizeRequest& request, const ClusterStatus& status) {
@@ -75,7 +66,7 @@ absl::Status activate_format(const NodeHandles& node, const FinalizeRequest& req
     if (member.is_rollback_possible())
       return absl::AbortedError(fmt::format("node {} has restarted", member.node_id()));
   }
-  return change_record(node, prepared_status);
+  return record_format(node, prepared_status);
 }
 
 // Nodes that are down or isolated follow when they return.

@@ -28,6 +28,16 @@ void add_replicas(const LoopHandles& handles, NodeReport& report) {
   }
 }
 
+void mark_moving_replicas(const cluster::ClusterRecord& record, NodeReport& report) {
+  const cluster::Member* member = cluster::find_member(record, NodeId{report.node_id()});
+  if (member == nullptr) return;
+  for (ReplicaReport& replica : *report.mutable_replicas()) {
+    const auto assignment = cluster::get_assignment(record, static_cast<ShardId>(replica.shard()));
+    replica.set_is_moving(assignment.is_moving(member->region()) ||
+                          assignment.placement[member->region()] != NodeId{report.node_id()});
+  }
+}
+
 void add_clock(const cluster::VersionClock& clock, NodeReport& report) {
   const std::optional<Duration> uncertainty = clock.get_uncertainty();
   if (!uncertainty) return;
@@ -40,8 +50,9 @@ void add_clock(const cluster::VersionClock& clock, NodeReport& report) {
 }
 
 std::string get_unready_reason(const NodeHandles& node, const NodeReport& report, bool is_clock_ready) {
-  const auto waiting_count = std::count_if(report.replicas().begin(), report.replicas().end(),
-                                           [](const ReplicaReport& replica) { return !replica.is_voting(); });
+  const auto waiting_count =
+      std::count_if(report.replicas().begin(), report.replicas().end(),
+                    [](const ReplicaReport& replica) { return !replica.is_voting() && !replica.is_moving(); });
   if (waiting_count > 0) return fmt::format("{} of {} replicas do not vote yet", waiting_count, report.replicas_size());
   if (!is_clock_ready) return "the clock is not synchronized";
   return node.is_accepting_clients() ? "" : "the node does not accept clients";
@@ -51,6 +62,18 @@ std::string get_unready_reason(const NodeHandles& node, const NodeReport& report
 
 cluster::ClusterRecord copy_record(const NodeHandles& node) {
   return call_on_loop(node.loops.front().loop, [&] { return node.membership.get_record(); });
+}
+
+absl::StatusOr<cluster::ClusterRecord> change_record(const NodeHandles& node, const cluster::RecordEditor& editor) {
+  using Result = absl::StatusOr<cluster::ClusterRecord>;
+  const LoopHandles& handles = node.loops.front();
+  return wait_for_callback<Result>(handles.loop, [&](Callback<Result> on_done) {
+    cluster::update_record({handles.loop, handles.router}, node.membership.get_record(), editor,
+                           [&node, on_done = std::move(on_done)](Result record) mutable {
+                             if (record.ok()) node.membership.adopt_record(*record);
+                             on_done(std::move(record));
+                           });
+  });
 }
 
 NodeReport collect_node_report(const NodeHandles& node) {
@@ -66,6 +89,7 @@ NodeReport collect_node_report(const NodeHandles& node) {
   add_clock(node.clock, report);
   const bool is_clock_ready = call_on_loop(node.loops.front().loop, [&] {
     report.set_cluster_id(node.membership.get_record().cluster_id());
+    mark_moving_replicas(node.membership.get_record(), report);
     for (const cluster::Member& member : node.membership.get_record().members()) {
       if (!node.membership.is_live(NodeId{member.node_id()})) report.add_silent_node_ids(member.node_id());
     }

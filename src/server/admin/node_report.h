@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "cluster/record_register.h"
 #include "server/admin/admin.pb.h"
 #include "server/admin/http_client.h"
 #include "server/admin/node_handles.h"
@@ -10,6 +11,9 @@
 namespace tidemark::server {
 
 cluster::ClusterRecord copy_record(const NodeHandles& node);
+
+// Runs cluster::update_record, and passes the decided record to this node's Membership.
+absl::StatusOr<cluster::ClusterRecord> change_record(const NodeHandles& node, const cluster::RecordEditor& editor);
 
 NodeReport collect_node_report(const NodeHandles& node);
 

@@ -1,7 +1,11 @@
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/status_macros.h"
+#include "cluster/member_changes.h"
 #include "server/admin/admin_server.h"
+#include "server/admin/json.h"
 #include "server/admin/node_report.h"
 
 namespace tidemark::server {
@@ -11,6 +15,8 @@ using cluster::ClusterRecord;
 
 // Holds the decimal id of the node that owns the data directory.
 constexpr const char* kNodeIdFileName = "node-id";
+constexpr Duration kSeedRetryInterval = std::chrono::seconds(1);
+constexpr Duration kRegistrationTimeout = std::chrono::seconds(10);
 
 // A founding member asks the time servers, which are few and in all regions, in case it has lost its disk. It starts
 // from the founding record if none of them has a later one.
@@ -18,13 +24,14 @@ absl::StatusOr<ClusterRecord> fetch_record(const Config& config) {
   const ClusterRecord& founding_record = config.founding_record;
   std::vector<HttpCall> calls;
   for (const Address& seed : config.seeds) calls.push_back({.address = seed, .path = "/v1/record"});
-  for (const NodeId node_id : cluster::get_time_server_ids(founding_record)) {
+  for (const NodeId node_id : cluster::make_node_ids(founding_record.time_servers().node_ids())) {
     if (node_id == config.node_id) continue;
     calls.push_back(make_member_call(*cluster::find_member(founding_record, node_id), "/v1/record"));
   }
   ClusterRecord newest = founding_record;
   std::string failure;
   for (const absl::StatusOr<std::string>& body : make_http_calls(get_credentials(config), calls)) {
+    if (absl::IsUnauthenticated(body.status()) && !config.seeds.empty()) return body.status();
     ClusterRecord record;
     if (!body.ok() || !record.ParseFromString(*body)) {
       failure = body.ok() ? "malformed reply" : std::string(body.status().message());
@@ -37,6 +44,41 @@ absl::StatusOr<ClusterRecord> fetch_record(const Config& config) {
   return cluster::decode_record(newest.SerializeAsString());
 }
 
+// Returns `record` if it lists this node. Otherwise asks the seeds to register the node, and returns Unavailable.
+absl::StatusOr<ClusterRecord> register_node(const Config& config, ClusterRecord record) {
+  const bool is_member = cluster::find_member(record, config.node_id) != nullptr;
+  TIDEMARK_RETURN_IF_ERROR(cluster::check_not_removed(record, config.node_id));
+  if (is_member && config.region_name.empty()) return record;
+  const auto region = absl::c_find(record.region_names(), config.region_name);
+  if (region == record.region_names().end()) {
+    return absl::FailedPreconditionError(fmt::format("to join cluster {:?} as node {}, set region to one of: {}",
+                                                     record.cluster_name(), to_underlying(config.node_id),
+                                                     fmt::join(record.region_names(), ", ")));
+  }
+  cluster::Member member = config.advertised_member;
+  member.set_region(region - record.region_names().begin());
+  // Finds a conflicting id or address, which the seed would refuse too.
+  TIDEMARK_RETURN_IF_ERROR(cluster::register_member(record, member));
+  if (is_member) return record;
+  absl::Status status;
+  for (const Address& seed : config.seeds) {
+    const HttpCall call{seed, "/v1/members/register", encode_json(member), kRegistrationTimeout};
+    status = make_http_call(get_credentials(config), call).status();
+    if (status.ok()) return absl::UnavailableError("the node has registered as a spare");
+  }
+  return absl::UnavailableError("no seed has registered the node: " + std::string(status.message()));
+}
+
+absl::StatusOr<ClusterRecord> join_cluster(const Config& config, StopSignal& stop_signal) {
+  while (true) {
+    absl::StatusOr<ClusterRecord> record = fetch_record(config);
+    if (record.ok()) record = register_node(config, *std::move(record));
+    if (!absl::IsUnavailable(record.status())) return record;
+    spdlog::info("waiting for the cluster record: reason={:?}", std::string(record.status().message()));
+    if (stop_signal.wait_for_stop(kSeedRetryInterval)) return absl::CancelledError("stopped before joining a cluster");
+  }
+}
+
 absl::Status claim_directory(const Config& config, lifecycle::DataDirectory& data_directory) {
   const std::string node_id = std::to_string(to_underlying(config.node_id));
   const absl::StatusOr<std::string> stored_id = data_directory.read_state_file(kNodeIdFileName);
@@ -44,10 +86,6 @@ absl::Status claim_directory(const Config& config, lifecycle::DataDirectory& dat
   if (*stored_id == node_id) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("{} belongs to node {}, but node_id is {}", config.data_directory, *stored_id, node_id));
-}
-
-std::array<std::string, 3> list_addresses(const cluster::Member& member) {
-  return {member.cql_address(), member.peer_address(), member.admin_address()};
 }
 
 // Once stored, the record takes precedence over the configuration, which must not contradict it unnoticed.
@@ -70,7 +108,8 @@ absl::Status compare_with_configuration(const Config& config, const ClusterRecor
 
 }  // namespace
 
-absl::StatusOr<ClusterRecord> load_cluster_record(const Config& config, lifecycle::DataDirectory& data_directory) {
+absl::StatusOr<ClusterRecord> load_cluster_record(const Config& config, lifecycle::DataDirectory& data_directory,
+                                                  StopSignal& stop_signal) {
   const absl::StatusOr<std::string> stored = data_directory.read_state_file(cluster::kRecordFileName);
   ClusterRecord record;
   if (stored.ok()) {
@@ -79,8 +118,9 @@ absl::StatusOr<ClusterRecord> load_cluster_record(const Config& config, lifecycl
   } else if (!absl::IsNotFound(stored.status()) && !absl::IsDataLoss(stored.status())) {
     return stored.status();
   } else {
-    TIDEMARK_ASSIGN_OR_RETURN(record, fetch_record(config));
+    TIDEMARK_ASSIGN_OR_RETURN(record, join_cluster(config, stop_signal));
   }
+  TIDEMARK_RETURN_IF_ERROR(cluster::check_not_removed(record, config.node_id));
   if (cluster::find_member(record, config.node_id) == nullptr) {
     return absl::FailedPreconditionError(
         fmt::format("node {} is not a member of cluster {:?}", to_underlying(config.node_id), record.cluster_name()));

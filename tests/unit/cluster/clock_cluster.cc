@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/member_changes.h"
+#include "cluster/time_server_set.h"
 #include "support/cluster_records.h"
 
 namespace tidemark::cluster {
@@ -26,18 +28,17 @@ class ClockCluster::Node final : public Transport {
     Machine& machine = cluster.machines[index];
     ClockEnvironment environment{
         .node_id = NodeId(index + 1), .scheduler = process, .transport = *this, .clock = clock};
-    environment.time_server_ids = get_time_server_ids(cluster.record_);
-    environment.relay_id = get_time_relay_id(cluster.record_, environment.node_id);
     if (cluster.options_.planted_bug != PlantedBug::kNoCeiling) environment.stored_ceiling = machine.stored_ceiling;
     environment.persist_ceiling = [this, &machine](std::string bytes, Task on_durable) {
-      process.schedule_task(cluster_.simulator.draw_duration(100us, 20ms),
+      write_end_time = std::max(write_end_time, process.get_time()) + cluster_.simulator.draw_duration(100us, 20ms);
+      process.schedule_task(write_end_time - process.get_time(),
                             [&machine, bytes = std::move(bytes), on_durable = std::move(on_durable)]() mutable {
                               machine.stored_ceiling = bytes;
                               on_durable();
                             });
     };
     environment.read_wall_time = [this, &machine] { return cluster_.get_true_time() + machine.wall_offset / 1us; };
-    synchronizer = ClockSynchronizer::start_synchronizer(std::move(environment));
+    synchronizer = ClockSynchronizer::start_synchronizer(std::move(environment), machine.record);
   }
 
   bool send_message(const Route& route, std::string_view message) override {
@@ -54,7 +55,7 @@ class ClockCluster::Node final : public Transport {
   const size_t index;
   simulation::Process process;
   Duration suspended_duration{};
-  bool has_read_clock = false;
+  MonotonicTime write_end_time;
   VersionClock clock;
   VersionAssigner assigner;
   std::unique_ptr<ClockSynchronizer> synchronizer;
@@ -70,6 +71,7 @@ ClockCluster::ClockCluster(uint64_t seed, ClockClusterOptions options)
       options_(options),
       record_(test::make_record(options.node_count)),
       nodes_(options.node_count) {
+  for (Machine& machine : machines) machine.record = record_;
   if (!options.has_wan_delay) return;
   for (const auto& [first, second, round_trip] : {std::tuple{0, 1, 60ms}, {0, 2, 80ms}, {1, 2, 140ms}}) {
     region_delays_[first][second] = options.is_asymmetric ? simulator.draw_duration({}, round_trip) : round_trip / 2;
@@ -125,16 +127,37 @@ void ClockCluster::run_writes(Duration duration, Duration write_interval) {
   while (simulator.get_time() < end_time) {
     simulator.run_for(simulator.draw_duration({}, 2 * write_interval / nodes_.size()));
     Node* entry = nodes_[simulator.draw_index(nodes_.size())].get();
-    if (entry != nullptr && !entry->process.is_paused()) start_write(*entry);
+    if (entry == nullptr || entry->process.is_paused()) continue;
+    start_write(*entry);
+    if (record_.revision() > 1 && !machines[entry->index].is_isolated && simulator.draw_chance(0.02))
+      advance_record(*entry);
   }
+}
+
+void ClockCluster::toggle_membership(size_t index) {
+  const std::vector<NodeId> node_ids = {NodeId(index + 1)};
+  const std::vector<NodeId> no_ids;
+  const bool is_active = find_member(record_, node_ids.front())->state() == Member::ACTIVE;
+  ClusterRecord record = record_;
+  record.set_revision(record.revision() + 1);
+  if (change_members(record, is_active ? no_ids : node_ids, is_active ? node_ids : no_ids).ok()) record_ = record;
+}
+
+void ClockCluster::advance_record(Node& node) {
+  const bool skips_wait = options_.planted_bug == PlantedBug::kNoJointEpoch;
+  for (int count = 0; count < (skips_wait ? 3 : 1); ++count) {
+    advance_time_servers(
+        record_, [this](NodeId node_id) { return is_running(to_underlying(node_id) - 1); },
+        skips_wait ? get_time_servers().epoch() : node.synchronizer->get_completed_epoch());
+  }
+  machines[node.index].record = record_;
+  node.synchronizer->update_servers(record_);
 }
 
 ClockMicros ClockCluster::read_clock(Node& node) {
   const std::optional<ClockMicros> reading = node.clock.read_clock();
   if (!reading) return 0;
-  size_t& count =
-      std::exchange(node.has_read_clock, true) ? results.reading_violation_count : results.restart_decrease_count;
-  if (*reading < std::exchange(machines[node.index].last_reading, *reading)) ++count;
+  if (*reading < std::exchange(machines[node.index].last_reading, *reading)) ++results.reading_violation_count;
   return *reading;
 }
 

@@ -11,7 +11,7 @@
 
 namespace tidemark::cluster {
 
-enum class PlantedBug : uint8_t { kNone, kNoAcknowledgementDelay, kNoReplicaClock, kNoCeiling };
+enum class PlantedBug : uint8_t { kNone, kNoAcknowledgementDelay, kNoReplicaClock, kNoCeiling, kNoJointEpoch };
 
 struct ClockClusterOptions {
   size_t node_count = 3;  // Node i is in region i % 3. The first nine are time servers.
@@ -28,6 +28,7 @@ class ClockCluster {
   struct Machine {
     Duration wall_offset{};
     std::string stored_ceiling;
+    ClusterRecord record;
     bool is_isolated = false;
     ClockMicros last_reading = 0;
     size_t sent_message_count = 0;
@@ -36,8 +37,7 @@ class ClockCluster {
   struct Results {
     size_t order_violation_count = 0;
     size_t reading_violation_count = 0;
-    size_t restart_decrease_count = 0;  // First readings of a boot that are below the previous boot's last one.
-    size_t timeout_count = 0;           // Of writes that two replicas had logged.
+    size_t timeout_count = 0;  // Of writes that two replicas had logged.
     std::vector<Duration> acknowledgement_delays;
   };
 
@@ -52,6 +52,10 @@ class ClockCluster {
   void stop_node(size_t index);
   // With `stops_hardware_clock`, the pause is that of a suspended virtual machine.
   void pause_node(size_t index, Duration duration, bool stops_hardware_clock);
+
+  // Makes the node leave or active again. The time servers follow during run_writes.
+  void toggle_membership(size_t index);
+  [[nodiscard]] const TimeServerSet& get_time_servers() const { return record_.time_servers(); }
 
   // Runs the cluster while every node starts a write about every `write_interval`.
   void run_writes(Duration duration, Duration write_interval = std::chrono::milliseconds(20));
@@ -72,12 +76,14 @@ class ClockCluster {
   [[nodiscard]] ClockMicros get_true_time() const;
   // Runs `task` on the destination's process, unless the message is lost.
   void send_task(size_t source_index, size_t destination_index, Callback<Node&> task);
+  // Lets the node act as a coordinator, and gives it the record.
+  void advance_record(Node& node);
   void start_write(Node& entry);
   void finish_write(Node& entry, const AssignedVersion& assigned, ClockMicros replica_clock, Version preceding);
   ClockMicros read_clock(Node& node);
 
   const ClockClusterOptions options_;
-  const ClusterRecord record_;
+  ClusterRecord record_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::array<std::array<Duration, kReplicaCount>, kReplicaCount> region_delays_{};
   Version highest_acknowledged_;

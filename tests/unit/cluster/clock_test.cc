@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -39,6 +39,7 @@ void inject_fault(ClockCluster& cluster) {
     case 6:  // Only one disk is ever lost.
       cluster.stop_node(0);
       cluster.machines[0].stored_ceiling.clear();
+      cluster.machines[0].last_reading = 0;
       break;
     case 7:  // Idle nodes switch to relayed bounds.
       simulator.run_for(11s);
@@ -50,10 +51,10 @@ void inject_fault(ClockCluster& cluster) {
 }
 
 // Returns the number of P6 violations. Without a planted bug, also requires that the cluster recovers.
-size_t run_faults(uint64_t seed, PlantedBug planted_bug) {
+size_t run_faults(uint64_t seed, PlantedBug planted_bug, bool changes_servers = false) {
   constexpr std::array<size_t, 4> kNodeCounts = {3, 3, 6, 12};
   constexpr std::array<Duration, 3> kJitters = {20us, 5ms, 50ms};
-  ClockCluster cluster(seed, {.node_count = kNodeCounts[seed % 4],
+  ClockCluster cluster(seed, {.node_count = kNodeCounts[changes_servers ? 2 + seed % 2 : seed % 4],
                               .has_wan_delay = seed / 4 % 2 == 0,
                               .is_asymmetric = true,
                               .max_jitter = kJitters[seed % 3],
@@ -62,6 +63,7 @@ size_t run_faults(uint64_t seed, PlantedBug planted_bug) {
   cluster.run_writes(2s);
   for (int count = 0; count < 30; ++count) {
     inject_fault(cluster);
+    if (changes_servers) cluster.toggle_membership(cluster.simulator.draw_index(cluster.machines.size()));
     cluster.run_writes(cluster.simulator.draw_duration(10ms, 3s));
   }
   cluster.start_stopped_nodes();
@@ -70,6 +72,11 @@ size_t run_faults(uint64_t seed, PlantedBug planted_bug) {
   if (planted_bug != PlantedBug::kNone) return cluster.results.order_violation_count;
 
   EXPECT_EQ(cluster.results.reading_violation_count, 0) << "seed " << seed;
+  if (changes_servers) {
+    cluster.run_writes(20s);
+    EXPECT_GE(cluster.get_time_servers().epoch(), 3) << "seed " << seed;
+    EXPECT_THAT(cluster.get_time_servers().next_node_ids(), testing::IsEmpty()) << "seed " << seed;
+  }
   const size_t violation_count = cluster.results.order_violation_count;
   cluster.results = {};
   cluster.run_writes(3s);
@@ -81,10 +88,11 @@ size_t run_faults(uint64_t seed, PlantedBug planted_bug) {
   return violation_count + cluster.results.order_violation_count;
 }
 
-size_t count_failing_seeds(PlantedBug planted_bug) {
-  size_t failing_count = 0;
-  for (uint64_t seed = 0; seed < 24; ++seed) failing_count += run_faults(seed, planted_bug) > 0 ? 1 : 0;
-  return failing_count;
+bool has_failing_seed(PlantedBug planted_bug, bool changes_servers = false) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    if (run_faults(seed, planted_bug, changes_servers) > 0) return true;
+  }
+  return false;
 }
 
 Duration get_delay_percentile(ClockCluster& cluster, size_t percent) {
@@ -100,18 +108,47 @@ void start_and_settle(ClockCluster& cluster) {
 }
 
 // TIDEMARK_CLOCK_SEED_COUNT selects a longer run.
-TEST(ClockTest, OrdersWritesUnderRandomFaults) {
+uint64_t get_seed_count() {
   const char* variable = std::getenv("TIDEMARK_CLOCK_SEED_COUNT");  // NOLINT(concurrency-mt-unsafe)
-  const uint64_t seed_count = variable == nullptr ? 96 : std::stoull(variable);
-  for (uint64_t seed = 0; seed < seed_count; ++seed)
+  return variable == nullptr ? 96 : std::stoull(variable);
+}
+
+TEST(ClockTest, OrdersWritesWhileTimeServersChange) {
+  for (uint64_t seed = 0; seed < get_seed_count() / 3; ++seed) {
+    EXPECT_EQ(run_faults(seed, PlantedBug::kNone, /*changes_servers=*/true), 0) << "seed " << seed;
+  }
+}
+
+TEST(ClockTest, CheckerDetectsMissingJointEpoch) {
+  EXPECT_TRUE(has_failing_seed(PlantedBug::kNoJointEpoch, /*changes_servers=*/true));
+}
+
+TEST(ClockTest, ReplacingAllTimeServersCausesNoTimeout) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    ClockCluster cluster(seed,
+                         {.node_count = 18, .has_wan_delay = seed % 2 == 0, .is_asymmetric = true, .max_jitter = 2ms});
+    start_and_settle(cluster);
+    for (size_t index = 0; index < 9; ++index) cluster.toggle_membership(index);
+    cluster.run_writes(15s);
+    for (size_t index = 0; index < 9; ++index) cluster.stop_node(index);
+    cluster.run_writes(5s);
+    EXPECT_THAT(cluster.get_time_servers().node_ids(), testing::ElementsAre(10, 11, 12, 13, 14, 15, 16, 17, 18));
+    EXPECT_EQ(cluster.results.timeout_count + cluster.results.order_violation_count, 0) << "seed " << seed;
+    EXPECT_TRUE(cluster.is_ready(9));
+    EXPECT_LT(std::chrono::abs(cluster.get_clock_error(9)), 200ms);
+  }
+}
+
+TEST(ClockTest, OrdersWritesUnderRandomFaults) {
+  for (uint64_t seed = 0; seed < get_seed_count(); ++seed)
     EXPECT_EQ(run_faults(seed, PlantedBug::kNone), 0) << "seed " << seed;
 }
 
 TEST(ClockTest, CheckerDetectsMissingAcknowledgementDelay) {
-  EXPECT_GT(count_failing_seeds(PlantedBug::kNoAcknowledgementDelay), 0);
+  EXPECT_TRUE(has_failing_seed(PlantedBug::kNoAcknowledgementDelay));
 }
 
-TEST(ClockTest, CheckerDetectsMissingCeiling) { EXPECT_GT(count_failing_seeds(PlantedBug::kNoCeiling), 0); }
+TEST(ClockTest, CheckerDetectsMissingCeiling) { EXPECT_TRUE(has_failing_seed(PlantedBug::kNoCeiling)); }
 
 TEST(ClockTest, ReplicaClocksExposeSuspendedMachine) {
   for (const PlantedBug planted_bug : {PlantedBug::kNone, PlantedBug::kNoReplicaClock}) {
@@ -194,7 +231,7 @@ TEST(ClockTest, RollingRestartCausesNoTimeoutAndRepeatsNoReading) {
       ASSERT_TRUE(cluster.is_ready(count % 3)) << "seed " << seed;
     }
     EXPECT_EQ(cluster.results.timeout_count, 0) << "seed " << seed;
-    EXPECT_EQ(cluster.results.reading_violation_count + cluster.results.restart_decrease_count, 0) << "seed " << seed;
+    EXPECT_EQ(cluster.results.reading_violation_count, 0) << "seed " << seed;
     EXPECT_LT(std::chrono::abs(cluster.get_clock_error(0)), 500ms) << "seed " << seed;
   }
 }
@@ -234,7 +271,7 @@ TEST(ClockTest, ColdStartWithOneRegionDownStaysAboveCeilings) {
   EXPECT_TRUE(cluster.is_ready(0) && cluster.is_ready(2));
   EXPECT_GT(cluster.results.acknowledgement_delays.size(), 100);
   EXPECT_EQ(cluster.results.order_violation_count, 0);
-  EXPECT_EQ(cluster.results.reading_violation_count + cluster.results.restart_decrease_count, 0);
+  EXPECT_EQ(cluster.results.reading_violation_count, 0);
 }
 
 TEST(ClockTest, IsolatedNodeWidensItsBoundsThenAssignsNoVersion) {

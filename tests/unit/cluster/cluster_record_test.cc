@@ -37,7 +37,7 @@ TEST(ClusterRecordTest, BalancesShardsWithinEachRegion) {
       const size_t region_size = (node_count - member.region() + 2) / 3;
       EXPECT_THAT(shard_counts[NodeId{member.node_id()}] - kShardCount / region_size, testing::AnyOf(0, 1));
     }
-    EXPECT_EQ(get_time_server_ids(record).size(), std::min(node_count / 3, 3U) * 3);
+    EXPECT_EQ(record.time_servers().node_ids().size(), std::min(node_count / 3, 3U) * 3);
   }
 }
 

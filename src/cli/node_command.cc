@@ -1,0 +1,120 @@
+#include <fmt/format.h>
+
+#include <memory>
+#include <thread>
+
+#include "cli/admin_client.h"
+#include "cli/command.h"
+#include "server/admin/json.h"
+
+namespace tidemark::cli {
+namespace {
+
+using server::RebalanceStatus;
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(500);
+constexpr int kMaxFailedPollCount = 60;
+
+struct Options {
+  AdminOptions admin;
+  std::vector<uint32_t> added_ids;
+  std::vector<uint32_t> removed_ids;
+  bool adds_all_spares = false;
+  bool returns_at_once = false;
+};
+
+std::string describe_progress(const RebalanceStatus& status) {
+  std::string text = status.is_settled() ? "The cluster is balanced."
+                                         : fmt::format("Moves: {} running, {} waiting.", status.running_move_count(),
+                                                       status.waiting_move_count());
+  if (status.is_changing_time_servers()) text += " The time servers are changing.";
+  for (const auto& [label, node_ids] : {std::pair{"Leaving", &status.leaving_node_ids()},
+                                        {"Spare", &status.spare_node_ids()},
+                                        {"Down", &status.down_node_ids()}}) {
+    if (!node_ids->empty()) text += fmt::format(" {}: {}.", label, fmt::join(*node_ids, ", "));
+  }
+  return text;
+}
+
+absl::StatusOr<RebalanceStatus> wait_until_settled(const AdminClient& client, RebalanceStatus status) {
+  std::string printed_text;
+  int failed_poll_count = 0;
+  while (!status.is_settled()) {
+    if (const std::string text = describe_progress(status); std::exchange(printed_text, text) != text) {
+      fmt::print(stderr, "{}\n", text);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+    // The node that the operator named may be the one that leaves.
+    const auto reply =
+        client.fetch_rebalance_status({status.admin_addresses().begin(), status.admin_addresses().end()});
+    failed_poll_count = reply.ok() ? 0 : failed_poll_count + 1;
+    if (failed_poll_count == kMaxFailedPollCount) {
+      return absl::UnavailableError("no node reports the progress; the change goes on, so repeat the command: " +
+                                    std::string(reply.status().message()));
+    }
+    if (reply.ok() && reply->record_revision() >= status.record_revision()) status = *reply;
+  }
+  return status;
+}
+
+void print_result(const Options& options, const RebalanceStatus& status) {
+  options.admin.prints_json ? print_json(status) : fmt::print("{}\n", describe_progress(status));
+}
+
+absl::Status change_members(const Options& options, bool is_replacement) {
+  server::ChangeMembersRequest request;
+  request.mutable_added_node_ids()->Assign(options.added_ids.begin(), options.added_ids.end());
+  request.mutable_removed_node_ids()->Assign(options.removed_ids.begin(), options.removed_ids.end());
+  request.set_adds_all_spares(options.adds_all_spares);
+  request.set_is_replacement(is_replacement);
+  TIDEMARK_ASSIGN_OR_RETURN(const AdminClient client, AdminClient::create_client(options.admin));
+  const auto body = client.post_requests("/v1/members/change", {server::encode_json(request)}).front();
+  TIDEMARK_ASSIGN_OR_RETURN(RebalanceStatus status, server::decode_json<RebalanceStatus>(body));
+  if (!options.returns_at_once) {
+    TIDEMARK_ASSIGN_OR_RETURN(status, wait_until_settled(client, status));
+  }
+  print_result(options, status);
+  return absl::OkStatus();
+}
+
+absl::Status report_progress(const Options& options) {
+  TIDEMARK_ASSIGN_OR_RETURN(const AdminClient client, AdminClient::create_client(options.admin));
+  TIDEMARK_ASSIGN_OR_RETURN(const RebalanceStatus status, client.fetch_rebalance_status({}));
+  print_result(options, status);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_node_command(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& node = *app.add_subcommand("node", "Add, remove or replace nodes");
+  node.require_subcommand(1);
+  const auto add_change_command = [&](const char* name, const char* description, bool is_replacement) -> CLI::App& {
+    CLI::App& command = *node.add_subcommand(name, description);
+    add_admin_options(command, options->admin);
+    command.add_flag("--no-wait", options->returns_at_once, "Return once the change has begun");
+    set_command_action(command, [options, is_replacement] { return change_members(*options, is_replacement); });
+    return command;
+  };
+
+  CLI::App& add = add_change_command("add", "Move replicas onto spare nodes, or end a removal", false);
+  CLI::Option_group& selection = *add.add_option_group("Nodes");
+  selection.add_option("ID", options->added_ids, "Node ids");
+  selection.add_flag("--all", options->adds_all_spares, "All spare nodes");
+  selection.require_option(1);
+
+  add_change_command("remove", "Move all replicas off nodes, and return when their machines may be erased", false)
+      .add_option("ID", options->removed_ids, "Node ids")
+      ->required();
+
+  CLI::App& replace = add_change_command("replace", "Move a live or dead node's replicas to a spare node", true);
+  replace.add_option("ID", options->removed_ids, "The id of the node to remove")->required()->expected(1);
+  replace.add_option("--with", options->added_ids, "The id of a spare in the same region")->required()->expected(1);
+
+  CLI::App& status = *node.add_subcommand("status", "Show the progress of moves and removals");
+  add_admin_options(status, options->admin);
+  set_command_action(status, [options] { return report_progress(*options); });
+}
+
+}  // namespace tidemark::cli

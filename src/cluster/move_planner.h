@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "cluster/cluster_record.h"
+
+namespace tidemark::cluster {
+
+// One node's advisory view of whether a member runs.
+using LivenessView = std::function<bool(NodeId)>;
+
+// The move of any one replica.
+struct PlannedMove {
+  RegionIndex region = 0;
+  NodeId source_id{};
+  NodeId target_id{};
+};
+
+// Returns the fewest moves, beyond the running ones, after which no leaving member has a replica and the replica counts
+// of each region's live, active members differ by at most one. Starting any of them leaves a plan that is one shorter.
+std::vector<PlannedMove> plan_moves(const ClusterRecord& record, const LivenessView& is_live);
+
+// Redirects the moves whose target is leaving and down, and starts planned moves while their live source and their
+// target each take part in fewer than `max_moves_per_node`. A shard has at most one move, which starts only while the
+// shard's other two replicas are live.
+void start_moves(ClusterRecord& record, const LivenessView& is_live, int max_moves_per_node);
+
+// Makes `target_id` the replica's node, if the shard's running move has that target and `move_count`.
+void finish_move(ClusterRecord& record, ShardId shard_id, NodeId target_id, uint32_t move_count);
+
+// Counts the running moves of all regions.
+size_t count_running_moves(const ClusterRecord& record);
+
+}  // namespace tidemark::cluster

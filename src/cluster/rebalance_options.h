@@ -1,0 +1,15 @@
+#pragma once
+
+#include <chrono>
+
+namespace tidemark::cluster {
+
+// Those of the coordinator apply.
+struct RebalanceOptions {
+  // How many moves a node takes part in at once, as their source or target.
+  int max_moves_per_node = 4;
+  // How long a member may be down before it is replaced. Zero: never.
+  std::chrono::seconds replacement_delay = std::chrono::minutes(30);
+};
+
+}  // namespace tidemark::cluster

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/move_planner.h"
+
+namespace tidemark::cluster {
+
+// What the coordinator knows besides the record. It may be outdated, which costs time or moves but never data.
+struct ClusterObservation {
+  std::set<NodeId> down_ids;
+  std::set<NodeId> expired_ids;  // The members that have been down for the replacement delay.
+  // The move_count under which a target reported that its replica of a shard votes.
+  std::map<std::pair<ShardId, NodeId>, uint32_t> ready_moves;
+  uint64_t completed_clock_epoch = 0;  // ClockSynchronizer::get_completed_epoch.
+};
+
+// Makes every change to `record` that is due, and none in a settled cluster:
+// - An expired member starts to leave, and a live spare of its region becomes active. This waits while more than a
+//   tenth of the region's members (at least one) are down.
+// - Ready moves finish, further ones start, and the time servers follow the active members.
+// - A leaving member without replicas or time service departs. It is deleted once it is down.
+void apply_rebalance_step(ClusterRecord& record, const ClusterObservation& observation, int max_moves_per_node);
+
+}  // namespace tidemark::cluster

@@ -1,0 +1,105 @@
+#include "cluster/rebalancer.h"
+
+#include <absl/algorithm/container.h>
+
+#include "cluster/record_register.h"
+
+namespace tidemark::cluster {
+namespace {
+
+constexpr Duration kRoundInterval = std::chrono::milliseconds(500);
+
+}  // namespace
+
+void Rebalancer::start_rounds() {
+  environment_.scheduler.schedule_task(kRoundInterval, [this] { start_rounds(); });
+  const bool is_target = absl::c_any_of(environment_.membership.get_record().shards(), [this](const auto& shard) {
+    return absl::c_linear_search(shard.incoming_ids(), to_underlying(environment_.node_id));
+  });
+  if (is_target) environment_.visit_replica_statuses([this](const auto& statuses) { report_ready_moves(statuses); });
+  if (find_coordinator() == environment_.node_id) return propose_step();
+  down_times_.clear();
+}
+
+NodeId Rebalancer::find_coordinator() const {
+  for (const Member& member : environment_.membership.get_record().members()) {
+    const NodeId node_id{member.node_id()};
+    if (member.state() == Member::ACTIVE && environment_.membership.is_live(node_id)) return node_id;
+  }
+  return environment_.node_id;
+}
+
+void Rebalancer::report_ready_moves(const std::vector<replication::ReplicaStatus>& statuses) {
+  MoveReport report;
+  for (const replication::ReplicaStatus& status : statuses) {
+    const replication::Placement incoming =
+        get_assignment(environment_.membership.get_record(), status.shard_id).incoming;
+    if (status.phase != replication::ReplicaPhase::kActive || !absl::c_linear_search(incoming, environment_.node_id)) {
+      continue;
+    }
+    MoveReport::Replica& replica = *report.add_replicas();
+    replica.set_shard(to_underlying(status.shard_id));
+    replica.set_move_count(status.move_count);
+  }
+  if (report.replicas().empty()) return;
+  environment_.transport.send_message({.node_id = find_coordinator(), .protocol = Protocol::kRebalance},
+                                      report.SerializeAsString());
+}
+
+void Rebalancer::handle_message(NodeId sender_id, std::string_view message) {
+  MoveReport report;
+  if (!report.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
+  if (find_coordinator() != environment_.node_id) return;
+  for (const MoveReport::Replica& replica : report.replicas()) {
+    if (replica.shard() >= kShardCount) continue;
+    ready_moves_[{static_cast<ShardId>(replica.shard()), sender_id}] = replica.move_count();
+  }
+}
+
+ClusterObservation Rebalancer::observe_cluster() {
+  ClusterObservation observation{.ready_moves = std::exchange(ready_moves_, {}),
+                                 .completed_clock_epoch = environment_.clock_synchronizer.get_completed_epoch()};
+  const MonotonicTime now = environment_.scheduler.get_time();
+  const Duration delay = environment_.options.replacement_delay;
+  for (const Member& member : environment_.membership.get_record().members()) {
+    const NodeId node_id{member.node_id()};
+    if (environment_.membership.is_live(node_id)) continue;
+    observation.down_ids.insert(node_id);
+    const MonotonicTime down_time = down_times_.try_emplace(node_id, now).first->second;
+    if (delay != Duration::zero() && now - down_time >= delay) observation.expired_ids.insert(node_id);
+  }
+  // When an outage ends, the members are found live one by one. The last one gets a whole delay, too.
+  const bool has_member_returned = absl::c_any_of(down_times_, [&](const auto& entry) {
+    return !observation.down_ids.contains(entry.first) &&
+           find_member(environment_.membership.get_record(), entry.first) != nullptr && now - entry.second >= delay / 2;
+  });
+  std::erase_if(down_times_, [&](const auto& entry) { return !observation.down_ids.contains(entry.first); });
+  if (has_member_returned) {
+    down_times_.clear();
+    observation.expired_ids.clear();
+  }
+  return observation;
+}
+
+void Rebalancer::propose_step() {
+  if (is_proposing_) return;
+  const ClusterRecord& known_record = environment_.membership.get_record();
+  const RecordEditor editor = [this, observation = observe_cluster()](ClusterRecord& record) {
+    // The observation of a node that has been removed meanwhile is worthless.
+    if (check_not_removed(record, environment_.node_id).ok()) {
+      apply_rebalance_step(record, observation, environment_.options.max_moves_per_node);
+    }
+    return absl::OkStatus();
+  };
+  ClusterRecord trial_record = known_record;
+  editor(trial_record).IgnoreError();
+  if (trial_record.SerializeAsString() == known_record.SerializeAsString()) return;
+  is_proposing_ = true;
+  // After a failure, the next round proposes again.
+  update_record(environment_.register_client, known_record, editor, [this](absl::StatusOr<ClusterRecord> record) {
+    is_proposing_ = false;
+    if (record.ok()) environment_.membership.adopt_record(*std::move(record));
+  });
+}
+
+}  // namespace tidemark::cluster

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string_view>
+#include <vector>
+
+#include "catalog/paxos/register_client.h"
+#include "cluster/clock_synchronizer.h"
+#include "cluster/membership.h"
+#include "cluster/rebalance_options.h"
+#include "cluster/rebalance_step.h"
+#include "replication/shard_host.h"
+
+namespace tidemark::cluster {
+
+using ReplicaStatusVisitor = std::function<void(const std::vector<replication::ReplicaStatus>&)>;
+
+// The references must outlive the Rebalancer. All functions are called on the loop of `membership`.
+struct RebalancerEnvironment {
+  NodeId node_id{};
+  Scheduler& scheduler;
+  Transport& transport;
+  Membership& membership;
+  const ClockSynchronizer& clock_synchronizer;
+  catalog::RegisterClient register_client;
+  // Calls the function on this loop with the statuses of this node's replicas, once for each ShardHost.
+  std::function<void(const ReplicaStatusVisitor&)> visit_replica_statuses;
+  RebalanceOptions options;
+};
+
+// Carries out the membership changes that the cluster record states. Every node reports its finished copies to the
+// coordinator, which is the live, active member with the lowest id. The coordinator applies apply_rebalance_step by
+// compare-and-set and keeps no state that matters, so it may change at any time, and two at once are safe.
+//
+// Performs no I/O except through the environment. Not thread-safe, and must outlive the scheduler's last task.
+class Rebalancer {
+ public:
+  explicit Rebalancer(RebalancerEnvironment environment) : environment_(std::move(environment)) {}
+
+  void start_rounds();
+
+  // Handles a Protocol::kRebalance message, which is routed to shard 0. Ignores a malformed one.
+  void handle_message(NodeId sender_id, std::string_view message);
+
+ private:
+  [[nodiscard]] NodeId find_coordinator() const;
+  void report_ready_moves(const std::vector<replication::ReplicaStatus>& statuses);
+  ClusterObservation observe_cluster();
+  void propose_step();
+
+  RebalancerEnvironment environment_;
+  decltype(ClusterObservation::ready_moves) ready_moves_;
+  std::map<NodeId, MonotonicTime> down_times_;  // When this coordinator first found each member down.
+  bool is_proposing_ = false;
+};
+
+}  // namespace tidemark::cluster

@@ -1,0 +1,90 @@
+#include "server/admin/member_requests.h"
+
+#include <absl/algorithm/container.h>
+
+#include "base/status_macros.h"
+#include "cluster/member_changes.h"
+#include "cluster/time_server_set.h"
+#include "server/admin/loop_call.h"
+#include "server/admin/node_report.h"
+
+namespace tidemark::server {
+namespace {
+
+using cluster::ClusterRecord;
+using cluster::Member;
+
+constexpr int kMaxAdminAddressCount = 5;
+// The changes are idempotent, so one that may have failed is repeated.
+constexpr int kMaxAttemptCount = 3;
+
+// Call on the first loop.
+RebalanceStatus summarize_rebalance(const ClusterRecord& record, const cluster::Membership& membership) {
+  const cluster::LivenessView is_live = [&membership](NodeId node_id) { return membership.is_live(node_id); };
+  RebalanceStatus status;
+  status.set_record_revision(record.revision());
+  status.set_running_move_count(cluster::count_running_moves(record));
+  status.set_waiting_move_count(cluster::plan_moves(record, is_live).size());
+  ClusterRecord next_record = record;
+  cluster::advance_time_servers(next_record, is_live, record.time_servers().epoch());
+  status.set_is_changing_time_servers(next_record.time_servers().epoch() != record.time_servers().epoch());
+  for (const Member& member : record.members()) {
+    const bool is_member_live = is_live(NodeId{member.node_id()});
+    if (!is_member_live) status.add_down_node_ids(member.node_id());
+    if (member.state() == Member::SPARE) {
+      status.add_spare_node_ids(member.node_id());
+    } else if (member.state() != Member::ACTIVE) {
+      status.add_leaving_node_ids(member.node_id());
+    } else if (is_member_live && status.admin_addresses_size() < kMaxAdminAddressCount) {
+      status.add_admin_addresses(member.admin_address());
+    }
+  }
+  status.set_is_settled(status.running_move_count() + status.waiting_move_count() == 0 &&
+                        status.leaving_node_ids().empty() && !status.is_changing_time_servers());
+  return status;
+}
+
+absl::StatusOr<RebalanceStatus> commit_change(const NodeHandles& node, const cluster::RecordEditor& editor) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    const absl::StatusOr<ClusterRecord> record = change_record(node, editor);
+    if (record.ok()) {
+      return call_on_loop(node.loops.front().loop, [&] { return summarize_rebalance(*record, node.membership); });
+    }
+    const bool is_transient = absl::IsUnavailable(record.status()) || absl::IsDeadlineExceeded(record.status());
+    if (!is_transient || attempt_count == kMaxAttemptCount) return record.status();
+  }
+}
+
+absl::Status apply_request(const ChangeMembersRequest& request, ClusterRecord& record) {
+  std::vector<NodeId> added_ids = cluster::make_node_ids(request.added_node_ids());
+  const std::vector<NodeId> removed_ids = cluster::make_node_ids(request.removed_node_ids());
+  std::set<uint32_t> regions;
+  for (const Member& member : record.members()) {
+    const NodeId node_id{member.node_id()};
+    if (request.adds_all_spares() && member.state() == Member::SPARE) added_ids.push_back(node_id);
+    if (absl::c_linear_search(added_ids, node_id) || absl::c_linear_search(removed_ids, node_id)) {
+      regions.insert(member.region());
+    }
+  }
+  if (request.is_replacement() && regions.size() > 1) {
+    return absl::FailedPreconditionError("a node can only be replaced by a node of the same region");
+  }
+  return cluster::change_members(record, added_ids, removed_ids);
+}
+
+}  // namespace
+
+RebalanceStatus collect_rebalance_status(const NodeHandles& node) {
+  return call_on_loop(node.loops.front().loop,
+                      [&] { return summarize_rebalance(node.membership.get_record(), node.membership); });
+}
+
+absl::StatusOr<RebalanceStatus> handle_registration(const NodeHandles& node, const Member& member) {
+  return commit_change(node, [member](ClusterRecord& record) { return cluster::register_member(record, member); });
+}
+
+absl::StatusOr<RebalanceStatus> handle_member_change(const NodeHandles& node, const ChangeMembersRequest& request) {
+  return commit_change(node, [request](ClusterRecord& record) { return apply_request(request, record); });
+}
+
+}  // namespace tidemark::server
