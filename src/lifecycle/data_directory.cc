@@ -141,6 +141,11 @@ class DataDirectoryImpl final : public DataDirectory {
     });
   }
 
+  [[nodiscard]] bool is_store_explained(const StoreName& store_name) const override {
+    const StoreState state = journal_->get_state(store_name);
+    return state.creation != CreationState::kAbsent && !state.is_quarantined;
+  }
+
   absl::StatusOr<StoreReport> check_stores() override {
     StoreReport merged;
     for (size_t index = 0; index < loops_.size(); ++index) {

@@ -78,6 +78,9 @@ class DataDirectory {
   // run through the loops, so call it on another thread while they run.
   virtual absl::StatusOr<StoreReport> check_stores() = 0;
 
+  // Whether the lifecycle journal records the store's creation, and has not quarantined it. Thread-safe.
+  [[nodiscard]] virtual bool is_store_explained(const StoreName& store_name) const = 0;
+
   // Durably marks the log, journal and row store as lost, so that the next open_directory sets them aside. Blocks.
   virtual absl::Status mark_lost(const std::string& reason) = 0;
 

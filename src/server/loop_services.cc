@@ -60,15 +60,18 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
       shard_host(create_shard_host(shared, loop, loop_index, record)),
       router(loop, shared.shard_owners),
       catalog_host(create_catalog_host(shared, loop, loop_index, record, router)),
-      scrubber({.scheduler = loop,
-                .shard_client = router,
-                .store = shared.data_directory.get_replica_store(loop_index),
-                .get_replica_statuses = [this] { return shard_host->get_replica_statuses(); },
-                .read_clock = [&clock = shared.clock] { return clock.read_clock(); }},
-               get_local_region(shared, record),
-               // One range per second for the whole node.
-               {.pass_interval = shared.config.scrub_interval,
-                .range_interval = std::chrono::seconds(shared.config.loop_count)}),
+      scrubber(
+          {.scheduler = loop,
+           .shard_client = router,
+           .store = shared.data_directory.get_replica_store(loop_index),
+           .get_replica_statuses = [this] { return shard_host->get_replica_statuses(); },
+           .read_clock = [&clock = shared.clock] { return clock.read_clock(); },
+           .is_store_explained = [&directory = shared.data_directory](
+                                     const StoreName& store_name) { return directory.is_store_explained(store_name); }},
+          get_local_region(shared, record),
+          // One range per second for the whole node.
+          {.pass_interval = shared.config.scrub_interval,
+           .range_interval = std::chrono::seconds(shared.config.loop_count)}),
       database({.scheduler = loop,
                 .shard_client = router,
                 .clock = shared.clock,

@@ -1,10 +1,16 @@
 """Grows, shrinks and repairs a cluster of real processes under a load that checks every answer."""
 
 import json
+import threading
 from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from typing import Any
 
-from support.cluster import LocalCluster, run_tidemark
+from cassandra.cluster import Session
+
+from support.cluster import REPLICATION, LocalCluster, run_tidemark
 from support.load_generator import start_load
 from support.waiting import wait_until
 
@@ -24,30 +30,62 @@ def count_replicas(cluster: LocalCluster, index: int) -> dict[int, int]:
     return {node["node_id"]: node["replica_count"] for node in read_status(cluster, index)["nodes"]}
 
 
+def wait_for_replicas(cluster: LocalCluster, index: int, node_id: int, min_count: int) -> None:
+    wait_until(lambda: count_replicas(cluster, index)[node_id] >= min_count, f"{min_count} replicas have moved", 180)
+
+
 def assert_start_is_refused(cluster: LocalCluster, index: int) -> None:
     result = run_tidemark("serve", "--config", cluster.nodes[index].config_file, check=False)
     assert result.returncode == 1
     assert f"error: node {index + 1} was removed from cluster" in result.stderr
 
 
+@contextmanager
+def write_keys(session: Session) -> Iterator[list[int]]:
+    """Inserts consecutive keys into early.items during the block. Afterwards, raises the error of a failed write."""
+    keys: list[int] = []
+    stop_event = threading.Event()
+    statement = session.prepare("INSERT INTO early.items (key) VALUES (?)")
+
+    def run_writes() -> None:
+        while not stop_event.wait(0.005):
+            session.execute(statement, [len(keys)], timeout=60)
+            keys.append(len(keys))
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(run_writes)
+        try:
+            yield keys
+        finally:
+            stop_event.set()
+        future.result()
+
+
 def test_all_founders_are_replaced_without_failed_request(new_cluster: LocalCluster) -> None:
     """Every replica moves, the one of the cluster record included, and so do all time servers."""
     cluster = new_cluster
     cluster.start(config=FAST_MOVES)
-    cluster.connect().execute("CREATE KEYSPACE early WITH replication = {'class': 'SimpleStrategy'}")
-    cluster.close_sessions()
-    with start_load(cluster) as load:
-        new_ids = cluster.start_spare_nodes(3)
-        assert count_replicas(cluster, 3) == {1: 256, 2: 256, 3: 256, 4: 0, 5: 0, 6: 0}
-        result = cluster.run_admin("node", "add", "--all", "--json")
-        assert json.loads(result.stdout)["is_settled"] and "Moves:" in result.stderr
-        assert set(count_replicas(cluster, 0).values()) == {128}
-
-        cluster.run_admin("node", "remove", 1, 2, 3)
-        assert count_replicas(cluster, 3) == dict.fromkeys(new_ids, 256)
-        assert all(node["is_time_server"] for node in read_status(cluster, 3)["nodes"])
-        assert [node.pid is None for node in cluster.read_status()] == [True] * 3 + [False] * 3
-        load.finish_load()
+    session = cluster.connect()
+    session.execute(f"CREATE KEYSPACE early WITH replication = {REPLICATION}")
+    session.execute("CREATE TABLE early.items (key int PRIMARY KEY)")
+    with write_keys(session) as written_keys:
+        with start_load(cluster) as load:
+            new_ids = cluster.start_spare_nodes(3)
+            assert count_replicas(cluster, 3) == {1: 256, 2: 256, 3: 256, 4: 0, 5: 0, 6: 0}
+            result = cluster.run_admin("node", "add", "--all", "--json")
+            assert json.loads(result.stdout)["is_settled"] and "Moves:" in result.stderr
+            assert set(count_replicas(cluster, 0).values()) == {128}
+            load.finish_load()
+        # Unlike the stock driver, the load generator keeps the nodes that it has found at its start.
+        with start_load(cluster, exclude=",".join(node.cql_host for node in cluster.nodes[:3])) as load:
+            cluster.run_admin("node", "remove", 1, 2, 3)
+            load.finish_load()
+    assert count_replicas(cluster, 3) == dict.fromkeys(new_ids, 256)
+    assert all(node["is_time_server"] for node in read_status(cluster, 3)["nodes"])
+    assert [node.pid is None for node in cluster.read_status()] == [True] * 3 + [False] * 3
+    assert sorted(row.key for row in session.execute("SELECT key FROM early.items")) == written_keys
+    new_hosts = {node.cql_host for node in cluster.nodes[3:]}
+    wait_until(lambda: {host.address for host in session.cluster.metadata.all_hosts()} == new_hosts, "hosts are new")
     cluster.verify_replicas(index=3)
     cluster.run_admin("node", "remove", 1, index=4)
     assert_start_is_refused(cluster, 0)
@@ -64,13 +102,12 @@ def test_all_founders_are_replaced_without_failed_request(new_cluster: LocalClus
 def test_replacement_survives_partitions_and_loss_of_disk(new_cluster: LocalCluster) -> None:
     """Node D replaces C while A and D are repeatedly cut off from the rest, and the coordinator crashes."""
     cluster = new_cluster
-    cluster.start(config={"rebalance.max_moves_per_node": 32})
-    with start_load(cluster, allow_failures=True) as load:
+    cluster.start(config={"rebalance.max_moves_per_node": 16})
+    with start_load(cluster, allow_failures=True, regions="west,europe") as load:
         cluster.start_spare_nodes(1)
         cluster.run_admin("node", "replace", 1, "--with", 4, "--no-wait")
         for step in range(3):
-            revision = read_progress(cluster, 2)["record_revision"]
-            wait_until(lambda last=revision: read_progress(cluster, 2)["record_revision"] > last, "moves advance")  # type: ignore[misc]
+            wait_for_replicas(cluster, 2, node_id=4, min_count=1 + 16 * step)
             cluster.partition_nodes(1, 3)
             wait_until(lambda: 4 in read_progress(cluster, 2)["down_node_ids"], "the partition is noticed")
             cluster.heal_partitions()
@@ -89,7 +126,7 @@ def test_dead_node_is_replaced_by_spare_and_cannot_return(new_cluster: LocalClus
     cluster = new_cluster
     cluster.start(config={**FAST_MOVES, "rebalance.replacement_delay_seconds": 3})
     cluster.start_spare_nodes(1)
-    with start_load(cluster, allow_failures=True) as load:
+    with start_load(cluster, allow_failures=True, regions="west,europe") as load:
         cluster.kill_nodes(0)
         wait_until(lambda: count_replicas(cluster, 1) == {2: 256, 3: 256, 4: 256}, "node 4 has replaced node 1", 300)
         revision = read_progress(cluster, 1)["record_revision"]
@@ -106,7 +143,7 @@ def test_move_to_lost_node_is_undone(new_cluster: LocalCluster) -> None:
     cluster.start(config={"rebalance.max_moves_per_node": 16})
     with start_load(cluster, allow_failures=True) as load:
         cluster.run_admin("node", "add", *cluster.start_spare_nodes(1), "--no-wait")
-        wait_until(lambda: count_replicas(cluster, 0)[4] > 0, "a replica has moved")
+        wait_for_replicas(cluster, 0, node_id=4, min_count=1)
         cluster.wipe_disk(3)
         cluster.run_admin("node", "remove", 4)
         load.finish_load()

@@ -70,11 +70,12 @@ def test_scrub_spreads_row_that_two_replicas_lack(new_cluster: LocalCluster) -> 
 
 
 def test_reports_store_that_journal_explains_but_catalog_does_not(new_cluster: LocalCluster) -> None:
-    new_cluster.start(config={"scrub_interval_seconds": 1})
+    new_cluster.start()
     new_cluster.stop()
     plant_row(new_cluster, 1, ORPHAN_STORE, "orphan")
+    new_cluster.wipe_disk(0)
     new_cluster.restart_nodes(0, 1, 2)
-    # The scrub copies the row to node 1, whose journal records the store.
+    # The rebuild copies the row to node 1, whose journal records the store.
     expected = f"node 1: store {ORPHAN_STORE} holds data, but the catalog has no such table"
     wait_until(lambda: expected in [finding["message"] for finding in run_verify(new_cluster)["findings"]], expected)
 

@@ -1,5 +1,7 @@
 #include "cluster/scrub/scrub_service.h"
 
+#include "base/status_macros.h"
+
 namespace tidemark::cluster {
 namespace {
 
@@ -12,6 +14,15 @@ ScrubReply make_error_reply(const absl::Status& status) {
   ScrubReply reply;
   reply.set_error(std::string(status.message()));
   return reply;
+}
+
+absl::Status check_chunk(const ScrubEnvironment& environment, std::string_view chunk_data) {
+  TIDEMARK_ASSIGN_OR_RETURN(const storage::ChunkStores stores, storage::list_chunk_stores(chunk_data));
+  for (const StoreName& store_name : stores.written_stores) {
+    if (environment.is_store_explained(store_name)) continue;
+    return absl::FailedPreconditionError("the source holds the quarantined store " + format_store_name(store_name));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -79,8 +90,11 @@ void ScrubService::compute_digest(ShardId shard_id, const ScrubRequest& request,
 
 void ScrubService::export_chunk(ShardId shard_id, const ScrubRequest& request, ScrubCallback on_done) {
   environment_.store.export_chunk(shard_id, request.range().start_cursor(), kRepairChunkBytes,
-                                  [on_done = std::move(on_done)](absl::StatusOr<SnapshotChunk> chunk) mutable {
+                                  [this, on_done = std::move(on_done)](absl::StatusOr<SnapshotChunk> chunk) mutable {
                                     if (!chunk.ok()) return on_done(chunk.status());
+                                    if (const absl::Status status = check_chunk(environment_, chunk->data);
+                                        !status.ok())
+                                      return on_done(status);
                                     ScrubReply reply;
                                     reply.set_chunk(std::move(chunk->data));
                                     reply.set_next_cursor(std::move(chunk->next_cursor));

@@ -18,6 +18,8 @@ struct ScrubEnvironment {
   std::function<std::vector<replication::ReplicaStatus>()> get_replica_statuses;
   // VersionClock::read_clock.
   std::function<std::optional<ClockMicros>()> read_clock;
+  // DataDirectory::is_store_explained. No other store is copied to another replica.
+  std::function<bool(const StoreName&)> is_store_explained;
 };
 
 // The replica's side of `verify` and of the background scrub, registered as ServiceId::kScrub. Not thread-safe.

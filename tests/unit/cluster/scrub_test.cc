@@ -21,12 +21,17 @@ class ScrubTest : public testing::Test, public replication::ShardClient {
   struct Replica {
     explicit Replica(ScrubTest& test)
         : store(test.process_),
-          environment{test.process_, test, store, [this] { return std::vector{status}; },
-                      [] { return ClockMicros{1'000'000}; }},
+          environment{test.process_,
+                      test,
+                      store,
+                      [this] { return std::vector{status}; },
+                      [] { return ClockMicros{1'000'000}; },
+                      [this](const StoreName&) { return !is_quarantined; }},
           service(environment) {}
 
     storage::MemoryStore store;
     replication::ReplicaStatus status{.shard_id = kShard, .phase = replication::ReplicaPhase::kActive};
+    bool is_quarantined = false;
     ScrubEnvironment environment;
     ScrubService service;
   };
@@ -108,6 +113,16 @@ TEST_F(ScrubTest, ReportsLostRowsWhileOtherEntriesArrive) {
   EXPECT_EQ(comparison.verdict, Verdict::kDifferent);
   EXPECT_EQ(comparison.replies[1]->row_count(), 20);
   EXPECT_EQ(comparison.replies[2]->row_count(), 18);
+}
+
+TEST_F(ScrubTest, DoesNotCopyQuarantinedStore) {
+  apply_entry(1, 1, "orphan");
+  for (Replica& replica : replicas_) replica.status.applied[0] = 1;
+  replicas_[1].is_quarantined = true;
+  EXPECT_GT(run_scrubber().different_range_count, 0);
+  const RangeComparison comparison = compare_shard();
+  EXPECT_EQ(comparison.replies[0]->row_count() + comparison.replies[2]->row_count(), 0);
+  EXPECT_EQ(comparison.replies[1]->row_count(), 1);
 }
 
 TEST_F(ScrubTest, LagIsNoDifference) {
