@@ -15,4 +15,10 @@ class LatencyEstimate {
   Duration average_{};
 };
 
+// The time that a slow WAN link needs for `size_bytes`. Sending them again any earlier would only lengthen its queue.
+inline Duration get_transfer_allowance(size_t size_bytes) {
+  constexpr Duration kTimePerByte = std::chrono::nanoseconds(250);
+  return kTimePerByte * static_cast<Duration::rep>(size_bytes);
+}
+
 }  // namespace tidemark::replication

@@ -137,7 +137,8 @@ void Origin::handle_acknowledgement(const AcknowledgementMessage& acknowledgemen
   // The entries that were in flight behind the gap are refused too; one resend per round trip serves them all.
   const RegionIndex region = acknowledgement.header.region;
   const Duration round_trip = context_.get_link_status(state_.holders[region].node_id).round_trip;
-  if (context_.scheduler.get_time() - resend_times_[region] > round_trip + kMinResendTimeout / 2) {
+  const Duration interval = round_trip + kMinResendTimeout / 2 + get_transfer_allowance(context_.pending_bytes);
+  if (context_.scheduler.get_time() - resend_times_[region] > std::min(interval, kMaxResendTimeout)) {
     resend_pending(region);
   }
 }
@@ -216,7 +217,8 @@ void Origin::check_resend() {
 }
 
 Duration Origin::get_resend_timeout() const {
-  const Duration timeout = kMinResendTimeout + 2 * context_.commit_latency.get_average();
+  const Duration timeout =
+      kMinResendTimeout + 2 * context_.commit_latency.get_average() + get_transfer_allowance(context_.pending_bytes);
   return std::min(timeout * (1 << std::min(resend_count_, kMaxBackoffShift)), kMaxResendTimeout);
 }
 

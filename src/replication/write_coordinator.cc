@@ -68,7 +68,8 @@ void WriteCoordinator::send_to_remote_replicas(RequestId id, Write& write, size_
 void WriteCoordinator::wait_for_replies(RequestId id, Write& write) {
   const MonotonicTime now = context_.scheduler.get_time();
   const Duration timeout = context_.options.request_timeout;
-  Duration delay = get_retry_delay(shards_[to_underlying(write.shard_id)]) * (write.round_count + 1);
+  Duration delay = get_retry_delay(shards_[to_underlying(write.shard_id)]) * (write.round_count + 1) +
+                   get_transfer_allowance(write.request.mutation.size());
   if (write.open_attempts == 0) {
     if (write.is_overloaded) return finish_write(id, write, Outcome::kOverloaded);
     if (now - write.start_time >= timeout / kRefusalTimeoutDivisor) {
