@@ -30,10 +30,16 @@ void replace_expired_members(ClusterRecord& record, RegionIndex region, const st
 
 void remove_departed_members(ClusterRecord& record, const LivenessView& is_live) {
   const std::set<NodeId> required_ids = list_required_members(record);
+  // The former target of a redirected move may hold one of the two copies of a write until that move has finished.
+  const auto has_running_move = [assignments = list_assignments(record)](const Member& member) {
+    return absl::c_any_of(assignments, [&](const auto& assignment) { return assignment.is_moving(member.region()); });
+  };
   auto& members = *record.mutable_members();
   for (auto member = members.begin(); member != members.end();) {
     const NodeId node_id{member->node_id()};
-    if (member->state() == Member::LEAVING && !required_ids.contains(node_id)) member->set_state(Member::DEPARTED);
+    if (member->state() == Member::LEAVING && !required_ids.contains(node_id) && !has_running_move(*member)) {
+      member->set_state(Member::DEPARTED);
+    }
     if (member->state() == Member::DEPARTED && !is_live(node_id)) {
       record.add_removed_node_ids(member->node_id());
       member = members.erase(member);

@@ -20,7 +20,8 @@ struct ClusterObservation {
 // - An expired member starts to leave, and a live spare of its region becomes active. This waits while more than a
 //   tenth of the region's members (at least one) are down.
 // - Ready moves finish, further ones start, and the time servers follow the active members.
-// - A leaving member without replicas or time service departs. It is deleted once it is down.
+// - A leaving member without replicas or time service departs when its region has no running move. It is deleted once
+// it is down.
 void apply_rebalance_step(ClusterRecord& record, const ClusterObservation& observation, int max_moves_per_node);
 
 }  // namespace tidemark::cluster

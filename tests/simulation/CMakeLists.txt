@@ -13,3 +13,4 @@ target_link_libraries(simulation_test PRIVATE tidemark_simulation GTest::gmock_m
 add_test(NAME simulation_test COMMAND simulation_test)
 add_test(NAME simulation_seeds COMMAND simulate --first-seed 1 --seed-count 3000)
 add_test(NAME simulation_catalog_seeds COMMAND simulate --scenario catalog --first-seed 1 --seed-count 200)
+add_test(NAME simulation_membership_seeds COMMAND simulate --scenario membership --first-seed 1 --seed-count 200)

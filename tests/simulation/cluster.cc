@@ -45,7 +45,7 @@ Cluster::Cluster(Simulator& simulator, const ClusterOptions& options)
       throw Violation("node {} discarded an intact disk: {}", id, reason);
     };
   }
-  spread_record();
+  if (!options.has_rebalancer) spread_record();
 }
 
 void Cluster::start_nodes() {

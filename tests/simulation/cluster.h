@@ -12,6 +12,7 @@ struct ClusterOptions {
   size_t shard_count = 1;
   bool has_wan_delay = true;
   bool has_fixed_placement = false;  // All shards start on nodes 1, 2 and 3.
+  bool has_rebalancer = false;       // The nodes run MembershipNode, which changes and spreads the record.
   NodeOptions node;
 };
 

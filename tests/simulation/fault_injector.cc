@@ -231,6 +231,7 @@ void FaultInjector::restore_disk() {
 }
 
 void FaultInjector::move_replica() {
+  if (cluster_.options.has_rebalancer) return;
   const ShardId shard_id = cluster_.draw_shard();
   const NodeId target_id = cluster_.draw_node().get_id();
   const RegionIndex region = get_region(target_id);

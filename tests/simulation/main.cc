@@ -8,13 +8,15 @@
 #include <thread>
 
 #include "simulation/catalog_workload.h"
+#include "simulation/membership_scenario.h"
 #include "simulation/scenario.h"
 
 namespace tidemark::simulation {
 namespace {
 
 const std::map<std::string, void (*)(Simulator&)> kScenarios{{"replication", run_replication_scenario},
-                                                             {"catalog", run_catalog_scenario}};
+                                                             {"catalog", run_catalog_scenario},
+                                                             {"membership", run_membership_scenario}};
 
 struct Arguments {
   std::string scenario = "replication";

@@ -49,7 +49,7 @@ absl::Status Node::open_disk(Boot& boot) {
 }
 
 void Node::start_node() {
-  if (boot_) return;
+  if (boot_ || is_retired) return;
   simulator_.record_event("boot", fmt::format("node {}", to_underlying(node_id_)));
   auto boot = std::make_unique<Boot>(simulator_, network_, node_id_);
   const absl::Status status = open_disk(*boot);

@@ -73,11 +73,13 @@ class Node {
   // Null while the node is stopped.
   [[nodiscard]] Boot* get_boot() const { return boot_.get(); }
   [[nodiscard]] bool is_responsive() const { return boot_ != nullptr && !boot_->process.is_paused(); }
+  [[nodiscard]] Disk& get_disk() { return disk_; }
   [[nodiscard]] storage::MemoryFileSystem& get_files() const { return *disk_.files; }
   [[nodiscard]] std::optional<replication::ReplicaStatus> find_replica_status(ShardId shard_id) const;
 
   Duration wall_clock_error{};
   bool is_record_frozen = false;  // The node misses every change of the cluster record.
+  bool is_retired = false;        // The node knows that it was removed, and does not start.
   // Called at each boot, before recovery.
   std::vector<std::function<void(Node&)>> boot_listeners;
   // Called when the node has found its disk old or corrupt.

@@ -1,0 +1,154 @@
+#include <absl/algorithm/container.h>
+#include <gmock/gmock.h>
+
+#include "cluster/member_changes.h"
+#include "cluster/rebalance_step.h"
+#include "support/cluster_records.h"
+
+namespace tidemark::cluster {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr int kMaxMovesPerNode = 4;
+
+std::vector<NodeId> make_id_range(uint32_t first_id, uint32_t last_id) {
+  std::vector<NodeId> node_ids;
+  for (uint32_t node_id = first_id; node_id <= last_id; ++node_id) node_ids.push_back(NodeId{node_id});
+  return node_ids;
+}
+
+// A record whose moves finish after one step unless their target is down.
+class RebalanceTest : public testing::Test {
+ protected:
+  void create_cluster(uint32_t founder_count, uint32_t spare_count) {
+    record_ = test::make_record(founder_count);
+    for (const Member& member : test::make_members(founder_count + spare_count)) {
+      ASSERT_TRUE(register_member(record_, member).ok());
+    }
+  }
+
+  void expire_nodes(const std::set<NodeId>& node_ids) { observation_.down_ids = observation_.expired_ids = node_ids; }
+
+  // Returns false if the record did not change.
+  bool run_step() {
+    const std::string previous_bytes = record_.SerializeAsString();
+    observation_.completed_clock_epoch = record_.time_servers().epoch();
+    apply_rebalance_step(record_, observation_, kMaxMovesPerNode);
+    EXPECT_EQ(validate_record(record_), absl::OkStatus());
+    observation_.ready_moves.clear();
+    std::map<NodeId, int> move_counts;
+    for (size_t index = 0; index < kShardCount; ++index) {
+      const auto assignment = get_assignment(record_, static_cast<ShardId>(index));
+      EXPECT_GE(absl::c_count(assignment.incoming, NodeId{}), 2);
+      for (RegionIndex region = 0; region < kReplicaCount; ++region) {
+        if (!assignment.is_moving(region) || observation_.down_ids.contains(assignment.incoming[region])) continue;
+        observation_.ready_moves[{static_cast<ShardId>(index), assignment.incoming[region]}] =
+            assignment.move_counts[region];
+        if (!observation_.down_ids.empty()) continue;
+        EXPECT_LE(++move_counts[assignment.placement[region]], kMaxMovesPerNode);
+        EXPECT_LE(++move_counts[assignment.incoming[region]], kMaxMovesPerNode);
+      }
+    }
+    return record_.SerializeAsString() != previous_bytes;
+  }
+
+  // Returns the number of moves. Departed members go down.
+  size_t settle_cluster() {
+    size_t move_count = 0;
+    for (int step_count = 0; run_step(); ++step_count) {
+      if (step_count == 1000) throw std::runtime_error("the record does not settle");
+      move_count += observation_.ready_moves.size();
+      for (const Member& member : record_.members()) {
+        if (member.state() == Member::DEPARTED) observation_.down_ids.insert(NodeId{member.node_id()});
+      }
+    }
+    return move_count;
+  }
+
+  // Returns the distinct numbers of replicas on active members.
+  [[nodiscard]] std::set<int> list_replica_counts() const {
+    std::set<int> counts;
+    for (const Member& member : record_.members()) {
+      if (member.state() != Member::ACTIVE) continue;
+      counts.insert(static_cast<int>(absl::c_count_if(record_.shards(), [&](const ShardPlacement& shard) {
+        return absl::c_linear_search(shard.node_ids(), member.node_id());
+      })));
+    }
+    return counts;
+  }
+
+  ClusterRecord record_;
+  ClusterObservation observation_;
+};
+
+TEST_F(RebalanceTest, GrowsAndShrinksWithFewestMoves) {
+  create_cluster(9, 9);
+  EXPECT_FALSE(run_step());
+  ASSERT_TRUE(change_members(record_, make_id_range(10, 18), {}).ok());
+  // Of each region's 256 replicas, the three founders keep 43 each.
+  EXPECT_EQ(settle_cluster(), 3 * 127);
+  EXPECT_THAT(list_replica_counts(), ElementsAre(42, 43));
+  ASSERT_TRUE(change_members(record_, {}, make_id_range(1, 9)).ok());
+  EXPECT_EQ(settle_cluster(), 3 * 129);
+  EXPECT_THAT(list_replica_counts(), ElementsAre(85, 86));
+  EXPECT_EQ(record_.members_size(), 9);
+  EXPECT_EQ(make_node_ids(record_.time_servers().node_ids()), make_id_range(10, 18));
+}
+
+TEST_F(RebalanceTest, GrowsToThreeHundredNodes) {
+  create_cluster(30, 270);
+  ASSERT_TRUE(change_members(record_, make_id_range(31, 300), {}).ok());
+  EXPECT_EQ(settle_cluster(), 3 * (256 - 10 * 3));
+  EXPECT_THAT(list_replica_counts(), ElementsAre(2, 3));
+}
+
+TEST_F(RebalanceTest, SpareTakesOnlyReplicasOfExpiredMember) {
+  create_cluster(9, 3);
+  observation_.down_ids = {NodeId{2}};
+  EXPECT_FALSE(run_step());
+  expire_nodes({NodeId{2}});
+  EXPECT_LE(settle_cluster(), 86);
+  EXPECT_THAT(list_members(record_, 1, Member::ACTIVE), ElementsAre(NodeId{5}, NodeId{8}, NodeId{11}));
+  EXPECT_THAT(std::string(register_member(record_, test::make_members(2).back()).message()), HasSubstr("was removed"));
+  EXPECT_FALSE(change_members(record_, {NodeId{2}}, {}).ok());
+}
+
+TEST_F(RebalanceTest, OutageStartsNoCopy) {
+  create_cluster(9, 3);
+  expire_nodes({NodeId{1}, NodeId{4}});
+  EXPECT_FALSE(run_step());
+  create_cluster(3, 0);
+  expire_nodes({NodeId{1}});
+  EXPECT_FALSE(run_step());
+}
+
+TEST_F(RebalanceTest, ReplicaStaysWhileAnotherOfItsShardIsDown) {
+  create_cluster(3, 1);
+  observation_.down_ids = {NodeId{2}};
+  ASSERT_TRUE(change_members(record_, {NodeId{4}}, {NodeId{1}}).ok());
+  EXPECT_EQ(settle_cluster(), 0);
+  EXPECT_EQ(find_member(record_, NodeId{1})->state(), Member::LEAVING);
+}
+
+TEST_F(RebalanceTest, RedirectsMoveOnlyAfterTargetIsRemoved) {
+  create_cluster(3, 1);
+  ASSERT_TRUE(change_members(record_, {NodeId{4}}, {}).ok());
+  observation_.down_ids = {NodeId{4}};
+  start_moves(
+      record_, [](NodeId) { return true; }, kMaxMovesPerNode);
+  EXPECT_FALSE(run_step());
+  ASSERT_TRUE(change_members(record_, {}, {NodeId{4}}).ok());
+  ASSERT_TRUE(run_step());
+  EXPECT_NE(find_member(record_, NodeId{4}), nullptr) << "it may hold writes until the moves have finished";
+  ASSERT_EQ(observation_.ready_moves.size(), kMaxMovesPerNode);
+  const auto [shard_id, target_id] = observation_.ready_moves.begin()->first;
+  finish_move(record_, shard_id, target_id, /*move_count=*/0);
+  EXPECT_EQ(count_running_moves(record_), kMaxMovesPerNode) << "the report describes the replica before the move";
+  settle_cluster();
+  EXPECT_THAT(record_.removed_node_ids(), ElementsAre(4));
+}
+
+}  // namespace
+}  // namespace tidemark::cluster
