@@ -23,8 +23,8 @@ constexpr uint64_t kMinWindowBytes = uint64_t{16} << 10;
 constexpr uint64_t kInitialWindowBytes = uint64_t{512} << 10;
 constexpr uint64_t kMaxWindowBytes = StreamMerger::kMaxBufferedBytes / 2;
 constexpr uint64_t kWindowGrowthDivisor = 4;
-constexpr Duration kRetransmissionMargin = 15ms;
-constexpr Duration kConfirmationLifetime = 500ms;
+constexpr Duration kReorderingMargin = 15ms;
+constexpr Duration kConfirmationLifetime = 1000ms;
 
 // The increase of a counter that wraps around. Zero for an older value.
 uint32_t get_increase(uint32_t previous, uint32_t current) {
@@ -33,7 +33,7 @@ uint32_t get_increase(uint32_t previous, uint32_t current) {
 
 }  // namespace
 
-RedundantSender::RedundantSender(Scheduler& scheduler, PieceCallback send_reliably, PieceCallback send_datagram)
+RedundantSender::RedundantSender(Scheduler& scheduler, PieceCallback send_reliably, DatagramCallback send_datagram)
     : scheduler_(scheduler),
       send_reliably_(std::move(send_reliably)),
       send_datagram_(std::move(send_datagram)),
@@ -78,6 +78,7 @@ void RedundantSender::secure_buffer() {
   copy_buffer_to_tcp();
   secured_offset_ = sent_offset_ = repeated_offset_ = get_end_offset();
   transmissions_.clear();
+  witnessed_count_ = 0;
 }
 
 void RedundantSender::handle_feedback(const StreamFeedback& feedback) {
@@ -90,15 +91,31 @@ void RedundantSender::handle_feedback(const StreamFeedback& feedback) {
   record_losses(loss_count);
 
   const uint64_t offset = feedback.delivered_offset;
-  if (offset <= feedback_.delivered_offset || offset > get_end_offset()) return;
+  if (offset < feedback_.delivered_offset || offset > get_end_offset()) return;
   window_bytes_ =
       std::min(window_bytes_ + (offset - feedback_.delivered_offset) / kWindowGrowthDivisor, kMaxWindowBytes);
   feedback_.delivered_offset = offset;
   secured_offset_ = std::max(secured_offset_, offset);
   sent_offset_ = std::max(sent_offset_, offset);
   repeated_offset_ = std::max(repeated_offset_, offset);
-  while (!transmissions_.empty() && transmissions_.front().end_offset <= offset) transmissions_.pop_front();
+  for (; !transmissions_.empty() && transmissions_.front().end_offset <= offset; transmissions_.pop_front()) {
+    witnessed_count_ -= witnessed_count_ > 0 ? 1 : 0;
+  }
+  retransmit_if_lost(feedback.received_datagram_count + feedback.missing_datagram_count);
   transmit_new_bytes();
+}
+
+// No timeout implies a loss, because a busy receiver would then shrink the window until the link collapses.
+void RedundantSender::retransmit_if_lost(uint32_t highest_received_number) {
+  // While the receiver waits for bytes that TCP carries, it cannot acknowledge later ones.
+  if (witnessed_count_ == 0 || feedback_.delivered_offset < secured_offset_ ||
+      get_increase(highest_received_number, static_cast<uint32_t>(transmissions_.front().witness_number)) > 0) {
+    return;
+  }
+  window_bytes_ = std::max(window_bytes_ / 2, kMinWindowBytes);
+  sent_offset_ = repeated_offset_ = secured_offset_;
+  transmissions_.clear();
+  witnessed_count_ = 0;
 }
 
 // Sends what the window and the burst limit allow, together with the second copy of the previous transmission.
@@ -124,7 +141,8 @@ void RedundantSender::transmit_new_bytes() {
 void RedundantSender::transmit_range(uint64_t start_offset, uint64_t end_offset) {
   transmission_time_ = scheduler_.get_time();
   for (uint64_t offset = start_offset; offset < end_offset; offset += kMaxDatagramPieceBytes) {
-    send_datagram_(offset, get_bytes(offset, std::min(offset + kMaxDatagramPieceBytes, end_offset)));
+    last_datagram_number_ =
+        send_datagram_(offset, get_bytes(offset, std::min(offset + kMaxDatagramPieceBytes, end_offset)));
   }
 }
 
@@ -141,12 +159,10 @@ void RedundantSender::trim_buffer() {
   if (buffer_.empty()) reset_buffer(buffer_);
 }
 
-Duration RedundantSender::get_retransmission_timeout() const { return round_trip_ * 5 / 4 + kRetransmissionMargin; }
-
 void RedundantSender::schedule_timer() {
   const bool has_bytes_to_send = repeated_offset_ < get_end_offset();
   if (!has_bytes_to_send && get_buffered_bytes() == 0) return;
-  const Duration delay = has_bytes_to_send ? kPacingInterval : kRetransmissionMargin;
+  const Duration delay = has_bytes_to_send ? kPacingInterval : kReorderingMargin;
   const MonotonicTime deadline = scheduler_.get_time() + delay;
   if (deadline >= timer_deadline_) return;
   timer_deadline_ = deadline;
@@ -160,18 +176,16 @@ void RedundantSender::schedule_timer() {
 void RedundantSender::handle_timer() {
   const MonotonicTime now = scheduler_.get_time();
   if (!do_datagrams_arrive()) secure_buffer();
-  // While the receiver waits for bytes that TCP carries, it cannot acknowledge later ones.
-  if (!transmissions_.empty() && feedback_.delivered_offset == secured_offset_ &&
-      now - transmissions_.front().time >= get_retransmission_timeout()) {
-    window_bytes_ = std::max(window_bytes_ / 2, kMinWindowBytes);
-    sent_offset_ = repeated_offset_ = secured_offset_;
-    transmissions_.clear();
+  for (; witnessed_count_ < transmissions_.size(); ++witnessed_count_) {
+    Transmission& transmission = transmissions_[witnessed_count_];
+    if (now - transmission.time < kReorderingMargin || transmission.end_offset > repeated_offset_) break;
+    transmission.witness_number = last_datagram_number_ + 1;
   }
   transmit_new_bytes();
   if (repeated_offset_ < sent_offset_ && now - transmission_time_ >= kPacingInterval) {
     transmit_range(std::exchange(repeated_offset_, sent_offset_), sent_offset_);
-  } else if (get_buffered_bytes() > 0 && now - transmission_time_ >= get_retransmission_timeout()) {
-    transmit_range(secured_offset_, secured_offset_ + 1);  // Asks for feedback.
+  } else if (get_buffered_bytes() > 0 && now - transmission_time_ >= round_trip_ + kReorderingMargin) {
+    transmit_range(secured_offset_, secured_offset_ + 1);  // Asks for feedback, and is a witness.
   }
 }
 

@@ -22,8 +22,10 @@ class RedundantSender {
  public:
   // Receives an offset and the bytes that begin there.
   using PieceCallback = Callback<uint64_t, std::string_view>;
+  // The same, and returns the number of the datagram.
+  using DatagramCallback = absl::AnyInvocable<uint64_t(uint64_t, std::string_view)>;
 
-  RedundantSender(Scheduler& scheduler, PieceCallback send_reliably, PieceCallback send_datagram);
+  RedundantSender(Scheduler& scheduler, PieceCallback send_reliably, DatagramCallback send_datagram);
 
   void write_bytes(std::string_view bytes, bool is_tcp_idle);
   void handle_feedback(const StreamFeedback& feedback);
@@ -45,14 +47,16 @@ class RedundantSender {
   struct Transmission {
     uint64_t end_offset = 0;
     MonotonicTime time;
+    // The first datagram that left well after both copies. Unless it overtook them, its arrival proves their loss.
+    uint64_t witness_number = 0;
   };
 
   [[nodiscard]] uint64_t get_end_offset() const { return buffer_offset_ + buffer_.size(); }
   [[nodiscard]] std::string_view get_bytes(uint64_t start_offset, uint64_t end_offset) const;
-  [[nodiscard]] Duration get_retransmission_timeout() const;
   void copy_buffer_to_tcp();
   void secure_buffer();
   void trim_buffer();
+  void retransmit_if_lost(uint32_t highest_received_number);
   void transmit_new_bytes();
   void transmit_range(uint64_t start_offset, uint64_t end_offset);
   void schedule_timer();
@@ -60,7 +64,7 @@ class RedundantSender {
 
   Scheduler& scheduler_;
   PieceCallback send_reliably_;
-  PieceCallback send_datagram_;
+  DatagramCallback send_datagram_;
   Duration round_trip_{};
   uint64_t protected_write_count_;
 
@@ -72,6 +76,8 @@ class RedundantSender {
   uint64_t sent_offset_ = 0;      // need no first datagram.
   uint64_t repeated_offset_ = 0;  // need no second datagram.
   std::deque<Transmission> transmissions_;
+  size_t witnessed_count_ = 0;  // The leading transmissions that have a witness_number.
+  uint64_t last_datagram_number_ = 0;
 
   StreamFeedback feedback_;
   MonotonicTime confirmation_deadline_;

@@ -21,7 +21,7 @@ RedundantStream::RedundantStream(DatagramSocket& socket, const SocketAddress& pe
       receiver_([this](const DatagramHeader& header, std::string_view datagram) { handle_datagram(header, datagram); }),
       stream_id_(socket.register_stream(receiver_)),
       sender_(socket.get_loop(), std::move(send_reliably),
-              [this](uint64_t offset, std::string_view piece) { send_datagram(offset, piece); }),
+              [this](uint64_t offset, std::string_view piece) { return send_datagram(offset, piece); }),
       self_(std::make_shared<RedundantStream*>(this)) {
   offer.set_loop_index(socket.get_loop_index());
   offer.set_stream_id(stream_id_);
@@ -65,7 +65,7 @@ void RedundantStream::schedule_feedback() {
   });
 }
 
-void RedundantStream::send_datagram(uint64_t offset, std::string_view piece) {
+uint64_t RedundantStream::send_datagram(uint64_t offset, std::string_view piece) {
   owes_feedback_ = false;
   ++output_header_.datagram_number;
   output_header_.offset = offset;
@@ -75,6 +75,7 @@ void RedundantStream::send_datagram(uint64_t offset, std::string_view piece) {
       .missing_datagram_count = static_cast<uint32_t>(highest_datagram_number_ - received_datagram_count_)};
   output_cipher_->seal_datagram(output_header_, piece, datagram_);
   socket_.send_datagram(peer_address_, datagram_);
+  return output_header_.datagram_number;
 }
 
 }  // namespace tidemark::net

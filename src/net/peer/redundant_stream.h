@@ -37,7 +37,7 @@ class RedundantStream {
  private:
   void handle_datagram(const DatagramHeader& header, std::string_view datagram);
   void schedule_feedback();
-  void send_datagram(uint64_t offset, std::string_view piece);
+  uint64_t send_datagram(uint64_t offset, std::string_view piece);
 
   DatagramSocket& socket_;
   const SocketAddress peer_address_;

@@ -41,6 +41,7 @@ class SimulatedPath final : private Scheduler {
   uint64_t generate_random() override { return random_(); }
 
   double loss_probability = 0;
+  Duration pause_period{};  // If nonzero, both sides run only at multiples of it.
   std::string written;
   std::string delivered;
   std::vector<Duration> latencies;
@@ -59,7 +60,7 @@ class SimulatedPath final : private Scheduler {
     });
   }
 
-  void send_datagram(uint64_t offset, std::string_view bytes) {
+  uint64_t send_datagram(uint64_t offset, std::string_view bytes) {
     send_packet([this, offset, bytes = std::string(bytes), number = ++datagram_count] {
       highest_number_ = std::max(highest_number_, number);
       receive_piece(offset, bytes);
@@ -68,11 +69,14 @@ class SimulatedPath final : private Scheduler {
                                     static_cast<uint32_t>(highest_number_ - received_count_)};
       send_packet([this, feedback] { sender_.handle_feedback(feedback); });
     });
+    return datagram_count;
   }
 
   void send_packet(Task on_arrival) {
     if (std::bernoulli_distribution(loss_probability)(random_)) return;
-    schedule_task(kOneWayDelay + (loss_probability > 0 ? Duration(random_() % 1'000'000) : 0ms), std::move(on_arrival));
+    MonotonicTime time = now_ + kOneWayDelay + (loss_probability > 0 ? Duration(random_() % 1'000'000) : 0ms);
+    if (pause_period > 0ms) time += pause_period - time.time_since_epoch() % pause_period;
+    timers_.add_timer(time, std::move(on_arrival));
   }
 
   void receive_piece(uint64_t offset, std::string_view bytes) {
@@ -116,6 +120,14 @@ TEST(RedundantSenderTest, HidesLossAtRateThatTcpCannotCarry) {
   std::sort(path.latencies.begin(), path.latencies.end());
   ASSERT_GT(path.latencies.size(), 19'900);
   EXPECT_LT(path.latencies[path.latencies.size() * 99 / 100], kOneWayDelay + 5ms);
+}
+
+TEST(RedundantSenderTest, KeepsItsRateWhileBusyNodesDelayPackets) {
+  SimulatedPath path(1);
+  path.loss_probability = 0.005;
+  path.pause_period = 70ms;
+  for (int index = 0; index < 20'000; ++index) path.write_bytes(1000, 1ms);
+  EXPECT_GT(path.latencies.size(), 19'500);
 }
 
 TEST(RedundantSenderTest, StopsSendingDatagramsWithoutLoss) {
