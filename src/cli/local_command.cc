@@ -90,6 +90,9 @@ void add_start_subcommand(CLI::App& parent, const SharedOptions& options) {
       ->check(CLI::IsMember({"none", "reference", "lossy"}));
   command.add_option("--bandwidth", start.bandwidth_mbit, "Mbit/s that a node can send to other regions [0: no limit]")
       ->check(CLI::NonNegativeNumber);
+  command.add_option("--slow-nodes", start.slow_nodes, "Apply --bandwidth only to the links from and to these nodes")
+      ->delimiter(',')
+      ->needs("--bandwidth");
   command.add_flag("--direct", start.is_direct, "Omit the WAN emulator, for throughput benchmarks; no partitions");
   command.add_flag("--auth", start.has_authentication, "Require passwords and generate one for the superuser");
   command.add_option("--loops", start.loop_count, "Event loops per node [its share of the cores, at most 4]")

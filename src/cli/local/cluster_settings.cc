@@ -10,7 +10,7 @@ namespace tidemark::cli {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkCut, sources, targets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WanTopology, revision, node_count, cql_port, profile, bandwidth_mbit,
-                                                cuts, reset_count)
+                                                slow_nodes, cuts, reset_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterSettings, topology, founder_count, is_direct, admin_password,
                                                 config_values, binaries)
 

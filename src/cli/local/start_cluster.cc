@@ -64,6 +64,13 @@ absl::Status apply_options(const StartOptions& options, ClusterSettings& setting
   WanTopology& topology = settings.topology;
   topology.profile = options.wan_profile.value_or(topology.profile);
   topology.bandwidth_mbit = options.bandwidth_mbit.value_or(topology.bandwidth_mbit);
+  if (options.bandwidth_mbit) topology.slow_nodes = options.slow_nodes;
+  for (const size_t index : topology.slow_nodes) {
+    if (index >= topology.node_count) {
+      return absl::InvalidArgumentError(
+          fmt::format("--slow-nodes {}: the cluster has nodes 0 to {}", index, topology.node_count - 1));
+    }
+  }
   topology.cuts.clear();
   if (settings.is_direct && (topology.profile != "none" || topology.bandwidth_mbit > 0)) {
     return absl::InvalidArgumentError("--wan and --bandwidth need the WAN emulator, which --direct omits");

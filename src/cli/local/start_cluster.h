@@ -17,6 +17,7 @@ struct StartOptions {
   std::optional<int> cql_port;
   std::optional<std::string> wan_profile;
   std::optional<double> bandwidth_mbit;
+  std::vector<size_t> slow_nodes;  // Goes with bandwidth_mbit.
   std::optional<std::string> binary;
   std::optional<size_t> loop_count;
   std::optional<size_t> memory_mib;

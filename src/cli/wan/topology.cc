@@ -47,7 +47,10 @@ LinkConditions WanTopology::get_conditions(size_t source_index, size_t target_in
   const size_t target_region = target_index % kReplicaCount;
   if (source_region == target_region) return conditions;
 
-  conditions.bytes_per_second = bandwidth_mbit * kBytesPerMegabit;
+  if (slow_nodes.empty() || absl::c_linear_search(slow_nodes, source_index) ||
+      absl::c_linear_search(slow_nodes, target_index)) {
+    conditions.bytes_per_second = bandwidth_mbit * kBytesPerMegabit;
+  }
   if (profile != "none") conditions.delay = milliseconds(kRoundTripMs[source_region][target_region] / 2);
   if (profile == "lossy") {
     conditions.jitter = kLossyOneWayJitter;

@@ -54,6 +54,7 @@ struct WanTopology {
   int cql_port = 0;
   std::string profile = "none";  // "none", "reference" or "lossy".
   double bandwidth_mbit = 0;
+  std::vector<size_t> slow_nodes;  // If not empty, bandwidth_mbit limits only the links from and to these nodes.
   std::vector<LinkCut> cuts;
   uint64_t reset_count = 0;  // An increase resets every connection.
 
