@@ -38,7 +38,8 @@ class EngineRowStore final : public RowStore {
     using Properties = rocksdb::DB::Properties;
     return {.disk_bytes = get_property(Properties::kTotalSstFilesSize),
             .memory_bytes = get_property(Properties::kSizeAllMemTables) + get_property(Properties::kBlockCacheUsage),
-            .pending_compaction_bytes = get_property(Properties::kEstimatePendingCompactionBytes)};
+            .pending_compaction_bytes = get_property(Properties::kEstimatePendingCompactionBytes),
+            .purged_key_count = engine_->get_purged_key_count()};
   }
 
  private:

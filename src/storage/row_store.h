@@ -50,6 +50,7 @@ struct RowStoreStatistics {
   uint64_t disk_bytes = 0;
   uint64_t memory_bytes = 0;
   uint64_t pending_compaction_bytes = 0;
+  uint64_t purged_key_count = 0;  // Since the store was opened. Records and their entries in the purge index.
 };
 
 // A node's rows: one RocksDB instance that all event loops share. Thread-safe. Closing it does not flush.

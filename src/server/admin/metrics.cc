@@ -113,6 +113,8 @@ void add_storage_metrics(const NodeHandles& node, MetricList& metrics) {
   metrics.add_gauge("store_disk_bytes", "The size of the row store's files.", store.disk_bytes);
   metrics.add_gauge("store_memory_bytes", "The row store's buffers and caches.", store.memory_bytes);
   metrics.add_gauge("store_pending_compaction_bytes", "The compaction backlog.", store.pending_compaction_bytes);
+  metrics.begin_family("store_purged_keys_total", "Purged records and their index entries.", MetricType::Counter);
+  metrics.add_sample(store.purged_key_count);
   net::EventLoop& loop = node.loops.front().loop;
   const Log& log = node.data_directory.get_log(0);
   metrics.add_gauge("log_retained_bytes", "The span of the replication log.",

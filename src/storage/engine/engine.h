@@ -49,6 +49,9 @@ class Engine {
   void add_flush_listener(const void* owner, std::function<void()> on_flush);
   void remove_flush_listener(const void* owner);
 
+  void count_purged_key() { ++purged_key_count_; }
+  [[nodiscard]] uint64_t get_purged_key_count() const { return purged_key_count_; }
+
   // Passes `status` to RowStoreOptions::on_failure if it is DataLoss.
   void report_data_loss(const absl::Status& status) const;
 
@@ -72,6 +75,7 @@ class Engine {
   const std::unique_ptr<rocksdb::Env> environment_;
 
   std::atomic<Sequence> durable_sequence_ = 0;
+  std::atomic<uint64_t> purged_key_count_ = 0;
   std::atomic<bool> has_failed_ = false;
   std::atomic<bool> is_closing_ = false;
 

@@ -10,10 +10,13 @@ namespace {
 
 constexpr size_t kStepRecordCount = 256;
 
-absl::Status build_purge_batch(rocksdb::DB& database, PurgePass& pass, rocksdb::WriteBatch& batch) {
-  EngineSource source(database, nullptr);
+absl::Status build_purge_batch(Engine& engine, PurgePass& pass, rocksdb::WriteBatch& batch) {
+  EngineSource source(engine.get_database(), nullptr);
   TIDEMARK_ASSIGN_OR_RETURN(const std::vector<RecordReplacement> replacements, pass.run_step(source, kStepRecordCount));
-  for (const auto& [key, record] : replacements) record ? batch.Put(key, *record) : batch.Delete(key);
+  for (const auto& [key, record] : replacements) {
+    record ? batch.Put(key, *record) : batch.Delete(key);
+    if (!record) engine.count_purged_key();
+  }
   return absl::OkStatus();
 }
 
@@ -50,9 +53,9 @@ void PurgeScheduler::continue_pass(ShardId shard_id, const std::shared_ptr<Purge
     shard.pass = nullptr;
     return start_pass(shard_id);
   }
-  pipeline_.submit_batch([&database = engine_.get_database(),
-                          pass](rocksdb::WriteBatch& batch) { return build_purge_batch(database, *pass, batch); },
-                         [this, shard_id, pass] { continue_pass(shard_id, pass); });
+  pipeline_.submit_batch(
+      [&engine = engine_, pass](rocksdb::WriteBatch& batch) { return build_purge_batch(engine, *pass, batch); },
+      [this, shard_id, pass] { continue_pass(shard_id, pass); });
 }
 
 }  // namespace tidemark::storage
