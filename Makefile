@@ -7,13 +7,19 @@ PYTHON := build/venv/bin/python
 
 .NOTPARALLEL:
 .PHONY: build loadgen driver-clients run packages python-environment test unit-test cluster-test differential-test lint test-asan test-tsan
-.PHONY: release-binary previous-releases package clean
+.PHONY: history-client fault-tools fault-test fault-test-planted-bugs release-binary previous-releases package clean
 
 build: packages build/release/build.ninja
 	ninja -C build/release -j $(JOBS) tidemark
 
 loadgen: packages
 	cd bench/loadgen && go build -buildvcs=false -o ../../build/bench/ . ./tenantgen
+
+history-client: packages
+	cd tests/fault/history/client && go build -buildvcs=false -o ../../../../build/history .
+
+fault-tools: build history-client python-environment
+	ninja -C build/release disk_faults plant_row wall_offset
 
 run: build loadgen python-environment
 	@scripts/run_demo.sh
@@ -42,10 +48,17 @@ unit-test: packages build/release/build.ninja
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
 	/usr/bin/python3 tests/simulation/planted_bugs.py build/release
 	cd bench/loadgen && go test ./...
+	cd tests/fault/history/client && go test ./...
 
-cluster-test: build loadgen driver-clients previous-releases python-environment
-	ninja -C build/release disk_faults plant_row wall_offset
+cluster-test: fault-tools loadgen driver-clients previous-releases python-environment
 	$(PYTHON) -m pytest --numprocesses $(PYTEST_WORKERS) --dist loadfile --durations 10 $(PYTEST_ARGUMENTS)
+
+FAULTS ?= 1000
+fault-test: fault-tools
+	PYTHONPATH=tests $(PYTHON) -m fault.history --faults $(FAULTS) $(ARGUMENTS)
+
+fault-test-planted-bugs: fault-tools
+	PYTHONPATH=tests $(PYTHON) -m fault.history.planted_bugs $(ARGUMENTS)
 
 differential-test: build python-environment
 	$(PYTHON) -m pytest tests/differential $(PYTEST_ARGUMENTS)
@@ -73,10 +86,12 @@ package: build
 
 # Runs bench/NAME.py. ARGUMENTS=--help lists its options.
 BENCHMARKS := bench-compare bench-latency bench-failure bench-emulator bench-onboarding bench-tables bench-fairness
+BENCHMARKS += bench-link-resets bench-catch-up bench-rebuild bench-slow-replica
 .PHONY: $(BENCHMARKS)
 bench-onboarding: driver-clients
+bench-link-resets: history-client
 $(BENCHMARKS): bench-%: build loadgen python-environment
-	PYTHONPATH=tests $(PYTHON) -m bench.$* $(ARGUMENTS)
+	PYTHONPATH=tests $(PYTHON) -m bench.$(subst -,_,$*) $(ARGUMENTS)
 
 clean:
 	rm -rf build

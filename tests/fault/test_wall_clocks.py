@@ -1,7 +1,6 @@
 """A write that starts after another was acknowledged wins, whatever the wall clocks of nodes and clients say (P6)."""
 
 import itertools
-import struct
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -11,32 +10,30 @@ from cassandra import ConsistencyLevel, Unavailable, WriteTimeout
 from cassandra.cluster import NoHostAvailable, Session
 from cassandra.query import SimpleStatement
 
-from support.cluster import BINARY, REPLICATION, LocalCluster
+from support.cluster import REPLICATION, LocalCluster
 from support.waiting import wait_until
+from support.wall_clock import WallClock
 
 HOUR = 3600
-LIBRARY = BINARY.parent / "libwall_offset.so"
 
 
 class WallClocks:
-    """Offsets the nodes' wall clocks by preloading tests/fault/wall_offset."""
+    """The wall clocks of all nodes."""
 
     def __init__(self, cluster: LocalCluster) -> None:
         self.cluster = cluster
-        self.files = [node.config_file.with_name("wall-offset") for node in cluster.nodes]
+        self.clocks = [WallClock(node) for node in cluster.nodes]
 
     def set_offsets(self, *offsets_seconds: float) -> None:
-        for file, offset in zip(self.files, offsets_seconds, strict=True):
-            file.with_suffix(".new").write_bytes(struct.pack("q", int(offset * 1e9)))
-            file.with_suffix(".new").replace(file)
+        for clock, offset in zip(self.clocks, offsets_seconds, strict=True):
+            clock.set_offset(offset)
 
     def restart_nodes(self, *indexes: int) -> list[Session]:
         """Returns a new session for every node."""
         self.cluster.close_sessions()
         self.cluster.kill_nodes(*indexes)
         for index in indexes:
-            environment = {"LD_PRELOAD": str(LIBRARY), "TIDEMARK_WALL_OFFSET_FILE": str(self.files[index])}
-            self.cluster.restart_nodes(index, environment=environment, wait=False)
+            self.cluster.restart_nodes(index, environment=self.clocks[index].make_environment(), wait=False)
         wait_until(lambda: all(node.state == "serving" for node in self.cluster.read_status()), "all nodes serve")
         return [self.cluster.connect_node(node.index) for node in self.cluster.nodes]
 

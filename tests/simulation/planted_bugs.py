@@ -16,7 +16,6 @@ from dataclasses import dataclass
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
-SIMULATE_TARGET = "tests/simulation/simulate"
 MAX_SEED_COUNT = 5000
 
 
@@ -155,8 +154,8 @@ PLANTED_BUGS = [
 ]
 
 
-def build_mutant(bug: PlantedBug, build_directory: Path, output_directory: Path) -> Path:
-    """Returns a simulation executable that contains `bug`."""
+def build_mutant(bug: PlantedBug, build_directory: Path, output_directory: Path, target: str) -> Path:
+    """Returns a copy of the executable `target`, a path in `build_directory`, that contains `bug`."""
     source_path = SOURCE_DIRECTORY / bug.path
     source = source_path.read_text()
     if source.count(bug.original) != 1:
@@ -164,14 +163,14 @@ def build_mutant(bug: PlantedBug, build_directory: Path, output_directory: Path)
     mutated_path = output_directory / source_path.name
     mutated_path.write_text(source.replace(bug.original, bug.replacement))
     object_path = output_directory / "mutant.o"
-    executable_path = output_directory / "simulate"
+    executable_path = output_directory / Path(target).name
 
     commands = json.loads((build_directory / "compile_commands.json").read_text())
     compile_command = shlex.split(next(entry["command"] for entry in commands if entry["file"] == str(source_path)))
     compile_command[compile_command.index("-o") :] = ["-w", "-o", str(object_path), "-c", str(mutated_path)]
     subprocess.run(compile_command, cwd=build_directory, check=True)
 
-    ninja_command = ["ninja", "-t", "commands", "-s", SIMULATE_TARGET]
+    ninja_command = ["ninja", "-t", "commands", "-s", target]
     link_line = subprocess.run(ninja_command, cwd=build_directory, check=True, capture_output=True, text=True).stdout
     link_command = [word for word in shlex.split(link_line) if word not in (":", "&&")]
     output_index = link_command.index("-o")
@@ -183,7 +182,7 @@ def build_mutant(bug: PlantedBug, build_directory: Path, output_directory: Path)
 def find_violation(bug: PlantedBug, build_directory: Path) -> str | None:
     """Returns the first violation that the simulation reports with `bug` planted."""
     with tempfile.TemporaryDirectory() as output_directory:
-        executable_path = build_mutant(bug, build_directory, Path(output_directory))
+        executable_path = build_mutant(bug, build_directory, Path(output_directory), "tests/simulation/simulate")
         options = f"--scenario {bug.scenario} --first-seed 1 --seed-count {MAX_SEED_COUNT} --max-failures 1"
         result = subprocess.run([executable_path, *options.split()], capture_output=True, text=True, check=False)
     if not result.stdout.startswith("violation") and "check failed" not in result.stderr:

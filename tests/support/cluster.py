@@ -54,6 +54,9 @@ class Node:
     def config_file(self) -> Path:
         return self.data_directory.parent / "config.toml"
 
+    def read_peak_memory_mib(self) -> int:
+        return int(Path(f"/proc/{self.pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
+
 
 def join_indexes(indexes: tuple[int, ...]) -> str:
     return ",".join(map(str, indexes))

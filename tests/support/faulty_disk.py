@@ -90,14 +90,14 @@ class FaultyDisk:
         self._index = index
         self._root = cluster.nodes[index].data_directory.resolve()
         self._control_directory = self._root.parent / "disk-faults"
-        self._clear_control_directory()
+        self.reset_faults()
 
     def restart_node(self, wait: bool = True) -> None:
-        self._cluster.restart_nodes(self._index, environment=self._make_environment(), wait=wait)
+        self._cluster.restart_nodes(self._index, environment=self.make_environment(), wait=wait)
 
     def restart_node_until_crash(self, crash_index: int) -> None:
         """Starts a node that kills itself before the file operation with `crash_index`, possibly at once."""
-        environment = {**self._make_environment(), "DISK_FAULT_CRASH_INDEX": str(crash_index)}
+        environment = {**self.make_environment(), "DISK_FAULT_CRASH_INDEX": str(crash_index)}
         with suppress(RuntimeError):
             self._cluster.restart_nodes(self._index, environment=environment, wait=False)
 
@@ -119,14 +119,15 @@ class FaultyDisk:
         """Kills the node, discards what it has not synced, and ends all faults."""
         self._cluster.kill_nodes(self._index)
         discard_unsynced_changes(self._root, read_events(self._control_directory / "events"))
-        self._clear_control_directory()
+        self.reset_faults()
 
-    def _clear_control_directory(self) -> None:
+    def reset_faults(self) -> None:
+        """Ends all faults and treats every file as synced. The node must be down."""
         shutil.rmtree(self._control_directory, ignore_errors=True)
         self._control_directory.mkdir()
         (self._control_directory / "events").touch()
 
-    def _make_environment(self) -> dict[str, str]:
+    def make_environment(self) -> dict[str, str]:
         return {
             "LD_PRELOAD": str(LIBRARY),
             "DISK_FAULT_ROOT": str(self._root),

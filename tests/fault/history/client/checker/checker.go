@@ -1,0 +1,166 @@
+// Package checker tests a history against the promises of docs/guarantees.md. It knows nothing of the server's code.
+//
+// It reports only what no order of versions can explain, so a slow or unavailable cluster causes no violation.
+package checker
+
+import (
+	"fmt"
+	"reflect"
+	"sort"
+	"strings"
+
+	"tidemark/history/history"
+)
+
+// Rule names a kind of violation, and starts with the promises that it breaks.
+type Rule string
+
+const (
+	UnexpectedError   Rule = "unexpected error"
+	UnwrittenValue    Rule = "P1: a value that no write stored"
+	RefusedVisible    Rule = "P1: a refused write is visible"
+	LostWrite         Rule = "P1, P2, P6, P7: a strong or final read misses a write or a delete"
+	Divergence        Rule = "P2: nodes did not converge"
+	PartialBatch      Rule = "P2: a write is partly visible"
+	PartialDefinition Rule = "P3: a table is visible without exactly one complete definition"
+	DuplicateTable    Rule = "P3: two creates of one name took effect"
+	StaleRead         Rule = "P5: a node went back behind a write that it acknowledged or returned"
+	VersionOrder      Rule = "P6: a later write has a lower version"
+	SecondVersion     Rule = "P6: one write has two versions"
+)
+
+// Violation names the operations that contradict each other.
+type Violation struct {
+	Rule       Rule                 `json:"rule"`
+	Cell       string               `json:"cell,omitempty"`
+	Operations []*history.Operation `json:"operations"`
+}
+
+type checker struct {
+	writes map[int64]*history.Operation
+	// writeTimes holds the WRITETIME of each write that a read returned.
+	writeTimes map[*history.Operation]int64
+	violations []Violation
+}
+
+func (c *checker) reportViolation(rule Rule, cell string, operations ...*history.Operation) {
+	c.violations = append(c.violations, Violation{rule, cell, operations})
+}
+
+// isOlder reports whether the version of first is certainly lower than that of second.
+func (c *checker) isOlder(first, second *history.Operation) bool {
+	firstTime := c.writeTimes[first]
+	return first.GetAcknowledgementTime() < second.Start || (firstTime != 0 && firstTime < c.writeTimes[second])
+}
+
+func setsCell(write *history.Operation, cell string) bool {
+	for _, name := range write.Sets {
+		if name == cell {
+			return true
+		}
+	}
+	return false
+}
+
+// checkSources checks that each value of read has a write that can have stored it, and returns whether all have.
+func (c *checker) checkSources(read *history.Operation) bool {
+	for name, cell := range read.Cells {
+		write := c.writes[cell.WriteID]
+		if write == nil || write.Object != read.Object || !setsCell(write, name) || write.Start > read.End {
+			c.reportViolation(UnwrittenValue, name, read)
+			return false
+		}
+		if write.Outcome == history.Refused {
+			c.reportViolation(RefusedVisible, name, read, write)
+			return false
+		}
+		if knownTime := c.writeTimes[write]; knownTime == 0 {
+			c.writeTimes[write] = cell.WriteTime
+		} else if knownTime != cell.WriteTime {
+			c.reportViolation(SecondVersion, name, read, write)
+		}
+	}
+	return true
+}
+
+// checkVersionOrder compares the WRITETIME of each write with those of all writes acknowledged before it started.
+func (c *checker) checkVersionOrder(operations []*history.Operation) {
+	var timedWrites []*history.Operation
+	for _, operation := range operations {
+		if c.writeTimes[operation] != 0 {
+			timedWrites = append(timedWrites, operation)
+		}
+	}
+	var newest *history.Operation
+	for _, event := range sortEvents(timedWrites) {
+		write := event.operation
+		if !event.isEnd && c.writeTimes[write] < c.writeTimes[newest] {
+			c.reportViolation(VersionOrder, "", write, newest)
+		}
+		if event.isEnd && c.writeTimes[write] > c.writeTimes[newest] {
+			newest = write
+		}
+	}
+}
+
+func (c *checker) checkConvergence(operations []*history.Operation) {
+	firstReads := map[string]*history.Operation{}
+	for _, read := range operations {
+		if !read.IsFinal {
+			continue
+		}
+		scope := strings.Join(read.Scope, ",")
+		if first := firstReads[scope]; first == nil {
+			firstReads[scope] = read
+		} else if len(first.Cells)+len(read.Cells) > 0 && !reflect.DeepEqual(first.Cells, read.Cells) {
+			c.reportViolation(Divergence, "", read, first)
+		}
+	}
+}
+
+// CheckHistory returns all violations, ordered by the start of their first operation.
+func CheckHistory(operations []*history.Operation) []Violation {
+	c := &checker{writes: map[int64]*history.Operation{}, writeTimes: map[*history.Operation]int64{}}
+	for _, operation := range operations {
+		if operation.IsWrite() {
+			c.writes[operation.ID] = operation
+		}
+	}
+	objects := map[string][]*history.Operation{}
+	for _, operation := range operations {
+		if operation.Outcome == history.Unexpected {
+			c.reportViolation(UnexpectedError, "", operation)
+		}
+		if operation.IsWrite() && operation.Outcome != history.Refused ||
+			operation.Outcome == history.Succeeded && c.checkSources(operation) {
+			objects[operation.Object] = append(objects[operation.Object], operation)
+		}
+	}
+	c.checkVersionOrder(operations)
+	for _, objectOperations := range objects {
+		c.checkVisibility(objectOperations)
+		c.checkConvergence(objectOperations)
+		c.checkDefinitions(objectOperations)
+	}
+	sort.SliceStable(c.violations, func(i, j int) bool {
+		return c.violations[i].Operations[0].Start < c.violations[j].Operations[0].Start
+	})
+	return c.violations
+}
+
+// CountOperations returns the number of operations of each kind, consistency level and outcome.
+func CountOperations(operations []*history.Operation) map[string]int {
+	counts := map[string]int{}
+	for _, operation := range operations {
+		kind := operation.Kind
+		if operation.IsFinal {
+			kind = "final_" + kind
+		} else if operation.IsStrong {
+			kind = "quorum_" + kind
+		}
+		if kind != history.NoteKind {
+			counts[fmt.Sprint(kind, " ", operation.Outcome)]++
+		}
+	}
+	return counts
+}

@@ -1,0 +1,202 @@
+"""The kinds of fault. Each is a generator that injects the fault, yields its description, and then removes it."""
+
+import os
+import random
+import shutil
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+from fault.history.faulty_cluster import RECOVERY_TIMEOUT_SECONDS, FaultyCluster
+from support.waiting import wait_until
+
+Fault = Iterator[str]
+
+
+@dataclass(frozen=True)
+class FaultKind:
+    inject_fault: Callable[[FaultyCluster, random.Random], Fault]
+    weight: int
+    # Such a fault is injected only into a cluster that has recovered. Other faults may follow while it lasts.
+    needs_recovered_cluster: bool = False
+
+    @property
+    def name(self) -> str:
+        return self.inject_fault.__name__
+
+
+@contextmanager
+def reserve_nodes(target: FaultyCluster, generator: random.Random, allows_many: bool = False) -> Iterator[list[int]]:
+    """Yields one idle node, or with `allows_many` sometimes several or all."""
+    candidates = target.list_idle_nodes()
+    node_count = generator.choice([1, 1, 1, 2, len(candidates)]) if allows_many else 1
+    indexes = sorted(generator.sample(candidates, min(node_count, len(candidates))))
+    target.busy_indexes.update(indexes)
+    yield indexes
+    target.busy_indexes.difference_update(indexes)
+
+
+def kill_nodes(target: FaultyCluster, generator: random.Random) -> Fault:
+    with reserve_nodes(target, generator, allows_many=True) as indexes:
+        target.cluster.kill_nodes(*indexes)
+        yield f"nodes {indexes}"
+        target.start_nodes(*indexes)
+
+
+def cut_power(target: FaultyCluster, generator: random.Random) -> Fault:
+    with reserve_nodes(target, generator, allows_many=True) as indexes:
+        target.cluster.kill_nodes(*indexes)
+        for index in indexes:
+            target.disks[index].cut_power()
+        yield f"nodes {indexes}"
+        target.start_nodes(*indexes)
+
+
+def restart_gracefully(target: FaultyCluster, generator: random.Random) -> Fault:
+    with reserve_nodes(target, generator) as indexes:
+        target.start_nodes(*indexes)
+    yield f"nodes {indexes}"
+
+
+def pause_nodes(target: FaultyCluster, generator: random.Random) -> Fault:
+    with reserve_nodes(target, generator, allows_many=True) as indexes:
+        target.cluster.pause_nodes(*indexes)
+        yield f"nodes {indexes}"
+        target.cluster.resume_nodes(*indexes)
+
+
+def fill_disks(target: FaultyCluster, generator: random.Random) -> Fault:
+    with reserve_nodes(target, generator, allows_many=True) as indexes:
+        for index in indexes:
+            target.disks[index].fill_disk()
+        yield f"nodes {indexes}"
+        for index in indexes:
+            target.disks[index].free_disk()
+
+
+def fail_sync(target: FaultyCluster, generator: random.Random) -> Fault:
+    with reserve_nodes(target, generator) as [index]:
+        target.disks[index].fail_next_sync("log/segment-")
+        yield f"node {index}"
+        target.disks[index].cut_power()
+        target.start_nodes(index)
+
+
+def cut_links(target: FaultyCluster, generator: random.Random, direction: str) -> Fault:
+    """Cuts some nodes off from all others, or from only some of them."""
+    indexes = generator.sample(target.member_indexes, len(target.member_indexes))
+    side_size = generator.randint(1, len(indexes) // 2)
+    side, peers = indexes[:side_size], indexes[side_size:]
+    if generator.random() < 0.3:
+        peers = peers[: len(peers) // 2]
+    target.cluster.partition_nodes(*side, peers=tuple(peers), direction=direction)
+    yield f"nodes {side} from {peers}, {direction}"
+    target.cluster.heal_partitions()
+
+
+def partition_network(target: FaultyCluster, generator: random.Random) -> Fault:
+    return cut_links(target, generator, "both")
+
+
+def partition_one_way(target: FaultyCluster, generator: random.Random) -> Fault:
+    return cut_links(target, generator, generator.choice(["incoming", "outgoing"]))
+
+
+def reset_links(target: FaultyCluster, _generator: random.Random) -> Fault:
+    target.cluster.reset_links()
+    yield "all"
+    target.cluster.reset_links()
+
+
+def step_wall_clock(target: FaultyCluster, generator: random.Random) -> Fault:
+    """The clock stays wrong, so that later restarts meet it."""
+    index, offset_seconds = generator.choice(target.member_indexes), generator.choice([-3600, -0.2, 0.2, 3600])
+    target.clocks[index].set_offset(offset_seconds)
+    yield f"node {index} to {offset_seconds} s"
+
+
+def choose_disk_to_lose(target: FaultyCluster, generator: random.Random) -> int:
+    index = generator.choice(target.member_indexes)
+    return index if target.damaged_index is None else target.damaged_index
+
+
+@contextmanager
+def damage_disk(target: FaultyCluster, index: int, is_latent: bool) -> Iterator[None]:
+    """Kills the node, lets the caller change its files, and starts it."""
+    target.cluster.kill_nodes(index)
+    target.disks[index].reset_faults()
+    target.damaged_index, target.is_damage_latent = index, is_latent
+    target.busy_indexes.add(index)
+    yield
+    target.busy_indexes.remove(index)
+    target.start_nodes(index)
+
+
+def wipe_disk(target: FaultyCluster, generator: random.Random) -> Fault:
+    """Unlike the other disk losses, this one also strikes while other faults are active."""
+    index = choose_disk_to_lose(target, generator)
+    if index in target.busy_indexes:
+        return
+    with damage_disk(target, index, is_latent=False):
+        target.cluster.wipe_disk(index)
+        yield f"node {index}"
+
+
+def corrupt_disk(target: FaultyCluster, generator: random.Random) -> Fault:
+    index = choose_disk_to_lose(target, generator)
+    with damage_disk(target, index, is_latent=True):
+        directory = target.cluster.nodes[index].data_directory
+        pattern = generator.choice(["log/segment-*", "journal/segment-*", "rows/*.sst", "rows/MANIFEST-*"])
+        paths = sorted(directory.glob(pattern)) or sorted(directory.glob("log/segment-*"))
+        path, damage = generator.choice(paths), generator.choice(["flip", "truncate", "delete"])
+        # Segments are preallocated with zeros.
+        contents = path.read_bytes().rstrip(b"\0")
+        offset = generator.randrange(max(1, len(contents)))
+        if damage == "flip" and contents:
+            with path.open("r+b") as file:
+                os.pwrite(file.fileno(), bytes([contents[offset] ^ 0x10]), offset)
+        elif damage == "truncate":
+            os.truncate(path, offset)
+        else:
+            path.unlink()
+        yield f"node {index}: {damage} {path.relative_to(directory)} at {offset} of {len(contents)}"
+
+
+def restore_old_disk(target: FaultyCluster, generator: random.Random) -> Fault:
+    """Keeps the peers reachable until the old disk is detected; see the restored-disk window in docs/guarantees.md."""
+    index = choose_disk_to_lose(target, generator)
+    cluster = target.cluster
+    if index not in target.disk_copies or generator.random() < 0.5:
+        target.disk_copies[index] = cluster.directory / f"disk-copy-{index}"
+        shutil.rmtree(target.disk_copies[index], ignore_errors=True)
+        cluster.pause_nodes(index)
+        cluster.copy_disk(index, target.disk_copies[index])
+        cluster.resume_nodes(index)
+        time.sleep(2)
+    report_count = target.count_lost_disk_reports(index)
+    with damage_disk(target, index, is_latent=True):
+        cluster.restore_disk(index, target.disk_copies[index])
+    wait_until(
+        lambda: target.count_lost_disk_reports(index) > report_count or target.is_ready(index),
+        f"node {index} detects its old disk or is ready",
+        RECOVERY_TIMEOUT_SECONDS,
+    )
+    yield f"node {index}"
+
+
+FAULT_KINDS = [
+    FaultKind(kill_nodes, 4),
+    FaultKind(cut_power, 4),
+    FaultKind(restart_gracefully, 1),
+    FaultKind(pause_nodes, 3),
+    FaultKind(fill_disks, 2),
+    FaultKind(fail_sync, 1),
+    FaultKind(partition_network, 4),
+    FaultKind(partition_one_way, 3),
+    FaultKind(reset_links, 3),
+    FaultKind(step_wall_clock, 3),
+    FaultKind(wipe_disk, 2),
+    FaultKind(corrupt_disk, 3, needs_recovered_cluster=True),
+    FaultKind(restore_old_disk, 3, needs_recovered_cluster=True),
+]

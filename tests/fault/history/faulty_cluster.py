@@ -1,0 +1,99 @@
+"""A local cluster whose nodes all run with a faulty disk and an adjustable wall clock."""
+
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from fault.history.recorder import Recorder
+from support.cluster import LocalCluster
+from support.faulty_disk import FaultyDisk
+from support.waiting import wait_until
+from support.wall_clock import WallClock
+
+RECOVERY_TIMEOUT_SECONDS = 180
+
+
+class FaultyCluster:
+    """Tracks what faults have to know of each other.
+
+    Invariant: at most one node, damaged_index, has a disk that may lack acknowledged data.
+    """
+
+    def __init__(self, cluster: LocalCluster, recorder: Recorder) -> None:
+        self.cluster = cluster
+        self.recorder = recorder
+        self.member_indexes: list[int] = []
+        self.disks: dict[int, FaultyDisk] = {}
+        self.clocks: dict[int, WallClock] = {}
+        # The nodes that a fault controls at present.
+        self.busy_indexes: set[int] = set()
+        self.damaged_index: int | None = None
+        # Whether the damaged node may be serving without having noticed its damage.
+        self.is_damage_latent = False
+        self.disk_copies: dict[int, Path] = {}
+        self._accepted_report_counts: dict[int, int] = {}
+        self.add_members(*(node.index for node in cluster.nodes))
+
+    def add_members(self, *indexes: int) -> None:
+        """Restarts running nodes with the libraries that inject faults, and starts their clients."""
+        for index in indexes:
+            self.member_indexes.append(index)
+            self.disks[index] = FaultyDisk(self.cluster, index)
+            self.clocks[index] = WallClock(self.cluster.nodes[index])
+            self._accepted_report_counts[index] = 0
+        self.start_nodes(*indexes)
+        for index in indexes:
+            self.recorder.send_command(f"add {self.cluster.nodes[index].cql_host}")
+
+    def start_nodes(self, *indexes: int, binary: Path | None = None) -> None:
+        """Stops those that run with SIGTERM first."""
+
+        def start_node(index: int) -> None:
+            disk, clock = self.disks[index].make_environment(), self.clocks[index].make_environment()
+            environment = {**disk, **clock, "LD_PRELOAD": f"{disk['LD_PRELOAD']}:{clock['LD_PRELOAD']}"}
+            self.cluster.restart_nodes(index, binary=binary, environment=environment, wait=False)
+
+        with ThreadPoolExecutor(len(indexes)) as executor:
+            list(executor.map(start_node, indexes))
+
+    def list_idle_nodes(self) -> list[int]:
+        return [index for index in self.member_indexes if index not in self.busy_indexes]
+
+    def is_ready(self, index: int) -> bool:
+        try:
+            opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+            opener.open(self.cluster.nodes[index].admin_url + "/ready", timeout=10).close()
+        except OSError:
+            return False
+        return True
+
+    def count_lost_disk_reports(self, index: int) -> int:
+        return self.cluster.nodes[index].log_file.read_text(errors="replace").count("will be moved to")
+
+    def has_reported_lost_disk(self, index: int) -> bool:
+        return self.count_lost_disk_reports(index) > self._accepted_report_counts[index]
+
+    def check_nodes(self) -> None:
+        """Fails if a node exited by itself, or discarded an intact disk. No fault may be active."""
+        nodes = self.cluster.read_status()
+        for index in self.member_indexes:
+            assert nodes[index].state != "stopped", f"node {index} exited by itself"
+            assert index == self.damaged_index or not self.has_reported_lost_disk(index), (
+                f"node {index} discarded an intact disk"
+            )
+
+    def wait_until_recovered(self) -> None:
+        """Waits until every node is ready. No fault may be active."""
+        damaged_index = self.damaged_index
+        # Read first, so that the readiness below follows the report.
+        if damaged_index is not None and self.has_reported_lost_disk(damaged_index):
+            self.is_damage_latent = False
+
+        def are_all_ready() -> bool:
+            self.check_nodes()
+            return all(self.is_ready(index) for index in self.member_indexes)
+
+        wait_until(are_all_ready, "every node is ready", RECOVERY_TIMEOUT_SECONDS)
+        if damaged_index is not None and not self.is_damage_latent:
+            self._accepted_report_counts[damaged_index] = self.count_lost_disk_reports(damaged_index)
+            self.damaged_index = None

@@ -1,0 +1,252 @@
+"""Failures reported against other databases: late updates, resurrected rows, stale rebuilds, old disks, slow replicas.
+
+Nodes 0, 1 and 2 are the three replicas of every shard.
+"""
+
+import itertools
+import json
+import math
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from threading import Event
+
+import pytest
+from cassandra import ConsistencyLevel, InvalidRequest
+from cassandra.cluster import Session
+from cassandra.query import SimpleStatement
+
+from support.cluster import REPLICATION, LocalCluster
+from support.row_writer import (
+    KEYSPACE,
+    REQUEST_ERRORS,
+    SMALL_MEMORY_MIB,
+    RowWriter,
+    execute_until_success,
+)
+from support.rows import read_rows
+from support.waiting import wait_until
+
+ROW_COUNT = 100
+COLUMNS = ("a", "b", "c")
+DELETED_ROW_COUNT = 1000
+FILLER_BYTES = 100_000
+SLOW_REPLICA_MEMORY_MIB = 128
+
+
+@dataclass
+class Write:
+    value: int
+    start_time: float
+    # Infinite unless the write was acknowledged.
+    end_time: float = math.inf
+
+
+def write_rows_in_turn(session: Session, statement: str, values: Iterator[int], stop: Event) -> dict[int, list[Write]]:
+    """Formats `statement` with a key and a value. Returns each key's writes, of which at least one was acknowledged."""
+    history: dict[int, list[Write]] = defaultdict(list)
+    acknowledged_count = 0
+    while not stop.is_set() or acknowledged_count < ROW_COUNT:
+        key, write = acknowledged_count % ROW_COUNT, Write(next(values), time.monotonic())
+        history[key].append(write)
+        with suppress(*REQUEST_ERRORS):
+            session.execute(statement.format(key, write.value))
+            write.end_time = time.monotonic()
+            acknowledged_count += 1
+    return history
+
+
+def read_highest_lag_millis(cluster: LocalCluster) -> int:
+    return max(node["lag_millis"] for node in json.loads(cluster.fetch_admin_page("/v1/status"))["nodes"])
+
+
+@pytest.mark.parametrize("inserts_rows", [False, True])
+def test_late_updates_never_overwrite_newer_ones(cluster: LocalCluster, inserts_rows: bool) -> None:
+    sessions = [cluster.connect_node(index) for index in range(3)]
+    execute_until_success(sessions[0], f"CREATE KEYSPACE IF NOT EXISTS late WITH replication = {REPLICATION}")
+    execute_until_success(
+        sessions[0], "CREATE TABLE IF NOT EXISTS late.rows (key int PRIMARY KEY, a int, b int, c int)"
+    )
+    stop = Event()
+    values = itertools.count()
+    with ThreadPoolExecutor() as executor:
+        statements = [f"UPDATE late.rows SET {column} = {{1}} WHERE key = {{0}}" for column in COLUMNS]
+        statements += ["INSERT INTO late.rows (key, a, b, c) VALUES ({0}, {1}, {1}, {1})"] * 3 * inserts_rows
+        writers = [
+            executor.submit(write_rows_in_turn, sessions[index % 3], statement, values, stop)
+            for index, statement in enumerate(statements)
+        ]
+        try:
+            for index in [0, 1, 2] * 2:
+                cluster.partition_nodes(index)
+                time.sleep(1)
+                cluster.heal_partitions()
+        finally:
+            stop.set()
+    histories = [writer.result() for writer in writers]
+
+    cluster.verify_replicas()
+    wait_until(lambda: read_highest_lag_millis(cluster) == 0, "the lag is zero", 30)
+    for session in sessions:
+        rows = read_rows(session, "SELECT key, a, b, c FROM late.rows")
+        assert len(rows) == ROW_COUNT
+        for key, *row_values in rows:
+            for column_history, value in zip(histories, row_values, strict=False):
+                writes = [write for history in (column_history, *histories[3:]) for write in history[key]]
+                [end_time] = [write.end_time for write in writes if write.value == value]
+                assert [write for write in writes if end_time < write.start_time and write.end_time < math.inf] == []
+
+
+def execute_for_all_rows(session: Session, statement: str) -> None:
+    statements = [statement.format(*divmod(key, 10)) for key in range(DELETED_ROW_COUNT)]
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda text: execute_until_success(session, text), statements))
+
+
+def count_purged_rows(cluster: LocalCluster, index: int) -> float:
+    return (
+        float(cluster.fetch_admin_page("/metrics", index).split("\ntidemark_store_purged_keys_total ")[1].split()[0])
+        / 2
+    )
+
+
+@pytest.mark.parametrize("misses_deletes", [False, True])
+def test_deleted_rows_stay_deleted_after_the_purge(new_cluster: LocalCluster, misses_deletes: bool) -> None:
+    cluster = new_cluster
+    cluster.start(memory_mib=SMALL_MEMORY_MIB, config={"log_cap_mib": 1} if misses_deletes else {})
+    session = cluster.connect_node(0)
+    idle_table, filler = RowWriter(session, "idle"), RowWriter(session, "filler", FILLER_BYTES)
+    idle_table.write_rows(session, 1)
+    execute_until_success(session, f"CREATE TABLE IF NOT EXISTS {KEYSPACE}.busy (key int, r int, PRIMARY KEY (key, r))")
+    execute_for_all_rows(session, f"INSERT INTO {KEYSPACE}.busy (key, r) VALUES ({{}}, {{}})")
+    cluster.verify_replicas()
+    if misses_deletes:
+        cluster.kill_nodes(2)
+    execute_for_all_rows(session, f"DELETE FROM {KEYSPACE}.busy WHERE key = {{}} AND r = {{}}")
+    if misses_deletes:
+        # Passes the log cap and the time after which tombstones are normally purged.
+        for _ in range(25):
+            filler.write_rows(session, 20)
+            time.sleep(1)
+        assert count_purged_rows(cluster, 0) == 0
+        cluster.restart_nodes(2)
+        cluster.verify_replicas()
+
+    wait_until(
+        lambda: (
+            filler.try_write(session)
+            and all(count_purged_rows(cluster, index) >= DELETED_ROW_COUNT for index in range(3))
+        ),
+        "all replicas have purged the tombstones",
+        180,
+    )
+    cluster.close_sessions()
+    cluster.kill_nodes(0, 1, 2)
+    cluster.restart_nodes(0, 1, 2)
+    for index in range(3):
+        idle_table.check_rows(cluster, index)
+        assert read_rows(cluster.connect_node(index), f"SELECT * FROM {KEYSPACE}.busy") == []
+    cluster.verify_replicas()
+
+
+def list_successful_requests(cluster: LocalCluster, index: int, statements: list[SimpleStatement]) -> list[str]:
+    """A node that accepts no connection has none."""
+    successes = []
+    with suppress(*REQUEST_ERRORS):
+        session = cluster.connect_node(index, schema_metadata_enabled=False)
+        for future in [session.execute_async(statement) for statement in statements]:
+            try:
+                future.result()
+            except InvalidRequest as error:
+                successes.append(f"{future.query} was answered with {error}")
+            except REQUEST_ERRORS:
+                continue
+            else:
+                successes.append(str(future.query))
+    return successes
+
+
+def test_empty_node_does_not_rebuild_from_the_stale_replica_alone(cluster: LocalCluster) -> None:
+    session = cluster.connect_node(0)
+    RowWriter(session, "other").write_rows(session, 1)
+    cluster.verify_replicas()
+    cluster.kill_nodes(2)
+    writer = RowWriter(session)
+    writer.write_rows(session, 1000)
+    list_tables = f"SELECT table_name, id FROM system_schema.tables WHERE keyspace_name = '{KEYSPACE}'"
+    expected_tables = read_rows(session, list_tables)
+    cluster.close_sessions()
+    cluster.pause_nodes(1)
+    cluster.wipe_disk(0)
+    cluster.restart_nodes(0, 2, wait=False)
+
+    statements = [
+        SimpleStatement(text, consistency_level=level)
+        for level in (ConsistencyLevel.LOCAL_ONE, ConsistencyLevel.QUORUM)
+        for text in (
+            f"SELECT * FROM {KEYSPACE}.rows",
+            f"SELECT * FROM {KEYSPACE}.rows WHERE key = 1",
+            f"INSERT INTO {KEYSPACE}.other (key, value) VALUES (-1, 0x)",
+            f"CREATE TABLE {KEYSPACE}.rows (key int PRIMARY KEY, value blob)",
+        )
+    ]
+    # Longer than any time after which a replica settles for one peer.
+    time.sleep(7)
+    with ThreadPoolExecutor() as executor:
+        assert list(executor.map(lambda index: list_successful_requests(cluster, index, statements), (0, 2))) == [
+            [],
+            [],
+        ]
+
+    cluster.resume_nodes(1)
+    cluster.wait_until_serving()
+    cluster.verify_replicas()
+    for index in range(3):
+        writer.check_rows(cluster, index)
+        assert read_rows(cluster.connect_node(index), list_tables) == expected_tables
+
+
+def test_node_with_an_old_disk_never_answers_without_later_writes(cluster: LocalCluster, tmp_path: Path) -> None:
+    session = cluster.connect_node(0)
+    writer = RowWriter(session)
+    writer.write_rows(session, 100)
+    cluster.pause_nodes(0)
+    cluster.copy_disk(0, tmp_path / "copy")
+    cluster.resume_nodes(0)
+    cluster.kill_nodes(2)
+    writer.write_rows(session, 500)
+    cluster.close_sessions()
+    cluster.restore_disk(0, tmp_path / "copy")
+    cluster.restart_nodes(0, 2, wait=False)
+
+    def read_keys() -> list[set[int]]:
+        return [{key for (key,) in read_rows(cluster.connect_node(0), f"SELECT key FROM {KEYSPACE}.rows")}]
+
+    # The first answer, at LOCAL_ONE.
+    [keys] = wait_until(read_keys, "node 0 answers", ignored_errors=REQUEST_ERRORS)
+    assert writer.acknowledged_keys - keys == set()
+    # A stream that reused a sequence would have these discarded as duplicates.
+    writer.write_rows(cluster.connect_node(0), 500)
+    cluster.wait_until_serving()
+    cluster.verify_replicas()
+    for index in range(3):
+        writer.check_rows(cluster, index)
+
+
+def test_slow_replica_neither_blocks_the_others_nor_fills_their_memory(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    cluster.start("--bandwidth", 1, "--slow-nodes", 2, memory_mib=SLOW_REPLICA_MEMORY_MIB)
+    sessions = [cluster.connect_node(index) for index in (0, 1)]
+    writer = RowWriter(sessions[0], value_bytes=FILLER_BYTES)
+    # Each node accepts 300 MB, which its link to node 2 would carry in 40 minutes.
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda session: writer.write_rows(session, 750), sessions * 4))
+    assert read_highest_lag_millis(cluster) > 0
+    assert max(node.read_peak_memory_mib() for node in cluster.nodes) < 2 * SLOW_REPLICA_MEMORY_MIB
+
+    cluster.start("--bandwidth", 0, memory_mib=None)
+    cluster.verify_replicas(120)

@@ -1,0 +1,22 @@
+"""Offsets the wall clock of a real node process, which preloads tests/fault/wall_offset."""
+
+import struct
+
+from support.cluster import ROOT_DIRECTORY, Node
+
+LIBRARY = ROOT_DIRECTORY / "build/release/libwall_offset.so"
+
+
+class WallClock:
+    """Applies to the processes that are started with make_environment."""
+
+    def __init__(self, node: Node) -> None:
+        self._file = node.config_file.with_name("wall-offset")
+        self.set_offset(0)
+
+    def set_offset(self, offset_seconds: float) -> None:
+        self._file.with_suffix(".new").write_bytes(struct.pack("q", int(offset_seconds * 1e9)))
+        self._file.with_suffix(".new").replace(self._file)
+
+    def make_environment(self) -> dict[str, str]:
+        return {"LD_PRELOAD": str(LIBRARY), "TIDEMARK_WALL_OFFSET_FILE": str(self._file)}
