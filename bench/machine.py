@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from support.cluster import BINARY, ROOT_DIRECTORY, LocalCluster, open_cluster
+from support.cluster import BINARY, ROOT_DIRECTORY, LocalCluster, Node, open_cluster
 
 OUTPUT_DIRECTORY = ROOT_DIRECTORY / "build/bench"
 CORES = sorted(os.sched_getaffinity(0))
@@ -50,15 +50,19 @@ def open_data_directory(parent_directory: Path) -> Iterator[Path]:
         yield Path(name).resolve() / "cluster"
 
 
+def pin_node(node: Node, cpu_set: set[int]) -> None:
+    for thread_id in os.listdir(f"/proc/{node.pid}/task"):
+        with suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread_id), cpu_set)
+
+
 @contextmanager
 def open_tidemark(parent_directory: Path, cores: CoreAssignment, *flags: str, **options: Any) -> Iterator[LocalCluster]:
     """Yields a new cluster whose nodes are pinned to `cores`. The other arguments go to LocalCluster.start."""
     with open_data_directory(parent_directory) as directory, open_cluster(directory) as cluster:
         cluster.start(*flags, node_count=len(cores.nodes), **options)
         for node, cpu_set in zip(cluster.nodes, cores.nodes, strict=True):
-            for thread_id in os.listdir(f"/proc/{node.pid}/task"):
-                with suppress(ProcessLookupError):
-                    os.sched_setaffinity(int(thread_id), cpu_set)
+            pin_node(node, cpu_set)
         yield cluster
 
 
@@ -72,6 +76,12 @@ def describe_machine() -> dict[str, object]:
         "kernel": platform.release(),
         "commit": revision.stdout.decode().strip(),
     }
+
+
+def print_figures(*rows: dict[str, Any]) -> None:
+    """Prints a Markdown table whose columns are the keys of each row."""
+    for cells in (rows[0].keys(), ["---"] * len(rows[0]), *(row.values() for row in rows)):
+        print("|", " | ".join(map(str, cells)), "|")
 
 
 def save_report(arguments: argparse.Namespace, report: dict[str, Any]) -> None:
