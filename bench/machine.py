@@ -66,6 +66,11 @@ def open_tidemark(parent_directory: Path, cores: CoreAssignment, *flags: str, **
         yield cluster
 
 
+def read_resident_mib(node: Node, field: str = "VmRSS") -> float:
+    """`field` is a line of /proc/PID/status; VmHWM is the peak."""
+    return int(Path(f"/proc/{node.pid}/status").read_text().partition(f"{field}:")[2].split()[0]) / 1024
+
+
 def describe_machine() -> dict[str, object]:
     models = [line for line in Path("/proc/cpuinfo").read_text().splitlines() if line.startswith("model name")]
     revision = subprocess.run(["git", "describe", "--always", "--dirty"], cwd=ROOT_DIRECTORY, capture_output=True)

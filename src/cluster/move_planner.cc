@@ -116,13 +116,16 @@ void start_moves(ClusterRecord& record, const LivenessView& is_live, int max_mov
   std::vector<PlannedMove> moves = plan_moves(record, is_live);
   // The shards of a dead source have only two replicas, so they come first.
   absl::c_stable_partition(moves, [&](const PlannedMove& move) { return !is_live(move.source_id); });
+  int remaining_start_count = (max_moves_per_node + 1) / 2;
   for (const PlannedMove& move : moves) {
+    if (remaining_start_count == 0) return;
     if (move_counts[move.target_id] >= max_moves_per_node) continue;
     if (move_counts[move.source_id] >= max_moves_per_node && is_live(move.source_id)) continue;
     const std::optional<uint32_t> shard_index = select_shard(assignments, move, is_live);
     if (!shard_index) continue;
     assign_target(*record.mutable_shards(static_cast<int>(*shard_index)), move.region, move.target_id);
     assignments[*shard_index].incoming[move.region] = move.target_id;
+    if (is_live(move.source_id)) --remaining_start_count;
     ++move_counts[move.source_id];
     ++move_counts[move.target_id];
   }

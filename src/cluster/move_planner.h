@@ -24,6 +24,9 @@ std::vector<PlannedMove> plan_moves(const ClusterRecord& record, const LivenessV
 // Redirects the moves whose target is leaving and down, and starts planned moves while their live source and their
 // target each take part in fewer than `max_moves_per_node`. A shard has at most one move, which starts only while the
 // shard's other two replicas are live.
+//
+// A handover slows its shard's writes for about 0.2 s. To keep them below the p99, one call, of at most two per second,
+// starts no more than half of `max_moves_per_node` moves from live sources.
 void start_moves(ClusterRecord& record, const LivenessView& is_live, int max_moves_per_node);
 
 // Makes `target_id` the replica's node, if the shard's running move has that target and `move_count`.

@@ -6,7 +6,8 @@ namespace tidemark::cluster {
 
 // Those of the coordinator apply.
 struct RebalanceOptions {
-  // How many moves a node takes part in at once, as their source or target.
+  // How many moves a node takes part in at once, as their source or target. Also how many start per second in the
+  // cluster.
   int max_moves_per_node = 4;
   // How long a member may be down before it is replaced. Zero: never.
   std::chrono::seconds replacement_delay = std::chrono::minutes(30);

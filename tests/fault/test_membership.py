@@ -98,11 +98,15 @@ def test_all_founders_are_replaced_without_failed_request(new_cluster: LocalClus
     assert len(list(session.execute("SELECT * FROM system.peers"))) == 2
     cluster.verify_replicas(index=5)
 
+    cluster.stop()
+    cluster.start()
+    assert [node.state for node in cluster.nodes] == ["stopped"] * 3 + ["serving"] * 3
+
 
 def test_replacement_survives_partitions_and_loss_of_disk(new_cluster: LocalCluster) -> None:
     """Node D replaces C while A and D are repeatedly cut off from the rest, and the coordinator crashes."""
     cluster = new_cluster
-    cluster.start(config={"rebalance.max_moves_per_node": 16})
+    cluster.start(config={"rebalance.max_moves_per_node": 32})
     with start_load(cluster, allow_failures=True, regions="west,europe") as load:
         cluster.start_spare_nodes(1)
         cluster.run_admin("node", "replace", 1, "--with", 4, "--no-wait")

@@ -55,6 +55,26 @@ TEST_F(LatencyTest, LocalReadStaysInRegion) {
   }
 }
 
+// The pace of cluster::start_moves assumes about 0.2 s.
+TEST_F(LatencyTest, MoveDelaysWritesOnlyBriefly) {
+  constexpr Duration kWriteInterval = 2ms;
+  std::array<Duration, kReplicaCount> slow_durations{};
+  for (int index = 0; index < 3000; ++index) {
+    if (index == 500) cluster_.start_move(kShardId, NodeId{4});
+    for (const auto& [node_id, round_trip] : {std::pair{1, 60ms}, {2, 60ms}, {3, 80ms}}) {
+      start_write(node_id, "key", "value", [&, region = node_id - 1, limit = round_trip * 1.1](const Answer& answer) {
+        if (answer.latency > limit) slow_durations[region] += kWriteInterval;
+      });
+    }
+    simulator_.run_for(kWriteInterval);
+  }
+  check_convergence(cluster_);
+  for (RegionIndex region = 0; region < kReplicaCount; ++region) {
+    RecordProperty(fmt::format("slow_ms_{}", region), static_cast<int>(slow_durations[region] / 1ms));
+    EXPECT_LT(slow_durations[region], 300ms) << "region " << static_cast<int>(region);
+  }
+}
+
 TEST_F(LatencyTest, MoveFailsNoWrite) {
   EXPECT_LT(measure_worst_write(1, [this] { cluster_.start_move(kShardId, NodeId{4}); }), 500ms);
   check_convergence(cluster_);

@@ -80,15 +80,19 @@ class MembershipWorkload {
 
   void request_change() {
     if (!is_running_) return;
-    simulator_.schedule_event(simulator_.draw_duration({}, seconds(4)), [this] { request_change(); });
+    simulator_.schedule_event(simulator_.draw_duration({}, seconds(2)), [this] { request_change(); });
     const Node& node = cluster_.draw_node();
     const std::shared_ptr<MembershipNode> member = members_[node.get_id()].lock();
     if (!node.is_responsive() || member == nullptr) return;
-    std::array<std::vector<NodeId>, 2> added_and_removed_ids;
-    for (std::vector<NodeId>& node_ids : added_and_removed_ids) {
-      if (simulator_.draw_chance(0.6)) node_ids.push_back(cluster_.draw_node().get_id());
-    }
-    member->change_members(added_and_removed_ids[0], added_and_removed_ids[1]);
+    const auto region = static_cast<RegionIndex>(simulator_.draw_index(kReplicaCount));
+    member->change_members(draw_members(region, simulator_.draw_chance(0.8) ? Member::SPARE : Member::LEAVING),
+                           draw_members(region, Member::ACTIVE));
+  }
+
+  std::vector<NodeId> draw_members(RegionIndex region, Member::State state) {
+    std::vector<NodeId> node_ids = cluster::list_members(record_, region, state);
+    std::erase_if(node_ids, [this](NodeId) { return simulator_.draw_chance(0.5); });
+    return node_ids;
   }
 
   void check_record(const ClusterRecord& record) {
@@ -173,7 +177,7 @@ class MembershipWorkload {
 
 void run_membership_scenario(Simulator& simulator) {
   ClusterOptions options = draw_cluster_options(simulator);
-  options.node_count = 5 + simulator.draw_index(5);
+  options.node_count = 6 + simulator.draw_index(7);
   options.has_fixed_placement = true;
   options.has_rebalancer = true;
   // The replica of the cluster record holds tens of kilobytes.

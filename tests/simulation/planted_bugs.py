@@ -32,6 +32,20 @@ class PlantedBug:
 
 PLANTED_BUGS = [
     PlantedBug(
+        "finishing a move before its target votes",
+        "src/cluster/rebalancer.cc",
+        "status.phase != replication::ReplicaPhase::kActive ||",
+        "",
+        "membership",
+    ),
+    PlantedBug(
+        "two moves of one shard",
+        "src/cluster/move_planner.cc",
+        "is_any_region_moving(assignment)) continue;",
+        "assignment.is_moving(move.region)) continue;",
+        "membership",
+    ),
+    PlantedBug(
         "acknowledging after one copy",
         "src/replication/origin.cc",
         "  if (pending.needs_receipt &&",

@@ -1,5 +1,6 @@
 #include "cli/local/local_cluster.h"
 
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
@@ -42,6 +43,8 @@ absl::Status wait_for_nodes(std::vector<size_t> node_indexes, const std::map<siz
     for (size_t position = 0; position < results.size(); ++position) {
       const size_t index = node_indexes[position];
       if (const BackgroundProcess& process = processes.at(index); process.has_exited()) {
+        if (options.skips_removed_nodes && absl::StrContains(process.read_last_message(), "was removed from cluster"))
+          continue;
         return absl::UnavailableError(fmt::format("node {} did not start: {}", index, process.read_last_message()));
       }
       const bool is_running = results[position] == Readiness::kNotReady

@@ -17,7 +17,8 @@ namespace tidemark::cli {
 struct LaunchOptions {
   std::vector<std::string> environment;  // NAME=VALUE entries for the nodes.
   Duration timeout{};
-  bool requires_serving = true;  // Otherwise it is enough that the node answers.
+  bool requires_serving = true;      // Otherwise it is enough that the node answers.
+  bool skips_removed_nodes = false;  // Otherwise it is an error that a node exits because it is no longer a member.
 };
 
 // A cluster of processes on loopback. Its directory holds cluster.json, wan/ and one directory for each node, with

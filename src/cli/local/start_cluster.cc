@@ -90,7 +90,8 @@ absl::Status apply_options(const StartOptions& options, ClusterSettings& setting
   return absl::OkStatus();
 }
 
-absl::Status launch_cluster(LocalCluster& cluster, bool has_new_config, const LaunchOptions& launch_options) {
+absl::Status launch_cluster(LocalCluster& cluster, bool has_new_config, LaunchOptions launch_options) {
+  launch_options.skips_removed_nodes = true;
   if (has_new_config) {
     for (const size_t index : cluster.list_nodes()) TIDEMARK_RETURN_IF_ERROR(cluster.write_node_config(index));
   }

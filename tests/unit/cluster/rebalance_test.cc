@@ -138,14 +138,15 @@ TEST_F(RebalanceTest, RedirectsMoveOnlyAfterTargetIsRemoved) {
   observation_.down_ids = {NodeId{4}};
   start_moves(
       record_, [](NodeId) { return true; }, kMaxMovesPerNode);
+  ASSERT_EQ(count_running_moves(record_), kMaxMovesPerNode / 2);
   EXPECT_FALSE(run_step());
   ASSERT_TRUE(change_members(record_, {}, {NodeId{4}}).ok());
   ASSERT_TRUE(run_step());
   EXPECT_NE(find_member(record_, NodeId{4}), nullptr) << "it may hold writes until the moves have finished";
-  ASSERT_EQ(observation_.ready_moves.size(), kMaxMovesPerNode);
+  ASSERT_EQ(observation_.ready_moves.size(), kMaxMovesPerNode / 2);
   const auto [shard_id, target_id] = observation_.ready_moves.begin()->first;
   finish_move(record_, shard_id, target_id, /*move_count=*/0);
-  EXPECT_EQ(count_running_moves(record_), kMaxMovesPerNode) << "the report describes the replica before the move";
+  EXPECT_EQ(count_running_moves(record_), kMaxMovesPerNode / 2) << "the report describes the replica before the move";
   settle_cluster();
   EXPECT_THAT(record_.removed_node_ids(), ElementsAre(4));
 }

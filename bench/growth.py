@@ -1,0 +1,86 @@
+"""Measures the write p99 of each second while a cluster doubles and then shrinks back, and plots it.
+
+Clients use the original nodes throughout, which forward the requests for replicas that have moved.
+"""
+
+import argparse
+import statistics
+import time
+from typing import Any
+
+from matplotlib.figure import Figure
+
+from bench.machine import create_parser, save_report
+from bench.wan import REGION_COLORS, add_cluster_arguments, get_latency_ms, open_wan_cluster, open_wan_load, save_plot
+
+Run = dict[str, Any]
+
+
+def measure_run(arguments: argparse.Namespace) -> Run:
+    """`stages` maps each stage to its first and last second, counted from the start of the measurement."""
+    stages = {}
+    with open_wan_cluster(arguments) as cluster:
+        with open_wan_load(cluster, arguments, rate=arguments.rate, duration="2h") as load:
+            load.wait_until_measuring()
+            start_time = time.monotonic()
+            new_ids = cluster.start_spare_nodes(arguments.nodes)
+            commands = {"before": None, "grow": "add", "doubled": None, "shrink": "remove", "after": None}
+            for stage, command in commands.items():
+                first_second = int(time.monotonic() - start_time)
+                if command:
+                    cluster.run_admin("node", command, *new_ids)
+                else:
+                    time.sleep(arguments.steady_seconds)
+                stages[stage] = (first_second, int(time.monotonic() - start_time))
+            (phase,) = load.finish_load()["phases"]
+        cluster.verify_replicas()
+    p99_ms = {
+        region: [get_latency_ms(second["writes"], "p99_ms") for second in timeline["seconds"][: stages["after"][1]]]
+        for region, timeline in phase["regions"].items()
+    }
+    return {"stages": stages, "p99_ms": p99_ms, "failures": phase["failures"]}
+
+
+def print_run(run: Run) -> None:
+    """Prints the median and the worst second of each stage."""
+    print(f"| Stage | Seconds | {' | '.join(f'{region} p99 ms (worst)' for region in run['p99_ms'])} |")
+    print("| --- " * (2 + len(run["p99_ms"])) + "|")
+    for stage, (first, last) in run["stages"].items():
+        series = [values[first:last] for values in run["p99_ms"].values()]
+        cells = [f"{statistics.median(values):.1f} ({max(values):.1f})" for values in series]
+        print(f"| {stage} | {last - first} | {' | '.join(cells)} |")
+    print(f"Failed requests: {run['failures'] or 'none'}", flush=True)
+
+
+def plot_runs(runs: list[Run], arguments: argparse.Namespace) -> None:
+    figure = Figure(figsize=(9, 1 + 2.5 * len(runs)), layout="constrained")
+    all_axes = [figure.add_subplot(len(runs), 1, index + 1) for index in range(len(runs))]
+    for axes, run in zip(all_axes, runs, strict=True):
+        for stage in ("grow", "shrink"):
+            axes.axvspan(*run["stages"][stage], color="0.92")
+        for region, values in run["p99_ms"].items():
+            axes.plot(values, color=REGION_COLORS[region], label=region)
+        axes.set_ylabel("Write p99 (ms)")
+    all_axes[-1].set_xlabel("Second; growing and shrinking are shaded")
+    figure.suptitle(f"{arguments.nodes} to {2 * arguments.nodes} nodes and back, {arguments.rate:,} requests/s")
+    save_plot(figure, all_axes, arguments)
+
+
+def main() -> None:
+    parser = create_parser(__doc__, "growth")
+    add_cluster_arguments(parser)
+    parser.add_argument("--rate", type=int, default=20_000, help="requests/s")
+    parser.add_argument("--steady-seconds", type=int, default=15, help="before, between and after the changes")
+    parser.add_argument("--repeats", type=int, default=3, help="runs, each on a new cluster")
+    arguments = parser.parse_args()
+
+    runs = []
+    for _ in range(arguments.repeats):
+        runs.append(measure_run(arguments))
+        print_run(runs[-1])
+    save_report(arguments, {"runs": runs})
+    plot_runs(runs, arguments)
+
+
+if __name__ == "__main__":
+    main()
