@@ -56,12 +56,30 @@ for ten seconds after it assigns a version. That
 brought the idle servers to 1.2-1.3% of a core and the median to 0.3% (20 s of `/proc/PID/stat`, 300 local nodes). Under
 load on all 300 nodes, the servers still carry the 1,500 polls per second.
 
+## Readings across a restart
+
+A node's *reading* (for TTL and closed timestamps, not for versions) could go back across its restart, on seeds 1193 and 2437
+of 3,000, by about 2 s: the node had kept counting in isolation while the others restarted from their ceilings under wall
+clocks that were behind.
+
+| Option | Result |
+| --- | --- |
+| Stop the reading when the bounds expire | Simple, but an isolated node would return expired rows for the whole outage. Not built. |
+| A ceiling on every node at all times | 300 nodes would sync twice a second while idle, and a full disk would stop reads. Not built. |
+| Store a limit only while no lease covers the reading | Chosen. It costs nothing in normal operation. A node that cannot store it for a second counts on, so the fault remains only if that node's disk is full as well. |
+
+The random test asserts monotonic readings across restarts again.
+
+## Changing the time servers
+
+Replacing one server at a time, as Raft does, is not enough here. Two majorities share a server, but bounds are leases, and a
+node with an old record would renew them from the old set forever. So servers attach their set to every reply, and the joint
+epoch waits out one lease. A first design went straight to the joint epoch; on paper, it stopped all writes for the two
+seconds that new servers need to start whenever they are a majority of the new set, hence the preparing epoch. Switching
+sets without the joint epoch is a planted bug that `ClockTest.CheckerDetectsMissingJointEpoch` catches.
+
 ## Not done
 
-- A node's *reading* (for TTL and closed timestamps, not for versions) can go back across its restart. Asserting the opposite
-  failed on seeds 1193 and 2437 of 3,000, by about 2 s: the node had kept counting in isolation while the others restarted
-  from their ceilings under wall clocks that were behind. A complete fix needs a ceiling on every node, which stops reads on
-  a full disk. The random test now asserts monotonic readings within a boot, and the scripted tests across restarts.
 - A hardware clock that stops for less than about two round trips is not detected until the next poll.
 - The clock does not advance past versions that reads return. A read can return an unacknowledged write whose version is up
   to one uncertainty ahead, and a write that follows at once can lose to it. The two writes overlap in time, so P6 holds.
