@@ -1,0 +1,67 @@
+# Packet loss on the WAN
+
+**Problem.** With 0.5% loss each way, write p99 should stay within 1.5 round trips. One lost TCP segment delays every
+later message on its connection by a round trip or more.
+
+`bench/packet_loss/run.sh` drops and delays real IP packets, so the kernel's loss recovery takes part. All runs have three
+nodes of two loops, and show the west region, whose minimum is 60 ms. The VM's load average was 90 to 200, which alone
+raised p99 to 82 ms or more; compare rows within one table only. The host's default congestion control was BBR. Reno
+stands in for Debian's default, CUBIC, which the namespace was not allowed to select.
+
+## Options not built
+
+- **Duplicates over several TCP connections.** At 1,000 segments/s a connection is stalled about 30% of the time, so two
+  are stalled together about 10% of the time. Each also has the throughput limit found below.
+- **Parity packets.** Less bandwidth than a second copy, but at low rates a group does not fill in time.
+
+## First design: TCP plus two datagram copies
+
+| p99 ms | 300 writes/s | 3,000 writes/s |
+| --- | --- | --- |
+| No loss | 82 | 95 |
+| 0.5%, UDP blocked | 145 | 153 |
+| 0.5% | 79 | 86 |
+
+The guess was that TCP could remain the carrier of every byte and the congestion control. Longer, faster runs refuted it:
+
+| p99 ms | 2,000 writes/s | 10,000 writes/s |
+| --- | --- | --- |
+| No loss, BBR | 116 | 160 |
+| No loss, Reno | 88 | 103 |
+| 0.5%, BBR | 89 | 140 |
+| 0.5%, Reno | 89 | collapsed to 222 writes/s |
+
+- A loss-based TCP carries about 400 KB/s at this loss and round trip (1.22 × MSS / (RTT × √p)).
+- The backlog delayed the clock's messages, so most failures were "clock is not synchronized". The clock and gossip now
+  have their own connection.
+- BBR hurts without any loss, presumably through pacing and its periodic 200 ms probe.
+
+## Second design: datagrams alone under repeated loss
+
+They have acknowledgements, a window and go-back-N retransmission. Loss-free links use Reno.
+
+| p99 ms | 2,000 writes/s | 10,000 writes/s | 30,000 writes/s |
+| --- | --- | --- | --- |
+| No loss | 84 | 94 | 106 |
+| 0.5%, host default BBR | 90 | 102 | 127 |
+| 0.5%, host default Reno | 83 | 103 | 217 |
+
+Under loss the servers used 6-17% more CPU, and each byte is sent twice. Links below 10 ms never enter this code. Three
+failures followed, and the table predates their fixes:
+
+1. **1 MB values never finished loading** on the emulated lossy WAN. The 64 MiB queue of a slow link made every request
+   time out, and retries kept it full. The queue limit now follows the link's rate, and a large backlog is also copied to
+   TCP. Together: 20 values in 1.6 s, against 1 in 13.5 s (and 0.4 s in the first design, since the emulator has no
+   congestion window).
+2. **Replication resent megabytes after 50 ms.** Its timeouts now allow 250 ns per byte. 40 values of 1 MB, 16 at a time,
+   no loss: 1.9 s, against 19 values in 11.5 s. With real 0.5% loss: 40 in 8.4 s and 23 in 11.7 s, against 9 and 5 in 11.5 s.
+3. **Retransmission timeouts collapsed the window** when nodes were short of CPU (p50 about 100 ms): 2,510 and 104 of
+   10,000 writes/s. A retransmission now needs proof, namely the arrival of a later datagram. With the same shortage
+   no write failed, and p99 was 224 ms with loss, 231 ms without, and 307 ms with loss and UDP blocked.
+
+## Remaining limits
+
+- Under real loss, large values move at a few MB/s, and many at once time out. Selective retransmission would help.
+- Catch-up and snapshots use plain TCP, so with CUBIC at 0.5% loss they get about 400 KB/s per connection.
+- The window reacts only when both copies are lost, so on a congested link this traffic takes more than a TCP's share.
+- The target of 1.5 round trips at 60,000 writes/s has not been measured on a quiet machine.
