@@ -10,6 +10,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/loop_assignment.h"
 #include "base/status_macros.h"
 #include "lifecycle/directory_layout.h"
 #include "lifecycle/directory_lock.h"

@@ -37,7 +37,7 @@ struct DataDirectoryOptions {
 // are thread-safe. Destroy it after the loops have stopped and before they are destroyed.
 class DataDirectory {
  public:
-  // Locks and opens the directory, creating it if it is missing or empty. Shard s belongs to loops[s % loops.size()].
+  // Locks and opens the directory, creating it if it is missing or empty. `loops` is indexed by get_loop_index.
   // Corrupt or missing files are a lost disk: they are set aside, and the node starts empty under a new disk id.
   // Waits while the disk is full. Returns FailedPrecondition, having changed no byte, if another process holds the
   // lock, if the manifest needs another release, or if the directory holds other files and no manifest.

@@ -79,14 +79,6 @@ class StoreCheck : public std::enable_shared_from_this<StoreCheck> {
 
 }  // namespace
 
-std::vector<ShardId> list_loop_shards(size_t loop_index, size_t loop_count) {
-  std::vector<ShardId> shard_ids;
-  for (size_t shard = loop_index; shard < kShardCount; shard += loop_count) {
-    shard_ids.push_back(static_cast<ShardId>(shard));
-  }
-  return shard_ids;
-}
-
 void check_stores(storage::StoreHandle& store, LifecycleJournal& journal, std::vector<ShardId> shard_ids,
                   UnexplainedData action, Callback<absl::StatusOr<StoreReport>> on_done) {
   std::make_shared<StoreCheck>(store, journal, std::move(shard_ids), action, std::move(on_done))->list_next_shard();

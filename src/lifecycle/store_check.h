@@ -10,9 +10,6 @@
 
 namespace tidemark::lifecycle {
 
-// Returns the shards that one of `loop_count` event loops owns.
-std::vector<ShardId> list_loop_shards(size_t loop_index, size_t loop_count);
-
 enum class UnexplainedData : uint8_t { kReport, kQuarantine };
 
 // Compares the stores that have data in `shard_ids` with the journal, one shard at a time, on the loop that owns those

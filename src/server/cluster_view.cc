@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/loop_assignment.h"
+
 namespace tidemark::server {
 
 net::SocketAddress make_socket_address(const cluster::Address& address) {
@@ -42,8 +44,7 @@ std::shared_ptr<const cql::Topology> make_topology(const cluster::ClusterRecord&
 std::map<ShardId, replication::ShardAssignment> make_loop_assignments(const cluster::ClusterRecord& record,
                                                                       size_t loop_index, size_t loop_count) {
   std::map<ShardId, replication::ShardAssignment> assignments;
-  for (size_t shard_index = loop_index; shard_index < kShardCount; shard_index += loop_count) {
-    const auto shard_id = static_cast<ShardId>(shard_index);
+  for (const ShardId shard_id : list_loop_shards(loop_index, loop_count)) {
     assignments.emplace(shard_id, cluster::get_assignment(record, shard_id));
   }
   return assignments;

@@ -1,5 +1,6 @@
 #include "server/loop_services.h"
 
+#include "base/loop_assignment.h"
 #include "cql/schema/table_compiler.h"
 #include "model/store_name.h"
 #include "server/cluster_view.h"
@@ -34,7 +35,7 @@ std::unique_ptr<catalog::CatalogHost> create_catalog_host(const SharedServices& 
   return catalog::CatalogHost::create_host(
       {.node_id = shared.config.node_id,
        .region = get_local_region(shared, record),
-       .loop_shard_id = static_cast<ShardId>(loop_index),
+       .loop_shard_id = list_loop_shards(loop_index, shared.config.loop_count).front(),
        .scheduler = loop,
        .transport = shared.network.get_transport(loop_index),
        .shard_client = router,

@@ -3,13 +3,15 @@
 #include <memory>
 #include <optional>
 
+#include "base/loop_assignment.h"
+
 namespace tidemark::server {
 
 using replication::ShardClient;
 
 template <typename Result, typename Starter>
 void ShardRouter::route_request(ShardId shard_id, Callback<Result> on_done, Starter start_request) {
-  const ShardOwner& owner = owners_[to_underlying(shard_id) % owners_.size()];
+  const ShardOwner& owner = owners_[get_loop_index(shard_id, owners_.size())];
   if (owner.loop == &loop_) {
     start_request(*owner.client, std::move(on_done));
     return;

@@ -17,7 +17,7 @@ struct ShardOwner {
 // on that loop, with the requests and replies of one iteration batched.
 class ShardRouter final : public replication::ShardClient {
  public:
-  // Shard s belongs to owners[s % owners.size()]. `owners` must outlive the router, and be complete before a request.
+  // `owners` is indexed by get_loop_index. It must outlive the router, and be complete before a request.
   ShardRouter(net::EventLoop& loop, const std::vector<ShardOwner>& owners) : loop_(loop), owners_(owners) {}
 
   void write_mutation(ShardId shard_id, replication::WriteRequest request,

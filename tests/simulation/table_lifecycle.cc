@@ -1,5 +1,6 @@
 #include "simulation/table_lifecycle.h"
 
+#include "base/loop_assignment.h"
 #include "base/status_macros.h"
 #include "lifecycle/store_check.h"
 
@@ -25,14 +26,13 @@ TableLifecycle::TableLifecycle(std::unique_ptr<lifecycle::LifecycleJournal> jour
                                storage::SimulatedLog& log)
     : journal_(std::move(journal)), journaled_store_(store, *journal_), log_(log) {
   store.set_before_flush([this] { return sync_journal(); });
-  journaled_store_.settle_intents(lifecycle::list_loop_shards(0, 1));
+  journaled_store_.settle_intents(list_loop_shards(0, 1));
 }
 
 bool TableLifecycle::sync_journal() { return log_.get_failure().ok() && log_.check_status(journal_->sync_changes()); }
 
 void TableLifecycle::find_problems(Callback<std::vector<std::string>> on_done) {
-  lifecycle::check_stores(journaled_store_, *journal_, lifecycle::list_loop_shards(0, 1),
-                          lifecycle::UnexplainedData::kReport,
+  lifecycle::check_stores(journaled_store_, *journal_, list_loop_shards(0, 1), lifecycle::UnexplainedData::kReport,
                           [on_done = std::move(on_done)](absl::StatusOr<lifecycle::StoreReport> report) mutable {
                             on_done(std::move(report).value().problems);
                           });

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "base/loop_assignment.h"
 #include "base/status_macros.h"
 #include "net/peer/peer_acceptor.h"
 #include "net/peer/peer_link.h"
@@ -71,7 +72,7 @@ class PeerNetwork::LoopTransport final : public Transport {
   }
 
   [[nodiscard]] LoopTransport& get_owner(ShardId shard_id) const {
-    return *network_.transports_[to_underlying(shard_id) % network_.transports_.size()];
+    return *network_.transports_[get_loop_index(shard_id, network_.transports_.size())];
   }
 
   PeerLink& get_link(NodeId node_id, LinkChannel channel) {

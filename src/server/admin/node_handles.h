@@ -29,7 +29,7 @@ struct LoopHandles {
 struct NodeHandles {
   const Config& config;
   lifecycle::DataDirectory& data_directory;
-  std::vector<LoopHandles> loops;  // Shard s belongs to loops[s % loops.size()].
+  std::vector<LoopHandles> loops;  // Indexed by get_loop_index.
   cluster::VersionClock& clock;
   cluster::ClockSynchronizer& clock_synchronizer;  // Runs on loops[0].
   cluster::Membership& membership;                 // Runs on loops[0].

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
+#include "base/loop_assignment.h"
 #include "catalog/descriptor_listing.h"
 #include "server/admin/json.h"
 #include "server/admin/loop_call.h"
@@ -60,7 +61,7 @@ void add_node_finding(uint32_t node_id, bool is_difference, const std::string& p
 absl::StatusOr<VerifyReply> verify_range(const NodeHandles& node, const VerifyRangeRequest& request) {
   if (request.shard() >= kShardCount) return absl::InvalidArgumentError(fmt::format("no shard {}", request.shard()));
   const auto shard_id = static_cast<ShardId>(request.shard());
-  const LoopHandles& handles = node.loops[request.shard() % node.loops.size()];
+  const LoopHandles& handles = node.loops[get_loop_index(static_cast<ShardId>(request.shard()), node.loops.size())];
   cluster::KeyRange range;
   range.set_start_cursor(request.start_cursor());
   range.set_end_cursor(request.end_cursor());

@@ -74,8 +74,9 @@ absl::StatusOr<ScannedLog> scan_log(FileSystem& file_system, const std::string& 
 absl::Status read_segment(FileSystem& file_system, const std::string& directory, uint64_t disk_id,
                           const Segment& segment, size_t max_bytes, LogChunk& chunk) {
   TIDEMARK_ASSIGN_OR_RETURN(auto file, open_segment(file_system, directory, segment));
-  SegmentReader reader(std::move(file), disk_id, segment.base_position, segment.end_position,
-                       std::clamp(max_bytes, kBlockBytes, kMaxWindowBytes));
+  // The last record usually extends past `max_bytes`, and must not cost a second window.
+  const size_t window_bytes = std::clamp(max_bytes, kBlockBytes, kMaxWindowBytes) * 9 / 8;
+  SegmentReader reader(std::move(file), disk_id, segment.base_position, segment.end_position, window_bytes);
   const LogPosition start = std::max(chunk.next_position, segment.base_position);
   LogPosition& position = chunk.next_position;
   position = start;

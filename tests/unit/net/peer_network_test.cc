@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/loop_assignment.h"
 #include "net/peer/hello.pb.h"
 #include "support/temporary_directory.h"
 #include "test_helpers.h"
@@ -49,7 +50,7 @@ class TestNode {
   }
 
   bool try_send_message(const Route& route, std::string_view message) {
-    const size_t loop_index = to_underlying(route.shard_id) % loops_.size();
+    const size_t loop_index = get_loop_index(route.shard_id, loops_.size());
     bool is_queued = false;
     loops_[loop_index]->run_task_and_wait(
         [&] { is_queued = network_->get_transport(loop_index).send_message(route, message); });
@@ -74,7 +75,7 @@ class TestNode {
 
  private:
   void handle_message(const IncomingMessage& message) {
-    EXPECT_EQ(message.loop_index, to_underlying(message.shard_id) % loops_.size());
+    EXPECT_EQ(message.loop_index, get_loop_index(message.shard_id, loops_.size()));
     if (message.protocol == Protocol::kClock) {
       network_->get_transport(message.loop_index)
           .send_message({message.sender_id, Protocol::kGossip, message.shard_id}, message.payload);

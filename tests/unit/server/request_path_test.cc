@@ -45,7 +45,7 @@ TEST(ShardRouterTest, CallsOwningLoopAndAnswersOnCallingLoop) {
     loops[index]->start_thread("test");
     loops[index]->run_task_and_wait([&] { thread_ids[index] = std::this_thread::get_id(); });
   }
-  for (const uint8_t shard_index : {4, 7}) {
+  for (const uint8_t shard_index : {0, 1}) {
     std::promise<std::string> rows;
     const std::shared_future<std::string> result = rows.get_future();
     loops[0]->run_task_and_wait([&] {
@@ -56,7 +56,7 @@ TEST(ShardRouterTest, CallsOwningLoopAndAnswersOnCallingLoop) {
                        });
     });
     EXPECT_EQ(result.get(), "request");
-    EXPECT_EQ(clients[shard_index % 2].thread_id, thread_ids[shard_index % 2]);
+    EXPECT_EQ(clients[shard_index].thread_id, thread_ids[shard_index]);
   }
 }
 
