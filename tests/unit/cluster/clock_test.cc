@@ -107,17 +107,21 @@ void start_and_settle(ClockCluster& cluster) {
   cluster.results = {};
 }
 
-// TIDEMARK_CLOCK_SEED_COUNT selects a longer run.
-uint64_t get_seed_count() {
-  const char* variable = std::getenv("TIDEMARK_CLOCK_SEED_COUNT");  // NOLINT(concurrency-mt-unsafe)
-  return variable == nullptr ? 96 : std::stoull(variable);
+uint64_t read_variable(const char* name, uint64_t default_value) {
+  const char* variable = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return variable == nullptr ? default_value : std::stoull(variable);
 }
 
-TEST(ClockTest, OrdersWritesWhileTimeServersChange) {
-  for (uint64_t seed = 0; seed < get_seed_count() / 3; ++seed) {
-    EXPECT_EQ(run_faults(seed, PlantedBug::kNone, /*changes_servers=*/true), 0) << "seed " << seed;
+// The environment variables select a longer run.
+void check_seeds(uint64_t default_seed_count, bool changes_servers) {
+  const uint64_t first_seed = read_variable("TIDEMARK_CLOCK_FIRST_SEED", 0);
+  const uint64_t end_seed = first_seed + read_variable("TIDEMARK_CLOCK_SEED_COUNT", default_seed_count);
+  for (uint64_t seed = first_seed; seed < end_seed; ++seed) {
+    EXPECT_EQ(run_faults(seed, PlantedBug::kNone, changes_servers), 0) << "seed " << seed;
   }
 }
+
+TEST(ClockTest, OrdersWritesWhileTimeServersChange) { check_seeds(32, /*changes_servers=*/true); }
 
 TEST(ClockTest, CheckerDetectsMissingJointEpoch) {
   EXPECT_TRUE(has_failing_seed(PlantedBug::kNoJointEpoch, /*changes_servers=*/true));
@@ -139,10 +143,7 @@ TEST(ClockTest, ReplacingAllTimeServersCausesNoTimeout) {
   }
 }
 
-TEST(ClockTest, OrdersWritesUnderRandomFaults) {
-  for (uint64_t seed = 0; seed < get_seed_count(); ++seed)
-    EXPECT_EQ(run_faults(seed, PlantedBug::kNone), 0) << "seed " << seed;
-}
+TEST(ClockTest, OrdersWritesUnderRandomFaults) { check_seeds(96, /*changes_servers=*/false); }
 
 TEST(ClockTest, CheckerDetectsMissingAcknowledgementDelay) {
   EXPECT_TRUE(has_failing_seed(PlantedBug::kNoAcknowledgementDelay));
@@ -272,6 +273,28 @@ TEST(ClockTest, ColdStartWithOneRegionDownStaysAboveCeilings) {
   EXPECT_GT(cluster.results.acknowledgement_delays.size(), 100);
   EXPECT_EQ(cluster.results.order_violation_count, 0);
   EXPECT_EQ(cluster.results.reading_violation_count, 0);
+}
+
+TEST(ClockTest, NodeThatMissedColdStartRepeatsNoReadingAfterRestart) {
+  for (const bool loses_reading_limit : {false, true}) {
+    ClockCluster cluster(5, {});
+    start_and_settle(cluster);
+    cluster.machines[0].is_isolated = true;
+    for (const size_t index : {1, 2}) {
+      cluster.stop_node(index);
+      cluster.machines[index].wall_offset = -1h;
+    }
+    cluster.run_writes(20s);
+    cluster.start_stopped_nodes();
+    cluster.run_writes(5s);
+    cluster.stop_node(0);
+    if (loses_reading_limit) cluster.machines[0].stored_ceiling.resize(sizeof(ClockMicros));
+    cluster.machines[0].is_isolated = false;
+    cluster.start_node(0);
+    cluster.run_writes(30s);
+    EXPECT_EQ(cluster.results.reading_violation_count > 0, loses_reading_limit);
+    EXPECT_TRUE(cluster.is_ready(0));
+  }
 }
 
 TEST(ClockTest, IsolatedNodeWidensItsBoundsThenAssignsNoVersion) {
