@@ -66,14 +66,16 @@ uint32_t PageBuilder::evaluate_limit(const std::optional<Expression>& limit, std
   return static_cast<uint32_t>(count);
 }
 
+bool PageBuilder::returns_every_row() const { return !is_grouped() && select_.restrictions.filters.empty(); }
+
 uint32_t PageBuilder::get_read_row_limit() const {
-  if (is_grouped() || !select_.restrictions.filters.empty()) return kFilteredReadRowCount;
+  if (!returns_every_row()) return kFilteredReadRowCount;
   if (select_.sorts_partitions) return limit_;
   return std::min(page_size_ - row_count_, static_cast<uint32_t>(limit_ - state_.returned_count));
 }
 
 uint32_t PageBuilder::get_read_partition_limit() const {
-  return select_.is_distinct || (!is_grouped() && select_.restrictions.filters.empty()) ? partition_limit_ : kUnlimited;
+  return select_.is_distinct || returns_every_row() ? partition_limit_ : kUnlimited;
 }
 
 bool PageBuilder::add_row(const ResultRow& row, size_t source_index) {

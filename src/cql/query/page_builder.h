@@ -32,6 +32,9 @@ class PageBuilder {
   // Returns the body of the RESULT message.
   std::string build_body(bool has_more_rows);
 
+  // Whether each row that is read becomes one row of the result.
+  [[nodiscard]] bool returns_every_row() const;
+
   // The limits that a replica may apply to the next read without changing the result.
   [[nodiscard]] uint32_t get_read_row_limit() const;
   [[nodiscard]] uint32_t get_read_partition_limit() const;

@@ -54,9 +54,11 @@ class SelectExecution final : public Execution {
     if (absl::Status status = select_sources(); !status.ok()) return handle_error(std::move(status));
     results_.clear();
     consumed_count_ = 0;
+    consumed_row_count_ = 0;
     start_time_ = context_.scheduler.get_time();
     if (source_index_ >= source_count_) return finish_page(false);
-    read_sources(state_.parallel_read_count == 0 ? kFirstParallelReadCount : state_.parallel_read_count);
+    if (state_.parallel_read_count != 0) return read_sources(state_.parallel_read_count);
+    read_sources(estimates_shard_count() ? 1 : kFirstParallelReadCount);
   }
 
   absl::Status select_sources() {
@@ -78,6 +80,7 @@ class SelectExecution final : public Execution {
                 .partition_row_limit = builder_->get_read_partition_limit(),
                 .now_micros = evaluator_->now_micros};
     source_index_ = first_source_index_ = state_.source_index;
+    page_start_token_ = source_index_ == 0 ? tokens.first : 0;
     if (is_scan()) {
       const size_t shard_count =
           to_underlying(get_token_shard(tokens.last)) - to_underlying(get_token_shard(tokens.first)) + 1;
@@ -116,6 +119,7 @@ class SelectExecution final : public Execution {
     const tidemark::Token token = compute_token(position.partition_key);
     if (source_index_ >= source_count_) return make_paging_state_error();
     if (is_scan()) {
+      page_start_token_ = token;
       const bool is_in_source = is_in_token_range(token) && get_token_shard(token) == get_source_shard(source_index_);
       return is_in_source || get_select().schema->is_virtual ? absl::OkStatus() : make_paging_state_error();
     }
@@ -185,6 +189,7 @@ class SelectExecution final : public Execution {
       ReadResultReader reader(result.rows);
       uint32_t unread_count = reader.get_row_count();
       row_count += unread_count;
+      consumed_row_count_ += unread_count;
       bool is_page_complete = false;
       for (ResultRow row; !is_page_complete && evaluator_->get_status().ok() && reader.read_row(row); --unread_count) {
         is_page_complete = !builder_->add_row(row, source_index_);
@@ -200,7 +205,21 @@ class SelectExecution final : public Execution {
       }
       if (!request_.resume_position.empty()) return continue_reading(1);
     }
-    source_index_ == source_count_ ? finish_page(false) : continue_reading(results_.size() * 8);
+    if (source_index_ == source_count_) return finish_page(false);
+    continue_reading(estimates_shard_count() ? estimate_shard_count() : results_.size() * 8);
+  }
+
+  [[nodiscard]] bool estimates_shard_count() const { return is_scan() && builder_->returns_every_row(); }
+
+  // Returns how many more shards fill the page, at the density of rows so far. Each shard that is read may return a
+  // whole page, so reading too many multiplies the cost.
+  [[nodiscard]] size_t estimate_shard_count() const {
+    constexpr uint64_t kTokensPerShard = UINT64_MAX / kShardCount + 1;
+    const uint64_t skipped_token_count = static_cast<uint64_t>(page_start_token_) % kTokensPerShard;
+    const double read_shard_count = static_cast<double>(source_index_ - first_source_index_) -
+                                    static_cast<double>(skipped_token_count) / kTokensPerShard;
+    const double rows_per_shard = static_cast<double>(consumed_row_count_ + 1) / std::max(read_shard_count, 1e-9);
+    return 1 + static_cast<size_t>(builder_->get_read_row_limit() / rows_per_shard);
   }
 
   // Lets other requests run first, which also keeps the stack shallow when reads complete inside the call.
@@ -242,6 +261,8 @@ class SelectExecution final : public Execution {
   size_t source_index_ = 0;
   absl::InlinedVector<ReadResult, 1> results_;  // Element consumed_count_ belongs to the current source.
   size_t consumed_count_ = 0;
+  size_t consumed_row_count_ = 0;
+  tidemark::Token page_start_token_ = 0;  // Only its offset within a shard is used.
   size_t pending_count_ = 0;
   MonotonicTime start_time_;
 };
