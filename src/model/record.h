@@ -55,6 +55,9 @@ class RecordReader {
 
   [[nodiscard]] bool is_ok() const { return reader_.is_ok(); }
 
+  // The size of the cells that have not been read.
+  [[nodiscard]] size_t get_remaining_bytes() const { return reader_.get_remaining().size(); }
+
  private:
   ByteReader reader_;
   StoreFormat format_ = kPlainStoreFormat;

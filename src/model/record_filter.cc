@@ -21,6 +21,17 @@ Liveness extract_live_cells(std::string_view record, const Version& covering_ver
   return is_live ? Liveness::kLive : Liveness::kDead;
 }
 
+std::string_view find_live_prefix(std::string_view record, const Version& covering_version, ClockMicros now_micros) {
+  RecordReader reader(record);
+  if (reader.get_delete_version() != Version{}) return {};
+  size_t prefix_bytes = 0;
+  for (Cell cell; reader.read_cell(cell);) {
+    if (!is_live_cell(cell, covering_version, now_micros)) return {};
+    if (cell.attribute_id != kRowMarkerId) prefix_bytes = record.size() - reader.get_remaining_bytes();
+  }
+  return record.substr(0, reader.is_ok() ? prefix_bytes : 0);
+}
+
 bool cover_record(std::string_view record, const Version& covering_version, std::string& output) {
   std::string tombstone;
   append_record(tombstone, RecordReader(record).get_format(), covering_version, {});

@@ -21,6 +21,10 @@ inline bool is_live_cell(const Cell& cell, const Version& covering_version, Cloc
 Liveness extract_live_cells(std::string_view record, const Version& covering_version, ClockMicros now_micros,
                             std::string& output);
 
+// Avoids the copy of extract_live_cells in the common case: if `record` has only live cells, returns the part of it
+// that precedes the row marker. Otherwise, or if it has no other cell or is malformed, returns an empty view.
+std::string_view find_live_prefix(std::string_view record, const Version& covering_version, ClockMicros now_micros);
+
 // Outputs `record` merged with a row tombstone at `covering_version`. Returns false if it is malformed.
 [[nodiscard]] bool cover_record(std::string_view record, const Version& covering_version, std::string& output);
 

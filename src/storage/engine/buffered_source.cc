@@ -74,14 +74,15 @@ absl::StatusOr<std::string_view> BufferedSource::merge_and_charge(std::string_vi
   for (const std::string_view record : records) cost_bytes += record.size();
   if (remaining_bytes_ == 0) return absl::ResourceExhaustedError("the read exceeds its work limit");
   remaining_bytes_ -= std::min(remaining_bytes_, cost_bytes);
-  if (records.size() == 1) return records.front();
+  if (records.size() <= 1) return records.empty() ? std::string_view() : records.front();
   if (!merge_records(records, storage)) return make_malformed_record_error(key);
   return storage;
 }
 
 absl::StatusOr<std::string_view> BufferedSource::get_record(std::string_view key) {
   TIDEMARK_ASSIGN_OR_RETURN(const std::string_view base_record, base_.get_record(key));
-  RecordList records{base_record};
+  RecordList records;
+  if (!base_record.empty()) records.push_back(base_record);
   for (const auto& buffer : buffers_) {
     if (const WriteBuffer::Row* row = buffer->find_row(key)) append_operands(*row, records);
   }

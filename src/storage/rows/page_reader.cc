@@ -187,7 +187,11 @@ class PageReader {
   }
 
   void read_row(std::string_view clustering_key, std::string_view record) {
-    if (extract_cells(record, tombstones_.find_covering_version(clustering_key), cells_)) {
+    const Version covering_version = tombstones_.find_covering_version(clustering_key);
+    if (const std::string_view cells = find_live_prefix(record, covering_version, request_.now_micros);
+        !cells.empty()) {
+      append_row({.clustering_key = clustering_key, .cells = cells});
+    } else if (extract_cells(record, covering_version, cells_)) {
       append_row({.clustering_key = clustering_key, .cells = cells_});
     } else {
       ++dead_row_count_;

@@ -132,6 +132,26 @@ TEST(RecordMergeTest, PurgingChangesNoReadAtOrAfterHorizon) {
   });
 }
 
+TEST(RecordMergeTest, LivePrefixHoldsTheLiveCells) {
+  check_property([] {
+    const std::string record = generate_record();
+    const auto now_micros = generate_choice<ClockMicros>({0, 3, 6});
+    const Version covering_version{generate_choice<ClockMicros>({0, 0, 2})};
+    const std::string prefix(find_live_prefix(record, covering_version, now_micros));
+    std::string expected_cells;
+    const Liveness liveness = extract_live_cells(record, covering_version, now_micros, expected_cells);
+    RC_ASSERT(prefix.empty() || (liveness == Liveness::kLive && list_cells(prefix) == list_cells(expected_cells)));
+  });
+}
+
+TEST(RecordMergeTest, LivePrefixOmitsTheRowMarker) {
+  const Cell cell{.attribute_id = 1, .value = "a", .version = {10}};
+  const std::string record = make_record({}, {cell, {.attribute_id = kRowMarkerId, .version = {20}}});
+  const std::string prefix(find_live_prefix(record, {}, 30));
+  EXPECT_THAT(list_cells(prefix), testing::ElementsAre(cell));
+  EXPECT_EQ(find_live_prefix(record, {10}, 30), "");
+}
+
 TEST(RecordMergeTest, LatePartialUpdateKeepsEveryField) {
   const Cell newer{.attribute_id = 1, .value = "new", .version = {20}};
   const Cell older{.attribute_id = 1, .value = "old", .version = {10}};
