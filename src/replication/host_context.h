@@ -47,6 +47,8 @@ struct HostContext : Environment {
   std::string message_buffer;
   std::array<ReplicaState*, kShardCount> replicas{};  // Null unless this loop owns the shard.
   std::array<ShardService*, kServiceCount> services{};
+  // Passes a successful read to this loop's coordinator without copying its rows into a message.
+  absl::AnyInvocable<void(const ReadReplyMessage&, std::string rows)> deliver_local_rows;
   LatencyEstimate commit_latency;  // From sending an entry to its first acknowledgement.
   size_t pending_bytes = 0;
   size_t waiting_read_bytes = 0;

@@ -13,7 +13,11 @@ constexpr int kLatencyMultiplier = 4;
 ReadCoordinator::ReadCoordinator(HostContext& context, EntryShards& shards)
     : context_(context),
       shards_(shards),
-      reads_(context.scheduler, [this](RequestId id, Read& read) { handle_timer(id, read); }) {}
+      reads_(context.scheduler, [this](RequestId id, Read& read) { handle_timer(id, read); }) {
+  context.deliver_local_rows = [this](const ReadReplyMessage& reply, std::string rows) {
+    handle_read_reply(context_.node_id, reply, std::move(rows));
+  };
+}
 
 bool ReadCoordinator::Read::is_in_quorum(RegionIndex region) const {
   const auto has_same_epoch = [&](RegionIndex other) {
@@ -109,7 +113,7 @@ void ReadCoordinator::handle_probe_reply(NodeId sender_id, const ProbeReplyMessa
   try_replicas(reply.request_id, *read, 1);
 }
 
-void ReadCoordinator::handle_read_reply(NodeId sender_id, const ReadReplyMessage& reply) {
+void ReadCoordinator::handle_read_reply(NodeId sender_id, const ReadReplyMessage& reply, std::string rows) {
   Read* read = reads_.find_request(reply.request_id);
   if (read == nullptr || reply.region >= kReplicaCount || read->is_probing()) return;
   if (reply.outcome == Outcome::kFenced) return finish_read(reply.request_id, *read, {Outcome::kFenced});
@@ -124,7 +128,7 @@ void ReadCoordinator::handle_read_reply(NodeId sender_id, const ReadReplyMessage
   if (read->probe_demand == 0 && reply.region == context_.region) {
     read_latency_.add_sample(std::min(context_.scheduler.get_time() - read->start_time, kMinHedgeDelay));
   }
-  finish_read(reply.request_id, *read, {Outcome::kSuccess, std::string(reply.rows)});
+  finish_read(reply.request_id, *read, {Outcome::kSuccess, std::move(rows)});
 }
 
 void ReadCoordinator::finish_read(RequestId id, Read& read, ReadResult result) {

@@ -17,7 +17,7 @@ class ReadCoordinator {
 
   void start_read(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done);
   void handle_probe_reply(NodeId sender_id, const ProbeReplyMessage& reply);
-  void handle_read_reply(NodeId sender_id, const ReadReplyMessage& reply);
+  void handle_read_reply(NodeId sender_id, const ReadReplyMessage& reply, std::string rows);
 
  private:
   struct Read {

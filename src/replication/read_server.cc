@@ -17,7 +17,7 @@ constexpr Duration kMaxLagForWaiting = std::chrono::milliseconds(500);
 
 void ReadServer::handle_read(NodeId sender_id, const ReadRequestMessage& read) {
   if (!state_.is_active()) return send_reply(sender_id, read.request_id, Outcome::kUnavailable);
-  if (is_ready(read)) return serve_read(sender_id, read.request_id, read.request);
+  if (is_ready(read)) return serve_read(sender_id, read.request_id, read.request, sender_id == context_.node_id);
   const MonotonicTime now = context_.scheduler.get_time();
   if (context_.waiting_read_bytes > kMaxWaitingReadBytes ||
       (state_.lag_start && now - *state_.lag_start > kMaxLagForWaiting)) {
@@ -40,7 +40,7 @@ void ReadServer::serve_waiting_reads() {
     if (!state_.is_active()) {
       send_reply(waiting.sender_id, waiting.read.request_id, Outcome::kUnavailable);
     } else if (is_ready(waiting.read)) {
-      serve_read(waiting.sender_id, waiting.read.request_id, waiting.request);
+      serve_read(waiting.sender_id, waiting.read.request_id, waiting.request, /*replies_directly=*/false);
     } else if (now < waiting.deadline) {
       return false;
     }
@@ -57,16 +57,23 @@ bool ReadServer::is_ready(const ReadRequestMessage& read) const {
                                 }) >= 2;
 }
 
-void ReadServer::serve_read(NodeId sender_id, RequestId request_id, std::string_view request) {
+void ReadServer::serve_read(NodeId sender_id, RequestId request_id, std::string_view request, bool replies_directly) {
   if (request.empty()) return send_reply(sender_id, request_id, Outcome::kSuccess);
-  context_.store.read_rows(state_.shard_id, request, [this, sender_id, request_id](absl::StatusOr<std::string> rows) {
-    if (state_.is_removing) return send_reply(sender_id, request_id, Outcome::kUnavailable);
-    if (rows.ok()) return send_reply(sender_id, request_id, Outcome::kSuccess, *rows);
-    if (absl::IsFailedPrecondition(rows.status())) return send_reply(sender_id, request_id, Outcome::kFenced);
-    if (absl::IsDataLoss(rows.status())) return context_.stop_for_lost_disk(rows.status().ToString());
-    spdlog::warn("shard {}: read failed: {}", to_underlying(state_.shard_id), rows.status().ToString());
-    send_reply(sender_id, request_id, Outcome::kUnavailable);
-  });
+  context_.store.read_rows(
+      state_.shard_id, request, [this, sender_id, request_id, replies_directly](absl::StatusOr<std::string> rows) {
+        if (state_.is_removing) return send_reply(sender_id, request_id, Outcome::kUnavailable);
+        if (rows.ok() && replies_directly && !context_.is_stopped) {
+          return context_.deliver_local_rows({request_id, context_.region, Outcome::kSuccess, state_.get_visible(), {}},
+                                             *std::move(rows));
+        }
+        if (rows.ok()) return send_reply(sender_id, request_id, Outcome::kSuccess, *rows);
+        if (absl::IsFailedPrecondition(rows.status())) return send_reply(sender_id, request_id, Outcome::kFenced);
+        if (absl::IsDataLoss(rows.status())) return context_.stop_for_lost_disk(rows.status().ToString());
+        if (!absl::IsResourceExhausted(rows.status())) {
+          spdlog::warn("shard {}: read failed: {}", to_underlying(state_.shard_id), rows.status().ToString());
+        }
+        send_reply(sender_id, request_id, Outcome::kUnavailable);
+      });
 }
 
 void ReadServer::send_reply(NodeId sender_id, RequestId request_id, Outcome outcome, std::string_view rows) {

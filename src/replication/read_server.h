@@ -28,7 +28,8 @@ class ReadServer {
   };
 
   [[nodiscard]] bool is_ready(const ReadRequestMessage& read) const;
-  void serve_read(NodeId sender_id, RequestId request_id, std::string_view request);
+  // With `replies_directly`, the client's callback may run inside this call.
+  void serve_read(NodeId sender_id, RequestId request_id, std::string_view request, bool replies_directly);
   void send_reply(NodeId sender_id, RequestId request_id, Outcome outcome, std::string_view rows = {});
 
   ReplicaState& state_;

@@ -72,7 +72,7 @@ class LoopShardHost final : public ShardHost {
             body, [&](auto& reply) { write_coordinator_.handle_reply(sender_id, reply); });
       case MessageType::kReadReply:
         return decode_and_handle<ReadReplyMessage>(
-            body, [&](auto& reply) { read_coordinator_.handle_read_reply(sender_id, reply); });
+            body, [&](auto& reply) { read_coordinator_.handle_read_reply(sender_id, reply, std::string(reply.rows)); });
       case MessageType::kProbeReply:
         return decode_and_handle<ProbeReplyMessage>(
             body, [&](auto& reply) { read_coordinator_.handle_probe_reply(sender_id, reply); });
