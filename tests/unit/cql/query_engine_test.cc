@@ -43,6 +43,18 @@ TEST_F(QueryEngineTest, MapsWriteOutcomesToErrors) {
   EXPECT_THAT(execute_text("SELECT * FROM t"), FailsWith(ErrorCode::kReadTimeout));
 }
 
+TEST_F(QueryEngineTest, ScanWithLimitReadsOnlyTheShardsThatItNeeds) {
+  // About 20 rows in each shard.
+  for (int key = 0; key < 5120; ++key) run_write("INSERT INTO t (k, c) VALUES (" + std::to_string(key) + ", 1)");
+  EXPECT_EQ(read_all_rows("SELECT k FROM t LIMIT 5").size(), 5);
+  EXPECT_EQ(std::exchange(read_count, 0), 1);
+  // Starts at the last token of a shard, which says nothing about the density of rows.
+  EXPECT_EQ(read_all_rows("SELECT k FROM t WHERE token(k) >= -1 LIMIT 5").size(), 5);
+  EXPECT_EQ(std::exchange(read_count, 0), 2);
+  EXPECT_EQ(read_all_rows("SELECT k FROM t LIMIT 400").size(), 400);
+  EXPECT_LE(read_count, 40);
+}
+
 TEST_F(QueryEngineTest, ReportsRefusalOnlyIfNoPartitionWasWritten) {
   forced_outcomes = {Outcome::kUnavailable, Outcome::kUnavailable};
   EXPECT_THAT(execute_text("DELETE FROM t WHERE k IN (2, 3)"), FailsWith(ErrorCode::kUnavailable));

@@ -180,6 +180,7 @@ void QueryHarness::write_mutation(ShardId shard_id, replication::WriteRequest re
 void QueryHarness::read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
                              Callback<replication::ReadResult> on_done) {
   last_read_level = level;
+  ++read_count;
   replication::ReadResult result{take_outcome()};
   store_.read_rows(shard_id, request, [&](const absl::StatusOr<std::string>& rows) {
     if (absl::IsFailedPrecondition(rows.status())) result.outcome = Outcome::kFenced;

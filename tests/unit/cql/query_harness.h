@@ -66,6 +66,7 @@ class QueryHarness : public Scheduler, public Database, public catalog::TableLoo
   // The outcomes of the next reads and writes. Any but kSuccess leaves the store unchanged.
   std::deque<replication::Outcome> forced_outcomes;
   size_t write_count = 0;
+  size_t read_count = 0;
   replication::ReadLevel last_read_level{};
 
  private:
