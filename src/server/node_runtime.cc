@@ -52,6 +52,7 @@ absl::Status NodeRuntime::open_data_directory() {
   // The other half is for requests, queues and the catalog.
   options.row_store.memory_budget_bytes = config_.memory_limit_bytes / 2;
   options.log.min_commit_interval = config_.log_commit_interval;
+  options.row_store.max_read_queue_delay = std::chrono::seconds(1);
   options.row_store.loop_count = config_.loop_count;
   options.row_store.on_failure = [this](const absl::Status& failure) { stop_signal_.report_failure(failure); };
   std::vector<lifecycle::LoopBinding> bindings;

@@ -27,7 +27,11 @@ struct RowStoreOptions {
   size_t memory_budget_bytes = size_t{512} << 20;
 
   size_t loop_count = 1;
-  size_t worker_count = 4;  // The most threads of each loop that serve reads that wait for the disk.
+  size_t worker_count = 16;  // The most threads of each loop that serve reads that wait for the disk.
+
+  // A read of a user's table that has waited this long for a worker returns ResourceExhausted. This bounds the queue,
+  // and the write buffers that it keeps alive, when reads arrive faster than the disk serves them.
+  Duration max_read_queue_delay = Duration::max();
 
   // Applied data is flushed at most about this long after a lazy wait_for_flush.
   Duration max_flush_delay = std::chrono::seconds(30);

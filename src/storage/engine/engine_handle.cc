@@ -148,9 +148,17 @@ void EngineHandle::read_rows(ShardId shard_id, std::string_view request,
   if (auto result = read_on_loop(shard_id, *decoded)) return on_done(*std::move(result));
   net::WorkerPool& threads = decoded->partition_key ? read_threads_ : scan_threads_;
   const KeyRange range = get_request_range(shard_id, *decoded);
+  const Duration max_delay =
+      is_system_store(decoded->store_name) ? Duration::max() : engine_.get_options().max_read_queue_delay;
   read_on_worker(
       threads, shard_id, range,
-      [shard_id, request = *std::move(decoded)](RecordSource& source) { return read_page(source, shard_id, request); },
+      [shard_id, request = *std::move(decoded), max_delay,
+       queue_time = std::chrono::steady_clock::now()](RecordSource& source) -> absl::StatusOr<std::string> {
+        if (std::chrono::steady_clock::now() - queue_time > max_delay) {
+          return absl::ResourceExhaustedError("the read waited longer than max_read_queue_delay");
+        }
+        return read_page(source, shard_id, request);
+      },
       std::move(on_done));
 }
 

@@ -141,7 +141,8 @@ rocksdb::Options make_engine_options(const MemoryBudget& budget, size_t loop_cou
   // With one thread, level 0 would fill while a lower level is being compacted.
   options.max_background_compactions = static_cast<int>(std::max<size_t>(2, 1 + loop_count / 2));
   options.max_subcompactions = options.max_background_compactions;
-  options.compaction_readahead_size = size_t{2} << 20;
+  // Each subcompaction holds one such buffer for each level 0 file, of which there may be 20.
+  options.compaction_readahead_size = std::clamp(budget.memtable_bytes / 64, size_t{64} << 10, size_t{2} << 20);
   options.level_compaction_dynamic_level_bytes = true;
   options.level0_file_num_compaction_trigger = 4;
   options.max_bytes_for_level_base = 4 * budget.memtable_bytes;

@@ -171,6 +171,16 @@ TEST_F(RowStoreTest, ReclaimsSmallAndLargeStoresAndReturnsTheirSpace) {
   loop_.run_until([&] { return row_store_->get_statistics().disk_bytes < full_disk_bytes / 10; });
 }
 
+TEST_F(RowStoreTest, RefusesReadThatWaitedTooLongForWorker) {
+  options_.max_read_queue_delay = Duration(-1);
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  write_row("small", "a", 1, "v");
+  for (int index = 0; index < 2000; ++index) write_row("large", std::to_string(index), 1, "v");
+  EXPECT_THAT(read_partition("small"), ElementsAre("small/a 1=v"));
+  EXPECT_EQ(read_pages(*store_, {.store_name = kTestStore, .partition_key = "large"}).status().code(),
+            absl::StatusCode::kResourceExhausted);
+}
+
 TEST_F(RowStoreTest, ClearedShardKeepsOnlyLaterWrites) {
   const ReadRequest point_read{.store_name = kTestStore, .partition_key = "p", .ranges = {make_row_range("a")}};
   write_row("p", "a", 5, "old");
