@@ -85,7 +85,7 @@ package: build
 	scripts/build_package.sh build
 
 # Runs bench/NAME.py. ARGUMENTS=--help lists its options.
-BENCHMARKS := bench-compare bench-latency bench-failure bench-emulator bench-onboarding bench-tables bench-fairness
+BENCHMARKS := bench-compare bench-memory bench-latency bench-failure bench-emulator bench-onboarding bench-tables bench-fairness
 BENCHMARKS += bench-link-resets bench-catch-up bench-rebuild bench-slow-replica
 BENCHMARKS += bench-growth bench-idle bench-capacity
 .PHONY: $(BENCHMARKS)
