@@ -12,7 +12,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from bench.machine import assign_cores, create_parser, open_tidemark, save_report
+from bench.machine import assign_cores, create_parser, open_tidemark, print_figures, read_resident_mib, save_report
 from support.cluster import Node
 from support.load_generator import open_load_generator
 
@@ -57,10 +57,10 @@ def evict_table_files(nodes: list[Node]) -> Iterator[None]:
 
 def take_peak_memory_mib(nodes: list[Node]) -> int:
     """Returns the highest peak resident set size among `nodes` since the previous call."""
-    statuses = [Path(f"/proc/{node.pid}/status").read_text() for node in nodes]
+    peak_mib = max(read_resident_mib(node, "VmHWM") for node in nodes)
     for node in nodes:
         Path(f"/proc/{node.pid}/clear_refs").write_text("5")
-    return max(int(status.partition("VmHWM:")[2].split()[0]) for status in statuses) >> 10
+    return round(peak_mib)
 
 
 def summarize_phase(phase: dict[str, Any], node_count: int) -> dict[str, Any]:
@@ -110,9 +110,7 @@ def main() -> None:
         figures["peak_memory_mib"] = take_peak_memory_mib(cluster.nodes)
         cluster.stop()
         figures["table_mib"] = sum(path.stat().st_size for path in list_table_files(cluster.nodes[0])) >> 20
-    print("\n| Figure | Value |\n| --- | --- |")
-    for name, value in figures.items():
-        print(f"| {name} | {value} |")
+    print_figures(*({"figure": name, "value": value} for name, value in figures.items()))
     save_report(arguments, {**figures, "load_report": report})
 
 
