@@ -68,7 +68,8 @@ clocks that were behind.
 | A ceiling on every node at all times | 300 nodes would sync twice a second while idle, and a full disk would stop reads. Not built. |
 | Store a limit only while no lease covers the reading | Chosen. It costs nothing in normal operation. A node that cannot store it for a second counts on, so the fault remains only if that node's disk is full as well. |
 
-The random test asserts monotonic readings across restarts again.
+The random test asserts monotonic readings across restarts again, and 3,000 seeds pass. The seeds now produce other runs, so
+`ClockTest.NodeThatMissedColdStartRepeatsNoReadingAfterRestart` scripts the case; it fails without the stored limit.
 
 ## Changing the time servers
 
