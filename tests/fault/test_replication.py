@@ -1,4 +1,4 @@
-"""Failures reported against other databases: late updates, resurrected rows, stale rebuilds, old disks, slow replicas.
+"""Failures reported against other databases: late updates, stale rebuilds, old disks, slow replicas.
 
 Nodes 0, 1 and 2 are the three replicas of every shard.
 """
@@ -24,7 +24,6 @@ from support.cluster import REPLICATION, LocalCluster
 from support.row_writer import (
     KEYSPACE,
     REQUEST_ERRORS,
-    SMALL_MEMORY_MIB,
     RowWriter,
     execute_until_success,
 )
@@ -33,8 +32,7 @@ from support.waiting import wait_until
 
 ROW_COUNT = 100
 COLUMNS = ("a", "b", "c")
-DELETED_ROW_COUNT = 1000
-FILLER_BYTES = 100_000
+LARGE_VALUE_BYTES = 100_000
 SLOW_REPLICA_MEMORY_MIB = 128
 
 
@@ -99,58 +97,6 @@ def test_late_updates_never_overwrite_newer_ones(cluster: LocalCluster, inserts_
                 writes = [write for history in (column_history, *histories[3:]) for write in history[key]]
                 [end_time] = [write.end_time for write in writes if write.value == value]
                 assert [write for write in writes if end_time < write.start_time and write.end_time < math.inf] == []
-
-
-def execute_for_all_rows(session: Session, statement: str) -> None:
-    statements = [statement.format(*divmod(key, 10)) for key in range(DELETED_ROW_COUNT)]
-    with ThreadPoolExecutor(16) as executor:
-        list(executor.map(lambda text: execute_until_success(session, text), statements))
-
-
-def count_purged_rows(cluster: LocalCluster, index: int) -> float:
-    return (
-        float(cluster.fetch_admin_page("/metrics", index).split("\ntidemark_store_purged_keys_total ")[1].split()[0])
-        / 2
-    )
-
-
-@pytest.mark.parametrize("misses_deletes", [False, True])
-def test_deleted_rows_stay_deleted_after_the_purge(new_cluster: LocalCluster, misses_deletes: bool) -> None:
-    cluster = new_cluster
-    cluster.start(memory_mib=SMALL_MEMORY_MIB, config={"log_cap_mib": 1} if misses_deletes else {})
-    session = cluster.connect_node(0)
-    idle_table, filler = RowWriter(session, "idle"), RowWriter(session, "filler", FILLER_BYTES)
-    idle_table.write_rows(session, 1)
-    execute_until_success(session, f"CREATE TABLE IF NOT EXISTS {KEYSPACE}.busy (key int, r int, PRIMARY KEY (key, r))")
-    execute_for_all_rows(session, f"INSERT INTO {KEYSPACE}.busy (key, r) VALUES ({{}}, {{}})")
-    cluster.verify_replicas()
-    if misses_deletes:
-        cluster.kill_nodes(2)
-    execute_for_all_rows(session, f"DELETE FROM {KEYSPACE}.busy WHERE key = {{}} AND r = {{}}")
-    if misses_deletes:
-        # Passes the log cap and the time after which tombstones are normally purged.
-        for _ in range(25):
-            filler.write_rows(session, 20)
-            time.sleep(1)
-        assert count_purged_rows(cluster, 0) == 0
-        cluster.restart_nodes(2)
-        cluster.verify_replicas()
-
-    wait_until(
-        lambda: (
-            filler.try_write(session)
-            and all(count_purged_rows(cluster, index) >= DELETED_ROW_COUNT for index in range(3))
-        ),
-        "all replicas have purged the tombstones",
-        180,
-    )
-    cluster.close_sessions()
-    cluster.kill_nodes(0, 1, 2)
-    cluster.restart_nodes(0, 1, 2)
-    for index in range(3):
-        idle_table.check_rows(cluster, index)
-        assert read_rows(cluster.connect_node(index), f"SELECT * FROM {KEYSPACE}.busy") == []
-    cluster.verify_replicas()
 
 
 def list_successful_requests(cluster: LocalCluster, index: int, statements: list[SimpleStatement]) -> list[str]:
@@ -241,7 +187,7 @@ def test_slow_replica_neither_blocks_the_others_nor_fills_their_memory(new_clust
     cluster = new_cluster
     cluster.start("--bandwidth", 1, "--slow-nodes", 2, memory_mib=SLOW_REPLICA_MEMORY_MIB)
     sessions = [cluster.connect_node(index) for index in (0, 1)]
-    writer = RowWriter(sessions[0], value_bytes=FILLER_BYTES)
+    writer = RowWriter(sessions[0], value_bytes=LARGE_VALUE_BYTES)
     # Each node accepts 300 MB, which its link to node 2 would carry in 40 minutes.
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(lambda session: writer.write_rows(session, 750), sessions * 4))

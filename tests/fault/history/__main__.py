@@ -10,7 +10,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from fault.history.faults import FAULT_KINDS
+from fault.history.faults import FAULT_KINDS, SWITCH_RELEASE
 from fault.history.trial import Trial, TrialResult, run_trial
 from support.cluster import BINARY, ROOT_DIRECTORY
 
@@ -31,19 +31,22 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--first-seed", type=int, default=random.randrange(1 << 30), help="trials count up from it")
     parser.add_argument("--kinds", nargs="+", choices=names, default=names, metavar="KIND", help="of fault")
     parser.add_argument("--binary", type=Path, default=BINARY, help="what the nodes run")
+    parser.add_argument("--previous-binary", type=Path, help="adds upgrades from and rollbacks to this release")
     parser.add_argument("--directory", type=Path, default=ROOT_DIRECTORY / "build/fault-test", help="for failed trials")
     return parser.parse_args()
 
 
 def plan_trials(arguments: argparse.Namespace) -> list[Trial]:
     kinds = [kind for kind in FAULT_KINDS if kind.name in arguments.kinds]
+    kinds += [SWITCH_RELEASE] if arguments.previous_binary else []
+    binary, previous_binary = arguments.binary, arguments.previous_binary
     trials = []
     for seed, remaining_count in enumerate(
         range(arguments.faults, 0, -arguments.faults_per_trial), arguments.first_seed
     ):
         node_count, wan, log_cap_mib = CLUSTER_PROFILES[seed % len(CLUSTER_PROFILES)]
         fault_count = min(remaining_count, arguments.faults_per_trial)
-        trials.append(Trial(seed, fault_count, node_count, wan, log_cap_mib, arguments.binary, kinds))
+        trials.append(Trial(seed, fault_count, node_count, wan, log_cap_mib, binary, previous_binary, kinds))
     return trials
 
 

@@ -4,13 +4,18 @@ import os
 import random
 import shutil
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
 from fault.history.faulty_cluster import RECOVERY_TIMEOUT_SECONDS, FaultyCluster
+from support.cluster import Node
 from support.waiting import wait_until
 
+MAX_NODE_COUNT = 8
+
+# One that does not apply to the cluster's present state yields nothing.
 Fault = Iterator[str]
 
 
@@ -85,7 +90,8 @@ def fail_sync(target: FaultyCluster, generator: random.Random) -> Fault:
 
 def cut_links(target: FaultyCluster, generator: random.Random, direction: str) -> Fault:
     """Cuts some nodes off from all others, or from only some of them."""
-    indexes = generator.sample(target.member_indexes, len(target.member_indexes))
+    indexes = [*target.member_indexes, *target.leaving_indexes]
+    generator.shuffle(indexes)
     side_size = generator.randint(1, len(indexes) // 2)
     side, peers = indexes[:side_size], indexes[side_size:]
     if generator.random() < 0.3:
@@ -143,6 +149,28 @@ def wipe_disk(target: FaultyCluster, generator: random.Random) -> Fault:
         yield f"node {index}"
 
 
+def wipe_disk_beside_stale_replica(target: FaultyCluster, generator: random.Random) -> Fault:
+    """The empty node reaches only the region that missed the last writes; the region that has them is paused."""
+    index, cluster = choose_disk_to_lose(target, generator), target.cluster
+    stale_indexes, current_indexes = (
+        [member for member in target.member_indexes if member % 3 == (index + offset) % 3]
+        for offset in generator.sample([1, 2], 2)
+    )
+    cluster.partition_nodes(*stale_indexes)
+    time.sleep(1.5)
+    cluster.pause_nodes(*current_indexes)
+    target.busy_indexes.update(current_indexes)
+    with damage_disk(target, index, is_latent=False):
+        cluster.wipe_disk(index)
+        # Discards the writes that the partition holds back.
+        cluster.reset_links()
+        cluster.heal_partitions()
+    time.sleep(5)
+    yield f"node {index}, stale {stale_indexes}, paused {current_indexes}"
+    cluster.resume_nodes(*current_indexes)
+    target.busy_indexes.difference_update(current_indexes)
+
+
 def corrupt_disk(target: FaultyCluster, generator: random.Random) -> Fault:
     index = choose_disk_to_lose(target, generator)
     with damage_disk(target, index, is_latent=True):
@@ -185,6 +213,75 @@ def restore_old_disk(target: FaultyCluster, generator: random.Random) -> Fault:
     yield f"node {index}"
 
 
+def switch_release(target: FaultyCluster, generator: random.Random) -> Fault:
+    """Upgrades or rolls back. Nothing is finalized."""
+    with reserve_nodes(target, generator, allows_many=True) as indexes:
+        target.cluster.kill_nodes(*indexes)
+        for index in indexes:
+            [target.binary_by_index[index]] = set(target.binaries) - {target.binary_by_index[index]}
+        yield str({index: str(target.binary_by_index[index]) for index in indexes})
+        target.start_nodes(*indexes)
+
+
+def change_membership(target: FaultyCluster, *arguments: object) -> None:
+    """Starts a change, which goes on during the next faults."""
+    wait_until(
+        lambda: target.cluster.run_admin("node", *arguments, "--no-wait", index=target.member_indexes[0]),
+        f"the cluster accepts `node {arguments}`",
+        ignored_errors=(RuntimeError,),
+    )
+
+
+def start_spare_node(target: FaultyCluster) -> Node:
+    target.cluster.start_spare_nodes(1)
+    node = target.cluster.nodes[-1]
+    target.add_members(node.index)
+    return node
+
+
+def list_removable_nodes(target: FaultyCluster, regions: set[str]) -> list[Node]:
+    nodes = [target.cluster.nodes[index] for index in target.member_indexes if index != target.damaged_index]
+    return [node for node in nodes if node.region in regions]
+
+
+def retire_node(target: FaultyCluster, generator: random.Random, node: Node, *arguments: object) -> Fault:
+    """Starts the change `arguments`, by which `node` leaves. It may lose power while it hands its replicas over."""
+    target.member_indexes.remove(node.index)
+    target.leaving_indexes.append(node.index)
+    change_membership(target, *arguments)
+    has_power_loss = generator.random() < 0.5
+    if has_power_loss:
+        time.sleep(generator.uniform(0, 1))
+        target.disks[node.index].cut_power()
+    yield f"node {node.index}, has_power_loss={has_power_loss}"
+    if has_power_loss:
+        try:
+            target.start_nodes(node.index)
+        except RuntimeError as error:
+            assert "was removed from cluster" in str(error), error
+
+
+def add_node(target: FaultyCluster, _generator: random.Random) -> Fault:
+    if len(target.member_indexes) < MAX_NODE_COUNT:
+        node = start_spare_node(target)
+        change_membership(target, "add", node.node_id)
+        yield f"node {node.index}"
+
+
+def remove_node(target: FaultyCluster, generator: random.Random) -> Fault:
+    node_counts = Counter(target.cluster.nodes[index].region for index in target.member_indexes)
+    if candidates := list_removable_nodes(target, {region for region, count in node_counts.items() if count > 1}):
+        node = generator.choice(candidates)
+        yield from retire_node(target, generator, node, "remove", node.node_id)
+
+
+def replace_node(target: FaultyCluster, generator: random.Random) -> Fault:
+    spare_region = target.cluster.nodes[len(target.cluster.nodes) % 3].region
+    if candidates := list_removable_nodes(target, {spare_region}):
+        node, spare_node = generator.choice(candidates), start_spare_node(target)
+        yield from retire_node(target, generator, node, "replace", node.node_id, "--with", spare_node.node_id)
+
+
 FAULT_KINDS = [
     FaultKind(kill_nodes, 4),
     FaultKind(cut_power, 4),
@@ -199,4 +296,10 @@ FAULT_KINDS = [
     FaultKind(wipe_disk, 2),
     FaultKind(corrupt_disk, 3, needs_recovered_cluster=True),
     FaultKind(restore_old_disk, 3, needs_recovered_cluster=True),
+    FaultKind(add_node, 2, needs_recovered_cluster=True),
+    FaultKind(replace_node, 2, needs_recovered_cluster=True),
+    FaultKind(remove_node, 3, needs_recovered_cluster=True),
+    FaultKind(wipe_disk_beside_stale_replica, 2, needs_recovered_cluster=True),
 ]
+# Needs Trial.previous_binary.
+SWITCH_RELEASE = FaultKind(switch_release, 10)

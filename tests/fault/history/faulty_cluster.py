@@ -1,6 +1,8 @@
 """A local cluster whose nodes all run with a faulty disk and an adjustable wall clock."""
 
+import json
 import urllib.request
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -19,10 +21,15 @@ class FaultyCluster:
     Invariant: at most one node, damaged_index, has a disk that may lack acknowledged data.
     """
 
-    def __init__(self, cluster: LocalCluster, recorder: Recorder) -> None:
+    def __init__(self, cluster: LocalCluster, recorder: Recorder, binaries: Sequence[Path]) -> None:
+        """`binaries` are the releases that nodes may run, starting with the one that they run now."""
         self.cluster = cluster
         self.recorder = recorder
+        self.binaries = binaries
+        self.binary_by_index: dict[int, Path] = {}
         self.member_indexes: list[int] = []
+        # Nodes that are being removed. They are no members, and exit when their replicas have moved.
+        self.leaving_indexes: list[int] = []
         self.disks: dict[int, FaultyDisk] = {}
         self.clocks: dict[int, WallClock] = {}
         # The nodes that a fault controls at present.
@@ -38,6 +45,7 @@ class FaultyCluster:
         """Restarts running nodes with the libraries that inject faults, and starts their clients."""
         for index in indexes:
             self.member_indexes.append(index)
+            self.binary_by_index[index] = self.binaries[0]
             self.disks[index] = FaultyDisk(self.cluster, index)
             self.clocks[index] = WallClock(self.cluster.nodes[index])
             self._accepted_report_counts[index] = 0
@@ -45,13 +53,13 @@ class FaultyCluster:
         for index in indexes:
             self.recorder.send_command(f"add {self.cluster.nodes[index].cql_host}")
 
-    def start_nodes(self, *indexes: int, binary: Path | None = None) -> None:
+    def start_nodes(self, *indexes: int) -> None:
         """Stops those that run with SIGTERM first."""
 
         def start_node(index: int) -> None:
             disk, clock = self.disks[index].make_environment(), self.clocks[index].make_environment()
             environment = {**disk, **clock, "LD_PRELOAD": f"{disk['LD_PRELOAD']}:{clock['LD_PRELOAD']}"}
-            self.cluster.restart_nodes(index, binary=binary, environment=environment, wait=False)
+            self.cluster.restart_nodes(index, binary=self.binary_by_index[index], environment=environment, wait=False)
 
         with ThreadPoolExecutor(len(indexes)) as executor:
             list(executor.map(start_node, indexes))
@@ -66,6 +74,10 @@ class FaultyCluster:
         except OSError:
             return False
         return True
+
+    def is_membership_settled(self) -> bool:
+        result = self.cluster.run_admin("node", "status", "--json", index=self.member_indexes[0], check=False)
+        return result.returncode == 0 and json.loads(result.stdout)["is_settled"]
 
     def count_lost_disk_reports(self, index: int) -> int:
         return self.cluster.nodes[index].log_file.read_text(errors="replace").count("will be moved to")
@@ -83,7 +95,7 @@ class FaultyCluster:
             )
 
     def wait_until_recovered(self) -> None:
-        """Waits until every node is ready. No fault may be active."""
+        """Waits until every node is ready and no replica moves. No fault may be active."""
         damaged_index = self.damaged_index
         # Read first, so that the readiness below follows the report.
         if damaged_index is not None and self.has_reported_lost_disk(damaged_index):
@@ -91,9 +103,11 @@ class FaultyCluster:
 
         def are_all_ready() -> bool:
             self.check_nodes()
-            return all(self.is_ready(index) for index in self.member_indexes)
+            return self.is_membership_settled() and all(self.is_ready(index) for index in self.member_indexes)
 
         wait_until(are_all_ready, "every node is ready", RECOVERY_TIMEOUT_SECONDS)
+        while self.leaving_indexes:
+            self.recorder.send_command(f"remove {self.cluster.nodes[self.leaving_indexes.pop()].cql_host}")
         if damaged_index is not None and not self.is_damage_latent:
             self._accepted_report_counts[damaged_index] = self.count_lost_disk_reports(damaged_index)
             self.damaged_index = None

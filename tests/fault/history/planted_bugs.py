@@ -20,7 +20,7 @@ FAULT_NAMES_BY_BUG = {
     "whole-record overwrite": ["reset_links"],
     "ignoring the read floor": ["kill_nodes", "partition_network"],
     "early tombstone purge": ["kill_nodes", "partition_network"],
-    "rebuilding from one peer": ["partition_network", "partition_one_way", "wipe_disk"],
+    "rebuilding from one peer": ["wipe_disk_beside_stale_replica"],
     "trusting an old disk": ["restore_old_disk", "partition_network"],
 }
 
@@ -35,7 +35,7 @@ def find_violation(bug_name: str) -> str | None:
             trial = Trial(seed, FAULTS_PER_TRIAL, node_count=6, wan="reference", binary=binary, fault_kinds=kinds)
             result = run_trial(trial, Path(name) / str(seed))
             if result.describe_failure():
-                return f"trial {seed}: {result.report['violation_counts']} {(result.error or '')[-200:].strip()}"
+                return f"trial {seed}: {result.report['violation_counts']} {(result.error or '').splitlines()[-1:]}"
     return None
 
 

@@ -29,6 +29,8 @@ class Trial:
     wan: str = "none"
     log_cap_mib: int = 16384
     binary: Path = field(default=BINARY, repr=False)
+    # If set, the cluster is created with this release.
+    previous_binary: Path | None = field(default=None, repr=False)
     fault_kinds: Sequence[FaultKind] = field(default=tuple(FAULT_KINDS), repr=False)
 
 
@@ -56,28 +58,31 @@ class FaultSchedule:
         self._target = target
         self._fault_counts = fault_counts
         self._generator = random.Random(trial.seed)
+        self._chosen_kinds: set[FaultKind] = set()
 
     def inject_faults(self) -> None:
         while self._fault_counts.total() < self._trial.fault_count:
             self._run_episode()
 
-    def _choose_kind(self, is_first: bool) -> FaultKind:
-        kinds = [kind for kind in self._trial.fault_kinds if is_first or not kind.needs_recovered_cluster]
-        # Every kind occurs early, so that a short trial covers them all.
-        kinds = [kind for kind in kinds if kind.name not in self._fault_counts] or kinds
-        return self._generator.choices(kinds, [kind.weight for kind in kinds])[0]
+    def _choose_kind(self, is_first: bool) -> FaultKind | None:
+        """Draws every kind once before any repeats, so that a short trial covers them all."""
+        kinds = [kind for kind in self._trial.fault_kinds if kind not in self._chosen_kinds] or self._trial.fault_kinds
+        if not (kinds := [kind for kind in kinds if is_first or not kind.needs_recovered_cluster]):
+            return None
+        [kind] = self._generator.choices(kinds, [kind.weight for kind in kinds])
+        self._chosen_kinds.add(kind)
+        return kind
 
     def _run_episode(self) -> None:
         target, generator = self._target, self._generator
         active_faults: list[tuple[str, Fault]] = []
         for position in range(min(generator.randint(1, 4), self._trial.fault_count - self._fault_counts.total())):
-            kind = self._choose_kind(is_first=position == 0)
+            if not target.list_idle_nodes() or not (kind := self._choose_kind(is_first=position == 0)):
+                break
             # Otherwise the episode strikes the recovery from the previous one.
             if position == 0 and (kind.needs_recovered_cluster or generator.random() < 0.7):
                 target.wait_until_recovered()
                 time.sleep(generator.uniform(0.5, 1.5))
-            if not target.list_idle_nodes():
-                break
             target.recorder.send_command(f"note injecting {kind.name}")
             # With a generator of its own, a fault's draws do not shift the rest of the schedule.
             fault = kind.inject_fault(target, random.Random(generator.random()))
@@ -115,6 +120,7 @@ def run_trial(trial: Trial, output_directory: Path) -> TrialResult:
     result = TrialResult()
     output_directory.mkdir(parents=True)
     history_file = output_directory / "history.jsonl"
+    binaries = [trial.previous_binary, trial.binary] if trial.previous_binary else [trial.binary]
     with (
         open_cluster(output_directory / "cluster") as cluster,
         open_recorder(cluster.cql_port, trial.seed, history_file) as recorder,
@@ -124,10 +130,11 @@ def run_trial(trial: Trial, output_directory: Path) -> TrialResult:
                 node_count=trial.node_count,
                 wan=trial.wan,
                 memory_mib=MEMORY_MIB,
-                binary=trial.binary,
-                config={"log_cap_mib": trial.log_cap_mib},
+                # Without --binary, a new cluster starts in the newest format.
+                binary=None if binaries[0] == BINARY else binaries[0],
+                config={"log_cap_mib": trial.log_cap_mib, "rebalance.max_moves_per_node": 32},
             )
-            target = FaultyCluster(cluster, recorder)
+            target = FaultyCluster(cluster, recorder, binaries)
             FaultSchedule(trial, target, result.fault_counts).inject_faults()
             result.convergence_seconds = check_convergence(target)
         except (AssertionError, RuntimeError, TimeoutError):

@@ -1,0 +1,40 @@
+# The black-box fault test
+
+## Problem
+
+The simulation does not run CQL, the transport, RocksDB or threads, and its checker was written with the code. This test
+was written from the promises and the manual alone: its checker before reading any of `src/`.
+
+## Design
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How to order writes | A linearizability search; one writer per key; real time plus `WRITETIME` | The last. The store is not linearizable, since a write that timed out can appear at any time, and one writer per key would hide every race. Each check is a comparison, not a search. |
+| How to explain a null | Witness rows that reveal each delete's version; any delete that is not certainly too old | The last. One delete with an unknown outcome then excuses all nulls in its range for ever, so a partition is active for only 0.6 s. |
+| Client | Python driver; Go driver | Go, so that the clients of 14 clusters leave the cores to the servers. Python injects the faults with the existing harness. |
+| Tables | A separate model; the same cells | The same. The definition, each added column and each row is a cell; `DROP` and `TRUNCATE` are deletes. |
+| Packet loss | A fault; a property of the trial | A property, because changing the WAN also restarts stopped nodes. It is not counted as a fault. |
+
+## Findings
+
+| Finding | Verdict |
+| --- | --- |
+| 3 of the first 20 trials reported a table that disappeared. | The recorder was wrong. It took every `Invalid` error of a scan for "no such table", but this one said that the paging state was invalid. All six such scans that were examined overlapped a `TRUNCATE`. Such a scan now has no result. |
+| With a replica at 1 Mbit/s, the other two peaked at 284 MiB under `memory_limit_mib = 128`, against 118 MiB without it. | Real: each loop queued 64 MiB for the slow link. The transport's adaptive queue limit, written at the same time for another reason, fixed it. `test_slow_replica_neither_blocks_the_others_nor_fills_their_memory` failed before that and passes unchanged. |
+| The purge test first took an empty page as proof of unpurged tombstones, and one of its two cases passed without waiting for a purge. | A wrong guess: the entry node skips empty pages for 0.7 s. Nothing else showed a purge, so `store_purged_keys_total` was added. |
+
+## Planted bugs
+
+`make fault-test-planted-bugs`, with up to four trials of ten faults on six nodes:
+
+| Bug | Caught in the first trial by |
+| --- | --- |
+| Acknowledging after one copy | 30 strong or final reads that miss a write |
+| Skipping fsync | A node that discarded its disk after a power loss |
+| Whole-record overwrite | 16,047 violations of four rules, and `verify` |
+| Ignoring the read floor | 10 reads that went back |
+| Early tombstone purge | 4 final reads that were wrong, and `verify` |
+| Trusting an old disk | 1 read that went back |
+
+"Rebuilding from one peer" survived 40 random partitions and wipes. It needs three things at once: a peer that missed
+writes, the other peer unreachable, and the wipe of their second copy. So that sequence became a fault kind of its own.

@@ -1,0 +1,72 @@
+"""Deleted rows return neither from a retained log nor from a replica that missed the deletes (P2)."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from cassandra.cluster import Session
+
+from support.cluster import LocalCluster
+from support.row_writer import (
+    KEYSPACE,
+    SMALL_MEMORY_MIB,
+    RowWriter,
+    execute_until_success,
+)
+from support.rows import read_rows
+from support.waiting import wait_until
+
+DELETED_ROW_COUNT = 1000
+FILLER_BYTES = 100_000
+
+
+def execute_for_all_rows(session: Session, statement: str) -> None:
+    statements = [statement.format(*divmod(key, 10)) for key in range(DELETED_ROW_COUNT)]
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda text: execute_until_success(session, text), statements))
+
+
+def count_purged_rows(cluster: LocalCluster, index: int) -> float:
+    return (
+        float(cluster.fetch_admin_page("/metrics", index).split("\ntidemark_store_purged_keys_total ")[1].split()[0])
+        / 2
+    )
+
+
+@pytest.mark.parametrize("misses_deletes", [False, True])
+def test_deleted_rows_stay_deleted_after_the_purge(new_cluster: LocalCluster, misses_deletes: bool) -> None:
+    cluster = new_cluster
+    cluster.start(memory_mib=SMALL_MEMORY_MIB, config={"log_cap_mib": 1} if misses_deletes else {})
+    session = cluster.connect_node(0)
+    idle_table, filler = RowWriter(session, "idle"), RowWriter(session, "filler", FILLER_BYTES)
+    idle_table.write_rows(session, 1)
+    execute_until_success(session, f"CREATE TABLE IF NOT EXISTS {KEYSPACE}.busy (key int, r int, PRIMARY KEY (key, r))")
+    execute_for_all_rows(session, f"INSERT INTO {KEYSPACE}.busy (key, r) VALUES ({{}}, {{}})")
+    cluster.verify_replicas()
+    if misses_deletes:
+        cluster.kill_nodes(2)
+    execute_for_all_rows(session, f"DELETE FROM {KEYSPACE}.busy WHERE key = {{}} AND r = {{}}")
+    if misses_deletes:
+        # Passes the log cap and the time after which tombstones are normally purged.
+        for _ in range(25):
+            filler.write_rows(session, 20)
+            time.sleep(1)
+        assert count_purged_rows(cluster, 0) == 0
+        cluster.restart_nodes(2)
+        cluster.verify_replicas()
+
+    wait_until(
+        lambda: (
+            filler.try_write(session)
+            and all(count_purged_rows(cluster, index) >= DELETED_ROW_COUNT for index in range(3))
+        ),
+        "all replicas have purged the tombstones",
+        180,
+    )
+    cluster.close_sessions()
+    cluster.kill_nodes(0, 1, 2)
+    cluster.restart_nodes(0, 1, 2)
+    for index in range(3):
+        idle_table.check_rows(cluster, index)
+        assert read_rows(cluster.connect_node(index), f"SELECT * FROM {KEYSPACE}.busy") == []
+    cluster.verify_replicas()
