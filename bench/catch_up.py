@@ -14,12 +14,14 @@ def main() -> None:
     parser.add_argument("--region", choices=REGION_COLORS, default="europe", help="the region that is cut off")
     parser.add_argument("--rate", type=int, default=60_000, help="writes/s, through the other two regions")
     parser.add_argument("--outage-seconds", type=int, default=60, help="the duration of the partition")
+    parser.add_argument("--write-seconds", type=int, default=30, help="how long the writes go on after the heal")
     arguments = parser.parse_args()
 
+    duration = f"{arguments.outage_seconds + arguments.write_seconds}s"
     client_regions = ",".join(region for region in REGION_COLORS if region != arguments.region)
     with (
         open_wan_cluster(arguments) as cluster,
-        open_wan_load(cluster, arguments, rate=arguments.rate, duration="24h", regions=client_regions) as load,
+        open_wan_load(cluster, arguments, rate=arguments.rate, duration=duration, regions=client_regions) as load,
     ):
         indexes = [node.index for node in cluster.nodes if node.region == arguments.region]
         load.wait_until_measuring()
@@ -27,7 +29,7 @@ def main() -> None:
         time.sleep(arguments.outage_seconds)
         cluster.heal_partitions()
         seconds_by_node_id = measure_catch_up(cluster.nodes[0].admin_url)
-        (phase,) = load.finish_load()["phases"]
+        (phase,) = load.wait_for_report()["phases"]
         cluster.verify_replicas()
 
     seconds = max(seconds_by_node_id.values())

@@ -19,6 +19,7 @@ was written from the promises and the manual alone: its checker before reading a
 
 | Finding | Verdict |
 | --- | --- |
+| **Catch-up never finished (P2).** `bench-catch-up` with a 30 s outage at 60,000 writes/s, on a machine with a load average of 330. Four minutes after the last write, all nine nodes still lagged and reads were `Unavailable`. A source read 62 MB/s from its 800 MB log, 21 GB in all, while the laggard wrote nothing. | Real. A scan for one reply could read 128 MiB. Once that took longer than the requester's timeout, each retry added a scan to the same reader thread, and every reply arrived after its session had been abandoned. A scan now replies with its progress after 100 ms per requested chunk. `tests/simulation/catch_up_test.cc` fails without that. 2,000 random faults had not found it: their logs are too short. |
 | 3 of the first 20 trials reported a table that disappeared. | The recorder was wrong. It took every `Invalid` error of a scan for "no such table", but this one said that the paging state was invalid. All six such scans that were examined overlapped a `TRUNCATE`. Such a scan now has no result. |
 | With a replica at 1 Mbit/s, the other two peaked at 284 MiB under `memory_limit_mib = 128`, against 118 MiB without it. | Real: each loop queued 64 MiB for the slow link. The transport's adaptive queue limit, written at the same time for another reason, fixed it. `test_slow_replica_neither_blocks_the_others_nor_fills_their_memory` failed before that and passes unchanged. |
 | The purge test first took an empty page as proof of unpurged tombstones, and one of its two cases passed without waiting for a purge. | A wrong guess: the entry node skips empty pages for 0.7 s. Nothing else showed a purge, so `store_purged_keys_total` was added. |
@@ -37,4 +38,5 @@ was written from the promises and the manual alone: its checker before reading a
 | Trusting an old disk | 1 read that went back |
 
 "Rebuilding from one peer" survived 40 random partitions and wipes. It needs three things at once: a peer that missed
-writes, the other peer unreachable, and the wipe of their second copy. So that sequence became a fault kind of its own.
+writes, the other peer unreachable, and the wipe of their second copy. So that sequence became a fault kind of its own, which caught it
+in the first trial.

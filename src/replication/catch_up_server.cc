@@ -14,6 +14,9 @@ namespace {
 constexpr size_t kReadAheadFactor = 8;
 constexpr size_t kMaxReadBytes = size_t{1} << 20;
 constexpr int kMaxReadsPerRequest = 128;
+// Well below the requester's timeout. Otherwise, on a slow disk, every retry would add a scan that outlives its
+// request.
+constexpr Duration kMaxScanDurationPerChunk = std::chrono::milliseconds(100);
 
 // One request's pass over the log.
 class LogScan {
@@ -23,8 +26,9 @@ class LogScan {
 
   static void start_scan(std::unique_ptr<LogScan> scan, const proto::CatchUpRequest& request) {
     scan->reply_.set_request_id(request.request_id());
-    scan->max_reply_bytes_ =
-        scan->context_.options.transfer_chunk_bytes * std::min(request.chunk_count(), kMaxCatchUpChunkCount);
+    const uint32_t chunk_count = std::min(request.chunk_count(), kMaxCatchUpChunkCount);
+    scan->max_reply_bytes_ = scan->context_.options.transfer_chunk_bytes * chunk_count;
+    scan->deadline_ = scan->context_.scheduler.get_time() + kMaxScanDurationPerChunk * chunk_count;
     LogPosition start = std::numeric_limits<LogPosition>::max();
     for (const proto::EntryRange& range : request.ranges()) {
       start = std::min(start, scan->add_range(range, request.position() == 0).value_or(start));
@@ -85,7 +89,7 @@ class LogScan {
     reply_.set_next_position(chunk->next_position);
     reply_.set_is_end(chunk->is_end);
     const bool is_reply_due = chunk->is_end || open_range_count_ == 0 || ++read_count_ == kMaxReadsPerRequest ||
-                              reply_.records().size() >= max_reply_bytes_;
+                              reply_.records().size() >= max_reply_bytes_ || context_.scheduler.get_time() >= deadline_;
     if (is_reply_due) send_reply();
     return !is_reply_due;
   }
@@ -119,6 +123,7 @@ class LogScan {
   std::array<std::array<Range, kReplicaCount>, kShardCount> ranges_{};
   size_t open_range_count_ = 0;
   size_t max_reply_bytes_ = 0;
+  MonotonicTime deadline_{};
   int read_count_ = 0;
   proto::CatchUpReply reply_;
 };
