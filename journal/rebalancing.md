@@ -37,8 +37,10 @@ has east's write p99 per second in ms, as the median (worst) of each stage. The 
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Not paced, 6,000 requests/s | 150 to 170 | 107 (134) | 144 (184) | 151 (250) | 152 (303) | 111 (140) | 0 |
 | Paced, 3,000 requests/s | 230 to 420 | 176 (332) | 205 (559) | 135 (253) | 522 (failed) | 205 (277) | 24,498 |
+| The same, with two cores per node and less data | 430, falling to 250 | 199 (329) | 458 (1,233) | 346 (460) | 101 (387) | 72 (120) | 0 |
 
-**Neither run shows the target of 10%.** In the first, the idle doubled cluster is as slow as the stages with moves, which
+**No run shows the target of 10%.** The p99 follows the load average: in the third run, shrinking is faster than the idle
+cluster was before it. In the first, the idle doubled cluster is as slow as the stages with moves, which
 points at the machine and at forwarding (the load generator keeps using the first nine nodes) more than at the moves. In
 the second, the failures (19,708 for an unsynchronized clock, 4,790 timeouts) fell into one minute in which a build and
 20 simulation processes started and some task waited for the disk 75% of the time. That is the likely cause, but it is not proven.
