@@ -87,7 +87,7 @@ package: build
 # Runs bench/NAME.py. ARGUMENTS=--help lists its options.
 BENCHMARKS := bench-compare bench-memory bench-latency bench-failure bench-emulator bench-onboarding bench-tables bench-fairness
 BENCHMARKS += bench-link-resets bench-catch-up bench-rebuild bench-slow-replica
-BENCHMARKS += bench-growth bench-idle bench-capacity
+BENCHMARKS += bench-growth bench-idle bench-capacity bench-formats
 .PHONY: $(BENCHMARKS)
 bench-onboarding: driver-clients
 bench-link-resets: history-client

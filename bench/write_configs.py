@@ -66,6 +66,7 @@ private_key_file = "{host}.key"
 [cluster]
 name = "benchmark"
 regions = {json.dumps(REGIONS)}
+initial_format = 2
 {members}""")
 
 

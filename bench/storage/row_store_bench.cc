@@ -22,6 +22,14 @@
 namespace tidemark::storage {
 namespace {
 
+ClockMicros find_highest_clock(std::string_view record) {
+  ClockMicros highest_micros = 0;
+  Cell cell;
+  for (RecordReader reader(record); reader.read_cell(cell);)
+    highest_micros = std::max(highest_micros, cell.version.clock_micros);
+  return highest_micros;
+}
+
 using Clock = std::chrono::steady_clock;
 
 constexpr StoreName kRowTable{.table_id = 1000};
@@ -215,7 +223,7 @@ class Benchmark {
                         ResultRow row;
                         reader.read_row(row);
                         TIDEMARK_CHECK(reader.get_row_count() == operation.expected_row_count &&
-                                           RecordReader(row.cells).get_stamp().clock_micros == operation.expected_clock,
+                                           find_highest_clock(row.cells) == operation.expected_clock,
                                        "a read returned a stale or missing row");
                         --pending_read_count_;
                       });

@@ -2,6 +2,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <optional>
 #include <string_view>
 
 #include "catalog/descriptors.pb.h"
@@ -54,6 +55,12 @@ inline bool is_expected_keyspace(const KeyspaceDescriptor& keyspace, uint64_t ke
 
 inline StoreName get_store_name(const TableDescriptor& table) {
   return {table.table_id(), table.generation(), static_cast<StoreFormat>(table.store_format())};
+}
+
+// Returns when the table was created or last truncated, or nullopt if that was not recorded.
+inline std::optional<ClockMicros> find_generation_start(const TableDescriptor& table) {
+  if (!table.has_generation_start() || table.generation_start().generation() != table.generation()) return std::nullopt;
+  return table.generation_start().clock_micros();
 }
 
 // Returns a text such as "Table shop.orders".

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/scheduler.h"
 #include "base/transport.h"
@@ -41,6 +42,8 @@ struct Environment {
   std::function<uint32_t()> get_store_format;
   TableCompiler compile_table;
   Options options;
+  // Reads the version clock; returns nullopt while it is not synchronized.
+  std::function<std::optional<ClockMicros>()> read_clock = [] { return std::nullopt; };
 };
 
 }  // namespace tidemark::catalog

@@ -69,6 +69,17 @@ bool has_attribute_kind(const TableDescriptor& table, AttributeKind kind) {
                      [kind](const Attribute& attribute) { return attribute.kind() == kind; });
 }
 
+void begin_generation(const Environment& environment, uint32_t generation, TableDescriptor& table) {
+  table.set_state(OBJECT_STATE_LIVE);
+  table.set_generation(generation);
+  table.set_store_format(environment.get_store_format());
+  table.clear_generation_start();
+  if (const std::optional<ClockMicros> clock_micros = environment.read_clock()) {
+    table.mutable_generation_start()->set_generation(generation);
+    table.mutable_generation_start()->set_clock_micros(*clock_micros);
+  }
+}
+
 absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& definition, Conditional conditional,
                                     TableDescriptor& table, const RegisterRecord& parent) {
   TIDEMARK_ASSIGN_OR_RETURN(const KeyspaceDescriptor keyspace,
@@ -85,9 +96,7 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   table.set_table_id(generate_object_id(context));
   table.set_keyspace_id(keyspace.keyspace_id());
   table.set_keyspace_revision(parent.revision());
-  table.set_generation(generation);
-  table.set_store_format(context.environment.get_store_format());
-  table.set_state(OBJECT_STATE_LIVE);
+  begin_generation(context.environment, generation, table);
   Edit edit = make_table_edit(EventMessage::CHANGE_CREATED, table);
   const KeyspaceOptions& options = keyspace.options();
   edit.max_table_count =
@@ -192,9 +201,7 @@ void finish_table_operation(Context& context, const TableDescriptor& table, Stat
                                                                           const RegisterRecord& /*parent*/) {
     if (!is_unfinished_table(current) || get_store_name(current) != store_name) return Edit{};
     if (current.state() == OBJECT_STATE_TRUNCATING) {
-      current.set_state(OBJECT_STATE_LIVE);
-      current.set_generation(current.generation() + 1);
-      current.set_store_format(context.environment.get_store_format());
+      begin_generation(context.environment, current.generation() + 1, current);
       return Edit{.is_changed = true, .notification = Notification()};
     }
     current.set_state(OBJECT_STATE_ABSENT);

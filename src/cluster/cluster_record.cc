@@ -86,6 +86,8 @@ uint64_t compute_cluster_id(const ClusterRecord& record) {
     append_varint(identity, member.node_id());
     append_varint(identity, member.region());
   }
+  // A node that is configured with another initial format must not spread it. Release 0.1 has no such setting.
+  if (record.active_format() > 1) append_varint(identity, record.active_format());
   return XXH3_64bits(identity.data(), identity.size());
 }
 
@@ -93,13 +95,15 @@ uint64_t compute_cluster_id(const ClusterRecord& record) {
 
 absl::StatusOr<ClusterRecord> create_founding_record(std::string cluster_name,
                                                      const std::array<std::string, kReplicaCount>& region_names,
-                                                     std::vector<Member> members) {
+                                                     std::vector<Member> members,
+                                                     format::FormatVersion initial_format) {
   std::sort(members.begin(), members.end(),
             [](const Member& left, const Member& right) { return left.node_id() < right.node_id(); });
   ClusterRecord record;
   record.set_revision(1);
   record.set_cluster_name(std::move(cluster_name));
-  record.set_active_format(format::kOldestFormat);
+  record.set_active_format(initial_format);
+  if (initial_format > 1) record.set_required_release(std::string(format::kReleaseName));
   record.mutable_region_names()->Assign(region_names.begin(), region_names.end());
   record.mutable_members()->Assign(members.begin(), members.end());
   TIDEMARK_RETURN_IF_ERROR(validate_members(record));

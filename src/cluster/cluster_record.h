@@ -11,6 +11,7 @@
 
 #include "base/ids.h"
 #include "cluster/cluster.pb.h"
+#include "format/release.h"
 #include "replication/environment.h"
 
 namespace tidemark::cluster {
@@ -23,7 +24,8 @@ inline constexpr size_t kMaxMemberCount = 4096;
 // of shards per node differ by at most one. Returns InvalidArgument as validate_record does.
 absl::StatusOr<ClusterRecord> create_founding_record(std::string cluster_name,
                                                      const std::array<std::string, kReplicaCount>& region_names,
-                                                     std::vector<Member> members);
+                                                     std::vector<Member> members,
+                                                     format::FormatVersion initial_format = format::kOldestFormat);
 
 // Returns InvalidArgument unless the record has three distinct regions, members with distinct ids and valid addresses,
 // and one replica of every shard in each region. The functions below require a valid record.

@@ -1,1 +1,1 @@
-tidemark_add_module(format tidemark_base)
+tidemark_add_module(format tidemark_model)

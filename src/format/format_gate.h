@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "format/release.h"
+#include "model/store_name.h"
 
 namespace tidemark::format {
 
@@ -12,12 +13,17 @@ namespace tidemark::format {
 // manifest lists its features before the gate returns it.
 class FormatGate {
  public:
-  explicit FormatGate(FormatVersion format) { advance_format(format); }
+  constexpr explicit FormatGate(FormatVersion format) : active_format_(format) {}
 
   [[nodiscard]] FormatVersion get_active_format() const { return active_format_.load(std::memory_order_acquire); }
 
   // Whether the encodings that `format` introduced may be written.
   [[nodiscard]] bool is_active(FormatVersion format) const { return get_active_format() >= format; }
+
+  // The encoding of new records, and the format in the names of new stores.
+  [[nodiscard]] StoreFormat get_store_format() const {
+    return is_active(kCompactFormat) ? kCompactStoreFormat : kPlainStoreFormat;
+  }
 
   // Called by one thread at a time, once the manifest of `format` is durable.
   void advance_format(FormatVersion format) {
@@ -27,7 +33,10 @@ class FormatGate {
   }
 
  private:
-  std::atomic<FormatVersion> active_format_ = 0;
+  std::atomic<FormatVersion> active_format_;
 };
+
+// For components that run without a data directory.
+inline constexpr FormatGate kOldestFormatGate{kOldestFormat};
 
 }  // namespace tidemark::format

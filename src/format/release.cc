@@ -9,6 +9,9 @@ std::span<const FeatureDefinition> get_known_features() {
       FeatureDefinition{.name = "segmented_log", .first_format = 1, .first_release = "0.1"},
       FeatureDefinition{.name = "lifecycle_journal", .first_format = 1, .first_release = "0.1"},
       FeatureDefinition{.name = "plain_records", .first_format = 1, .first_release = "0.1"},
+      FeatureDefinition{.name = "compact_records", .first_format = kCompactFormat, .first_release = "0.2"},
+      FeatureDefinition{.name = "compressed_transfers", .first_format = kCompactFormat, .first_release = "0.2"},
+      FeatureDefinition{.name = "frame_format_flag", .first_format = kCompactFormat, .first_release = "0.2"},
   };
   return kFeatures;
 }

@@ -10,9 +10,12 @@ namespace tidemark::format {
 using FormatVersion = uint32_t;
 
 // This binary's entry in releases.toml.
-inline constexpr std::string_view kReleaseName = "0.1";
+inline constexpr std::string_view kReleaseName = "0.2";
 inline constexpr FormatVersion kOldestFormat = 1;
-inline constexpr FormatVersion kNewestFormat = 1;
+inline constexpr FormatVersion kNewestFormat = 2;
+
+// Adds compact records, compressed transfers and the format flag of peer frames.
+inline constexpr FormatVersion kCompactFormat = 2;
 
 constexpr bool is_format_supported(FormatVersion format) { return format >= kOldestFormat && format <= kNewestFormat; }
 

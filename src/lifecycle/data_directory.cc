@@ -56,6 +56,7 @@ class DataDirectoryImpl final : public DataDirectory {
   DataDirectoryImpl(DataDirectoryOptions options, std::vector<LoopBinding> loops, std::unique_ptr<DirectoryLock> lock)
       : options_(std::move(options)), loops_(std::move(loops)), lock_(std::move(lock)) {
     options_.row_store.directory = layout_.get_rows_path();
+    options_.row_store.format_gate = &gate_;
     options_.row_store.loop_count = loops_.size();
   }
   DataDirectoryImpl(const DataDirectoryImpl&) = delete;

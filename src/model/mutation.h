@@ -86,9 +86,10 @@ std::optional<StoreName> get_fenced_store(const MutationHeader& header);
 using RecordConsumer =
     absl::FunctionRef<void(RecordKind kind, std::string_view clustering_key, std::string_view record)>;
 
-// Converts `mutation` to the records to merge, in its store's format. Returns false, possibly after some calls of
-// `consume_record`, if it is malformed or the format is unsupported. Not reentrant.
-[[nodiscard]] bool expand_mutation(std::string_view mutation, RecordConsumer consume_record);
+// Converts `mutation` to the records to merge, in `min_format` or its store's format, whichever is newer. Returns
+// false, possibly after some calls of `consume_record`, if it is malformed or the format is unsupported. Not reentrant.
+[[nodiscard]] bool expand_mutation(std::string_view mutation, RecordConsumer consume_record,
+                                   StoreFormat min_format = kPlainStoreFormat);
 
 // Returns InvalidArgument if `mutation` is malformed, has an unsupported store format or exceeds a key size limit.
 absl::Status validate_mutation(std::string_view mutation);

@@ -28,8 +28,13 @@ struct DecodingBuffers {
 
 class MutationDecoder {
  public:
-  MutationDecoder(std::string_view mutation, RecordConsumer consume_record, DecodingBuffers& buffers)
-      : reader_(mutation), header_(read_header(reader_)), consume_record_(consume_record), buffers_(buffers) {}
+  MutationDecoder(std::string_view mutation, RecordConsumer consume_record, StoreFormat min_format,
+                  DecodingBuffers& buffers)
+      : reader_(mutation),
+        header_(read_header(reader_)),
+        format_(std::max(min_format, header_.store_name.format)),
+        consume_record_(consume_record),
+        buffers_(buffers) {}
 
   bool decode_operations() {
     if (!is_supported_store_format(header_.store_name.format)) return false;
@@ -158,12 +163,13 @@ class MutationDecoder {
                    std::span<Cell> cells) {
     if (!reader_.is_ok()) return;
     buffers_.record.clear();
-    append_record(buffers_.record, header_.store_name.format, delete_version, cells);
+    append_record(buffers_.record, format_, delete_version, cells);
     if (!buffers_.record.empty()) consume_record_(kind, clustering_key, buffers_.record);
   }
 
   ByteReader reader_;
   MutationHeader header_;
+  StoreFormat format_;
   RecordConsumer consume_record_;
   DecodingBuffers& buffers_;
 
@@ -194,10 +200,10 @@ std::optional<StoreName> get_fenced_store(const MutationHeader& header) {
   return read_store_name(reader);
 }
 
-bool expand_mutation(std::string_view mutation, RecordConsumer consume_record) {
+bool expand_mutation(std::string_view mutation, RecordConsumer consume_record, StoreFormat min_format) {
   thread_local DecodingBuffers retained_buffers;
   DecodingBuffers temporary_buffers;
-  return MutationDecoder(mutation, consume_record,
+  return MutationDecoder(mutation, consume_record, min_format,
                          mutation.size() > kMaxRetainedBytes ? temporary_buffers : retained_buffers)
       .decode_operations();
 }

@@ -36,6 +36,16 @@ struct Cell {
   bool operator==(const Cell&) const = default;
 };
 
+// What the compact encoding of a cell refers to, as of the preceding cells of its record.
+struct CellContext {
+  Version current_version;
+  Version alternate_version;  // The current version before the last change.
+  AttributeId attribute_id = 0;
+};
+
+// Returns the format that `record` claims, which may be unsupported. An empty record has kPlainStoreFormat.
+StoreFormat get_record_format(std::string_view record);
+
 // Decodes a record without copying. Cells are ordered by (attribute_id, is_element, element_key). An empty string is a
 // record without cells.
 class RecordReader {
@@ -47,9 +57,6 @@ class RecordReader {
 
   [[nodiscard]] StoreFormat get_format() const { return format_; }
 
-  // The highest version in the record.
-  [[nodiscard]] const Version& get_stamp() const { return stamp_; }
-
   // The version of the row tombstone, or the zero version.
   [[nodiscard]] const Version& get_delete_version() const { return delete_version_; }
 
@@ -60,9 +67,9 @@ class RecordReader {
 
  private:
   ByteReader reader_;
-  StoreFormat format_ = kPlainStoreFormat;
-  Version stamp_;
+  StoreFormat format_;
   Version delete_version_;
+  CellContext context_;
 };
 
 // Appends one record to a string. A record without cells and without a row tombstone is encoded as no bytes.
@@ -80,8 +87,13 @@ class RecordWriter {
   std::string& output_;
   size_t start_offset_;
   size_t end_offset_;  // `output_` is longer until finish_record.
-  Version stamp_;
+  StoreFormat format_;
+  Version stamp_;  // The highest version so far.
+  CellContext context_;
 };
+
+// Replaces `output` with the same cells and row tombstone in `format`. Returns false if `record` is malformed.
+[[nodiscard]] bool convert_record(std::string_view record, StoreFormat format, std::string& output);
 
 // Appends the record that holds `cells` and a row tombstone at `delete_version` (zero: none). `cells` may be in any
 // order and may repeat or cover each other; they are reordered.
@@ -90,7 +102,8 @@ void append_record(std::string& output, StoreFormat format, const Version& delet
 // Replaces `output` with the least upper bound of `records`: the highest row tombstone, and the highest version of
 // each cell that no tombstone covers. A tombstone covers its own version. At equal versions a tombstone wins, then the
 // later expiry, then the greater value. Commutative, associative and idempotent, byte for byte; needs no schema.
-// Returns false if a record is malformed. `output` must not alias `records`.
+// The result has the newest format of any input. Returns false if a record is malformed. `output` must not alias
+// `records`.
 [[nodiscard]] bool merge_records(std::span<const std::string_view> records, std::string& output);
 
 // Returns whether `record` is well-formed, with ascending cells of which none is covered.

@@ -1,7 +1,8 @@
-// The byte encoding of records. No other file depends on it.
+// The byte encodings of records. No other file depends on them.
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "model/record.h"
 
@@ -15,10 +16,29 @@ constexpr uint8_t kHasDeleteVersion = 0x01;
 constexpr uint8_t kIsElement = 0x01;
 constexpr uint8_t kIsTombstone = 0x02;
 constexpr uint8_t kHasExpiry = 0x04;
-constexpr uint8_t kKnownCellFlags = kIsElement | kIsTombstone | kHasExpiry;
+constexpr uint8_t kPlainCellFlags = kIsElement | kIsTombstone | kHasExpiry;
 
+// In the compact format, two further bits of a cell's flags select its version.
+constexpr uint8_t kVersionMask = 0x18;
+constexpr uint8_t kCurrentVersion = 0x00;
+constexpr uint8_t kAlternateVersion = 0x08;
+constexpr uint8_t kNewVersionOfSameWriter = 0x10;
+constexpr uint8_t kNewVersion = 0x18;
+
+// The high three bits are the distance from the previous cell's attribute id, or one of these codes.
+constexpr int kAttributeShift = 5;
+constexpr uint32_t kRowMarkerCode = 6;
+constexpr uint32_t kLongDistanceCode = 7;
+
+// Bounds for both formats.
 constexpr size_t kMaxHeaderBytes = 1 + 2 * kVersionBytes;
-constexpr size_t kMaxCellOverheadBytes = 1 + 3 * kMaxVarintBytes + kVersionBytes + sizeof(ClockMicros);
+constexpr size_t kMaxCellOverheadBytes = 1 + 7 * kMaxVarintBytes;
+
+template <typename Integer>
+char* store_fixed(char* position, Integer value) {
+  std::memcpy(position, &value, sizeof(value));
+  return position + sizeof(value);
+}
 
 char* store_varint(char* position, uint64_t value) {
   for (; value >= 0x80; value >>= 7) *position++ = static_cast<char>(value | 0x80);
@@ -30,27 +50,126 @@ char* store_sized(char* position, std::string_view bytes) {
   return std::copy(bytes.begin(), bytes.end(), store_varint(position, bytes.size()));
 }
 
+// Maps a difference modulo 2^64 to a number that is small if the difference is near zero.
+uint64_t encode_zigzag(uint64_t difference) { return difference << 1 ^ (0 - (difference >> 63)); }
+uint64_t decode_zigzag(uint64_t number) { return number >> 1 ^ (0 - (number & 1)); }
+
+// Stores `version` relative to the current one, which it replaces.
+char* store_new_version(char* position, const Version& version, bool has_writer, CellContext& context) {
+  const ClockMicros base_micros = context.current_version.clock_micros;
+  position = base_micros == 0 ? store_fixed(position, version.clock_micros)
+                              : store_varint(position, encode_zigzag(version.clock_micros - base_micros));
+  position = store_varint(position, version.logical_counter);
+  // The low half of a writer id is random, and the high half is small.
+  if (has_writer) {
+    position = store_varint(store_fixed(position, static_cast<uint32_t>(version.writer_id)), version.writer_id >> 32);
+  }
+  context.alternate_version = std::exchange(context.current_version, version);
+  return position;
+}
+
+void read_new_version(ByteReader& reader, bool has_writer, CellContext& context) {
+  Version& version = context.current_version;
+  context.alternate_version = version;
+  version.clock_micros = version.clock_micros == 0 ? reader.read_fixed<ClockMicros>()
+                                                   : version.clock_micros + decode_zigzag(reader.read_varint());
+  version.logical_counter = static_cast<uint32_t>(reader.read_varint());
+  if (!has_writer) return;
+  version.writer_id = reader.read_fixed<uint32_t>();
+  version.writer_id |= reader.read_varint() << 32;
+}
+
+// A cell's prefix is its flags, attribute id, version and expiry.
+char* store_plain_prefix(char* position, uint8_t flags, const Cell& cell) {
+  *position++ = static_cast<char>(flags);
+  position = store_varint(position, static_cast<AttributeId>(cell.attribute_id + 1));  // The row marker takes one byte.
+  store_version(position, cell.version);
+  position += kVersionBytes;
+  return cell.expiry_micros == 0 ? position : store_fixed(position, cell.expiry_micros);
+}
+
+void read_plain_prefix(ByteReader& reader, uint8_t flags, Cell& cell) {
+  if ((flags & ~kPlainCellFlags) != 0) reader.set_failed();
+  cell.attribute_id = static_cast<AttributeId>(reader.read_varint() - 1);
+  cell.version = read_version(reader);
+  cell.expiry_micros = (flags & kHasExpiry) != 0 ? reader.read_fixed<ClockMicros>() : 0;
+}
+
+char* store_compact_prefix(char* position, uint8_t flags, const Cell& cell, CellContext& context) {
+  char* const flags_position = position++;
+  const uint32_t distance = cell.attribute_id - std::exchange(context.attribute_id, cell.attribute_id);
+  uint32_t attribute_code = distance;
+  if (cell.attribute_id == kRowMarkerId) {
+    attribute_code = kRowMarkerCode;
+  } else if (distance >= kRowMarkerCode) {
+    attribute_code = kLongDistanceCode;
+    position = store_varint(position, distance);
+  }
+  uint8_t selector = kCurrentVersion;
+  if (cell.version != context.current_version) {
+    if (cell.version == context.alternate_version) {
+      selector = kAlternateVersion;
+      std::swap(context.current_version, context.alternate_version);
+    } else {
+      selector = cell.version.writer_id == context.current_version.writer_id ? kNewVersionOfSameWriter : kNewVersion;
+      position = store_new_version(position, cell.version, selector == kNewVersion, context);
+    }
+  }
+  *flags_position = static_cast<char>(flags | selector | attribute_code << kAttributeShift);
+  return cell.expiry_micros == 0 ? position : store_varint(position, cell.expiry_micros - cell.version.clock_micros);
+}
+
+void read_compact_prefix(ByteReader& reader, uint8_t flags, Cell& cell, CellContext& context) {
+  const uint32_t attribute_code = flags >> kAttributeShift;
+  if (attribute_code == kRowMarkerCode) {
+    context.attribute_id = kRowMarkerId;
+  } else {
+    context.attribute_id +=
+        attribute_code == kLongDistanceCode ? static_cast<uint32_t>(reader.read_varint()) : attribute_code;
+  }
+  if (const uint8_t selector = flags & kVersionMask; selector == kAlternateVersion) {
+    std::swap(context.current_version, context.alternate_version);
+  } else if (selector != kCurrentVersion) {
+    read_new_version(reader, selector == kNewVersion, context);
+  }
+  cell.attribute_id = context.attribute_id;
+  cell.version = context.current_version;
+  cell.expiry_micros = (flags & kHasExpiry) != 0 ? cell.version.clock_micros + reader.read_varint() : 0;
+}
+
 }  // namespace
 
-RecordReader::RecordReader(std::string_view record) : reader_(record) {
+StoreFormat get_record_format(std::string_view record) {
+  return record.empty() ? kPlainStoreFormat : static_cast<uint8_t>(record.front()) >> kFormatShift;
+}
+
+RecordReader::RecordReader(std::string_view record) : reader_(record), format_(get_record_format(record)) {
   if (record.empty()) return;
   const auto header = reader_.read_fixed<uint8_t>();
-  format_ = header >> kFormatShift;
   if (!is_supported_store_format(format_) || (header & 0x0f & ~kHasDeleteVersion) != 0) reader_.set_failed();
-  stamp_ = read_version(reader_);
-  if ((header & kHasDeleteVersion) != 0) delete_version_ = read_version(reader_);
+  const bool has_delete_version = (header & kHasDeleteVersion) != 0;
+  if (format_ == kPlainStoreFormat) {
+    reader_.read_bytes(kVersionBytes);  // The stamp.
+    if (has_delete_version) delete_version_ = read_version(reader_);
+  } else if (has_delete_version) {
+    read_new_version(reader_, /*has_writer=*/true, context_);
+    delete_version_ = context_.current_version;
+  } else if (reader_.is_at_end()) {
+    reader_.set_failed();
+  }
 }
 
 bool RecordReader::read_cell(Cell& cell) {
   if (reader_.is_at_end()) return false;
   ByteReader reader = reader_;  // A local copy stays in registers.
   const auto flags = reader.read_fixed<uint8_t>();
-  if ((flags & ~kKnownCellFlags) != 0) reader.set_failed();
-  cell.attribute_id = static_cast<AttributeId>(reader.read_varint() - 1);
+  if (format_ == kPlainStoreFormat) {
+    read_plain_prefix(reader, flags, cell);
+  } else {
+    read_compact_prefix(reader, flags, cell, context_);
+  }
   cell.is_element = (flags & kIsElement) != 0;
   cell.is_tombstone = (flags & kIsTombstone) != 0;
-  cell.version = read_version(reader);
-  cell.expiry_micros = (flags & kHasExpiry) != 0 ? reader.read_fixed<ClockMicros>() : 0;
   cell.element_key = cell.is_element ? reader.read_sized() : std::string_view();
   cell.value = cell.is_tombstone ? std::string_view() : reader.read_sized();
   reader_ = reader;
@@ -59,33 +178,31 @@ bool RecordReader::read_cell(Cell& cell) {
 
 RecordWriter::RecordWriter(std::string& output, StoreFormat format, const Version& delete_version,
                            size_t size_hint_bytes)
-    : output_(output),
-      start_offset_(output.size()),
-      end_offset_(start_offset_ + 1 + kVersionBytes),
-      stamp_(delete_version) {
+    : output_(output), start_offset_(output.size()), format_(format), stamp_(delete_version) {
   output_.resize(start_offset_ + kMaxHeaderBytes + kMaxCellOverheadBytes + size_hint_bytes);
   const bool has_delete_version = delete_version != Version{};
-  output_[start_offset_] = static_cast<char>(format << kFormatShift | (has_delete_version ? kHasDeleteVersion : 0));
-  if (has_delete_version) {
-    store_version(&output_[end_offset_], delete_version);
-    end_offset_ += kVersionBytes;
+  char* position = &output_[start_offset_];
+  *position++ = static_cast<char>(format << kFormatShift | (has_delete_version ? kHasDeleteVersion : 0));
+  if (format == kPlainStoreFormat) {
+    position += kVersionBytes;  // The stamp.
+    if (has_delete_version) {
+      store_version(position, delete_version);
+      position += kVersionBytes;
+    }
+  } else if (has_delete_version) {
+    position = store_new_version(position, delete_version, /*has_writer=*/true, context_);
   }
+  end_offset_ = position - output_.data();
 }
 
 void RecordWriter::append_cell(const Cell& cell) {
   const size_t max_end_offset = end_offset_ + kMaxCellOverheadBytes + cell.element_key.size() + cell.value.size();
   if (max_end_offset > output_.size()) output_.resize(max_end_offset);
   char* const begin = output_.data();
-  char* position = begin + end_offset_;
-  *position++ = static_cast<char>((cell.is_element ? kIsElement : 0) | (cell.is_tombstone ? kIsTombstone : 0) |
-                                  (cell.expiry_micros != 0 ? kHasExpiry : 0));
-  position = store_varint(position, static_cast<AttributeId>(cell.attribute_id + 1));  // The row marker takes one byte.
-  store_version(position, cell.version);
-  position += kVersionBytes;
-  if (cell.expiry_micros != 0) {
-    std::memcpy(position, &cell.expiry_micros, sizeof(ClockMicros));
-    position += sizeof(ClockMicros);
-  }
+  const uint8_t flags = (cell.is_element ? kIsElement : 0) | (cell.is_tombstone ? kIsTombstone : 0) |
+                        (cell.expiry_micros != 0 ? kHasExpiry : 0);
+  char* position = format_ == kPlainStoreFormat ? store_plain_prefix(begin + end_offset_, flags, cell)
+                                                : store_compact_prefix(begin + end_offset_, flags, cell, context_);
   if (cell.is_element) position = store_sized(position, cell.element_key);
   if (!cell.is_tombstone) position = store_sized(position, cell.value);
   end_offset_ = position - begin;
@@ -93,8 +210,17 @@ void RecordWriter::append_cell(const Cell& cell) {
 }
 
 void RecordWriter::finish_record() {
-  store_version(&output_[start_offset_ + 1], stamp_);
+  if (format_ == kPlainStoreFormat) store_version(&output_[start_offset_ + 1], stamp_);
   output_.resize(stamp_ == Version{} ? start_offset_ : end_offset_);
+}
+
+bool convert_record(std::string_view record, StoreFormat format, std::string& output) {
+  output.clear();
+  RecordReader reader(record);
+  RecordWriter writer(output, format, reader.get_delete_version(), record.size());
+  for (Cell cell; reader.read_cell(cell);) writer.append_cell(cell);
+  writer.finish_record();
+  return reader.is_ok();
 }
 
 }  // namespace tidemark

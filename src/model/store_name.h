@@ -11,10 +11,11 @@
 
 namespace tidemark {
 
-// Selects the record encoding of a store.
+// Numbers a record encoding. Each record names its own; a store's name holds the oldest that its records can have.
 using StoreFormat = uint8_t;
 inline constexpr StoreFormat kPlainStoreFormat = 1;
-inline constexpr StoreFormat kMaxStoreFormat = kPlainStoreFormat;
+inline constexpr StoreFormat kCompactStoreFormat = 2;
+inline constexpr StoreFormat kMaxStoreFormat = kCompactStoreFormat;
 
 // Table ids below this value name system stores, whose versions are not clock readings and which are never purged.
 inline constexpr uint64_t kFirstUserTableId = 256;

@@ -1,1 +1,1 @@
-tidemark_add_module(replication tidemark_base)
+tidemark_add_module(replication tidemark_format lz4)

@@ -11,6 +11,7 @@
 #include "base/replica_store.h"
 #include "base/scheduler.h"
 #include "base/transport.h"
+#include "format/format_gate.h"
 
 namespace tidemark::replication {
 
@@ -73,6 +74,7 @@ struct Environment {
   // Reports that the disk is old or corrupt. The host has stopped; the node must set its data aside and start empty.
   std::function<void(const std::string& reason)> report_lost_disk;
   Options options;
+  const format::FormatGate& format_gate = format::kOldestFormatGate;
 };
 
 }  // namespace tidemark::replication

@@ -3,6 +3,7 @@
 #include <array>
 #include <string>
 
+#include "replication/compression.h"
 #include "replication/environment.h"
 #include "replication/latency_estimate.h"
 #include "replication/log_writer.h"
@@ -24,6 +25,7 @@ struct HostContext : Environment {
     if (is_stopped) return false;
     message_buffer.assign(1, static_cast<char>(type));
     encode_body(message_buffer, body);
+    if (channel == Channel::kBulk && format_gate.is_active(format::kCompactFormat)) compress_message(message_buffer);
     return transport.send_message({recipient_id, Protocol::kReplication, shard_id, channel}, message_buffer);
   }
 

@@ -27,6 +27,7 @@ enum class MessageType : uint8_t {
   kCatchUpReply = 13,
   kSnapshotRequest = 14,
   kSnapshotReply = 15,
+  kCompressed = 16,  // Since format 2. Contains a message of the bulk channel.
 };
 
 using RequestId = uint64_t;

@@ -63,6 +63,25 @@ class LoopShardHost final : public ShardHost {
   }
 
   void handle_message(NodeId sender_id, ShardId shard_id, std::string_view message) override {
+    if (!message.starts_with(static_cast<char>(MessageType::kCompressed))) {
+      dispatch_message(sender_id, shard_id, message);
+    } else if (const std::optional<std::string> original = decompress_message(message.substr(1))) {
+      dispatch_message(sender_id, shard_id, *original);
+    }
+  }
+
+  void set_draining(bool is_draining) override { context_.is_draining = is_draining; }
+
+  [[nodiscard]] std::vector<ReplicaStatus> get_replica_statuses() const override {
+    std::vector<ReplicaStatus> statuses;
+    for (const auto& replica : replicas_) {
+      if (const auto status = replica ? replica->get_status() : std::nullopt) statuses.push_back(*status);
+    }
+    return statuses;
+  }
+
+ private:
+  void dispatch_message(NodeId sender_id, ShardId shard_id, std::string_view message) {
     if (message.empty() || context_.is_stopped) return;
     const auto type = static_cast<MessageType>(message.front());
     const std::string_view body = message.substr(1);
@@ -91,17 +110,6 @@ class LoopShardHost final : public ShardHost {
     }
   }
 
-  void set_draining(bool is_draining) override { context_.is_draining = is_draining; }
-
-  [[nodiscard]] std::vector<ReplicaStatus> get_replica_statuses() const override {
-    std::vector<ReplicaStatus> statuses;
-    for (const auto& replica : replicas_) {
-      if (const auto status = replica ? replica->get_status() : std::nullopt) statuses.push_back(*status);
-    }
-    return statuses;
-  }
-
- private:
   Replica& create_replica(ShardId shard_id) {
     const size_t index = to_underlying(shard_id);
     replicas_[index] = std::make_unique<Replica>(

@@ -47,10 +47,10 @@ cluster::Member read_member(ConfigTable& table, const std::vector<std::string>& 
 }
 
 void read_cluster(ConfigTable& root, Config& config) {
-  ConfigTable table = root.read_optional_table("cluster", {"name", "regions", "members", "seeds"});
+  ConfigTable table = root.read_optional_table("cluster", {"name", "regions", "members", "initial_format", "seeds"});
   if (table.has_key("seeds")) {
     config.seeds = table.read_addresses("seeds");
-    for (const std::string_view key : {"name", "regions", "members"}) {
+    for (const std::string_view key : {"name", "regions", "members", "initial_format"}) {
       if (table.has_key(key)) table.report_error(key, "cannot be combined with cluster.seeds");
     }
     return;
@@ -64,8 +64,11 @@ void read_cluster(ConfigTable& root, Config& config) {
        table.read_tables("members", {"node_id", "region", "cql_address", "peer_address", "admin_address"})) {
     members.push_back(read_member(member, regions));
   }
-  auto record =
-      cluster::create_founding_record(std::move(name), {regions[0], regions[1], regions[2]}, std::move(members));
+  // The default is what the configuration files of release 0.1 mean.
+  const auto initial_format =
+      static_cast<format::FormatVersion>(table.read_integer("initial_format", 1, format::kNewestFormat, 1));
+  auto record = cluster::create_founding_record(std::move(name), {regions[0], regions[1], regions[2]},
+                                                std::move(members), initial_format);
   if (!record.ok()) {
     root.report_error("cluster", fmt::format("is invalid: {}", std::string(record.status().message())));
     return;

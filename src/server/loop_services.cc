@@ -25,7 +25,8 @@ std::unique_ptr<replication::ShardHost> create_shard_host(const SharedServices& 
        .report_lost_disk = [&stop_signal = shared.stop_signal](
                                const std::string& reason) { stop_signal.report_failure(absl::DataLossError(reason)); },
        .options = {.log_cap_bytes = shared.config.log_cap_bytes,
-                   .move_bytes_per_second = shared.config.move_bytes_per_second}},
+                   .move_bytes_per_second = shared.config.move_bytes_per_second},
+       .format_gate = shared.data_directory.get_format_gate()},
       make_loop_assignments(record, loop_index, shared.config.loop_count));
 }
 
@@ -39,9 +40,10 @@ std::unique_ptr<catalog::CatalogHost> create_catalog_host(const SharedServices& 
        .scheduler = loop,
        .transport = shared.network.get_transport(loop_index),
        .shard_client = router,
-       .get_store_format = [] { return kPlainStoreFormat; },
+       .get_store_format = [&gate = shared.data_directory.get_format_gate()] { return gate.get_store_format(); },
        .compile_table = cql::compile_table,
-       .options = {.default_max_table_count = shared.config.session.tenant_quotas.max_tables_per_keyspace}},
+       .options = {.default_max_table_count = shared.config.session.tenant_quotas.max_tables_per_keyspace},
+       .read_clock = [&clock = shared.clock] { return clock.read_clock(); }},
       shared.catalog_cache);
 }
 

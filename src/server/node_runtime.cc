@@ -75,7 +75,9 @@ absl::Status NodeRuntime::open_network(const cluster::ClusterRecord& record) {
       .listen_address = make_socket_address(config_.peer_address),
       .tls_context = peer_tls_context_.get(),
       .get_manifest = [this] { return data_directory_->get_manifest(); },
-      .on_unsupported_format = [this](const absl::Status& failure) { stop_signal_.report_failure(failure); }};
+      .on_unsupported_format = [this](const absl::Status& failure) { stop_signal_.report_failure(failure); },
+      .format_gate = &data_directory_->get_format_gate(),
+      .activate_format = [this](format::FormatVersion format) { return activate_format(format); }};
   const auto handler = [this](const net::IncomingMessage& message) { handle_message(message); };
   TIDEMARK_ASSIGN_OR_RETURN(network_, net::PeerNetwork::open_network(identity, loops, handler));
   network_->get_directory().set_addresses(make_peer_addresses(record));
@@ -242,6 +244,13 @@ void NodeRuntime::handle_member_start(NodeId node_id) {
   }
 }
 
+bool NodeRuntime::activate_format(format::FormatVersion format) {
+  const absl::Status status = data_directory_->activate_format(format);
+  // On a full disk, the next message in that format causes another attempt.
+  if (!status.ok() && !absl::IsResourceExhausted(status)) stop_signal_.report_failure(status);
+  return status.ok();
+}
+
 void NodeRuntime::handle_membership_change() {
   const cluster::ClusterRecord& record = membership_->get_record();
   if (const absl::Status removal = cluster::check_not_removed(record, config_.node_id); !removal.ok()) {
@@ -252,10 +261,7 @@ void NodeRuntime::handle_membership_change() {
   clock_synchronizer_->update_servers(record);
   network_->get_directory().set_addresses(make_peer_addresses(record));
   if (!data_directory_->get_format_gate().is_active(record.active_format())) {
-    format_activator_.post_task([this, format = record.active_format()] {
-      const absl::Status status = data_directory_->activate_format(format);
-      if (!status.ok()) stop_signal_.report_failure(status);
-    });
+    format_activator_.post_task([this, format = record.active_format()] { activate_format(format); });
   }
   const std::shared_ptr<const cql::Topology> topology =
       make_topology(record, config_.node_id, [this](NodeId node_id) { return membership_->is_live(node_id); });

@@ -54,6 +54,7 @@ class NodeRuntime {
 
   void handle_message(const net::IncomingMessage& message);
   // Called on the first loop.
+  bool activate_format(format::FormatVersion format);  // Thread-safe. Blocks on the disk.
   void handle_membership_change();
   void handle_member_start(NodeId node_id);
   void visit_replica_statuses(const cluster::ReplicaStatusVisitor& visitor);

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "base/scheduler.h"
+#include "format/format_gate.h"
 #include "storage/store_handle.h"
 
 namespace rocksdb {
@@ -38,6 +39,9 @@ struct RowStoreOptions {
 
   // Tombstones are purged in groups, at most this long after the purge horizon has passed them.
   ClockMicros purge_interval_micros = 10'000'000;
+
+  // Selects the encoding of new records and of those that compactions rewrite. Must outlive the store.
+  const format::FormatGate* format_gate = &format::kOldestFormatGate;
 
   // Replaces the file system that RocksDB writes to. For fault injection.
   std::shared_ptr<rocksdb::FileSystem> file_system;

@@ -2,26 +2,12 @@
 
 import json
 import shutil
-import tomllib
 from pathlib import Path
-from typing import Any
 
-from support.cluster import ROOT_DIRECTORY, LocalCluster, run_tidemark
+from support.cluster import LocalCluster, run_tidemark
+from support.releases import RELEASES, inspect_directory, read_tree
 from support.row_writer import KEYSPACE, SMALL_MEMORY_MIB, RowWriter
 from support.waiting import wait_until
-
-
-def inspect_directory(directory: Path, *flags: str) -> dict[str, Any]:
-    result = run_tidemark("inspect", "--data-directory", directory, "--json", *flags, check=False)
-    report: dict[str, Any] = json.loads(result.stdout)
-    assert result.returncode == (0 if report["can_open"] else 1)
-    return report
-
-
-def read_tree(directory: Path) -> dict[Path, tuple[int, bytes]]:
-    return {
-        path: (path.stat().st_mtime_ns, path.read_bytes() if path.is_file() else b"") for path in directory.rglob("*")
-    }
 
 
 def test_inspect_lists_store_generations_and_changes_no_byte(cluster: LocalCluster) -> None:
@@ -38,11 +24,11 @@ def test_inspect_lists_store_generations_and_changes_no_byte(cluster: LocalClust
     assert report["can_open"]
     assert report["log"]["verified_batch_count"] > 0
     is_dropped = {store["name"][-5:]: store["state"] in ("drop_intent", "reclaimed") for store in report["stores"]}
-    assert is_dropped == {"g1-f1": True, "g2-f1": False}
+    assert is_dropped == {"g1-f2": True, "g2-f2": False}
     assert "can_open: true" in run_tidemark("inspect", "--data-directory", directory).stdout
     assert read_tree(directory) == tree
 
-    release = tomllib.loads((ROOT_DIRECTORY / "releases.toml").read_text())["release"][-1]
+    release = RELEASES[-1]
     assert release["name"] == report["release"]
     assert release["formats"] == list(range(report["oldest_supported_format"], report["newest_supported_format"] + 1))
 

@@ -1,25 +1,18 @@
 """A node's life as a process: start-up errors, stalls and the drain on SIGTERM."""
 
 import socket
-import threading
 import time
 from pathlib import Path
 
 import pytest
 from cassandra import Unavailable
-from cassandra.cluster import Session
 
-from support.cluster import REPLICATION, LocalCluster, run_tidemark
+from support.cluster import LocalCluster, run_tidemark
+from support.list_appender import append_in_background, create_table
 from support.waiting import wait_until
 
 CQL_PORT_OFFSET, PEER_PORT_OFFSET, ADMIN_PORT_OFFSET = range(3)
 STALL_SECONDS = 1.5
-WRITER_COUNT = 8
-
-
-def create_table(session: Session) -> None:
-    session.execute(f"CREATE KEYSPACE shop WITH replication = {REPLICATION}")
-    session.execute("CREATE TABLE shop.orders (id int PRIMARY KEY, items list<int>)")
 
 
 def read_startup_error(config_file: Path) -> str:
@@ -79,36 +72,9 @@ def test_quick_restart_sends_up_event_through_other_node(cluster: LocalCluster) 
 def test_rolling_restart_neither_fails_nor_repeats_a_request(new_cluster: LocalCluster) -> None:
     new_cluster.start(node_count=9, loop_count=1)
     session = new_cluster.connect(contact_points=[new_cluster.nodes[0].cql_host])
-    create_table(session)
-    append = session.prepare("UPDATE shop.orders SET items = items + ? WHERE id = ?")
-    errors: list[Exception] = []
-    append_counts = [0] * WRITER_COUNT
-    is_stopping = threading.Event()
-
-    def append_items(writer_index: int) -> None:
-        try:
-            while not is_stopping.wait(0.005):
-                session.execute(append, ([append_counts[writer_index]], writer_index))
-                append_counts[writer_index] += 1
-        except Exception as error:
-            errors.append(error)
-
-    writers = [threading.Thread(target=append_items, args=(index,)) for index in range(WRITER_COUNT)]
-    for writer in writers:
-        writer.start()
-    try:
+    with append_in_background([session]):
         # The driver uses only the first region; node 1 is restarted as a replica.
         for node_index in (0, 3, 6, 1):
             new_cluster.restart_nodes(node_index)
             assert "level=error" not in new_cluster.nodes[node_index].log_file.read_text()
-    finally:
-        is_stopping.set()
-        for writer in writers:
-            writer.join()
-
-    assert errors == []
     new_cluster.verify_replicas()
-    rows = session.execute("SELECT id, items FROM shop.orders")
-    assert {row.id: row.items for row in rows} == {
-        index: list(range(count)) for index, count in enumerate(append_counts)
-    }

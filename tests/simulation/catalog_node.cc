@@ -14,7 +14,7 @@ CatalogNode::CatalogNode(Cluster& cluster, Node& node, const catalog::Options& o
        .scheduler = boot_.process,
        .transport = boot_.transport,
        .shard_client = *this,
-       .get_store_format = [] { return kPlainStoreFormat; },
+       .get_store_format = [&node] { return node.format_gate.get_store_format(); },
        .compile_table =
            [](const catalog::KeyspaceDescriptor& /*keyspace*/, const catalog::TableDescriptor& table) {
              return std::shared_ptr<const void>(std::make_shared<catalog::TableDescriptor>(table));

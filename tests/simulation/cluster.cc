@@ -26,6 +26,7 @@ ClusterOptions draw_cluster_options(Simulator& simulator) {
   options.node.store.lazy_flush_delay = simulator.draw_duration(milliseconds(10), seconds(2));
   options.node.store.immediate_flush_delay = simulator.draw_duration(milliseconds(1), milliseconds(100));
   options.node.store.max_read_delay = simulator.draw_chance(0.5) ? milliseconds(20) : milliseconds(0);
+  if (simulator.draw_chance(0.7)) options.max_finalization_time = simulator.draw_chance(0.5) ? seconds(20) : seconds(0);
   return options;
 }
 
@@ -44,6 +45,12 @@ Cluster::Cluster(Simulator& simulator, const ClusterOptions& options)
     nodes.back()->on_lost_disk = [id](const std::string& reason) {
       throw Violation("node {} discarded an intact disk: {}", id, reason);
     };
+    if (!options.max_finalization_time) continue;
+    simulator.schedule_event(simulator.draw_duration({}, *options.max_finalization_time),
+                             [&simulator, &node = *nodes.back()] {
+                               simulator.record_event("format activated");
+                               node.format_gate.advance_format(format::kNewestFormat);
+                             });
   }
   if (!options.has_rebalancer) spread_record();
 }

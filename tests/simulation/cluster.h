@@ -13,6 +13,8 @@ struct ClusterOptions {
   bool has_wan_delay = true;
   bool has_fixed_placement = false;  // All shards start on nodes 1, 2 and 3.
   bool has_rebalancer = false;       // The nodes run MembershipNode, which changes and spreads the record.
+  // Each node switches to the newest format at a random time up to this one; never if it is absent.
+  std::optional<Duration> max_finalization_time;
   NodeOptions node;
 };
 

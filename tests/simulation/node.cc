@@ -17,6 +17,7 @@ Node::Node(Simulator& simulator, Network& network, NodeId node_id, NodeOptions o
       options_(std::move(options)),
       offline_process_(simulator),
       disk_{.assignments = std::move(assignments), .record = test::make_record(kReplicaCount)} {
+  options_.store.format_gate = &format_gate;
   erase_disk();
 }
 
@@ -100,7 +101,8 @@ void Node::start_services() {
                                                                  handle_lost_disk(reason);
                                                              });
                                                        },
-                                                   .options = options_.replication},
+                                                   .options = options_.replication,
+                                                   .format_gate = format_gate},
                                                   disk_.assignments);
   boot.database = std::make_unique<server::NodeDatabase>(
       server::DatabaseEnvironment{.scheduler = boot.process,

@@ -77,6 +77,7 @@ class Node {
   [[nodiscard]] storage::MemoryFileSystem& get_files() const { return *disk_.files; }
   [[nodiscard]] std::optional<replication::ReplicaStatus> find_replica_status(ShardId shard_id) const;
 
+  format::FormatGate format_gate{format::kOldestFormat};
   Duration wall_clock_error{};
   bool is_record_frozen = false;  // The node misses every change of the cluster record.
   bool is_retired = false;        // The node knows that it was removed, and does not start.
@@ -95,7 +96,7 @@ class Node {
   Simulator& simulator_;
   Network& network_;
   const NodeId node_id_;
-  const NodeOptions options_;
+  NodeOptions options_;
   Process offline_process_;  // Owns the store of a stopped node.
   Disk disk_;
   std::unique_ptr<Boot> boot_;

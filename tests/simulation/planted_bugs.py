@@ -62,7 +62,7 @@ PLANTED_BUGS = [
         "src/model/record_merge.cc",
         "  if (records.size() <= kMaxMergeWidth)",
         "  if (records.size() == 2) {\n"
-        "    output = records[RecordReader(records[0]).get_stamp() < RecordReader(records[1]).get_stamp()];\n"
+        "    output = records[MergeInput(records[0]).cell.version < MergeInput(records[1]).cell.version];\n"
         "    return true;\n"
         "  }\n"
         "  if (records.size() <= kMaxMergeWidth)",

@@ -108,9 +108,11 @@ class FaultyDisk:
         (self._control_directory / "full").unlink()
 
     def fail_next_sync(self, path_substring: str) -> None:
-        temporary_path = self._control_directory / "fail-sync.tmp"
-        temporary_path.write_text(path_substring)
-        temporary_path.rename(self._control_directory / "fail-sync")
+        self._write_control_file("fail-sync", path_substring)
+
+    def crash_after(self, operation_count: int) -> None:
+        """The running node kills itself once it has completed `operation_count` further file operations."""
+        self._write_control_file("crash", str(operation_count))
 
     def has_sync_failed(self) -> bool:
         return not (self._control_directory / "fail-sync").exists()
@@ -120,6 +122,11 @@ class FaultyDisk:
         self._cluster.kill_nodes(self._index)
         discard_unsynced_changes(self._root, read_events(self._control_directory / "events"))
         self.reset_faults()
+
+    def _write_control_file(self, name: str, text: str) -> None:
+        temporary_path = self._control_directory / f"{name}.tmp"
+        temporary_path.write_text(text)
+        temporary_path.rename(self._control_directory / name)
 
     def reset_faults(self) -> None:
         """Ends all faults and treats every file as synced. The node must be down."""

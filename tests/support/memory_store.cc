@@ -40,7 +40,7 @@ class MapSource final : public RecordSource {
 }  // namespace
 
 MemoryStore::MemoryStore(Scheduler& scheduler, MemoryStoreOptions options)
-    : MergingStore(/*purge_interval_micros=*/1), scheduler_(scheduler), options_(options) {}
+    : MergingStore(/*purge_interval_micros=*/1, *options.format_gate), scheduler_(scheduler), options_(options) {}
 
 void MemoryStore::simulate_crash() {
   boot_token_ = std::make_shared<bool>();

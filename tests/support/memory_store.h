@@ -20,6 +20,8 @@ struct MemoryStoreOptions {
 
   // Zero answers read_rows inside the call. Otherwise half of the answers take a random time up to this long.
   Duration max_read_delay{};
+
+  const format::FormatGate* format_gate = &format::kOldestFormatGate;
 };
 
 // A deterministic, in-memory StoreHandle for one loop. It shares the production code for merging, reading, snapshots,

@@ -78,6 +78,7 @@ std::string format_node_config(const ClusterSettings& settings, size_t node_inde
                    {"cluster.regions", fmt::format("[\"{}\"]", fmt::join(kRegionNames, "\", \""))},
                    {"cluster.members", format_founders(settings)}});
   } else {
+    values.erase(kInitialFormatKey);
     values.insert(
         {{"cluster.seeds", format_seeds(settings, node_index)},
          {"region", fmt::format("\"{}\"", kRegionNames[node_index % kReplicaCount])},

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/status_macros.h"
+#include "format/release.h"
 
 namespace tidemark::cli {
 namespace {
@@ -32,7 +33,7 @@ ClusterSettings create_settings(const StartOptions& options) {
       std::clamp<size_t>(std::thread::hardware_concurrency() / node_count, 1, kMaxDefaultLoopCount);
   const size_t machine_memory_mib = ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE) >> 20;
   const size_t memory_mib = std::clamp(machine_memory_mib / 2 / node_count, kMinDefaultMemoryMib, kMaxDefaultMemoryMib);
-  return {
+  ClusterSettings settings{
       .topology = {.node_count = node_count, .cql_port = options.cql_port.value_or(kDefaultCqlPort)},
       .founder_count = node_count,
       .is_direct = options.is_direct,
@@ -40,6 +41,9 @@ ClusterSettings create_settings(const StartOptions& options) {
       .config_values = {{"loop_count", std::to_string(loop_count)}, {"memory_limit_mib", std::to_string(memory_mib)}},
       .binaries = std::vector<std::string>(node_count),
   };
+  // Another binary may be an older release.
+  if (!options.binary) settings.config_values[kInitialFormatKey] = std::to_string(format::kNewestFormat);
+  return settings;
 }
 
 absl::Status check_fixed_options(const ClusterSettings& settings, const StartOptions& options) {

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "catalog/descriptor_records.h"
 #include "cql/error.h"
 #include "cql/schema/catalog_error.h"
 #include "cql/schema/catalog_reader.h"
@@ -46,6 +47,9 @@ void append_table_rows(const Topology& /*topology*/, const KeyspaceContents& con
                     encode_number(options.default_ttl_seconds()), make_table_uuid(table.table_id())});
     for (const IgnoredOption& option : get_ignored_options())
       rows.back().emplace_back(encode_ignored_option(option, options));
+    rows.back().emplace_back();
+    if (const auto start_micros = catalog::find_generation_start(table))
+      rows.back().back() = encode_number(*start_micros / 1000);
   }
 }
 

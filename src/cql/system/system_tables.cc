@@ -49,7 +49,7 @@ std::vector<std::string> list_definitions() {
       "system_schema.keyspaces (keyspace_name text PRIMARY KEY, durable_writes boolean, "
       "replication frozen<map<text, text>>)",
       fmt::format("system_schema.tables (keyspace_name text, table_name text, flags frozen<set<text>>, {}, "
-                  "PRIMARY KEY (keyspace_name, table_name))",
+                  "generation_start timestamp, PRIMARY KEY (keyspace_name, table_name))",
                   option_columns),
       "system_schema.triggers (keyspace_name text, table_name text, trigger_name text, "
       "options frozen<map<text, text>>, PRIMARY KEY (keyspace_name, table_name, trigger_name))",

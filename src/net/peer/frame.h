@@ -15,12 +15,15 @@ namespace tidemark::net {
 inline constexpr size_t kFrameHeaderBytes = 12;
 inline constexpr size_t kMaxMessageBytes = size_t{64} << 20;
 
-// Values from 1 to 127 are those of Protocol. The values are part of the wire format.
+// Values below 128 are those of Protocol, with or without kCompactFormatFlag. The values are part of the wire format.
 enum class FrameType : uint8_t { kHello = 128, kPing = 129, kPong = 130, kKeepalive = 131, kPiece = 132 };
 
 // Each has its own connection. kControl carries the clock and gossip, which a backlog of requests must not delay. The
 // values are part of the wire format.
 enum class LinkChannel : uint8_t { kLive = 0, kBulk = 1, kControl = 2 };
+
+// Added to the Protocol of a message whose sender writes format::kCompactFormat.
+inline constexpr uint8_t kCompactFormatFlag = 64;
 
 struct Frame {
   FrameType type{};

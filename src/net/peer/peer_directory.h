@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "format/format_gate.h"
 #include "format/manifest.h"
 #include "net/socket_address.h"
 #include "net/tls.h"
@@ -26,6 +27,10 @@ struct PeerIdentity {
   std::function<format::Manifest()> get_manifest;
   // Optional and thread-safe. A member of this cluster requires a format that this binary does not support.
   std::function<void(const absl::Status&)> on_unsupported_format;
+  const format::FormatGate* format_gate = &format::kOldestFormatGate;
+  // Thread-safe; may block. Makes a format active before a message of a peer that writes it is handled. If it returns
+  // false, the message is dropped.
+  std::function<bool(format::FormatVersion)> activate_format;
 };
 
 // What the transports of all event loops share: this node's identity and its peers' addresses. Thread-safe.

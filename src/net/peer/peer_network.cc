@@ -50,8 +50,12 @@ class PeerNetwork::LoopTransport final : public Transport {
   bool send_message(const Route& route, std::string_view message) override {
     TIDEMARK_CHECK(message.size() <= kMaxMessageBytes, "protocol={} message_bytes={}", to_underlying(route.protocol),
                    message.size());
-    const Frame frame{.type = FrameType{to_underlying(route.protocol)}, .shard_id = route.shard_id, .payload = message};
+    Frame frame{.type = FrameType{to_underlying(route.protocol)}, .shard_id = route.shard_id, .payload = message};
     if (is_local_node(route.node_id)) return forward_message(route.node_id, frame);
+    // Gossip stays readable, because it tells a node of an older release that it must exit.
+    if (is_compact_format_active() && route.protocol != Protocol::kGossip) {
+      frame.type = static_cast<FrameType>(to_underlying(route.protocol) | kCompactFormatFlag);
+    }
     return get_link(route.node_id, select_channel(route)).send_frame(frame);
   }
 
@@ -69,6 +73,10 @@ class PeerNetwork::LoopTransport final : public Transport {
  private:
   [[nodiscard]] bool is_local_node(NodeId node_id) const {
     return node_id == network_.directory_.get_identity().node_id;
+  }
+
+  [[nodiscard]] bool is_compact_format_active() const {
+    return network_.directory_.get_identity().format_gate->is_active(format::kCompactFormat);
   }
 
   [[nodiscard]] LoopTransport& get_owner(ShardId shard_id) const {
@@ -92,7 +100,13 @@ class PeerNetwork::LoopTransport final : public Transport {
     });
   }
 
-  void receive_message(NodeId sender_id, const Frame& frame) {
+  // The manifest must list a format before any of its bytes reach the disk, and a message can overtake the gossip.
+  void receive_message(NodeId sender_id, Frame frame) {
+    if ((to_underlying(frame.type) & kCompactFormatFlag) != 0) {
+      const PeerIdentity& identity = network_.directory_.get_identity();
+      if (!is_compact_format_active() && !identity.activate_format(format::kCompactFormat)) return;
+      frame.type = static_cast<FrameType>(to_underlying(frame.type) - kCompactFormatFlag);
+    }
     if (&get_owner(frame.shard_id) == this) {
       deliver_message(sender_id, frame);
     } else {

@@ -92,9 +92,9 @@ absl::Status claim_directory(const Config& config, lifecycle::DataDirectory& dat
 absl::Status compare_with_configuration(const Config& config, const ClusterRecord& stored) {
   if (!config.seeds.empty()) return absl::OkStatus();
   if (stored.cluster_id() != config.founding_record.cluster_id()) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} belongs to cluster {:?}, whose name, regions or founding members differ from [cluster]",
-                    config.data_directory, stored.cluster_name()));
+    return absl::FailedPreconditionError(fmt::format(
+        "{} belongs to cluster {:?}, whose initial_format, name, regions or founding members differ from [cluster]",
+        config.data_directory, stored.cluster_name()));
   }
   for (const cluster::Member& member : config.founding_record.members()) {
     const cluster::Member* stored_member = cluster::find_member(stored, NodeId{member.node_id()});

@@ -8,6 +8,7 @@
 
 #include "base/status_macros.h"
 #include "storage/engine/engine_options.h"
+#include "storage/engine/record_converter.h"
 
 namespace tidemark::storage {
 namespace {
@@ -86,6 +87,8 @@ absl::Status Engine::open_database() {
   }
   rocksdb::Options options = make_engine_options(budget_, options_.loop_count);
   options.create_if_missing = options_.creates_if_missing;
+  options.compaction_filter_factory = make_record_converter(*options_.format_gate);
+  options.periodic_compaction_seconds = 0;  // With a filter, the default rewrites all data every 30 days.
   options.env = environment_.get();
   options.listeners.push_back(std::make_shared<Listener>(*this));
   options.disable_auto_compactions = true;  // Until the state is known to be complete.

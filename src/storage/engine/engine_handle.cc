@@ -29,7 +29,7 @@ KeyRange get_request_range(ShardId shard_id, const ReadRequest& request) {
 }  // namespace
 
 EngineHandle::EngineHandle(Engine& engine, BootState state, Scheduler& scheduler, std::function<void(Task)> post_task)
-    : MergingStore(engine.get_options().purge_interval_micros),
+    : MergingStore(engine.get_options().purge_interval_micros, *engine.get_options().format_gate),
       engine_(engine),
       state_(std::move(state)),
       row_cache_(engine.get_budget().row_cache_bytes),

@@ -17,13 +17,15 @@ ApplyResult MergingStore::apply_mutation(ShardId shard_id, std::string_view muta
   key_.clear();
   append_partition_prefix(key_, shard_id, header.store_name, header.partition_key);
   const size_t prefix_bytes = key_.size();
-  const bool is_well_formed =
-      expand_mutation(mutation, [&](RecordKind kind, std::string_view clustering_key, std::string_view record) {
+  const bool is_well_formed = expand_mutation(
+      mutation,
+      [&](RecordKind kind, std::string_view clustering_key, std::string_view record) {
         key_.resize(prefix_bytes);
         key_.push_back(static_cast<char>(kind));
         key_.append(clustering_key);
         merge_indexed_record(shard_id, header.store_name, kind, key_, record);
-      });
+      },
+      format_gate_.get_store_format());
   TIDEMARK_CHECK(is_well_formed, "shard {}, store {}: mutation of {} bytes is malformed", to_underlying(shard_id),
                  format_store_name(header.store_name), mutation.size());
   if (const std::optional<StoreName> fenced_store = get_fenced_store(header)) handle_fence(shard_id, *fenced_store);

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "format/format_gate.h"
 #include "model/record_filter.h"
 #include "model/row_key.h"
 #include "storage/store_handle.h"
@@ -18,7 +19,8 @@ class MergingStore : public StoreHandle {
 
  protected:
   // Purge times are rounded up to multiples of `purge_interval_micros`.
-  explicit MergingStore(ClockMicros purge_interval_micros) : purge_interval_micros_(purge_interval_micros) {}
+  MergingStore(ClockMicros purge_interval_micros, const format::FormatGate& format_gate)
+      : purge_interval_micros_(purge_interval_micros), format_gate_(format_gate) {}
 
   // Merges the records of a chunk, or returns DataLoss and changes nothing.
   absl::Status merge_chunk(ShardId shard_id, std::string_view chunk_data);
@@ -42,6 +44,7 @@ class MergingStore : public StoreHandle {
                             std::string_view record);
 
   ClockMicros purge_interval_micros_;
+  const format::FormatGate& format_gate_;
   std::string key_;  // Reused by apply_mutation.
 };
 

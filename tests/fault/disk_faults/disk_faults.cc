@@ -3,6 +3,7 @@
 //
 //   full       While it exists, no file can be created or grow, and the volume reports no free space.
 //   fail-sync  The next sync or synchronous write of a path that contains its text fails with EIO, and removes it.
+//   crash      The process kills itself after as many further file operations as its text says.
 //   events     Written here, before each operation: what is needed to undo the operation if it is never synced.
 //
 // If $DISK_FAULT_CRASH_INDEX is set, the process kills itself before the file operation with that index. Appends
@@ -49,7 +50,11 @@ int fail_with(int error_number) {
 
 void count_operation() {
   static std::atomic<uint64_t> operation_count;
-  if (std::to_string(operation_count++) == read_variable("DISK_FAULT_CRASH_INDEX")) {
+  static std::atomic<uint64_t> armed_operation_count;
+  uint64_t armed_limit = 0;
+  const bool is_armed = static_cast<bool>(std::ifstream(get_control_path("crash")) >> armed_limit);
+  if (std::to_string(operation_count++) == read_variable("DISK_FAULT_CRASH_INDEX") ||
+      (is_armed && armed_operation_count++ == armed_limit)) {
     kill(getpid(), SIGKILL);
     pause();
   }

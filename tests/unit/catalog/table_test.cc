@@ -54,6 +54,17 @@ TEST_F(TableTest, ConcurrentAdditionsAllSurviveWithDistinctIds) {
   for (int index = 0; index < 25; ++index) EXPECT_EQ(table.attributes(index).attribute_id(), index + 1);
 }
 
+TEST(GenerationStartTest, IsUnknownAfterAnOlderReleaseRaisedTheGeneration) {
+  TableDescriptor table;
+  table.set_generation(1);
+  EXPECT_EQ(find_generation_start(table), std::nullopt);
+  table.mutable_generation_start()->set_generation(1);
+  table.mutable_generation_start()->set_clock_micros(77);
+  EXPECT_EQ(find_generation_start(table), 77);
+  table.set_generation(2);
+  EXPECT_EQ(find_generation_start(table), std::nullopt);
+}
+
 TEST_F(TableTest, DropFencesEveryShardAndRecreationGetsANewStore) {
   ASSERT_THAT(create_table(3, "t"), Yields(true));
   const StoreName old_store = get_store_name(read_table("t").value());

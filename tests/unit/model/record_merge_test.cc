@@ -34,16 +34,18 @@ Cell generate_cell() {
   return cell;
 }
 
-std::string make_record(const Version& delete_version, std::vector<Cell> cells) {
+std::string make_record(const Version& delete_version, std::vector<Cell> cells,
+                        StoreFormat format = kPlainStoreFormat) {
   std::string record;
-  append_record(record, kPlainStoreFormat, delete_version, cells);
+  append_record(record, format, delete_version, cells);
   return record;
 }
 
 std::string generate_record() {
   std::vector<Cell> cells(generate_choice<size_t>({0, 1, 2, 4, 12}));
   for (Cell& cell : cells) cell = generate_cell();
-  return make_record(generate_choice<int>({0, 0, 0, 1}) == 1 ? generate_version() : Version{}, cells);
+  return make_record(generate_choice<int>({0, 0, 0, 1}) == 1 ? generate_version() : Version{}, cells,
+                     generate_choice<StoreFormat>({kPlainStoreFormat, kCompactStoreFormat}));
 }
 
 std::string merge_all(const std::vector<std::string>& records) {
@@ -107,13 +109,12 @@ TEST(RecordMergeTest, MergesManyRecordsAsPairwiseMergesDo) {
   });
 }
 
-TEST(RecordMergeTest, StampIsHighestVersionOfInputs) {
+TEST(RecordMergeTest, ResultHasNewestFormatOfInputs) {
   check_property([] {
     const std::string left = generate_record();
     const std::string right = generate_record();
-    const std::string merged = merge_all({left, right});
-    RC_ASSERT(RecordReader(merged).get_stamp() ==
-              std::max(RecordReader(left).get_stamp(), RecordReader(right).get_stamp()));
+    RC_ASSERT(get_record_format(merge_all({left, right})) ==
+              std::max(get_record_format(left), get_record_format(right)));
   });
 }
 

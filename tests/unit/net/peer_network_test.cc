@@ -123,6 +123,31 @@ TEST_P(PeerNetworkTest, DeliversToOwningLoopWhenLoopCountsDiffer) {
   EXPECT_THAT(first.wait_for_messages(expected.size()), ::testing::UnorderedElementsAreArray(expected));
 }
 
+TEST(PeerFormatTest, ActivatesFormatOfSenderBeforeDeliveryOrDropsMessage) {
+  const format::FormatGate sender_gate(format::kCompactFormat);
+  format::FormatGate receiver_gate(format::kOldestFormat);
+  PeerIdentity sender_identity = make_identity(kFirstId);
+  sender_identity.format_gate = &sender_gate;
+  PeerIdentity receiver_identity = make_identity(kSecondId);
+  receiver_identity.format_gate = &receiver_gate;
+  receiver_identity.activate_format = [&, has_failed = false](format::FormatVersion format) mutable {
+    if (!std::exchange(has_failed, true)) return false;
+    receiver_gate.advance_format(format);
+    return true;
+  };
+  TestNode sender(sender_identity, 1);
+  TestNode receiver(receiver_identity, 1);
+  sender.set_peer(kSecondId, receiver);
+
+  sender.send_message({kSecondId, Protocol::kGossip}, "gossip");
+  receiver.wait_for_messages(1);
+  EXPECT_FALSE(receiver_gate.is_active(format::kCompactFormat));
+  sender.send_message({kSecondId, Protocol::kReplication}, "dropped");
+  sender.send_message({kSecondId, Protocol::kReplication}, "delivered");
+  EXPECT_THAT(receiver.wait_for_messages(2), ::testing::ElementsAre("gossip", "delivered"));
+  EXPECT_TRUE(receiver_gate.is_active(format::kCompactFormat));
+}
+
 TEST_P(PeerNetworkTest, RepliesInOrderToSenderWithUnknownAddress) {
   TestNode first = start_node(kFirstId, 1);
   TestNode second = start_node(kSecondId, 1);

@@ -1,0 +1,76 @@
+"""The binary of the previous release, and commands that concern formats."""
+
+import json
+import re
+import tomllib
+from pathlib import Path
+from typing import Any
+
+from support.cluster import BINARY, ROOT_DIRECTORY, LocalCluster, run_tidemark
+from support.waiting import wait_until
+
+RELEASES = tomllib.loads((ROOT_DIRECTORY / "releases.toml").read_text())["release"]
+OLD_RELEASE, NEW_RELEASE = (release["name"] for release in RELEASES[-2:])
+OLD_FORMAT, NEW_FORMAT = (release["formats"][-1] for release in RELEASES[-2:])
+
+
+def get_old_binary() -> Path:
+    """Fails unless the binary was built from the commit that releases.toml names."""
+    directory = ROOT_DIRECTORY / "build/releases" / OLD_RELEASE
+    is_built = (directory / "tidemark").exists() and (directory / "commit").read_text() == RELEASES[-2]["commit"]
+    assert is_built, f"the binary of release {OLD_RELEASE} is missing or outdated: run `make previous-releases`"
+    return directory / "tidemark"
+
+
+def inspect_directory(directory: Path, *flags: str, binary: Path = BINARY) -> dict[str, Any]:
+    result = run_tidemark("inspect", "--data-directory", directory, "--json", *flags, check=False, binary=binary)
+    report: dict[str, Any] = json.loads(result.stdout)
+    assert result.returncode == (0 if report["can_open"] else 1)
+    return report
+
+
+def read_tree(directory: Path) -> dict[Path, tuple[int, bytes]]:
+    """Returns the modification time and the contents of every entry."""
+    return {
+        path: (path.stat().st_mtime_ns, path.read_bytes() if path.is_file() else b"") for path in directory.rglob("*")
+    }
+
+
+def read_active_format(cluster: LocalCluster, index: int) -> int:
+    return json.loads((cluster.nodes[index].data_directory / "manifest.json").read_text())["active_format"]
+
+
+def read_upgrade_status(cluster: LocalCluster) -> dict[str, Any]:
+    return json.loads(cluster.run_admin("upgrade", "status", "--json").stdout)
+
+
+def finalize_upgrade(cluster: LocalCluster, *flags: object) -> None:
+    """Repeats the command, as the runbook says, until it succeeds."""
+    wait_until(
+        lambda: cluster.run_admin("upgrade", "finalize", *flags),
+        "finalization succeeds",
+        ignored_errors=(RuntimeError,),
+    )
+
+
+def wait_until_stoppable(cluster: LocalCluster, index: int) -> None:
+    node_id = cluster.nodes[index].node_id
+    wait_until(
+        lambda: cluster.run_admin("status", "--can-stop", node_id, index=index),
+        f"node_id {node_id} can be stopped",
+        ignored_errors=(RuntimeError,),
+    )
+
+
+def replace_binary(cluster: LocalCluster, index: int, binary: Path) -> None:
+    """One step of a rolling upgrade or rollback."""
+    wait_until_stoppable(cluster, index)
+    cluster.restart_nodes(index, binary=binary)
+
+
+def check_logs(cluster: LocalCluster) -> None:
+    """A node that cannot read its data rebuilds it from its peers, so that only its log shows the failure."""
+    for node in cluster.nodes:
+        lines = node.log_file.read_text(errors="replace").splitlines()
+        errors = [line for line in lines if re.search("level=error|check failed|DATA_LOSS", line)]
+        assert not errors, f"node {node.index} logged an error: {errors[0]}"

@@ -1,0 +1,45 @@
+"""Cuts a node's power before each file operation of the compaction that converts its records."""
+
+import itertools
+import json
+
+from support.cluster import BINARY, LocalCluster
+from support.faulty_disk import FaultyDisk
+from support.releases import check_logs, finalize_upgrade, get_old_binary
+from support.row_writer import RowWriter
+
+# A flush and a compaction each create, write and sync a table file, and append to the MANIFEST.
+MIN_OPERATION_COUNT = 10
+
+
+def compact_node(cluster: LocalCluster) -> int:
+    return int(json.loads(cluster.run_admin("compact", "--json").stdout)["disk_bytes"])
+
+
+def test_conversion_survives_power_loss_at_every_step_and_shrinks_old_tables(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    cluster.start(binary=get_old_binary(), loop_count=1)
+    session = cluster.connect_node(1)
+    writer = RowWriter(session, value_bytes=8)
+    writer.write_rows(session, 3000)
+    cluster.verify_replicas()
+    old_disk_bytes = compact_node(cluster)
+    cluster.restart_nodes(0, 1, 2, binary=BINARY)
+    finalize_upgrade(cluster)
+
+    disk = FaultyDisk(cluster, 0)
+    for crash_index in itertools.count():
+        disk.restart_node()
+        writer.write_rows(session, 1)
+        disk.crash_after(crash_index)
+        is_complete = cluster.run_admin("compact", check=False).returncode == 0
+        disk.cut_power()
+        if is_complete:
+            break
+    assert crash_index >= MIN_OPERATION_COUNT
+
+    disk.restart_node()
+    check_logs(cluster)
+    writer.check_rows(cluster, 0)
+    cluster.verify_replicas()
+    assert compact_node(cluster) < old_disk_bytes
