@@ -11,7 +11,7 @@ was written from the promises and the manual alone: its checker before reading a
 | --- | --- | --- |
 | How to order writes | A linearizability search; one writer per key; real time plus `WRITETIME` | The last. The store is not linearizable, since a write that timed out can appear at any time, and one writer per key would hide every race. Each check is a comparison, not a search. |
 | How to explain a null | Witness rows that reveal each delete's version; any delete that is not certainly too old | The last. One delete with an unknown outcome then excuses all nulls in its range for ever, so a partition is active for only 0.6 s. |
-| Client | Python driver; Go driver | Go, so that the clients of 14 clusters leave the cores to the servers. Python injects the faults with the existing harness. |
+| Client | Python driver; Go driver | Go, so that the clients of 20 clusters leave the cores to the servers. Python injects the faults with the existing harness. |
 | Tables | A separate model; the same cells | The same. The definition, each added column and each row is a cell; `DROP` and `TRUNCATE` are deletes. |
 | Packet loss | A fault; a property of the trial | A property, because changing the WAN also restarts stopped nodes. It is not counted as a fault. |
 

@@ -27,7 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--faults", type=int, default=1000, help="in total")
     parser.add_argument("--faults-per-trial", type=int, default=25, help="each trial has a new cluster")
-    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) * 7 // 16), help="clusters")
+    parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) * 5 // 8), help="clusters")
     parser.add_argument("--first-seed", type=int, default=random.randrange(1 << 30), help="trials count up from it")
     parser.add_argument("--kinds", nargs="+", choices=names, default=names, metavar="KIND", help="of fault")
     parser.add_argument("--binary", type=Path, default=BINARY, help="what the nodes run")
