@@ -29,7 +29,8 @@ def main() -> None:
     }
     if arguments.large:
         options |= {"workload": "large-write", "large_records": size_bytes // LARGE_RECORD_BYTES}
-        options |= {"rate": arguments.rate // 100}
+        # 16 writes in flight. More of them time out on a busy disk, and their retries fill the log.
+        options |= {"rate": arguments.rate // 100, "concurrency": 1024}
     else:
         options |= {"workload": "update:uniform", "records": size_bytes // RECORD_BYTES, "rate": arguments.rate}
     cores = assign_cores(3, arguments.cores_per_node)

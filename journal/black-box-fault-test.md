@@ -40,3 +40,19 @@ was written from the promises and the manual alone: its checker before reading a
 "Rebuilding from one peer" survived 40 random partitions and wipes. It needs three things at once: a peer that missed
 writes, the other peer unreachable, and the wipe of their second copy. So that sequence became a fault kind of its own, which caught it
 in the first trial.
+
+## Runs
+
+| Faults | Requests | Kinds | Failed trials |
+| --- | --- | --- | --- |
+| 500 | 2,217,055 | No membership changes | 3 of 20, all from the recorder's error above |
+| 1,000 | 4,273,982 | The same | 0 of 40 |
+| 500 | 3,349,877 | With membership changes | 0 of 25 |
+| 90 | 1,074,496 | With the wipe beside a stale replica | 0 of 5 |
+| 48 | 245,021 | 17 switches between release 0.1 and a later build that had no format 2 yet | 0 of 4 |
+
+The slowest convergence took 3.6 s.
+
+Not diagnosed: loading 3 GB of 1 MB records with 128 writes in flight, on an overloaded disk, had not finished after two
+minutes. About 4,800 writes timed out and were sent again, each node's log reached 8.6 GB, and all
+three replicas lagged throughout. The run was stopped because the disk was nearly full.
