@@ -22,12 +22,26 @@ void WriteCoordinator::start_write(ShardId shard_id, WriteRequest request, Callb
   const RequestId id = context_.allocate_request_id();
   Write& write =
       writes_.insert_request(id, {shard_id, std::move(request), std::move(on_done), context_.scheduler.get_time()});
-  if (!send_attempt(id, write, context_.region)) {
-    send_to_remote_replicas(id, write, 2);
-  } else if (const std::optional<Duration> delay = find_hedge_delay(shards_[to_underlying(shard_id)])) {
-    return writes_.set_timer(id, write, write.start_time + *delay);
+  const bool is_sent = send_attempt(id, write, context_.region);
+  const EntryShard& shard = shards_[to_underlying(shard_id)];
+  const std::optional<Duration> hedge_delay = find_hedge_delay(shard);
+  if (hedge_delay) {
+    write.home = &homes_[shard.routes[context_.region]];
+    if (!is_sent) suspect_home(*write.home);
+    if (!write.home->is_suspected(write.start_time))
+      return writes_.set_timer(id, write, write.start_time + *hedge_delay);
   }
+  if (!is_sent || hedge_delay) send_to_remote_replicas(id, write, 2);
   wait_for_replies(id, write);
+}
+
+// A home replica that is cut off has logged entries that never left its region.
+void WriteCoordinator::suspect_home(HomeMonitor& home) {
+  home.record_failure(context_.scheduler.get_time());
+  for (std::deque<RequestId>& ids = home.get_unhedged_writes(); !ids.empty(); ids.pop_front()) {
+    Write* write = writes_.find_request(ids.front());
+    if (write != nullptr && write->on_done) send_to_remote_replicas(ids.front(), *write, 2);
+  }
 }
 
 // Hedging early pays only if the home replica is another node, and the other replicas are much further away.
@@ -85,6 +99,7 @@ void WriteCoordinator::handle_timer(RequestId id, Write& write) {
     return finish_write(id, write, write.open_attempts == 0 ? Outcome::kUnavailable : Outcome::kTimeout);
   }
   if (std::count(write.is_tried.begin(), write.is_tried.end(), true) < static_cast<int>(kReplicaCount)) {
+    if (write.home != nullptr && write.home->is_silent_since(write.start_time)) suspect_home(*write.home);
     send_to_remote_replicas(id, write, 2);
   } else {
     const bool was_refused = write.open_attempts == 0;
@@ -96,6 +111,9 @@ void WriteCoordinator::handle_timer(RequestId id, Write& write) {
 }
 
 void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& reply) {
+  if (const auto home = homes_.find(sender_id); home != homes_.end()) {
+    home->second.record_reply(context_.scheduler.get_time());
+  }
   Write* write = writes_.find_request(reply.request_id);
   if (write == nullptr || reply.region >= kReplicaCount || reply.attempt >= kMaxAttemptCount) return;
   write->replica_clock_micros = std::max(write->replica_clock_micros, reply.clock_micros);
@@ -118,12 +136,21 @@ void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& r
   }
 }
 
+void WriteCoordinator::handle_home_receipt(RequestId id, Write& write) {
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (write.home == nullptr || !write.home->is_suspected(now)) receipt_latency_.add_sample(now - write.start_time);
+  if (write.home != nullptr) {
+    write.home->record_receipt(now);
+    std::deque<RequestId>& ids = write.home->get_unhedged_writes();
+    while (!ids.empty() && writes_.find_request(ids.front()) == nullptr) ids.pop_front();
+    if (write.attempt_count == 1) ids.push_back(id);
+  }
+  wait_for_replies(id, write);
+}
+
 void WriteCoordinator::handle_receipt(RequestId id, Write& write, const WriteReplyMessage& reply) {
   if (!write.on_done) return;
-  if (reply.attempt == 0 && reply.region == context_.region) {
-    receipt_latency_.add_sample(context_.scheduler.get_time() - write.start_time);
-    wait_for_replies(id, write);
-  }
+  if (reply.attempt == 0 && reply.region == context_.region) handle_home_receipt(id, write);
   write.receipt_epochs[reply.region] = reply.epoch;
   // A replica that replaces one of the two is certain to copy the write only if both logged it in the same epoch.
   if (write.request.version_micros == 0 ||

@@ -41,6 +41,26 @@ TEST_F(LatencyTest, WriteTakesOneRoundTripWhileHomeReplicaPauses) {
   EXPECT_LT(measure_worst_write(4, [this] { get_node(1).set_paused(true); }), 80ms * 1.05 + 5ms);
 }
 
+// The entries of the last 30 ms are logged, so they have receipts, but they never reach another region.
+TEST_F(LatencyTest, WritesHeldByCutOffHomeReplicaAreHedgedAtOnce) {
+  const auto cut_off_home = [this] {
+    set_isolated(1, true);
+    get_node(1).set_paused(true);
+  };
+  EXPECT_LT(measure_worst_write(4, cut_off_home), (30ms + 80ms) * 1.05 + 7ms);
+}
+
+// The home replica sends receipts again before it can reach its peers.
+TEST_F(LatencyTest, WriteStaysHedgedWhileHomeReplicaReturns) {
+  get_node(1).set_paused(true);
+  const auto resume_home = [this] {
+    set_isolated(1, true);
+    get_node(1).set_paused(false);
+    simulator_.schedule_event(300ms, [this] { set_isolated(1, false); });
+  };
+  EXPECT_LT(measure_worst_write(4, resume_home), 80ms * 1.05 + 5ms);
+}
+
 TEST_F(LatencyTest, WriteTakesOneRoundTripWhileNearestPeerIsCutOff) {
   EXPECT_LT(measure_worst_write(1, [this] { set_isolated(2, true); }), 80ms * 1.05 + 1ms);
 }

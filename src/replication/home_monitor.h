@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <optional>
+
+#include "replication/messages.h"
+
+namespace tidemark::replication {
+
+// What an entry node has observed of another node in its region that holds home replicas. It only decides when writes
+// are hedged, so a wrong guess costs work and never correctness. See journal/write-latency.md.
+class HomeMonitor {
+ public:
+  // Whether a write should go to the remote replicas at once, without waiting for the receipt.
+  [[nodiscard]] bool is_suspected(MonotonicTime now) const { return failure_time_ || now < recovery_deadline_; }
+
+  [[nodiscard]] bool is_silent_since(MonotonicTime time) const { return last_reply_time_ <= time; }
+
+  void record_reply(MonotonicTime now) { last_reply_time_ = now; }
+
+  void record_failure(MonotonicTime now) { failure_time_ = failure_time_.value_or(now); }
+
+  // A node that returns still has to reconnect to its peers. The suspicion lasts as long again as the failure did, so
+  // that a short stall adds little work.
+  void record_receipt(MonotonicTime now) {
+    if (!failure_time_) return;
+    const Duration failure_duration = now - *std::exchange(failure_time_, std::nullopt);
+    recovery_deadline_ = std::max(recovery_deadline_, now + std::min(failure_duration, kMaxRecoveryDuration));
+  }
+
+  // The writes that only this node was sent and has logged, oldest first. Some may have finished.
+  std::deque<RequestId>& get_unhedged_writes() { return unhedged_writes_; }
+
+ private:
+  static constexpr Duration kMaxRecoveryDuration = std::chrono::seconds(1);
+
+  MonotonicTime last_reply_time_;
+  std::optional<MonotonicTime> failure_time_;
+  MonotonicTime recovery_deadline_;
+  std::deque<RequestId> unhedged_writes_;
+};
+
+}  // namespace tidemark::replication
