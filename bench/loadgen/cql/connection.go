@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -96,6 +97,24 @@ func (c *Connection) getFrameSize() int {
 		return headerSize
 	}
 	return headerSize + int(binary.BigEndian.Uint32(c.buffer[c.start+headerSize-4:]))
+}
+
+// TryWrite writes as many bytes as the socket accepts without blocking, and returns their count. That is zero with TLS
+// and after an error, which Socket.Write then reports.
+func (c *Connection) TryWrite(bytes []byte) int {
+	socket, isPlain := c.Socket.(*net.TCPConn)
+	if !isPlain {
+		return 0
+	}
+	writtenCount := 0
+	if rawSocket, err := socket.SyscallConn(); err == nil {
+		_ = rawSocket.Control(func(descriptor uintptr) {
+			if count, err := syscall.Write(int(descriptor), bytes); err == nil {
+				writtenCount = count
+			}
+		})
+	}
+	return writtenCount
 }
 
 // FillBuffer reads from the socket once. It invalidates earlier frames.

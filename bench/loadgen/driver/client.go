@@ -3,6 +3,7 @@ package driver
 import (
 	"fmt"
 	"math/rand"
+	"runtime"
 	"sync"
 	"time"
 
@@ -78,6 +79,10 @@ type Run struct {
 func (c *Client) ExecuteRun(run Run, stopped <-chan struct{}) *Result {
 	run.stopped = stopped
 	run.workerConcurrency = (run.Concurrency + len(c.workers) - 1) / len(c.workers)
+	if run.Rate > 0 {
+		// Each pacing thread keeps a Go processor while it sleeps, which would leave too few for reading responses.
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.NumCPU() + len(c.workers)))
+	}
 	var group sync.WaitGroup
 	for _, w := range c.workers {
 		group.Add(1)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"tidemark/loadgen/cql"
@@ -32,6 +33,10 @@ type pipeline struct {
 	hasOutput   chan struct{}
 	requests    []request // By stream id.
 	freeStreams []uint16
+
+	// writeMutex is held from taking the output until it is written, and guards spareBytes. Lock it before the worker's.
+	writeMutex sync.Mutex
+	spareBytes []byte
 }
 
 func (p *pipeline) canSend() bool {
@@ -46,17 +51,35 @@ func (p *pipeline) sendRequest(operation Operation, dueTime time.Time) {
 	}
 	p.requests[p.output.StreamID] = request{operation: operation, dueTime: dueTime}
 	operation.BeginAttempt(p.node.Index)
-	p.wakeWriter()
+	if p.worker.run.Rate == 0 && len(p.output.Bytes) == 0 { // An open loop calls flushOutput.
+		p.wakeWriter()
+	}
 	operation.EncodeRequest(&p.output)
 }
 
-// wakeWriter precedes an append to the output. The writer takes the output once the worker's mutex is released.
+// wakeWriter makes the writer take the output once the worker's mutex is released.
 func (p *pipeline) wakeWriter() {
-	if len(p.output.Bytes) == 0 {
-		select {
-		case p.hasOutput <- struct{}{}:
-		default:
+	select {
+	case p.hasOutput <- struct{}{}:
+	default:
+	}
+}
+
+// flushOutput writes on the calling thread, so that no goroutine switch is added to the measured latency. It leaves to
+// the writer whatever would block, and releases the worker's mutex meanwhile.
+func (p *pipeline) flushOutput() {
+	if connection, bytes := p.connection, p.output.Bytes; len(bytes) > 0 && p.writeMutex.TryLock() {
+		p.output.Bytes, p.spareBytes = p.spareBytes[:0], bytes
+		p.worker.mutex.Unlock()
+		remainder := bytes[connection.TryWrite(bytes):]
+		p.worker.mutex.Lock()
+		if len(remainder) > 0 && p.connection == connection {
+			p.output.Bytes, p.spareBytes = append(remainder, p.output.Bytes...), nil
 		}
+		p.writeMutex.Unlock()
+	}
+	if len(p.output.Bytes) > 0 {
+		p.wakeWriter()
 	}
 }
 
@@ -83,6 +106,7 @@ func (p *pipeline) writeRequests(connection *cql.Connection, hasOutput <-chan st
 	var bytes []byte
 	for range hasOutput {
 		bytes = bytes[:0]
+		p.writeMutex.Lock()
 		p.worker.mutex.Lock()
 		if p.connection == connection {
 			bytes, p.output.Bytes = p.output.Bytes, bytes
@@ -91,6 +115,7 @@ func (p *pipeline) writeRequests(connection *cql.Connection, hasOutput <-chan st
 		if _, err := connection.Socket.Write(bytes); err != nil {
 			connection.Socket.Close()
 		}
+		p.writeMutex.Unlock()
 	}
 }
 

@@ -143,6 +143,9 @@ func (w *worker) paceOpenLoop(run *Run, rate float64) {
 			w.result.ScheduleLag.RecordLatency(now.Sub(dueTime))
 			dueTime = dueTime.Add(time.Duration(w.random.ExpFloat64() / rate * float64(time.Second)))
 		}
+		for _, pipeline := range w.pipelines {
+			pipeline.flushOutput()
+		}
 		w.mutex.Unlock()
 		delay := time.Until(dueTime)
 		if delay > maxSleep {
