@@ -50,8 +50,8 @@ def open_data_directory(parent_directory: Path) -> Iterator[Path]:
         yield Path(name).resolve() / "cluster"
 
 
-def pin_node(node: Node, cpu_set: set[int]) -> None:
-    for thread_id in os.listdir(f"/proc/{node.pid}/task"):
+def pin_process(pid: int | None, cpu_set: set[int]) -> None:
+    for thread_id in os.listdir(f"/proc/{pid}/task"):
         with suppress(ProcessLookupError):
             os.sched_setaffinity(int(thread_id), cpu_set)
 
@@ -64,7 +64,7 @@ def open_tidemark(parent_directory: Path, cores: CoreAssignment, *flags: str, **
         # A cluster that is started with a given binary has format 1.
         cluster.run_admin("upgrade", "finalize")
         for node, cpu_set in zip(cluster.nodes, cores.nodes, strict=True):
-            pin_node(node, cpu_set)
+            pin_process(node.pid, cpu_set)
         yield cluster
 
 

@@ -2,7 +2,7 @@
 
 import time
 
-from bench.machine import assign_cores, create_parser, open_tidemark, pin_node, print_figures, save_report
+from bench.machine import assign_cores, create_parser, open_tidemark, pin_process, print_figures, save_report
 from support.load_generator import open_load_generator
 from support.waiting import wait_until
 
@@ -44,7 +44,7 @@ def main() -> None:
         cluster.wipe_disk(ERASED_INDEX)
         start_time = time.monotonic()
         cluster.restart_nodes(ERASED_INDEX, wait=False)
-        pin_node(cluster.read_status()[ERASED_INDEX], cores.nodes[ERASED_INDEX])
+        pin_process(cluster.read_status()[ERASED_INDEX].pid, cores.nodes[ERASED_INDEX])
         wait_until(lambda: cluster.fetch_admin_page("/ready", ERASED_INDEX), "the node is rebuilt", 3600, (OSError,))
         seconds = time.monotonic() - start_time
         (phase,) = load.finish_load()["phases"]

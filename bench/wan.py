@@ -9,7 +9,7 @@ from typing import Any
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-from bench.machine import CORES, assign_cores, open_tidemark
+from bench.machine import CORES, assign_cores, open_tidemark, pin_process
 from support.cluster import LocalCluster
 from support.load_generator import LoadGenerator, open_load_generator
 
@@ -34,7 +34,8 @@ def get_latency_ms(summary: dict[str, Any], name: str) -> float:
 def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--nodes", type=int, default=9, help="cluster size")
     parser.add_argument("--wan", choices=["reference", "lossy", "none"], default="reference", help="the network")
-    parser.add_argument("--cores-per-node", type=int, default=max(1, min(2, len(CORES) // 12)), help="and loops")
+    parser.add_argument("--cores-per-node", type=int, default=max(1, min(2, len(CORES) // 12)), help="pinned")
+    parser.add_argument("--loops", type=int, help="event loops per node; by default one per core")
     parser.add_argument("--workload", default="mixed", help="mixed is half updates and half reads")
     parser.add_argument("--records", type=int, default=200_000, help="of 400 bytes")
     parser.add_argument("--tenants", type=int, default=100, help="keyspaces")
@@ -45,8 +46,12 @@ def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
 @contextmanager
 def open_wan_cluster(arguments: argparse.Namespace, *flags: str) -> Iterator[LocalCluster]:
     cores = assign_cores(arguments.nodes, arguments.cores_per_node)
-    options = {"wan": arguments.wan, "binary": arguments.binary, "loop_count": arguments.cores_per_node}
+    loop_count = arguments.loops or arguments.cores_per_node
+    options = {"wan": arguments.wan, "binary": arguments.binary, "loop_count": loop_count}
     with open_tidemark(arguments.directory, cores, *flags, memory_mib=None, **options) as cluster:
+        # The emulator stands for the network, so it must not take the nodes' cores.
+        if "--direct" not in flags:
+            pin_process(int((cluster.directory / "wan/pid").read_text().split()[0]), cores.client)
         yield cluster
 
 
