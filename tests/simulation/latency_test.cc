@@ -45,7 +45,8 @@ TEST_F(LatencyTest, WriteTakesOneRoundTripWhileHomeReplicaPauses) {
 TEST_F(LatencyTest, WritesHeldByCutOffHomeReplicaAreHedgedAtOnce) {
   const auto cut_off_home = [this] {
     set_isolated(1, true);
-    get_node(1).set_paused(true);
+    // The simulated network delivers what is in flight, so the node's messages to its peers are cut first.
+    simulator_.schedule_event(30ms, [this] { get_node(1).set_paused(true); });
   };
   EXPECT_LT(measure_worst_write(4, cut_off_home), (30ms + 80ms) * 1.05 + 7ms);
 }
