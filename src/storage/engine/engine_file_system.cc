@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "net/file_descriptor.h"
+#include "storage/engine/block_check_scope.h"
 
 namespace tidemark::storage {
 namespace {
@@ -57,6 +58,20 @@ class NonblockingFile final : public rocksdb::FSRandomAccessFile {
 
   IOStatus Read(uint64_t offset, size_t size_bytes, const IOOptions& /*options*/, rocksdb::Slice* result, char* scratch,
                 IODebugContext* /*context*/) const override {
+    IOStatus status = read_range(offset, size_bytes, result, scratch);
+    BlockCheckScope::check_read(path_, offset, status, result->ToStringView());
+    return status;
+  }
+
+  // Read-ahead stays in the kernel; without this method RocksDB would copy ahead into buffers of its own.
+  IOStatus Prefetch(uint64_t offset, size_t size_bytes, const IOOptions& /*options*/,
+                    IODebugContext* /*context*/) override {
+    if (current_scope == nullptr) ::readahead(descriptor_.get_value(), static_cast<off_t>(offset), size_bytes);
+    return IOStatus::OK();
+  }
+
+ private:
+  IOStatus read_range(uint64_t offset, size_t size_bytes, rocksdb::Slice* result, char* scratch) const {
     *result = {};
     size_t read_bytes = 0;
     while (read_bytes < size_bytes) {
@@ -79,14 +94,6 @@ class NonblockingFile final : public rocksdb::FSRandomAccessFile {
     return IOStatus::OK();
   }
 
-  // Read-ahead stays in the kernel; without this method RocksDB would copy ahead into buffers of its own.
-  IOStatus Prefetch(uint64_t offset, size_t size_bytes, const IOOptions& /*options*/,
-                    IODebugContext* /*context*/) override {
-    if (current_scope == nullptr) ::readahead(descriptor_.get_value(), static_cast<off_t>(offset), size_bytes);
-    return IOStatus::OK();
-  }
-
- private:
   std::string path_;
   net::FileDescriptor descriptor_;
 };

@@ -24,8 +24,8 @@ class NonblockingReadScope {
   bool has_refused_read_ = false;
 };
 
-// The file system that RocksDB sees. It implements NonblockingReadScope, and it retries writes that find the disk full,
-// so RocksDB never enters its error state for ENOSPC. A failed sync is never retried. Thread-safe.
+// The file system that RocksDB sees. It implements NonblockingReadScope and BlockCheckScope, and it retries writes that
+// find the disk full, so RocksDB never enters its error state for ENOSPC. A failed sync is never retried. Thread-safe.
 class EngineFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   explicit EngineFileSystem(const std::shared_ptr<rocksdb::FileSystem>& target) : FileSystemWrapper(target) {}

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "storage/engine/block_check_scope.h"
+
 namespace tidemark::storage {
 namespace {
 
@@ -33,13 +35,15 @@ absl::Status EngineSource::scan_records(const KeyRange& range, ScanDirection dir
   rocksdb::ReadOptions options = options_;
   options.iterate_lower_bound = &start;
   options.iterate_upper_bound = &end;
+  const BlockCheckScope block_check;
   const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(options));
   const bool is_ascending = direction == ScanDirection::kAscending;
-  for (is_ascending ? iterator->Seek(start) : iterator->SeekToLast(); iterator->Valid();
-       is_ascending ? iterator->Next() : iterator->Prev()) {
+  for (is_ascending ? iterator->Seek(start) : iterator->SeekToLast();
+       iterator->Valid() && block_check.get_status().ok(); is_ascending ? iterator->Next() : iterator->Prev()) {
     if (!visit_record(iterator->key().ToStringView(), iterator->value().ToStringView())) break;
   }
-  return convert_read_status(iterator->status(), range.start);
+  return convert_read_status(block_check.get_status().ok() ? iterator->status() : block_check.get_status(),
+                             range.start);
 }
 
 }  // namespace tidemark::storage
