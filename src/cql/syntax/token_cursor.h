@@ -60,7 +60,6 @@ class TokenCursor {
   // Accepts trailing semicolons, expects the end, and returns the first error.
   absl::Status finish_statement();
 
-  [[nodiscard]] std::string_view get_statement() const { return statement_; }
 
  private:
   std::string_view statement_;
