@@ -12,7 +12,7 @@ from cassandra.query import BatchStatement
 
 from support.cluster import REPLICATION, LocalCluster, open_cluster
 from support.load_generator import run_load, start_load
-from support.native_client import ErrorCode, NativeClient, Opcode, encode_frame, encode_query, encode_string
+from support.native_client import ErrorCode, NativeClient, Opcode, Response, encode_frame, encode_query, encode_string
 from support.tenants import Tenant, create_tenant
 from support.waiting import wait_until
 
@@ -159,6 +159,22 @@ def test_prepared_id_of_another_tenant_is_unknown(
     assert other.name not in message
 
 
+@pytest.mark.parametrize("template", ["USE {}", "SELECT * FROM system_schema.tables WHERE keyspace_name = '{}'"])
+def test_prepared_id_does_not_confirm_a_guessed_text(
+    shared_cluster: LocalCluster, client: NativeClient, other: Tenant, template: str
+) -> None:
+    with NativeClient(shared_cluster.nodes[0]) as owner:
+        owner.start_session(other.credentials)
+        prepared_id = owner.prepare_statement(template.format(other.name))
+    for _ in range(4):
+        with NativeClient(shared_cluster.nodes[0]) as owner:
+            owner.start_session(other.credentials)
+            assert owner.execute_statement(prepared_id).opcode == Opcode.RESULT
+    response = client.execute_statement(prepared_id)
+    assert response.opcode == Opcode.ERROR
+    assert response.get_error()[0] == ErrorCode.UNPREPARED
+
+
 def test_batch_with_a_forbidden_statement_writes_nothing(
     shared_cluster: LocalCluster, session: Session, tenant: Tenant, other: Tenant
 ) -> None:
@@ -168,6 +184,30 @@ def test_batch_with_a_forbidden_statement_writes_nothing(
     with pytest.raises(Unauthorized, match="MODIFY"):
         shared_cluster.connect_node(0, tenant.credentials).execute(batch)
     assert session.execute(f"SELECT owner FROM {tenant.name}.items").all() == [(tenant.name,)]
+
+
+def send_repeated_batch(client: NativeClient, prepared_id: bytes, entry_count: int) -> Response:
+    """Sends an unlogged batch that executes `prepared_id` without values `entry_count` times."""
+    entries = (b"\x01" + encode_string(prepared_id) + b"\x00\x00") * entry_count
+    return client.send_request(Opcode.BATCH, b"\x01" + entry_count.to_bytes(2, "big") + entries + b"\x00\x01\x00")
+
+
+def test_batch_cannot_multiply_a_large_prepared_statement(
+    shared_cluster: LocalCluster, session: Session, client: NativeClient, tenant: Tenant
+) -> None:
+    keys = ",".join(["1"] * 20_000)
+    prepared_id = client.prepare_statement(f"DELETE FROM {tenant.name}.items WHERE id IN ({keys})")
+    assert send_repeated_batch(client, prepared_id, 2).opcode == Opcode.RESULT
+    code, message = send_repeated_batch(client, prepared_id, 65_535).get_error()
+    assert code == ErrorCode.INVALID
+    assert "prepared statements exceed" in message
+
+    # The other event loops compile the statement from its text: once, not once per entry.
+    session.execute(f"DROP TABLE {tenant.name}.items")
+    for _ in range(4):
+        with NativeClient(shared_cluster.nodes[0]) as connection:
+            connection.start_session(tenant.credentials)
+            assert send_repeated_batch(connection, prepared_id, 65_535).opcode == Opcode.ERROR
 
 
 def test_grant_does_not_cover_a_recreated_keyspace(

@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include <map>
+
 #include "base/check.h"
 #include "cql/error.h"
 #include "cql/protocol/request.h"
@@ -9,6 +11,10 @@
 
 namespace tidemark::cql {
 namespace {
+
+// A prepared entry takes a few bytes of the request, but executing it takes time in proportion to its statement.
+constexpr size_t kMaxPreparedTextBytes = size_t{16} << 20;
+constexpr size_t kMaxPreparedTermCount = size_t{1} << 21;
 
 // Compiles the entries concurrently, then executes them.
 class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
@@ -19,6 +25,8 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
   void compile_entries() {
     ClientState& client = *request_->client;
     pending_count_ = 1;
+    prepared_text_bytes_ = 0;
+    prepared_term_count_ = 0;
     for (size_t index = 0; index < entries_.size() && status_.ok(); ++index) {
       const BatchMessage::Entry& entry = message_.entries[index];
       const std::optional<PreparedId> id = entry.is_prepared ? decode_prepared_id(entry.statement) : std::nullopt;
@@ -26,22 +34,41 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
         set_statement(index, **statement);
         continue;
       }
-      ++pending_count_;
-      auto on_compiled = [this, self = shared_from_this(), index](const absl::StatusOr<CompiledPointer>& statement) {
-        status_.Update(statement.status());
-        if (statement.ok()) set_statement(index, **statement);
-        finish_entry();
-      };
       if (entry.is_prepared) {
-        load_prepared_statement(client, entry.statement, std::move(on_compiled));
-      } else {
-        compile_for_client(client, entry.statement, client.default_keyspace, std::move(on_compiled));
+        load_prepared_entry(index);
+        continue;
       }
+      ++pending_count_;
+      compile_for_client(client, entry.statement, client.default_keyspace,
+                         [self = shared_from_this(), index](const absl::StatusOr<CompiledPointer>& statement) {
+                           self->finish_compilation({index}, statement);
+                         });
     }
     finish_entry();
   }
 
  private:
+  // Entries with the same id share one compilation, whose cost depends on the statement and not on the request's size.
+  void load_prepared_entry(size_t index) {
+    const std::string_view id_bytes = message_.entries[index].statement;
+    std::vector<size_t>& indexes = loading_indexes_[id_bytes];
+    indexes.push_back(index);
+    if (indexes.size() > 1) return;
+    ++pending_count_;
+    load_prepared_statement(*request_->client, id_bytes,
+                            [self = shared_from_this(), id_bytes](const absl::StatusOr<CompiledPointer>& statement) {
+                              self->finish_compilation(self->loading_indexes_.extract(id_bytes).mapped(), statement);
+                            });
+  }
+
+  void finish_compilation(const std::vector<size_t>& indexes, const absl::StatusOr<CompiledPointer>& statement) {
+    status_.Update(statement.status());
+    if (statement.ok()) {
+      for (const size_t index : indexes) set_statement(index, **statement);
+    }
+    finish_entry();
+  }
+
   void set_statement(size_t index, const CompiledStatement& statement) {
     if (statement.dml == nullptr || statement.dml->is_select()) {
       return status_.Update(
@@ -49,8 +76,19 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
     }
     if (index == 0) request_->client->record_statement(statement);
     const BatchMessage::Entry& entry = message_.entries[index];
+    if (entry.is_prepared) add_prepared_size(statement);
     entries_[index] = {statement.dml,
                        absl::MakeConstSpan(message_.values).subspan(entry.first_value_index, entry.value_count)};
+  }
+
+  void add_prepared_size(const CompiledStatement& statement) {
+    prepared_text_bytes_ += statement.text_bytes;
+    prepared_term_count_ += statement.term_count;
+    if (status_.ok() &&
+        (prepared_text_bytes_ > kMaxPreparedTextBytes || prepared_term_count_ > kMaxPreparedTermCount)) {
+      status_ = make_invalid_error("Batch too large: its prepared statements exceed {} bytes of text or {} terms",
+                                   kMaxPreparedTextBytes, kMaxPreparedTermCount);
+    }
   }
 
   void finish_entry() {
@@ -81,7 +119,10 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
   RequestPointer request_;
   BatchMessage message_;
   std::vector<BatchEntry> entries_;
+  std::map<std::string_view, std::vector<size_t>> loading_indexes_;  // By prepared id.
   size_t pending_count_ = 0;
+  size_t prepared_text_bytes_ = 0;
+  size_t prepared_term_count_ = 0;
   absl::Status status_;
 };
 

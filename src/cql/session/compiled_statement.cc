@@ -91,6 +91,10 @@ void compile_statement(QueryEngine& engine, catalog::Catalog& catalog, const cat
                        std::string_view text, std::string_view default_keyspace, CompileCallback on_done) {
   TokenCursor cursor(text);
   auto compiled = std::make_shared<CompiledStatement>();
+  compiled->text_bytes = text.size();
+  compiled->term_count = std::count_if(text.begin(), text.end(), [](char character) {
+    return character == ',' || character == '(' || character == '=';
+  });
   if (!is_dml_statement(cursor)) {
     absl::StatusOr<SchemaStatement> statement = parse_schema_statement(cursor, default_keyspace);
     if (!statement.ok()) return on_done(statement.status());
@@ -133,15 +137,21 @@ PreparedId compute_prepared_id(const StatementSource& source, const CompiledStat
   return {text_digest, compute_digest_prefix(input)};
 }
 
-size_t estimate_compiled_bytes(const StatementSource& source, const CompiledStatement& statement) {
+bool is_private_to_role(const CompiledStatement& statement) {
+  return statement.dml == nullptr || statement.is_system_read || statement.dml->get_accesses().empty();
+}
+
+PreparedId make_role_cache_key(const PreparedId& id, const catalog::RoleDescriptor& role) {
+  return {id[0], compute_digest_prefix(std::string(encode_prepared_id(id)) + role.name())};
+}
+
+size_t estimate_compiled_bytes(const CompiledStatement& statement) {
   constexpr size_t kFixedBytes = 1024;
   constexpr size_t kBytesPerTerm = 256;
   constexpr size_t kTextCopyCount = 3;
-  size_t term_count = std::count_if(source.text.begin(), source.text.end(), [](char character) {
-    return character == ',' || character == '(' || character == '=';
-  });
+  size_t term_count = statement.term_count;
   if (statement.dml != nullptr) term_count += statement.dml->get_result_columns().size();
-  return kFixedBytes + kTextCopyCount * source.text.size() + kBytesPerTerm * term_count;
+  return kFixedBytes + kTextCopyCount * statement.text_bytes + kBytesPerTerm * term_count;
 }
 
 std::string_view encode_prepared_id(const PreparedId& id) {

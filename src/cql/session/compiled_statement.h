@@ -20,6 +20,8 @@ struct CompiledStatement {
   std::shared_ptr<const SchemaStatement> schema_statement;
   std::shared_ptr<Tenant> keyspace_tenant;  // Of the first table; null for other statements.
   int64_t last_response_cost = 0;           // The TenantScheduler's estimate for the next execution.
+  size_t text_bytes = 0;
+  size_t term_count = 0;  // Estimated from the text.
   bool is_system_read = false;
   // Whether the result can gain columns or fields under the same prepared id, so that every reply needs its metadata.
   bool has_growing_result = false;
@@ -47,8 +49,14 @@ bool is_authorized(const catalog::RoleDescriptor& role, const CompiledStatement&
 // nothing. Drivers compare ids between nodes and across restarts: the computation must never change.
 PreparedId compute_prepared_id(const StatementSource& source, const CompiledStatement& statement);
 
+// Whether `statement` names no user table. Authorization then cannot tell who may learn that its text was prepared, so
+// it is cached for its role alone, under make_role_cache_key.
+bool is_private_to_role(const CompiledStatement& statement);
+
+PreparedId make_role_cache_key(const PreparedId& id, const catalog::RoleDescriptor& role);
+
 // Returns an estimate of the memory that `statement` occupies.
-size_t estimate_compiled_bytes(const StatementSource& source, const CompiledStatement& statement);
+size_t estimate_compiled_bytes(const CompiledStatement& statement);
 
 std::string_view encode_prepared_id(const PreparedId& id);
 std::optional<PreparedId> decode_prepared_id(std::string_view bytes);

@@ -20,18 +20,22 @@ CacheOwner get_cache_owner(const ClientState& client, const CompiledStatement& s
   return {tenant.name, tenant.quotas.max_prepared_bytes};
 }
 
-void store_on_loop(ClientState& client, const PreparedId& id, const StatementSource& source,
-                   const CompiledPointer& statement) {
+PreparedId get_cache_key(const ClientState& client, const PreparedId& id, const CompiledStatement& statement) {
+  return is_private_to_role(statement) ? make_role_cache_key(id, client.role->descriptor) : id;
+}
+
+void store_on_loop(ClientState& client, const PreparedId& id, const CompiledPointer& statement) {
   const NodeState& node = client.loop.node;
   const size_t budget_bytes = node.options.max_prepared_bytes - node.options.max_prepared_bytes / kSourceBudgetDivisor;
-  client.loop.prepared_statements.insert_entry(id, statement, estimate_compiled_bytes(source, *statement),
-                                               get_cache_owner(client, *statement), budget_bytes / node.loop_count);
+  client.loop.prepared_statements.insert_entry(get_cache_key(client, id, *statement), statement,
+                                               estimate_compiled_bytes(*statement), get_cache_owner(client, *statement),
+                                               budget_bytes / node.loop_count);
 }
 
 absl::StatusOr<std::string> store_statement(ClientState& client, const SourcePointer& source,
                                             const CompiledPointer& statement) {
   const CacheOwner owner = get_cache_owner(client, *statement);
-  const size_t size_bytes = estimate_compiled_bytes(*source, *statement);
+  const size_t size_bytes = estimate_compiled_bytes(*statement);
   if (size_bytes > owner.max_bytes) {
     return make_invalid_error(
         "The prepared statement needs about {} bytes, above the quota of max_prepared_bytes={}; pass large values "
@@ -40,11 +44,12 @@ absl::StatusOr<std::string> store_statement(ClientState& client, const SourcePoi
   }
   const PreparedId id = compute_prepared_id(*source, *statement);
   client.stale_ids.record_prepared(id);
-  store_on_loop(client, id, *source, statement);
+  store_on_loop(client, id, statement);
   NodeState& node = client.loop.node;
   {
     const std::scoped_lock lock(node.sources_mutex);
-    node.statement_sources.insert_entry(id, source, kSourceOverheadBytes + source->text.size(), owner,
+    node.statement_sources.insert_entry(get_cache_key(client, id, *statement), source,
+                                        kSourceOverheadBytes + source->text.size(), owner,
                                         node.options.max_prepared_bytes / kSourceBudgetDivisor);
   }
   return encode_prepared_result(encode_prepared_id(id), statement->dml.get());
@@ -58,8 +63,7 @@ SourcePointer find_source(NodeState& node, const PreparedId& id) {
 
 // Compiling may have loaded a later revision of the role, or a keyspace that was re-created meanwhile.
 absl::Status finish_compilation(ClientState& client, CompiledStatement& statement) {
-  if (statement.dml == nullptr || statement.is_system_read || statement.dml->get_accesses().empty())
-    return absl::OkStatus();
+  if (is_private_to_role(statement)) return absl::OkStatus();
   if (!is_authorized(client.role->descriptor, statement)) {
     const catalog::RolePointer* latest = client.loop.catalog.find_role(client.role->descriptor.name());
     if (latest == nullptr || (*latest)->descriptor.role_id() != client.role->descriptor.role_id() ||
@@ -100,8 +104,10 @@ void prepare_for_client(ClientState& client, std::string_view text, catalog::Res
 
 const CompiledPointer* find_prepared_statement(ClientState& client, const PreparedId& id) {
   const CompiledPointer* statement = client.loop.prepared_statements.find_entry(id);
-  if (statement == nullptr) return nullptr;
-  return (*statement)->dml == nullptr || is_authorized(client.role->descriptor, **statement) ? statement : nullptr;
+  if (statement == nullptr) {
+    return client.loop.prepared_statements.find_entry(make_role_cache_key(id, client.role->descriptor));
+  }
+  return !is_private_to_role(**statement) && is_authorized(client.role->descriptor, **statement) ? statement : nullptr;
 }
 
 void load_prepared_statement(ClientState& client, std::string_view id_bytes,
@@ -109,7 +115,8 @@ void load_prepared_statement(ClientState& client, std::string_view id_bytes,
   const std::optional<PreparedId> id = decode_prepared_id(id_bytes);
   if (!id) return on_done(refuse_prepared_id(client, id_bytes));
   if (const CompiledPointer* statement = find_prepared_statement(client, *id)) return on_done(*statement);
-  const SourcePointer source = find_source(client.loop.node, *id);
+  SourcePointer source = find_source(client.loop.node, *id);
+  if (source == nullptr) source = find_source(client.loop.node, make_role_cache_key(*id, client.role->descriptor));
   if (source == nullptr) return on_done(refuse_prepared_id(client, id_bytes));
   compile_for_client(client, source->text, source->default_keyspace,
                      [client = client.shared_from_this(), id = *id, source,
@@ -117,7 +124,7 @@ void load_prepared_statement(ClientState& client, std::string_view id_bytes,
                        if (!statement.ok() || compute_prepared_id(*source, **statement) != id) {
                          return on_done(refuse_prepared_id(*client, encode_prepared_id(id)));
                        }
-                       store_on_loop(*client, id, *source, *statement);
+                       store_on_loop(*client, id, *statement);
                        on_done(std::move(statement));
                      });
 }
