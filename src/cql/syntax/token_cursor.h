@@ -60,7 +60,6 @@ class TokenCursor {
   // Accepts trailing semicolons, expects the end, and returns the first error.
   absl::Status finish_statement();
 
-
  private:
   std::string_view statement_;
   std::vector<Token> tokens_;
