@@ -66,7 +66,8 @@ every later write. Requiring silence keeps a slow sync from triggering it, becau
 outlasts the failure by the failure's own length, at most 1 s. A fixed second was rejected on paper: one 4 ms stall a
 second would triple the work for ever. The cost is that reads of those shards probe for that much longer.
 
-The 162 ms run was on tmpfs and the 87 ms run on disk. In virtual time the two new cases of `LatencyTest` isolate the change.
+The 162 ms run was on tmpfs and the 87 ms run on disk. The two new cases of `LatencyTest` isolate the change in virtual
+time: without it the worst write takes 163 ms through a cut and 245 ms through a return, and with it under 123 and 89 ms.
 
 ## What bounds the missed rows
 
@@ -80,8 +81,9 @@ which leaves under 1 ms for every tail, while the emulator's own p99 is 1.2 ms e
 - Prepare the next segment off the writer thread.
 
 **Three nodes reach 63 to 64 ms in their first seconds** without steal, but all four runs had 74 to 123 ms in the third
-measured second, 5 s after the load starts. Loop iterations of 7 to 28 ms occur in those runs. The cause was not found. A garbage collection
-in the load generator followed by a burst, and background work in the row store, have not been excluded.
+measured second, 5 s after the load starts. Loop iterations of 7 to 28 ms occur in those runs. The cause was not found. The load generator's
+only garbage collection of the run (4.6 ms) falls at the start of that second, so a burst after it is the first suspect;
+background work in the row store is the second.
 
 **Read p99 is under 1 ms only at low load.** At 120,000 requests/s the generator's own sends are 0.6 ms late at p99, and
 the server's share is a wake-up and up to one loop iteration.
