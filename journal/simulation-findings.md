@@ -25,3 +25,10 @@ before the chunk arrives. The purge horizon now stands still during a transfer.
 
 A wrong guess: that random seeds would cover the unwitnessed restore. 8,000 found nothing there; the scripted case
 failed at once.
+
+## Fuzzing the messages
+
+`replication_fuzz_test.cc` mutates real messages on arrival, and real log batches before a replay. Its first run aborted on
+84 of 600 seeds, all for one reason: replication logged a mutation without looking at it, and the store's check failed when
+it was applied. Since the entry was durable, each later boot would have failed too, on every replica that held it. Entries
+and write requests are now checked before they are logged, by a pass of the mutation decoder that encodes no record.

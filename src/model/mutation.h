@@ -91,6 +91,9 @@ using RecordConsumer =
 [[nodiscard]] bool expand_mutation(std::string_view mutation, RecordConsumer consume_record,
                                    StoreFormat min_format = kPlainStoreFormat);
 
+// Whether a store can apply `mutation`. Encodes no record, so it is cheap enough for every replicated write.
+[[nodiscard]] bool is_well_formed_mutation(std::string_view mutation);
+
 // Returns InvalidArgument if `mutation` is malformed, has an unsupported store format or exceeds a key size limit.
 absl::Status validate_mutation(std::string_view mutation);
 

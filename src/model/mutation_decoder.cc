@@ -28,7 +28,8 @@ struct DecodingBuffers {
 
 class MutationDecoder {
  public:
-  MutationDecoder(std::string_view mutation, RecordConsumer consume_record, StoreFormat min_format,
+  // Without `consume_record`, it only checks the mutation.
+  MutationDecoder(std::string_view mutation, const RecordConsumer* consume_record, StoreFormat min_format,
                   DecodingBuffers& buffers)
       : reader_(mutation),
         header_(read_header(reader_)),
@@ -37,7 +38,7 @@ class MutationDecoder {
         buffers_(buffers) {}
 
   bool decode_operations() {
-    if (!is_supported_store_format(header_.store_name.format)) return false;
+    if (header_.store_name.table_id == 0 || !is_supported_store_format(header_.store_name.format)) return false;
     buffers_.cells.clear();
     while (!reader_.is_at_end()) decode_operation(static_cast<MutationOperation>(reader_.read_fixed<uint8_t>()));
     finish_row();
@@ -161,16 +162,16 @@ class MutationDecoder {
 
   void emit_record(RecordKind kind, std::string_view clustering_key, const Version& delete_version,
                    std::span<Cell> cells) {
-    if (!reader_.is_ok()) return;
+    if (!reader_.is_ok() || consume_record_ == nullptr) return;
     buffers_.record.clear();
     append_record(buffers_.record, format_, delete_version, cells);
-    if (!buffers_.record.empty()) consume_record_(kind, clustering_key, buffers_.record);
+    if (!buffers_.record.empty()) (*consume_record_)(kind, clustering_key, buffers_.record);
   }
 
   ByteReader reader_;
   MutationHeader header_;
   StoreFormat format_;
-  RecordConsumer consume_record_;
+  const RecordConsumer* consume_record_;
   DecodingBuffers& buffers_;
 
   bool deletes_partition_ = false;
@@ -184,6 +185,14 @@ class MutationDecoder {
   std::string_view clustering_key_;
   Version row_version_;
 };
+
+bool decode_mutation(std::string_view mutation, const RecordConsumer* consume_record, StoreFormat min_format) {
+  thread_local DecodingBuffers retained_buffers;
+  DecodingBuffers temporary_buffers;
+  return MutationDecoder(mutation, consume_record, min_format,
+                         mutation.size() > kMaxRetainedBytes ? temporary_buffers : retained_buffers)
+      .decode_operations();
+}
 
 }  // namespace
 
@@ -201,11 +210,11 @@ std::optional<StoreName> get_fenced_store(const MutationHeader& header) {
 }
 
 bool expand_mutation(std::string_view mutation, RecordConsumer consume_record, StoreFormat min_format) {
-  thread_local DecodingBuffers retained_buffers;
-  DecodingBuffers temporary_buffers;
-  return MutationDecoder(mutation, consume_record, min_format,
-                         mutation.size() > kMaxRetainedBytes ? temporary_buffers : retained_buffers)
-      .decode_operations();
+  return decode_mutation(mutation, &consume_record, min_format);
+}
+
+bool is_well_formed_mutation(std::string_view mutation) {
+  return decode_mutation(mutation, nullptr, kPlainStoreFormat);
 }
 
 absl::Status validate_mutation(std::string_view mutation) {
@@ -214,7 +223,7 @@ absl::Status validate_mutation(std::string_view mutation) {
     max_clustering_key_bytes = std::max(max_clustering_key_bytes, clustering_key.size());
   };
   const std::optional<MutationHeader> header = read_mutation_header(mutation);
-  if (!header || header->store_name.table_id == 0 || !expand_mutation(mutation, measure_key)) {
+  if (!header || !expand_mutation(mutation, measure_key)) {
     return absl::InvalidArgumentError(
         fmt::format("mutation of {} bytes is malformed or has an unsupported store format", mutation.size()));
   }

@@ -1,1 +1,1 @@
-tidemark_add_module(replication tidemark_format lz4)
+tidemark_add_module(replication tidemark_model tidemark_format lz4)

@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "base/log.h"
+#include "model/mutation.h"
 #include "replication/codec.h"
 #include "replication/shard_client.h"
 #include "replication/vector.h"
@@ -47,8 +48,10 @@ struct Entry {
 
   [[nodiscard]] Sequence get_previous() const { return sequence - span; }
   [[nodiscard]] Sequence get_committed() const { return get_previous() - uncommitted_span; }
+  // A logged mutation that the store cannot apply would end the process at every boot.
   [[nodiscard]] bool is_valid() const {
-    return stream < kReplicaCount && span > 0 && span <= sequence && uncommitted_span <= get_previous();
+    return stream < kReplicaCount && span > 0 && span <= sequence && uncommitted_span <= get_previous() &&
+           (mutation.empty() || is_well_formed_mutation(mutation));
   }
 };
 

@@ -31,7 +31,7 @@ void Origin::handle_write(NodeId sender_id, const WriteRequestMessage& request) 
                        .is_unversioned = request.version_micros == 0};
   const std::optional<ClockMicros> now_micros = context_.read_clock();
   if (const std::optional<WriteState> refusal = find_refusal(now_micros)) return send_reply(pending, *refusal, 0);
-  if (request.mutation.empty() || !is_version_acceptable(request.version_micros, *now_micros)) {
+  if (!is_well_formed_mutation(request.mutation) || !is_version_acceptable(request.version_micros, *now_micros)) {
     return send_reply(pending, WriteState::kUnavailable, 0);
   }
   if (context_.store.is_fenced(state_.shard_id, request.mutation)) return send_reply(pending, WriteState::kFenced, 0);

@@ -100,7 +100,8 @@ bool Replica::replay_record(const Record& record, LogPosition position) {
     }
     return true;
   }
-  if (LocalRecord local; record.type == RecordType::kLocal && decode_body(record.body, local)) {
+  if (LocalRecord local;
+      record.type == RecordType::kLocal && decode_body(record.body, local) && is_well_formed_mutation(local.mutation)) {
     apply_local_record(local);
     return true;
   }

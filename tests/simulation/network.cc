@@ -86,6 +86,7 @@ void Network::deliver_later(NodeId sender_id, const Route& route, std::string_vi
   simulator_.schedule_event(delay, [this, sender_id, route, &link, connection_count = link.connection_count,
                                     message = std::string(message)]() mutable {
     const Receiver& receiver = endpoints_[route.node_id].receiver;
+    if (edit_message) edit_message(route, message);
     if (receiver && link.connection_count == connection_count) receiver(sender_id, route, std::move(message));
   });
 }

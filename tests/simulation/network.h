@@ -44,6 +44,8 @@ class Network {
   // For scripted scenarios. Zero names no node.
   NodeId blocks_bulk_channel_to{};
   NodeId drops_appends_from{};
+  // If set, may change each message on its arrival.
+  std::function<void(const Route& route, std::string& message)> edit_message;
 
  private:
   struct Link {
