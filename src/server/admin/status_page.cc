@@ -87,15 +87,42 @@ std::string render_shards(const ClusterStatus& status) {
       status.max_lag_millis(), cells);
 }
 
+std::string render_bar(const std::string& label, double value, double full_value, const std::string& unit = "") {
+  return fmt::format(R"(<span>{}</span><div style="width: {:.1f}%"></div><span>{:.0f}{}</span>)", label,
+                     100 * value / full_value, value, unit);
+}
+
+// Shows the nodes that lag most in each region, on one scale.
+std::string render_lag_plots(const ClusterStatus& status) {
+  constexpr int kMaxBarCount = 8;
+  constexpr uint32_t kMinScaleMillis = 1000;
+  std::vector<NodeStatus> nodes(status.nodes().begin(), status.nodes().end());
+  std::stable_sort(nodes.begin(), nodes.end(), [](const NodeStatus& left, const NodeStatus& right) {
+    return left.lag_millis() > right.lag_millis();
+  });
+  const uint32_t scale_millis = std::max(kMinScaleMillis, nodes.empty() ? 0 : nodes.front().lag_millis());
+  std::string html = R"(<h2>Replication lag</h2><div class="regions">)";
+  for (const std::string& region : status.regions()) {
+    std::string bars;
+    int bar_count = 0;
+    for (const NodeStatus& node : nodes) {
+      if (node.region() != region || node.state() == kDownState || ++bar_count > kMaxBarCount) continue;
+      bars += render_bar(fmt::format("node {}", node.node_id()), node.lag_millis(), scale_millis, " ms");
+    }
+    html += fmt::format(R"(<div><h3>{}: highest {} of {} running nodes</h3><div class="plot">{}</div></div>)",
+                        escape_html(region), std::min(bar_count, kMaxBarCount), bar_count, bars);
+  }
+  return html + "</div>";
+}
+
 std::string render_latency_plot(const ActivityReport::Latencies& latencies) {
   double total_count = 0;
   for (const ActivityReport::Bucket& bucket : latencies.buckets()) total_count += bucket.request_count();
   std::string bars;
   for (const ActivityReport::Bucket& bucket : latencies.buckets()) {
     if (bucket.request_count() == 0) continue;
-    bars += fmt::format(R"(<span>{}</span><div style="width: {:.1f}%"></div><span>{:.0f}</span>)",
-                        bucket.has_max_millis() ? fmt::format("&le; {} ms", bucket.max_millis()) : "slower",
-                        100 * bucket.request_count() / total_count, bucket.request_count());
+    bars += render_bar(bucket.has_max_millis() ? fmt::format("&le; {} ms", bucket.max_millis()) : "slower",
+                       bucket.request_count(), total_count);
   }
   return fmt::format(R"(<div><h3>{}: {:.0f} requests</h3><div class="plot">{}</div></div>)",
                      escape_html(latencies.kind()), total_count, bars);
@@ -157,8 +184,9 @@ std::string describe_fault_tolerance(const ClusterStatus& status) {
 std::string render_status_page(const ClusterStatus& status, const ActivityReport& activity) {
   std::string regions;
   for (const std::string& region : status.regions()) regions += render_region(status, region);
-  return fmt::format(R"({}{}<h2>Nodes</h2><div class="regions">{}</div>{}{}{}</html>)", kHead, render_summary(status),
-                     regions, render_shards(status), render_activity(activity), render_node_table(status));
+  return fmt::format(R"({}{}<h2>Nodes</h2><div class="regions">{}</div>{}{}{}{}</html>)", kHead, render_summary(status),
+                     regions, render_shards(status), render_lag_plots(status), render_activity(activity),
+                     render_node_table(status));
 }
 
 }  // namespace tidemark::server
