@@ -51,6 +51,7 @@ unit-test: packages build/release/build.ninja
 	cd tests/fault/history/client && go test ./...
 
 cluster-test: fault-tools loadgen driver-clients previous-releases python-environment
+	scripts/install_packages.sh chromium
 	$(PYTHON) -m pytest --numprocesses $(PYTEST_WORKERS) --dist loadfile --durations 10 $(PYTEST_ARGUMENTS)
 
 FAULTS ?= 1000
@@ -85,7 +86,7 @@ package: build
 	scripts/build_package.sh build
 
 # Runs bench/NAME.py. ARGUMENTS=--help lists its options.
-BENCHMARKS := bench-compare bench-memory bench-latency bench-failure bench-emulator bench-onboarding bench-tables bench-fairness
+BENCHMARKS := bench-backup bench-compare bench-memory bench-latency bench-failure bench-emulator bench-onboarding bench-tables bench-fairness
 BENCHMARKS += bench-link-resets bench-catch-up bench-rebuild bench-slow-replica
 BENCHMARKS += bench-growth bench-idle bench-capacity bench-formats
 .PHONY: $(BENCHMARKS)

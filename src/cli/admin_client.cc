@@ -90,6 +90,17 @@ std::vector<absl::StatusOr<std::string>> AdminClient::post_requests(const std::s
   return make_http_calls(credentials_, calls);
 }
 
+AdminClient AdminClient::select_node(const cluster::Address& address) const {
+  AdminClient client = *this;
+  client.address_ = address;
+  return client;
+}
+
+absl::StatusOr<std::string> AdminClient::post_request(const std::string& path, std::string body,
+                                                      Duration timeout) const {
+  return make_http_call(credentials_, {address_, path, std::move(body), timeout});
+}
+
 void print_json(const google::protobuf::Message& message) {
   fmt::print("{}", server::encode_json(message, /*is_indented=*/true));
 }

@@ -36,6 +36,12 @@ class AdminClient {
   [[nodiscard]] absl::StatusOr<server::RebalanceStatus> fetch_rebalance_status(
       const std::vector<std::string>& other_addresses) const;
 
+  // Returns a client with the same credentials for the node at `address`.
+  [[nodiscard]] AdminClient select_node(const cluster::Address& address) const;
+
+  [[nodiscard]] absl::StatusOr<std::string> post_request(const std::string& path, std::string body,
+                                                         Duration timeout) const;
+
  private:
   cluster::Address address_;
   server::HttpCredentials credentials_;

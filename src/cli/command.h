@@ -21,6 +21,8 @@ void add_node_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);
 void add_compact_command(CLI::App& app);
+void add_backup_command(CLI::App& app);
+void add_restore_command(CLI::App& app);
 void add_inspect_command(CLI::App& app);
 void add_certificates_command(CLI::App& app);
 

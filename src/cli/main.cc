@@ -28,6 +28,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_verify_command(app);
   add_upgrade_command(app);
   add_compact_command(app);
+  add_backup_command(app);
+  add_restore_command(app);
   add_inspect_command(app);
   add_certificates_command(app);
 

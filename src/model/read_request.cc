@@ -9,7 +9,8 @@ constexpr uint8_t kHasPartitionKey = 0x01;
 constexpr uint8_t kIsReversed = 0x02;
 constexpr uint8_t kReadsStaticCells = 0x04;
 constexpr uint8_t kReturnsStaticOnlyRows = 0x08;
-constexpr uint8_t kKnownFlags = 0x0f;
+constexpr uint8_t kKeepsRowMarkers = 0x80;
+constexpr uint8_t kKnownFlags = 0x8f;
 
 constexpr size_t kInitialCapacityBytes = 127;
 
@@ -35,7 +36,8 @@ std::string encode_read_request(const ReadRequest& request) {
   bytes.push_back(static_cast<char>((request.partition_key ? kHasPartitionKey : 0) |
                                     (request.is_reversed ? kIsReversed : 0) |
                                     (request.reads_static_cells ? kReadsStaticCells : 0) |
-                                    (request.returns_static_only_rows ? kReturnsStaticOnlyRows : 0)));
+                                    (request.returns_static_only_rows ? kReturnsStaticOnlyRows : 0) |
+                                    (request.keeps_row_markers ? kKeepsRowMarkers : 0)));
   append_store_name(bytes, request.store_name);
   if (request.partition_key) {
     append_sized(bytes, *request.partition_key);
@@ -65,6 +67,7 @@ absl::StatusOr<ReadRequest> decode_read_request(std::string_view bytes) {
   request.is_reversed = (flags & kIsReversed) != 0;
   request.reads_static_cells = (flags & kReadsStaticCells) != 0;
   request.returns_static_only_rows = (flags & kReturnsStaticOnlyRows) != 0;
+  request.keeps_row_markers = (flags & kKeepsRowMarkers) != 0;
   request.store_name = read_store_name(reader);
   if ((flags & kHasPartitionKey) != 0) {
     request.partition_key.emplace(reader.read_sized());

@@ -10,7 +10,7 @@
 namespace tidemark {
 
 // One live row. Decode `cells` and `static_cells` with RecordReader: they hold only live cells, never a tombstone or
-// the row marker, and may be empty.
+// (unless the request keeps it) the row marker, and may be empty.
 struct ResultRow {
   std::string_view partition_key;
   std::string_view static_cells;

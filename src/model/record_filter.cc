@@ -6,7 +6,7 @@
 namespace tidemark {
 
 Liveness extract_live_cells(std::string_view record, const Version& covering_version, ClockMicros now_micros,
-                            std::string& output) {
+                            std::string& output, bool keeps_row_marker) {
   output.clear();
   RecordReader reader(record);
   RecordWriter writer(output, reader.get_format(), Version{}, record.size());
@@ -14,7 +14,7 @@ Liveness extract_live_cells(std::string_view record, const Version& covering_ver
   for (Cell cell; reader.read_cell(cell);) {
     if (!is_live_cell(cell, covering_version, now_micros)) continue;
     is_live = true;
-    if (cell.attribute_id != kRowMarkerId) writer.append_cell(cell);
+    if (cell.attribute_id != kRowMarkerId || keeps_row_marker) writer.append_cell(cell);
   }
   writer.finish_record();
   if (!reader.is_ok()) return Liveness::kMalformed;

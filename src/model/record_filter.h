@@ -17,9 +17,9 @@ inline bool is_live_cell(const Cell& cell, const Version& covering_version, Cloc
          (cell.expiry_micros == 0 || cell.expiry_micros > now_micros);
 }
 
-// Outputs the record of the live cells, without the row marker. The row is live if any cell or its marker is.
+// Outputs the record of the live cells, by default without the row marker. A live cell or marker makes a live row.
 Liveness extract_live_cells(std::string_view record, const Version& covering_version, ClockMicros now_micros,
-                            std::string& output);
+                            std::string& output, bool keeps_row_marker = false);
 
 // Avoids the copy of extract_live_cells in the common case: if `record` has only live cells, returns the part of it
 // that precedes the row marker. Otherwise, or if it has no other cell or is malformed, returns an empty view.

@@ -128,7 +128,7 @@ void ReadCoordinator::handle_read_reply(NodeId sender_id, const ReadReplyMessage
   if (read->probe_demand == 0 && reply.region == context_.region) {
     read_latency_.add_sample(std::min(context_.scheduler.get_time() - read->start_time, kMinHedgeDelay));
   }
-  finish_read(reply.request_id, *read, {Outcome::kSuccess, std::move(rows)});
+  finish_read(reply.request_id, *read, {Outcome::kSuccess, std::move(rows), sender_id});
 }
 
 void ReadCoordinator::finish_read(RequestId id, Read& read, ReadResult result) {

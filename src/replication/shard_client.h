@@ -39,7 +39,8 @@ enum class ReadLevel : uint8_t {
 
 struct ReadResult {
   Outcome outcome = Outcome::kTimeout;
-  std::string rows;  // The result of ReplicaStore::read_rows.
+  std::string rows;     // The result of ReplicaStore::read_rows.
+  NodeId replica_id{};  // On success: the node that served the read.
 };
 
 // Selects the ShardService on the replica. The values are part of the wire format.

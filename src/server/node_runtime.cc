@@ -159,7 +159,9 @@ absl::Status NodeRuntime::start_admin_server() {
                              .shard_host = *services.shard_host,
                              .router = services.router,
                              .scrubber = services.scrubber,
-                             .session_host = services.session_host});
+                             .session_host = services.session_host,
+                             .catalog = services.catalog_host->get_catalog(),
+                             .database = services.database});
   }
   TIDEMARK_ASSIGN_OR_RETURN(admin_server_, AdminServer::start_server(std::move(handles)));
   return absl::OkStatus();

@@ -5,6 +5,7 @@
 
 #include "net/worker_pool.h"
 #include "server/admin/activity.h"
+#include "server/admin/backup.h"
 #include "server/admin/compaction.h"
 #include "server/admin/finalization.h"
 #include "server/admin/json.h"
@@ -12,6 +13,7 @@
 #include "server/admin/metrics.h"
 #include "server/admin/node_report.h"
 #include "server/admin/request_guard.h"
+#include "server/admin/restore.h"
 #include "server/admin/status_page.h"
 #include "server/admin/verification.h"
 
@@ -91,6 +93,11 @@ std::map<std::string, Endpoint> make_endpoints() {
       {"/v1/rebalance", make_get_endpoint(Queue::kNodeState, collect_rebalance_status)},
       {"/v1/members/register", make_post_endpoint(Queue::kClusterState, handle_registration)},
       {"/v1/members/change", make_post_endpoint(Queue::kClusterState, handle_member_change)},
+      {"/v1/backup/schema", make_post_endpoint(Queue::kClusterScan, read_schema_page)},
+      {"/v1/backup/stores", make_post_endpoint(Queue::kClusterScan, list_shard_stores)},
+      {"/v1/backup/rows", make_post_endpoint(Queue::kClusterScan, read_row_block)},
+      {"/v1/restore/schema", make_post_endpoint(Queue::kClusterScan, apply_schema_changes)},
+      {"/v1/restore/rows", make_post_endpoint(Queue::kClusterScan, write_row_block)},
       {"/v1/verify/range", make_post_endpoint(Queue::kClusterScan, verify_range)},
       {"/v1/verify/stores", make_post_endpoint(Queue::kClusterScan, verify_member_stores)},
   };
@@ -105,15 +112,23 @@ class Server final : public AdminServer {
   }
 
   absl::Status start_listening() {
-    auto server = HttpServer::start_server(node_.config.admin_address, node_.tls_context,
-                                           [this](HttpRequest request, Callback<HttpResponse> respond) {
-                                             dispatch_request(std::move(request), std::move(respond));
-                                           });
+    auto server = HttpServer::start_server(
+        node_.config.admin_address, node_.tls_context,
+        [this](HttpRequest request, Callback<HttpResponse> respond) {
+          dispatch_request(std::move(request), std::move(respond));
+        },
+        [this](const HttpRequest& request) { return get_body_limit(request); });
     TIDEMARK_ASSIGN_OR_RETURN(http_server_, std::move(server));
     return absl::OkStatus();
   }
 
  private:
+  // Only a client that has shown the token may make the node buffer a large body.
+  [[nodiscard]] size_t get_body_limit(const HttpRequest& request) const {
+    const bool is_restore = request.path.starts_with("/v1/restore/");
+    return is_restore && !check_request(request, node_.config.admin_token) ? kMaxHttpBodyBytes : size_t{1} << 20;
+  }
+
   void dispatch_request(HttpRequest request, Callback<HttpResponse> respond) {
     const auto found = endpoints_.find(request.path);
     if (found == endpoints_.end()) return respond({404, "no such endpoint\n"});

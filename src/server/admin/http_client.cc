@@ -19,7 +19,6 @@ using boost::system::error_code;
 
 // Enough to ask a whole unreachable region of a large cluster within one timeout, and below the usual descriptor limit.
 constexpr size_t kMaxConcurrentCalls = 512;
-constexpr size_t kMaxResponseBytes = size_t{64} << 20;
 
 // One request and its response.
 class Exchange : public std::enable_shared_from_this<Exchange> {
@@ -33,7 +32,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (!token.empty()) request_.set(http::field::authorization, "Bearer " + token);
     if (call.json_body) request_.set(http::field::content_type, "application/json");
     request_.prepare_payload();
-    parser_.body_limit(kMaxResponseBytes);
+    parser_.body_limit(kMaxHttpBodyBytes);
+    buffer_.reserve(kHttpReadBytes);
     stream_.get_tcp_stream().expires_after(call.timeout);
     stream_.get_tcp_stream().async_connect(
         asio::ip::tcp::endpoint(asio::ip::make_address(call.address.host), call.address.port),

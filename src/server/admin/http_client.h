@@ -11,6 +11,11 @@
 
 namespace tidemark::server {
 
+// Of any request or response. It admits the largest row block of a backup in base64.
+inline constexpr size_t kMaxHttpBodyBytes = size_t{160} << 20;
+// Beast reads only as much as its buffer holds, by default 512 bytes per system call.
+inline constexpr size_t kHttpReadBytes = size_t{64} << 10;
+
 struct HttpCredentials {
   std::string token;    // Sent as a bearer token unless it is empty.
   std::string ca_file;  // If set, requests use TLS, and this CA must have signed the server's certificate.

@@ -12,6 +12,7 @@
 
 #include "base/status_macros.h"
 #include "net/socket.h"
+#include "server/admin/http_client.h"
 #include "server/admin/http_stream.h"
 #include "server/cluster_view.h"
 
@@ -24,13 +25,13 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr size_t kMaxConnectionCount = 256;
-constexpr size_t kMaxBodyBytes = size_t{1} << 20;
 constexpr Duration kTransferTimeout = std::chrono::seconds(10);
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(50);
 
 // What the connections of a server share.
 struct ServerState {
   HttpHandler handler;
+  BodyLimiter body_limiter;
   std::optional<asio::ssl::context> tls_context;
   std::atomic<size_t> connection_count = 0;
 };
@@ -44,32 +45,43 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ~Connection() { --state_.connection_count; }
 
   void read_request() {
-    parser_.body_limit(kMaxBodyBytes);
+    parser_.body_limit(kMaxHttpBodyBytes);
     stream_.get_tcp_stream().expires_after(kTransferTimeout);
     stream_.start_handshake(asio::ssl::stream_base::server, [self = shared_from_this()](error_code handshake_error) {
       if (handshake_error) return;
-      http::async_read(self->stream_, self->buffer_, self->parser_,
-                       [self](error_code error, size_t /*size_bytes*/) { self->handle_request(error); });
+      http::async_read_header(self->stream_, self->buffer_, self->parser_,
+                              [self](error_code error, size_t /*size_bytes*/) { self->read_body(error); });
     });
   }
 
  private:
+  void read_body(error_code header_error) {
+    if (header_error) return handle_request(header_error);
+    const http::request<http::string_body>& header = parser_.get();
+    const std::string target(header.target());
+    request_ = {.method = std::string(header.method_string()),
+                .path = target.substr(0, target.find('?')),
+                .host = std::string(header[http::field::host]),
+                .authorization = std::string(header[http::field::authorization]),
+                .content_type = std::string(header[http::field::content_type])};
+    const size_t limit_bytes = state_.body_limiter(request_);
+    if (parser_.content_length().value_or(0) > limit_bytes) return handle_request(http::error::body_limit);
+    parser_.body_limit(limit_bytes);  // For a chunked body.
+    buffer_.reserve(kHttpReadBytes);
+    http::async_read(stream_, buffer_, parser_, [self = shared_from_this()](error_code error, size_t /*size_bytes*/) {
+      self->handle_request(error);
+    });
+  }
+
   void handle_request(error_code error) {
     if (error) return write_response({400, "bad request: " + error.message() + "\n"});
-    http::request<http::string_body> request = parser_.release();
-    const std::string target(request.target());
-    state_.handler({.method = std::string(request.method_string()),
-                    .path = target.substr(0, target.find('?')),
-                    .host = std::string(request[http::field::host]),
-                    .authorization = std::string(request[http::field::authorization]),
-                    .content_type = std::string(request[http::field::content_type]),
-                    .body = std::move(request.body())},
-                   [self = shared_from_this()](HttpResponse response) mutable {
-                     const auto executor = self->stream_.get_executor();
-                     asio::post(executor, [self = std::move(self), response = std::move(response)]() mutable {
-                       self->write_response(std::move(response));
-                     });
-                   });
+    request_.body = std::move(parser_.get().body());
+    state_.handler(std::move(request_), [self = shared_from_this()](HttpResponse response) mutable {
+      const auto executor = self->stream_.get_executor();
+      asio::post(executor, [self = std::move(self), response = std::move(response)]() mutable {
+        self->write_response(std::move(response));
+      });
+    });
   }
 
   void write_response(HttpResponse response) {
@@ -92,13 +104,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
   HttpStream stream_;
   boost::beast::flat_buffer buffer_;
   http::request_parser<http::string_body> parser_;
+  HttpRequest request_;
   http::response<http::string_body> response_;
 };
 
 class Server final : public HttpServer {
  public:
-  Server(const tcp& protocol, net::FileDescriptor socket, const net::TlsContext* tls_context, HttpHandler handler)
-      : state_{.handler = std::move(handler)}, acceptor_(io_context_, protocol, socket.release_value()) {
+  Server(const tcp& protocol, net::FileDescriptor socket, const net::TlsContext* tls_context, HttpHandler handler,
+         BodyLimiter body_limiter)
+      : state_{.handler = std::move(handler), .body_limiter = std::move(body_limiter)},
+        acceptor_(io_context_, protocol, socket.release_value()) {
     if (tls_context != nullptr) {
       SSL_CTX_up_ref(tls_context->get_native_context());  // Asio takes over one reference.
       state_.tls_context.emplace(tls_context->get_native_context());
@@ -141,10 +156,11 @@ class Server final : public HttpServer {
 
 absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::start_server(const cluster::Address& address,
                                                                      const net::TlsContext* tls_context,
-                                                                     HttpHandler handler) {
+                                                                     HttpHandler handler, BodyLimiter body_limiter) {
   TIDEMARK_ASSIGN_OR_RETURN(net::FileDescriptor socket, net::open_listening_socket(make_socket_address(address)));
   const tcp protocol = asio::ip::make_address(address.host).is_v6() ? tcp::v6() : tcp::v4();
-  return std::make_unique<Server>(protocol, std::move(socket), tls_context, std::move(handler));
+  return std::make_unique<Server>(protocol, std::move(socket), tls_context, std::move(handler),
+                                  std::move(body_limiter));
 }
 
 }  // namespace tidemark::server

@@ -31,6 +31,9 @@ struct HttpResponse {
 // Called on the server's thread, and must not block. The callback may be called on any thread while the server exists.
 using HttpHandler = std::function<void(HttpRequest, Callback<HttpResponse>)>;
 
+// Returns the largest body, in bytes, that may follow the headers in `request`. Called on the server's thread.
+using BodyLimiter = std::function<size_t(const HttpRequest& request)>;
+
 // Serves one request per connection on its own thread. Bounds the number of connections, the size of a request and the
 // time that a client may take.
 class HttpServer {
@@ -38,7 +41,7 @@ class HttpServer {
   // `tls_context` is null for plain HTTP. Fails if the port is in use.
   static absl::StatusOr<std::unique_ptr<HttpServer>> start_server(const cluster::Address& address,
                                                                   const net::TlsContext* tls_context,
-                                                                  HttpHandler handler);
+                                                                  HttpHandler handler, BodyLimiter body_limiter);
 
   virtual ~HttpServer() = default;
 

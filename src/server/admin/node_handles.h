@@ -4,9 +4,11 @@
 #include <string>
 #include <vector>
 
+#include "catalog/catalog.h"
 #include "cluster/clock_synchronizer.h"
 #include "cluster/membership.h"
 #include "cluster/scrub/scrubber.h"
+#include "cql/query/database.h"
 #include "cql/session/session.h"
 #include "lifecycle/data_directory.h"
 #include "net/event_loop.h"
@@ -23,6 +25,8 @@ struct LoopHandles {
   replication::ShardClient& router;  // Reaches all shards.
   const cluster::Scrubber& scrubber;
   const cql::SessionHost& session_host;
+  catalog::Catalog& catalog;
+  cql::Database& database;
 };
 
 // What the admin endpoint may use of a running node. Everything must outlive the AdminServer.

@@ -73,7 +73,8 @@ class PageReader {
   }
 
   bool extract_cells(std::string_view record, const Version& covering_version, std::string& cells) {
-    const Liveness liveness = extract_live_cells(record, covering_version, request_.now_micros, cells);
+    const Liveness liveness =
+        extract_live_cells(record, covering_version, request_.now_micros, cells, request_.keeps_row_markers);
     if (liveness == Liveness::kMalformed) status_ = make_malformed_record_error(partition_prefix_);
     return liveness == Liveness::kLive;
   }
@@ -189,7 +190,7 @@ class PageReader {
   void read_row(std::string_view clustering_key, std::string_view record) {
     const Version covering_version = tombstones_.find_covering_version(clustering_key);
     if (const std::string_view cells = find_live_prefix(record, covering_version, request_.now_micros);
-        !cells.empty()) {
+        !cells.empty() && !request_.keeps_row_markers) {
       append_row({.clustering_key = clustering_key, .cells = cells});
     } else if (extract_cells(record, covering_version, cells_)) {
       append_row({.clustering_key = clustering_key, .cells = cells_});

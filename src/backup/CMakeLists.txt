@@ -1,0 +1,1 @@
+tidemark_add_module(backup tidemark_catalog tidemark_storage zstd)

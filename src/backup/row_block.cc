@@ -1,0 +1,192 @@
+#include "backup/row_block.h"
+
+#include <fmt/format.h>
+#include <zstd.h>
+
+#include <memory>
+
+#include "backup/store.h"
+#include "base/check.h"
+#include "base/status_macros.h"
+#include "model/mutation.h"
+
+namespace tidemark::backup {
+namespace {
+
+constexpr size_t kMutationBytes = size_t{64} << 10;
+constexpr ClockMicros kMicrosPerSecond = 1'000'000;
+constexpr int kCompressionLevel = 1;
+
+// The values are part of the backup format.
+enum class Tag : uint8_t { kTable = 1, kPartition, kStaticRow, kRow, kValue, kElement, kRowMarker };
+
+std::string compress_bytes(const std::string& bytes) {
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kCompressionLevel);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
+  std::string frame(ZSTD_compressBound(bytes.size()), '\0');
+  const size_t size_bytes = ZSTD_compress2(context.get(), frame.data(), frame.size(), bytes.data(), bytes.size());
+  TIDEMARK_CHECK(ZSTD_isError(size_bytes) == 0, "cannot compress {} bytes: {}", bytes.size(),
+                 ZSTD_getErrorName(size_bytes));
+  frame.resize(size_bytes);
+  return frame;
+}
+
+absl::StatusOr<std::string> decompress_bytes(const std::string& frame) {
+  // The error values of this function exceed the limit too.
+  const uint64_t size_bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size_bytes <= kMaxBlockBytes) {
+    std::string bytes(size_bytes, '\0');
+    if (ZSTD_decompress(bytes.data(), bytes.size(), frame.data(), frame.size()) == size_bytes) return bytes;
+  }
+  return absl::InvalidArgumentError(fmt::format("the row block of {} bytes is not a valid zstd frame", frame.size()));
+}
+
+class BlockDecoder {
+ public:
+  BlockDecoder(std::string_view bytes, const WriteRequest& request, ClockMicros now_micros)
+      : reader_(bytes), request_(request), now_micros_(now_micros) {}
+
+  absl::StatusOr<BlockMutations> decode_items() {
+    while (!reader_.is_at_end()) decode_item(reader_.read_fixed<Tag>());
+    finish_mutation();
+    if (!reader_.is_ok()) return absl::InvalidArgumentError("the row block is malformed");
+    return std::move(result_);
+  }
+
+ private:
+  void decode_item(Tag tag) {
+    switch (tag) {
+      case Tag::kTable:
+        return select_table(reader_.read_fixed<uint64_t>());
+      case Tag::kPartition:
+        finish_mutation();
+        partition_key_ = reader_.read_sized();
+        return;
+      case Tag::kStaticRow:
+        return select_row(std::nullopt);
+      case Tag::kRow:
+        return select_row(reader_.read_sized());
+      case Tag::kValue:
+      case Tag::kElement:
+      case Tag::kRowMarker:
+        return decode_cell(tag);
+    }
+    reader_.set_failed();
+  }
+
+  void select_table(uint64_t table_id) {
+    finish_mutation();
+    const auto target = request_.targets().find(table_id);
+    store_name_ = target == request_.targets().end() ? std::nullopt : std::optional(get_store_name(target->second));
+  }
+
+  void select_row(std::optional<std::string_view> clustering_key) {
+    clustering_key_ = clustering_key;
+    is_row_begun_ = false;
+    is_row_counted_ = !clustering_key;
+  }
+
+  void decode_cell(Tag tag) {
+    const auto expiry_micros = static_cast<ClockMicros>(reader_.read_varint());
+    const auto attribute_id = static_cast<AttributeId>(tag == Tag::kRowMarker ? 0 : reader_.read_varint());
+    const std::string_view element_key = tag == Tag::kElement ? reader_.read_sized() : "";
+    const std::string_view value = tag == Tag::kRowMarker ? "" : reader_.read_sized();
+    if (!store_name_ || (expiry_micros != 0 && expiry_micros <= now_micros_)) return;
+    const auto ttl_seconds =
+        static_cast<uint32_t>(expiry_micros == 0 ? 0 : (expiry_micros - now_micros_ - 1) / kMicrosPerSecond + 1);
+    MutationBuilder& builder = begin_row();
+    if (tag == Tag::kRowMarker) return builder.set_row_marker(ttl_seconds);
+    if (tag == Tag::kValue) return builder.set_cell(attribute_id, value, ttl_seconds);
+    builder.set_element(attribute_id, element_key, value, ttl_seconds);
+  }
+
+  // Returns a builder in which the current row is selected.
+  MutationBuilder& begin_row() {
+    if (builder_ && builder_->get_size_bytes() >= kMutationBytes) finish_mutation();
+    if (!builder_) builder_.emplace(*store_name_, partition_key_);
+    if (!std::exchange(is_row_begun_, true)) {
+      clustering_key_ ? builder_->begin_row(*clustering_key_) : builder_->begin_static_row();
+    }
+    if (!std::exchange(is_row_counted_, true)) ++result_.row_count;
+    return *builder_;
+  }
+
+  void finish_mutation() {
+    if (builder_) result_.mutations.push_back(builder_->finish_mutation());
+    builder_.reset();
+    is_row_begun_ = false;
+  }
+
+  ByteReader reader_;
+  const WriteRequest& request_;
+  ClockMicros now_micros_;
+  BlockMutations result_;
+
+  std::optional<StoreName> store_name_;  // Absent while a table is skipped.
+  std::string_view partition_key_;
+  std::optional<std::string_view> clustering_key_;  // Absent for the static row.
+  std::optional<MutationBuilder> builder_;
+  bool is_row_begun_ = false;
+  bool is_row_counted_ = true;
+};
+
+}  // namespace
+
+void RowBlockWriter::append_row(uint64_t table_id, const ResultRow& row) {
+  if (block_.table_ids().empty() || *block_.table_ids().rbegin() != table_id) {
+    block_.add_table_ids(table_id);
+    append_fixed(bytes_, Tag::kTable);
+    append_fixed(bytes_, table_id);
+    partition_key_.reset();
+  }
+  if (partition_key_ != row.partition_key) {
+    partition_key_ = row.partition_key;
+    append_fixed(bytes_, Tag::kPartition);
+    append_sized(bytes_, row.partition_key);
+    if (!row.static_cells.empty()) append_fixed(bytes_, Tag::kStaticRow);
+    append_cells(row.static_cells);
+  }
+  if (row.is_static_only) return;
+  append_fixed(bytes_, Tag::kRow);
+  append_sized(bytes_, row.clustering_key);
+  append_cells(row.cells);
+  block_.set_row_count(block_.row_count() + 1);
+}
+
+void RowBlockWriter::append_cells(std::string_view record) {
+  RecordReader reader(record);
+  for (Cell cell; reader.read_cell(cell);) {
+    const bool is_marker = cell.attribute_id == kRowMarkerId;
+    append_fixed(bytes_, is_marker ? Tag::kRowMarker : cell.is_element ? Tag::kElement : Tag::kValue);
+    append_varint(bytes_, cell.expiry_micros);
+    if (is_marker) continue;
+    append_varint(bytes_, cell.attribute_id);
+    if (cell.is_element) append_sized(bytes_, cell.element_key);
+    append_sized(bytes_, cell.value);
+  }
+  TIDEMARK_CHECK(reader.is_ok(), "the store returned a malformed record of {} bytes", record.size());
+}
+
+absl::StatusOr<RowBlock> RowBlockWriter::finish_block(ClockMicros read_time_micros) {
+  if (bytes_.size() > kMaxBlockBytes) {
+    return absl::OutOfRangeError(fmt::format("a row of table id {:016x} makes a block of {} bytes; the limit is {}",
+                                             *block_.table_ids().rbegin(), bytes_.size(), kMaxBlockBytes));
+  }
+  block_.set_compressed_rows(compress_bytes(bytes_));
+  block_.set_read_time_micros(read_time_micros);
+  return std::move(block_);
+}
+
+absl::StatusOr<BlockMutations> decode_row_block(const WriteRequest& request, ClockMicros now_micros) {
+  for (const auto& [table_id, store] : request.targets()) {
+    if (!is_system_store(get_store_name(store))) continue;
+    return absl::InvalidArgumentError(fmt::format("the target table_id={} is a system store", store.table_id()));
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(const std::string bytes, decompress_bytes(request.block().compressed_rows()));
+  TIDEMARK_ASSIGN_OR_RETURN(BlockMutations result, BlockDecoder(bytes, request, now_micros).decode_items());
+  for (const std::string& mutation : result.mutations) TIDEMARK_RETURN_IF_ERROR(validate_mutation(mutation));
+  return result;
+}
+
+}  // namespace tidemark::backup

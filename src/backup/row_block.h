@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "backup/backup.pb.h"
+#include "model/read_result.h"
+
+// The rows of a backup, in an encoding that is independent of the store format (docs/formats/backup.md).
+namespace tidemark::backup {
+
+// Before compression.
+inline constexpr size_t kMaxBlockBytes = size_t{96} << 20;
+
+class RowBlockWriter {
+ public:
+  // The rows of a partition must be consecutive, and their cells must include the row marker.
+  void append_row(uint64_t table_id, const ResultRow& row);
+
+  [[nodiscard]] size_t get_size_bytes() const { return bytes_.size(); }
+
+  // Fails with OutOfRange above kMaxBlockBytes. The writer must not be used afterwards.
+  absl::StatusOr<RowBlock> finish_block(ClockMicros read_time_micros);
+
+ private:
+  void append_cells(std::string_view record);
+
+  RowBlock block_;
+  std::string bytes_;
+  std::optional<std::string> partition_key_;
+};
+
+struct BlockMutations {
+  std::vector<std::string> mutations;  // Without versions. Each ends with the cell that reaches 64 KiB.
+  uint64_t row_count = 0;
+};
+
+// Converts the rows of `request` that are live at `now_micros` to mutations of its target stores. Cells keep their
+// expiry time, rounded up to a whole second after `now_micros`. Returns InvalidArgument if the block is malformed.
+absl::StatusOr<BlockMutations> decode_row_block(const WriteRequest& request, ClockMicros now_micros);
+
+}  // namespace tidemark::backup

@@ -1,0 +1,118 @@
+#include "cli/backup/cluster_client.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include <optional>
+#include <thread>
+#include <tuple>
+
+#include "server/admin/cluster_status.h"
+
+namespace tidemark::cli {
+namespace {
+
+using std::chrono::steady_clock;
+
+// The deadline precedes the timeout, so a node that does not answer can no longer apply the request.
+constexpr Duration kRequestDeadline = std::chrono::seconds(25);
+constexpr Duration kRequestTimeout = std::chrono::seconds(30);
+constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
+constexpr Duration kRefreshInterval = std::chrono::seconds(5);
+
+ClockMicros count_micros(Duration duration) {
+  return std::chrono::duration_cast<std::chrono::microseconds>(duration).count();
+}
+
+}  // namespace
+
+void add_transfer_options(CLI::App& command, TransferOptions& options) {
+  add_admin_options(command, options.admin);
+  command.add_option("--dir", options.directory, "The directory of the backup")->required();
+  command.add_option("--keyspace", options.keyspace_name, "Only this keyspace (case-sensitive, without quotes)")
+      ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
+  command.add_option("--concurrency", options.concurrency, "Shards in progress at a time")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  command.add_option("--retry-seconds", options.retry_seconds, "How long a failing request is repeated")
+      ->capture_default_str();
+}
+
+absl::StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::create_client(const TransferOptions& options) {
+  TIDEMARK_ASSIGN_OR_RETURN(AdminClient client, AdminClient::create_client(options.admin));
+  TIDEMARK_ASSIGN_OR_RETURN(server::ClusterStatus status, client.fetch_status());
+  if (status.shards_size() != kShardCount) return absl::UnavailableError("the node does not know all shards yet");
+  return std::unique_ptr<ClusterClient>(
+      new ClusterClient(std::move(client), std::move(status), std::chrono::seconds(options.retry_seconds)));
+}
+
+void ClusterClient::observe_cluster_time(ClockMicros clock_micros) {
+  clock_offset_micros_ = clock_micros - count_micros(steady_clock::now().time_since_epoch());
+}
+
+ClockMicros ClusterClient::estimate_cluster_time() const {
+  return clock_offset_micros_ + count_micros(steady_clock::now().time_since_epoch());
+}
+
+ClockMicros ClusterClient::compute_deadline() const { return estimate_cluster_time() + count_micros(kRequestDeadline); }
+
+std::string ClusterClient::get_cluster_name() {
+  const std::lock_guard lock(mutex_);
+  return status_.cluster_name();
+}
+
+absl::StatusOr<std::string> ClusterClient::post_request(uint32_t shard, const std::string& path,
+                                                        const std::function<std::string()>& make_body) {
+  std::optional<MonotonicTime> retry_deadline;
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    const std::string address_text = select_replica(shard);
+    TIDEMARK_ASSIGN_OR_RETURN(const cluster::Address address, cluster::parse_address(address_text));
+    const AdminClient node = client_.select_node(address);
+    if (attempt_count > kReplicaCount) refresh_status(node);
+    absl::StatusOr<std::string> body = node.post_request(path, make_body(), kRequestTimeout);
+    if (body.ok()) return body;
+
+    const MonotonicTime now = steady_clock::now();
+    if (!retry_deadline) retry_deadline = now + retry_period_;
+    if (attempt_count >= kReplicaCount && now >= *retry_deadline) {
+      return absl::UnavailableError(fmt::format("{} failed {} times for shard {}, last on {}: {}", path, attempt_count,
+                                                shard, address_text, std::string(body.status().message())));
+    }
+    if (attempt_count >= kReplicaCount) std::this_thread::sleep_for(kRetryDelay);
+    const std::lock_guard lock(mutex_);
+    failure_times_[address_text] = now;
+  }
+}
+
+std::string ClusterClient::select_replica(uint32_t shard) {
+  const std::lock_guard lock(mutex_);
+  std::string first_region;
+  for (const server::NodeStatus& node : status_.nodes()) {
+    if (node.node_id() == first_node_id_) first_region = node.region();
+  }
+  std::optional<std::tuple<MonotonicTime, bool, bool, std::string>> best;
+  for (const server::NodeStatus& node : status_.nodes()) {
+    if (!absl::c_linear_search(status_.shards(static_cast<int>(shard)).node_ids(), node.node_id())) continue;
+    // A node that is known to be down counts as having failed, since a paused one would cost a whole timeout.
+    const bool is_serving = node.state() == server::kServingState;
+    const auto failure =
+        failure_times_.try_emplace(node.admin_address(), is_serving ? MonotonicTime() : steady_clock::now());
+    const std::tuple rank(failure.first->second, !is_serving, node.region() != first_region, node.admin_address());
+    if (!best || rank < *best) best = rank;
+  }
+  return best ? std::get<std::string>(*best) : "";
+}
+
+void ClusterClient::refresh_status(const AdminClient& node) {
+  std::unique_lock lock(mutex_);
+  if (steady_clock::now() < refresh_time_ + kRefreshInterval) return;
+  refresh_time_ = steady_clock::now();
+  lock.unlock();
+  absl::StatusOr<server::ClusterStatus> status = node.fetch_status();
+  lock.lock();
+  if (status.ok() && status->shards_size() == kShardCount && status->cluster_id() == status_.cluster_id()) {
+    status_ = *std::move(status);
+  }
+}
+
+}  // namespace tidemark::cli

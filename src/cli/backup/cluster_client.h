@@ -1,0 +1,72 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "base/ids.h"
+#include "cli/admin_client.h"
+#include "server/admin/json.h"
+
+namespace tidemark::cli {
+
+// The options that `backup` and `restore` share.
+struct TransferOptions {
+  AdminOptions admin;
+  std::string directory;
+  std::string keyspace_name;
+  size_t concurrency = 16;
+  uint32_t retry_seconds = 60;
+};
+
+// `options` must outlive parsing.
+void add_transfer_options(CLI::App& command, TransferOptions& options);
+
+// Sends idempotent requests to the admin endpoints of a shard's replicas, preferably in the region of --admin, and
+// repeats a failed one on the next replica for the retry period. Thread-safe; all methods block.
+class ClusterClient {
+ public:
+  static absl::StatusOr<std::unique_ptr<ClusterClient>> create_client(const TransferOptions& options);
+
+  // Sets the deadline_micros of each attempt, if `request` has one; that requires an earlier observe_cluster_time.
+  template <typename Reply, typename Request>
+  absl::StatusOr<Reply> call_replica(uint32_t shard, const std::string& path, Request request) {
+    return server::decode_json<Reply>(post_request(shard, path, [&] {
+      if constexpr (requires { request.deadline_micros(); }) request.set_deadline_micros(compute_deadline());
+      return server::encode_json(request);
+    }));
+  }
+
+  // `clock_micros` is a reading that a node has just returned.
+  void observe_cluster_time(ClockMicros clock_micros);
+  [[nodiscard]] ClockMicros estimate_cluster_time() const;
+
+  [[nodiscard]] std::string get_cluster_name();
+
+ private:
+  ClusterClient(AdminClient client, server::ClusterStatus status, Duration retry_period)
+      : client_(std::move(client)), retry_period_(retry_period), status_(std::move(status)) {}
+
+  absl::StatusOr<std::string> post_request(uint32_t shard, const std::string& path,
+                                           const std::function<std::string()>& make_body);
+  [[nodiscard]] ClockMicros compute_deadline() const;
+  // Returns the admin address of the replica that failed least recently.
+  std::string select_replica(uint32_t shard);
+  // Reloads the shard map from `node`, unless that was tried recently.
+  void refresh_status(const AdminClient& node);
+
+  const AdminClient client_;
+  const Duration retry_period_;
+  std::atomic<ClockMicros> clock_offset_micros_ = 0;  // The cluster time minus the steady clock, modulo 2^64.
+
+  std::mutex mutex_;  // Guards the members below.
+  server::ClusterStatus status_;
+  const uint32_t first_node_id_ = status_.reporting_node_id();
+  MonotonicTime refresh_time_;
+  std::map<std::string, MonotonicTime> failure_times_;  // By admin address.
+};
+
+}  // namespace tidemark::cli

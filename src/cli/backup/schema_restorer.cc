@@ -1,0 +1,199 @@
+#include "cli/backup/schema_restorer.h"
+
+#include <absl/algorithm/container.h>
+#include <fmt/format.h>
+
+#include <random>
+
+#include "backup/store.h"
+#include "catalog/descriptor_records.h"
+#include "cli/backup/parallel_steps.h"
+#include "cli/backup/schema_reader.h"
+
+namespace tidemark::cli {
+namespace {
+
+using backup::SchemaChange;
+using catalog::KeyspaceDescriptor;
+using catalog::RoleDescriptor;
+using catalog::TableDescriptor;
+
+constexpr const char* kLoadingKey = "tidemark_restore_loading";
+constexpr const char* kLoadedKey = "tidemark_restore_loaded";
+constexpr size_t kChangesPerRequest = 16;
+constexpr size_t kThreadCount = 32;
+
+template <typename Descriptor>
+std::map<std::string, const Descriptor*> index_by_name(const google::protobuf::RepeatedPtrField<Descriptor>& list) {
+  std::map<std::string, const Descriptor*> index;
+  for (const Descriptor& descriptor : list) index[descriptor.name()] = &descriptor;
+  return index;
+}
+
+// A role keeps its id in its own cluster, and its salted hash when it is restored.
+bool is_same_role(const RoleDescriptor& source, const RoleDescriptor& target) {
+  return source.role_id() == target.role_id() || source.password_hash() == target.password_hash();
+}
+
+}  // namespace
+
+absl::StatusOr<bool> SchemaRestorer::check_target() {
+  TIDEMARK_RETURN_IF_ERROR(load_target());
+  const auto is_loaded = [this](const auto& entry) { return get_phase(*entry.second) == Phase::kLoaded; };
+  if (absl::c_any_of(target_keyspaces_, is_loaded)) return false;
+  for (const auto& [source_id, keyspace] : target_keyspaces_) {
+    if (get_phase(*keyspace) == Phase::kLoading) continue;
+    return absl::AlreadyExistsError(fmt::format(
+        "the keyspace {} exists; drop it, or restore under another name with --keyspace and --as", keyspace->name()));
+  }
+  return true;
+}
+
+absl::StatusOr<std::map<uint64_t, backup::Store>> SchemaRestorer::create_tables() {
+  std::vector<SchemaChange> changes;
+  for (const KeyspaceDescriptor& keyspace : source_.keyspaces()) {
+    if (target_keyspaces_.contains(keyspace.keyspace_id())) continue;
+    KeyspaceDescriptor& created = *changes.emplace_back().mutable_create_keyspace() = keyspace;
+    for (catalog::UserType& type : *created.mutable_user_types()) type.clear_drop_id();
+    set_phase(created, Phase::kLoading);
+  }
+  TIDEMARK_RETURN_IF_ERROR(apply_changes("Creating keyspaces", changes));
+  // A client may have taken a name since the first check.
+  TIDEMARK_RETURN_IF_ERROR(check_target().status());
+  if (std::ssize(target_keyspaces_) != source_.keyspaces_size()) return absl::AbortedError("a keyspace was dropped");
+
+  changes.clear();
+  for (const TableDescriptor& table : source_.tables()) {
+    const KeyspaceDescriptor& keyspace = *target_keyspaces_.at(table.keyspace_id());
+    TableDescriptor& created = *changes.emplace_back().mutable_create_table() = table;
+    created.set_keyspace_name(keyspace.name());
+    created.set_keyspace_id(keyspace.keyspace_id());
+  }
+  // Concurrent requests then rarely meet in one keyspace, and so in one shard.
+  std::vector<SchemaChange> shuffled_changes = changes;
+  absl::c_shuffle(shuffled_changes, std::random_device());
+  TIDEMARK_RETURN_IF_ERROR(apply_changes("Creating tables", shuffled_changes));
+  TIDEMARK_RETURN_IF_ERROR(load_target());
+
+  std::map<std::pair<uint64_t, std::string>, StoreName> store_names;
+  for (const TableDescriptor& table : target_.tables()) {
+    store_names[{table.keyspace_id(), table.name()}] = catalog::get_store_name(table);
+  }
+  std::map<uint64_t, backup::Store> stores;
+  for (const SchemaChange& change : changes) {
+    const TableDescriptor& table = change.create_table();
+    const auto found = store_names.find({table.keyspace_id(), table.name()});
+    if (found == store_names.end()) {
+      return absl::AbortedError(fmt::format("the table {}.{} was dropped", table.keyspace_name(), table.name()));
+    }
+    stores[table.table_id()] = backup::make_store(found->second);
+  }
+  return stores;
+}
+
+absl::Status SchemaRestorer::finish_keyspaces(backup::Report& report) {
+  TIDEMARK_RETURN_IF_ERROR(advance_keyspaces(Phase::kLoaded));
+  TIDEMARK_RETURN_IF_ERROR(restore_roles(report));
+  return advance_keyspaces(Phase::kNone);
+}
+
+absl::Status SchemaRestorer::load_target() {
+  const std::string only_name = source_.keyspaces_size() == 1 ? source_.keyspaces(0).name() : "";
+  const bool needs_roles = !source_.roles().empty();
+  TIDEMARK_ASSIGN_OR_RETURN(target_,
+                            read_schema(client_, only_name, needs_roles ? RoleSelection::kAll : RoleSelection::kNone));
+  const auto keyspaces = index_by_name(target_.keyspaces());
+  target_keyspaces_.clear();
+  for (const KeyspaceDescriptor& keyspace : source_.keyspaces()) {
+    const auto found = keyspaces.find(keyspace.name());
+    if (found != keyspaces.end()) target_keyspaces_[keyspace.keyspace_id()] = found->second;
+  }
+  return absl::OkStatus();
+}
+
+SchemaRestorer::Phase SchemaRestorer::get_phase(const KeyspaceDescriptor& keyspace) const {
+  const auto has_entry = [this, &entries = keyspace.options().replication()](const char* key) {
+    return entries.contains(key) && entries.at(key) == restore_id_;
+  };
+  return has_entry(kLoadedKey) ? Phase::kLoaded : has_entry(kLoadingKey) ? Phase::kLoading : Phase::kNone;
+}
+
+void SchemaRestorer::set_phase(KeyspaceDescriptor& keyspace, Phase phase) const {
+  catalog::KeyspaceOptions& options = *keyspace.mutable_options();
+  options.mutable_replication()->erase(kLoadingKey);
+  options.mutable_replication()->erase(kLoadedKey);
+  if (phase == Phase::kNone) return;
+  (*options.mutable_replication())[phase == Phase::kLoading ? kLoadingKey : kLoadedKey] = restore_id_;
+  // The quota may have been lowered below the number of tables.
+  if (phase == Phase::kLoading) options.set_max_table_count(UINT32_MAX);
+}
+
+absl::Status SchemaRestorer::advance_keyspaces(Phase phase) {
+  std::vector<SchemaChange> changes;
+  for (const KeyspaceDescriptor& keyspace : source_.keyspaces()) {
+    const auto target = target_keyspaces_.find(keyspace.keyspace_id());
+    if (target == target_keyspaces_.end() || get_phase(*target->second) == Phase::kNone) continue;
+    KeyspaceDescriptor& altered = *changes.emplace_back().mutable_replace_keyspace_options() = keyspace;
+    altered.set_keyspace_id(target->second->keyspace_id());
+    set_phase(altered, phase);
+  }
+  return apply_changes("Finishing keyspaces", changes);
+}
+
+absl::Status SchemaRestorer::restore_roles(backup::Report& report) {
+  std::vector<SchemaChange> changes;
+  auto target_roles = index_by_name(target_.roles());
+  for (const RoleDescriptor& role : source_.roles()) {
+    if (target_roles.contains(role.name())) continue;
+    RoleDescriptor& created = *changes.emplace_back().mutable_create_role() = role;
+    keep_elements(*created.mutable_grants(), [](const catalog::Grant& grant) { return grant.keyspace_id() == 0; });
+  }
+  TIDEMARK_RETURN_IF_ERROR(apply_changes("Creating roles", changes));
+  // A client may have created a role of the same name while the rows were written.
+  if (!source_.roles().empty()) TIDEMARK_RETURN_IF_ERROR(load_target());
+  target_roles = index_by_name(target_.roles());
+
+  changes.clear();
+  for (const RoleDescriptor& role : source_.roles()) {
+    const auto target = target_roles.find(role.name());
+    if (target == target_roles.end() || !is_same_role(role, *target->second)) {
+      report.add_warnings(
+          fmt::format("the role {:?} is not the one in the backup, and received no grant", role.name()));
+      continue;
+    }
+    for (catalog::Grant& grant : translate_grants(role)) {
+      backup::RoleGrant& change = *changes.emplace_back().mutable_grant_permissions();
+      change.set_role_name(role.name());
+      *change.mutable_grant() = std::move(grant);
+    }
+  }
+  return apply_changes("Granting permissions", changes);
+}
+
+std::vector<catalog::Grant> SchemaRestorer::translate_grants(const RoleDescriptor& role) const {
+  std::vector<catalog::Grant> grants;
+  for (const catalog::Grant& grant : role.grants()) {
+    const auto target = target_keyspaces_.find(grant.keyspace_id());
+    if (target == target_keyspaces_.end() || get_phase(*target->second) == Phase::kNone) continue;
+    grants.push_back(grant);
+    grants.back().set_keyspace_name(target->second->name());
+    grants.back().set_keyspace_id(target->second->keyspace_id());
+  }
+  return grants;
+}
+
+absl::Status SchemaRestorer::apply_changes(std::string_view activity, const std::vector<SchemaChange>& changes) {
+  const size_t request_count = (changes.size() + kChangesPerRequest - 1) / kChangesPerRequest;
+  return run_parallel_steps(activity, request_count, kThreadCount, [&](size_t request_index) {
+    backup::ChangeRequest request;
+    const size_t first_index = request_index * kChangesPerRequest;
+    for (size_t index = first_index; index < std::min(first_index + kChangesPerRequest, changes.size()); ++index) {
+      *request.add_changes() = changes[index];
+    }
+    // Any node can apply them; the shard only spreads the requests.
+    return client_.call_replica<backup::WriteReply>(request_index % kShardCount, "/v1/restore/schema", request)
+        .status();
+  });
+}
+
+}  // namespace tidemark::cli

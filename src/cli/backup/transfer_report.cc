@@ -1,0 +1,29 @@
+#include "cli/backup/transfer_report.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include "cli/admin_client.h"
+
+namespace tidemark::cli {
+
+void print_transfer_report(std::string_view verb, const backup::Manifest& manifest, backup::Report report,
+                           bool prints_json) {
+  const auto start_seconds = static_cast<std::time_t>(manifest.start_time_micros() / 1'000'000);
+  report.set_backup_id(fmt::format("{:016x}", manifest.backup_id()));
+  report.set_start_time(fmt::format("{:%Y-%m-%dT%H:%M:%SZ}", fmt::gmtime(start_seconds)));
+  report.set_keyspace_count(manifest.schema().keyspaces_size());
+  report.set_table_count(manifest.schema().tables_size());
+  report.set_role_count(manifest.schema().roles_size());
+  uint64_t size_bytes = 0;
+  for (const backup::ShardFile& file : manifest.files()) size_bytes += file.size_bytes();
+  report.set_size_bytes(static_cast<double>(size_bytes));
+
+  for (const std::string& warning : report.warnings()) fmt::print(stderr, "warning: {}\n", warning);
+  if (prints_json) return print_json(report);
+  fmt::print("{} backup {} of {}: {:.0f} keyspaces, {:.0f} tables, {:.0f} roles, {:.0f} rows, {:.1f} MB.\n", verb,
+             report.backup_id(), report.start_time(), report.keyspace_count(), report.table_count(),
+             report.role_count(), report.row_count(), report.size_bytes() / 1e6);
+}
+
+}  // namespace tidemark::cli

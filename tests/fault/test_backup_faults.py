@@ -1,0 +1,131 @@
+"""Backups and restores under load, with failing nodes and with interruptions."""
+
+import itertools
+import signal
+import subprocess
+import threading
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from cassandra.cluster import Session
+from cassandra.concurrent import execute_concurrent_with_args
+
+from support.backups import read_refusal, run_transfer, start_transfer
+from support.cluster import REPLICATION, LocalCluster, open_cluster
+from support.load_generator import start_load
+from support.rows import read_rows
+from support.waiting import wait_until
+
+KEY_COUNT = 2000
+SELECT_NUMBERS = "SELECT k, v FROM shop.numbers"
+
+
+def create_shop(session: Session) -> None:
+    session.execute(f"CREATE KEYSPACE shop WITH replication = {REPLICATION}")
+    session.execute("CREATE TABLE shop.numbers (k int PRIMARY KEY, v int)")
+    write_numbers(session, 1)
+
+
+def write_numbers(session: Session, value: int) -> None:
+    insert = session.prepare("INSERT INTO shop.numbers (k, v) VALUES (?, ?)")
+    execute_concurrent_with_args(session, insert, [(key, value) for key in range(KEY_COUNT)])
+
+
+def pause_after_first_file(backup: subprocess.Popen[bytes], directory: Path) -> None:
+    """The first file exists long before the last of 256, since the cluster has WAN delay."""
+    wait_until(lambda: any(directory.glob("shard-*")), "the backup has written a file")
+    backup.send_signal(signal.SIGSTOP)
+    assert not (directory / "manifest").exists()
+
+
+def test_backup_and_restore_under_load_survive_killed_nodes(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    new_cluster.start(wan="reference")
+    session = new_cluster.connect_node(1)
+    create_shop(session)
+    session.execute("CREATE TABLE shop.truncated (k int PRIMARY KEY)")
+    execute_concurrent_with_args(session, "INSERT INTO shop.truncated (k) VALUES (%s)", [(key,) for key in range(500)])
+    directory = tmp_path / "backup"
+    with start_load(new_cluster, allow_failures=True) as load:
+        with start_transfer(new_cluster, "backup", directory, concurrency=8) as backup:
+            pause_after_first_file(backup, directory)
+            assert "was interrupted" in read_refusal(new_cluster, "restore", directory)
+            session.execute("TRUNCATE shop.truncated")
+            session.execute("ALTER TABLE shop.numbers ADD added int")
+            new_cluster.kill_nodes(0)
+            backup.send_signal(signal.SIGCONT)
+            assert "shop.truncated was dropped or truncated" in backup.communicate()[0].decode()
+            assert backup.returncode == 0
+        new_cluster.restart_nodes(0)
+        new_cluster.kill_nodes(2)
+        run_transfer(new_cluster, "restore", directory, "--keyspace", "shop", "--as", "copy")
+        new_cluster.restart_nodes(2)
+        load.finish_load()
+    reader = new_cluster.connect_node(0)
+    assert sorted(read_rows(reader, "SELECT k, v, added FROM copy.numbers")) == [(k, 1, None) for k in range(KEY_COUNT)]
+    assert read_rows(reader, "SELECT * FROM copy.truncated") == []
+
+
+def test_backup_through_a_stale_node_has_every_acknowledged_write(cluster: LocalCluster, tmp_path: Path) -> None:
+    session = cluster.connect_node(1)
+    create_shop(session)
+    cluster.partition_nodes(0)
+    write_numbers(session, 2)
+    run_transfer(cluster, "backup", tmp_path / "backup")
+    run_transfer(cluster, "restore", tmp_path / "backup", "--keyspace", "shop", "--as", "copy")
+    assert sorted(read_rows(session, "SELECT k, v FROM copy.numbers")) == [(key, 2) for key in range(KEY_COUNT)]
+
+    cluster.kill_nodes(2)
+    assert "failed" in read_refusal(cluster, "backup", tmp_path / "no_quorum", "--retry-seconds", 0)
+    assert not (tmp_path / "no_quorum/manifest").exists()
+
+
+def test_interrupted_restore_is_repeatable(cluster: LocalCluster, tmp_path: Path) -> None:
+    source = cluster.connect_node(0)
+    create_shop(source)
+    run_transfer(cluster, "backup", tmp_path / "backup")
+    run_transfer(cluster, "backup", tmp_path / "other")
+    with open_cluster(tmp_path / "target") as target:
+        target.start(wan="reference")
+        session = target.connect_node(0)
+        with start_transfer(target, "restore", tmp_path / "backup", concurrency=1) as restore:
+            tables = "SELECT * FROM system_schema.tables WHERE keyspace_name = 'shop'"
+            wait_until(lambda: read_rows(session, tables) and read_rows(session, SELECT_NUMBERS), "a row is restored")
+            assert restore.poll() is None
+        assert "the keyspace shop exists" in read_refusal(target, "restore", tmp_path / "other")
+        assert run_transfer(target, "restore", tmp_path / "backup")["row_count"] == KEY_COUNT
+        assert read_rows(session, SELECT_NUMBERS) == read_rows(source, SELECT_NUMBERS)
+        target.verify_replicas()
+
+
+def test_partition_batches_are_not_torn(cluster: LocalCluster, tmp_path: Path) -> None:
+    session = cluster.connect_node(0)
+    session.execute(f"CREATE KEYSPACE shop WITH replication = {REPLICATION}")
+    session.execute("CREATE TABLE shop.batches (k int, c int, version int, padding blob, PRIMARY KEY (k, c))")
+    # Each partition spans several ordinary pages of the backup, and each batch changes its first and its last row.
+    for key, index in itertools.product(range(4), range(40)):
+        insert = "INSERT INTO shop.batches (k, c, version, padding) VALUES (%s, %s, 0, %s)"
+        session.execute(insert, (key, index, bytes(150_000)))
+    update = session.prepare("UPDATE shop.batches SET version = ? WHERE k = ? AND c IN (0, 39)")
+    stop_event = threading.Event()
+
+    def write_batches() -> None:
+        versions = itertools.takewhile(lambda _: not stop_event.is_set(), itertools.count(1))
+        execute_concurrent_with_args(session, update, ((version, version % 4) for version in versions))
+
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(write_batches)
+        try:
+            for index in range(3):
+                run_transfer(cluster, "backup", tmp_path / str(index), "--keyspace", "shop")
+        finally:
+            stop_event.set()
+        writer.result()
+    for index in range(3):
+        assert run_transfer(cluster, "restore", tmp_path / str(index), "--as", f"copy_{index}")["row_count"] == 160
+        versions = defaultdict(set)
+        for key, version in read_rows(
+            session, f"SELECT k, version FROM copy_{index}.batches WHERE k IN (0, 1, 2, 3) AND c IN (0, 39)"
+        ):
+            versions[key].add(version)
+        assert [len(values) for values in versions.values()] == [1, 1, 1, 1], versions
