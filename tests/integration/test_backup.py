@@ -22,17 +22,17 @@ from support.tenants import create_tenant
 from support.waiting import wait_until
 
 HOSTILE_NAME = "../<b>'; DROP \\ %s {} \n\u00e9"
-STATEMENTS = f"""
+STATEMENTS = """
     CREATE TYPE point (x int);
     CREATE TYPE "../type" (label text, corner frozen<point>);
     CREATE TABLE everything (k text, c int, s text STATIC, tags set<text> STATIC, v blob, l list<int>,
-        m map<text, frozen<point>>, u "../type", "<b>{{}} %s\u00e9" text, PRIMARY KEY (k, c))
+        m map<text, frozen<point>>, u "../type", "<b>{} %s\u00e9" text, PRIMARY KEY (k, c))
         WITH CLUSTERING ORDER BY (c DESC) AND comment = 'it''s';
     CREATE TABLE empty (k int PRIMARY KEY) WITH default_time_to_live = 500;
     ALTER TYPE point ADD y int;
     ALTER TABLE everything ADD added double;
-    INSERT INTO everything (k, c, s, tags, v, l, m, u, "<b>{{}} %s\u00e9", added) VALUES
-        ('full', 1, 's', {{'b', 'a'}}, 0x00ff, [3, 1, 3], {{'p': {{x: 1, y: 2}}}}, {{corner: {{x: 5}}}}, '', 1.5);
+    INSERT INTO everything (k, c, s, tags, v, l, m, u, "<b>{} %s\u00e9", added) VALUES
+        ('full', 1, 's', {'b', 'a'}, 0x00ff, [3, 1, 3], {'p': {x: 1, y: 2}}, {corner: {x: 5}}, '', 1.5);
     UPDATE everything SET l = [0] + l WHERE k = 'full' AND c = 1;
     INSERT INTO everything (k, c) VALUES ('full', 2);
     INSERT INTO everything (k, c) VALUES ('full', 3);

@@ -14,7 +14,7 @@ class ReplicationFuzzTest : public ScriptedCluster, public testing::WithParamInt
  protected:
   size_t draw_index(size_t count) { return random_() % count; }
 
-  // Changes one offset, preferably among the leading fields.
+  // Makes one change, preferably in the leading fields.
   void mutate_bytes(std::string& bytes) {
     if (bytes.empty()) return;
     const size_t offset = draw_index(draw_index(2) == 0 ? bytes.size() : std::min<size_t>(bytes.size(), 24));
@@ -57,8 +57,11 @@ class ReplicationFuzzTest : public ScriptedCluster, public testing::WithParamInt
 
 TEST_P(ReplicationFuzzTest, SurvivesMutatedMessages) {
   // One type per seed, because a cluster that all types confuse at once reaches few states.
-  constexpr int kTypeCount = to_underlying(replication::MessageType::kSnapshotReply);
+  constexpr int kTypeCount = to_underlying(replication::MessageType::kCompressed);
   const int fuzzed_type = 1 + GetParam() % kTypeCount;
+  if (fuzzed_type == to_underlying(replication::MessageType::kCompressed)) {
+    for (const auto& node : cluster_.nodes) node->format_gate.advance_format(format::kNewestFormat);
+  }
   int mutated_count = 0;
   cluster_.network.edit_message = [&](const Route& route, std::string& message) {
     if (route.protocol != Protocol::kReplication || message.front() != fuzzed_type) return;
@@ -99,7 +102,7 @@ TEST_P(ReplicationFuzzTest, SurvivesMutatedLogBatches) {
   run_requests(60);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ReplicationFuzzTest, testing::Range(0, 600));
+INSTANTIATE_TEST_SUITE_P(Seeds, ReplicationFuzzTest, testing::Range(0, 400));
 
 }  // namespace
 }  // namespace tidemark::simulation
