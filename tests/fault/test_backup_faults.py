@@ -7,7 +7,10 @@ import threading
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.error import HTTPError
+from urllib.request import ProxyHandler, Request, build_opener
 
+import pytest
 from cassandra.cluster import Session
 from cassandra.concurrent import execute_concurrent_with_args
 
@@ -71,6 +74,10 @@ def test_backup_through_a_stale_node_has_every_acknowledged_write(cluster: Local
     create_shop(session)
     cluster.partition_nodes(0)
     write_numbers(session, 2)
+    # The command may avoid the node because of its state, so its refusal is checked directly.
+    request = Request(f"{cluster.nodes[0].admin_url}/v1/backup/stores", b"{}", {"Content-Type": "application/json"})
+    with pytest.raises(HTTPError, match="503"):
+        build_opener(ProxyHandler({})).open(request, timeout=60)
     run_transfer(cluster, "backup", tmp_path / "backup")
     run_transfer(cluster, "restore", tmp_path / "backup", "--keyspace", "shop", "--as", "copy")
     assert sorted(read_rows(session, "SELECT k, v FROM copy.numbers")) == [(key, 2) for key in range(KEY_COUNT)]
