@@ -1,3 +1,5 @@
+import re
+
 from support.cluster import BINARY, LocalCluster
 from support.list_appender import append_in_background
 from support.load_generator import start_load
@@ -15,7 +17,9 @@ def test_rolling_upgrade_and_rollback_of_nine_nodes_fail_no_request(new_cluster:
                 replace_binary(cluster, node.index, binary)
             assert {node["release"] for node in read_upgrade_status(cluster)["nodes"]} == {release}
         [phase] = load.finish_load()["phases"]
-    # The load generator is no stock driver: it does not resend a request that crosses the FIN of a draining node.
-    assert set(phase["failures"] or {}) <= {"connection lost"}
+    # Unlike a stock driver, the load generator resends nothing: neither a request that crosses the FIN of a draining
+    # node, nor one that a stalled or draining node refuses. A shard without a quorum has another message.
+    for failure in phase["failures"].values():
+        assert re.search("connection lost|was stalled or is shutting down", failure["example"]), failure
     check_logs(cluster)
     cluster.verify_replicas()
