@@ -19,6 +19,8 @@ using boost::system::error_code;
 
 // Enough to ask a whole unreachable region of a large cluster within one timeout, and below the usual descriptor limit.
 constexpr size_t kMaxConcurrentCalls = 512;
+// Concurrent TLS handshakes share one thread, so each adds this to the timeout of all.
+constexpr std::chrono::milliseconds kHandshakeAllowance(20);
 
 // One request and its response.
 class Exchange : public std::enable_shared_from_this<Exchange> {
@@ -106,8 +108,10 @@ std::vector<absl::StatusOr<std::string>> make_http_calls(const HttpCredentials& 
       results[index] = std::move(result);
       start_next_call();
     };
+    HttpCall call = calls[index];
+    if (tls_context) call.timeout += kHandshakeAllowance * std::min(calls.size(), kMaxConcurrentCalls);
     std::make_shared<Exchange>(io_context, tls_context ? &*tls_context : nullptr, on_done)
-        ->start_call(calls[index], credentials.token);
+        ->start_call(call, credentials.token);
   };
   for (size_t count = 0; count < kMaxConcurrentCalls; ++count) start_next_call();
   io_context.run();
