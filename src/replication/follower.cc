@@ -18,7 +18,12 @@ void Follower::handle_append(const AppendMessage& append) {
     has_gap_ = true;
     return defer_acknowledgement();
   }
-  accepted_through_ = std::max(accepted_through_, entry.sequence);
+  if (entry.sequence <= accepted_through_) {
+    // Logging a resent entry again would slow down the disk whose slowness caused the resend.
+    if (entry.sequence <= durable_through_) defer_acknowledgement();
+    return;
+  }
+  accepted_through_ = entry.sequence;
   LogWriter::Completion on_durable;
   if (append.requester.node_id == NodeId{}) {
     // Small enough for the callback's inline storage.

@@ -72,6 +72,19 @@ TEST_F(SmallDiskTest, LogRetainedForDeadPeerDoesNotFillDisk) {
   EXPECT_EQ(read_value(3, "key", ReadLevel::kStrong).value, value);
 }
 
+TEST_F(RecoveryTest, ResentEntryIsLoggedOnce) {
+  constexpr size_t kValueBytes = 100'000;
+  get_node(3).crash_node(true);
+  cluster_.network.set_blocked(NodeId{2}, NodeId{1}, true);  // Node 1 resends, because it hears no acknowledgement.
+  const LogPosition start_position = get_node(2).get_boot()->log->get_end_position();
+  start_write(4, "key", std::string(kValueBytes, 'x'), [](const Answer&) {});
+  get_node(4).crash_node(true);  // The entry node's retries would be new entries.
+  simulator_.run_for(700ms);
+  const LogPosition logged_bytes = get_node(2).get_boot()->log->get_end_position() - start_position;
+  EXPECT_GT(logged_bytes, kValueBytes);
+  EXPECT_LT(logged_bytes, 2 * kValueBytes);
+}
+
 TEST_F(RecoveryTest, EmptyDiskWaitsForBothPeers) {
   get_node(3).crash_node(true);
   ASSERT_EQ(write_value(1, "key", "value").outcome, Outcome::kSuccess);

@@ -175,6 +175,11 @@ std::string render_node_table(const ClusterStatus& status) {
 }  // namespace
 
 std::string describe_fault_tolerance(const ClusterStatus& status) {
+  constexpr uint32_t kMaxHealthyLagMillis = 10'000;
+  if (status.tolerated_failure_count() > 0 && status.max_lag_millis() > kMaxHealthyLagMillis) {
+    return fmt::format("Catching up: a replica has lagged for {} s, and other regions may serve its reads.",
+                       status.max_lag_millis() / 1000);
+  }
   if (status.tolerated_failure_count() > 0) return "Healthy: any one node or region may fail.";
   if (status.tolerated_failure_count() == 0) return "Degraded: all writes succeed, but one more failure may stop some.";
   if (status.unavailable_shard_count() == 0) return "Unavailable: the time servers have no majority.";
