@@ -88,6 +88,7 @@ void CatchUpClient::plan_stream(ReplicaState& replica, RegionIndex stream, std::
 
 void CatchUpClient::send_request(NodeId source_id, Session& session) {
   if (session.request_id == 0) session.request_id = context_.allocate_request_id();
+  session.request_time = context_.scheduler.get_time();
   proto::CatchUpRequest request;
   request.set_request_id(session.request_id);
   request.set_position(session.position);
@@ -103,6 +104,12 @@ void CatchUpClient::handle_timeout(NodeId source_id, RequestId request_id) {
   const auto found = sessions_.find(source_id);
   if (found == sessions_.end() || found->second.request_id != request_id) return;
   Session& session = found->second;
+  session.is_late = true;
+  if (context_.bulk_congestion.postpones_retry(context_.scheduler.get_time(), session.request_time) &&
+      context_.is_reachable(source_id)) {
+    return context_.scheduler.schedule_task(kBaseTimeout,
+                                            [this, source_id, request_id] { handle_timeout(source_id, request_id); });
+  }
   if (++session.timeout_count < kMaxTimeoutCount && context_.is_reachable(source_id)) {
     return send_request(source_id, session);
   }
@@ -113,10 +120,15 @@ void CatchUpClient::handle_timeout(NodeId source_id, RequestId request_id) {
 
 void CatchUpClient::handle_reply(NodeId sender_id, proto::CatchUpReply reply) {
   const auto found = sessions_.find(sender_id);
-  if (found == sessions_.end() || found->second.request_id != reply.request_id() || reply.request_id() == 0) return;
+  const bool is_awaited =
+      found != sessions_.end() && found->second.request_id == reply.request_id() && reply.request_id() != 0;
+  context_.bulk_congestion.record_reply(context_.scheduler.get_time(), reply.records().size(),
+                                        !is_awaited || found->second.is_late);
+  if (!is_awaited) return;
   Session& session = found->second;
   session.request_id = 0;
-  session.chunk_count = session.timeout_count > 0 ? 1 : std::min(2 * session.chunk_count, kMaxCatchUpChunkCount);
+  session.chunk_count =
+      std::exchange(session.is_late, false) ? 1 : std::min(2 * session.chunk_count, kMaxCatchUpChunkCount);
   session.timeout_count = 0;
   session.position = reply.next_position();
   session.is_end = reply.is_end();

@@ -31,7 +31,9 @@ class CatchUpClient {
     RequestId request_id = 0;  // Zero while no reply is awaited.
     LogPosition position = 0;
     bool is_end = false;
+    MonotonicTime request_time;
     int timeout_count = 0;
+    bool is_late = false;            // The awaited reply has missed a timeout.
     uint32_t chunk_count = 1;        // Doubles with each reply, so that the round trip does not limit a long catch-up.
     std::deque<std::string> chunks;  // Received records that are not logged yet.
     size_t chunk_offset = 0;

@@ -3,6 +3,7 @@
 #include <array>
 #include <string>
 
+#include "replication/bulk_congestion.h"
 #include "replication/compression.h"
 #include "replication/environment.h"
 #include "replication/latency_estimate.h"
@@ -52,6 +53,7 @@ struct HostContext : Environment {
   // Passes a successful read to this loop's coordinator without copying its rows into a message.
   absl::AnyInvocable<void(const ReadReplyMessage&, std::string rows)> deliver_local_rows;
   LatencyEstimate commit_latency;  // From sending an entry to its first acknowledgement.
+  BulkCongestion bulk_congestion;
   size_t pending_bytes = 0;
   size_t waiting_read_bytes = 0;
   size_t snapshot_count = 0;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace tidemark::replication {
 namespace {
 
@@ -72,6 +74,11 @@ void SnapshotReceiver::request_chunk(RegionIndex source) {
 }
 
 void SnapshotReceiver::handle_reply(proto::SnapshotReply reply) {
+  const bool is_timely =
+      std::any_of(transfers_.begin(), transfers_.end(), [&](const std::optional<Transfer>& transfer) {
+        return transfer && transfer->request_id == reply.request_id() && transfer->timeout_count == 0;
+      });
+  context_.bulk_congestion.record_reply(context_.scheduler.get_time(), reply.data().size(), !is_timely);
   for (RegionIndex source = 0; source < kReplicaCount; ++source) {
     std::optional<Transfer>& transfer = transfers_[source];
     if (!transfer || transfer->request_id == 0 || transfer->request_id != reply.request_id()) continue;
@@ -143,7 +150,9 @@ void SnapshotReceiver::check_timeouts() {
     std::optional<Transfer>& transfer = transfers_[source];
     if (!transfer || transfer->request_id == 0) continue;
     if (state_.needs_snapshot[source]) {
-      if (context_.scheduler.get_time() - transfer->request_time < kChunkTimeout) continue;
+      const MonotonicTime now = context_.scheduler.get_time();
+      if (now - transfer->request_time < kChunkTimeout) continue;
+      if (context_.bulk_congestion.postpones_retry(now, transfer->request_time) && is_source_usable(source)) continue;
       if (++transfer->timeout_count < kMaxTimeoutCount && transfer->source_holder == state_.holders[source]) {
         request_chunk(source);
         continue;

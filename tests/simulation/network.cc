@@ -70,6 +70,7 @@ bool Network::send_message(NodeId sender_id, const Route& route, std::string_vie
   Duration& arrival_time = link.last_arrival_times[to_underlying(route.channel)];
   arrival_time =
       std::max(arrival_time, simulator_.get_time() + simulator_.draw_duration(base_delay, base_delay * 21 / 20));
+  if (route.channel == Channel::kBulk) arrival_time += bulk_time_per_byte * message.size();
   // A replica that refuses one copy of a write could accept another, so the production transport never duplicates.
   const bool is_duplicated = simulator_.draw_chance(faults.duplication_probability) &&
                              !has_type(route, message, replication::MessageType::kWriteRequest);

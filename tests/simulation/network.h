@@ -44,6 +44,7 @@ class Network {
   // For scripted scenarios. Zero names no node.
   NodeId blocks_bulk_channel_to{};
   NodeId drops_appends_from{};
+  Duration bulk_time_per_byte{};  // Limits the rate of each link's bulk channel.
   // If set, may change each message on its arrival.
   std::function<void(const Route& route, std::string& message)> edit_message;
 
