@@ -36,3 +36,19 @@ has a deadline in cluster time, so a paused node cannot apply it with fresh vers
   512 KiB in flight, in mutations of 64 KiB, and halves that after each failure.
 - A concurrent change added a read path that strips the row marker without decoding. It merged without a conflict, and
   was noticed in review. The test compares an inserted and an updated row after their last value is deleted.
+- The stale-replica test passed with a local read planted in place of the strong one, because the command did not get its
+  rows from the cut-off node. It now also calls that node directly. The other planted bugs (small pages for large partitions, a
+  dropped row marker) failed their tests at once.
+
+## Measurements
+
+`make bench-backup`, one run each. The load averages differ, so the columns do not isolate the effect of the write window.
+
+| Input | First version: backup, restore, load average | With the write window, in format 2 |
+| --- | --- | --- |
+| 2,000 rows | 6.9 s, 9.1 s, 383 | 3.2 s, 2.2 s, 71 |
+| 10,000 tables | 7.8 s, 13.4 s, 385 | 3.7 s, 8.7 s, 78 |
+| 4,000,000 rows, 948 MB | 17.9 s, 67.4 s, 130 | 11.9 s, 60.0 s, 71 |
+
+A restore takes five times as long as its backup: each row is a replicated write on three nodes that share one disk here.
+Importing blocks as snapshot chunks would avoid the log, but needs a new peer message.

@@ -122,6 +122,20 @@ def test_large_rows_and_partitions(
     assert is_equal
 
 
+def test_backup_of_format_1_restores_into_the_newest_format(
+    shared_cluster: LocalCluster, session: Session, new_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    new_cluster.start(config={"cluster.initial_format": 1})
+    assert json.loads(new_cluster.run_admin("status", "--json").stdout)["active_format"] == 1
+    source = new_cluster.connect_node(0)
+    source.execute(f"CREATE KEYSPACE old WITH replication = {REPLICATION}")
+    source.execute("CREATE TABLE old.prices (k int, c decimal, m map<decimal, int>, PRIMARY KEY (k, c))")
+    source.execute("INSERT INTO old.prices (k, c, m) VALUES (1, 1.50, {2.50: 3})")
+    run_transfer(new_cluster, "backup", tmp_path / "backup")
+    run_transfer(shared_cluster, "restore", tmp_path / "backup")
+    assert read_rows(session, "SELECT JSON * FROM old.prices") == read_rows(source, "SELECT JSON * FROM old.prices")
+
+
 def flip_byte(path: Path, offset: int) -> None:
     contents = bytearray(path.read_bytes())
     contents[offset] ^= 0x40

@@ -35,6 +35,13 @@ bool is_same_role(const RoleDescriptor& source, const RoleDescriptor& target) {
   return source.role_id() == target.role_id() || source.password_hash() == target.password_hash();
 }
 
+// The attributes determine how the cells of the backup are decoded.
+bool has_same_attributes(const TableDescriptor& source, const TableDescriptor& target) {
+  return absl::c_equal(source.attributes(), target.attributes(), [](const auto& left, const auto& right) {
+    return left.SerializeAsString() == right.SerializeAsString();
+  });
+}
+
 }  // namespace
 
 absl::StatusOr<bool> SchemaRestorer::check_target() {
@@ -75,18 +82,19 @@ absl::StatusOr<std::map<uint64_t, backup::Store>> SchemaRestorer::create_tables(
   TIDEMARK_RETURN_IF_ERROR(apply_changes("Creating tables", shuffled_changes));
   TIDEMARK_RETURN_IF_ERROR(load_target());
 
-  std::map<std::pair<uint64_t, std::string>, StoreName> store_names;
+  std::map<std::pair<uint64_t, std::string>, const TableDescriptor*> target_tables;
   for (const TableDescriptor& table : target_.tables()) {
-    store_names[{table.keyspace_id(), table.name()}] = catalog::get_store_name(table);
+    target_tables[{table.keyspace_id(), table.name()}] = &table;
   }
   std::map<uint64_t, backup::Store> stores;
   for (const SchemaChange& change : changes) {
     const TableDescriptor& table = change.create_table();
-    const auto found = store_names.find({table.keyspace_id(), table.name()});
-    if (found == store_names.end()) {
-      return absl::AbortedError(fmt::format("the table {}.{} was dropped", table.keyspace_name(), table.name()));
+    const auto found = target_tables.find({table.keyspace_id(), table.name()});
+    if (found == target_tables.end() || !has_same_attributes(table, *found->second)) {
+      return absl::AbortedError(
+          fmt::format("the table {}.{} is missing or differs from the backup's", table.keyspace_name(), table.name()));
     }
-    stores[table.table_id()] = backup::make_store(found->second);
+    stores[table.table_id()] = backup::make_store(catalog::get_store_name(*found->second));
   }
   return stores;
 }
