@@ -48,8 +48,8 @@ bool is_hidden_table(const TableDescriptor& table, const RegisterRecord& parent)
 
 // Appends those of `attributes` whose names are new, and assigns their ids.
 template <typename Attributes>
-absl::Status append_attributes(TableDescriptor& table, const Attributes& attributes, const KeyspaceDescriptor& keyspace,
-                               Conditional conditional) {
+absl::Status append_attributes(const Environment& environment, TableDescriptor& table, const Attributes& attributes,
+                               const KeyspaceDescriptor& keyspace, Conditional conditional) {
   absl::flat_hash_set<std::string> names;
   for (const Attribute& attribute : table.attributes()) names.insert(attribute.name());
   for (const Attribute& attribute : attributes) {
@@ -60,6 +60,7 @@ absl::Status append_attributes(TableDescriptor& table, const Attributes& attribu
     TIDEMARK_RETURN_IF_ERROR(check_types_usable(keyspace, attribute.user_type_names()));
     Attribute& added = *table.add_attributes() = attribute;
     added.set_attribute_id(static_cast<uint32_t>(table.attributes_size()));
+    added.set_keeps_decimal_scales(environment.get_store_format() >= kCompactStoreFormat);
   }
   return absl::OkStatus();
 }
@@ -92,7 +93,8 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   const uint32_t generation = table.generation() + 1;
   table = definition;
   table.clear_attributes();
-  TIDEMARK_RETURN_IF_ERROR(append_attributes(table, definition.attributes(), keyspace, Conditional::kNo));
+  TIDEMARK_RETURN_IF_ERROR(
+      append_attributes(context.environment, table, definition.attributes(), keyspace, Conditional::kNo));
   table.set_table_id(generate_object_id(context));
   table.set_keyspace_id(keyspace.keyspace_id());
   table.set_keyspace_revision(parent.revision());
@@ -157,11 +159,11 @@ void add_attributes(Context& context, const TableReference& reference, std::vect
                     Conditional conditional, ChangeCallback on_done) {
   change_descriptor<TableDescriptor>(
       context, make_table_key(reference),
-      [reference, attributes = std::move(attributes), conditional](
+      [&context, reference, attributes = std::move(attributes), conditional](
           TableDescriptor& table, const RegisterRecord& parent) -> absl::StatusOr<Edit> {
         TIDEMARK_ASSIGN_OR_RETURN(const KeyspaceDescriptor keyspace, resolve_reference(reference, table, parent));
         const int previous_count = table.attributes_size();
-        TIDEMARK_RETURN_IF_ERROR(append_attributes(table, attributes, keyspace, conditional));
+        TIDEMARK_RETURN_IF_ERROR(append_attributes(context.environment, table, attributes, keyspace, conditional));
         if (table.attributes_size() == previous_count) return Edit{};
         if (has_attribute_kind(table, ATTRIBUTE_KIND_STATIC) && !has_attribute_kind(table, ATTRIBUTE_KIND_CLUSTERING)) {
           return absl::InvalidArgumentError("Static columns are only allowed in a table with a clustering column");

@@ -10,7 +10,7 @@ SCALAR_LITERALS = {
     "blob": ["0x00", "0x0000", "0x00ff", "0xff"],
     "boolean": ["false", "true"],
     "date": ["'1969-12-31'", "'1970-01-01'", "'2024-02-29'"],
-    "decimal": ["-2.5", "0", "0.001", "100"],
+    "decimal": ["-2.50", "0.00", "0.001", "1E+2", "1000"],
     "double": ["-1.5", "0.0", "0.25", "1e7"],
     "float": ["-0.5", "0.125", "3"],
     "inet": ["'10.0.0.1'", "'200.0.0.1'", "'::1'"],
@@ -159,7 +159,8 @@ class StatementGenerator:
         row = partition_relations + [self.draw_equality(item, allows_in) for item in self.clustering if not is_static]
         choice = self.random.random()
         if choice < 0.75:
-            assignments = ", ".join(map(self.draw_assignment, columns))
+            lists = [column for column in columns if column.kind == "list" and not column.is_frozen]
+            assignments = ", ".join(map(self.draw_assignment, columns + lists * self.random.randint(0, 2)))
             return f"UPDATE {self.table} SET {assignments} WHERE {' AND '.join(row)}"
         if choice < 0.87:
             return f"DELETE {join_names(columns)} FROM {self.table} WHERE {' AND '.join(row)}"

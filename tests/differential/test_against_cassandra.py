@@ -13,6 +13,7 @@ from cassandra.protocol import SyntaxException
 from cassandra.query import SimpleStatement
 
 from differential.statement_generator import USER_TYPE, StatementGenerator
+from integration.test_cql_types import LIST_STATEMENTS
 from support.cassandra_cluster import open_cassandra
 
 SEEDS = range(*map(int, os.environ.get("TIDEMARK_DIFFERENTIAL_SEEDS", "0:30").split(":")))
@@ -62,3 +63,12 @@ def test_results_equal_those_of_cassandra(sessions: tuple[Session, Session], see
             assert actual == expected, f"{generator.format_table()}\n{statement}\npage_size={size}"
             row_count += len(expected[1]) if isinstance(expected, tuple) else 0
     assert row_count > 0
+
+
+@pytest.mark.parametrize(("statement", "expected"), LIST_STATEMENTS)
+def test_cassandra_gives_expected_lists(sessions: tuple[Session, Session], statement: str, expected: list[int]) -> None:
+    cassandra = sessions[1]
+    cassandra.execute("CREATE TABLE IF NOT EXISTS t (k int PRIMARY KEY, l list<int>)")
+    cassandra.execute("INSERT INTO t (k, l) VALUES (1, [1, 2, 3, 4])")
+    cassandra.execute(f"{statement} WHERE k = 1")
+    assert cassandra.execute("SELECT l FROM t").one().l == expected

@@ -16,6 +16,15 @@ from support.rows import read_rows
 
 pytestmark = pytest.mark.usefixtures("keyspace")
 
+# What Cassandra 5.0.9 makes of the list [1, 2, 3, 4].
+LIST_STATEMENTS = [
+    ("DELETE l[0], l[1] FROM t", [2, 4]),
+    ("UPDATE t SET l = l + [5], l = l - [5, 1]", [2, 3, 4]),
+    ("UPDATE t SET l = [7, 8] + l, l[1] = 9, l[2] = 0", [7, 9, 0, 2, 3, 4]),
+    ("UPDATE t SET l[1] = 9, l[1] = 8, l[2] = 7, l = l - [7, 8]", [1, 9, 4]),
+    ("UPDATE t SET l = l + [6], l[4] = 5, l[0] = null, l[0] = 9", [9, 3, 4, 6]),
+]
+
 # Per type: (literal, value) in ascending order.
 ORDERED_VALUES: dict[str, list[tuple[str, Any]]] = {
     "ascii": [("'a'", "a"), ("'it''s'", "it's")],
@@ -91,6 +100,39 @@ def test_batch_prepends_in_statement_order(session: Session) -> None:
     updates = [f"UPDATE t SET l = {elements} + l WHERE k = 1" for elements in ([3, 4], [1, 2])]
     session.execute(f"BEGIN BATCH {';'.join(updates)} APPLY BATCH")
     assert read_rows(session, "SELECT l FROM t") == [([1, 2, 3, 4],)]
+
+
+@pytest.mark.parametrize(("statement", "expected"), LIST_STATEMENTS)
+def test_list_operation_sees_earlier_operations_of_its_statement(
+    session: Session, statement: str, expected: list[int]
+) -> None:
+    session.execute("CREATE TABLE t (k int PRIMARY KEY, l list<int>)")
+    session.execute("INSERT INTO t (k, l) VALUES (1, [1, 2, 3, 4])")
+    session.execute(f"{statement} WHERE k = 1")
+    assert read_rows(session, "SELECT l FROM t") == [(expected,)]
+
+
+def test_decimal_keys_keep_their_scale_and_compare_by_value(session: Session) -> None:
+    session.execute(
+        "CREATE TABLE t (k int, c decimal, d frozen<tuple<decimal, decimal>>, s set<decimal>, m map<decimal, text>,"
+        " l list<int>, v text, z text STATIC, PRIMARY KEY (k, c, d)) WITH CLUSTERING ORDER BY (c DESC, d ASC)"
+    )
+
+    def read_json(columns: str) -> list[str]:
+        return [row[0] for row in read_rows(session, f"SELECT JSON {columns} FROM t")]
+
+    session.execute("INSERT INTO t (k, c, d) VALUES (1, 1.50, (0.00, 1E+2))")
+    assert read_json("c, d") == ['{"c": 1.50, "d": [0.00, 1E+2]}']
+    row = "WHERE k = 1 AND c = 1.500 AND d = (0, 100)"
+    session.execute(f"UPDATE t SET s = {{2.50, -3.0}}, m[7.10] = 'a', l = [1, 2], v = 'b', z = 'c' {row}")
+    session.execute(f"UPDATE t SET s = s - {{-3}}, m[7.100] = 'd', l = l - [1] {row}")
+    assert read_json("c, s, m, l, v, z") == [
+        '{"c": 1.500, "s": [2.50], "m": {"7.100": "d"}, "l": [2], "v": "b", "z": "c"}'
+    ]
+    # A row that only an UPDATE created ends with its last cell.
+    session.execute("UPDATE t SET v = 'e' WHERE k = 1 AND c IN (9.0, 8.00) AND d = (1, 1)")
+    session.execute("DELETE v FROM t WHERE k = 1 AND c = 9 AND d = (1, 1)")
+    assert read_json("c") == ['{"c": 8.00}', '{"c": 1.500}']
 
 
 def test_rows_keep_their_keys_when_user_type_gains_field(session: Session) -> None:

@@ -16,6 +16,8 @@ void MutationSet::add_write(const WritePlan& plan) {
       plan.kind == WriteKind::kDelete && plan.row_operations.empty() && plan.static_operations.empty();
   if (deletes_rows) {
     write.ranges = evaluate_clustering_ranges(plan.restrictions, *plan.schema, evaluator_);
+  } else if (plan.schema->has_clustering_scales) {
+    write.clustering_keys = evaluate_scaled_clustering_prefixes(plan.restrictions, evaluator_, write.clustering_scales);
   } else {
     write.clustering_keys = evaluate_clustering_prefixes(plan.restrictions, evaluator_);
   }
@@ -118,24 +120,28 @@ void MutationSet::add_deletion(const EvaluatedWrite& write, PartitionWrite& part
 void MutationSet::add_rows(const EvaluatedWrite& write, PartitionWrite& partition) {
   const absl::Span<const EvaluatedOperation> operations = write.operations;
   const size_t static_count = write.plan.static_operations.size();
-  const auto apply_operations = [&](const std::string* clustering_key, absl::Span<const EvaluatedOperation> selected) {
-    RowWriter writer(partition, clustering_key, write.ttl_seconds, evaluator_, list_rows_);
+  const auto apply_operations = [&](RowWriter& writer, absl::Span<const EvaluatedOperation> selected) {
     for (const EvaluatedOperation& operation : selected) {
       if (!update_size(partition)) return;
       writer.apply_operation(operation);
     }
+    writer.finish_row();
   };
   if (static_count > 0) {
     partition.builder.begin_static_row();
-    apply_operations(nullptr, operations.first(static_count));
+    RowWriter writer(partition, nullptr, nullptr, write.ttl_seconds, evaluator_, list_rows_);
+    apply_operations(writer, operations.first(static_count));
   }
   if (write.plan.is_static_only) return;
-  for (const std::string& key : write.clustering_keys) {
+  for (size_t index = 0; index < write.clustering_keys.size(); ++index) {
+    const std::string& key = write.clustering_keys[index];
     check_clustering_size(key, evaluator_);
     if (!update_size(partition)) return;
     partition.builder.begin_row(key);
-    if (write.plan.kind == WriteKind::kInsert) partition.builder.set_row_marker(write.ttl_seconds);
-    apply_operations(&key, operations.subspan(static_count));
+    const std::string* scales = write.clustering_scales.empty() ? nullptr : &write.clustering_scales[index];
+    RowWriter writer(partition, &key, scales, write.ttl_seconds, evaluator_, list_rows_);
+    if (write.plan.kind == WriteKind::kInsert) writer.set_row_marker();
+    apply_operations(writer, operations.subspan(static_count));
   }
 }
 

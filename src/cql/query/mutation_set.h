@@ -29,6 +29,7 @@ class MutationSet {
     uint32_t ttl_seconds = 0;
     RangeList ranges;  // Of a DELETE without columns.
     KeyList clustering_keys;
+    KeyList clustering_scales;                               // Per key, if the table has_clustering_scales.
     absl::InlinedVector<EvaluatedOperation, 16> operations;  // Those on static columns come first.
   };
 

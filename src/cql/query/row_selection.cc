@@ -1,6 +1,7 @@
 #include "cql/query/row_selection.h"
 
 #include <algorithm>
+#include <map>
 
 #include "cql/error.h"
 #include "cql/query/generic_functions.h"
@@ -192,6 +193,36 @@ KeyList evaluate_clustering_prefixes(const Restrictions& restrictions, Evaluator
                                     }
                                   });
   if (keys.size() > 1) sort_distinct(keys);
+  return keys;
+}
+
+KeyList evaluate_scaled_clustering_prefixes(const Restrictions& restrictions, Evaluator& evaluator, KeyList& scales) {
+  const auto append_operand = [](std::string& pairs, const Condition& condition, const ValueList& values) {
+    for (size_t index = 0; index < values.size(); ++index) {
+      const Column& column = condition.column[index];
+      std::string key;
+      std::string key_scales;
+      append_ordered(key, *column.type, values[index].bytes, column.is_descending);
+      if (column.has_key_scales) append_decimal_scales(key_scales, *column.type, values[index].bytes);
+      append_sized(pairs, key);
+      append_sized(pairs, key_scales);
+    }
+  };
+  std::map<std::string, std::string> scales_by_key;
+  for (const std::string& pairs : combine_operands(restrictions.clustering_prefix, evaluator, append_operand)) {
+    std::string key;
+    std::string key_scales;
+    for (ByteReader reader(pairs); !reader.is_at_end();) {
+      key += reader.read_sized();
+      key_scales += reader.read_sized();
+    }
+    scales_by_key.emplace(std::move(key), std::move(key_scales));
+  }
+  KeyList keys;
+  for (const auto& [key, key_scales] : scales_by_key) {
+    keys.push_back(key);
+    scales.push_back(key_scales);
+  }
   return keys;
 }
 

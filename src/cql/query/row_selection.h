@@ -35,6 +35,9 @@ TokenRange evaluate_token_range(const Restrictions& restrictions, Evaluator& eva
 // Returns the distinct encoded clustering prefixes in ascending order: one empty prefix without conditions.
 KeyList evaluate_clustering_prefixes(const Restrictions& restrictions, Evaluator& evaluator);
 
+// As evaluate_clustering_prefixes. Also appends the decimal scales of each result to `scales`.
+KeyList evaluate_scaled_clustering_prefixes(const Restrictions& restrictions, Evaluator& evaluator, KeyList& scales);
+
 void check_clustering_size(std::string_view key, Evaluator& evaluator);
 
 // Returns the selected clustering keys as ascending, disjoint, non-empty ranges.

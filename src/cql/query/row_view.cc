@@ -14,7 +14,20 @@ void RowView::load_row(const ResultRow& row) {
   for (std::string& value : assembled_values_) value.clear();
   std::fill(slots_.begin(), slots_.end(), Slot{});
   if (!row.static_cells.empty()) load_cells(row.static_cells);
+  const size_t static_cell_count = cells_.size();
   load_cells(row.cells);
+  if (schema_.has_clustering_scales) take_clustering_scales(static_cell_count);
+}
+
+void RowView::take_clustering_scales(size_t first_cell) {
+  Version newest_version;
+  // The last element is the one that load_cells failed to read.
+  for (size_t index = first_cell; index + 1 < cells_.size(); ++index) {
+    const std::string_view scales = take_scales(cells_[index].value);
+    if (cells_[index].version < newest_version) continue;
+    newest_version = cells_[index].version;
+    clustering_scales_ = scales;
+  }
 }
 
 void RowView::load_cells(std::string_view record) {
@@ -23,7 +36,7 @@ void RowView::load_cells(std::string_view record) {
   while (reader.read_cell(cells_.emplace_back())) {
     const AttributeId attribute_id = cells_.back().attribute_id;
     if (attribute_id - 1 >= schema_.indexes_by_attribute_id.size()) {
-      has_unknown_attribute_ = true;
+      has_unknown_attribute_ |= attribute_id != kScaledRowMarkerId;
       continue;
     }
     Slot& slot = slots_[schema_.indexes_by_attribute_id[attribute_id - 1]];
@@ -55,16 +68,18 @@ Value RowView::get_partition_value(size_t index) {
 Value RowView::get_clustering_value(size_t index) {
   if (row_.is_static_only) return Value::make_null();
   std::string_view input = row_.clustering_key;
+  ByteReader scales(clustering_scales_);
   while (clustering_values_.size() < schema_.clustering_count) {
     const Column& column = schema_.columns[schema_.partition_key_count + clustering_values_.size()];
-    clustering_values_.push_back(decode_key(input, *column.type, column.is_descending));
+    clustering_values_.push_back(
+        decode_key(input, *column.type, column.is_descending, column.has_key_scales ? &scales : nullptr));
   }
   return {clustering_values_[index]};
 }
 
 // Stored keys are checksummed, so a key that cannot be decoded has a field that the schema lacks.
-std::string RowView::decode_key(std::string_view& input, const Type& type, bool is_descending) {
-  std::optional<std::string> value = decode_ordered(input, type, is_descending);
+std::string RowView::decode_key(std::string_view& input, const Type& type, bool is_descending, ByteReader* scales) {
+  std::optional<std::string> value = decode_ordered(input, type, is_descending, scales);
   has_unknown_field_ |= !value;
   return std::move(value).value_or("");
 }
@@ -88,8 +103,11 @@ Value RowView::assemble_elements(const Column& column) {
   append_big_endian(bytes, static_cast<int32_t>(cells.size()));
   for (const Cell& cell : cells) {
     std::string_view key = cell.element_key;
-    if (type.kind != TypeKind::kList) append_value(bytes, {decode_key(key, *type.parameters[0], false)});
-    if (type.kind != TypeKind::kSet) append_value(bytes, {cell.value});
+    std::string_view value = cell.value;
+    ByteReader scales(column.has_key_scales ? take_scales(value) : std::string_view());
+    if (type.kind != TypeKind::kList)
+      append_value(bytes, {decode_key(key, *type.parameters[0], false, column.has_key_scales ? &scales : nullptr)});
+    if (type.kind != TypeKind::kSet) append_value(bytes, {value});
   }
   return {bytes};
 }

@@ -43,11 +43,12 @@ class RowView {
   };
 
   void load_cells(std::string_view record);
+  void take_clustering_scales(size_t first_cell);
   Value decode_value(const Column& column);
   Value get_partition_value(size_t index);
   Value get_clustering_value(size_t index);
   Value assemble_elements(const Column& column);
-  std::string decode_key(std::string_view& input, const Type& type, bool is_descending);
+  std::string decode_key(std::string_view& input, const Type& type, bool is_descending, ByteReader* scales);
 
   const TableSchema& schema_;
   ResultRow row_;
@@ -55,6 +56,7 @@ class RowView {
   absl::InlinedVector<Slot, 20> slots_;                    // By column index.
   absl::InlinedVector<std::string, 2> clustering_values_;  // Empty until one is requested.
   std::vector<std::string> assembled_values_;              // By column index; empty until one is requested.
+  std::string_view clustering_scales_;                     // Those of the newest cell.
   bool has_unknown_attribute_ = false;
   bool has_unknown_field_ = false;
 };

@@ -1,5 +1,6 @@
 #include "cql/query/row_writer.h"
 
+#include <algorithm>
 #include <set>
 
 #include "cql/error.h"
@@ -10,6 +11,23 @@ namespace tidemark::cql {
 
 using OperationKind = ColumnOperation::Kind;
 
+void RowWriter::set_row_marker() {
+  clustering_scales_ == nullptr ? builder_.set_row_marker(ttl_seconds_)
+                                : builder_.set_cell(kScaledRowMarkerId, prefix_scales({}), ttl_seconds_);
+}
+
+std::string_view RowWriter::prefix_scales(std::string_view value, const Type* key_type, std::string_view element_key) {
+  if (clustering_scales_ == nullptr && key_type == nullptr) return value;
+  value_buffer_.clear();
+  if (clustering_scales_ != nullptr) append_sized(value_buffer_, *clustering_scales_);
+  if (key_type != nullptr) {
+    std::string key_scales;
+    append_decimal_scales(key_scales, *key_type, element_key);
+    append_sized(value_buffer_, key_scales);
+  }
+  return value_buffer_.append(value);
+}
+
 void RowWriter::apply_operation(const EvaluatedOperation& evaluated) {
   const ColumnOperation& operation = *evaluated.operation;
   const Column& column = *operation.column;
@@ -17,9 +35,10 @@ void RowWriter::apply_operation(const EvaluatedOperation& evaluated) {
   if (operation.kind == OperationKind::kSetElement) return set_element(operation, evaluated.key, value);
   if (value.is_unset()) return;
   if (!column.type->is_multi_cell() && value.is_present()) {
-    return builder_.set_cell(column.attribute_id, value.bytes, ttl_seconds_);
+    return builder_.set_cell(column.attribute_id, prefix_scales(value.bytes), ttl_seconds_);
   }
   if (!column.type->is_multi_cell() || operation.kind == OperationKind::kDelete) {
+    if (column.type->kind == TypeKind::kList) lists_[column.attribute_id] = {.has_stored_elements = true};
     return builder_.delete_cell(column.attribute_id);
   }
   if (operation.kind == OperationKind::kSet) builder_.overwrite_collection(column.attribute_id);
@@ -30,19 +49,32 @@ void RowWriter::apply_operation(const EvaluatedOperation& evaluated) {
       : add_elements(column, components, operation.kind == OperationKind::kPrepend);
 }
 
+void RowWriter::finish_row() {
+  for (const auto& [attribute_id, list] : lists_) {
+    for (auto element = list.elements.rbegin(); element != list.elements.rend(); ++element) {
+      if (element->state == ElementState::kPrepended)
+        builder_.prepend_list_element(attribute_id, prefix_scales(element->value), ttl_seconds_);
+    }
+    for (const ListElement& element : list.elements) {
+      if (element.state == ElementState::kAppended)
+        builder_.append_list_element(attribute_id, prefix_scales(element.value), ttl_seconds_);
+    }
+  }
+}
+
 void RowWriter::add_elements(const Column& column, const ValueList& components, bool is_prepend) {
   const Type& type = *column.type;
   const AttributeId id = column.attribute_id;
   for (size_t index = 0; index < components.size(); ++index) {
     const std::string_view bytes = components[index].bytes;
     if (type.kind == TypeKind::kList) {
-      is_prepend ? builder_.prepend_list_element(id, components[components.size() - 1 - index].bytes, ttl_seconds_)
-                 : builder_.append_list_element(id, bytes, ttl_seconds_);
+      std::deque<ListElement>& elements = lists_[id].elements;
+      is_prepend ? elements.push_front({ElementState::kPrepended, components[components.size() - 1 - index].bytes})
+                 : elements.push_back({ElementState::kAppended, bytes});
     } else if (type.kind != TypeKind::kUserType) {
-      builder_.set_element(id, encode_ordered(*type.parameters[0], bytes),
-                           type.kind == TypeKind::kMap ? components[++index].bytes : "", ttl_seconds_);
+      set_keyed_element(column, bytes, type.kind == TypeKind::kMap ? components[++index].bytes : "");
     } else if (components[index].is_present()) {
-      builder_.set_element(id, encode_number(static_cast<uint16_t>(index)), bytes, ttl_seconds_);
+      builder_.set_element(id, encode_number(static_cast<uint16_t>(index)), prefix_scales(bytes), ttl_seconds_);
     }
   }
 }
@@ -55,10 +87,13 @@ void RowWriter::remove_elements(const Column& column, const ValueList& elements)
     for (const std::string& key : keys) builder_.delete_element(column.attribute_id, key);
     return;
   }
-  for (const Cell& cell : read_list(column).value_or(std::vector<Cell>())) {
-    if (keys.contains(encode_ordered(element_type, cell.value)))
-      builder_.delete_element(column.attribute_id, cell.element_key);
-  }
+  List* list = read_list(column);
+  if (list == nullptr) return;
+  std::erase_if(list->elements, [&](const ListElement& element) {
+    const bool is_removed = keys.contains(encode_ordered(element_type, element.value));
+    if (is_removed && !element.key.empty()) builder_.delete_element(column.attribute_id, element.key);
+    return is_removed;
+  });
 }
 
 void RowWriter::set_element(const ColumnOperation& operation, const Value& key, const Value& value) {
@@ -74,40 +109,68 @@ void RowWriter::set_element(const ColumnOperation& operation, const Value& key, 
     return;
   }
   if (value.is_unset()) return;
-  std::optional<std::string> element_key(key.bytes);
-  if (kind == TypeKind::kList) element_key = find_list_key(column, decode_number<int32_t>(key.bytes), is_deletion);
-  if (kind == TypeKind::kSet || kind == TypeKind::kMap)
-    element_key = encode_ordered(*column.type->parameters[0], key.bytes);
-  if (!element_key) return;
-  value.is_null() ? builder_.delete_element(column.attribute_id, *element_key)
-                  : builder_.set_element(column.attribute_id, *element_key, value.bytes, ttl_seconds_);
+  if (kind == TypeKind::kList) return set_list_element(column, decode_number<int32_t>(key.bytes), value, is_deletion);
+  if (kind == TypeKind::kUserType) {
+    return value.is_null()
+               ? builder_.delete_element(column.attribute_id, key.bytes)
+               : builder_.set_element(column.attribute_id, key.bytes, prefix_scales(value.bytes), ttl_seconds_);
+  }
+  value.is_null() ? builder_.delete_element(column.attribute_id, encode_ordered(*column.type->parameters[0], key.bytes))
+                  : set_keyed_element(column, key.bytes, value.bytes);
 }
 
-std::optional<std::string> RowWriter::find_list_key(const Column& column, int32_t index, bool is_deletion) {
-  const std::optional<std::vector<Cell>> cells = read_list(column);
-  if (!cells) return std::nullopt;
-  if (index >= 0 && static_cast<size_t>(index) < cells->size()) return std::string((*cells)[index].element_key);
-  evaluator_.record_error(
-      cells->empty() ? make_invalid_error("Attempted to {} a list which is null",
-                                          is_deletion ? "delete an element from" : "set an element on")
-                     : make_invalid_error("List index {} out of bound, list has size {}", index, cells->size()));
-  return std::nullopt;
+void RowWriter::set_keyed_element(const Column& column, std::string_view key, std::string_view value) {
+  const Type& key_type = *column.type->parameters[0];
+  builder_.set_element(column.attribute_id, encode_ordered(key_type, key),
+                       prefix_scales(value, column.has_key_scales ? &key_type : nullptr, key), ttl_seconds_);
 }
 
-std::optional<std::vector<Cell>> RowWriter::read_list(const Column& column) {
+void RowWriter::set_list_element(const Column& column, int32_t index, const Value& value, bool is_deletion) {
+  List* list = read_list(column);
+  if (list == nullptr) return;
+  std::deque<ListElement>& elements = list->elements;
+  if (index < 0 || static_cast<size_t>(index) >= elements.size()) {
+    evaluator_.record_error(
+        elements.empty() ? make_invalid_error("Attempted to {} a list which is null",
+                                              is_deletion ? "delete an element from" : "set an element on")
+                         : make_invalid_error("List index {} out of bound, list has size {}", index, elements.size()));
+    return;
+  }
+  ListElement& element = elements[index];
+  if (value.is_null()) {
+    if (!element.key.empty()) builder_.delete_element(column.attribute_id, element.key);
+    elements.erase(elements.begin() + index);
+    return;
+  }
+  // Of two values with one version, the greater wins.
+  element.value = element.state == ElementState::kStored ? value.bytes : std::max(element.value, value.bytes);
+  if (element.key.empty()) return;
+  element.state = ElementState::kUpdated;
+  builder_.set_element(column.attribute_id, element.key, prefix_scales(value.bytes), ttl_seconds_);
+}
+
+RowWriter::List* RowWriter::read_list(const Column& column) {
+  List& list = lists_[column.attribute_id];
+  if (list.has_stored_elements) return &list;
   const std::optional<std::string>& record = list_rows_[{
       partition_.store_name, partition_.key, clustering_key_ ? std::optional(*clustering_key_) : std::nullopt}];
   if (list_rows_.size() > kMaxListReadCount) {
     evaluator_.record_error(
         make_invalid_error("List updates by index or value would read more than {} rows", kMaxListReadCount));
   }
-  if (!record) return std::nullopt;
-  std::vector<Cell> cells;
+  if (!record) return nullptr;
+  std::vector<ListElement> stored;
   RecordReader reader(*record);
   for (Cell cell; reader.read_cell(cell);) {
-    if (cell.attribute_id == column.attribute_id) cells.push_back(cell);
+    if (cell.attribute_id != column.attribute_id) continue;
+    if (clustering_scales_ != nullptr) take_scales(cell.value);
+    stored.push_back({ElementState::kStored, cell.value, cell.element_key});
   }
-  return cells;
+  const auto is_appended = [](const ListElement& element) { return element.state == ElementState::kAppended; };
+  list.elements.insert(std::find_if(list.elements.begin(), list.elements.end(), is_appended), stored.begin(),
+                       stored.end());
+  list.has_stored_elements = true;
+  return &list;
 }
 
 }  // namespace tidemark::cql

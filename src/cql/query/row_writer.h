@@ -1,9 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "cql/query/plan.h"
 #include "cql/types/value.h"
@@ -39,32 +39,57 @@ struct EvaluatedOperation {
 // Applies operations to the row that a partition's builder has begun. Errors go to the evaluator.
 class RowWriter {
  public:
-  // `clustering_key` is null for the static row.
-  RowWriter(PartitionWrite& partition, const std::string* clustering_key, uint32_t ttl_seconds, Evaluator& evaluator,
-            ListRows& list_rows)
+  // `clustering_key` is null for the static row. `clustering_scales` is null unless the row's cells store them.
+  RowWriter(PartitionWrite& partition, const std::string* clustering_key, const std::string* clustering_scales,
+            uint32_t ttl_seconds, Evaluator& evaluator, ListRows& list_rows)
       : partition_(partition),
         builder_(partition.builder),
         clustering_key_(clustering_key),
+        clustering_scales_(clustering_scales),
         ttl_seconds_(ttl_seconds),
         evaluator_(evaluator),
         list_rows_(list_rows) {}
 
+  void set_row_marker();
+  // As in Cassandra, an operation on a list sees the statement's earlier operations on it.
   void apply_operation(const EvaluatedOperation& evaluated);
+  // Writes the list elements that were added.
+  void finish_row();
 
  private:
+  enum class ElementState : uint8_t { kPrepended, kStored, kUpdated, kAppended };
+
+  struct ListElement {
+    ElementState state{};
+    std::string_view value;
+    std::string_view key;  // Empty for an added element.
+  };
+
+  struct List {
+    std::deque<ListElement> elements;
+    bool has_stored_elements = false;
+  };
+
+  // Returns the cell value for `value`, valid until the next call. `key_type` is null unless `element_key` has scales.
+  std::string_view prefix_scales(std::string_view value, const Type* key_type = nullptr,
+                                 std::string_view element_key = {});
   void add_elements(const Column& column, const ValueList& components, bool is_prepend);
   void remove_elements(const Column& column, const ValueList& elements);
   void set_element(const ColumnOperation& operation, const Value& key, const Value& value);
-  std::optional<std::string> find_list_key(const Column& column, int32_t index, bool is_deletion);
-  // Returns nullopt if the row has not been read yet.
-  std::optional<std::vector<Cell>> read_list(const Column& column);
+  void set_keyed_element(const Column& column, std::string_view key, std::string_view value);
+  void set_list_element(const Column& column, int32_t index, const Value& value, bool is_deletion);
+  // Returns null if the row has not been read yet.
+  List* read_list(const Column& column);
 
   const PartitionWrite& partition_;
   MutationBuilder& builder_;
   const std::string* clustering_key_;
+  const std::string* clustering_scales_;
   uint32_t ttl_seconds_;
   Evaluator& evaluator_;
   ListRows& list_rows_;
+  std::map<AttributeId, List> lists_;
+  std::string value_buffer_;
 };
 
 }  // namespace tidemark::cql

@@ -73,6 +73,14 @@ bool precedes_attribute(const catalog::Attribute* left, const catalog::Attribute
   return kind <= ColumnKind::kClustering ? left->key_index() < right->key_index() : left->name() < right->name();
 }
 
+// A user type counts because it can gain a decimal field, and the result for a column must never change.
+bool can_have_decimal_key(const Type& type, ColumnKind kind) {
+  const bool has_element_keys = type.is_multi_cell() && (type.kind == TypeKind::kSet || type.kind == TypeKind::kMap);
+  if (kind != ColumnKind::kClustering && !has_element_keys) return false;
+  const Type& key_type = has_element_keys ? *type.parameters[0] : type;
+  return contains_kind(key_type, TypeKind::kDecimal) || contains_kind(key_type, TypeKind::kUserType);
+}
+
 // Derives the counts and indexes from schema.columns, whose attribute ids are in [1, columns.size()].
 std::shared_ptr<const TableSchema> index_columns(TableSchema schema) {
   std::vector<Column>& columns = schema.columns;
@@ -83,6 +91,7 @@ std::shared_ptr<const TableSchema> index_columns(TableSchema schema) {
     schema.indexes_by_attribute_id[column.attribute_id - 1] = column.index;
     schema.partition_key_count += column.kind == ColumnKind::kPartitionKey;
     schema.clustering_count += column.kind == ColumnKind::kClustering;
+    schema.has_clustering_scales |= column.kind == ColumnKind::kClustering && column.has_key_scales;
     schema.static_count += column.kind == ColumnKind::kStatic;
   }
   schema.indexes_by_name = schema.indexes_by_attribute_id;
@@ -114,11 +123,14 @@ absl::StatusOr<std::shared_ptr<const TableSchema>> TableSchema::create_schema(
   schema.columns.reserve(attributes.size());
   for (const catalog::Attribute* attribute : attributes) {
     TIDEMARK_ASSIGN_OR_RETURN(TypePtr type, resolver.resolve_text(attribute->cql_type(), false));
+    const bool has_key_scales =
+        attribute->keeps_decimal_scales() && can_have_decimal_key(*type, get_column_kind(*attribute));
     schema.columns.push_back({.name = attribute->name(),
                               .type = std::move(type),
                               .kind = get_column_kind(*attribute),
                               .is_descending = attribute->is_descending(),
-                              .attribute_id = attribute->attribute_id()});
+                              .attribute_id = attribute->attribute_id(),
+                              .has_key_scales = has_key_scales});
   }
   return index_columns(std::move(schema));
 }

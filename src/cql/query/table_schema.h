@@ -28,9 +28,14 @@ struct Column {
   bool is_descending = false;
   uint16_t index = 0;  // In TableSchema::columns. TableSchema's factories set it and attribute_id.
   uint32_t attribute_id = 0;
+  // Cells store the decimal scales of this clustering column, or of this column's element keys (docs/formats/keys.md).
+  bool has_key_scales = false;
 
   [[nodiscard]] bool is_primary_key() const { return kind <= ColumnKind::kClustering; }
 };
+
+// Replaces the row marker, which has no value, in a table with clustering scales.
+inline constexpr uint32_t kScaledRowMarkerId = 0;
 
 // One revision of a table, with resolved types. Immutable.
 struct TableSchema {
@@ -40,6 +45,7 @@ struct TableSchema {
   uint64_t keyspace_id = 0;
   uint32_t default_ttl_seconds = 0;
   bool is_virtual = false;
+  bool has_clustering_scales = false;  // A clustering column has_key_scales.
   // The partition key, the clustering columns, the static columns, then the regular columns.
   std::vector<Column> columns;
   size_t partition_key_count = 0;

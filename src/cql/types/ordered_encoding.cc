@@ -24,6 +24,8 @@ constexpr char kPresent = 2;
 constexpr uint64_t kSignBit = uint64_t{1} << 63;
 // Integers with at most this many trailing zeros decode with a scale of zero.
 constexpr int64_t kMaxPlainZeroCount = 32;
+// Above the number of digits in a value of 65,535 bytes.
+constexpr int64_t kMaxRestoredZeroCount = 160000;
 
 bool is_byte_string(TypeKind kind) {
   return kind == TypeKind::kText || kind == TypeKind::kAscii || kind == TypeKind::kBlob || kind == TypeKind::kInet ||
@@ -133,7 +135,8 @@ void append_ascending(std::string& output, const Type& type, std::string_view by
 
 class OrderedDecoder {
  public:
-  OrderedDecoder(ByteReader& reader, bool is_descending) : reader_(reader), is_inverted_(is_descending) {}
+  OrderedDecoder(ByteReader& reader, bool is_descending, ByteReader* scales = nullptr)
+      : reader_(reader), is_inverted_(is_descending), scales_(scales) {}
 
   std::string decode_value(const Type& type) {
     if (!type.is_scalar()) return decode_composite(type);
@@ -172,16 +175,23 @@ class OrderedDecoder {
   }
 
   std::string decode_ordered_decimal(char tag) {
-    if (tag == kZero) return *encode_decimal({});
+    const int64_t written_scale = scales_ != nullptr ? read_big_endian<int32_t>(*scales_) : 0;
+    if (tag == kZero) return *encode_decimal({.scale = written_scale});
     OrderedDecoder magnitude_decoder(reader_, is_inverted_ != (tag == kNegative));
     const uint64_t exponent = decode_number<uint64_t>(magnitude_decoder.read_bytes(8)) ^ kSignBit;
-    const std::string digits = magnitude_decoder.read_until_zero();
+    std::string digits = magnitude_decoder.read_until_zero();
+    if (scales_ != nullptr) {
+      digits.append(
+          std::clamp(written_scale - static_cast<int64_t>(digits.size() - exponent), int64_t{0}, kMaxRestoredZeroCount),
+          '0');
+    }
     Decimal decimal{.scale = static_cast<int64_t>(digits.size() - exponent)};
     std::optional<std::string> bytes;
     if (decimal.unscaled.set_str(digits, 10) == 0) {
       if (tag == kNegative) decimal.unscaled = -decimal.unscaled;
       // Restores the trailing zeros of a plain integer, and those without which the scale would exceed 32 bits.
-      const bool is_plain = decimal.scale < 0 && decimal.scale >= -kMaxPlainZeroCount && digits.size() < 1000;
+      const bool is_plain =
+          scales_ == nullptr && decimal.scale < 0 && decimal.scale >= -kMaxPlainZeroCount && digits.size() < 1000;
       const int64_t scale = is_plain ? 0 : std::max<int64_t>(decimal.scale, std::numeric_limits<int32_t>::min());
       if (const auto unscaled = rescale_decimal(decimal, scale)) bytes = encode_decimal({*unscaled, scale});
     }
@@ -203,6 +213,7 @@ class OrderedDecoder {
 
   ByteReader& reader_;
   bool is_inverted_;
+  ByteReader* scales_;
 };
 
 }  // namespace
@@ -219,9 +230,20 @@ std::string encode_ordered(const Type& type, std::string_view bytes) {
   return output;
 }
 
-std::optional<std::string> decode_ordered(std::string_view& input, const Type& type, bool is_descending) {
+void append_decimal_scales(std::string& output, const Type& type, std::string_view bytes) {
+  if (type.kind == TypeKind::kDecimal) output += bytes.substr(0, sizeof(int32_t));
+  if (type.is_scalar()) return;
+  const ValueList components = split_value(type, bytes);
+  for (size_t index = 0; index < components.size(); ++index) {
+    if (components[index].is_present())
+      append_decimal_scales(output, *get_component_type(type, index), components[index].bytes);
+  }
+}
+
+std::optional<std::string> decode_ordered(std::string_view& input, const Type& type, bool is_descending,
+                                          ByteReader* scales) {
   ByteReader reader(input);
-  std::string bytes = OrderedDecoder(reader, is_descending).decode_value(type);
+  std::string bytes = OrderedDecoder(reader, is_descending, scales).decode_value(type);
   if (!reader.is_ok()) return std::nullopt;
   input = reader.get_remaining();
   return bytes;
