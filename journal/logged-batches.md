@@ -2,23 +2,38 @@
 
 **Problem.** A logged batch promises that all of its partitions are written eventually, or none. Drivers make batches logged
 by default, and 7 tests of ScyllaDB's CQL suite use one across partitions. Tidemark's atomic unit is one mutation of one
-partition.
+partition. Release 0.1 refused such batches.
 
-**Decision.** Refuse it before anything is written, with an error that names the alternative. The options below were
-reasoned through; none was built.
+**Decision.** An intent in each target shard holds that shard's closed timestamp below the batch's version, and the batch
+commits if and only if all intents exist (docs/batches.md). Only this option was built; the others were reasoned through.
 
 | Option | Why not |
 | --- | --- |
 | Execute it as an unlogged batch | Breaks the promise silently. |
-| Cassandra's batch log: store the batch, then replay it with its original version | Origins refuse versions that are more than 10 s old, because tombstones are purged by closed timestamp. A replay that bypasses this check resurrects a row whose newer tombstone is already purged. Cassandra bounds the same hazard with `gc_grace_seconds`, and Tidemark has no grace period. |
-| Replay with a fresh version | A part that was applied, and then overwritten by an acknowledged write, is applied again and reverts it. Even with a marker for at-most-once, two batches can end up in different orders in different partitions, which defeats their purpose. |
-| One batch log shard whose oldest open batch holds back all purging | Needs no abort path, but makes every shard's purging depend on one shard. |
-| An intent in each target shard, which holds that shard's purge horizon below the batch's version | The most promising. The batch commits if all intents exist. Once a shard's horizon has passed the version, a missing intent is missing for good, so aborts need no Paxos. |
+| Cassandra's batch log: store the batch, then replay it with its original version | A replay that bypasses the closed timestamp resurrects a row whose newer tombstone is already purged. Cassandra bounds the same hazard with `gc_grace_seconds`, and Tidemark has no grace period. |
+| Replay with a fresh version | A part that was applied, and then overwritten by an acknowledged write, is applied again and reverts it. |
+| One batch log shard whose oldest open batch holds back all purging | Makes every shard's purging depend on one shard. |
+| Intents that hold the *purge horizon* | A resolver can pause and send its replay after the hold is released. Replicas would have to drop mutations below a horizon that is durable and travels with snapshots. This is why 0.1 refused. Holding the *closed timestamp* instead lets the existing check refuse that replay. |
+| A commit record, or Paxos, per batch | One more round trip, and Paxos state is never purged. |
 
-The last two share an open problem. A resolver can read an open batch, pause, and send its replay after another resolver has
-finished the batch and the hold is released. The replica would have to drop a mutation below its purge horizon, so the
-horizon would have to be durable and travel with snapshots. That changes the purge rule, on which "a delete is never undone"
-rests, and needs its own simulation. The protocol would also cost two WAN round trips and three writes per partition.
+## What the design turned on
 
-A smaller step would be one log entry with several mutations of the same partition key in different tables, which share a
-shard. Cassandra treats such a batch as atomic without a log; Tidemark refuses it today.
+- **A finished batch need not be told from an aborted one.** The first plan called for that. But intents are removed only
+  after all parts are durable, so "missing for good" means "remove the others" in both cases.
+- **Missing for good needs no write.** A replica that has applied three closed timestamps at or above an intent has seen it
+  if it will ever exist. Idle shards publish none, so the resolver's call requests one.
+- **Equal clock readings deadlock the obvious rule.** If an intent at v holds the closed timestamp below v, then two batches
+  at v, each missing in the other's shard, wait for each other for ever. Intents are therefore written at v - 1 µs and permit
+  a closed timestamp equal to that, so the oldest batch can always be decided.
+- **There is no recovery timer.** The origin already scans for intents before it publishes, and whatever it finds is at least
+  10 s old. A scan every second would recover sooner, but would read each intent tombstone 10 to 20 times instead of once.
+- **A stale descriptor breaks atomicity.** After an acknowledged `TRUNCATE` of one of two tables, the entry node could commit,
+  write one part, find the other fenced and die before it retries. A resolver has no schema with which to repeat that part,
+  so a batch with several tables first checks their fences. That is its third round trip. Checking in the intent's write would
+  save it, but a fence reply does not prove that no other replica logged the intent.
+
+## Known costs
+
+Each shard takes two more writes, and the mutations are stored twice until compaction. Aborts in a chain of batches that
+hold each other's shards proceed one closed timestamp at a time, which delays purging but no client. A part that only a
+stopped origin can accept waits for that replica or its replacement.

@@ -1,1 +1,1 @@
-tidemark_add_module(cql tidemark_model tidemark_catalog gmpxx gmp tidemark_net lz4 crypt OpenSSL::Crypto)
+tidemark_add_module(cql tidemark_model tidemark_batch tidemark_catalog gmpxx gmp tidemark_net lz4 crypt OpenSSL::Crypto)

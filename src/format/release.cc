@@ -12,6 +12,8 @@ std::span<const FeatureDefinition> get_known_features() {
       FeatureDefinition{.name = "compact_records", .first_format = kCompactFormat, .first_release = "0.2"},
       FeatureDefinition{.name = "compressed_transfers", .first_format = kCompactFormat, .first_release = "0.2"},
       FeatureDefinition{.name = "frame_format_flag", .first_format = kCompactFormat, .first_release = "0.2"},
+      FeatureDefinition{.name = "batch_intents", .first_format = kLoggedBatchFormat, .first_release = "0.2"},
+      FeatureDefinition{.name = "decimal_scales", .first_format = kCompactFormat, .first_release = "0.2"},
   };
   return kFeatures;
 }

@@ -17,6 +17,9 @@ inline constexpr FormatVersion kNewestFormat = 2;
 // Adds compact records, compressed transfers and the format flag of peer frames.
 inline constexpr FormatVersion kCompactFormat = 2;
 
+// Adds the intents and messages of logged batches.
+inline constexpr FormatVersion kLoggedBatchFormat = 2;
+
 constexpr bool is_format_supported(FormatVersion format) { return format >= kOldestFormat && format <= kNewestFormat; }
 
 // One encoding that a format introduced.

@@ -17,7 +17,7 @@ inline constexpr StoreFormat kPlainStoreFormat = 1;
 inline constexpr StoreFormat kCompactStoreFormat = 2;
 inline constexpr StoreFormat kMaxStoreFormat = kCompactStoreFormat;
 
-// Table ids below this value name system stores, whose versions are not clock readings and which are never purged.
+// Table ids below this value name system stores.
 inline constexpr uint64_t kFirstUserTableId = 256;
 
 // Names the data of one generation of one table.
@@ -37,8 +37,12 @@ struct StoreName {
 inline constexpr StoreName kFenceStore{.table_id = 1};
 inline constexpr StoreName kDescriptorStore{.table_id = 2};
 inline constexpr StoreName kAcceptorStore{.table_id = 3};
+inline constexpr StoreName kIntentStore{.table_id = 4};  // Since format 2.
 
 constexpr bool is_system_store(const StoreName& name) { return name.table_id < kFirstUserTableId; }
+
+// The versions in the other stores are not clock readings.
+constexpr bool is_purged_store(const StoreName& name) { return !is_system_store(name) || name == kIntentStore; }
 
 constexpr bool is_supported_store_format(StoreFormat format) {
   return format >= kPlainStoreFormat && format <= kMaxStoreFormat;

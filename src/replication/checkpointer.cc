@@ -21,19 +21,6 @@ bool is_in_transition(const ReplicaState* replica) {
          (replica->is_removing || (replica->is_joined && replica->phase == ReplicaPhase::kJoining));
 }
 
-// No entry that the replica has yet to apply has a version at or below the result.
-ClockMicros get_closed_micros(const ReplicaState& replica) {
-  // The target of a move may hold an earlier copy, which still needs every later tombstone.
-  if (replica.is_outgoing()) return 0;
-  const RegionIndex own_region = replica.context.region;
-  for (const RegionIndex region : get_other_regions(own_region)) {
-    // After a fork, the peer lacks old entries that are in no stream.
-    if (replica.peers[region].fork_counts[own_region] < replica.fork_counts[own_region]) return 0;
-  }
-  const auto& streams = replica.streams;
-  return std::min({streams[0].closed_micros, streams[1].closed_micros, streams[2].closed_micros});
-}
-
 }  // namespace
 
 void Checkpointer::run_cycle() {
@@ -53,7 +40,7 @@ void Checkpointer::store_checkpoints() {
   for (ReplicaState* replica : context_.replicas) {
     if (replica == nullptr || !replica->exists() || !std::exchange(replica->needs_checkpoint, false)) continue;
     context_.store.put_checkpoint(replica->shard_id, replica->capture_state().SerializeAsString());
-    checkpoints.push_back({replica, replica->get_applied(), get_closed_micros(*replica)});
+    checkpoints.push_back({replica, replica->get_applied(), replica->get_closed_micros()});
   }
   if (checkpoints.empty()) {
     if (unflushed_cycle_count_ == 0) flushed_position_ = position;

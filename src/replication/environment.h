@@ -61,6 +61,20 @@ struct Options {
   uint64_t move_bytes_per_second = uint64_t{100} << 20;
 };
 
+// Tells origins how far their closed timestamps may advance while logged batches are unfinished.
+class IntentSource {
+ public:
+  virtual ~IntentSource() = default;
+
+  // Returns the highest closed timestamp that a pending `mutation` permits, or nullopt if it is not an intent.
+  [[nodiscard]] virtual std::optional<ClockMicros> get_closure_limit(std::string_view mutation) const = 0;
+
+  // Reports the highest closed timestamp in [first_micros, last_micros] that the intents applied before the call
+  // permit, ignoring those that permit less than `first_micros`. May call `on_done` inside the call.
+  virtual void find_closure_limit(ShardId shard_id, ClockMicros first_micros, ClockMicros last_micros,
+                                  Callback<ClockMicros> on_done) = 0;
+};
+
 // Everything that replication on one event loop uses. The references must outlive the ShardHost.
 struct Environment {
   NodeId node_id{};

@@ -52,6 +52,7 @@ struct HostContext : Environment {
   std::array<ShardService*, kServiceCount> services{};
   // Passes a successful read to this loop's coordinator without copying its rows into a message.
   absl::AnyInvocable<void(const ReadReplyMessage&, std::string rows)> deliver_local_rows;
+  IntentSource* intent_source = nullptr;
   LatencyEstimate commit_latency;  // From sending an entry to its first acknowledgement.
   BulkCongestion bulk_congestion;
   size_t pending_bytes = 0;

@@ -28,7 +28,8 @@ enum class MessageType : uint8_t {
   kCatchUpReply = 13,
   kSnapshotRequest = 14,
   kSnapshotReply = 15,
-  kCompressed = 16,  // Since format 2. Contains a message of the bulk channel.
+  kCompressed = 16,        // Since format 2. Contains a message of the bulk channel.
+  kBatchPartRequest = 17,  // Since format 2. A WriteRequestMessage with WriteRequest::is_batch_part.
 };
 
 using RequestId = uint64_t;

@@ -24,14 +24,15 @@ ClockMicros to_micros(Duration duration) {
 
 }  // namespace
 
-void Origin::handle_write(NodeId sender_id, const WriteRequestMessage& request) {
+void Origin::handle_write(NodeId sender_id, const WriteRequestMessage& request, bool is_batch_part) {
   PendingEntry pending{.requester = {sender_id, request.request_id},
                        .attempt = request.attempt,
                        .needs_receipt = request.needs_receipt,
                        .is_unversioned = request.version_micros == 0};
   const std::optional<ClockMicros> now_micros = context_.read_clock();
   if (const std::optional<WriteState> refusal = find_refusal(now_micros)) return send_reply(pending, *refusal, 0);
-  if (!is_well_formed_mutation(request.mutation) || !is_version_acceptable(request.version_micros, *now_micros)) {
+  if (!is_well_formed_mutation(request.mutation) ||
+      !is_version_acceptable(request.version_micros, *now_micros, is_batch_part)) {
     return send_reply(pending, WriteState::kUnavailable, 0);
   }
   if (context_.store.is_fenced(state_.shard_id, request.mutation)) return send_reply(pending, WriteState::kFenced, 0);
@@ -53,11 +54,16 @@ std::optional<WriteState> Origin::find_refusal(std::optional<ClockMicros> now_mi
   return refusal;
 }
 
-bool Origin::is_version_acceptable(ClockMicros version_micros, ClockMicros now_micros) const {
+bool Origin::is_version_acceptable(ClockMicros version_micros, ClockMicros now_micros, bool is_batch_part) const {
   if (version_micros == 0) return true;
-  return version_micros > std::max(closed_micros_, state_.streams[context_.region].closed_micros) &&
-         version_micros + to_micros(context_.options.closed_timestamp_lag) > now_micros &&
+  const bool is_recent = version_micros > closing_micros_ &&
+                         version_micros + to_micros(context_.options.closed_timestamp_lag) > now_micros;
+  return version_micros > get_published_closed_micros() && (is_recent || is_batch_part) &&
          version_micros <= now_micros + to_micros(context_.options.max_version_lead);
+}
+
+ClockMicros Origin::get_published_closed_micros() const {
+  return std::max(closed_micros_, state_.streams[context_.region].closed_micros);
 }
 
 void Origin::publish_closed_timestamp() {
@@ -68,7 +74,25 @@ void Origin::publish_closed_timestamp() {
   }
   const ClockMicros lag_micros = to_micros(context_.options.closed_timestamp_lag);
   if (closed_micros_ >= close_target_micros_ || *now_micros < closed_micros_ + 2 * lag_micros) return;
-  closed_micros_ = *now_micros - lag_micros;
+  const ClockMicros published_micros = get_published_closed_micros();
+  closing_micros_ = std::max(closing_micros_, *now_micros - lag_micros);
+  if (closing_micros_ <= published_micros || std::exchange(is_searching_intents_, true)) return;
+  // Each intent that this stream has accepted is pending now or is in the store.
+  ClockMicros limit_micros = closing_micros_;
+  for (const PendingEntry& pending : pending_) {
+    limit_micros =
+        std::min(limit_micros, context_.intent_source->get_closure_limit(pending.mutation).value_or(limit_micros));
+  }
+  context_.intent_source->find_closure_limit(
+      state_.shard_id, published_micros, std::max(published_micros, limit_micros),
+      [this](ClockMicros closed_micros) { append_closed_timestamp(closed_micros); });
+}
+
+void Origin::append_closed_timestamp(ClockMicros closed_micros) {
+  is_searching_intents_ = false;
+  const std::optional<ClockMicros> now_micros = context_.read_clock();
+  if (!now_micros || find_refusal(now_micros) || closed_micros <= get_published_closed_micros()) return;
+  closed_micros_ = closed_micros;
   append_entry({.closed_micros = closed_micros_}, *now_micros);
 }
 

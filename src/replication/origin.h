@@ -13,13 +13,14 @@ class Origin {
  public:
   explicit Origin(ReplicaState& state) : state_(state), context_(state.context) {}
 
-  void handle_write(NodeId sender_id, const WriteRequestMessage& request);
+  void handle_write(NodeId sender_id, const WriteRequestMessage& request, bool is_batch_part);
   void handle_acknowledgement(const AcknowledgementMessage& acknowledgement);
 
   // Sends all pending entries to one peer again.
   void resend_pending(RegionIndex peer_region);
 
-  // Publishes a closed timestamp if tombstones are waiting for one. Called periodically.
+  // Publishes a closed timestamp if tombstones are waiting for one, as far as batch intents permit. Called
+  // periodically.
   void publish_closed_timestamp();
 
   // Recovery: restores an entry of this stream from the log, and applies the entries known to be committed.
@@ -49,7 +50,10 @@ class Origin {
   };
 
   [[nodiscard]] std::optional<WriteState> find_refusal(std::optional<ClockMicros> now_micros) const;
-  [[nodiscard]] bool is_version_acceptable(ClockMicros version_micros, ClockMicros now_micros) const;
+  [[nodiscard]] bool is_version_acceptable(ClockMicros version_micros, ClockMicros now_micros,
+                                           bool is_batch_part) const;
+  [[nodiscard]] ClockMicros get_published_closed_micros() const;
+  void append_closed_timestamp(ClockMicros closed_micros);
   void append_entry(PendingEntry pending, ClockMicros now_micros);
   void log_entry(PendingEntry pending);
   void handle_durable_entry(LogPosition position);
@@ -70,6 +74,9 @@ class Origin {
   bool has_appended_since_boot_ = false;
   ClockMicros closed_micros_ = 0;
   ClockMicros close_target_micros_ = 0;
+  // The latest candidate for closed_micros_. No intent up to it is accepted, because the search might miss it.
+  ClockMicros closing_micros_ = 0;
+  bool is_searching_intents_ = false;
   bool is_resend_check_scheduled_ = false;
   int resend_count_ = 0;  // Since the last commit.
   std::array<MonotonicTime, kReplicaCount> resend_times_{};

@@ -116,7 +116,9 @@ bool Replica::replay_record(const Record& record, LogPosition position) {
 void Replica::handle_message(NodeId sender_id, MessageType type, std::string_view body) {
   switch (type) {
     case MessageType::kWriteRequest:
-      return decode_and_handle<WriteRequestMessage>(body, [&](auto& write) { origin_.handle_write(sender_id, write); });
+    case MessageType::kBatchPartRequest:
+      return decode_and_handle<WriteRequestMessage>(
+          body, [&](auto& write) { origin_.handle_write(sender_id, write, type == MessageType::kBatchPartRequest); });
     case MessageType::kAppend:
       return decode_and_handle<AppendMessage>(body, [&](const AppendMessage& append) {
         if (append.header.region < kReplicaCount) followers_[append.header.region].handle_append(append);

@@ -39,6 +39,8 @@ class Replica final : public LocalReplica {
   [[nodiscard]] std::optional<ReplicaStatus> get_status() const;
 
   [[nodiscard]] ShardId get_shard_id() const override { return state_.shard_id; }
+  [[nodiscard]] ClockMicros get_closed_micros() const override { return state_.get_closed_micros(); }
+  void request_closed_timestamp() override { state_.has_new_mutations = true; }
   void write_local(std::string mutation, Task on_done) override;
   void read_local(std::string_view request, Callback<absl::StatusOr<std::string>> on_done) override;
 

@@ -166,6 +166,17 @@ Vector ReplicaState::get_logged() const {
   return logged;
 }
 
+ClockMicros ReplicaState::get_closed_micros() const {
+  // The target of a move may hold an earlier copy, which still needs every later tombstone.
+  if (is_outgoing()) return 0;
+  const RegionIndex own_region = context.region;
+  for (const RegionIndex region : get_other_regions(own_region)) {
+    // After a fork, the peer lacks old entries that are in no stream.
+    if (peers[region].fork_counts[own_region] < fork_counts[own_region]) return 0;
+  }
+  return std::min({streams[0].closed_micros, streams[1].closed_micros, streams[2].closed_micros});
+}
+
 ClockMicros ReplicaState::get_purge_horizon() const {
   const auto [first, second] = get_other_regions(context.region);
   return std::min({flushed_closed_micros, peers[first].flushed_closed_micros, peers[second].flushed_closed_micros});

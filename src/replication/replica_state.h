@@ -68,6 +68,8 @@ struct ReplicaState {
   // The highest durable sequences, pending entries included. Unlike `visible`, which is only a bound, they exist.
   [[nodiscard]] Vector get_logged() const;
   [[nodiscard]] uint64_t get_epoch() const;
+  // No entry that the replica has yet to apply has a version at or below the result.
+  [[nodiscard]] ClockMicros get_closed_micros() const;
   // All three replicas have flushed every entry with a version up to this one.
   [[nodiscard]] ClockMicros get_purge_horizon() const;
   [[nodiscard]] bool is_snapshot_needed() const { return needs_snapshot[0] || needs_snapshot[1] || needs_snapshot[2]; }

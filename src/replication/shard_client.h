@@ -20,10 +20,12 @@ enum class Outcome : uint8_t {
 
 struct WriteRequest {
   std::string mutation;
-  // The clock reading in the mutation's version. Zero for mutations of system stores and for drop fences, whose
+  // The clock reading in the mutation's version. Zero for mutations of unpurged stores and for drop fences, whose
   // versions are not clock readings; those are exempt from closed timestamps, and kSuccess for them also means that
   // two replicas have applied them.
   ClockMicros version_micros = 0;
+  // The version may be of any age, if it is above the origin's closed timestamp. Requires format::kLoggedBatchFormat.
+  bool is_batch_part = false;
 };
 
 struct WriteResult {
@@ -44,8 +46,8 @@ struct ReadResult {
 };
 
 // Selects the ShardService on the replica. The values are part of the wire format.
-enum class ServiceId : uint8_t { kPaxos = 0, kCatalog = 1, kScrub = 2 };
-inline constexpr size_t kServiceCount = 3;
+enum class ServiceId : uint8_t { kPaxos = 0, kCatalog = 1, kScrub = 2, kBatch = 3 };
+inline constexpr size_t kServiceCount = 4;
 
 struct CallRequest {
   RegionIndex replica = 0;
@@ -87,6 +89,12 @@ class LocalReplica {
   // Snapshots include it, so a rebuilt replica holds the merge of both other replicas' local records, and an intact one
   // may receive them too.
   virtual void write_local(std::string mutation, Task on_done) = 0;
+
+  // This replica has applied every write with a version up to the result that will ever take effect.
+  [[nodiscard]] virtual ClockMicros get_closed_micros() const = 0;
+
+  // Makes this replica's closed timestamp pass the present, as it does after a write.
+  virtual void request_closed_timestamp() = 0;
 
   // Reads this replica's store, without a read floor.
   virtual void read_local(std::string_view request, Callback<absl::StatusOr<std::string>> on_done) = 0;

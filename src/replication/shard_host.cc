@@ -52,7 +52,10 @@ class LoopShardHost final : public ShardHost {
     context_.services[to_underlying(service_id)] = &service;
   }
 
+  void register_intent_source(IntentSource& source) override { context_.intent_source = &source; }
+
   void start_recovery(Task on_recovered) override {
+    TIDEMARK_CHECK(context_.intent_source != nullptr, "register_intent_source was not called");
     for (const auto& replica : replicas_) {
       if (replica && !replica->load_checkpoint(context_.store.get_checkpoint(replica->get_shard_id()))) {
         return context_.stop_for_lost_disk(

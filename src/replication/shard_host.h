@@ -46,6 +46,9 @@ class ShardHost : public ShardClient {
   // Call before start_recovery. `service` must outlive the host.
   virtual void register_service(ServiceId service_id, ShardService& service) = 0;
 
+  // Required before start_recovery. `source` must outlive the host.
+  virtual void register_intent_source(IntentSource& source) = 0;
+
   // Replays the log, calls `on_recovered`, then contacts the peers. Requests are accepted at any time.
   virtual void start_recovery(Task on_recovered) = 0;
 

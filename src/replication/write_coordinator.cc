@@ -67,7 +67,8 @@ bool WriteCoordinator::send_attempt(RequestId id, Write& write, RegionIndex regi
   if (write.attempt_count == kMaxAttemptCount || (is_local && write.is_local_attempt_open)) return false;
   const WriteRequestMessage message{id, write.attempt_count, !is_local, write.request.version_micros,
                                     write.request.mutation};
-  if (!context_.send_message(replica_id, write.shard_id, MessageType::kWriteRequest, message)) return false;
+  const MessageType type = write.request.is_batch_part ? MessageType::kBatchPartRequest : MessageType::kWriteRequest;
+  if (!context_.send_message(replica_id, write.shard_id, type, message)) return false;
   write.open_attempts |= uint64_t{1} << write.attempt_count++;
   write.is_local_attempt_open |= is_local;
   return true;

@@ -80,7 +80,9 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
                 .clock = shared.clock,
                 .version_assigner = {shared.clock, shared.config.node_id,
                                      shared.data_directory.get_log(loop_index).get_boot_id(), loop_index},
+                .format_gate = shared.data_directory.get_format_gate(),
                 .is_stalled = [this] { return loop.is_stalled(); }}),
+      intent_resolver(loop, router, shared.data_directory.get_replica_store(loop_index), database.get_batch_writer()),
       session_host(shared.session_service,
                    {.scheduler = loop,
                     .database = database,
@@ -92,6 +94,8 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
   shard_host->register_service(replication::ServiceId::kPaxos, catalog_host->get_paxos_service());
   shard_host->register_service(replication::ServiceId::kCatalog, catalog_host->get_catalog_service());
   shard_host->register_service(replication::ServiceId::kScrub, scrubber.get_service());
+  shard_host->register_service(replication::ServiceId::kBatch, intent_resolver);
+  shard_host->register_intent_source(intent_resolver);
   update_assignments(make_loop_assignments(record, loop_index, shared.config.loop_count));
 }
 

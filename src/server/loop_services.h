@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "batch/intent_resolver.h"
 #include "catalog/catalog_host.h"
 #include "cluster/scrub/scrubber.h"
 #include "cql/session/session.h"
@@ -47,6 +48,7 @@ struct LoopServices {
   std::unique_ptr<catalog::CatalogHost> catalog_host;
   cluster::Scrubber scrubber;
   NodeDatabase database;
+  batch::IntentResolver intent_resolver;
   cql::SessionHost session_host;
   ClientConnections clients;
 };

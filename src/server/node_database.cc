@@ -14,13 +14,17 @@ std::optional<Version> NodeDatabase::assign_version() {
   return assigned->version;
 }
 
-void NodeDatabase::write_mutation(ShardId shard_id, replication::WriteRequest request, Callback<Outcome> on_done) {
+cluster::AssignedVersion NodeDatabase::get_assignment(ClockMicros version_micros) const {
   // The callback of one mutation of a batch may run another statement before the next mutation is written.
   cluster::AssignedVersion assigned = last_assigned_;
-  TIDEMARK_CHECK(request.version_micros <= assigned.version.clock_micros, "version_micros={} was not assigned",
-                 request.version_micros);
-  assigned.assignment_time -= std::chrono::microseconds(assigned.version.clock_micros - request.version_micros);
-  assigned.version.clock_micros = request.version_micros;
+  TIDEMARK_CHECK(version_micros <= assigned.version.clock_micros, "version_micros={} was not assigned", version_micros);
+  assigned.assignment_time -= std::chrono::microseconds(assigned.version.clock_micros - version_micros);
+  assigned.version.clock_micros = version_micros;
+  return assigned;
+}
+
+void NodeDatabase::write_mutation(ShardId shard_id, replication::WriteRequest request, Callback<Outcome> on_done) {
+  const cluster::AssignedVersion assigned = get_assignment(request.version_micros);
   environment_.shard_client.write_mutation(
       shard_id, std::move(request),
       [this, assigned, on_done = std::move(on_done)](replication::WriteResult result) mutable {
@@ -30,6 +34,19 @@ void NodeDatabase::write_mutation(ShardId shard_id, replication::WriteRequest re
           on_done(result.outcome);
         }
       });
+}
+
+void NodeDatabase::write_batch(const Version& version, std::vector<batch::Part> parts,
+                               Callback<batch::BatchResult> on_done) {
+  batch_writer_.write_batch(version, std::move(parts),
+                            [this, assigned = get_assignment(version.clock_micros),
+                             on_done = std::move(on_done)](const batch::BatchResult& result) mutable {
+                              if (result.outcome != Outcome::kSuccess) return on_done(result);
+                              acknowledge_write(assigned, result.replica_clock_micros,
+                                                [on_done = std::move(on_done)](Outcome outcome) mutable {
+                                                  on_done({outcome, true});
+                                                });
+                            });
 }
 
 void NodeDatabase::acknowledge_write(const cluster::AssignedVersion& assigned, ClockMicros replica_clock_micros,

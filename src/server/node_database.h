@@ -4,6 +4,7 @@
 
 #include "cluster/version_clock.h"
 #include "cql/query/database.h"
+#include "format/format_gate.h"
 
 namespace tidemark::server {
 
@@ -13,6 +14,7 @@ struct DatabaseEnvironment {
   replication::ShardClient& shard_client;  // For all shards.
   cluster::VersionClock& clock;
   cluster::VersionAssigner version_assigner;
+  const format::FormatGate& format_gate;
   // Whether the loop has just been stalled. A request that it still holds may have been abandoned by its client, and
   // must not receive a fresh version.
   std::function<bool()> is_stalled = [] { return false; };
@@ -27,16 +29,25 @@ class NodeDatabase final : public cql::Database {
   std::optional<Version> assign_version() override;
   void write_mutation(ShardId shard_id, replication::WriteRequest request,
                       Callback<replication::Outcome> on_done) override;
+  [[nodiscard]] bool can_write_batch() const override {
+    return environment_.format_gate.is_active(format::kLoggedBatchFormat);
+  }
+  void write_batch(const Version& version, std::vector<batch::Part> parts,
+                   Callback<batch::BatchResult> on_done) override;
   void read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
                  Callback<replication::ReadResult> on_done) override;
   std::optional<ClockMicros> read_clock() override { return environment_.clock.read_clock(); }
 
+  batch::BatchWriter& get_batch_writer() { return batch_writer_; }
+
  private:
+  [[nodiscard]] cluster::AssignedVersion get_assignment(ClockMicros version_micros) const;
   void acknowledge_write(const cluster::AssignedVersion& assigned, ClockMicros replica_clock_micros,
                          Callback<replication::Outcome> on_done);
 
   DatabaseEnvironment environment_;
   cluster::AssignedVersion last_assigned_;
+  batch::BatchWriter batch_writer_{environment_.shard_client, [this] { return assign_version(); }};
 };
 
 }  // namespace tidemark::server

@@ -122,16 +122,15 @@ def test_batch_shares_one_version_so_delete_wins(session: Session) -> None:
     assert read_rows(session, "SELECT a, b FROM t") == [(0, 9), (0, 2), (0, 1), (0, 0)]
 
 
-def test_batch_across_partitions_must_be_unlogged(session: Session) -> None:
-    session.execute("CREATE TABLE t (k int PRIMARY KEY)")
-    logged, unlogged = BatchStatement(), BatchStatement(BatchType.UNLOGGED)
-    for batch, key in itertools.product((logged, unlogged), range(20)):
-        batch.add("INSERT INTO t (k) VALUES (%s)", (key,))
-    with pytest.raises(InvalidRequest, match="logged batch across partitions"):
-        session.execute(logged)
-    assert read_rows(session, "SELECT count(*) FROM t") == [(0,)]
-    session.execute(unlogged)
-    assert read_rows(session, "SELECT count(*) FROM t") == [(20,)]
+@pytest.mark.parametrize("batch_type", [BatchType.LOGGED, BatchType.UNLOGGED], ids=str)
+def test_batch_writes_all_partitions_and_tables(session: Session, batch_type: BatchType) -> None:
+    batch = BatchStatement(batch_type)
+    for table in "tu":
+        session.execute(f"CREATE TABLE {table} (k int PRIMARY KEY)")
+    for table, key in itertools.product("tu", range(300)):
+        batch.add(f"INSERT INTO {table} (k) VALUES ({key})")
+    session.execute(batch)
+    assert [read_rows(session, f"SELECT count(*) FROM {table}") for table in "tu"] == [[(300,)], [(300,)]]
 
 
 def test_errors_name_features_that_are_not_offered(session: Session) -> None:

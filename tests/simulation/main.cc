@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "simulation/batch_scenario.h"
 #include "simulation/catalog_workload.h"
 #include "simulation/membership_scenario.h"
 #include "simulation/scenario.h"
@@ -15,6 +16,7 @@ namespace tidemark::simulation {
 namespace {
 
 const std::map<std::string, void (*)(Simulator&)> kScenarios{{"replication", run_replication_scenario},
+                                                             {"batch", run_batch_scenario},
                                                              {"catalog", run_catalog_scenario},
                                                              {"membership", run_membership_scenario}};
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "batch/intent_resolver.h"
 #include "cluster/clock_synchronizer.h"
 #include "replication/shard_host.h"
 #include "server/node_database.h"
@@ -30,6 +31,7 @@ struct Boot {
   std::unique_ptr<cluster::ClockSynchronizer> synchronizer;
   std::unique_ptr<replication::ShardHost> host;
   std::unique_ptr<server::NodeDatabase> database;
+  std::unique_ptr<batch::IntentResolver> intent_resolver;
   // For workloads: the handlers of further protocols, and objects that end with this boot.
   std::map<Protocol, std::function<void(NodeId, std::string_view)>> message_handlers;
   std::vector<std::shared_ptr<void>> attachments;

@@ -165,6 +165,63 @@ PLANTED_BUGS = [
         "is_published",
         "catalog",
     ),
+    PlantedBug(
+        "closing past a stored intent",
+        "src/batch/intent_resolver.cc",
+        "on_done(get_intent_micros(intents->front().version));",
+        "on_done(last_micros);",
+        "batch",
+    ),
+    PlantedBug(
+        "closing past a pending intent",
+        "src/batch/intent_resolver.cc",
+        "return header->version.clock_micros;",
+        "return std::nullopt;",
+        "batch",
+    ),
+    PlantedBug(
+        "aborting before a missing intent is closed",
+        "src/batch/intent_resolver.cc",
+        "intents->empty() && is_closed;",
+        "intents->empty();",
+        "batch",
+    ),
+    PlantedBug(
+        "committing with one intent",
+        "src/batch/intent_resolver.cc",
+        "found_shard_ids.size() == resolution.shard_ids.size()",
+        "found_shard_ids.size() == 1",
+        "batch",
+    ),
+    PlantedBug(
+        "removing intents before all parts are durable",
+        "src/batch/batch_writer.cc",
+        "writes.has_refusal() || writes.has_any(Outcome::kTimeout)",
+        "false",
+        "batch",
+    ),
+    PlantedBug(
+        "skipping the fence check of a batch",
+        "src/batch/batch_writer.cc",
+        "stores.size() == 1",
+        "true",
+        "batch",
+    ),
+    PlantedBug(
+        "keeping intent tombstones",
+        "src/storage/rows/merging_store.cc",
+        "!is_purged_store(store_name)",
+        "is_system_store(store_name)",
+        "batch",
+    ),
+    PlantedBug(
+        "writing late parts with a newer version",
+        "src/batch/batch_writer.cc",
+        "    shard_client_.write_mutation(part.shard_id,",
+        "    stamp_mutation(part.mutation, assign_version_().value_or(version));\n"
+        "    shard_client_.write_mutation(part.shard_id,",
+        "batch",
+    ),
 ]
 
 

@@ -36,13 +36,14 @@ class WriteExecution final : public Execution {
         if (!evaluator.get_status().ok()) return handle_error(evaluator.get_status());
       }
     }
-    if (is_logged_ && mutations.get_partitions().size() > 1) {
-      return fail_execution(make_unsupported_error(
-          "A logged batch across partitions or tables",
-          "only a batch within one partition of one table is atomic; use an UNLOGGED batch for independent writes"));
+    const bool needs_intents = is_logged_ && mutations.get_partitions().size() > 1;
+    if (needs_intents && !context_.database.can_write_batch()) {
+      return fail_execution(
+          make_unsupported_error("A logged batch across partitions or tables in format 1",
+                                 "run 'tidemark upgrade finalize', or use an UNLOGGED batch for independent writes"));
     }
     if (list_rows_.size() > list_row_count) return read_list_rows(version->clock_micros);
-    write_mutations(mutations, *version);
+    needs_intents ? write_logged_batch(mutations, *version) : write_mutations(mutations, *version);
   }
 
   // An error that lets a driver retry would be wrong once a part has been written.
@@ -86,6 +87,28 @@ class WriteExecution final : public Execution {
     if (outcome == Outcome::kSuccess) return run_attempt();
     list_rows_.clear();
     outcome == Outcome::kFenced ? refresh_plans() : fail_execution(make_outcome_error(consistency_, outcome));
+  }
+
+  void write_logged_batch(MutationSet& mutations, const Version& version) {
+    std::vector<batch::Part> parts;
+    for (PartitionWrite& partition : mutations.get_partitions()) {
+      parts.push_back({get_partition_shard(partition.key), partition.builder.finish_mutation()});
+      stamp_mutation(parts.back().mutation, version);
+    }
+    context_.database.write_batch(
+        version, std::move(parts),
+        [self = share_as<WriteExecution>()](const batch::BatchResult& result) { self->finish_logged_batch(result); });
+  }
+
+  void finish_logged_batch(const batch::BatchResult& result) {
+    if (result.outcome == Outcome::kSuccess) return finish_execution(QueryResult{encode_number(kVoidResultKind)});
+    if (result.outcome == Outcome::kFenced) return refresh_plans();
+    if (result.outcome != Outcome::kTimeout) return fail_execution(make_outcome_error(consistency_, result.outcome));
+    finish_execution(
+        result.is_committed
+            ? make_write_timeout_error(consistency_, "BATCH", "The batch is committed; all of it will take effect")
+            : make_write_timeout_error(consistency_, "BATCH_LOG",
+                                       "The batch was not confirmed in time; all of it may still take effect"));
   }
 
   void write_mutations(MutationSet& mutations, const Version& version) {

@@ -28,6 +28,11 @@ class HotKeySampler final : public Database {
   std::optional<ClockMicros> read_clock() override { return database_.read_clock(); }
   void write_mutation(ShardId shard_id, replication::WriteRequest request,
                       Callback<replication::Outcome> on_done) override;
+  [[nodiscard]] bool can_write_batch() const override { return database_.can_write_batch(); }
+  void write_batch(const Version& version, std::vector<batch::Part> parts,
+                   Callback<batch::BatchResult> on_done) override {
+    database_.write_batch(version, std::move(parts), std::move(on_done));
+  }
   void read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
                  Callback<replication::ReadResult> on_done) override;
 

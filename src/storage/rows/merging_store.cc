@@ -52,7 +52,7 @@ void MergingStore::merge_indexed_record(ShardId shard_id, const StoreName& store
                                         std::string_view key, std::string_view record) {
   merge_record(shard_id, key, record);
   if (kind == RecordKind::kPartitionTombstones) handle_partition_tombstones(shard_id, store_name, key);
-  if (is_system_store(store_name)) return;
+  if (!is_purged_store(store_name)) return;
   const ClockMicros index_time = get_purge_index_time(record, purge_interval_micros_);
   if (index_time == kNeverPurged) return;
   merge_record(shard_id, make_purge_index_key(index_time, key), {});

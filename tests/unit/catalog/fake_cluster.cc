@@ -22,6 +22,8 @@ class FakeCluster::Replica final : public replication::LocalReplica {
       : scheduler_(scheduler), store_(store), shard_id_(shard_id) {}
 
   [[nodiscard]] ShardId get_shard_id() const override { return shard_id_; }
+  [[nodiscard]] ClockMicros get_closed_micros() const override { return 0; }
+  void request_closed_timestamp() override {}
 
   void write_local(std::string mutation, Task on_done) override {
     scheduler_.schedule_task(kSyncDelay,

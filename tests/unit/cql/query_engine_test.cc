@@ -94,6 +94,31 @@ TEST_F(QueryEngineTest, RepeatsOnlyFencedPartOfUnloggedBatch) {
   EXPECT_THAT(read_all_rows("SELECT k FROM t"), ElementsAre("5"));
 }
 
+constexpr std::string_view kLoggedBatch =
+    "BEGIN BATCH UPDATE lists SET l = l + [7] WHERE k = 1; INSERT INTO t (k, c) VALUES (5, 5) APPLY BATCH";
+
+TEST_F(QueryEngineTest, RepeatsWholeLoggedBatchInNextGeneration) {
+  define_table("lists", {"key k int", "l list<int>"}, {1001, 1});
+  define_table("t", kColumns, {1000, 2});
+  ASSERT_TRUE(execute_text(kLoggedBatch).ok());
+  EXPECT_THAT(read_all_rows("SELECT l FROM lists"), ElementsAre("[7]"));
+  EXPECT_THAT(read_all_rows("SELECT k FROM t"), ElementsAre("5"));
+}
+
+TEST_F(QueryEngineTest, MapsLoggedBatchOutcomesToErrors) {
+  define_table("lists", {"key k int", "l list<int>"}, {1001, 1});
+  forced_outcomes = {Outcome::kUnavailable, Outcome::kTimeout};
+  EXPECT_THAT(execute_text(kLoggedBatch), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(execute_text(kLoggedBatch), FailsWith(ErrorCode::kWriteTimeout));
+}
+
+TEST_F(QueryEngineTest, RefusesLoggedBatchInFormatWithoutIntents) {
+  define_table("lists", {"key k int", "l list<int>"}, {1001, 1});
+  has_logged_batches = false;
+  EXPECT_THAT(std::string(execute_text(kLoggedBatch).status().message()), HasSubstr("upgrade finalize"));
+  EXPECT_THAT(read_all_rows("SELECT l FROM lists"), IsEmpty());
+}
+
 TEST_F(QueryEngineTest, NeverWritesValuesThatWereBoundForAnotherType) {
   const auto insert = prepare_text("INSERT INTO t (k, c) VALUES (1, ?)").value();
   define_table("t", {"key k int", "asc c float", "v text"}, {1002, 2});

@@ -25,6 +25,7 @@ void add_attribute(catalog::TableDescriptor& table, std::string column) {
                                                                        {"static", catalog::ATTRIBUTE_KIND_STATIC}};
   catalog::Attribute& attribute = *table.add_attributes();
   attribute.set_attribute_id(table.attributes_size());
+  attribute.set_keeps_decimal_scales(true);
   attribute.set_key_index(table.attributes_size());
   const std::string word = take_word(column);
   if (kKinds.contains(word)) attribute.set_kind(kKinds.at(word));
@@ -175,6 +176,16 @@ void QueryHarness::write_mutation(ShardId shard_id, replication::WriteRequest re
   if (const Outcome outcome = take_outcome(); outcome != Outcome::kSuccess) return on_done(outcome);
   on_done(store_.apply_mutation(shard_id, request.mutation) == ApplyResult::kApplied ? Outcome::kSuccess
                                                                                      : Outcome::kFenced);
+}
+
+void QueryHarness::write_batch(const Version& /*version*/, std::vector<batch::Part> parts,
+                               Callback<batch::BatchResult> on_done) {
+  if (const Outcome outcome = take_outcome(); outcome != Outcome::kSuccess) return on_done({outcome});
+  for (const batch::Part& part : parts) {
+    if (store_.is_fenced(part.shard_id, part.mutation)) return on_done({Outcome::kFenced});
+  }
+  for (const batch::Part& part : parts) store_.apply_mutation(part.shard_id, part.mutation);
+  on_done({Outcome::kSuccess, true});
 }
 
 void QueryHarness::read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,

@@ -48,6 +48,9 @@ class QueryHarness : public Scheduler, public Database, public catalog::TableLoo
   std::optional<ClockMicros> read_clock() override;
   void write_mutation(ShardId shard_id, replication::WriteRequest request,
                       Callback<replication::Outcome> on_done) override;
+  [[nodiscard]] bool can_write_batch() const override { return has_logged_batches; }
+  void write_batch(const Version& version, std::vector<batch::Part> parts,
+                   Callback<batch::BatchResult> on_done) override;
   void read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
                  Callback<replication::ReadResult> on_done) override;
 
@@ -61,6 +64,7 @@ class QueryHarness : public Scheduler, public Database, public catalog::TableLoo
 
   QueryEngine engine{*this, *this, *this};
   uint64_t keyspace_id = 1;  // Of the tables that are defined next.
+  bool has_logged_batches = true;
   bool is_clock_synchronized = true;
   Duration read_delay{};  // Zero answers inside the call.
   // The outcomes of the next reads and writes. Any but kSuccess leaves the store unchanged.

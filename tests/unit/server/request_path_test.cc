@@ -82,6 +82,7 @@ class NodeDatabaseTest : public ::testing::Test, private Scheduler {
                           .shard_client = client_,
                           .clock = clock_,
                           .version_assigner = {clock_, NodeId{1}, 1, 0},
+                          .format_gate = format::kOldestFormatGate,
                           .is_stalled = [this] { return is_stalled_; }}};
   std::optional<Outcome> outcome_;
   Duration timer_delay_{};

@@ -1,0 +1,1 @@
+tidemark_add_module(batch tidemark_model tidemark_replication)

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "model/read_request.h"
+#include "model/version.h"
+#include "replication/shard_client.h"
+
+// The rows of kIntentStore (docs/formats/batches.md).
+namespace tidemark::batch {
+
+// One stamped mutation of a batch.
+struct Part {
+  ShardId shard_id{};
+  std::string mutation;
+};
+
+// What one shard stores of an unfinished batch.
+struct Intent {
+  Version version;                 // Of the batch.
+  std::vector<ShardId> shard_ids;  // All shards of the batch.
+  std::vector<Part> parts;         // Those of this shard.
+};
+
+// The clock reading with which a batch's intents are written, and which closed timestamps may reach while they exist.
+// It is below the batch's own, so the parts stay acceptable, and no batch delays the abort of one that is not newer.
+constexpr ClockMicros get_intent_micros(const Version& batch_version) { return batch_version.clock_micros - 1; }
+
+replication::WriteRequest make_intent_write(const Intent& intent);
+replication::WriteRequest make_intent_removal(const Version& batch_version, const Version& removal_version);
+
+// Selects the intent of one batch.
+ReadRequest make_intent_read(const Version& batch_version);
+// Selects the intents whose get_intent_micros is in [first_micros, last_micros], oldest first.
+ReadRequest make_intent_scan(ClockMicros first_micros, ClockMicros last_micros);
+
+// Decodes the result of either request to `shard_id`. Returns nullopt if `rows` is malformed.
+std::optional<std::vector<Intent>> decode_intents(ShardId shard_id, std::string_view rows);
+
+}  // namespace tidemark::batch
