@@ -23,3 +23,5 @@ The guess was that Cassandra resolves all indexes against the list before the st
 operation sees the earlier ones, so `DELETE l[0], l[1]` removes the first and third elements. Added elements have no key until
 the mutation is stamped, so the row writer now keeps them in memory until the statement ends. The differential test had missed
 both cases, because it assigned each column once and drew only decimals in their shortest form. It now draws both.
+
+The extended generator also showed that Cassandra reports `l = [], l[0] = 1` as a syntax error, where Tidemark said `Invalid`.

@@ -84,7 +84,8 @@ class WritePlanner {
         std::max(use, earlier_use) == ColumnUse::kWhole) {
       return syntax_.kind == WriteKind::kInsert
                  ? make_invalid_error("The column names contains duplicates: {}", column->name)
-                 : make_invalid_error("Multiple incompatible setting of column {}", column->name);
+                 : make_error(ErrorCode::kSyntaxError,
+                              fmt::format("Multiple incompatible setting of column {}", column->name));
     }
     if (use == ColumnUse::kPartial) TIDEMARK_RETURN_IF_ERROR(check_partial_update(assignment, *column));
     ColumnOperation operation{.column = column};
