@@ -37,3 +37,12 @@ commits if and only if all intents exist (docs/batches.md). Only this option was
 Each shard takes two more writes, and the mutations are stored twice until compaction. Aborts in a chain of batches that
 hold each other's shards proceed one closed timestamp at a time, which delays purging but no client. A part that only a
 stopped origin can accept waits for that replica or its replacement.
+
+## Evidence
+
+The `batch` simulation ran 20,000 seeds (1 to 5,000, and 15,000 from 100,000) without a violation, and found no bug in the
+first version. In the first 5,000, replicas committed 9,126 batches and aborted 16,071 whose outcome the client did not learn.
+All 8 planted bugs were caught, the slowest at seed 161. It does not cover an old disk that returns undetected.
+
+Median latency for 10 partitions, unlogged / logged / logged across two tables, was 69 / 133 / 191 ms. An earlier run of the
+same script, beside the unit tests and lint, gave 178 / 211 / 261 ms.
