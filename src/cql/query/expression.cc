@@ -21,6 +21,8 @@ Value Evaluator::evaluate_other(const Expression& expression) {
       for (const Expression& argument : expression.arguments) {
         argument_bytes += arguments.emplace_back(evaluate_expression(argument)).bytes.size();
       }
+      constexpr size_t kWorkBytesPerValue = 16;
+      work_bytes += argument_bytes + kWorkBytesPerValue * (arguments.size() + 1);
       if (argument_bytes + stored_bytes_ > kMaxResultBytes) {
         record_error(make_invalid_error("Intermediate values exceed the limit of {} bytes", kMaxResultBytes));
       }

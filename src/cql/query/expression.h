@@ -70,6 +70,8 @@ class Evaluator {
   ClockMicros now_micros;
   RowView* row = nullptr;
   Arguments aggregate_values;
+  // Grows with the number of function calls and the size of their arguments. The caller may reset it.
+  size_t work_bytes = 0;
 
  private:
   Value evaluate_other(const Expression& expression);

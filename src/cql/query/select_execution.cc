@@ -20,6 +20,8 @@ constexpr size_t kMaxParallelReadCount = 64;
 constexpr size_t kReadBudgetBytes = size_t{4} << 20;
 // Other requests run after about this many rows have been processed.
 constexpr size_t kRowsPerTask = 4096;
+// They also run after the row that takes Evaluator::work_bytes past this.
+constexpr size_t kWorkBytesPerTask = size_t{1} << 20;
 // After this time a page ends even if it is short or empty. Drivers time out after 2 s or more.
 constexpr auto kTargetPageDuration = std::chrono::milliseconds(700);
 // For results that cannot be split: aggregates, and reads without paging.
@@ -53,6 +55,7 @@ class SelectExecution final : public Execution {
     evaluator_.emplace(context_, statements_[0].values, now_micros.value_or(0));
     if (absl::Status status = select_sources(); !status.ok()) return handle_error(std::move(status));
     results_.clear();
+    row_reader_.reset();
     consumed_count_ = 0;
     consumed_row_count_ = 0;
     start_time_ = context_.scheduler.get_time();
@@ -179,27 +182,32 @@ class SelectExecution final : public Execution {
   }
 
   void consume_results() {
+    evaluator_->work_bytes = 0;
     for (size_t row_count = 0; consumed_count_ < results_.size(); ++consumed_count_, advance_source()) {
-      if (row_count >= kRowsPerTask) {
-        return context_.scheduler.schedule_task({}, [self = share_as<SelectExecution>()] { self->consume_results(); });
+      if (row_count >= kRowsPerTask) return schedule_consumption();
+      if (!row_reader_) {
+        ReadResult& result = results_[consumed_count_];
+        if (result.outcome == Outcome::kFenced) return refresh_plans();
+        if (result.outcome != Outcome::kSuccess)
+          return fail_execution(make_outcome_error(consistency_, result.outcome));
+        current_rows_ = std::exchange(result.rows, {});
+        unread_count_ = row_reader_.emplace(current_rows_).get_row_count();
+        consumed_row_count_ += unread_count_;
       }
-      const ReadResult result = std::move(results_[consumed_count_]);
-      if (result.outcome == Outcome::kFenced) return refresh_plans();
-      if (result.outcome != Outcome::kSuccess) return fail_execution(make_outcome_error(consistency_, result.outcome));
-      ReadResultReader reader(result.rows);
-      uint32_t unread_count = reader.get_row_count();
-      row_count += unread_count;
-      consumed_row_count_ += unread_count;
+      row_count += unread_count_;
       bool is_page_complete = false;
-      for (ResultRow row; !is_page_complete && evaluator_->get_status().ok() && reader.read_row(row); --unread_count) {
+      for (ResultRow row; !is_page_complete && evaluator_->get_status().ok(); --unread_count_) {
+        if (evaluator_->work_bytes > kWorkBytesPerTask) return schedule_consumption();
+        if (!row_reader_->read_row(row)) break;
         is_page_complete = !builder_->add_row(row, source_index_);
       }
+      const ReadResultReader reader = *std::exchange(row_reader_, std::nullopt);
       if (builder_->has_stale_schema()) return refresh_plans();
       if (!reader.is_ok()) evaluator_->record_error(absl::InternalError("a replica returned a malformed read result"));
       if (!evaluator_->get_status().ok()) return fail_execution(evaluator_->get_status());
       request_.resume_position = reader.get_resume_position();
       if (is_page_complete) {
-        const bool is_exhausted = unread_count == 0 && request_.resume_position.empty() &&
+        const bool is_exhausted = unread_count_ == 0 && request_.resume_position.empty() &&
                                   source_index_ + 1 == source_count_ && get_select().aggregates.empty();
         return is_exhausted ? finish_execution(QueryResult{builder_->build_body(false)}) : finish_page(true);
       }
@@ -207,6 +215,17 @@ class SelectExecution final : public Execution {
     }
     if (source_index_ == source_count_) return finish_page(false);
     continue_reading(estimates_shard_count() ? estimate_shard_count() : results_.size() * 8);
+  }
+
+  void schedule_consumption() {
+    if (context_.scheduler.get_time() - start_time_ > kMaxPageDuration) return fail_with_timeout();
+    context_.scheduler.schedule_task({}, [self = share_as<SelectExecution>()] { self->consume_results(); });
+  }
+
+  void fail_with_timeout() {
+    fail_execution(make_read_timeout_error(
+        consistency_,
+        fmt::format("The query did not finish within {} s; use paging or restrict it", kMaxPageDuration.count())));
   }
 
   [[nodiscard]] bool estimates_shard_count() const { return is_scan() && builder_->returns_every_row(); }
@@ -230,11 +249,7 @@ class SelectExecution final : public Execution {
       state_.resume_position = request_.resume_position;
       return finish_page(true);
     }
-    if (elapsed > kMaxPageDuration) {
-      return fail_execution(make_read_timeout_error(
-          consistency_,
-          fmt::format("The query did not finish within {} s; use paging or restrict it", kMaxPageDuration.count())));
-    }
+    if (elapsed > kMaxPageDuration) return fail_with_timeout();
     context_.scheduler.schedule_task({}, [self = share_as<SelectExecution>(), count] { self->read_sources(count); });
   }
 
@@ -261,6 +276,9 @@ class SelectExecution final : public Execution {
   size_t source_index_ = 0;
   absl::InlinedVector<ReadResult, 1> results_;  // Element consumed_count_ belongs to the current source.
   size_t consumed_count_ = 0;
+  std::string current_rows_;
+  std::optional<ReadResultReader> row_reader_;  // Reads current_rows_, possibly over several tasks.
+  uint32_t unread_count_ = 0;
   size_t consumed_row_count_ = 0;
   tidemark::Token page_start_token_ = 0;  // Only its offset within a shard is used.
   size_t pending_count_ = 0;

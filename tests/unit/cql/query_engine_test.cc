@@ -199,6 +199,27 @@ TEST_F(QueryEngineTest, EndsPageEarlyInLongRunOfTombstones) {
   EXPECT_THAT(execute_text("SELECT count(*) FROM t WHERE k = 2", {.page_size = 10})->rows, ElementsAre("1"));
 }
 
+TEST_F(QueryEngineTest, LetsOtherTasksRunBetweenExpensiveRows) {
+  constexpr int kRowCount = 20;
+  std::vector<std::string> expected_rows;
+  for (int index = 0; index < kRowCount; ++index) {
+    expected_rows.push_back(std::to_string(index) + " 256");
+    run_write("UPDATE t SET v = '" + std::string(8192, 'v') + "' WHERE k = 2 AND c = " + std::to_string(index));
+  }
+  std::string text = "SELECT c, collection_count([v";
+  for (int index = 1; index < 256; ++index) text += ", v";
+  text += "]) FROM t WHERE k = 2";
+  int task_count = 0;
+  std::function<void()> count_task = [&] {
+    if (++task_count < kRowCount) defer_task(count_task);
+  };
+  const auto statement = prepare_text(text).value();
+  defer_task(count_task);
+  EXPECT_EQ(execute_prepared(statement).value().rows, expected_rows);
+  EXPECT_EQ(task_count, kRowCount);
+  EXPECT_EQ(read_all_rows(text, 7), expected_rows);
+}
+
 TEST_F(QueryEngineTest, RefusesPagingStateOfAnotherPartitionOrGeneration) {
   run_write("UPDATE t SET v = 'b' WHERE k IN (1, 2) AND c IN (2, 3)");
   const std::string state = execute_text("SELECT * FROM t WHERE k = 1", {.page_size = 1})->paging_state;
