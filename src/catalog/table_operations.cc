@@ -65,6 +65,19 @@ absl::Status append_attributes(const Environment& environment, TableDescriptor& 
   return absl::OkStatus();
 }
 
+// A restore passes the descriptor of a backed-up table, and writes cell values in that table's encoding.
+absl::Status copy_value_encodings(const TableDescriptor& source, TableDescriptor& table) {
+  for (int index = 0; index < table.attributes_size(); ++index) {
+    const bool keeps_decimal_scales = source.attributes(index).keeps_decimal_scales();
+    if (keeps_decimal_scales && !table.attributes(index).keeps_decimal_scales()) {
+      return absl::FailedPreconditionError(
+          fmt::format("table {} was written in format 2; run 'tidemark upgrade finalize' first", source.name()));
+    }
+    table.mutable_attributes(index)->set_keeps_decimal_scales(keeps_decimal_scales);
+  }
+  return absl::OkStatus();
+}
+
 bool has_attribute_kind(const TableDescriptor& table, AttributeKind kind) {
   return std::any_of(table.attributes().begin(), table.attributes().end(),
                      [kind](const Attribute& attribute) { return attribute.kind() == kind; });
@@ -95,6 +108,7 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   table.clear_attributes();
   TIDEMARK_RETURN_IF_ERROR(
       append_attributes(context.environment, table, definition.attributes(), keyspace, Conditional::kNo));
+  if (definition.table_id() != 0) TIDEMARK_RETURN_IF_ERROR(copy_value_encodings(definition, table));
   table.set_table_id(generate_object_id(context));
   table.set_keyspace_id(keyspace.keyspace_id());
   table.set_keyspace_revision(parent.revision());
