@@ -17,7 +17,7 @@ from support.cluster import REPLICATION, LocalCluster
 from support.tenant_generator import begin_creating, read_report, run_stage, start_stage
 from support.waiting import wait_until
 
-NODE_INDEXES = (0, 1, 2)
+ALL_INDEXES = (0, 1, 2)
 TRANSIENT_ERRORS = (
     NoHostAvailable,
     Unavailable,
@@ -32,7 +32,7 @@ def connect_nodes(cluster: LocalCluster) -> list[Session]:
     """Returns one session per node, and creates the keyspace `shop`."""
     sessions = [
         cluster.connect_node(index, schema_metadata_enabled=False, max_schema_agreement_wait=0)
-        for index in NODE_INDEXES
+        for index in ALL_INDEXES
     ]
     retry_statement(sessions[0], f"CREATE KEYSPACE IF NOT EXISTS shop WITH replication = {REPLICATION}")
     return sessions
@@ -52,8 +52,8 @@ def read_columns(session: Session) -> dict[object, set[object]]:
 
 
 def restart_all_nodes(cluster: LocalCluster) -> None:
-    cluster.kill_nodes(*NODE_INDEXES)
-    cluster.restart_nodes(*NODE_INDEXES)
+    cluster.kill_nodes(*ALL_INDEXES)
+    cluster.restart_nodes(*ALL_INDEXES)
 
 
 def run_with_kills(cluster: LocalCluster, tasks: list[Callable[[threading.Event], None]]) -> None:
@@ -62,7 +62,7 @@ def run_with_kills(cluster: LocalCluster, tasks: list[Callable[[threading.Event]
     with ThreadPoolExecutor(len(tasks)) as executor:
         futures = [executor.submit(task, is_finished) for task in tasks]
         try:
-            for index in NODE_INDEXES:
+            for index in ALL_INDEXES:
                 is_finished.wait(random.uniform(0.2, 0.8))
                 cluster.kill_nodes(index)
                 cluster.restart_nodes(index, wait=False)
@@ -132,7 +132,7 @@ def test_tables_are_complete_and_keep_added_columns_while_nodes_are_killed(clust
                 assert column_names >= initial_columns, table_name
 
     run_with_kills(
-        cluster, [partial(task, index) for task in (create_and_alter, poll_schema) for index in NODE_INDEXES]
+        cluster, [partial(task, index) for task in (create_and_alter, poll_schema) for index in ALL_INDEXES]
     )
     for session in sessions:
         columns = read_columns(session)
@@ -160,7 +160,7 @@ def test_interrupted_drops_and_truncations_never_bring_rows_back(cluster: LocalC
             retry_statement(other_session, f"INSERT INTO {keyspace}.t (id) VALUES (1)")
             retry_statement(session, random.choice(removals))
 
-    run_with_kills(cluster, [partial(cycle_table, index) for index in NODE_INDEXES])
+    run_with_kills(cluster, [partial(cycle_table, index) for index in ALL_INDEXES])
     cluster.verify_replicas()
 
 
