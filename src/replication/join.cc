@@ -117,6 +117,10 @@ Join::Step Join::advance_claim() {
     const Holder& holder = reports_[region]->holders[own_region_];
     if (holder.move_count > claim.move_count) return Step::kWait;  // This node's assignment is outdated.
     highest_generation = std::max(highest_generation, holder.generation);
+    // Another disk claimed later, so this one is an old copy whose rows may lack tombstones that are purged by now.
+    const bool is_overtaken = claim.generation != 0 && holder.get_replica_id() != claim.get_replica_id() &&
+                              holder.generation >= claim.generation;
+    if (is_overtaken && state_.get_visible() != Vector{}) return Step::kRestart;
     is_contested |= holder != claim && holder.generation >= claim.generation;
     // Another holder followed the copied one, and may have let the peers purge tombstones that the copy lacks.
     const Holder& outgoing = state_.holders[own_region_];
