@@ -19,6 +19,10 @@ stops reproducing a fault as soon as the code draws its random numbers different
 | 1 of 110,000 | A write succeeded after its store's fence (P3) | The outgoing replica committed and acknowledged a fence that its successor had inherited as pending. | A superseded replica does not acknowledge a fence. |
 | 3 of 110,000 | No convergence | The outgoing replica's gap could be filled only from beyond a peer's gap; a wiped peer was chosen as the snapshot source for ever. | A claiming replica fetches entries beyond any gap; a snapshot source must be active. |
 | 1 of 80,000 | An intact disk was discarded | A process died before its last log write was synced. The next boot's fsync failed, which left the data readable but never written. The boot after that synced successfully, recorded the group as durable, and lost it at the next power loss. | Recovery writes the last group and the control file again instead of syncing them. The test is in `tests/unit/storage/segmented_log_test.cc`. |
+| 1 of 95,000 | A read showed an outdated value (P2) | A disk was restored to a copy from the middle of a move. The rebuild merged into its rows, whose tombstones the peers had purged. | A half-joined replica that another disk has overtaken deletes its data first. |
+| 1 of 95,000 | A node did not read its own write (P5) | The write was acknowledged on two receipts. A probe named one pending copy, that disk was erased, and the successor's jump covered the lost sequence before the other copy had committed. | A probed vector that a jump skipped does not count, so that read times out. |
+
+The last two have only their seeds as regression tests; they still need scripted ones.
 
 Reading the store's contract found one more: a snapshot chunk in flight can hold a row whose tombstone the receiver purges
 before the chunk arrives. The purge horizon now stands still during a transfer.

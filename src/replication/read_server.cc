@@ -53,7 +53,7 @@ bool ReadServer::is_ready(const ReadRequestMessage& read) const {
   const Vector applied = state_.get_applied();
   if (!covers_vector(applied, read.floor) || !covers_vector(applied, state_.get_visible())) return false;
   return read.probed.empty() || std::count_if(read.probed.begin(), read.probed.end(), [&](const Vector& logged) {
-                                  return covers_vector(applied, logged);
+                                  return covers_vector(applied, logged) && !state_.has_skipped(logged);
                                 }) >= 2;
 }
 

@@ -153,6 +153,14 @@ bool ReplicaState::is_behind(RegionIndex stream) const {
   return streams[stream].applied.get_prefix_end() < std::max(streams[stream].visible, overdue[stream]);
 }
 
+bool ReplicaState::has_skipped(const Vector& vector) const {
+  for (RegionIndex region = 0; region < kReplicaCount; ++region) {
+    const auto jump = streams[region].jumps.upper_bound(vector[region]);
+    if (jump != streams[region].jumps.end() && jump->second < vector[region]) return true;
+  }
+  return false;
+}
+
 Vector ReplicaState::get_applied() const {
   return {streams[0].applied.get_prefix_end(), streams[1].applied.get_prefix_end(),
           streams[2].applied.get_prefix_end()};

@@ -63,6 +63,9 @@ struct ReplicaState {
   // Whether a gap or a peer's report shows that committed entries of the stream are missing here.
   [[nodiscard]] bool is_behind(RegionIndex stream) const;
 
+  // Whether a stream jumped over its element of `vector`: that entry was pending and was lost with its origin's disk.
+  [[nodiscard]] bool has_skipped(const Vector& vector) const;
+
   [[nodiscard]] Vector get_applied() const;
   [[nodiscard]] Vector get_visible() const;
   // The highest durable sequences, pending entries included. Unlike `visible`, which is only a bound, they exist.
