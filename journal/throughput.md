@@ -1,0 +1,65 @@
+# Requests per core, and data beyond memory
+
+## Problem
+
+The targets are ratios to Cassandra for each workload. The first comparison (one run each, 100,000 records, 2 cores per
+node, load average about 110 from other work) showed where the margin was thin. Figures are requests per server CPU second.
+
+| Workload | Tidemark | Cassandra, group commit | Ratio | Target |
+| --- | --- | --- | --- | --- |
+| Update, Zipf | 46,645 | 1,186 | 39 | 10 |
+| Unprepared update | 26,304 | 988 | 27 | 2 |
+| Append | 30,538 | 846 | 36 | 2 |
+| Batch | 4,140 | 442 | 9.4 | 2 |
+| Range read | 27,430 | 2,931 | 9.4 | 2 |
+| Point read | 73,552 | 9,568 | 7.7 | 5 |
+| Write of 1 MB | 133 | 30 | 4.4 | 2 |
+| **Scan** | 651 | 320 | **2.0** | 2 |
+| **Read of 1 MB** | 902 | 457 | **2.0** | 2 |
+
+So the work went into reads. The write profile is flat: after the kernel's zeroing of new huge pages, no function has
+more than 7% of the samples.
+
+## What each change gains
+
+The builds ran at the same time, three rounds, at a load average near 380, so differences below about 25% are noise.
+Cells are requests per CPU second: median (minimum–maximum).
+
+| Workload | `baseline` | With the scan estimate (b9114c1) | Also with fewer copies (4f61d63, 4316d54) |
+| --- | --- | --- | --- |
+| Scan of 100 rows | 678 (669–729) | 4,345 (3,371–5,580) | 4,703 (4,649–5,512) |
+| Point read | 62,741 (58,270–64,538) | 81,421 (69,679–94,244) | 76,374 (76,288–93,082) |
+| Hottest key | 109,162 (103,897–119,755) | 167,522 (128,424–172,099) | 153,329 (151,021–171,311) |
+| Update, Zipf | 24,411 (23,526–26,177) | 23,707 (21,274–26,517) | 24,672 (21,973–27,911) |
+| Read of 1 MB (one run) | | 943 | 1,201 |
+
+- **Scan estimate.** A scan began with eight shards in parallel, each up to the whole limit, so `LIMIT 100` read 800
+  rows. It now reads one shard and derives the number of further shards from the density of rows. Counting whole shards
+  would misjudge a scan that starts near a shard's end, so the density is per token. This change does not touch point
+  reads; their gain over `baseline` comes from earlier commits.
+- **Fewer copies.** `memmove` and `memset` took 40% of a 1 MB read. A wholly live record is no longer re-encoded, a
+  buffered row is not merged with an empty one, and a local replica passes its rows to the coordinator without a message.
+  The guess was that small reads would gain too; no gain is visible above the noise. The three were not measured apart.
+
+Not done: an LTO build was started but not measured. Blob files would take 1 MB values out of compaction, but RocksDB
+stores only whole values there, and ours are merge operands. Ingesting write buffers as table files remains untried.
+
+## Data at ten times the memory limit
+
+The first run (limit 256 MiB, 8,000 uniform reads/s from a disk that other work also used) failed in two ways:
+
+| Symptom | Cause | Change (bb02f56) | Afterwards |
+| --- | --- | --- | --- |
+| Memory grew by about 3 MB/s, past 560 MiB | Four workers per loop could not keep up. Their queue had no limit, kept reads that had timed out, and each read kept write buffers alive | A read that has waited 1 s is refused; 16 workers | See [performance](../docs/performance.md); that run has 3,000 reads/s |
+| 315 MiB while loading | Probably compaction's read-ahead: 2 MiB for each level 0 file and subcompaction | The size scales with the memory budget | 244 MiB (one run each) |
+
+The store's own benchmark had not shown the first, because its files were in the page cache. `bench/memory.py` evicts
+them every second, which unlike a memory cgroup needs no privileges.
+
+## Open problem: 1 MB writes on a saturated disk
+
+With the disk saturated by other work (about 27 MB/s left for each node), 32 concurrent 1 MB writes that the client
+retried at once did not finish loading 64 values in 100 s, and the three nodes wrote 8 GB meanwhile. `baseline` did the
+same. The likely cause is that admission is limited by bytes (40 MiB for each loop) and not by time: the admitted queue
+takes longer than the request timeout, so each write times out, still takes effect, and is retried. Refusing writes by
+the age of the queue should fix it; that is untried.
