@@ -50,11 +50,25 @@ The first run (limit 256 MiB, 8,000 uniform reads/s from a disk that other work 
 
 | Symptom | Cause | Change (bb02f56) | Afterwards |
 | --- | --- | --- | --- |
-| Memory grew by about 3 MB/s, past 560 MiB | Four workers per loop could not keep up. Their queue had no limit, kept reads that had timed out, and each read kept write buffers alive | A read that has waited 1 s is refused; 16 workers | See [performance](../docs/performance.md); that run has 3,000 reads/s |
+| Memory grew by about 3 MB/s, past 560 MiB | Four workers per loop could not keep up. Their queue had no limit, kept reads that had timed out, and each read kept write buffers alive | A read that has waited 1 s is refused; 16 workers | Bounded, at 3,000 reads/s, but 347 MiB at the peak |
 | 315 MiB while loading | Probably compaction's read-ahead: 2 MiB for each level 0 file and subcompaction | The size scales with the memory budget | 244 MiB (one run each) |
 
 The store's own benchmark had not shown the first, because its files were in the page cache. `bench/memory.py` evicts
 them every second, which unlike a memory cgroup needs no privileges.
+
+The second run lasted 30 minutes and still missed both targets ([figures](../docs/performance.md)). All of its failures fell
+in the first 459 s, when the disk was saturated, for two minutes in part by the experiment in the next section. The remaining
+22 minutes had none, which suggests that the stall came from outside, but only a run on an idle machine can show that.
+Memory was about 165 MiB at the start and reached 347 MiB. Half of the limit is left for requests and queues, but their
+bounds are constants that do not follow it: 40 MiB of pending writes for each loop, 64 MiB for each peer link and 128 MiB in
+the log's queue. They are the likely excess; no heap profile was taken. Deriving them from the limit is the next step.
+
+## What bounds the p99 near the peak
+
+Not diagnosed. At 480,000 writes/s the median is already 11 ms while the servers use 13 of their 24 cores, and at the peak
+they use 19, so the delay is not a lack of CPU time. A write waits for two syncs in series, and all three nodes share one
+virtual disk with their flushes; that is the first suspect. The closed loop that finds the peak has 16,384 requests in flight
+and so 16 ms of latency, which means that the peak relies on batches too large for a p99 of 10 ms.
 
 ## Open problem: 1 MB writes on a saturated disk
 
