@@ -81,3 +81,20 @@ If a quiet machine also misses, the next step is to answer before publishing, wh
 From Europe, `ALTER TABLE` took 0.42 s, `TRUNCATE` and `DROP TABLE` 0.8 s. `DROP KEYSPACE` took 1.7 s for 25 tables, 4.0 s
 for 100 and 47 s for 2,000 at 32 tables at a time. It is bound by round trips, so I doubled that number. I did not go
 higher, because each table puts 256 fence writes in flight in front of other tenants' requests.
+
+## On an idle machine
+
+`make bench-onboarding` at `a0ed4d5`, 32 cores, 134 s of steal time in 151 s. A timeout of 150 s ended the command after these
+three runs, before those with drivers and kills had reported.
+
+| Duration | CREATE p50 / p99, ms | Other writes before, p50 / p99 | During onboarding | Rise of p99 |
+| --- | --- | --- | --- | --- |
+| 8.18 s | 219 / 237 | 62.1 / 82.7 | 63.6 / 86.5 | 4.6% |
+| 8.24 s | 220 / 242 | 62.0 / 82.7 | 64.3 / 87.8 | 6.2% |
+| 8.55 s | 228 / 254 | 62.8 / 85.5 | 68.1 / 95.0 | 11.1% |
+
+So the 300 ms target is met without answering before publishing. The 5% target is missed in two of three runs. The runs share
+one cluster, and each is slower than the last; whether the added tables or steal time cause that was not determined.
+
+`make bench-tables` created 100,000 tables in 37 s (CREATE p50 250 ms, p99 281 ms, 1,000 tenants at a time). A timeout ended it
+after 87 s, before it had measured the large cluster, so it gave no comparison.

@@ -6,7 +6,7 @@ A tenant that sends three times what the cluster can execute must not raise anot
 request has started, it shares every queue with all others: the hand-over between loops, the log, the peer connections. So
 the excess has to be held back at the entry node, without knowing the cluster's capacity.
 
-All figures are from `make bench-fairness` with phases of 4 to 6 s: three nodes with two loops, the reference WAN, a heavy
+Except where stated, figures are from `make bench-fairness` with phases of 4 to 6 s: three nodes with two loops, the reference WAN, a heavy
 tenant that updates one row, and a light one with 1,000 mixed requests/s. The 32-core machine had a load average of 30 to
 250 from other work, so the light tenant's write p99 varied from 67 to 294 ms even alone. The medians (62 to 67 ms alone, at
 a load below 110) are the more reliable column.
@@ -45,9 +45,18 @@ and 80% of the loop's work while another tenant is active, so neither a lone ten
 The longest interval was cut from 5 to 2 ms, which guarantees 32,000 requests/s per loop, because a machine that merely
 delays threads looks like saturation too.
 
+## On an idle machine
+
+The chosen variant at `a0ed4d5`, with 5 s of steal time in 100 s. A timeout of 100 s ended the third run.
+
+| Capacity | Heavy writes/s | Light write p50 / p99, alone and shared | Light read p50 / p99, alone and shared |
+| --- | --- | --- | --- |
+| 169k | 141k | 61.4 / 62.7, 63.4 / 67.3 | 0.27 / 0.74, 0.83 / 3.27 |
+| 185k | 138k | 61.4 / 62.2, 63.4 / 67.1 | 0.26 / 0.58, 0.85 / 3.17 |
+
 ## What is still missed
 
-- The 20% bound is not shown: the runs above vary by more than that without any heavy tenant. Local reads miss it clearly,
+- The 20% bound holds for writes on the idle machine. Local reads miss it clearly,
   since their p99 is a few milliseconds and one batch is as long.
 - Scans are undercharged. A scan of 100 rows counts as about 10 requests, but the cluster executes 30 to 50 updates in its time. With a scanning heavy tenant,
   the light tenant's median read took 29 ms, and 20 ms once results were charged in advance.

@@ -59,6 +59,11 @@ failures followed, and the table predates their fixes:
    10,000 writes/s. A retransmission now needs proof, namely the arrival of a later datagram. With the same shortage
    no write failed, and p99 was 224 ms with loss, 231 ms without, and 307 ms with loss and UDP blocked.
 
+## On an idle machine
+
+One run of 8 s at `a0ed4d5`, with 0.5% loss, 10,000 writes/s and 1 s of steal time: no failed write, and 2.9 server cores. West had
+a p50 of 61.8 ms, a p99 of 63.4 ms, a p99.9 of 125 ms and a maximum of 140 ms.
+
 ## Remaining limits
 
 - Under real loss, large values move at a few MB/s, and many at once time out. Selective retransmission would help.

@@ -47,6 +47,9 @@ the second, the failures (19,708 for an unsynchronized clock, 4,790 timeouts) fe
 One suspect in the product: a time server's ceiling is written by the same thread as each revision of the record, and
 waits behind it. The benchmark has to be repeated on a quiet machine.
 
+One attempt on an idle machine (`a0ed4d5`, `--repeats 1 --loops 1 --steady-seconds 10`) gave no figures: a timeout of 270 s ended
+it before its report, in an unrecorded stage. The paced moves and the steady stages alone need 220 s.
+
 ## Simulation
 
 `simulate --scenario membership` passed 3,000 seeds with 8,542 changes of a simulated shard's assignment and 1,667 changes
