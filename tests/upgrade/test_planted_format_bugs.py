@@ -19,8 +19,8 @@ PLANTED_BUGS = [
     PlantedBug(
         "new tables in the new format",
         "src/catalog/table_operations.cc",
-        "environment.get_store_format()",
-        "kCompactStoreFormat",
+        "set_store_format(environment.get_store_format())",
+        "set_store_format(kCompactStoreFormat)",
     ),
 ]
 
