@@ -31,8 +31,7 @@ TRANSIENT_ERRORS = (
 def connect_nodes(cluster: LocalCluster) -> list[Session]:
     """Returns one session per node, and creates the keyspace `shop`."""
     sessions = [
-        cluster.connect_node(index, schema_metadata_enabled=False, max_schema_agreement_wait=0)
-        for index in ALL_INDEXES
+        cluster.connect_node(index, schema_metadata_enabled=False, max_schema_agreement_wait=0) for index in ALL_INDEXES
     ]
     retry_statement(sessions[0], f"CREATE KEYSPACE IF NOT EXISTS shop WITH replication = {REPLICATION}")
     return sessions
@@ -131,9 +130,7 @@ def test_tables_are_complete_and_keep_added_columns_while_nodes_are_killed(clust
             for table_name, column_names in read_columns(sessions[node_index]).items():
                 assert column_names >= initial_columns, table_name
 
-    run_with_kills(
-        cluster, [partial(task, index) for task in (create_and_alter, poll_schema) for index in ALL_INDEXES]
-    )
+    run_with_kills(cluster, [partial(task, index) for task in (create_and_alter, poll_schema) for index in ALL_INDEXES])
     for session in sessions:
         columns = read_columns(session)
         assert all(column_name in columns[table_name] for table_name, column_name in acknowledged)
