@@ -154,13 +154,15 @@ func (r *runner) runStages() (err error) {
 
 func runLoadGenerator(o *options) error {
 	r := &runner{options: o, report: report{Keyspace: o.dataset.KeyspacePrefix, Seed: o.dataset.Seed}}
-	if err := r.runStages(); err != nil {
-		return err
-	}
-	if o.jsonPath != "" {
+	stageErr := r.runStages()
+	// A measurement is saved even if its data could not be read back.
+	if o.jsonPath != "" && len(r.report.Phases) > 0 {
 		if err := r.report.saveJSON(o.jsonPath); err != nil {
 			return err
 		}
+	}
+	if stageErr != nil {
+		return stageErr
 	}
 	summary := fmt.Sprintf("%d wrong answers, %d failed requests", r.report.ViolationCount, r.report.FailureCount)
 	if r.report.ViolationCount > 0 || r.report.FailureCount > 0 && !o.allowsFailures {

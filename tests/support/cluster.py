@@ -62,6 +62,30 @@ def join_indexes(indexes: tuple[int, ...]) -> str:
     return ",".join(map(str, indexes))
 
 
+def make_driver(cql_port: int, credentials: tuple[str, str] | None, **driver_options: Any) -> Cluster:
+    if credentials:
+        driver_options["auth_provider"] = PlainTextAuthProvider(*credentials)
+    return Cluster(port=cql_port, **driver_options)
+
+
+def make_single_node_options(host: str, timeout_seconds: float, **profile_options: Any) -> dict[str, Any]:
+    """Returns the driver options with which every request goes to `host`, exactly once."""
+    profile = ExecutionProfile(
+        load_balancing_policy=WhiteListRoundRobinPolicy([host]),
+        retry_policy=FallthroughRetryPolicy(),
+        request_timeout=timeout_seconds,
+        **profile_options,
+    )
+    return {
+        "contact_points": [host],
+        "protocol_version": 4,
+        "execution_profiles": {EXEC_PROFILE_DEFAULT: profile},
+        "reconnection_policy": ConstantReconnectionPolicy(0.2, max_attempts=None),
+        "connect_timeout": timeout_seconds,
+        "control_connection_timeout": timeout_seconds,
+    }
+
+
 class LocalCluster:
     """Node i is in region i % 3. Methods that take `*indexes` act on all of those nodes at once."""
 
@@ -181,28 +205,13 @@ class LocalCluster:
     def connect(self, credentials: tuple[str, str] | None = None, **driver_options: Any) -> Session:
         """Returns a session with the driver's default settings, as the superuser unless `credentials` are given."""
         driver_options.setdefault("contact_points", [node.cql_host for node in self.nodes])
-        if credentials := credentials or self.admin_credentials:
-            driver_options["auth_provider"] = PlainTextAuthProvider(*credentials)
-        driver = Cluster(port=self.cql_port, **driver_options)
+        driver = make_driver(self.cql_port, credentials or self.admin_credentials, **driver_options)
         self._drivers.append(driver)
         return driver.connect()
 
     def connect_node(self, index: int, credentials: tuple[str, str] | None = None, **driver_options: Any) -> Session:
         """Returns a session that sends every request to one node, exactly once, with long timeouts."""
-        hosts = [self.nodes[index].cql_host]
-        profile = ExecutionProfile(
-            load_balancing_policy=WhiteListRoundRobinPolicy(hosts),
-            retry_policy=FallthroughRetryPolicy(),
-            request_timeout=REQUEST_TIMEOUT_SECONDS,
-        )
-        default_options = {
-            "contact_points": hosts,
-            "protocol_version": 4,
-            "execution_profiles": {EXEC_PROFILE_DEFAULT: profile},
-            "reconnection_policy": ConstantReconnectionPolicy(0.2, max_attempts=None),
-            "connect_timeout": REQUEST_TIMEOUT_SECONDS,
-            "control_connection_timeout": REQUEST_TIMEOUT_SECONDS,
-        }
+        default_options = make_single_node_options(self.nodes[index].cql_host, REQUEST_TIMEOUT_SECONDS)
         return self.connect(credentials, **{**default_options, **driver_options})
 
     def close_sessions(self) -> None:

@@ -5,8 +5,8 @@ import urllib.request
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Protocol
 
-from fault.history.recorder import Recorder
 from support.cluster import LocalCluster
 from support.faulty_disk import FaultyDisk
 from support.waiting import wait_until
@@ -15,16 +15,26 @@ from support.wall_clock import WallClock
 RECOVERY_TIMEOUT_SECONDS = 180
 
 
+class Clients(Protocol):
+    """The clients that record a history. Each node has its own."""
+
+    def add_host(self, cql_host: str) -> None: ...
+
+    def remove_host(self, cql_host: str) -> None: ...
+
+    def record_note(self, text: str) -> None: ...
+
+
 class FaultyCluster:
     """Tracks what faults have to know of each other.
 
     Invariant: at most one node, damaged_index, has a disk that may lack acknowledged data.
     """
 
-    def __init__(self, cluster: LocalCluster, recorder: Recorder, binaries: Sequence[Path]) -> None:
+    def __init__(self, cluster: LocalCluster, clients: Clients, binaries: Sequence[Path]) -> None:
         """`binaries` are the releases that nodes may run, starting with the one that they run now."""
         self.cluster = cluster
-        self.recorder = recorder
+        self.clients = clients
         self.binaries = binaries
         self.binary_by_index: dict[int, Path] = {}
         self.member_indexes: list[int] = []
@@ -51,7 +61,7 @@ class FaultyCluster:
             self._accepted_report_counts[index] = 0
         self.start_nodes(*indexes)
         for index in indexes:
-            self.recorder.send_command(f"add {self.cluster.nodes[index].cql_host}")
+            self.clients.add_host(self.cluster.nodes[index].cql_host)
 
     def start_nodes(self, *indexes: int) -> None:
         """Stops those that run with SIGTERM first."""
@@ -107,7 +117,7 @@ class FaultyCluster:
 
         wait_until(are_all_ready, "every node is ready", RECOVERY_TIMEOUT_SECONDS)
         while self.leaving_indexes:
-            self.recorder.send_command(f"remove {self.cluster.nodes[self.leaving_indexes.pop()].cql_host}")
+            self.clients.remove_host(self.cluster.nodes[self.leaving_indexes.pop()].cql_host)
         if damaged_index is not None and not self.is_damage_latent:
             self._accepted_report_counts[damaged_index] = self.count_lost_disk_reports(damaged_index)
             self.damaged_index = None

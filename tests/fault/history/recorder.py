@@ -23,6 +23,15 @@ class Recorder:
         reply = self._process.stdout.readline()
         assert reply == "done\n", f"the recorder failed at `{command}`: {reply}{self._process.stdout.read()}"
 
+    def add_host(self, cql_host: str) -> None:
+        self.send_command(f"add {cql_host}")
+
+    def remove_host(self, cql_host: str) -> None:
+        self.send_command(f"remove {cql_host}")
+
+    def record_note(self, text: str) -> None:
+        self.send_command(f"note {text}")
+
 
 @contextmanager
 def open_recorder(cql_port: int, seed: int, history_file: Path) -> Iterator[Recorder]:

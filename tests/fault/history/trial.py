@@ -13,8 +13,8 @@ from typing import Any
 
 from fault.history.faults import FAULT_KINDS, Fault, FaultKind
 from fault.history.faulty_cluster import FaultyCluster
-from fault.history.recorder import check_history, open_recorder
-from support.cluster import BINARY, open_cluster
+from fault.history.recorder import Recorder, check_history, open_recorder
+from support.cluster import BINARY, LocalCluster, open_cluster
 
 CONVERGENCE_SECONDS = 30
 # Small enough that the load causes flushes and compactions.
@@ -32,6 +32,10 @@ class Trial:
     # If set, the cluster is created with this release.
     previous_binary: Path | None = field(default=None, repr=False)
     fault_kinds: Sequence[FaultKind] = field(default=tuple(FAULT_KINDS), repr=False)
+
+    @property
+    def binaries(self) -> list[Path]:
+        return [self.previous_binary, self.binary] if self.previous_binary else [self.binary]
 
 
 @dataclass
@@ -83,34 +87,46 @@ class FaultSchedule:
             if position == 0 and (kind.needs_recovered_cluster or generator.random() < 0.7):
                 target.wait_until_recovered()
                 time.sleep(generator.uniform(0.5, 1.5))
-            target.recorder.send_command(f"note injecting {kind.name}")
+            target.clients.record_note(f"injecting {kind.name}")
             # With a generator of its own, a fault's draws do not shift the rest of the schedule.
             fault = kind.inject_fault(target, random.Random(generator.random()))
             if description := next(fault, None):
                 self._fault_counts[kind.name] += 1
                 active_faults.append((f"{kind.name} {description}", fault))
-                target.recorder.send_command(f"note injected {kind.name} {description}")
+                target.clients.record_note(f"injected {kind.name} {description}")
                 time.sleep(generator.uniform(0, 1))
         # A long episode outlasts the delay of the closed timestamp, after which tombstones are purged.
         time.sleep(12 if generator.random() < 0.04 else generator.uniform(0, 2))
         generator.shuffle(active_faults)
         for description, fault in active_faults:
             next(fault, None)
-            target.recorder.send_command(f"note removed {description}")
+            target.clients.record_note(f"removed {description}")
             time.sleep(generator.uniform(0, 0.7))
         target.check_nodes()
 
 
-def check_convergence(target: FaultyCluster) -> float:
+def start_cluster(cluster: LocalCluster, trial: Trial, auth: bool = False) -> None:
+    cluster.start(
+        node_count=trial.node_count,
+        wan=trial.wan,
+        auth=auth,
+        memory_mib=MEMORY_MIB,
+        # Without --binary, a new cluster starts in the newest format.
+        binary=None if trial.binaries[0] == BINARY else trial.binaries[0],
+        config={"log_cap_mib": trial.log_cap_mib, "rebalance.max_moves_per_node": 32},
+    )
+
+
+def check_convergence(target: FaultyCluster, recorder: Recorder) -> float:
     """Returns the seconds from the last write until `verify` passed."""
     target.wait_until_recovered()
-    target.recorder.send_command("stop")
+    recorder.send_command("stop")
     start_time = time.monotonic()
     try:
         target.cluster.verify_replicas(CONVERGENCE_SECONDS, index=target.member_indexes[0])
     finally:
         elapsed_seconds = time.monotonic() - start_time
-        target.recorder.send_command(f"finish {max(0, int(CONVERGENCE_SECONDS - elapsed_seconds))}")
+        recorder.send_command(f"finish {max(0, int(CONVERGENCE_SECONDS - elapsed_seconds))}")
     target.check_nodes()
     return elapsed_seconds
 
@@ -120,23 +136,15 @@ def run_trial(trial: Trial, output_directory: Path) -> TrialResult:
     result = TrialResult()
     output_directory.mkdir(parents=True)
     history_file = output_directory / "history.jsonl"
-    binaries = [trial.previous_binary, trial.binary] if trial.previous_binary else [trial.binary]
     with (
         open_cluster(output_directory / "cluster") as cluster,
         open_recorder(cluster.cql_port, trial.seed, history_file) as recorder,
     ):
         try:
-            cluster.start(
-                node_count=trial.node_count,
-                wan=trial.wan,
-                memory_mib=MEMORY_MIB,
-                # Without --binary, a new cluster starts in the newest format.
-                binary=None if binaries[0] == BINARY else binaries[0],
-                config={"log_cap_mib": trial.log_cap_mib, "rebalance.max_moves_per_node": 32},
-            )
-            target = FaultyCluster(cluster, recorder, binaries)
+            start_cluster(cluster, trial)
+            target = FaultyCluster(cluster, recorder, trial.binaries)
             FaultSchedule(trial, target, result.fault_counts).inject_faults()
-            result.convergence_seconds = check_convergence(target)
+            result.convergence_seconds = check_convergence(target, recorder)
         except (AssertionError, RuntimeError, TimeoutError):
             result.error = traceback.format_exc()
         for node in cluster.nodes:

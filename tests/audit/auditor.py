@@ -1,0 +1,165 @@
+"""Runs all workloads against a changing set of nodes, and takes the final reads."""
+
+import random
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+
+from cassandra import ConsistencyLevel
+
+from audit.client import Client, Credentials, Endpoint
+from audit.history import Operation, Outcome, Read
+from audit.workloads import access, backups, rows, schema
+from audit.workloads.tables import DEFINITION
+from audit.workloads.tenant import Tenant
+from support.cluster import REPLICATION
+from support.waiting import wait_until
+
+TENANT_COUNT = 2
+# For each node and tenant.
+ROW_THREAD_COUNT = 4
+Round = Callable[[random.Random], object]
+
+
+class Auditor:
+    """Usage: start_workloads, faults, stop_workloads, read_final_state, close. `history` receives every operation."""
+
+    def __init__(
+        self, endpoints: list[Endpoint], superuser: Credentials, seed: int, allows_logged_batches: bool
+    ) -> None:
+        self.history: list[Operation] = []
+        self.tenants = [Tenant(f"firm_{seed}_{index}", allows_logged_batches) for index in range(TENANT_COUNT)]
+        self._visitor = Tenant(f"visitor_{seed}", allows_logged_batches)
+        self._superuser = superuser
+        self._endpoints = {endpoint.host: endpoint for endpoint in endpoints}
+        self._generator = random.Random(seed)
+        self._clients: dict[tuple[str, Credentials], Client] = {}
+        self._threads: list[threading.Thread] = []
+        self._is_stopping = threading.Event()
+
+    def start_workloads(self) -> None:
+        self._create_tenants()
+        for host in self._endpoints:
+            self._start_row_workloads(host)
+        for tenant, other in zip(self.tenants, reversed(self.tenants), strict=True):
+            choose_client = partial(self._choose_client, tenant.credentials)
+            for run_round in (schema.churn_table, schema.extend_permanent_table, schema.race_definitions):
+                self._start_thread(partial(run_round, choose_client, tenant))
+            self._start_thread(partial(access.attempt_foreign_access, choose_client, tenant, other))
+        grants, choose_superuser = access.GrantWorkload(self._visitor.name), self._choose_superuser
+        self._start_thread(partial(grants.change_grants, choose_superuser))
+        for _ in range(2):
+            self._start_thread(partial(grants.read_as_visitor, partial(self._choose_client, self._visitor.credentials)))
+        self._start_thread(lambda _: access.change_password(choose_superuser, self._open_client))
+
+    def start_backups(self, run_admin: backups.RunAdmin, directory: Path) -> None:
+        def run_round(generator: random.Random) -> None:
+            if not self._is_stopping.wait(generator.uniform(2, 10)):
+                tenant = generator.choice(self.tenants)
+                backups.copy_tenant(self.history, run_admin, self._choose_superuser, tenant, directory)
+
+        self._start_thread(run_round)
+
+    def add_host(self, cql_host: str) -> None:
+        if cql_host not in self._endpoints:
+            self._endpoints[cql_host] = replace(self._choose_endpoint(), host=cql_host)
+            self._start_row_workloads(cql_host)
+
+    def remove_host(self, cql_host: str) -> None:
+        del self._endpoints[cql_host]
+
+    def record_note(self, text: str) -> None:
+        self.history.append(Operation("note", "", text, end=time.monotonic(), outcome=Outcome.SUCCESS))
+
+    def stop_workloads(self) -> None:
+        self._is_stopping.set()
+        for thread in self._threads:
+            thread.join()
+
+    def read_final_state(self) -> None:
+        """Scans the tables at LOCAL_ONE and lists their columns on every node. Replaces earlier final reads."""
+        for operation in self.history:
+            operation.kind = operation.kind.removeprefix("final_")
+        raced_tables = sorted({operation.subject for operation in self.history if operation.kind == "race_create"})
+
+        def read_tenant(host: str, tenant: Tenant) -> None:
+            client = self._get_client(host, tenant.credentials)
+            for table in tenant.permanent_tables:
+                wait_until(partial(scan_table, client, table), f"{host} returns {table}")
+            for table in raced_tables:
+                if table.startswith(f"{tenant.name}."):
+                    wait_until(
+                        partial(schema.list_columns, client, table, "final_list_columns"), f"{host} lists {table}"
+                    )
+
+        with ThreadPoolExecutor(len(self._endpoints) * TENANT_COUNT) as executor:
+            for future in [
+                executor.submit(read_tenant, host, tenant) for host in self._endpoints for tenant in self.tenants
+            ]:
+                future.result()
+
+    def close(self) -> None:
+        self.stop_workloads()
+        for client in self._clients.values():
+            client.close()
+
+    def _create_tenants(self) -> None:
+        texts = []
+        for role in [*self.tenants, self._visitor]:
+            texts.append(
+                f"CREATE ROLE IF NOT EXISTS {role.name} WITH PASSWORD = '{role.credentials[1]}' AND LOGIN = true"
+            )
+        for tenant in self.tenants:
+            texts.append(f"CREATE KEYSPACE IF NOT EXISTS {tenant.name} WITH replication = {REPLICATION}")
+            texts.append(f"GRANT ALL ON KEYSPACE {tenant.name} TO {tenant.name}")
+            texts += [f"CREATE TABLE IF NOT EXISTS {table} {DEFINITION}" for table in tenant.permanent_tables]
+        for text in texts:
+            wait_until(partial(self._run_onboarding_statement, text), f"`{text}` succeeds")
+
+    def _run_onboarding_statement(self, text: str) -> bool:
+        return self._choose_superuser().run_statement("onboard", text).is_success
+
+    def _start_row_workloads(self, host: str) -> None:
+        for tenant in self.tenants * ROW_THREAD_COUNT:
+            self._start_thread(
+                partial(rows.run_row_operation, self._get_client(host, tenant.credentials), tenant), host
+            )
+
+    def _start_thread(self, run_round: Round, host: str | None = None) -> None:
+        """Repeats `run_round` until the workloads stop or `host` is removed."""
+        generator = random.Random(self._generator.random())
+
+        def repeat_rounds() -> None:
+            try:
+                while not self._is_stopping.is_set() and (host is None or host in self._endpoints):
+                    run_round(generator)
+            except Exception:
+                self.history.append(Operation("workload", "", outcome=Outcome.UNEXPECTED, error=traceback.format_exc()))
+
+        self._threads.append(threading.Thread(target=repeat_rounds))
+        self._threads[-1].start()
+
+    def _choose_endpoint(self) -> Endpoint:
+        return random.choice(list(self._endpoints.values()))
+
+    def _choose_client(self, credentials: Credentials) -> Client:
+        return self._get_client(self._choose_endpoint().host, credentials)
+
+    def _choose_superuser(self) -> Client:
+        return self._choose_client(self._superuser)
+
+    def _open_client(self, credentials: Credentials) -> Client:
+        return Client(self._choose_endpoint(), credentials, self.history)
+
+    def _get_client(self, host: str, credentials: Credentials) -> Client:
+        endpoint = replace(self._choose_endpoint(), host=host)
+        return self._clients.setdefault((host, credentials), Client(endpoint, credentials, self.history))
+
+
+def scan_table(client: Client, table: str) -> bool:
+    return rows.record_read(client, "final_scan", Read(table, None, False), ConsistencyLevel.LOCAL_ONE).is_success

@@ -1,0 +1,165 @@
+"""Sends each request exactly once to one node through the stock Python driver, and records its outcome."""
+
+import logging
+import random
+import ssl
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import cassandra
+from cassandra.cluster import Cluster, NoHostAvailable, ResultSet, Session
+from cassandra.connection import ConnectionException
+from cassandra.protocol import OverloadedErrorMessage
+from cassandra.query import BatchStatement, BatchType, PreparedStatement, SimpleStatement, dict_factory
+
+from audit.history import Operation, Outcome
+from support.cluster import make_driver, make_single_node_options
+
+# Above the 8 s after which a schema statement times out.
+REQUEST_TIMEOUT_SECONDS = 10
+RECONNECTION_DELAY_SECONDS = 0.1
+HOUR_MICROS = 3_600_000_000
+Credentials = tuple[str, str]
+# A statement's text and its bound values.
+Statement = tuple[str, Sequence[object]]
+
+logging.getLogger("cassandra").setLevel(logging.CRITICAL)
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    host: str
+    port: int
+    ca_file: Path | None = None
+
+
+class NotSentError(Exception):
+    """The driver had no connection, or could not prepare the statement."""
+
+
+def classify_error(error: Exception) -> Outcome:
+    match error:
+        case cassandra.Unavailable() | OverloadedErrorMessage():
+            return Outcome.REFUSED
+        case cassandra.WriteTimeout() if error.write_type == cassandra.WriteType.BATCH:
+            return Outcome.COMMITTED
+        case cassandra.Timeout() | cassandra.OperationTimedOut() | ConnectionException() | OSError():
+            return Outcome.UNKNOWN
+        case NoHostAvailable():
+            errors = error.errors.values() if isinstance(error.errors, dict) else []
+            causes = {classify_error(cause) for cause in errors if isinstance(cause, Exception)}
+            return Outcome.UNAUTHORIZED if Outcome.UNAUTHORIZED in causes else Outcome.UNKNOWN
+        case cassandra.AlreadyExists():
+            return Outcome.ALREADY_EXISTS
+        case cassandra.InvalidRequest():
+            return Outcome.INVALID
+        case cassandra.Unauthorized():
+            return Outcome.UNAUTHORIZED
+        case cassandra.AuthenticationFailed():
+            # The driver reports any error response to a login in this way.
+            return Outcome.UNAUTHORIZED if "code=0100" in str(error) else Outcome.REFUSED
+    return Outcome.UNEXPECTED
+
+
+def open_driver(endpoint: Endpoint, credentials: Credentials) -> Cluster:
+    """The driver's timestamps are wrong by up to an hour, which must not matter."""
+    return make_driver(
+        endpoint.port,
+        credentials,
+        **make_single_node_options(endpoint.host, REQUEST_TIMEOUT_SECONDS, row_factory=dict_factory),
+        ssl_context=ssl.create_default_context(cafile=endpoint.ca_file) if endpoint.ca_file else None,
+        timestamp_generator=lambda: time.time_ns() // 1000 + random.randint(-HOUR_MICROS, HOUR_MICROS),
+        schema_metadata_enabled=False,
+        token_metadata_enabled=False,
+        max_schema_agreement_wait=0,
+        reprepare_on_up=False,
+    )
+
+
+class Client:
+    """One role's connection to one node. Thread-safe."""
+
+    def __init__(self, endpoint: Endpoint, credentials: Credentials, history: list[Operation]) -> None:
+        self.host = endpoint.host
+        self._endpoint = endpoint
+        self._credentials = credentials
+        self._history = history
+        self._lock = threading.Lock()
+        self._session: Session | None = None
+        self._prepared_by_text: dict[str, PreparedStatement] = {}
+
+    @contextmanager
+    def record_operation(self, kind: str, **fields: Any) -> Iterator[Operation]:
+        """Records the requests of the block as one operation. A driver error ends the block and is not raised."""
+        operation = Operation(kind, self.host, **fields)
+        try:
+            yield operation
+            operation.outcome = Outcome.SUCCESS
+        except NotSentError as error:
+            assert isinstance(error.__cause__, Exception)
+            outcome = classify_error(error.__cause__)
+            operation.outcome = Outcome.REFUSED if outcome is Outcome.UNKNOWN else outcome
+            operation.error = f"not sent: {error.__cause__!r}"
+        except Exception as error:
+            operation.outcome, operation.error = classify_error(error), repr(error)
+        operation.end = time.monotonic()
+        self._history.append(operation)
+        if not operation.is_success:
+            time.sleep(0.05)
+
+    def run_statement(self, kind: str, text: str, **fields: Any) -> Operation:
+        """Records one unprepared statement whose result does not matter."""
+        with self.record_operation(kind, statement=text, **fields) as operation:
+            self.execute_text(text)
+        return operation
+
+    def execute_text(self, text: str) -> ResultSet:
+        """Reads at QUORUM."""
+        return self._get_session().execute(SimpleStatement(text, consistency_level=cassandra.ConsistencyLevel.QUORUM))
+
+    def execute_prepared(self, statement: Statement, consistency_level: int, page_size: int = 5000) -> ResultSet:
+        bound = self._prepare_statement(statement[0]).bind(statement[1])
+        bound.consistency_level, bound.fetch_size = consistency_level, page_size
+        return self._get_session().execute(bound)
+
+    def execute_batch(self, statements: list[Statement], is_logged: bool) -> None:
+        batch = BatchStatement(BatchType.LOGGED if is_logged else BatchType.UNLOGGED)
+        for text, values in statements:
+            batch.add(self._prepare_statement(text), values)
+        self._get_session().execute(batch)
+
+    def close(self) -> None:
+        with self._lock:
+            if self._session:
+                self._session.cluster.shutdown()
+
+    def _prepare_statement(self, text: str) -> PreparedStatement:
+        if text not in self._prepared_by_text:
+            session = self._get_session()
+            try:
+                self._prepared_by_text[text] = session.prepare(text)
+            except Exception as error:
+                raise NotSentError from error
+        return self._prepared_by_text[text]
+
+    def _get_session(self) -> Session:
+        with self._lock:
+            if self._session and not any(pool.open_count for pool in list(self._session.get_pools())):
+                # A new driver reconnects at once, whereas this one may wait for an event.
+                self._session.cluster.shutdown()
+                self._session = None
+                self._prepared_by_text.clear()
+            if not self._session:
+                driver = open_driver(self._endpoint, self._credentials)
+                try:
+                    self._session = driver.connect()
+                except Exception as error:
+                    driver.shutdown()
+                    time.sleep(RECONNECTION_DELAY_SECONDS)
+                    raise NotSentError from error
+            return self._session

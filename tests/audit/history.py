@@ -1,0 +1,129 @@
+"""What the clients sent and received. The checks see nothing else."""
+
+import itertools
+import math
+import time
+from dataclasses import dataclass, field
+from enum import Enum
+from typing import Any, NamedTuple
+
+STATIC_ROW = -1
+LAST_ROW = 1 << 30
+operation_ids = itertools.count(1)
+
+
+class Outcome(Enum):
+    SUCCESS = "success"
+    # Unavailable or Overloaded.
+    REFUSED = "refused"
+    # A timeout or a lost connection.
+    UNKNOWN = "unknown"
+    # A WriteTimeout of type BATCH.
+    COMMITTED = "committed"
+    INVALID = "invalid"
+    ALREADY_EXISTS = "already_exists"
+    UNAUTHORIZED = "unauthorized"
+    # An error that no document allows.
+    UNEXPECTED = "unexpected"
+
+
+class Cell(NamedTuple):
+    """`element` is a map key, the value of a set or list element, or 0 for a scalar."""
+
+    row: int
+    column: str
+    element: int = 0
+
+
+class Span(NamedTuple):
+    """Some cells of a partition; by default all. None selects every column or element."""
+
+    first_row: int = STATIC_ROW
+    last_row: int = LAST_ROW
+    column: str | None = None
+    element: int | None = None
+
+    def contains_cell(self, cell: Cell) -> bool:
+        return (
+            self.first_row <= cell.row <= self.last_row
+            and self.column in (None, cell.column)
+            and self.element in (None, cell.element)
+        )
+
+
+@dataclass
+class Change:
+    """The effect of a write on one partition, or on all if `partition` is None.
+
+    Every cell of `puts` receives the id of the operation as its value, also if it lies in one of `deletes`.
+    """
+
+    table: str
+    partition: int | None
+    puts: list[Cell] = field(default_factory=list)
+    deletes: list[Span] = field(default_factory=list)
+    ttl_seconds: int | None = None
+
+
+@dataclass
+class Read:
+    table: str
+    # None for a scan.
+    partitions: list[int] | None
+    is_strong: bool
+    span: Span = Span()
+    # The result: for each partition, the values of its cells. List elements are in their order.
+    cells: dict[int, list[tuple[Cell, int]]] = field(default_factory=dict)
+    # Partition and row, in the order of the result.
+    row_keys: list[tuple[int, int]] = field(default_factory=list)
+    is_reversed: bool = False
+    # None if every column was selected.
+    columns: tuple[str, ...] | None = None
+    # Pairs of a value and its WRITETIME in microseconds.
+    write_times: list[tuple[int, int]] = field(default_factory=list)
+    page_count: int = 1
+
+
+@dataclass(eq=False)
+class Operation:
+    """One request, or the requests for all pages of one result. Times are seconds of the clients' monotonic clock."""
+
+    kind: str
+    host: str
+    statement: str = ""
+    changes: list[Change] = field(default_factory=list)
+    read: Read | None = None
+    # The table, keyspace or role of a schema or access operation, and what it defined or returned.
+    subject: str = ""
+    detail: Any = None
+    id: int = field(default_factory=lambda: next(operation_ids))
+    start: float = field(default_factory=time.monotonic)
+    end: float = math.inf
+    outcome: Outcome = Outcome.UNKNOWN
+    error: str = ""
+
+    @property
+    def is_success(self) -> bool:
+        return self.outcome is Outcome.SUCCESS
+
+    @property
+    def may_take_effect(self) -> bool:
+        return self.outcome in (Outcome.SUCCESS, Outcome.UNKNOWN, Outcome.COMMITTED, Outcome.UNEXPECTED)
+
+    @property
+    def effect_deadline(self) -> float:
+        """The time after which the operation has no new effect."""
+        return math.inf if self.may_take_effect and not self.is_success else self.end
+
+    def is_before(self, other: "Operation") -> bool:
+        return self.effect_deadline < other.start
+
+
+@dataclass
+class Violation:
+    rule: str
+    message: str
+    operations: list[Operation]
+
+    def format_report(self) -> str:
+        return "\n".join([f"{self.rule}: {self.message}", *(f"    {op!r:.900}" for op in self.operations[:6])])

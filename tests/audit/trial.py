@@ -1,0 +1,83 @@
+"""One trial of the audit: a new cluster with authentication, all workloads, seeded faults, and the checks."""
+
+import random
+import shutil
+import time
+import traceback
+from contextlib import closing
+from dataclasses import replace
+from pathlib import Path
+
+from audit.auditor import Auditor
+from audit.checks.all_checks import check_history
+from audit.client import Endpoint
+from audit.faults import FINALIZE_UPGRADE
+from audit.history import Violation
+from audit.report import CONVERGENCE_SECONDS, Report, check_final_state, save_history
+from fault.history.faults import SWITCH_RELEASE
+from fault.history.faulty_cluster import FaultyCluster
+from fault.history.trial import FaultSchedule, Trial, start_cluster
+from support.cluster import LocalCluster, open_cluster
+from support.load_generator import start_load
+from support.releases import read_active_format
+
+
+def inject_faults(trial: Trial, target: FaultyCluster, report: Report) -> None:
+    """With a previous release, nodes switch between the two during two thirds of the faults, and then finalize."""
+    phases = [trial]
+    if trial.previous_binary:
+        mixed_count = trial.fault_count * 2 // 3
+        phases = [
+            replace(trial, fault_count=mixed_count, fault_kinds=[*trial.fault_kinds, *[SWITCH_RELEASE] * 2]),
+            replace(trial, fault_count=mixed_count + 1, fault_kinds=[FINALIZE_UPGRADE]),
+            replace(trial, seed=-trial.seed - 1),
+        ]
+    for phase in phases:
+        FaultSchedule(phase, target, report.fault_counts).inject_faults()
+    target.wait_until_recovered()
+
+
+def audit_cluster(trial: Trial, cluster: LocalCluster, auditor: Auditor, rate: int, report: Report) -> list[Violation]:
+    target = FaultyCluster(cluster, auditor, trial.binaries)
+    target.wait_until_recovered()
+    with start_load(cluster, rate=rate, duration="2h", request_timeout="10s", stage_timeout="15s") as load:
+        auditor.start_workloads()
+        auditor.start_backups(
+            lambda *arguments: cluster.run_admin(*arguments, index=random.choice(target.member_indexes)),
+            cluster.directory / "backup",
+        )
+        inject_faults(trial, target, report)
+        auditor.stop_workloads()
+        # The load generator does not follow membership changes, after which it may be unable to read its data back.
+        load_report = load.finish_load(check=False)
+        assert load_report["violation_count"] == 0, load.read_output()
+        [phase] = load_report["phases"]
+        report.background_request_count = round(phase["requests_per_second"] * phase["duration_seconds"])
+    stop_time = time.monotonic()
+    cluster.verify_replicas(CONVERGENCE_SECONDS, index=target.member_indexes[0])
+    violations = check_final_state(auditor, stop_time)
+    target.check_nodes()
+    return violations
+
+
+def run_trial(trial: Trial, background_rate: int, output_directory: Path) -> Report:
+    """Leaves the history and the nodes' logs in `output_directory`."""
+    report = Report()
+    output_directory.mkdir(parents=True)
+    with open_cluster(output_directory / "cluster") as cluster:
+        start_cluster(cluster, trial, auth=True)
+        assert cluster.admin_credentials
+        endpoints = [Endpoint(node.cql_host, node.cql_port) for node in cluster.nodes]
+        allows_logged_batches = read_active_format(cluster, 0) > 1
+        with closing(Auditor(endpoints, cluster.admin_credentials, trial.seed, allows_logged_batches)) as auditor:
+            try:
+                violations = audit_cluster(trial, cluster, auditor, background_rate, report)
+            except (AssertionError, RuntimeError, TimeoutError):
+                report.failures.append(traceback.format_exc())
+                auditor.stop_workloads()
+                violations = check_history(auditor.history)
+        for node in cluster.nodes:
+            shutil.copy(node.log_file, output_directory / f"node{node.index}.log")
+    report.add_history(auditor.history, violations)
+    save_history(auditor.history, output_directory)
+    return report

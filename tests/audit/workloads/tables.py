@@ -1,0 +1,67 @@
+"""The one table definition that the row workloads use, and the translation of its rows into cells."""
+
+import hashlib
+from typing import Any
+
+from cassandra.cluster import ResultSet
+
+from audit.history import STATIC_ROW, Cell, Read
+
+# Every value is the id of the write that stored it.
+DEFINITION = """(shipment int, leg int, owner int STATIC, status int, weight int, lease int, document blob,
+    tags set<int>, events list<int>, fees map<int, int>, PRIMARY KEY (shipment, leg))"""
+ROW_COUNT = 6
+MAP_KEY_COUNT = 3
+MAX_DOCUMENT_BYTES = 300_000
+# No write has this id.
+DAMAGED_VALUE = -1
+
+
+def make_document(write_id: int) -> bytes:
+    """One in 50 is large."""
+    size_bytes = write_id * 7919 % (MAX_DOCUMENT_BYTES if write_id % 50 == 0 else 500)
+    prefix = write_id.to_bytes(4, "big")
+    return prefix + hashlib.shake_128(prefix).digest(size_bytes)
+
+
+def decode_document(document: bytes) -> int:
+    write_id = int.from_bytes(document[:4], "big")
+    return write_id if document == make_document(write_id) else DAMAGED_VALUE
+
+
+def decode_column(row: int, column: str, value: Any) -> list[tuple[Cell, int]]:
+    match column:
+        case "tags" | "events":
+            return [(Cell(row, column, element), element) for element in value]
+        case "fees":
+            return [(Cell(row, column, key), element) for key, element in value.items()]
+        case "document":
+            return [(Cell(row, column), decode_document(value))]
+        case "owner":
+            return [(Cell(STATIC_ROW, column), value)]
+    return [(Cell(row, column), value)]
+
+
+def add_row(read: Read, row: dict[str, Any]) -> None:
+    partition, leg = row.pop("shipment"), row.pop("leg")
+    if write_time := row.pop("status_time", None):
+        read.write_times.append((row["status"], write_time))
+    # Every row repeats the static column, and on another page it may have changed.
+    if partition in read.cells or read.span.first_row != STATIC_ROW:
+        row.pop("owner", None)
+    read.row_keys.append((partition, STATIC_ROW if leg is None else leg))
+    cells = read.cells.setdefault(partition, [])
+    for column, value in row.items():
+        if value is not None:
+            cells += decode_column(leg, column, value)
+
+
+def add_pages(read: Read, result: ResultSet) -> None:
+    """Fetches all pages of `result` into `read`."""
+    while True:
+        for row in result.current_rows:
+            add_row(read, row)
+        if not result.has_more_pages:
+            return
+        result.fetch_next_page()
+        read.page_count += 1
