@@ -50,3 +50,14 @@ entries of a hot row coalesce.
 `row_store_model_test.cc` compares the store with an oracle that keeps every change. It failed on each of four planted
 bugs: a pass that ignores buffered writes, a tombstone removed before its sweep ends, a row cache that ignores partition
 tombstones, and a tombstone filter that is not loaded at start-up.
+
+## Index entries of dropped tables
+
+The index is ordered by time, so `DROP TABLE` left the primary keys of its TTL rows there until they would have expired.
+
+| Option | Verdict |
+| --- | --- |
+| An index ordered by store | Other bytes on disk, and a purge pass would have to visit every store. |
+| A compaction filter that drops entries of fenced stores | Stateless, but nothing compacts the files of far-future times. |
+| Derive the entries from the dropped rows | O(data), and misses those of rows that were overwritten. |
+| A marker per dropped store, and a sweep that seeks to the marked stores at each index time | Chosen. Drops share a sweep, and the marker survives a crash. A 30-day TTL in the shard costs 260,000 seeks, at 512 per second. |

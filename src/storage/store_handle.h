@@ -43,7 +43,8 @@ class StoreHandle : public ReplicaStore {
   // Lists the user stores that have any record in the shard, fenced or not, in ascending order. Costs one seek each.
   virtual void list_stores(ShardId shard_id, Callback<absl::StatusOr<std::vector<StoreName>>> on_done) = 0;
 
-  // Removes all records of the store from the shard. Idempotent. Durable after the next wait_for_flush.
+  // Removes all records of the store from the shard. Idempotent. Durable after the next wait_for_flush. The purge index
+  // entries of a fenced store follow in the background.
   virtual void reclaim_store(ShardId shard_id, const StoreName& store_name) = 0;
 
   virtual void compute_digest(ShardId shard_id, DigestRequest request,

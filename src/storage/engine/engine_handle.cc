@@ -197,9 +197,12 @@ void EngineHandle::compute_digest(ShardId shard_id, DigestRequest request,
 }
 
 void EngineHandle::reclaim_store(ShardId shard_id, const StoreName& store_name) {
+  if (is_store_fenced(shard_id, store_name)) {
+    purge_scheduler_.mark_for_sweep(shard_id, store_name);
+  } else {  // The cached rows of a fenced store are never read again.
+    row_cache_.invalidate_shard(shard_id);
+  }
   pipeline_.remove_range(shard_id, get_store_range(shard_id, store_name));
-  // The rows of a fenced store are never read again.
-  if (!is_store_fenced(shard_id, store_name)) row_cache_.invalidate_shard(shard_id);
 }
 
 void EngineHandle::clear_shard(ShardId shard_id) {

@@ -20,12 +20,42 @@ absl::Status build_purge_batch(Engine& engine, PurgePass& pass, rocksdb::WriteBa
   return absl::OkStatus();
 }
 
+absl::Status build_sweep_batch(Engine& engine, IndexSweep& sweep, rocksdb::WriteBatch& batch) {
+  EngineSource source(engine.get_database(), nullptr);
+  source.bypass_cache();
+  TIDEMARK_ASSIGN_OR_RETURN(const std::vector<std::string> keys, sweep.run_step(source));
+  for (const std::string& key : keys) batch.Delete(key);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 void PurgeScheduler::set_horizon(ShardId shard_id, ClockMicros horizon) {
   Shard& shard = shards_[to_underlying(shard_id)];
   shard.horizon = std::max(shard.horizon, horizon);
   start_pass(shard_id);
+  continue_sweep(shard_id);
+}
+
+void PurgeScheduler::mark_for_sweep(ShardId shard_id, const StoreName& store_name) {
+  pipeline_.merge_record(shard_id, make_sweep_marker_key(shard_id, store_name), {});
+  shards_[to_underlying(shard_id)].has_new_sweep_markers = true;
+}
+
+void PurgeScheduler::continue_sweep(ShardId shard_id) {
+  Shard& shard = shards_[to_underlying(shard_id)];
+  if (!shard.sweep && std::exchange(shard.has_new_sweep_markers, false)) {
+    // A purge pass removes the earlier entries.
+    shard.sweep = std::make_shared<IndexSweep>(shard_id, shard.horizon);
+  }
+  if (!shard.sweep || std::exchange(shard.is_sweep_step_running, true)) return;
+  pipeline_.submit_batch([&engine = engine_, sweep = shard.sweep](
+                             rocksdb::WriteBatch& batch) { return build_sweep_batch(engine, *sweep, batch); },
+                         [&shard, sweep = shard.sweep] {
+                           if (shard.sweep != sweep) return;
+                           shard.is_sweep_step_running = false;
+                           if (sweep->is_finished()) shard.sweep = nullptr;
+                         });
 }
 
 void PurgeScheduler::add_index_time(ShardId shard_id, ClockMicros index_time) {

@@ -8,18 +8,23 @@
 
 namespace tidemark::storage {
 
-// Runs the purge passes of one loop's shards on its writer thread, between the batches of live writes. Called on the
-// loop. Must outlive the writer thread's completions, which the LoopChannel guarantees.
+// Runs the purge passes and index sweeps of one loop's shards on its writer thread, between the batches of live writes.
+// Called on the loop. Must outlive the writer thread's completions, which the LoopChannel guarantees.
 class PurgeScheduler {
  public:
   PurgeScheduler(Engine& engine, WritePipeline& pipeline) : engine_(engine), pipeline_(pipeline) {}
 
+  // Called periodically. Each call also runs one step of the shard's sweep, which limits its rate.
   void set_horizon(ShardId shard_id, ClockMicros horizon);
 
   // The shard's purge index has gained an entry.
   void add_index_time(ShardId shard_id, ClockMicros index_time);
 
-  // Forgets the shard's horizon and cancels its pass.
+  // Schedules the removal of a fenced store's index entries. The caller seals the shard afterwards. Once that batch is
+  // flushed, the removal resumes after a crash.
+  void mark_for_sweep(ShardId shard_id, const StoreName& store_name);
+
+  // Forgets the shard's horizon and cancels its pass and sweep.
   void reset_shard(ShardId shard_id) { shards_[to_underlying(shard_id)] = {}; }
 
  private:
@@ -27,10 +32,14 @@ class PurgeScheduler {
     ClockMicros horizon = 0;
     ClockMicros first_index_time = 0;  // A lower bound on the entries that no running pass will see.
     std::shared_ptr<PurgePass> pass;
+    bool has_new_sweep_markers = true;  // An earlier boot may have left some.
+    std::shared_ptr<IndexSweep> sweep;
+    bool is_sweep_step_running = false;
   };
 
   void start_pass(ShardId shard_id);
   void continue_pass(ShardId shard_id, const std::shared_ptr<PurgePass>& pass);
+  void continue_sweep(ShardId shard_id);
 
   Engine& engine_;
   WritePipeline& pipeline_;

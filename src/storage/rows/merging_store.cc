@@ -3,7 +3,7 @@
 #include "base/check.h"
 #include "base/status_macros.h"
 #include "model/mutation.h"
-#include "storage/rows/purge_pass.h"
+#include "storage/rows/purge_index.h"
 #include "storage/rows/snapshot_chunk.h"
 
 namespace tidemark::storage {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/status_macros.h"
-#include "model/big_endian.h"
 #include "model/partition_tombstones.h"
 
 namespace tidemark::storage {
@@ -11,17 +10,6 @@ namespace {
 
 // A larger record counts as several, which bounds the memory of a step.
 constexpr size_t kBytesPerRecordCount = 4096;
-
-std::string make_index_prefix(ShardId shard_id, ClockMicros index_time) {
-  std::string prefix = make_store_prefix(shard_id, kPurgeIndexStore);
-  append_big_endian(prefix, index_time);
-  return prefix;
-}
-
-ClockMicros read_index_time(std::string_view index_key) {
-  ByteReader reader(index_key.substr(kStorePrefixBytes));
-  return read_big_endian<ClockMicros>(reader);
-}
 
 // Returns the keys under the tombstones, ordered by start.
 std::vector<KeyRange> list_covered_ranges(std::string_view partition_prefix, const PartitionTombstones& tombstones) {
@@ -40,21 +28,8 @@ std::vector<KeyRange> list_covered_ranges(std::string_view partition_prefix, con
 
 }  // namespace
 
-ClockMicros get_purge_index_time(std::string_view record, ClockMicros interval_micros) {
-  const ClockMicros purge_time = get_purge_time(record);
-  if (purge_time > kNeverPurged - interval_micros) return kNeverPurged;
-  return (purge_time + interval_micros - 1) / interval_micros * interval_micros;
-}
-
-std::string make_purge_index_key(ClockMicros index_time, std::string_view record_key) {
-  return make_index_prefix(static_cast<ShardId>(record_key.front()), index_time).append(record_key);
-}
-
 PurgePass::PurgePass(ShardId shard_id, ClockMicros start_time, ClockMicros horizon, ClockMicros interval_micros)
-    : horizon_(horizon),
-      interval_micros_(interval_micros),
-      index_range_{.start = make_index_prefix(shard_id, start_time),
-                   .end = get_store_range(shard_id, kPurgeIndexStore).end} {}
+    : horizon_(horizon), interval_micros_(interval_micros), index_range_(get_purge_index_range(shard_id, start_time)) {}
 
 absl::StatusOr<std::vector<RecordReplacement>> PurgePass::run_step(RecordSource& source, size_t max_record_count) {
   std::vector<std::string> index_keys;
@@ -79,7 +54,7 @@ absl::StatusOr<std::vector<RecordReplacement>> PurgePass::run_step(RecordSource&
 }
 
 absl::Status PurgePass::purge_index_entry(RecordSource& source, const std::string& index_key) {
-  const std::string_view key = std::string_view(index_key).substr(std::min(kTokenPrefixBytes, index_key.size()));
+  const std::string_view key = read_indexed_key(index_key);
   const std::optional<RecordKey> parsed = parse_record_key(key);
   if (!parsed) return make_malformed_record_error(index_key);
   // The reads of a step do not see its changes, so a step must not return to a partition that it has swept.

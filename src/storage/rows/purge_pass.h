@@ -6,19 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "model/record_filter.h"
-#include "storage/rows/record_source.h"
+#include "storage/rows/purge_index.h"
 
-// Purging is driven by an index of (time, record key), so its cost follows the number of tombstones and expiring rows
-// instead of the size of the data. See journal/tombstone-purging.md.
 namespace tidemark::storage {
-
-// Returns the time at which the index must list a user `record`: its purge time, rounded up to a multiple of
-// `interval_micros` so that the updates of one row share an entry. Returns kNeverPurged if it needs no entry.
-ClockMicros get_purge_index_time(std::string_view record, ClockMicros interval_micros);
-
-// The key of an index entry, whose record is empty.
-std::string make_purge_index_key(ClockMicros index_time, std::string_view record_key);
 
 // Replaces everything that is stored for `key`.
 struct RecordReplacement {

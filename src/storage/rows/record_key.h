@@ -21,6 +21,7 @@ inline constexpr size_t kTokenPrefixBytes = kStorePrefixBytes + sizeof(Token);
 inline constexpr StoreName kCheckpointStore{.table_id = 0, .generation = 0};
 inline constexpr StoreName kPurgeIndexStore{.table_id = 0, .generation = 1};
 inline constexpr StoreName kTombstoneFilterStore{.table_id = 0, .generation = 2};
+inline constexpr StoreName kSweepMarkerStore{.table_id = 0, .generation = 3};
 
 // The keys in [start, end).
 struct KeyRange {
