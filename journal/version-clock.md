@@ -79,9 +79,31 @@ epoch waits out one lease. A first design went straight to the joint epoch; on p
 seconds that new servers need to start whenever they are a majority of the new set, hence the preparing epoch. Switching
 sets without the joint epoch is a planted bug that `ClockTest.CheckerDetectsMissingJointEpoch` catches.
 
+## Short stops of the hardware clock
+
+Let a node's bounds be `a` ahead of the cluster time and `b` behind it, so the uncertainty is `U = a + b`, and let its clock
+stop for `s`. A write that a client has seen acknowledged is at least `b` behind, by the triangle inequality, so the next write
+can lose only if `s > U`. A new sample from the time servers exposes exactly those stops. The replica's reading in the
+acknowledgement exposes only `s > U + r`, where `r` is its way back. The simulation confirmed the gap: 12 of 45 cases were
+misordered, with stops of 65 to 85 ms in the east and west and 85 to 105 ms in europe. (The docs had blamed the write's
+duration, which does not matter.)
+
+No test on the acknowledgement alone can close it: a stop of `s` looks like a way out that is `s` slower and a way back that is
+`s` faster.
+
+| Option | Verdict |
+| --- | --- |
+| Add `r` to every version | 30 ms on every write. |
+| Poll every 30 ms, so that a sample arrives during each write | Seven times the time servers' load. |
+| `CLOCK_BOOTTIME` | It counts a guest's own suspension, which is long enough to be seen anyway, but not a frozen clock source. |
+| Answer `WriteTimeout` when the reading trails by less than `U` | It would fail writes when congestion clears. |
+| Delay such a write until all samples are newer than it, then apply the exact test | Chosen. A false suspicion costs a second, and none occurs in `RoundTripHidesAcknowledgementDelay`. |
+
+The first threshold, two thirds of `U`, missed a case in which the regions' time servers differed by tens of milliseconds,
+which the WAN hides. Nine tenths leaves none of the 45.
+
 ## Not done
 
-- A hardware clock that stops for less than about two round trips is not detected until the next poll.
 - The clock does not advance past versions that reads return. A read can return an unacknowledged write whose version is up
   to one uncertainty ahead, and a write that follows at once can lose to it. The two writes overlap in time, so P6 holds.
 

@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "base/check.h"
+#include "cluster/clock_samples.h"
 #include "cluster/cluster_record.h"
 
 namespace tidemark::cluster {
@@ -12,6 +13,11 @@ namespace {
 
 constexpr int64_t kRateErrorDivisor = 1'000'000 / kMaxRateErrorPpm;
 constexpr size_t kLoopIndexBits = 10;
+
+// Narrower bounds consist of scheduling delays, which vary too much to reveal a stopped clock.
+constexpr int64_t kMinSuspicionWidthMicros = 5000;
+constexpr Duration kTimePerWidthMicrosecond = std::chrono::milliseconds(1);
+constexpr Duration kSuspectRecheckInterval = std::chrono::milliseconds(50);
 
 // The least by which a time server's clock advances during `elapsed` of hardware time.
 int64_t get_min_advance_micros(Duration elapsed) {
@@ -139,18 +145,34 @@ std::optional<AssignedVersion> VersionAssigner::assign_version() {
   return AssignedVersion{last_version_, now};
 }
 
-std::optional<Duration> VersionAssigner::get_acknowledgement_delay(const AssignedVersion& assigned,
+int64_t VersionAssigner::update_usual_width_micros(const ClockBounds& bounds, MonotonicTime now) {
+  const auto width_micros = static_cast<int64_t>(bounds.latest - bounds.earliest);
+  const int64_t usual_micros = min_width_micros_ + (now - min_width_time_) / kTimePerWidthMicrosecond;
+  if (usual_micros < width_micros) return usual_micros;
+  min_width_time_ = now;
+  return min_width_micros_ = width_micros;
+}
+
+std::optional<Duration> VersionAssigner::get_acknowledgement_delay(AssignedVersion& assigned,
                                                                    ClockMicros replica_clock_micros) {
   const ClockBounds bounds = clock_.get_bounds();
   const MonotonicTime now = clock_.get_hardware_time();
   const ClockMicros version_micros = assigned.version.clock_micros;
   const ClockMicros earliest = bounds.get_earliest(std::min(now, bounds.expiry_time));
-  if (std::max(replica_clock_micros, earliest) >
-      version_micros + get_max_advance_micros(now - assigned.assignment_time)) {
+  const ClockMicros implied_latest = version_micros + get_max_advance_micros(now - assigned.assignment_time);
+  if (std::max(replica_clock_micros, earliest) > implied_latest) {
     // The version was no upper bound. The current bounds may already have been corrected.
     if (replica_clock_micros > bounds.get_latest(now)) clock_.report_contradiction();
     return std::nullopt;
   }
+  // A replica's reading is older than a time server's by the way back, so it misses a stop of that length. It normally
+  // trails by at least the width of the bounds. If it trails by less, only new samples can tell a stop from a faster
+  // network (docs/clock.md).
+  const int64_t width_micros = update_usual_width_micros(bounds, now);
+  assigned.is_suspect |=
+      width_micros >= kMinSuspicionWidthMicros && replica_clock_micros + width_micros * 9 / 10 > implied_latest;
+  assigned.is_suspect &= bounds.expiry_time - kClockLease < assigned.assignment_time;
+  if (assigned.is_suspect) return now < bounds.expiry_time ? std::optional(kSuspectRecheckInterval) : std::nullopt;
   if (earliest > version_micros) return Duration::zero();
   Duration delay = std::chrono::microseconds(version_micros - earliest + 2);
   delay += 2 * delay / kRateErrorDivisor;

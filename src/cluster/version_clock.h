@@ -104,6 +104,8 @@ class VersionClock {
 struct AssignedVersion {
   Version version;
   MonotonicTime assignment_time;  // Of the hardware clock.
+  // The hardware clock may have stopped before the assignment. Set by get_acknowledgement_delay.
+  bool is_suspect = false;
 };
 
 // Assigns the versions of one event loop's writes. Not thread-safe.
@@ -119,11 +121,17 @@ class VersionAssigner {
   // Call when the write has succeeded, with WriteResult::replica_clock_micros. Returns how long the acknowledgement
   // must still wait, which is normally zero. Returns nullopt if the write's order cannot be guaranteed, because this
   // node's hardware clock had stopped or the bounds have expired: answer WriteTimeout.
-  std::optional<Duration> get_acknowledgement_delay(const AssignedVersion& assigned, ClockMicros replica_clock_micros);
+  // If `assigned.is_suspect` is set on return, call again after the delay instead of acknowledging.
+  std::optional<Duration> get_acknowledgement_delay(AssignedVersion& assigned, ClockMicros replica_clock_micros);
 
  private:
+  // Returns the usual width of the bounds: their minimum, which then rises slowly.
+  int64_t update_usual_width_micros(const ClockBounds& bounds, MonotonicTime now);
+
   VersionClock& clock_;
   Version last_version_;
+  int64_t min_width_micros_ = INT32_MAX;
+  MonotonicTime min_width_time_;
 };
 
 }  // namespace tidemark::cluster

@@ -49,12 +49,16 @@ void NodeDatabase::write_batch(const Version& version, std::vector<batch::Part> 
                             });
 }
 
-void NodeDatabase::acknowledge_write(const cluster::AssignedVersion& assigned, ClockMicros replica_clock_micros,
+void NodeDatabase::acknowledge_write(cluster::AssignedVersion assigned, ClockMicros replica_clock_micros,
                                      Callback<Outcome> on_done) {
   const std::optional<Duration> delay =
       environment_.version_assigner.get_acknowledgement_delay(assigned, replica_clock_micros);
   if (!delay) {
     on_done(Outcome::kTimeout);
+  } else if (assigned.is_suspect) {
+    environment_.scheduler.schedule_task(*delay, [this, assigned, on_done = std::move(on_done)]() mutable {
+      acknowledge_write(assigned, 0, std::move(on_done));
+    });
   } else if (*delay <= Duration::zero()) {
     on_done(Outcome::kSuccess);
   } else {

@@ -42,7 +42,7 @@ class NodeDatabase final : public cql::Database {
 
  private:
   [[nodiscard]] cluster::AssignedVersion get_assignment(ClockMicros version_micros) const;
-  void acknowledge_write(const cluster::AssignedVersion& assigned, ClockMicros replica_clock_micros,
+  void acknowledge_write(cluster::AssignedVersion assigned, ClockMicros replica_clock_micros,
                          Callback<replication::Outcome> on_done);
 
   DatabaseEnvironment environment_;

@@ -102,6 +102,14 @@ void ClockCluster::pause_node(size_t index, Duration duration, bool stops_hardwa
   });
 }
 
+void ClockCluster::stop_hardware_clock(size_t index, Duration duration) {
+  nodes_[index]->suspended_duration += duration;
+}
+
+void ClockCluster::send_client_message(size_t source_index, size_t destination_index, Task task) {
+  send_task(source_index, destination_index, [task = std::move(task)](Node& /*node*/) mutable { task(); });
+}
+
 bool ClockCluster::is_ready(size_t index) const { return nodes_[index]->synchronizer->is_ready(); }
 
 const VersionClock& ClockCluster::get_clock(size_t index) const { return nodes_[index]->clock; }
@@ -128,7 +136,7 @@ void ClockCluster::run_writes(Duration duration, Duration write_interval) {
     simulator.run_for(simulator.draw_duration({}, 2 * write_interval / nodes_.size()));
     Node* entry = nodes_[simulator.draw_index(nodes_.size())].get();
     if (entry == nullptr || entry->process.is_paused()) continue;
-    start_write(*entry);
+    start_write(entry->index);
     if (record_.revision() > 1 && !machines[entry->index].is_isolated && simulator.draw_chance(0.02))
       advance_record(*entry);
   }
@@ -162,7 +170,8 @@ ClockMicros ClockCluster::read_clock(Node& node) {
 }
 
 // The entry node logs the write, then one node of each other region does, and the first answer completes it.
-void ClockCluster::start_write(Node& entry) {
+void ClockCluster::start_write(size_t index, const std::function<void()>& on_acknowledged) {
+  Node& entry = *nodes_[index];
   read_clock(entry);
   const std::optional<AssignedVersion> assigned = entry.assigner.assign_version();
   if (!assigned) return;
@@ -170,7 +179,7 @@ void ClockCluster::start_write(Node& entry) {
   const auto finish = [=, this, preceding = highest_acknowledged_, lifetime = std::weak_ptr(entry.lifetime)](
                           Node& node, ClockMicros replica_clock) {
     if (!lifetime.expired() && !std::exchange(*is_finished, true))
-      finish_write(node, *assigned, replica_clock, preceding);
+      finish_write(node, *assigned, replica_clock, preceding, on_acknowledged);
   };
   for (size_t distance = 1; distance < kReplicaCount; ++distance) {
     send_task(entry.index, (entry.index + distance) % nodes_.size(),
@@ -185,8 +194,8 @@ void ClockCluster::start_write(Node& entry) {
   }
 }
 
-void ClockCluster::finish_write(Node& entry, const AssignedVersion& assigned, ClockMicros replica_clock,
-                                Version preceding) {
+void ClockCluster::finish_write(Node& entry, AssignedVersion assigned, ClockMicros replica_clock, Version preceding,
+                                const std::function<void()>& on_acknowledged) {
   if (options_.planted_bug == PlantedBug::kNoReplicaClock) replica_clock = 0;
   std::optional<Duration> delay = entry.assigner.get_acknowledgement_delay(assigned, replica_clock);
   if (options_.planted_bug == PlantedBug::kNoAcknowledgementDelay) delay = Duration{};
@@ -194,10 +203,16 @@ void ClockCluster::finish_write(Node& entry, const AssignedVersion& assigned, Cl
     ++results.timeout_count;
     return;
   }
+  if (assigned.is_suspect && options_.planted_bug != PlantedBug::kNoRecheck) {
+    ++results.recheck_count;
+    return entry.process.schedule_task(
+        *delay, [=, this, &entry] { finish_write(entry, assigned, 0, preceding, on_acknowledged); });
+  }
   results.acknowledgement_delays.push_back(*delay);
-  entry.process.schedule_task(*delay, [this, version = assigned.version, preceding] {
+  entry.process.schedule_task(*delay, [this, version = assigned.version, preceding, on_acknowledged] {
     if (version <= preceding) ++results.order_violation_count;
     highest_acknowledged_ = std::max(highest_acknowledged_, version);
+    on_acknowledged();
   });
 }
 

@@ -11,7 +11,14 @@
 
 namespace tidemark::cluster {
 
-enum class PlantedBug : uint8_t { kNone, kNoAcknowledgementDelay, kNoReplicaClock, kNoCeiling, kNoJointEpoch };
+enum class PlantedBug : uint8_t {
+  kNone,
+  kNoAcknowledgementDelay,
+  kNoReplicaClock,
+  kNoCeiling,
+  kNoJointEpoch,
+  kNoRecheck
+};
 
 struct ClockClusterOptions {
   size_t node_count = 3;  // Node i is in region i % 3. The first nine are time servers.
@@ -38,6 +45,7 @@ class ClockCluster {
     size_t order_violation_count = 0;
     size_t reading_violation_count = 0;
     size_t timeout_count = 0;  // Of writes that two replicas had logged.
+    size_t recheck_count = 0;
     std::vector<Duration> acknowledgement_delays;
   };
 
@@ -52,6 +60,16 @@ class ClockCluster {
   void stop_node(size_t index);
   // With `stops_hardware_clock`, the pause is that of a suspended virtual machine.
   void pause_node(size_t index, Duration duration, bool stops_hardware_clock);
+
+  // Starts a write, and calls `on_acknowledged` if that succeeds.
+  void start_write(
+      size_t index, const std::function<void()>& on_acknowledged = [] {});
+
+  // Runs `task` after the delay of a message between two running nodes.
+  void send_client_message(size_t source_index, size_t destination_index, Task task);
+
+  // Sets the node's hardware clock back, as a stop that has just ended does.
+  void stop_hardware_clock(size_t index, Duration duration);
 
   // Makes the node leave or active again. The time servers follow during run_writes.
   void toggle_membership(size_t index);
@@ -78,8 +96,8 @@ class ClockCluster {
   void send_task(size_t source_index, size_t destination_index, Callback<Node&> task);
   // Lets the node act as a coordinator, and gives it the record.
   void advance_record(Node& node);
-  void start_write(Node& entry);
-  void finish_write(Node& entry, const AssignedVersion& assigned, ClockMicros replica_clock, Version preceding);
+  void finish_write(Node& entry, AssignedVersion assigned, ClockMicros replica_clock, Version preceding,
+                    const std::function<void()>& on_acknowledged);
   ClockMicros read_clock(Node& node);
 
   const ClockClusterOptions options_;

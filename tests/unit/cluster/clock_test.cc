@@ -174,6 +174,40 @@ TEST(ClockTest, ReplicaClocksExposeSuspendedMachine) {
   }
 }
 
+// A client writes, and on the acknowledgement writes again on a node whose clock has just stopped for `stop_duration`.
+size_t count_violations_after_stop(Duration stop_duration, size_t first_index, size_t second_index,
+                                   PlantedBug planted_bug) {
+  ClockCluster cluster(stop_duration.count(), {.node_count = 12, .has_wan_delay = true, .planted_bug = planted_bug});
+  cluster.start_stopped_nodes();
+  cluster.run_writes(4s, 200ms);
+  cluster.simulator.run_for(300ms);
+  cluster.start_write(first_index, [&] {
+    cluster.send_client_message(first_index, second_index, [&] {
+      cluster.stop_hardware_clock(second_index, stop_duration);
+      cluster.start_write(second_index);
+    });
+  });
+  cluster.simulator.run_for(3s);
+  bool has_recovered = false;
+  cluster.start_write(second_index, [&] { has_recovered = true; });
+  EXPECT_TRUE(cluster.simulator.run_until([&] { return has_recovered; }, 200ms));
+  return cluster.results.order_violation_count;
+}
+
+TEST(ClockTest, ShortStopOfHardwareClockMisordersNoWrite) {
+  for (const PlantedBug planted_bug : {PlantedBug::kNone, PlantedBug::kNoRecheck}) {
+    std::string violations;
+    for (Duration stop_duration = 45ms; stop_duration < 130ms; stop_duration += 10ms) {
+      for (const auto& [first_index, second_index] : {std::pair{3, 0}, {0, 9}, {1, 10}, {2, 11}, {0, 11}}) {
+        if (count_violations_after_stop(stop_duration, first_index, second_index, planted_bug) == 0) continue;
+        violations += fmt::format("stop_ms={} nodes={},{}\n", stop_duration / 1ms, first_index, second_index);
+      }
+    }
+    RecordProperty("violations", violations);
+    EXPECT_EQ(violations.empty(), planted_bug == PlantedBug::kNone) << violations;
+  }
+}
+
 // In virtual time, so the bounds do not depend on the machine that runs the test.
 TEST(ClockTest, RoundTripHidesAcknowledgementDelay) {
   for (const size_t node_count : {3, 12}) {
@@ -188,7 +222,7 @@ TEST(ClockTest, RoundTripHidesAcknowledgementDelay) {
                        fmt::format("p50_us={} p90_us={} p99_us={}", get_delay_percentile(cluster, 50) / 1us,
                                    get_delay_percentile(cluster, 90) / 1us, get_delay_percentile(cluster, 99) / 1us));
         EXPECT_LT(get_delay_percentile(cluster, 90), 300us) << name;
-        EXPECT_EQ(cluster.results.timeout_count, 0) << name;
+        EXPECT_EQ(cluster.results.timeout_count + cluster.results.recheck_count, 0) << name;
       }
     }
   }
