@@ -20,7 +20,9 @@ shard of the node detects it, and each restart waits up to 1 s for the second pe
 | --- | --- |
 | A restarted replica waits for both peers | With one node down, restarting a second makes the shard unavailable until the first returns. Restarts are common; restores are rare. |
 | Strong reads wait for both peers | Every strong read fails while one replica is down, which is the case that replication is for. |
-| Accept the window | Chosen. Reads can be stale inside it. |
+| Recognize a copy by its files' inode numbers or change times | Misses volume snapshots, which are the usual restore. A moved directory would wait forever for a peer that is lost. |
+| Two more witnesses in the node's own region | Added in 0.3, at two messages per second. The replicas that witness a disk are all in the other regions, so one region that was down and one that is cut off had been enough. |
+| Accept the rest | Chosen. Reads can be stale inside it. With three nodes there is no further witness. |
 
 Inside the window, writes are still not lost: the fork is found when the witness returns, and merged. One seed in ten
 runs this way and checks convergence and every acknowledged write.

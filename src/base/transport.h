@@ -9,7 +9,14 @@
 namespace tidemark {
 
 // Selects the handler on the receiving node. The values are part of the wire format.
-enum class Protocol : uint8_t { kReplication = 1, kClock = 2, kGossip = 3, kCatalog = 4, kRebalance = 5 };
+enum class Protocol : uint8_t {
+  kReplication = 1,
+  kClock = 2,
+  kGossip = 3,
+  kCatalog = 4,
+  kRebalance = 5,
+  kDiskWitness = 6
+};
 
 // Each channel has its own connection, so that bulk transfers do not delay live traffic.
 enum class Channel : uint8_t { kLive, kBulk };

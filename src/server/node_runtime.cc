@@ -135,6 +135,15 @@ void NodeRuntime::create_cluster_services(const cluster::ClusterRecord& record) 
       .register_client = {*loops_.front(), services_.front()->router},
       .visit_replica_statuses = [this](const auto& visitor) { visit_replica_statuses(visitor); },
       .options = config_.rebalance});
+  disk_witness_ = std::make_unique<cluster::DiskWitness>(
+      cluster::DiskWitnessEnvironment{
+          .node_id = config_.node_id,
+          .scheduler = *loops_.front(),
+          .transport = network_->get_transport(0),
+          .log = data_directory_->get_log(0),
+          .report_lost_disk =
+              [this](const std::string& reason) { stop_signal_.report_failure(absl::DataLossError(reason)); }},
+      record);
 }
 
 void NodeRuntime::visit_replica_statuses(const cluster::ReplicaStatusVisitor& visitor) {
@@ -172,6 +181,7 @@ void NodeRuntime::start_services() {
     network_->start_accepting();
     membership_->start_gossip();
     rebalancer_->start_rounds();
+    disk_witness_->start_rounds();
   });
   run_on_all_loops(
       [this](LoopServices& services) { services.shard_host->start_recovery([this] { ++recovered_loop_count_; }); });
@@ -235,6 +245,9 @@ void NodeRuntime::handle_message(const net::IncomingMessage& message) {
     case Protocol::kRebalance:
       if (message.loop_index == 0) rebalancer_->handle_message(message.sender_id, message.payload);
       break;
+    case Protocol::kDiskWitness:
+      if (message.loop_index == 0) disk_witness_->handle_message(message.sender_id, message.payload);
+      break;
     default:  // Of a later release.
       break;
   }
@@ -261,6 +274,7 @@ void NodeRuntime::handle_membership_change() {
     has_departed_ = true;
   }
   clock_synchronizer_->update_servers(record);
+  disk_witness_->select_witnesses(record);
   network_->get_directory().set_addresses(make_peer_addresses(record));
   if (!data_directory_->get_format_gate().is_active(record.active_format())) {
     format_activator_.post_task([this, format = record.active_format()] { activate_format(format); });

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/clock_synchronizer.h"
+#include "cluster/disk_witness.h"
 #include "cluster/membership.h"
 #include "cluster/rebalancer.h"
 #include "net/listener.h"
@@ -80,6 +81,7 @@ class NodeRuntime {
   std::unique_ptr<cluster::Membership> membership_;
   std::unique_ptr<cluster::ClockSynchronizer> clock_synchronizer_;
   std::unique_ptr<cluster::Rebalancer> rebalancer_;
+  std::unique_ptr<cluster::DiskWitness> disk_witness_;
   std::unique_ptr<net::Listener> client_listener_;
   size_t next_client_loop_index_ = 0;
 

@@ -183,6 +183,31 @@ def test_node_with_an_old_disk_never_answers_without_later_writes(cluster: Local
         writer.check_rows(cluster, index)
 
 
+def test_neighbor_exposes_an_old_disk_whose_replica_peers_cannot(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster = new_cluster
+    cluster.start(node_count=6)
+    session = cluster.connect_node(0)
+    writer = RowWriter(session)
+    writer.write_rows(session, 100)
+    cluster.kill_nodes(2, 5)
+    cluster.pause_nodes(0)
+    cluster.copy_disk(0, tmp_path / "copy")
+    cluster.resume_nodes(0)
+    # Only the second region logs these writes too. They span several of the reports to the neighbor.
+    deadline = time.monotonic() + 3
+    while time.monotonic() < deadline:
+        writer.write_rows(session, 50)
+    cluster.close_sessions()
+    cluster.kill_nodes(1, 4)
+    cluster.restore_disk(0, tmp_path / "copy")
+    cluster.restart_nodes(0, 2, 5, wait=False)
+    message = f"the disk is an old copy: node {cluster.nodes[3].node_id} has seen"
+    wait_until(lambda: message in cluster.nodes[0].log_file.read_text(), "node 3 exposes the old disk")
+    cluster.restart_nodes(1, 4, wait=False)
+    cluster.wait_until_serving()
+    writer.check_rows(cluster, 0)
+
+
 def test_slow_replica_neither_blocks_the_others_nor_fills_their_memory(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     cluster.start("--bandwidth", 1, "--slow-nodes", 2, memory_mib=SLOW_REPLICA_MEMORY_MIB)

@@ -1,0 +1,87 @@
+#include "cluster/disk_witness.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/cluster_record.h"
+
+namespace tidemark::cluster {
+namespace {
+
+constexpr size_t kWitnessCount = 2;
+constexpr Duration kRoundInterval = std::chrono::seconds(1);
+// Many attempts fit into replication::Options::witness_timeout.
+constexpr Duration kStartupRoundInterval = std::chrono::milliseconds(100);
+constexpr uint64_t kStartupRoundCount = 20;
+// An unchanged mark is repeated for witnesses that have restarted.
+constexpr uint64_t kRoundsPerRepetition = 10;
+
+}  // namespace
+
+DiskWitness::DiskWitness(DiskWitnessEnvironment environment, const ClusterRecord& record)
+    : environment_(std::move(environment)) {
+  select_witnesses(record);
+}
+
+void DiskWitness::select_witnesses(const ClusterRecord& record) {
+  const Member* own_member = find_member(record, environment_.node_id);
+  if (own_member == nullptr) return;
+  std::vector<NodeId> node_ids = list_members(record, static_cast<RegionIndex>(own_member->region()), Member::ACTIVE);
+  std::erase(node_ids, environment_.node_id);
+  std::rotate(node_ids.begin(), std::upper_bound(node_ids.begin(), node_ids.end(), environment_.node_id),
+              node_ids.end());
+  node_ids.resize(std::min(node_ids.size(), kWitnessCount));
+  checked_boot_ids_.clear();
+  for (const NodeId node_id : node_ids) checked_boot_ids_[node_id] = 0;
+}
+
+void DiskWitness::run_round() {
+  const bool is_starting = ++round_count_ <= kStartupRoundCount;
+  environment_.scheduler.schedule_task(is_starting ? kStartupRoundInterval : kRoundInterval, [this] { run_round(); });
+  DiskMark mark;
+  mark.set_disk_id(environment_.log.get_disk_id());
+  mark.set_boot_id(environment_.log.get_boot_id());
+  mark.set_position(environment_.log.get_end_position());
+  const bool has_grown = std::exchange(sent_position_, mark.position()) != mark.position();
+  if (!has_grown && !is_starting && round_count_ % kRoundsPerRepetition != 0) return;
+  for (const auto& [witness_id, checked_boot_id] : checked_boot_ids_) {
+    mark.set_checked_boot_id(checked_boot_id);
+    send_mark(witness_id, mark);
+  }
+}
+
+void DiskWitness::handle_message(NodeId sender_id, std::string_view bytes) {
+  DiskMark mark;
+  if (!mark.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return;
+  if (mark.is_reply()) return check_own_mark(sender_id, mark);
+  DiskMark& known_mark = neighbor_marks_[sender_id];
+  const bool is_same_disk = known_mark.disk_id() == mark.disk_id();
+  if (is_same_disk && known_mark.boot_id() == mark.boot_id()) {
+    known_mark.set_position(std::max(known_mark.position(), mark.position()));
+  } else if (is_same_disk && known_mark.boot_id() != mark.checked_boot_id()) {
+    known_mark.set_is_reply(true);
+    send_mark(sender_id, known_mark);
+  } else {
+    known_mark = std::move(mark);
+  }
+}
+
+void DiskWitness::check_own_mark(NodeId witness_id, const DiskMark& mark) {
+  if (mark.disk_id() != environment_.log.get_disk_id()) return;
+  if (!environment_.log.contains_mark({mark.boot_id(), mark.position()})) {
+    return environment_.report_lost_disk(
+        fmt::format("the disk is an old copy: node {} has seen log position {} of boot {:08x}, which it lacks",
+                    to_underlying(witness_id), mark.position(), mark.boot_id()));
+  }
+  if (const auto found = checked_boot_ids_.find(witness_id); found != checked_boot_ids_.end()) {
+    found->second = mark.boot_id();
+  }
+}
+
+void DiskWitness::send_mark(NodeId recipient_id, const DiskMark& mark) {
+  environment_.transport.send_message({.node_id = recipient_id, .protocol = Protocol::kDiskWitness},
+                                      mark.SerializeAsString());
+}
+
+}  // namespace tidemark::cluster
