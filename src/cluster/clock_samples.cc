@@ -11,10 +11,8 @@ MonotonicTime get_origin_time(const ClockReply& reply) {
 
 // Bounds a clock that read `micros`, rounded down, while `reply` was written. The reply arrived at `arrival_time`.
 ClockBounds make_sample(const ClockReply& reply, ClockMicros micros, MonotonicTime arrival_time) {
-  const MonotonicTime origin_time = get_origin_time(reply);
-  const ClockBounds at_origin{.anchor_time = origin_time, .latest = micros + 1};
-  const std::chrono::microseconds lease(std::min<uint64_t>(reply.lease_micros(), INT32_MAX));
-  return {arrival_time, origin_time + lease, micros, at_origin.get_latest(arrival_time)};
+  const ClockBounds at_origin{.anchor_time = get_origin_time(reply), .latest = micros + 1};
+  return {arrival_time, get_lease_end(reply), micros, at_origin.get_latest(arrival_time)};
 }
 
 ClockBounds move_anchor(const ClockBounds& bounds, MonotonicTime now) {
@@ -22,6 +20,15 @@ ClockBounds move_anchor(const ClockBounds& bounds, MonotonicTime now) {
 }
 
 }  // namespace
+
+MonotonicTime get_lease_end(const ClockReply& reply) {
+  return get_origin_time(reply) + std::chrono::microseconds(std::min<uint64_t>(reply.lease_micros(), INT32_MAX));
+}
+
+bool ClockSamples::is_below_bounds(const ClockReply& reply, MonotonicTime now) const {
+  const std::optional<ClockBounds> known = get_bounds(now, Duration::zero());
+  return known && make_sample(reply, reply.time_micros() + reply.step_micros(), now).latest < known->earliest;
+}
 
 void ClockSamples::add_reply(const ClockReply& reply, MonotonicTime now) {
   if (get_origin_time(reply) >= get_origin_time(last_reply_)) {

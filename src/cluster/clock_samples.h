@@ -28,12 +28,18 @@ struct ServerObservation {
 
 using ServerObservations = std::map<NodeId, ServerObservation>;
 
+// The requester's hardware time until which `reply` holds.
+MonotonicTime get_lease_end(const ClockReply& reply);
+
 // What this node knows of one time server's clock. A reply was written between the sending of the request and its own
 // arrival, so the bounds hold however the round trip divides between the two directions.
 class ClockSamples {
  public:
   // `reply.request().origin_time()` is the hardware time of the request, in nanoseconds.
   void add_reply(const ClockReply& reply, MonotonicTime now);
+
+  // Whether the time in `reply` is certainly earlier than the samples allow.
+  [[nodiscard]] bool is_below_bounds(const ClockReply& reply, MonotonicTime now) const;
 
   void clear_samples() { samples_.clear(); }
 

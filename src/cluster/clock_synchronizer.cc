@@ -5,6 +5,7 @@
 #include <span>
 
 #include "cluster/clock_samples.h"
+#include "cluster/relay_selector.h"
 #include "cluster/server_change_tracker.h"
 #include "cluster/time_server.h"
 #include "cluster/time_server_set.h"
@@ -23,8 +24,12 @@ constexpr std::array<Duration, 3> kMinLeases = {milliseconds(1000), milliseconds
 // Each level of the relay tree uses up to one poll interval of the lease, so relayed bounds start from newer samples.
 constexpr std::array<Duration, 4> kRelayedMinLeases = {milliseconds(1500), milliseconds(1300), milliseconds(1100),
                                                        milliseconds(900)};
-// A node polls the time servers themselves for this long after it last assigned a version or lacked relayed bounds.
+// Up to this size, a node polls the time servers themselves for kDirectPollPeriod after it last assigned a version or
+// lacked relayed bounds, which saves a local round trip of uncertainty. In a larger cluster that would overload them.
+constexpr int kMaxSmallClusterSize = 18;
 constexpr Duration kDirectPollPeriod = std::chrono::seconds(10);
+// In a larger cluster it polls them only while its relays fail or the servers change, and at most this often.
+constexpr Duration kFallbackPollInterval = milliseconds(500);
 // Without bounds, the reading limit is stored this far ahead whenever the reading comes within the margin of it.
 constexpr ClockMicros kReadingLimitLeadMicros = 2'000'000;
 constexpr ClockMicros kReadingLimitMarginMicros = 500'000;
@@ -43,7 +48,8 @@ class Synchronizer final : public ClockSynchronizer {
   }
 
   void update_servers(const ClusterRecord& record) override {
-    relay_id_ = get_time_relay_id(record, environment_.node_id);
+    relay_selector_.update_tree(record, environment_.node_id);
+    is_small_cluster_ = record.members_size() <= kMaxSmallClusterSize;
     durable_epoch_ = record.time_servers().epoch();
     adopt_servers(record.time_servers());
   }
@@ -52,9 +58,7 @@ class Synchronizer final : public ClockSynchronizer {
 
   void poll_servers() {
     const MonotonicTime now = environment_.clock.get_hardware_time();
-    const bool is_starting = now < boot_time_ + kStartupPeriod && !is_ready();
-    environment_.scheduler.schedule_task(is_starting ? kStartupPollInterval : kPollInterval,
-                                         [this] { poll_servers(); });
+    environment_.scheduler.schedule_task(get_poll_delay(now), [this] { poll_servers(); });
     if (environment_.clock.is_contradicted()) {
       for (auto& [node_id, samples] : samples_) samples.clear_samples();
       relayed_samples_.clear_samples();
@@ -78,15 +82,14 @@ class Synchronizer final : public ClockSynchronizer {
     extend_reading_limit();
     const bool is_changing = !servers_.next_node_ids().empty();
     if (is_changing) change_tracker_.track_change(servers_, samples_, compute_direct_bounds(now, {}), now);
-    if (environment_.clock.take_use() || is_changing || is_time_server() ||
-        !relayed_samples_.get_bounds(now, kRelayedMinLeases.back())) {
-      direct_poll_end_time_ = now + kDirectPollPeriod;
-    }
-    for (const auto& [node_id, samples] : samples_) {
-      if (node_id != environment_.node_id && now < direct_poll_end_time_) send_message(node_id, message);
+    const std::vector<NodeId> relay_ids = relay_selector_.start_poll();
+    if (claim_direct_poll(now, is_changing)) {
+      for (const auto& [node_id, samples] : samples_) {
+        if (node_id != environment_.node_id) send_message(node_id, message);
+      }
     }
     request.set_is_relayed(true);
-    if (relay_id_) send_message(*relay_id_, message);
+    for (const NodeId relay_id : relay_ids) send_message(relay_id, message);
   }
 
   void handle_message(NodeId sender_id, std::string_view bytes) override {
@@ -102,7 +105,7 @@ class Synchronizer final : public ClockSynchronizer {
     if (reply.request().boot_nonce() != boot_nonce_) return;
     adopt_servers(reply.time_servers());
     if (reply.request().is_relayed()) {
-      relayed_samples_.add_reply(reply, now);
+      add_relayed_reply(sender_id, reply, now);
     } else if (const auto found = samples_.find(sender_id); found != samples_.end() && reply.wall_micros() != 0) {
       found->second.add_reply(reply, now);
     }
@@ -119,6 +122,37 @@ class Synchronizer final : public ClockSynchronizer {
   void send_message(NodeId node_id, const ClockMessage& message) {
     environment_.transport.send_message({.node_id = node_id, .protocol = Protocol::kClock},
                                         message.SerializeAsString());
+  }
+
+  [[nodiscard]] Duration get_poll_delay(MonotonicTime now) const {
+    if (!is_small_cluster_ && !is_time_server()) return kPollInterval;
+    if (now < boot_time_ + kStartupPeriod && !is_ready()) return kStartupPollInterval;
+    if (is_small_cluster_) return kPollInterval;
+    // The servers poll at the same moments, so that one wake-up handles several of their messages.
+    const Duration reading = std::chrono::microseconds(environment_.clock.get_raw_reading());
+    return kPollInterval + kPollInterval / 2 - (reading + kPollInterval / 2) % kPollInterval;
+  }
+
+  bool claim_direct_poll(MonotonicTime now, bool are_servers_changing) {
+    if (is_time_server()) return true;
+    if (is_small_cluster_) {
+      if (environment_.clock.take_use() || are_servers_changing ||
+          !relayed_samples_.get_bounds(now, kRelayedMinLeases.back())) {
+        direct_poll_end_time_ = now + kDirectPollPeriod;
+      }
+      return now < direct_poll_end_time_;
+    }
+    if (now < next_fallback_poll_time_ || (!are_servers_changing && !relay_selector_.have_relays_failed()))
+      return false;
+    next_fallback_poll_time_ = now + kFallbackPollInterval;
+    return true;
+  }
+
+  void add_relayed_reply(NodeId relay_id, const ClockReply& reply, MonotonicTime now) {
+    // A stop of this node's hardware clock makes its own bounds too low, so lower ones come from a stop of the relay's.
+    if (relayed_samples_.is_below_bounds(reply, now)) return;
+    relayed_samples_.add_reply(reply, now);
+    if (get_lease_end(reply) > now + kRelayedMinLeases.back()) relay_selector_.record_bounds(relay_id);
   }
 
   [[nodiscard]] bool is_time_server() const { return samples_.contains(environment_.node_id); }
@@ -211,9 +245,11 @@ class Synchronizer final : public ClockSynchronizer {
   std::vector<std::vector<NodeId>> voting_groups_;  // Of servers_.
   uint64_t durable_epoch_ = 0;
   std::map<NodeId, ClockSamples> samples_;  // One element for each current or next time server.
-  std::optional<NodeId> relay_id_;          // While the node assigns no versions, it polls only this one.
+  RelaySelector relay_selector_;
   ClockSamples relayed_samples_;
+  bool is_small_cluster_ = false;
   MonotonicTime direct_poll_end_time_;
+  MonotonicTime next_fallback_poll_time_;
   ClockFile file_{environment_};
   // The polls since the reading limit began to be written, if that has not finished.
   std::optional<int> limit_write_poll_count_;

@@ -16,8 +16,6 @@
 namespace tidemark::cluster {
 namespace {
 
-constexpr int kTimeRelayFanOut = 8;
-
 using RegionMembers = std::array<std::vector<uint32_t>, kReplicaCount>;
 
 template <typename... Arguments>
@@ -231,22 +229,6 @@ std::vector<replication::ShardAssignment> list_assignments(const ClusterRecord& 
     assignments[index] = get_assignment(record, static_cast<ShardId>(index));
   }
   return assignments;
-}
-
-std::optional<NodeId> get_time_relay_id(const ClusterRecord& record, NodeId node_id) {
-  const Member* own_member = find_member(record, node_id);
-  if (own_member == nullptr) return std::nullopt;
-  std::vector<NodeId> tree;
-  for (const Member& member : record.members()) {
-    if (member.region() == own_member->region()) tree.push_back(NodeId{member.node_id()});
-  }
-  const std::vector<NodeId> server_ids = make_node_ids(record.time_servers().node_ids());
-  const auto first_child = std::stable_partition(tree.begin(), tree.end(), [&server_ids](NodeId member_id) {
-    return std::find(server_ids.begin(), server_ids.end(), member_id) != server_ids.end();
-  });
-  const auto child = std::find(first_child, tree.end(), node_id);
-  if (child == tree.end() || first_child == tree.begin()) return std::nullopt;
-  return tree[(child - first_child) / kTimeRelayFanOut];
 }
 
 }  // namespace tidemark::cluster

@@ -63,8 +63,4 @@ replication::ShardAssignment get_assignment(const ClusterRecord& record, ShardId
 // Indexed by shard.
 std::vector<replication::ShardAssignment> list_assignments(const ClusterRecord& record);
 
-// Returns the parent of the member `node_id` in a tree of its region whose roots are the time servers, or nullopt for a
-// time server or a former member. No node has more than eight children.
-std::optional<NodeId> get_time_relay_id(const ClusterRecord& record, NodeId node_id);
-
 }  // namespace tidemark::cluster

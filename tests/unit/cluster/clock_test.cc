@@ -10,9 +10,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// In a large cluster, prefers the time servers and the first level of relays.
+size_t draw_machine_index(ClockCluster& cluster) {
+  const size_t count = cluster.machines.size();
+  return cluster.simulator.draw_index(count > 12 && cluster.simulator.draw_chance(0.8) ? 12 : count);
+}
+
 void inject_fault(ClockCluster& cluster) {
   simulation::Simulator& simulator = cluster.simulator;
-  const size_t index = simulator.draw_index(cluster.machines.size());
+  const size_t index = draw_machine_index(cluster);
   ClockCluster::Machine& machine = cluster.machines[index];
   switch (simulator.draw_index(9)) {
     case 0:
@@ -51,19 +57,21 @@ void inject_fault(ClockCluster& cluster) {
 }
 
 // Returns the number of P6 violations. Without a planted bug, also requires that the cluster recovers.
-size_t run_faults(uint64_t seed, PlantedBug planted_bug, bool changes_servers = false) {
+size_t run_faults(uint64_t seed, PlantedBug planted_bug, bool changes_servers = false, bool is_large = false) {
+  constexpr size_t kLargeNodeCount = 54;  // Two levels of relays.
   constexpr std::array<size_t, 4> kNodeCounts = {3, 3, 6, 12};
   constexpr std::array<Duration, 3> kJitters = {20us, 5ms, 50ms};
-  ClockCluster cluster(seed, {.node_count = kNodeCounts[changes_servers ? 2 + seed % 2 : seed % 4],
-                              .has_wan_delay = seed / 4 % 2 == 0,
-                              .is_asymmetric = true,
-                              .max_jitter = kJitters[seed % 3],
-                              .planted_bug = planted_bug});
+  ClockCluster cluster(
+      seed, {.node_count = is_large ? kLargeNodeCount : kNodeCounts[changes_servers ? 2 + seed % 2 : seed % 4],
+             .has_wan_delay = seed / 4 % 2 == 0,
+             .is_asymmetric = true,
+             .max_jitter = kJitters[seed % 3],
+             .planted_bug = planted_bug});
   cluster.start_stopped_nodes();
   cluster.run_writes(2s);
   for (int count = 0; count < 30; ++count) {
     inject_fault(cluster);
-    if (changes_servers) cluster.toggle_membership(cluster.simulator.draw_index(cluster.machines.size()));
+    if (changes_servers) cluster.toggle_membership(draw_machine_index(cluster));
     cluster.run_writes(cluster.simulator.draw_duration(10ms, 3s));
   }
   cluster.start_stopped_nodes();
@@ -88,9 +96,9 @@ size_t run_faults(uint64_t seed, PlantedBug planted_bug, bool changes_servers = 
   return violation_count + cluster.results.order_violation_count;
 }
 
-bool has_failing_seed(PlantedBug planted_bug, bool changes_servers = false) {
+bool has_failing_seed(PlantedBug planted_bug) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
-    if (run_faults(seed, planted_bug, changes_servers) > 0) return true;
+    if (run_faults(seed, planted_bug) > 0) return true;
   }
   return false;
 }
@@ -113,18 +121,34 @@ uint64_t read_variable(const char* name, uint64_t default_value) {
 }
 
 // The environment variables select a longer run.
-void check_seeds(uint64_t default_seed_count, bool changes_servers) {
+void check_seeds(uint64_t default_seed_count, bool changes_servers, bool is_large = false) {
   const uint64_t first_seed = read_variable("TIDEMARK_CLOCK_FIRST_SEED", 0);
   const uint64_t end_seed = first_seed + read_variable("TIDEMARK_CLOCK_SEED_COUNT", default_seed_count);
   for (uint64_t seed = first_seed; seed < end_seed; ++seed) {
-    EXPECT_EQ(run_faults(seed, PlantedBug::kNone, changes_servers), 0) << "seed " << seed;
+    EXPECT_EQ(run_faults(seed, PlantedBug::kNone, changes_servers, is_large), 0) << "seed " << seed;
   }
 }
 
 TEST(ClockTest, OrdersWritesWhileTimeServersChange) { check_seeds(32, /*changes_servers=*/true); }
 
+// Without the joint epoch, the new servers start from their own wall clocks while some nodes still hold old bounds.
 TEST(ClockTest, CheckerDetectsMissingJointEpoch) {
-  EXPECT_TRUE(has_failing_seed(PlantedBug::kNoJointEpoch, /*changes_servers=*/true));
+  for (const PlantedBug planted_bug : {PlantedBug::kNone, PlantedBug::kNoJointEpoch}) {
+    for (uint64_t seed = 0; seed < 4; ++seed) {
+      ClockCluster cluster(seed, {.node_count = 18, .planted_bug = planted_bug});
+      for (size_t index = 0; index < cluster.machines.size(); ++index) {
+        cluster.start_node(index);
+        cluster.simulator.run_for(11ms);  // So that the nodes do not poll at the same moments.
+      }
+      start_and_settle(cluster);
+      for (size_t index = 0; index < 9; ++index) {
+        cluster.machines[index + 9].wall_offset = 1h;
+        cluster.toggle_membership(index);
+      }
+      cluster.run_writes(8s, 5ms);
+      EXPECT_EQ(cluster.results.order_violation_count > 0, planted_bug != PlantedBug::kNone) << "seed " << seed;
+    }
+  }
 }
 
 TEST(ClockTest, ReplacingAllTimeServersCausesNoTimeout) {
@@ -144,6 +168,10 @@ TEST(ClockTest, ReplacingAllTimeServersCausesNoTimeout) {
 }
 
 TEST(ClockTest, OrdersWritesUnderRandomFaults) { check_seeds(96, /*changes_servers=*/false); }
+
+TEST(ClockTest, OrdersWritesThroughRelays) {
+  for (const bool changes_servers : {false, true}) check_seeds(3, changes_servers, /*is_large=*/true);
+}
 
 TEST(ClockTest, CheckerDetectsMissingAcknowledgementDelay) {
   EXPECT_TRUE(has_failing_seed(PlantedBug::kNoAcknowledgementDelay));
@@ -254,6 +282,56 @@ TEST(ClockTest, IdleNodesRelayBoundsAtConstantCost) {
     EXPECT_EQ(cluster.results.order_violation_count + cluster.results.timeout_count, 0);
   }
   EXPECT_LT(max_message_counts[1], max_message_counts[0] * 3 / 2);
+}
+
+TEST(ClockTest, WritingNodesRelayBoundsAtConstantCost) {
+  std::vector<size_t> max_message_counts;
+  for (const size_t node_count : {30, 300}) {
+    ClockCluster cluster(2, {.node_count = node_count, .has_wan_delay = true, .max_jitter = 100us});
+    cluster.start_stopped_nodes();
+    cluster.simulator.run_for(5s);
+    for (ClockCluster::Machine& machine : cluster.machines) machine.sent_message_count = 0;
+    cluster.run_writes(3s, 100ms);
+    size_t& max_count = max_message_counts.emplace_back();
+    for (const auto& machine : cluster.machines) max_count = std::max(max_count, machine.sent_message_count);
+    EXPECT_LT(get_delay_percentile(cluster, 99), 2ms);
+    EXPECT_EQ(cluster.results.order_violation_count + cluster.results.timeout_count, 0);
+  }
+  EXPECT_LT(max_message_counts[1], max_message_counts[0] * 3 / 2);
+}
+
+TEST(ClockTest, RelayFailuresInterruptNoWrite) {
+  // An inner relay, a root, two roots, and all time servers of the region.
+  for (const std::vector<size_t>& indexes : {std::vector<size_t>{9}, {0}, {0, 3, 9}, {0, 3, 6}}) {
+    ClockCluster cluster(3, {.node_count = 60, .has_wan_delay = true, .max_jitter = 1ms});
+    start_and_settle(cluster);
+    for (const size_t index : indexes) cluster.stop_node(index);
+    for (int step = 0; step < 100; ++step) {
+      cluster.run_writes(50ms);
+      for (size_t index = 0; index < cluster.machines.size(); ++index) {
+        ASSERT_TRUE(!cluster.is_running(index) || cluster.is_ready(index)) << "node " << index << " step " << step;
+      }
+    }
+    EXPECT_EQ(cluster.results.order_violation_count + cluster.results.timeout_count, 0);
+  }
+}
+
+TEST(ClockTest, SuspendedRelayDoesNotSetBackItsChildren) {
+  constexpr size_t kRelayIndex = 9;
+  constexpr size_t kChildIndex = 45;
+  ClockCluster cluster(4, {.node_count = 60, .has_wan_delay = true});
+  start_and_settle(cluster);
+  cluster.pause_node(kRelayIndex, 500ms, /*stops_hardware_clock=*/true);
+  for (int step = 0; step < 200; ++step) {
+    cluster.run_writes(10ms);
+    const auto get_bounds_now = [&](size_t index) {
+      const VersionClock& clock = cluster.get_clock(index);
+      return std::pair(clock.get_bounds().get_earliest(clock.get_hardware_time()),
+                       clock.get_bounds().get_latest(clock.get_hardware_time()));
+    };
+    ASSERT_GE(get_bounds_now(kChildIndex).second, get_bounds_now(0).first) << "step " << step;
+  }
+  EXPECT_EQ(cluster.results.order_violation_count, 0);
 }
 
 TEST(ClockTest, RollingRestartCausesNoTimeoutAndRepeatsNoReading) {

@@ -1,0 +1,54 @@
+#include "cluster/relay_selector.h"
+
+#include <absl/algorithm/container.h>
+
+namespace tidemark::cluster {
+namespace {
+
+// A time server also answers the eight other servers. Two levels below three servers hold 108 nodes.
+constexpr size_t kRootFanOut = 4;
+constexpr size_t kFanOut = 8;
+// One for the parent, and one for each other time server of the region.
+constexpr size_t kMaxFailedPollCount = 3;
+
+}  // namespace
+
+void RelaySelector::update_tree(const ClusterRecord& record, NodeId node_id) {
+  parent_id_.reset();
+  backup_ids_.clear();
+  const Member* own_member = find_member(record, node_id);
+  if (own_member == nullptr) return;
+  std::vector<NodeId> root_ids;
+  std::vector<NodeId> other_ids;  // In breadth-first order.
+  for (const Member& member : record.members()) {
+    if (member.region() != own_member->region()) continue;
+    const bool is_root = absl::c_linear_search(record.time_servers().node_ids(), member.node_id());
+    (is_root ? root_ids : other_ids).push_back(NodeId{member.node_id()});
+  }
+  const auto index = static_cast<size_t>(absl::c_find(other_ids, node_id) - other_ids.begin());
+  if (index == other_ids.size() || root_ids.empty()) return;
+  const size_t first_level_size = root_ids.size() * kRootFanOut;
+  parent_id_ =
+      index < first_level_size ? root_ids[index % root_ids.size()] : other_ids[(index - first_level_size) / kFanOut];
+  // Siblings start with different backups.
+  absl::c_rotate(root_ids, root_ids.begin() + static_cast<ptrdiff_t>(index / root_ids.size() % root_ids.size()));
+  std::erase(root_ids, *parent_id_);
+  backup_ids_ = std::move(root_ids);
+}
+
+std::vector<NodeId> RelaySelector::start_poll() {
+  const bool has_parent_failed = poll_count_since_parent_bounds_++ > 0;
+  if (poll_count_since_bounds_++ > 1) ++backup_index_;
+  if (!parent_id_) return {};
+  if (!has_parent_failed || backup_ids_.empty()) return {*parent_id_};
+  return {*parent_id_, backup_ids_[backup_index_ % backup_ids_.size()]};
+}
+
+void RelaySelector::record_bounds(NodeId relay_id) {
+  poll_count_since_bounds_ = 0;
+  if (relay_id == parent_id_) poll_count_since_parent_bounds_ = 0;
+}
+
+bool RelaySelector::have_relays_failed() const { return poll_count_since_bounds_ > kMaxFailedPollCount; }
+
+}  // namespace tidemark::cluster

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/cluster_record.h"
+
+namespace tidemark::cluster {
+
+// Decides whom a node asks for relayed bounds on the cluster time. The members of a region form a tree whose roots are
+// its time servers, so no node answers more than eight others while all are up. The choice affects only cost and
+// availability: bounds from any node are valid. Counts polls instead of time, so a local stall causes no failover.
+class RelaySelector {
+ public:
+  // A time server and a former member have no relays.
+  void update_tree(const ClusterRecord& record, NodeId node_id);
+
+  // Returns the nodes to ask in this poll: the parent and, while that supplies no bounds, a time server of the region.
+  std::vector<NodeId> start_poll();
+
+  // Call when `relay_id` has supplied bounds that last for several polls.
+  void record_bounds(NodeId relay_id);
+
+  // Whether several consecutive polls brought no bounds, so that only the time servers' own clocks remain.
+  [[nodiscard]] bool have_relays_failed() const;
+
+ private:
+  std::optional<NodeId> parent_id_;
+  std::vector<NodeId> backup_ids_;
+  size_t backup_index_ = 0;
+  // Both count the current poll too.
+  size_t poll_count_since_parent_bounds_ = 0;
+  size_t poll_count_since_bounds_ = 0;
+};
+
+}  // namespace tidemark::cluster
