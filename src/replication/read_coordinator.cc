@@ -29,7 +29,7 @@ bool ReadCoordinator::Read::is_in_quorum(RegionIndex region) const {
 
 void ReadCoordinator::start_read(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done) {
   const EntryShard& shard = shards_[to_underlying(shard_id)];
-  const bool needs_probe = level == ReadLevel::kStrong || shard.needs_probe();
+  const bool needs_probe = level == ReadLevel::kStrong || (level == ReadLevel::kLocal && shard.needs_probe());
   const RequestId id = context_.allocate_request_id();
   Read& read = reads_.insert_request(id, {shard_id, std::move(request), std::move(on_done), shard.floor,
                                           needs_probe ? shard.probe_demand : 0, context_.scheduler.get_time()});

@@ -37,6 +37,9 @@ struct WriteResult {
 enum class ReadLevel : uint8_t {
   kLocal,   // From the nearest replica that covers this node's read floor.
   kStrong,  // Sees every write that was acknowledged before the call.
+  // As kLocal, but never probes, so it needs no other region. It may miss what this node returned before a restart,
+  // or acknowledged on two receipts.
+  kUnprobed,
 };
 
 struct ReadResult {

@@ -46,6 +46,9 @@ void list_children_from(const RegisterClient& client, PaxosRequest request, std:
 }  // namespace
 
 void RegisterClient::read_register(const RegisterKey& key, replication::ReadLevel level, RecordCallback on_done) const {
+  // Revisions order a register's values, not the read floor. Completing the floor of every catalog shard after a
+  // restart would connect a node to all members of the other regions.
+  if (level == replication::ReadLevel::kLocal) level = replication::ReadLevel::kUnprobed;
   shard_client_->read_rows(get_register_shard(key), level, make_point_request(kDescriptorStore, key),
                            [on_done = std::move(on_done)](replication::ReadResult result) mutable {
                              on_done(decode_register_record(extract_rows(std::move(result))));

@@ -13,8 +13,8 @@ using std::chrono_literals::operator""s;
 constexpr Duration kSilenceMargin = 600ms;
 // A new connection recovers sooner than one whose retransmission timer has backed off.
 constexpr Duration kSilenceTimeout = 3s;
-constexpr Duration kIdleTimeout = 15s;
-constexpr Duration kRoundTripInterval = 5s;
+// Counted in ticks with use, so that a ping does not follow each message of a rarely used connection.
+constexpr int kUsesPerRoundTripSample = 5s / Heartbeat::kTickInterval;
 // Periodic messages such as gossip are normally answered before their next round, and then cost no ping.
 constexpr int kUsesUntilPing = 2;
 // The first samples are taken on consecutive ticks, because a busy peer may have delayed any one of them.
@@ -23,16 +23,16 @@ constexpr Duration kMinWideAreaRoundTrip = 10ms;
 
 }  // namespace
 
-Heartbeat::Action Heartbeat::handle_tick(bool was_used, MonotonicTime now) {
+Heartbeat::Action Heartbeat::handle_tick(bool was_used, Duration idle_timeout) {
   const Duration quiet_time = quiet_tick_count_++ * kTickInterval;
   if (is_ping_outstanding_) {
     const Duration silence = ++unanswered_tick_count_ * kTickInterval - 2 * round_trip_;
     is_silent_ = silence > kSilenceMargin;
     return silence > kSilenceTimeout ? Action::kCloseSilent : Action::kNone;
   }
-  if (!was_used) return quiet_time >= kIdleTimeout ? Action::kCloseIdle : Action::kNone;
+  if (!was_used) return quiet_time >= idle_timeout ? Action::kCloseIdle : Action::kNone;
   const bool is_ping_due = ++unconfirmed_use_count_ >= kUsesUntilPing || sample_count_ < kInitialSampleCount ||
-                           now - ping_time_ >= kRoundTripInterval;
+                           ++unmeasured_use_count_ >= kUsesPerRoundTripSample;
   return is_ping_due ? Action::kSendPing : Action::kNone;
 }
 
@@ -46,6 +46,7 @@ void Heartbeat::record_input() {
 void Heartbeat::record_ping(MonotonicTime now) {
   is_ping_outstanding_ = true;
   unanswered_tick_count_ = 0;
+  unmeasured_use_count_ = 0;
   ping_time_ = now;
 }
 

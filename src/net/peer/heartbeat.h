@@ -14,8 +14,9 @@ class Heartbeat {
 
   enum class Action : uint8_t { kNone, kSendPing, kCloseSilent, kCloseIdle };
 
-  // `was_used` refers to the time since the last tick.
-  Action handle_tick(bool was_used, MonotonicTime now);
+  // `was_used` refers to the time since the last tick. An unused connection is closed `idle_timeout` after its last
+  // input.
+  Action handle_tick(bool was_used, Duration idle_timeout);
 
   void record_input();
   void record_ping(MonotonicTime now);
@@ -37,6 +38,7 @@ class Heartbeat {
   uint64_t sample_count_ = 0;
   int quiet_tick_count_ = 0;       // Since the last input.
   int unconfirmed_use_count_ = 0;  // The ticks with use since the last input.
+  int unmeasured_use_count_ = 0;   // The ticks with use since the last ping.
   int unanswered_tick_count_ = 0;  // Since the outstanding ping or the last input, whichever is later.
   bool is_ping_outstanding_ = false;
   bool is_silent_ = false;

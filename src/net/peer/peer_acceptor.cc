@@ -34,7 +34,7 @@ void PeerAcceptor::schedule_tick() {
   if (handshakes_.empty() || std::exchange(is_tick_scheduled_, true)) return;
   loop_.schedule_task(Heartbeat::kTickInterval, [this] {
     is_tick_scheduled_ = false;
-    for (const auto& [key, connection] : handshakes_) connection->handle_tick(/*was_used=*/false);
+    for (const auto& [key, connection] : handshakes_) connection->handle_tick(/*was_used=*/false, Duration::max());
     schedule_tick();
   });
 }

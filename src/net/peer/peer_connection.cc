@@ -80,7 +80,7 @@ size_t PeerConnection::get_queued_bytes() const {
   return stream_output_.size() + std::max(tcp_bytes, stream_->get_sender().get_buffered_bytes());
 }
 
-void PeerConnection::handle_tick(bool was_used) {
+void PeerConnection::handle_tick(bool was_used, Duration idle_timeout) {
   if (peer_hello_ == nullptr) {
     if (++handshake_tick_count_ * Heartbeat::kTickInterval > kHandshakeTimeout) {
       connection_.close_connection(absl::DeadlineExceededError("the handshake timed out"));
@@ -88,7 +88,7 @@ void PeerConnection::handle_tick(bool was_used) {
     return;
   }
   if (was_used && is_sending_on_stream_) observe_tcp();
-  switch (heartbeat_.handle_tick(was_used, loop_->get_iteration_time())) {
+  switch (heartbeat_.handle_tick(was_used, idle_timeout)) {
     case Heartbeat::Action::kSendPing:
       return send_ping();
     case Heartbeat::Action::kCloseSilent:

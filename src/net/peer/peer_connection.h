@@ -49,8 +49,8 @@ class PeerConnection final : private ConnectionHandler, private Flushable {
   void send_ping();
 
   // Called every Heartbeat::kTickInterval. `was_used` refers to the time since the last tick. Closes the connection
-  // after a handshake timeout, a long silence or long disuse.
-  void handle_tick(bool was_used);
+  // after a handshake timeout, a long silence, or `idle_timeout` without use or input.
+  void handle_tick(bool was_used, Duration idle_timeout);
 
   [[nodiscard]] size_t get_queued_bytes() const;
   [[nodiscard]] const Heartbeat& get_heartbeat() const { return heartbeat_; }

@@ -15,6 +15,9 @@ using std::chrono_literals::operator""ms;
 
 constexpr int kInUseTickCount = 1200ms / Heartbeat::kTickInterval;
 constexpr int kExpiryTickCount = 15'000ms / Heartbeat::kTickInterval;
+constexpr Duration kIdleTimeout = std::chrono::seconds(15);
+// Outlasts the catalog's revalidation interval and cache lifetime, or each revalidation would cost a TLS handshake.
+constexpr Duration kLiveIdleTimeout = std::chrono::minutes(2);
 constexpr Duration kMinRedialDelay = 10ms;
 constexpr Duration kMaxRedialDelay = 400ms;
 
@@ -58,8 +61,11 @@ bool PeerLink::is_expired() const { return connections_.empty() && unused_tick_c
 void PeerLink::handle_tick() {
   // Bulk transfers limit their own messages in flight.
   if (channel_ != LinkChannel::kBulk) queue_limit_.handle_tick(get_queued_bytes());
-  for (const auto& connection : connections_)
-    connection->handle_tick(connection.get() == sending_ && unused_tick_count_ == 0);
+  for (const auto& connection : connections_) {
+    const bool is_sending = connection.get() == sending_;
+    connection->handle_tick(is_sending && unused_tick_count_ == 0,
+                            is_sending && channel_ == LinkChannel::kLive ? kLiveIdleTimeout : kIdleTimeout);
+  }
   unused_tick_count_ = std::min(unused_tick_count_ + 1, kExpiryTickCount);
 }
 

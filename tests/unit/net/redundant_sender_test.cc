@@ -171,12 +171,30 @@ TEST(HeartbeatTest, OneShortRoundTripMarksPathAsLocal) {
   }
 }
 
+TEST(HeartbeatTest, RarelyUsedConnectionIsRarelyPingedAndClosesAfterIdleTimeout) {
+  constexpr int kTicksBetweenUses = 20s / Heartbeat::kTickInterval;
+  Heartbeat heartbeat;
+  int ping_count = 0;
+  for (int tick = 0; tick < 20 * kTicksBetweenUses; ++tick) {
+    const bool was_used = tick % kTicksBetweenUses == 0;
+    const Heartbeat::Action action = heartbeat.handle_tick(was_used, /*idle_timeout=*/30s);
+    ASSERT_NE(action, Heartbeat::Action::kCloseIdle);
+    if (was_used) heartbeat.record_input();
+    if (action != Heartbeat::Action::kSendPing) continue;
+    ++ping_count;
+    heartbeat.record_ping(MonotonicTime());
+    heartbeat.record_pong(MonotonicTime(1ms));
+  }
+  EXPECT_EQ(ping_count, 3);
+  EXPECT_EQ(heartbeat.handle_tick(/*was_used=*/false, /*idle_timeout=*/15s), Heartbeat::Action::kCloseIdle);
+}
+
 TEST(HeartbeatTest, CountsSilenceInTicksAndRecoversOnInput) {
   Heartbeat heartbeat;
   heartbeat.record_ping(MonotonicTime());
   for (int tick = 0; tick < 4; ++tick) {
     EXPECT_FALSE(heartbeat.is_silent());
-    heartbeat.handle_tick(/*was_used=*/true, MonotonicTime(1h));
+    heartbeat.handle_tick(/*was_used=*/true, /*idle_timeout=*/15s);
   }
   EXPECT_TRUE(heartbeat.is_silent());
   heartbeat.record_input();
