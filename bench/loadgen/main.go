@@ -67,6 +67,9 @@ func (r *runner) readUsage() (server, client stats.Usage, err error) {
 func (r *runner) measurePhase(interrupted context.Context, load workload.Workload, rate int) error {
 	run := r.createRun(load)
 	run.Rate, run.MeasurementStart = float64(rate), time.Now().Add(r.options.warmup)
+	if r.options.histogramPath != "" { // The seconds of all clients coincide.
+		run.MeasurementStart = run.MeasurementStart.Add(time.Second - time.Duration(run.MeasurementStart.Nanosecond()))
+	}
 	stopped, results := make(chan struct{}), make(chan *driver.Result, 1)
 	go func() { results <- r.client.ExecuteRun(run, stopped) }()
 
@@ -85,7 +88,8 @@ func (r *runner) measurePhase(interrupted context.Context, load workload.Workloa
 		return err
 	}
 
-	phase := summarizeResult(load.Name, <-results, run.MeasurementStart, duration)
+	result := <-results
+	phase := summarizeResult(load.Name, result, run.MeasurementStart, duration)
 	phase.TargetRate, phase.ClientCPUSeconds = rate, clientAfter.SubtractUsage(clientBefore).CPUSeconds
 	if phase.Server = serverAfter.SubtractUsage(serverBefore); phase.Server.CPUSeconds > 0 {
 		phase.RequestsPerCPUSecond = float64(phase.getSuccessCount()) / phase.Server.CPUSeconds
@@ -97,12 +101,16 @@ func (r *runner) measurePhase(interrupted context.Context, load workload.Workloa
 	for _, failures := range phase.Failures {
 		r.report.FailureCount += failures.Count
 	}
+	if r.options.histogramPath != "" {
+		return appendHistograms(r.options.histogramPath, load.Name, run.MeasurementStart, result)
+	}
 	return nil
 }
 
 func (r *runner) measurePhases(loads []workload.Workload) error {
 	interrupted, restoreSignal := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer restoreSignal()
+	sleepUntilInterrupted(interrupted, time.Until(time.Unix(r.options.startUnixSecond, 0)))
 	for _, load := range loads {
 		for _, rate := range r.options.rates {
 			if err := r.measurePhase(interrupted, load, rate); err != nil || interrupted.Err() != nil {
@@ -124,9 +132,12 @@ func (r *runner) setUpCluster(dataset *workload.Dataset) error {
 		return err
 	}
 	fmt.Printf("Created %d tenants in %.1f s\n", len(dataset.Schemas), time.Since(start).Seconds())
+	start = time.Now()
 	if err := prepareStatements(r.options, dataset.Statements); err != nil {
 		return err
 	}
+	fmt.Printf("Prepared %d statements on %d nodes in %.1f s\n", len(dataset.Statements), len(entryNodes),
+		time.Since(start).Seconds())
 	r.client, err = driver.ConnectClient(nodes, r.options.client)
 	return err
 }

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"crypto/tls"
-	"crypto/x509"
 	"flag"
 	"fmt"
 	"os"
@@ -28,6 +26,8 @@ type options struct {
 	ddlConcurrency         int
 	serverPids             []int
 	jsonPath               string
+	histogramPath          string
+	startUnixSecond        int64
 	allowsFailures         bool
 }
 
@@ -75,19 +75,8 @@ func defineConsistency(target *cql.Consistency, name, defaultLevel string) {
 }
 
 func defineConnectionFlags(o *options) {
-	dial := &o.client.Dial
-	dial.Password = os.Getenv("CQL_PASSWORD")
 	flag.StringVar(&o.host, "host", "127.0.0.1", "any node; the others are discovered")
-	flag.StringVar(&dial.Port, "port", "9042", "the CQL port of all nodes")
-	flag.StringVar(&dial.User, "user", "", "the role, whose password is read from CQL_PASSWORD")
-	flag.Func("tls-ca", "use TLS and trust the certificates in this PEM `file`", func(path string) error {
-		contents, err := os.ReadFile(path)
-		dial.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if err == nil && !dial.TLS.RootCAs.AppendCertsFromPEM(contents) {
-			return fmt.Errorf("the file holds no certificate")
-		}
-		return err
-	})
+	o.client.Dial.DefineFlags()
 	defineList(&o.regions, "regions", "the `list` of regions that have clients (default all)")
 	defineList(&o.excludedHosts, "exclude", "the `list` of hosts that receive no request")
 	flag.BoolVar(&o.client.IsTokenAware, "token-aware", true, "send to the region's replica instead of a random node")
@@ -125,6 +114,8 @@ func parseOptions() *options {
 	flag.DurationVar(&o.stageTimeout, "stage-timeout", 30*time.Minute, "the limit on loading or verifying one table")
 	defineNumberList(&o.serverPids, "server-pids", "a `list` of local processes whose CPU time is reported")
 	flag.StringVar(&o.jsonPath, "json", "", "write the full report to this `file`")
+	flag.StringVar(&o.histogramPath, "histograms", "", "append each second's latencies to this gzip `file`, for merging")
+	flag.Int64Var(&o.startUnixSecond, "start-time", 0, "the earliest start of the first phase, in Unix `seconds`")
 	flag.BoolVar(&o.allowsFailures, "allow-failures", false, "exit with 0 despite failed requests, if no answer is wrong")
 	flag.Parse()
 	if flag.NArg() > 0 {

@@ -91,7 +91,9 @@ func (p *phaseReport) printMeasurements() {
 
 func (p *phaseReport) printProblems() {
 	for _, failures := range p.Failures {
-		fmt.Printf("  %d failed: %q\n", failures.Count, failures.Example)
+		for message, count := range failures.CountsByMessage {
+			fmt.Printf("  %d failed: %q\n", count, message)
+		}
 	}
 	if p.LaggingCount > 0 {
 		fmt.Printf("  %d weak reads lacked rows that were still being replicated\n", p.LaggingCount)

@@ -13,7 +13,8 @@ import (
 
 const (
 	schemaAgreementTimeout = 2 * time.Minute
-	prepareConcurrency     = 8 // Per node.
+	prepareBatchSize       = 128
+	maxSetupAttemptCount   = 5
 )
 
 func containsString(list []string, value string) bool {
@@ -65,6 +66,16 @@ func runOnNode(o *options, host string, taskCount, concurrency int, task func(*c
 	})
 }
 
+// retryTransientErrors repeats an attempt that timed out or was refused, and reports that it did.
+func retryTransientErrors(attempt func(isRetry bool) error) error {
+	err := attempt(false)
+	for count := 1; count < maxSetupAttemptCount && cql.IsTransient(err); count++ {
+		fmt.Printf("Retrying after %v\n", err)
+		err = attempt(true)
+	}
+	return err
+}
+
 func readSchemaVersion(connection *cql.Connection) (string, error) {
 	rows, err := connection.Query("SELECT schema_version FROM system.local")
 	return string(rows.ReadValue()), err
@@ -74,7 +85,13 @@ func readSchemaVersion(connection *cql.Connection) (string, error) {
 func createSchemas(o *options, dataset *workload.Dataset) error {
 	err := runOnNode(o, o.host, len(dataset.Schemas), o.ddlConcurrency, func(connection *cql.Connection, tenant int) error {
 		for _, statement := range dataset.Schemas[tenant] {
-			if _, err := connection.Query(statement); err != nil {
+			err := retryTransientErrors(func(isRetry bool) error {
+				if _, err := connection.Query(statement); !isRetry || !cql.IsAlreadyExists(err) {
+					return err
+				}
+				return nil
+			})
+			if err != nil {
 				return fmt.Errorf("%s: %w", statement, err)
 			}
 		}
@@ -104,26 +121,43 @@ func createSchemas(o *options, dataset *workload.Dataset) error {
 	})
 }
 
+func prepareBatch(connection *cql.Connection, statements []*cql.Statement) error {
+	var ids [][]byte
+	err := retryTransientErrors(func(bool) (err error) {
+		ids, err = connection.PrepareAll(statements)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for index, statement := range statements {
+		if statement.ID == nil {
+			statement.ID = ids[index]
+		} else if !bytes.Equal(ids[index], statement.ID) {
+			return fmt.Errorf("%q has another id than on the first node", statement.Text)
+		}
+	}
+	return nil
+}
+
 // prepareStatements prepares every statement on every entry node. The first node supplies the ids.
 func prepareStatements(o *options, statements []*cql.Statement) error {
-	prepareOnNode := func(node *cql.Node, concurrency int) error {
-		return runOnNode(o, node.Host, len(statements), concurrency, func(connection *cql.Connection, index int) error {
-			statement := statements[index]
-			id, err := connection.Prepare(statement.Text)
-			switch {
-			case err != nil:
-				return fmt.Errorf("preparing %q on %s: %w", statement.Text, node.Host, err)
-			case statement.ID == nil:
-				statement.ID = id
-			case !bytes.Equal(id, statement.ID):
-				return fmt.Errorf("%q has another id on %s", statement.Text, node.Host)
+	batchCount := (len(statements) + prepareBatchSize - 1) / prepareBatchSize
+	prepareOnNode := func(node *cql.Node) error {
+		return runOnNode(o, node.Host, batchCount, 1, func(connection *cql.Connection, index int) error {
+			batch := statements[index*prepareBatchSize:]
+			if len(batch) > prepareBatchSize {
+				batch = batch[:prepareBatchSize]
+			}
+			if err := prepareBatch(connection, batch); err != nil {
+				return fmt.Errorf("preparing statements on %s: %w", node.Host, err)
 			}
 			return nil
 		})
 	}
-	if err := prepareOnNode(o.client.EntryNodes[0], o.ddlConcurrency); err != nil {
+	if err := prepareOnNode(o.client.EntryNodes[0]); err != nil {
 		return err
 	}
 	otherNodes := o.client.EntryNodes[1:]
-	return driver.RunInParallel(len(otherNodes), func(index int) error { return prepareOnNode(otherNodes[index], prepareConcurrency) })
+	return driver.RunInParallel(len(otherNodes), func(index int) error { return prepareOnNode(otherNodes[index]) })
 }

@@ -25,7 +25,7 @@ type DialOptions struct {
 	TLS      *tls.Config // Nil means no TLS.
 }
 
-// Connection is an established CQL connection. Query and Prepare block until their response arrives. To pipeline
+// Connection is an established CQL connection. Query and PrepareAll block until their response arrives. To pipeline
 // requests, write to Socket on one goroutine and call FillBuffer and NextFrame on another.
 type Connection struct {
 	Socket     net.Conn
@@ -158,13 +158,27 @@ func (c *Connection) Query(text string) (Rows, error) {
 	return frame.ParseResult()
 }
 
-// Prepare returns the id of a statement.
-func (c *Connection) Prepare(text string) ([]byte, error) {
-	var request Encoder
-	request.AppendPrepare(text)
-	frame, err := c.exchangeFrames(&request, requestTimeout)
-	if err != nil {
-		return nil, err
+// PrepareAll returns the id of each statement. It pipelines the requests, of which there are at most 32,767.
+func (c *Connection) PrepareAll(statements []*Statement) ([][]byte, error) {
+	var requests Encoder
+	for index, statement := range statements {
+		requests.StreamID = uint16(index)
+		requests.AppendPrepare(statement.Text)
 	}
-	return frame.parsePreparedID()
+	ids := make([][]byte, len(statements))
+	var lastError error
+	for range statements {
+		frame, err := c.exchangeFrames(&requests, requestTimeout)
+		if err != nil {
+			return nil, err
+		}
+		requests.Bytes = nil
+		if frame.StreamID < 0 || int(frame.StreamID) >= len(ids) {
+			return nil, ErrMalformed
+		}
+		if ids[frame.StreamID], err = frame.parsePreparedID(); err != nil {
+			lastError = err
+		}
+	}
+	return ids, lastError
 }

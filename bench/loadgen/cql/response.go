@@ -20,9 +20,11 @@ const (
 	typeMap  = 0x21
 	typeSet  = 0x22
 
-	codeUnavailable = 0x1000
-	codeOverloaded  = 0x1001
-	codeUnprepared  = 0x2500
+	codeUnavailable   = 0x1000
+	codeOverloaded    = 0x1001
+	codeFirstFinal    = 0x2000
+	codeAlreadyExists = 0x2400
+	codeUnprepared    = 0x2500
 )
 
 // ErrMalformed reports a response that violates the protocol.
@@ -40,6 +42,18 @@ func (e *ServerError) Error() string { return fmt.Sprintf("error 0x%04x: %s", e.
 func IsRefusal(err error) bool {
 	serverError, ok := err.(*ServerError)
 	return ok && (serverError.Code == codeUnavailable || serverError.Code == codeOverloaded)
+}
+
+// IsTransient reports whether err is a response that does not blame the statement, such as a timeout or a refusal.
+func IsTransient(err error) bool {
+	serverError, ok := err.(*ServerError)
+	return ok && serverError.Code < codeFirstFinal
+}
+
+// IsAlreadyExists reports whether a CREATE found its name taken.
+func IsAlreadyExists(err error) bool {
+	serverError, ok := err.(*ServerError)
+	return ok && serverError.Code == codeAlreadyExists
 }
 
 // IsUnprepared reports whether the node does not know the prepared statement.

@@ -19,6 +19,23 @@ type NodeCounts struct {
 type Failures struct {
 	Count   int64  `json:"count"`
 	Example string `json:"example"`
+	// CountsByMessage holds the first maxExampleCount distinct messages.
+	CountsByMessage map[string]int64 `json:"counts_by_message"`
+}
+
+func (r *Result) addFailures(kind, message string, count int64) {
+	failures, isKnown := r.Failures[kind]
+	if !isKnown {
+		failures.CountsByMessage = map[string]int64{}
+	}
+	if failures.CountsByMessage[message] == 0 && len(failures.CountsByMessage) >= maxExampleCount {
+		message = "other messages"
+	} else {
+		failures.Example = message
+	}
+	failures.CountsByMessage[message] += count
+	failures.Count += count
+	r.Failures[kind] = failures
 }
 
 // Result is the outcome of one run. Violations and failures include the warm-up.
@@ -50,7 +67,7 @@ func (r *Result) recordFailure(err error) {
 	if serverError, ok := err.(*cql.ServerError); ok {
 		kind = fmt.Sprintf("0x%04x", serverError.Code)
 	}
-	r.Failures[kind] = Failures{r.Failures[kind].Count + 1, err.Error()}
+	r.addFailures(kind, err.Error(), 1)
 }
 
 // addWorker adds the outcome of a worker that has finished.
@@ -64,7 +81,9 @@ func (r *Result) addWorker(w *worker) {
 		r.Nodes[pipeline.node.Host] = NodeCounts{sum.Count + counts.Count, sum.FailureCount + counts.FailureCount}
 	}
 	for kind, failures := range w.result.Failures {
-		r.Failures[kind] = Failures{r.Failures[kind].Count + failures.Count, failures.Example}
+		for message, count := range failures.CountsByMessage {
+			r.addFailures(kind, message, count)
+		}
 	}
 	r.WasStopped = r.WasStopped || w.result.WasStopped
 	r.LaggingCount += w.result.LaggingCount

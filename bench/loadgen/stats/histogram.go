@@ -2,6 +2,7 @@
 package stats
 
 import (
+	"encoding/json"
 	"math"
 	"math/bits"
 	"strconv"
@@ -56,6 +57,26 @@ func (h *Histogram) AddHistogram(other *Histogram) {
 	h.FailureCount += other.FailureCount
 }
 
+func getUpperBoundMicros(rangeIndex, bucket int) int64 {
+	if rangeIndex == 0 {
+		return int64(bucket + 1)
+	}
+	return int64(bucketCount+bucket+1) << (rangeIndex - 1)
+}
+
+// MarshalJSON implements json.Marshaler. Each bucket that is not empty is a pair of its upper bound and its count.
+func (h *Histogram) MarshalJSON() ([]byte, error) {
+	buckets := [][2]int64{}
+	for rangeIndex, counts := range h.ranges {
+		for bucket := 0; counts != nil && bucket < bucketCount; bucket++ {
+			if counts[bucket] > 0 {
+				buckets = append(buckets, [2]int64{getUpperBoundMicros(rangeIndex, bucket), int64(counts[bucket])})
+			}
+		}
+	}
+	return json.Marshal(map[string]any{"failure_count": h.FailureCount, "counts_by_micros": buckets})
+}
+
 // Milliseconds is a latency. Infinity stands for a failed request and is null in JSON.
 type Milliseconds float64
 
@@ -75,13 +96,9 @@ func (h *Histogram) ComputeQuantile(quantile float64) Milliseconds {
 	}
 	for rangeIndex, counts := range h.ranges {
 		for bucket := 0; counts != nil && bucket < bucketCount; bucket++ {
-			if rank -= int64(counts[bucket]); rank > 0 {
-				continue
+			if rank -= int64(counts[bucket]); rank <= 0 {
+				return Milliseconds(getUpperBoundMicros(rangeIndex, bucket)) / 1000
 			}
-			if rangeIndex == 0 {
-				return Milliseconds(bucket+1) / 1000
-			}
-			return Milliseconds(int64(bucketCount+bucket+1)<<(rangeIndex-1)) / 1000
 		}
 	}
 	return Milliseconds(math.Inf(1))

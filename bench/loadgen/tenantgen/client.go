@@ -34,7 +34,7 @@ func connectRegion(o *options, nodeIndex int) (*regionClient, error) {
 	return client, err
 }
 
-// runStatement repeats an idempotent statement until it succeeds. Errors from 0x2000 on blame the statement, and are final.
+// runStatement repeats an idempotent statement until it succeeds, or an error blames the statement.
 func (c *regionClient) runStatement(text string) (rows cql.Rows, err error) {
 	for start := time.Now(); time.Since(start) < retryTimeout; time.Sleep(retryInterval) {
 		if c.connection == nil {
@@ -46,10 +46,10 @@ func (c *regionClient) runStatement(text string) (rows cql.Rows, err error) {
 			return rows, nil
 		}
 		c.failureCount, c.lastFailure = c.failureCount+1, err.Error()
-		if serverError, ok := err.(*cql.ServerError); !ok {
+		if _, ok := err.(*cql.ServerError); !ok {
 			c.connection.Socket.Close()
 			c.connection = nil
-		} else if serverError.Code >= 0x2000 {
+		} else if !cql.IsTransient(err) {
 			break
 		}
 	}

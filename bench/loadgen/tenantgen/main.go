@@ -29,11 +29,10 @@ func (o *options) getTableName(tenant, table int) string {
 }
 
 func runStage() (any, error) {
-	o := &options{dial: cql.DialOptions{Password: os.Getenv("CQL_PASSWORD")}}
+	o := &options{}
 	stage := flag.String("stage", "", "create, check or write")
 	flag.StringVar(&o.host, "host", "127.0.0.1", "any node; the others are discovered")
-	flag.StringVar(&o.dial.Port, "port", "9042", "CQL port")
-	flag.StringVar(&o.dial.User, "user", "", "a superuser, whose password is in CQL_PASSWORD")
+	o.dial.DefineFlags()
 	flag.StringVar(&o.prefix, "prefix", "tenant", "of the keyspace names")
 	flag.IntVar(&o.tenantCount, "tenants", 500, "keyspaces")
 	flag.IntVar(&o.tableCount, "tables", 25, "tables per keyspace")
