@@ -7,7 +7,8 @@ PYTHON := build/venv/bin/python
 
 .NOTPARALLEL:
 .PHONY: build loadgen driver-clients run packages python-environment test unit-test cluster-test differential-test lint test-asan test-tsan
-.PHONY: history-client fault-tools fault-test fault-test-planted-bugs audit release-binary previous-releases package clean
+.PHONY: history-client fault-tools fault-test fault-test-planted-bugs audit audit-rolling-restart
+.PHONY: release-binary previous-releases package clean
 
 build: packages build/release/build.ninja
 	ninja -C build/release -j $(JOBS) tidemark
@@ -58,13 +59,16 @@ FAULTS ?= 1000
 fault-test: fault-tools
 	PYTHONPATH=tests $(PYTHON) -m fault.history --faults $(FAULTS) $(ARGUMENTS)
 
-fault-test-planted-bugs: fault-tools
+fault-test-planted-bugs: fault-tools loadgen
 	PYTHONPATH=tests $(PYTHON) -m fault.history.planted_bugs $(ARGUMENTS)
 
 # In a user namespace, the audit may create the network namespaces in which it drops packets.
 audit: fault-tools loadgen
 	scripts/install_packages.sh nftables
 	PYTHONPATH=tests unshare --map-root-user $(PYTHON) -m audit $(ARGUMENTS)
+
+audit-rolling-restart: build driver-clients python-environment
+	PYTHONPATH=tests $(PYTHON) -m audit.rolling_restart $(ARGUMENTS)
 
 differential-test: build python-environment
 	$(PYTHON) -m pytest tests/differential $(PYTEST_ARGUMENTS)

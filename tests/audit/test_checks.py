@@ -229,9 +229,9 @@ CASES: dict[str, tuple[str, list[Operation], list[Operation], list[Operation]]] 
     ),
     "old password works": (
         "P8 access",
-        [],
         [make_access("invalid_login", 0)],
-        [make_access("invalid_login", 0, outcome=Outcome.UNAUTHORIZED)],
+        [replace(SECOND, outcome=Outcome.REFUSED)],
+        [replace(FIRST, outcome=Outcome.REFUSED)],
     ),
     "tenant lists another's keyspace": (
         "P8 listing",
@@ -247,6 +247,12 @@ CASES: dict[str, tuple[str, list[Operation], list[Operation], list[Operation]]] 
         [make_access("visit", 3, detail=["first"])],
     ),
     "revocation is late": ("P8 revocation", [GRANT, REVOKE], [make_access("visit", 63)], [make_access("visit", 62)]),
+    "late revocation was refused": (
+        "P8 revocation",
+        [GRANT, make_access("visit", 63)],
+        [REVOKE],
+        [replace(REVOKE, outcome=Outcome.REFUSED)],
+    ),
     "grant has no effect": (
         "P8 lost permission",
         [GRANT, make_access("visit", 3, outcome=Outcome.UNAUTHORIZED)],

@@ -40,7 +40,8 @@ def inject_faults(trial: Trial, target: FaultyCluster, report: Report) -> None:
 def audit_cluster(trial: Trial, cluster: LocalCluster, auditor: Auditor, rate: int, report: Report) -> list[Violation]:
     target = FaultyCluster(cluster, auditor, trial.binaries)
     target.wait_until_recovered()
-    with start_load(cluster, rate=rate, duration="2h", request_timeout="10s", stage_timeout="15s") as load:
+    options = {"rate": rate, "records": rate * 15, "duration": "2h", "request_timeout": "10s", "stage_timeout": "1m"}
+    with start_load(cluster, **options) as load:
         auditor.start_workloads()
         auditor.start_backups(
             lambda *arguments: cluster.run_admin(*arguments, index=random.choice(target.member_indexes)),
@@ -48,14 +49,15 @@ def audit_cluster(trial: Trial, cluster: LocalCluster, auditor: Auditor, rate: i
         )
         inject_faults(trial, target, report)
         auditor.stop_workloads()
+        load.stop_load()
+        stop_time = time.monotonic()
+        cluster.verify_replicas(CONVERGENCE_SECONDS, index=target.member_indexes[0])
+        violations = check_final_state(auditor, stop_time)
         # The load generator does not follow membership changes, after which it may be unable to read its data back.
-        load_report = load.finish_load(check=False)
+        load_report = load.wait_for_report(check=False)
         assert load_report["violation_count"] == 0, load.read_output()
-        [phase] = load_report["phases"]
-        report.background_request_count = round(phase["requests_per_second"] * phase["duration_seconds"])
-    stop_time = time.monotonic()
-    cluster.verify_replicas(CONVERGENCE_SECONDS, index=target.member_indexes[0])
-    violations = check_final_state(auditor, stop_time)
+    [phase] = load_report["phases"]
+    report.background_request_count = round(phase["requests_per_second"] * phase["duration_seconds"])
     target.check_nodes()
     return violations
 

@@ -55,9 +55,13 @@ class LoadGenerator:
         assert report_path.exists() and not (check and self.process.returncode), self.read_output()
         return json.loads(report_path.read_text())
 
+    def stop_load(self) -> None:
+        """The load generator then reads its data back."""
+        self.process.send_signal(signal.SIGINT)
+
     def finish_load(self, check: bool = True) -> dict[str, Any]:
         """Ends the load now and returns the report, once the data has been read back."""
-        self.process.send_signal(signal.SIGINT)
+        self.stop_load()
         return self.wait_for_report(check)
 
 

@@ -6,17 +6,29 @@ from audit.checks.schema import group_by_subject
 from audit.history import Operation, Outcome, Violation
 
 REVOCATION_SECONDS = 60
-FORBIDDEN_KINDS = ("foreign_access", "invalid_login")
 # The kinds for which other checks judge an Invalid or AlreadyExists answer, or whose keyspace may be gone.
 KINDS_WITH_SCHEMA_ERRORS = ("race_create", "race_alter", "visit")
+
+
+def may_be_cut_off(history: list[Operation], login: Operation) -> bool:
+    """A node that is cut off admits a role as it was up to 60 s ago. Other requests then fail too."""
+    return any(
+        operation.outcome in (Outcome.REFUSED, Outcome.UNKNOWN)
+        and operation.start < login.end
+        and login.start < operation.end
+        for operation in history
+    )
 
 
 def check_errors(history: list[Operation]) -> Iterator[Violation]:
     for operation in history:
         is_schema_error = operation.outcome in (Outcome.INVALID, Outcome.ALREADY_EXISTS)
-        if operation.kind in FORBIDDEN_KINDS:
+        if operation.kind == "foreign_access":
             if operation.is_success or is_schema_error:
-                yield Violation("P8 access", f"{operation.kind} was not refused as Unauthorized", [operation])
+                yield Violation("P8 access", "the statement was not refused as Unauthorized", [operation])
+        elif operation.kind == "invalid_login":
+            if operation.is_success and not may_be_cut_off(history, operation):
+                yield Violation("P8 access", "a replaced password or a dropped role logged in", [operation])
         elif operation.outcome is Outcome.UNAUTHORIZED and operation.kind != "visit":
             yield Violation("P8 lost permission", operation.error, [operation])
         elif is_schema_error and not (
@@ -49,7 +61,9 @@ def check_grants(history: list[Operation]) -> Iterator[Violation]:
                 elif all(grant.is_success for grant in grants):
                     if "second" in visit.detail:
                         yield Violation("P8 access", "the grant outlived its keyspace", evidence)
-                    if any(revoke.effect_deadline + REVOCATION_SECONDS < visit.start for revoke in revocations):
+                    if any(
+                        revoke.is_success and revoke.end + REVOCATION_SECONDS < visit.start for revoke in revocations
+                    ):
                         yield Violation("P8 revocation", f"the grant lasted over {REVOCATION_SECONDS} s", evidence)
             elif visit.outcome in (Outcome.UNAUTHORIZED, Outcome.INVALID):
                 is_granted = any(grant.is_success and grant.end < visit.start for grant in grants)

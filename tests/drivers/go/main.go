@@ -1,23 +1,29 @@
 // Command client uses Tidemark as one tenant through gocql at its default settings.
 //
-// Usage: client HOST PORT ROLE PASSWORD KEYSPACE [STATEMENT]
+// Usage: client HOST PORT ROLE PASSWORD KEYSPACE [STATEMENT | append | append-with-retries]
 //
-// Without STATEMENT it creates, writes and reads a table. With it, it executes the statement for each line of its
-// input and prints the rows as one line of JSON.
+// By default it creates, writes and reads a table. With STATEMENT, it executes that for each line of its input and
+// prints the rows as one line of JSON. tests/audit/rolling_restart.py describes the append workloads.
 package main
 
 import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"io"
 	"log"
 	"os"
 	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/gocql/gocql"
 )
 
 const rowCount = 120
+const writerCount = 16
 
 func check(err error) {
 	if err != nil {
@@ -60,6 +66,30 @@ func repeatStatement(session *gocql.Session, statement string) {
 	}
 }
 
+func appendItems(session *gocql.Session) {
+	var nextID atomic.Int64
+	var isStopping atomic.Bool
+	var writers sync.WaitGroup
+	for index := 0; index < writerCount; index++ {
+		writers.Add(1)
+		go func() {
+			defer writers.Done()
+			for ; !isStopping.Load(); time.Sleep(10 * time.Millisecond) {
+				id := nextID.Add(1) - 1
+				if err := session.Query("UPDATE orders SET items = items + [1] WHERE id = ?", id).Exec(); err != nil {
+					fmt.Println("failed", id, err)
+				}
+			}
+		}()
+	}
+	fmt.Println("started")
+	_, err := io.ReadAll(os.Stdin)
+	check(err)
+	isStopping.Store(true)
+	writers.Wait()
+	fmt.Println("sent", nextID.Load())
+}
+
 func main() {
 	port, err := strconv.Atoi(os.Args[2])
 	check(err)
@@ -67,12 +97,19 @@ func main() {
 	cluster.Port = port
 	cluster.Authenticator = gocql.PasswordAuthenticator{Username: os.Args[3], Password: os.Args[4]}
 	cluster.Keyspace = os.Args[5]
+	workload := strings.Join(os.Args[6:], "")
+	if workload == "append-with-retries" {
+		cluster.RetryPolicy = &gocql.SimpleRetryPolicy{NumRetries: 3}
+	}
 	session, err := cluster.CreateSession()
 	check(err)
 	defer session.Close()
-	if len(os.Args) > 6 {
-		repeatStatement(session, os.Args[6])
-	} else {
+	switch workload {
+	case "":
 		runWorkload(session)
+	case "append", "append-with-retries":
+		appendItems(session)
+	default:
+		repeatStatement(session, workload)
 	}
 }

@@ -5,19 +5,27 @@ import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Uses Tidemark as one tenant through the Java driver at its default settings.
  *
- * <p>Arguments: HOST PORT ROLE PASSWORD KEYSPACE
+ * <p>Arguments: HOST PORT ROLE PASSWORD KEYSPACE [append | append-with-retries]
+ *
+ * <p>tests/audit/rolling_restart.py describes the append workloads.
  */
 public final class Client {
   private static final int ROW_COUNT = 120;
+  private static final int WRITER_COUNT = 16;
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     try (CqlSession session =
         CqlSession.builder()
             .addContactPoint(new InetSocketAddress(arguments[0], Integer.parseInt(arguments[1])))
@@ -25,8 +33,36 @@ public final class Client {
             .withAuthCredentials(arguments[2], arguments[3])
             .withKeyspace(arguments[4])
             .build()) {
-      runWorkload(session);
+      if (arguments.length > 5) {
+        appendItems(session, arguments[5].equals("append-with-retries"));
+      } else {
+        runWorkload(session);
+      }
     }
+  }
+
+  private static void appendItems(CqlSession session, boolean isIdempotent)
+      throws IOException, InterruptedException {
+    PreparedStatement append = session.prepare("UPDATE orders SET items = items + [1] WHERE id = ?");
+    AtomicInteger nextId = new AtomicInteger();
+    Runnable appendItem =
+        () -> {
+          int id = nextId.getAndIncrement();
+          try {
+            session.execute(append.bind(id).setIdempotent(isIdempotent));
+          } catch (RuntimeException error) {
+            System.out.println("failed " + id + " " + error);
+          }
+        };
+    ScheduledExecutorService writers = Executors.newScheduledThreadPool(WRITER_COUNT);
+    for (int index = 0; index < WRITER_COUNT; index++) {
+      writers.scheduleWithFixedDelay(appendItem, 0, 10, TimeUnit.MILLISECONDS);
+    }
+    System.out.println("started");
+    System.in.readAllBytes();
+    writers.shutdown();
+    writers.awaitTermination(1, TimeUnit.HOURS);
+    System.out.println("sent " + nextId);
   }
 
   private static void runWorkload(CqlSession session) {

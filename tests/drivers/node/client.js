@@ -1,10 +1,13 @@
 // Uses Tidemark as one tenant through the Node.js driver at its default settings.
-// Arguments: HOST PORT ROLE PASSWORD KEYSPACE
+// Arguments: HOST PORT ROLE PASSWORD KEYSPACE [append | append-with-retries]
+// tests/audit/rolling_restart.py describes the append workloads.
 'use strict';
 
 const cassandra = require('cassandra-driver');
+const timers = require('timers/promises');
 
 const ROW_COUNT = 120;
+const WRITER_COUNT = 16;
 const PREPARED = { prepare: true };
 
 async function runWorkload(client) {
@@ -32,7 +35,24 @@ async function runWorkload(client) {
   console.log(`columns ${table.columns.length}`);
 }
 
-const [host, port, username, password, keyspace] = process.argv.slice(2);
+async function appendItems(client, isIdempotent) {
+  await client.connect();
+  let nextId = 0;
+  const runWriter = async () => {
+    while (!process.stdin.readableEnded) {
+      const id = nextId++;
+      await client.execute('UPDATE orders SET items = items + [1] WHERE id = ?', [id], { ...PREPARED, isIdempotent })
+        .catch((error) => console.log(`failed ${id} ${error}`));
+      await timers.setTimeout(10);
+    }
+  };
+  process.stdin.resume();
+  console.log('started');
+  await Promise.all(Array.from({ length: WRITER_COUNT }, runWriter));
+  console.log(`sent ${nextId}`);
+}
+
+const [host, port, username, password, keyspace, workload] = process.argv.slice(2);
 const client = new cassandra.Client({
   contactPoints: [host],
   protocolOptions: { port: Number(port) },
@@ -40,4 +60,5 @@ const client = new cassandra.Client({
   credentials: { username, password },
   keyspace,
 });
-runWorkload(client).finally(() => client.shutdown());
+(workload ? appendItems(client, workload === 'append-with-retries') : runWorkload(client))
+  .finally(() => client.shutdown());

@@ -3,9 +3,12 @@
 import argparse
 import sys
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
+from audit import trial as audit_trial
 from fault.history.faults import FAULT_KINDS
 from fault.history.trial import Trial, run_trial
 from simulation.planted_bugs import PLANTED_BUGS, build_mutant
@@ -25,7 +28,18 @@ FAULT_NAMES_BY_BUG = {
 }
 
 
-def find_violation(bug_name: str) -> str | None:
+def run_fault_test(trial: Trial, directory: Path) -> str:
+    result = run_trial(trial, directory)
+    return result.describe_failure() and f"{result.report['violation_counts']} {(result.error or '').splitlines()[-1:]}"
+
+
+def run_audit(trial: Trial, directory: Path) -> str:
+    # The first line of a violation names its rule, and the last line of a traceback its error.
+    failures = [failure.splitlines() for failure in audit_trial.run_trial(trial, 500, directory).failures]
+    return "; ".join(lines[0] if " x " in lines[0] else lines[-1] for lines in failures)
+
+
+def find_violation(run_checker: Callable[[Trial, Path], str], bug_name: str) -> str | None:
     """Returns how the first failing trial failed."""
     [bug] = [bug for bug in PLANTED_BUGS if bug.name == bug_name]
     kinds = [kind for kind in FAULT_KINDS if kind.name in FAULT_NAMES_BY_BUG[bug_name]]
@@ -33,18 +47,19 @@ def find_violation(bug_name: str) -> str | None:
         binary = build_mutant(bug, ROOT_DIRECTORY / "build/release", Path(name), "tidemark")
         for seed in range(MAX_TRIAL_COUNT):
             trial = Trial(seed, FAULTS_PER_TRIAL, node_count=6, wan="reference", binary=binary, fault_kinds=kinds)
-            result = run_trial(trial, Path(name) / str(seed))
-            if result.describe_failure():
-                return f"trial {seed}: {result.report['violation_counts']} {(result.error or '').splitlines()[-1:]}"
+            if failure := run_checker(trial, Path(name) / str(seed)):
+                return f"trial {seed}: {failure}"
     return None
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bugs", nargs="+", choices=FAULT_NAMES_BY_BUG, default=list(FAULT_NAMES_BY_BUG))
-    bug_names = parser.parse_args().bugs
-    with ThreadPoolExecutor(len(bug_names)) as executor:
-        violations = list(executor.map(find_violation, bug_names))
+    parser.add_argument("--audit", action="store_true", help="use the workloads and checks of tests/audit")
+    arguments = parser.parse_args()
+    bug_names, run_checker = arguments.bugs, run_audit if arguments.audit else run_fault_test
+    with ProcessPoolExecutor(len(bug_names)) as executor:
+        violations = list(executor.map(partial(find_violation, run_checker), bug_names))
     for bug_name, violation in zip(bug_names, violations, strict=True):
         print(f"{bug_name}: {violation or f'NOT CAUGHT in {MAX_TRIAL_COUNT} trials'}")
     sys.exit(0 if all(violations) else 1)

@@ -1,13 +1,17 @@
 //! Uses Tidemark as one tenant through ScyllaDB's Rust driver at its default settings.
-//! Arguments: HOST PORT ROLE PASSWORD KEYSPACE
+//! Arguments: HOST PORT ROLE PASSWORD KEYSPACE [append | append-with-retries]
+//! tests/audit/rolling_restart.py describes the append workloads.
 
 use futures::TryStreamExt;
 use scylla::client::session::Session;
 use scylla::client::session_builder::SessionBuilder;
 use scylla::statement::Consistency;
 use scylla::statement::batch::Batch;
+use std::cell::Cell;
+use std::time::Duration;
 
 const ROW_COUNT: i32 = 120;
+const WRITER_COUNT: usize = 16;
 
 type Outcome = Result<(), Box<dyn std::error::Error>>;
 type Event = (String, i32, String, Vec<String>, Option<f64>);
@@ -42,6 +46,26 @@ async fn run_workload(session: &Session, keyspace: &str) -> Outcome {
     Ok(())
 }
 
+async fn append_items(session: &Session, is_idempotent: bool) -> Outcome {
+    let mut append = session.prepare("UPDATE orders SET items = items + [1] WHERE id = ?").await?;
+    append.set_is_idempotent(is_idempotent);
+    let input = tokio::task::spawn_blocking(|| std::io::read_to_string(std::io::stdin()));
+    let next_id = Cell::new(0);
+    let run_writer = async || {
+        while !input.is_finished() {
+            let id: i32 = next_id.replace(next_id.get() + 1);
+            if let Err(error) = session.execute_unpaged(&append, (id,)).await {
+                println!("failed {id} {error}");
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    println!("started");
+    futures::future::join_all((0..WRITER_COUNT).map(|_| run_writer())).await;
+    println!("sent {}", next_id.get());
+    Ok(())
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Outcome {
     let arguments: Vec<String> = std::env::args().collect();
@@ -51,5 +75,8 @@ async fn main() -> Outcome {
         .use_keyspace(&arguments[5], false)
         .build()
         .await?;
-    run_workload(&session, &arguments[5]).await
+    match arguments.get(6) {
+        Some(workload) => append_items(&session, workload == "append-with-retries").await,
+        None => run_workload(&session, &arguments[5]).await,
+    }
 }
