@@ -53,6 +53,10 @@ struct Options {
   uint64_t log_cap_bytes = uint64_t{16} << 30;
   // Per loop: bytes of entries that only their origin holds.
   size_t max_pending_bytes = size_t{40} << 20;
+  // Per loop: bytes of reads that wait for their replica to reach a floor.
+  size_t max_waiting_read_bytes = size_t{32} << 20;
+  // Per loop: what catch-up and snapshots buffer, as source and as target. At least one chunk is always allowed.
+  size_t max_transfer_bytes = size_t{60} << 20;
   // The size of a catch-up or snapshot message, and the granularity of the log index.
   size_t transfer_chunk_bytes = size_t{2} << 20;
   // Per loop.

@@ -3,6 +3,7 @@
 #include <array>
 #include <string>
 
+#include "base/delay_window.h"
 #include "replication/bulk_congestion.h"
 #include "replication/compression.h"
 #include "replication/environment.h"
@@ -37,6 +38,13 @@ struct HostContext : Environment {
 
   [[nodiscard]] bool is_disk_overloaded() const { return log.is_overloaded() || store.is_overloaded(); }
 
+  // The entries of a shard without a majority may fill the window, so an occasional write passes and can widen it.
+  [[nodiscard]] bool is_pending_window_full() const {
+    if (pending_bytes <= pending_window.get_limit_bytes()) return false;
+    return pending_bytes > options.max_pending_bytes ||
+           scheduler.get_time() - last_append_time < options.request_timeout;
+  }
+
   // Starts at a random value, so that a reply to an earlier boot matches no request.
   RequestId allocate_request_id() { return ++next_id; }
 
@@ -56,6 +64,9 @@ struct HostContext : Environment {
   LatencyEstimate commit_latency;  // From sending an entry to its first acknowledgement.
   BulkCongestion bulk_congestion;
   size_t pending_bytes = 0;
+  // Limits pending_bytes to what commits before its timeout, however many entry nodes send writes.
+  DelayWindow pending_window{options.request_timeout / 2, options.max_pending_bytes, options.max_pending_bytes};
+  MonotonicTime last_append_time;
   size_t waiting_read_bytes = 0;
   size_t snapshot_count = 0;
   bool is_draining = false;

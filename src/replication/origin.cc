@@ -47,8 +47,8 @@ std::optional<WriteState> Origin::find_refusal(std::optional<ClockMicros> now_mi
     if (!state_.peers[region].is_active || !state_.can_reach_peer(region)) continue;
     refusal = WriteState::kOverloaded;
     if (state_.peers[region].is_overloaded) continue;
-    const bool is_overloaded = context_.is_draining || context_.is_disk_overloaded() ||
-                               context_.pending_bytes > context_.options.max_pending_bytes;
+    const bool is_overloaded =
+        context_.is_draining || context_.is_disk_overloaded() || context_.is_pending_window_full();
     if (!is_overloaded) return std::nullopt;
   }
   return refusal;
@@ -124,6 +124,8 @@ void Origin::discard_pending() {
 
 void Origin::log_entry(PendingEntry pending) {
   context_.pending_bytes += pending.mutation.size() + kPendingOverheadBytes;
+  pending.append_pending_bytes = context_.pending_bytes;
+  pending.append_time = context_.last_append_time = context_.scheduler.get_time();
   context_.log_writer.append_record(RecordType::kEntry, state_.shard_id,
                                     make_entry(pending_.emplace_back(std::move(pending))),
                                     [this](LogPosition position, std::string_view) { handle_durable_entry(position); });
@@ -175,8 +177,9 @@ void Origin::commit_entries(const AcknowledgementMessage& acknowledgement) {
                            std::binary_search(fenced_sequences.begin(), fenced_sequences.end(), pending.sequence);
     if (pending.requester.node_id != NodeId{}) {
       answer_write(pending, is_fenced ? WriteState::kFenced : WriteState::kCommitted, acknowledgement.clock_micros);
-      const Duration latency = context_.scheduler.get_time() - pending.send_time;
-      context_.commit_latency.add_sample(std::min(latency, kMaxResendTimeout));
+      const MonotonicTime now = context_.scheduler.get_time();
+      context_.commit_latency.add_sample(std::min(now - pending.send_time, kMaxResendTimeout));
+      context_.pending_window.record_latency(pending.append_pending_bytes, now - pending.append_time);
     }
     context_.pending_bytes -= pending.mutation.size() + kPendingOverheadBytes;
     pending_.pop_front();

@@ -47,6 +47,8 @@ class Origin {
     bool needs_receipt = false;
     bool is_unversioned = false;
     MonotonicTime send_time;
+    MonotonicTime append_time;
+    size_t append_pending_bytes = 0;  // HostContext::pending_bytes at append_time.
   };
 
   [[nodiscard]] std::optional<WriteState> find_refusal(std::optional<ClockMicros> now_micros) const;

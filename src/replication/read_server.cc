@@ -8,7 +8,6 @@ namespace tidemark::replication {
 namespace {
 
 // Per loop.
-constexpr size_t kMaxWaitingReadBytes = size_t{32} << 20;
 
 // A replica that has lagged for longer refuses a read that is not ready, so that the entry node tries another at once.
 constexpr Duration kMaxLagForWaiting = std::chrono::milliseconds(500);
@@ -19,7 +18,7 @@ void ReadServer::handle_read(NodeId sender_id, const ReadRequestMessage& read) {
   if (!state_.is_active()) return send_reply(sender_id, read.request_id, Outcome::kUnavailable);
   if (is_ready(read)) return serve_read(sender_id, read.request_id, read.request, sender_id == context_.node_id);
   const MonotonicTime now = context_.scheduler.get_time();
-  if (context_.waiting_read_bytes > kMaxWaitingReadBytes ||
+  if (context_.waiting_read_bytes > context_.options.max_waiting_read_bytes ||
       (state_.lag_start && now - *state_.lag_start > kMaxLagForWaiting)) {
     return send_reply(sender_id, read.request_id, Outcome::kUnavailable);
   }

@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "server/config_table.h"
+#include "server/memory_plan.h"
 
 namespace tidemark::server {
 namespace {
@@ -26,6 +27,19 @@ int64_t count_usable_cores() {
 
 uint64_t read_size_bytes(ConfigTable& table, std::string_view key, int64_t min_mebibytes, uint64_t default_bytes) {
   return table.read_integer(key, min_mebibytes, kMaxMebibytes, default_bytes >> 20) << 20;
+}
+
+void read_resources(ConfigTable& root, Config& config) {
+  config.memory_limit_bytes = read_size_bytes(root, "memory_limit_mib", 1, config.memory_limit_bytes);
+  int64_t default_loop_count = std::min(count_usable_cores(), kMaxLoopCount);
+  while (default_loop_count > 1 && get_min_memory_limit_bytes(default_loop_count) > config.memory_limit_bytes) {
+    --default_loop_count;
+  }
+  config.loop_count = root.read_integer("loop_count", 1, kMaxLoopCount, default_loop_count);
+  if (const size_t min_bytes = get_min_memory_limit_bytes(config.loop_count); config.memory_limit_bytes < min_bytes) {
+    root.report_error("memory_limit_mib",
+                      fmt::format("must be at least {} with loop_count = {}", min_bytes >> 20, config.loop_count));
+  }
 }
 
 std::string read_path(ConfigTable& table, std::string_view key, const std::string& config_path) {
@@ -203,8 +217,7 @@ absl::StatusOr<Config> parse_config(std::string_view text, const std::string& pa
   Config config;
   config.node_id = NodeId(root.read_integer("node_id", 1, cluster::kMaxNodeId));
   config.data_directory = read_path(root, "data_directory", path);
-  config.loop_count = root.read_integer("loop_count", 1, kMaxLoopCount, std::min(count_usable_cores(), kMaxLoopCount));
-  config.memory_limit_bytes = read_size_bytes(root, "memory_limit_mib", 32, config.memory_limit_bytes);
+  read_resources(root, config);
   config.log_cap_bytes = read_size_bytes(root, "log_cap_mib", 1, config.log_cap_bytes);
   config.log_commit_interval =
       std::chrono::microseconds(root.read_integer("log_commit_interval_micros", 0, 100'000, 0));

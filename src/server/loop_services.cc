@@ -25,6 +25,9 @@ std::unique_ptr<replication::ShardHost> create_shard_host(const SharedServices& 
        .report_lost_disk = [&stop_signal = shared.stop_signal](
                                const std::string& reason) { stop_signal.report_failure(absl::DataLossError(reason)); },
        .options = {.log_cap_bytes = shared.config.log_cap_bytes,
+                   .max_pending_bytes = shared.memory_plan.pending_entry_bytes,
+                   .max_waiting_read_bytes = shared.memory_plan.waiting_read_bytes,
+                   .max_transfer_bytes = shared.memory_plan.transfer_bytes,
                    .move_bytes_per_second = shared.config.move_bytes_per_second},
        .format_gate = shared.data_directory.get_format_gate()},
       make_loop_assignments(record, loop_index, shared.config.loop_count));
@@ -88,7 +91,9 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
                     .database = database,
                     .catalog = catalog_host->get_catalog(),
                     .post_task = [this](Task task) { loop.post_task(std::move(task)); },
-                    .get_node_lag = [&owners = shared.shard_owners] { return get_node_lag(owners); }},
+                    .get_node_lag = [&owners = shared.shard_owners] { return get_node_lag(owners); },
+                    .get_write_pressure =
+                        [&store = shared.data_directory.get_row_store()] { return store.get_write_pressure(); }},
                    make_topology(record, shared.config.node_id, [](NodeId) { return true; })),
       clients(loop, session_host, shared.client_tls_context, shared.max_client_count) {
   shard_host->register_service(replication::ServiceId::kPaxos, catalog_host->get_paxos_service());

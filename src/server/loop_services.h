@@ -12,6 +12,7 @@
 #include "replication/shard_host.h"
 #include "server/client_connections.h"
 #include "server/config.h"
+#include "server/memory_plan.h"
 #include "server/node_database.h"
 #include "server/process_control.h"
 #include "server/shard_router.h"
@@ -21,6 +22,7 @@ namespace tidemark::server {
 // What the event loops of a node share. Everything is thread-safe or constant, and outlives the LoopServices.
 struct SharedServices {
   const Config& config;
+  const MemoryPlan& memory_plan;
   StopSignal& stop_signal;
   lifecycle::DataDirectory& data_directory;
   net::PeerNetwork& network;

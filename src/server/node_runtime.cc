@@ -7,9 +7,23 @@
 #include "server/cluster_view.h"
 
 namespace tidemark::server {
+namespace {
+
+cql::SessionOptions make_session_options(cql::SessionOptions options, const MemoryPlan& memory_plan) {
+  options.max_prepared_bytes = memory_plan.prepared_statement_bytes;
+  options.admission = memory_plan.admission;
+  return options;
+}
+
+}  // namespace
 
 NodeRuntime::NodeRuntime(const Config& config, StopSignal& stop_signal)
-    : config_(config), stop_signal_(stop_signal), session_service_(config.session) {}
+    : config_(config),
+      memory_plan_(config.memory_limit_bytes, config.loop_count),
+      stop_signal_(stop_signal),
+      session_service_(make_session_options(config.session, memory_plan_)),
+      memory_monitor_(config.memory_limit_bytes,
+                      [this](bool is_scarce) { session_service_.set_memory_scarce(is_scarce); }) {}
 
 NodeRuntime::~NodeRuntime() {
   admin_server_.reset();
@@ -49,8 +63,8 @@ absl::Status NodeRuntime::load_tls_contexts() {
 
 absl::Status NodeRuntime::open_data_directory() {
   lifecycle::DataDirectoryOptions options{.path = config_.data_directory};
-  // The other half is for requests, queues and the catalog.
-  options.row_store.memory_budget_bytes = config_.memory_limit_bytes / 2;
+  options.row_store.memory_budget_bytes = memory_plan_.row_store_bytes;
+  options.log.max_queued_bytes = memory_plan_.log_queue_bytes;
   options.log.min_commit_interval = config_.log_commit_interval;
   options.row_store.max_read_queue_delay = std::chrono::seconds(1);
   options.row_store.loop_count = config_.loop_count;
@@ -77,7 +91,8 @@ absl::Status NodeRuntime::open_network(const cluster::ClusterRecord& record) {
       .get_manifest = [this] { return data_directory_->get_manifest(); },
       .on_unsupported_format = [this](const absl::Status& failure) { stop_signal_.report_failure(failure); },
       .format_gate = &data_directory_->get_format_gate(),
-      .activate_format = [this](format::FormatVersion format) { return activate_format(format); }};
+      .activate_format = [this](format::FormatVersion format) { return activate_format(format); },
+      .max_queued_bytes = memory_plan_.message_queue_bytes};
   const auto handler = [this](const net::IncomingMessage& message) { handle_message(message); };
   TIDEMARK_ASSIGN_OR_RETURN(network_, net::PeerNetwork::open_network(identity, loops, handler));
   network_->get_directory().set_addresses(make_peer_addresses(record));
@@ -85,17 +100,19 @@ absl::Status NodeRuntime::open_network(const cluster::ClusterRecord& record) {
 }
 
 void NodeRuntime::create_loop_services(const cluster::ClusterRecord& record) {
-  const SharedServices shared{.config = config_,
-                              .stop_signal = stop_signal_,
-                              .data_directory = *data_directory_,
-                              .network = *network_,
-                              .clock = clock_,
-                              .session_service = session_service_,
-                              .shard_owners = shard_owners_,
-                              .catalog_cache = catalog::create_node_cache({}),
-                              .client_tls_context = client_tls_context_.get(),
-                              // Clients must not exhaust the descriptors that storage and peers need.
-                              .max_client_count = raise_descriptor_limit() / 2 / loops_.size()};
+  const SharedServices shared{
+      .config = config_,
+      .memory_plan = memory_plan_,
+      .stop_signal = stop_signal_,
+      .data_directory = *data_directory_,
+      .network = *network_,
+      .clock = clock_,
+      .session_service = session_service_,
+      .shard_owners = shard_owners_,
+      .catalog_cache = catalog::create_node_cache({.max_cache_bytes = memory_plan_.catalog_cache_bytes}),
+      .client_tls_context = client_tls_context_.get(),
+      // Clients must not exhaust the descriptors that storage and peers need.
+      .max_client_count = raise_descriptor_limit() / 2 / loops_.size()};
   for (const auto& loop : loops_) {
     services_.push_back(std::make_unique<LoopServices>(shared, *loop, services_.size(), record));
     shard_owners_.push_back({.loop = loop.get(), .client = services_.back()->shard_host.get()});

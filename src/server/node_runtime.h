@@ -13,6 +13,7 @@
 #include "net/worker_pool.h"
 #include "server/admin/admin_server.h"
 #include "server/loop_services.h"
+#include "server/memory_monitor.h"
 
 namespace tidemark::server {
 
@@ -62,6 +63,7 @@ class NodeRuntime {
   void distribute_client(net::FileDescriptor socket);
 
   const Config& config_;
+  const MemoryPlan memory_plan_;
   StopSignal& stop_signal_;
   std::unique_ptr<net::TlsContext> client_tls_context_;
   std::unique_ptr<net::TlsContext> peer_tls_context_;
@@ -71,6 +73,7 @@ class NodeRuntime {
   std::unique_ptr<net::PeerNetwork> network_;
   cluster::VersionClock clock_;
   cql::SessionService session_service_;
+  MemoryMonitor memory_monitor_;
   std::vector<ShardOwner> shard_owners_;
   std::vector<std::unique_ptr<LoopServices>> services_;
   std::atomic<size_t> recovered_loop_count_ = 0;

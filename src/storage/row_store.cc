@@ -34,6 +34,10 @@ class EngineRowStore final : public RowStore {
     return engine_->compact_range(get_shard_range(first_id).start, get_shard_range(last_id).end);
   }
 
+  [[nodiscard]] double get_write_pressure() const override {
+    return engine_->refuses_writes() ? 0 : engine_->get_write_pressure().get_value();
+  }
+
   [[nodiscard]] RowStoreStatistics get_statistics() const override {
     using Properties = rocksdb::DB::Properties;
     return {.disk_bytes = get_property(Properties::kTotalSstFilesSize),

@@ -80,6 +80,10 @@ class RowStore {
   // use.
   virtual absl::Status compact_shards(ShardId first_id, ShardId last_id) = 0;
 
+  // From 0 while flushes and compactions keep up, to 1 when the store is about to refuse writes. The caller slows its
+  // clients down accordingly. Zero on a full disk, which slower writes would not remedy. Does not block.
+  [[nodiscard]] virtual double get_write_pressure() const = 0;
+
   [[nodiscard]] virtual RowStoreStatistics get_statistics() const = 0;
 };
 

@@ -25,8 +25,12 @@ void ClientRequest::retain_body() {
 
 void ClientRequest::finish_request(const absl::Status& status, size_t response_bytes) {
   LoopState& loop = client->loop;
-  if (is_started) TenantScheduler::finish_request(*this, response_bytes);
-  if (tenant != nullptr) record_request(*this, status, loop.scheduler.get_time() - arrival_time, loop.statistics);
+  const MonotonicTime now = loop.scheduler.get_time();
+  if (is_started) {
+    TenantScheduler::finish_request(*this, response_bytes);
+    loop.admission.finish_request(*this, status, response_bytes, now);
+  }
+  if (tenant != nullptr) record_request(*this, status, now - arrival_time, loop.statistics);
   client->pending_bytes -= get_size_bytes();
 }
 

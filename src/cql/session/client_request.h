@@ -44,6 +44,11 @@ class ClientRequest {
   bool is_started = false;   // The TenantScheduler has started it.
   size_t weight = 1;         // Its share of the tenant's concurrency limit.
   int64_t prepaid_cost = 0;  // What the tenant was charged in advance for the response.
+  // Set by AdmissionControl at the start; the last two only for a write.
+  bool was_unprepared = false;
+  size_t running_bytes = 0;
+  size_t start_write_bytes = 0;
+  MonotonicTime start_time;
   const MonotonicTime arrival_time;
   std::shared_ptr<Tenant> tenant;  // Null in the handshake.
   CompiledPointer statement;       // Of a QUERY or EXECUTE, once it is known.

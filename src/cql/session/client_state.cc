@@ -8,8 +8,8 @@ namespace {
 
 constexpr size_t kMaxPendingBytes = size_t{32} << 20;
 constexpr size_t kMaxQueuedCount = 256;
+constexpr size_t kMaxQueuedBytes = size_t{256} << 10;
 constexpr size_t kBacklogBytes = size_t{4} << 20;
-constexpr size_t kMaxLoopOutputBytes = size_t{256} << 20;
 constexpr size_t kSmallResponseBytes = 1024;
 
 }  // namespace
@@ -34,6 +34,7 @@ void ClientState::take_output(std::string& buffer) {
 void ClientState::close_connection() {
   std::string discarded;
   take_output(discarded);
+  take_partial_frame();
   on_change_ = nullptr;
   loop.event_publisher.remove_subscription(*this);
   if (connection_account_ != nullptr) --connection_account_->connection_count;
@@ -83,18 +84,41 @@ bool ClientState::reserve_connection() {
   return true;
 }
 
-void ClientState::remove_queued_request() {
-  if (queued_count_-- == kMaxQueuedCount && !is_closed()) on_change_();
+void ClientState::add_queued_request(size_t size_bytes) {
+  ++queued_count_;
+  queued_bytes_ += size_bytes;
+  loop.admission.add_input(size_bytes);
+}
+
+void ClientState::remove_queued_request(size_t size_bytes) {
+  const bool was_full = is_queue_full();
+  --queued_count_;
+  queued_bytes_ -= size_bytes;
+  loop.admission.remove_input(size_bytes);
+  if (was_full && !is_queue_full() && !is_closed()) on_change_();
+}
+
+bool ClientState::is_queue_full() const { return queued_count_ >= kMaxQueuedCount || queued_bytes_ >= kMaxQueuedBytes; }
+
+void ClientState::extend_partial_frame(std::string_view bytes) {
+  partial_frame.append(bytes);
+  loop.admission.add_input(bytes.size());
+}
+
+std::string ClientState::take_partial_frame() {
+  loop.admission.remove_input(partial_frame.size());
+  return std::exchange(partial_frame, {});
 }
 
 bool ClientState::is_accepting_input() const {
-  return !has_failed && pending_bytes < kMaxPendingBytes && queued_count_ < kMaxQueuedCount && !is_output_backlogged();
+  return !has_failed && pending_bytes < kMaxPendingBytes && !is_queue_full() && !is_output_backlogged();
 }
 
 bool ClientState::is_output_backlogged() const { return output_.size() > kBacklogBytes; }
 
 bool ClientState::has_output_capacity(size_t size_bytes) const {
-  return size_bytes <= kSmallResponseBytes || !is_output_backlogged() || loop.output_bytes <= kMaxLoopOutputBytes;
+  return size_bytes <= kSmallResponseBytes || !is_output_backlogged() ||
+         loop.output_bytes <= loop.node.options.admission.max_loop_output_bytes;
 }
 
 }  // namespace tidemark::cql

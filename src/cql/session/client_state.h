@@ -52,8 +52,12 @@ class ClientState : public std::enable_shared_from_this<ClientState> {
   }
 
   // Count the connection's requests in tenant queues.
-  void add_queued_request() { ++queued_count_; }
-  void remove_queued_request();
+  void add_queued_request(size_t size_bytes);
+  void remove_queued_request(size_t size_bytes);
+
+  // All changes of partial_frame go through these, which account for its memory.
+  void extend_partial_frame(std::string_view bytes);
+  std::string take_partial_frame();
 
   [[nodiscard]] bool is_accepting_input() const;
   [[nodiscard]] bool is_closed() const { return on_change_ == nullptr; }
@@ -80,9 +84,12 @@ class ClientState : public std::enable_shared_from_this<ClientState> {
   std::shared_ptr<Tenant> recent_tenant;
 
  private:
+  [[nodiscard]] bool is_queue_full() const;
+
   Task on_change_;
   std::string output_;
   size_t queued_count_ = 0;
+  size_t queued_bytes_ = 0;
   std::shared_ptr<TenantAccount> connection_account_;
 };
 

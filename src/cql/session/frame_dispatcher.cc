@@ -19,7 +19,8 @@ using ClientPointer = std::shared_ptr<ClientState>;
 constexpr size_t kMaxDiscardedBytes = size_t{256} << 20;
 
 size_t get_body_limit(const ClientState& client) {
-  return client.handshake_state == HandshakeState::kReady ? kMaxRequestBytes : kMaxHandshakeRequestBytes;
+  return client.handshake_state == HandshakeState::kReady ? client.loop.node.options.admission.max_request_bytes
+                                                          : kMaxHandshakeRequestBytes;
 }
 
 void send_error(ClientState& client, const FrameHeader& header, const absl::Status& error) {
@@ -135,26 +136,38 @@ size_t consume_frame(const ClientPointer& client, std::string_view bytes, Admiss
   return 0;
 }
 
+// Adds `bytes` to the client's incomplete frame, and handles the frame if they complete it.
+void continue_frame(const ClientPointer& client, std::string_view bytes, Admission admission) {
+  const std::string& partial_frame = client->partial_frame;
+  if (!client->loop.admission.may_grow_frame(partial_frame.size())) {
+    client->discarded_bytes = client->missing_bytes - bytes.size();
+    return send_error(*client, decode_frame_header(client->take_partial_frame()),
+                      make_error(ErrorCode::kOverloaded,
+                                 "The node has no memory for a further large request; the request was not executed"));
+  }
+  client->extend_partial_frame(bytes);
+  client->missing_bytes -= bytes.size();
+  if (client->missing_bytes > 0) return;
+  const std::string frame = client->take_partial_frame();
+  // Only the header may have been completed.
+  if (consume_frame(client, frame, admission, client->missing_bytes) == 0) client->extend_partial_frame(frame);
+}
+
 }  // namespace
 
 void dispatch_bytes(const ClientPointer& client, std::string_view bytes, Admission admission) {
-  std::string& partial_frame = client->partial_frame;
   size_t& missing_bytes = client->missing_bytes;
   while (!bytes.empty() && !client->has_failed) {
     size_t consumed_bytes = 0;
     if (client->discarded_bytes > 0) {
       consumed_bytes = std::min(client->discarded_bytes, bytes.size());
       client->discarded_bytes -= consumed_bytes;
-    } else if (!partial_frame.empty()) {
+    } else if (!client->partial_frame.empty()) {
       consumed_bytes = std::min(missing_bytes, bytes.size());
-      partial_frame.append(bytes.substr(0, consumed_bytes));
-      if (consume_frame(client, partial_frame, admission, missing_bytes) > 0) std::string().swap(partial_frame);
+      continue_frame(client, bytes.substr(0, consumed_bytes), admission);
     } else {
       consumed_bytes = consume_frame(client, bytes, admission, missing_bytes);
-      if (consumed_bytes == 0) {
-        partial_frame = bytes;
-        return;
-      }
+      if (consumed_bytes == 0) return client->extend_partial_frame(bytes);
     }
     bytes.remove_prefix(consumed_bytes);
   }

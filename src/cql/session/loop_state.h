@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "cql/query/query_engine.h"
+#include "cql/session/admission_control.h"
 #include "cql/session/compiled_statement.h"
 #include "cql/session/event_publisher.h"
 #include "cql/session/hot_key_sampler.h"
@@ -22,6 +23,7 @@ struct NodeState {
   const SessionOptions options;
   // The superuser of the configuration, and the role of every client without authentication. Its role_id is zero.
   const catalog::RolePointer superuser;
+  NodeAdmission admission;
   std::atomic<size_t> loop_count = 0;
   TenantAccounts tenant_accounts;
   // Lets every loop execute a statement that was prepared on one. Guarded by sources_mutex.
@@ -71,6 +73,7 @@ struct LoopState {
   HotKeySampler hot_key_sampler;
   QueryEngine engine;
   PreparedCache<CompiledPointer> prepared_statements;
+  AdmissionControl admission;
   TenantScheduler tenant_scheduler;
   EventPublisher event_publisher;
   SessionStatistics statistics;  // Without the parts that the members above keep.

@@ -21,7 +21,7 @@ catalog::RolePointer make_superuser(const SessionOptions& options) {
 }  // namespace
 
 NodeState::NodeState(SessionOptions session_options)
-    : options(std::move(session_options)), superuser(make_superuser(options)) {}
+    : options(std::move(session_options)), superuser(make_superuser(options)), admission(options.admission) {}
 
 LoopState::LoopState(NodeState& node_state, SessionEnvironment environment,
                      std::shared_ptr<const Topology> initial_topology)
@@ -32,8 +32,9 @@ LoopState::LoopState(NodeState& node_state, SessionEnvironment environment,
       topology(std::move(initial_topology)),
       hot_key_sampler(scheduler, environment.database),
       engine(scheduler, hot_key_sampler, catalog),
-      tenant_scheduler(scheduler, node.tenant_accounts, node.options.tenant_quotas, std::move(environment.get_node_lag),
-                       run_statement_request) {
+      admission(node.admission, std::move(environment.get_write_pressure)),
+      tenant_scheduler(scheduler, admission, node.tenant_accounts, node.options.tenant_quotas,
+                       std::move(environment.get_node_lag), run_statement_request) {
   ++node.loop_count;
   for (const std::shared_ptr<const TableSchema>& table : get_system_table_schemas())
     engine.register_virtual_table(table);
@@ -47,6 +48,8 @@ LoopState::~LoopState() {
 SessionService::SessionService(SessionOptions options) : state_(std::make_unique<NodeState>(std::move(options))) {}
 
 SessionService::~SessionService() = default;
+
+void SessionService::set_memory_scarce(bool is_scarce) { state_->admission.is_memory_scarce = is_scarce; }
 
 SessionHost::SessionHost(SessionService& service, SessionEnvironment environment,
                          std::shared_ptr<const Topology> topology)

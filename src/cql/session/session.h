@@ -28,6 +28,9 @@ class SessionService {
   explicit SessionService(SessionOptions options);
   ~SessionService();
 
+  // While set, few requests run at once.
+  void set_memory_scarce(bool is_scarce);
+
  private:
   friend class SessionHost;
   std::unique_ptr<NodeState> state_;
@@ -42,6 +45,8 @@ struct SessionEnvironment {
   std::function<void(Task)> post_task;
   // Returns for how long the most delayed loop of the node has left work from other loops waiting.
   std::function<Duration()> get_node_lag;
+  // Returns RowStore::get_write_pressure.
+  std::function<double()> get_write_pressure = [] { return 0.0; };
 };
 
 // What the sessions of one event loop share: compiled statements, tenant queues and event subscriptions. Used on that

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string>
 
+#include "cql/protocol/frame.h"
+
 namespace tidemark::cql {
 
 // Limits of one tenant on one node. A tenant is a role; for superusers and without authentication it is a keyspace.
@@ -14,6 +16,14 @@ struct TenantQuotas {
   size_t max_prepared_bytes = size_t{8} << 20;
 };
 
+// Bounds the memory of a node's requests. A request of any permitted size starts while the others are below a limit.
+struct AdmissionLimits {
+  size_t max_request_bytes = kMaxRequestBytes;       // The body of one frame.
+  size_t max_running_bytes = size_t{256} << 20;      // Bodies and expected responses of the started requests.
+  size_t max_input_bytes = size_t{64} << 20;         // Incomplete frames and queued requests.
+  size_t max_loop_output_bytes = size_t{256} << 20;  // Responses that one loop's clients have not read.
+};
+
 struct SessionOptions {
   bool is_authentication_enabled = false;
   // The initial superuser, which exists on every node without a catalog entry. Required with authentication.
@@ -21,6 +31,7 @@ struct SessionOptions {
   std::string superuser_password;
   size_t max_prepared_bytes = size_t{256} << 20;  // Of all tenants together.
   TenantQuotas tenant_quotas;
+  AdmissionLimits admission;
 };
 
 }  // namespace tidemark::cql

@@ -11,6 +11,7 @@
 
 #include "base/scheduler.h"
 #include "catalog/descriptors.pb.h"
+#include "cql/session/compiled_statement.h"
 #include "cql/session/session_options.h"
 #include "cql/session/statistics.h"
 
@@ -59,6 +60,9 @@ struct Tenant {
   size_t running_weight = 0;  // The sum over the started requests.
   int64_t credit = 0;         // In units of request cost. Requests start while it is positive.
   MonotonicTime refill_time;
+  size_t running_bytes = 0;     // The sum over the started requests.
+  uint64_t write_position = 0;  // Advances by the bytes of each write that AdmissionControl paces.
+  ResponseEstimate unprepared_response;
   TenantCounters counters;
 };
 

@@ -13,7 +13,6 @@ using namespace std::chrono_literals;
 
 // Below the shortest default timeout of a driver, 2 s, so that no abandoned request starts.
 constexpr Duration kMaxQueueDelay = 1s;
-constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
 constexpr size_t kMaxRunningWeight = 16384;
 // A schema statement may write to every shard.
 constexpr size_t kSchemaStatementWeight = kShardCount;
@@ -52,17 +51,13 @@ void add_quanta(Tenant& tenant, int64_t count, MonotonicTime now) {
   tenant.refill_time = now;
 }
 
-bool admit_request(Tenant& tenant, MonotonicTime now) {
-  const uint32_t max_rate = tenant.quotas.max_requests_per_second;
-  return tenant.credit > 0 && tenant.running_weight < kMaxRunningWeight &&
-         (max_rate == 0 || tenant.account->take_request_token(now, max_rate));
-}
-
 }  // namespace
 
-TenantScheduler::TenantScheduler(Scheduler& scheduler, TenantAccounts& accounts, const TenantQuotas& default_quotas,
-                                 std::function<Duration()> get_node_lag, RequestRunner run_request)
+TenantScheduler::TenantScheduler(Scheduler& scheduler, AdmissionControl& admission, TenantAccounts& accounts,
+                                 const TenantQuotas& default_quotas, std::function<Duration()> get_node_lag,
+                                 RequestRunner run_request)
     : scheduler_(scheduler),
+      admission_(admission),
       accounts_(accounts),
       default_quotas_(default_quotas),
       get_node_lag_(std::move(get_node_lag)),
@@ -89,15 +84,17 @@ void TenantScheduler::submit_request(const RequestPointer& request) {
     last_request_time.store(now, std::memory_order_relaxed);
   if (tenant.queue.empty()) [[likely]] {
     if (const int64_t count = (now - tenant.refill_time) / kRefillInterval; count > 0) add_quanta(tenant, count, now);
-    if (admit_request(tenant, now)) return start_request(request);
+    if (admit_request(*request, now)) return start_request(request);
+  }
+  if (!admission_.may_grow_queue(tenant.queued_bytes)) return refuse_request(*request);
+  if (tenant.queue.empty()) {
     if (waiting_tenants_.empty()) schedule_round(0ns);
     waiting_tenants_.push_back(request->tenant);
   }
-  if (tenant.queued_bytes > kMaxQueuedBytes) return refuse_request(*request);
   request->retain_body();
   tenant.queued_bytes += request->get_size_bytes();
   tenant.queue.push_back(request);
-  request->client->add_queued_request();
+  request->client->add_queued_request(request->get_size_bytes());
 }
 
 void TenantScheduler::charge_schema_statement(ClientRequest& request) {
@@ -119,7 +116,15 @@ std::map<std::string, TenantCounters> TenantScheduler::get_tenant_counters() con
   return counters;
 }
 
+bool TenantScheduler::admit_request(const ClientRequest& request, MonotonicTime now) {
+  Tenant& tenant = *request.tenant;
+  const uint32_t max_rate = tenant.quotas.max_requests_per_second;
+  return tenant.credit > 0 && tenant.running_weight < kMaxRunningWeight && admission_.may_start_request(request, now) &&
+         (max_rate == 0 || tenant.account->take_request_token(now, max_rate));
+}
+
 void TenantScheduler::start_request(const RequestPointer& request) {
+  admission_.start_request(*request);
   request->tenant->running_weight += request->weight;
   // In advance, or a whole quantum of scans would start before the first is charged.
   if (request->statement != nullptr) request->prepaid_cost = request->statement->last_response_cost;
@@ -135,11 +140,11 @@ void TenantScheduler::serve_queue(Tenant& tenant, MonotonicTime now) {
   while (!tenant.queue.empty()) {
     const ClientRequest& oldest = *tenant.queue.front();
     const bool is_expired = now - oldest.arrival_time > kMaxQueueDelay;
-    if (!is_expired && !admit_request(tenant, now)) return;
+    if (!is_expired && !admit_request(oldest, now)) return;
     tenant.queued_bytes -= oldest.get_size_bytes();
     const RequestPointer request = std::move(tenant.queue.front());
     tenant.queue.pop_front();
-    request->client->remove_queued_request();
+    request->client->remove_queued_request(request->get_size_bytes());
     if (is_expired) {
       refuse_request(*request);
     } else {
@@ -179,7 +184,10 @@ void TenantScheduler::run_round(MonotonicTime due_time) {
     needs_credit |= !is_paced && !tenant->queue.empty() && tenant->credit <= 0;
   }
   std::erase_if(waiting_tenants_, [](const std::shared_ptr<Tenant>& tenant) { return tenant->queue.empty(); });
-  if (!waiting_tenants_.empty()) schedule_round(needs_credit && lag <= kMaxNodeLag ? 0ns : kRoundRetryDelay);
+  if (waiting_tenants_.empty()) return;
+  // The tenants take turns at being first for what AdmissionControl admits.
+  std::rotate(waiting_tenants_.begin(), waiting_tenants_.begin() + 1, waiting_tenants_.end());
+  schedule_round(needs_credit && lag <= kMaxNodeLag ? 0ns : kRoundRetryDelay);
 }
 
 void TenantScheduler::remove_idle_tenants() {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cql/session/admission_control.h"
 #include "cql/session/client_request.h"
 #include "cql/session/overload_pacer.h"
 #include "cql/session/tenant.h"
@@ -25,8 +26,9 @@ class TenantScheduler {
  public:
   using RequestRunner = void (*)(const RequestPointer&);
 
-  TenantScheduler(Scheduler& scheduler, TenantAccounts& accounts, const TenantQuotas& default_quotas,
-                  std::function<Duration()> get_node_lag, RequestRunner run_request);
+  TenantScheduler(Scheduler& scheduler, AdmissionControl& admission, TenantAccounts& accounts,
+                  const TenantQuotas& default_quotas, std::function<Duration()> get_node_lag,
+                  RequestRunner run_request);
   ~TenantScheduler();
 
   // Creates the tenant on first use.
@@ -44,6 +46,7 @@ class TenantScheduler {
   [[nodiscard]] std::map<std::string, TenantCounters> get_tenant_counters() const;
 
  private:
+  bool admit_request(const ClientRequest& request, MonotonicTime now);
   void start_request(const RequestPointer& request);
   void serve_queue(Tenant& tenant, MonotonicTime now);
   void schedule_round(Duration delay);
@@ -52,6 +55,7 @@ class TenantScheduler {
   void remove_idle_tenants();
 
   Scheduler& scheduler_;
+  AdmissionControl& admission_;
   TenantAccounts& accounts_;
   const TenantQuotas& default_quotas_;
   std::function<Duration()> get_node_lag_;

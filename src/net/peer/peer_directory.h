@@ -31,6 +31,8 @@ struct PeerIdentity {
   // Thread-safe; may block. Makes a format active before a message of a peer that writes it is handled. If it returns
   // false, the message is dropped.
   std::function<bool(format::FormatVersion)> activate_format;
+  // What one link for live traffic may queue. A loop may have twice as much from other loops waiting.
+  size_t max_queued_bytes = size_t{64} << 20;
 };
 
 // What the transports of all event loops share: this node's identity and its peers' addresses. Thread-safe.

@@ -24,7 +24,13 @@ constexpr Duration kMaxRedialDelay = 400ms;
 }  // namespace
 
 PeerLink::PeerLink(LinkEnvironment& environment, NodeId node_id, LinkChannel channel)
-    : environment_(environment), node_id_(node_id), channel_(channel), unused_tick_count_(kInUseTickCount) {}
+    : environment_(environment),
+      node_id_(node_id),
+      channel_(channel),
+      // Bulk transfers limit their own messages in flight.
+      queue_limit_(channel == LinkChannel::kBulk ? QueueLimit::kMaxBytes
+                                                 : environment.directory.get_identity().max_queued_bytes),
+      unused_tick_count_(kInUseTickCount) {}
 
 bool PeerLink::send_frame(const Frame& frame) {
   record_use();
@@ -59,7 +65,6 @@ bool PeerLink::is_in_use() const { return unused_tick_count_ < kInUseTickCount; 
 bool PeerLink::is_expired() const { return connections_.empty() && unused_tick_count_ >= kExpiryTickCount; }
 
 void PeerLink::handle_tick() {
-  // Bulk transfers limit their own messages in flight.
   if (channel_ != LinkChannel::kBulk) queue_limit_.handle_tick(get_queued_bytes());
   for (const auto& connection : connections_) {
     const bool is_sending = connection.get() == sending_;

@@ -15,9 +15,6 @@
 namespace tidemark::net {
 namespace {
 
-// Messages that wait for one loop after another loop received or sent them. Further ones are dropped.
-constexpr size_t kMaxForwardedBytes = size_t{128} << 20;
-
 struct ForwardedHeader {
   NodeId sender_id{};
   uint32_t payload_bytes = 0;
@@ -127,7 +124,8 @@ class PeerNetwork::LoopTransport final : public Transport {
   bool forward_message(NodeId sender_id, const Frame& frame) {
     LoopTransport& owner = get_owner(frame.shard_id);
     std::string& batch = forwarded_batches_[owner.environment_.loop_index];
-    if (batch.size() + owner.backlog_bytes_.load(std::memory_order_relaxed) >= kMaxForwardedBytes) return false;
+    const size_t max_bytes = 2 * network_.directory_.get_identity().max_queued_bytes;
+    if (batch.size() + owner.backlog_bytes_.load(std::memory_order_relaxed) >= max_bytes) return false;
     if (batch.empty()) get_loop().defer_task([this, &owner] { send_batch(owner); });
     append_fixed(batch, ForwardedHeader{.sender_id = sender_id,
                                         .payload_bytes = static_cast<uint32_t>(frame.payload.size()),

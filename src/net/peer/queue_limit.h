@@ -14,6 +14,8 @@ class QueueLimit {
   static constexpr size_t kMinBytes = size_t{1} << 20;
   static constexpr size_t kMaxBytes = size_t{64} << 20;
 
+  explicit QueueLimit(size_t max_bytes = kMaxBytes) : max_bytes_(std::clamp(max_bytes, kMinBytes, kMaxBytes)) {}
+
   // A message of any size is admitted while the queue is below the limit.
   bool admit_message(size_t queued_bytes, size_t message_bytes) {
     if (queued_bytes >= limit_bytes_) return false;
@@ -31,11 +33,12 @@ class QueueLimit {
     } else if (!is_backlogged) {
       limit_bytes_ += limit_bytes_ / 2;
     }
-    limit_bytes_ = std::clamp(limit_bytes_, kMinBytes, kMaxBytes);
+    limit_bytes_ = std::clamp(limit_bytes_, kMinBytes, max_bytes_);
   }
 
  private:
-  size_t limit_bytes_ = kMaxBytes;
+  size_t max_bytes_;
+  size_t limit_bytes_ = max_bytes_;
   size_t added_bytes_ = 0;
   size_t previous_queued_bytes_ = 0;
   bool was_backlogged_ = false;

@@ -113,10 +113,14 @@ void add_storage_metrics(const NodeHandles& node, MetricList& metrics) {
   metrics.add_gauge("store_disk_bytes", "The size of the row store's files.", store.disk_bytes);
   metrics.add_gauge("store_memory_bytes", "The row store's buffers and caches.", store.memory_bytes);
   metrics.add_gauge("store_pending_compaction_bytes", "The compaction backlog.", store.pending_compaction_bytes);
+  metrics.add_gauge("store_write_pressure", "Above 0 while writes are paced; near 1 they are refused.",
+                    node.data_directory.get_row_store().get_write_pressure());
   metrics.begin_family("store_purged_keys_total", "Purged records and their index entries.", MetricType::Counter);
   metrics.add_sample(store.purged_key_count);
   net::EventLoop& loop = node.loops.front().loop;
   const Log& log = node.data_directory.get_log(0);
+  metrics.add_gauge("log_end_position_bytes", "Grows by what the log writes, padding included.",
+                    log.get_end_position());
   metrics.add_gauge("log_retained_bytes", "The span of the replication log.",
                     call_on_loop(loop, [&] { return log.get_end_position() - log.get_begin_position(); }));
   metrics.add_gauge("log_overloaded", "1 while the disk is nearly full or too slow, and writes are refused.",

@@ -2,6 +2,7 @@
 
 #include "base/status_macros.h"
 #include "model/record.h"
+#include "storage/engine/large_read_scope.h"
 
 namespace tidemark::storage {
 namespace {
@@ -74,6 +75,7 @@ absl::StatusOr<std::string_view> BufferedSource::merge_and_charge(std::string_vi
   for (const std::string_view record : records) cost_bytes += record.size();
   if (remaining_bytes_ == 0) return absl::ResourceExhaustedError("the read exceeds its work limit");
   remaining_bytes_ -= std::min(remaining_bytes_, cost_bytes);
+  LargeReadScope::reserve_bytes(cost_bytes);
   if (records.size() <= 1) return records.empty() ? std::string_view() : records.front();
   if (!merge_records(records, storage)) return make_malformed_record_error(key);
   return storage;

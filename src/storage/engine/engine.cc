@@ -13,7 +13,7 @@
 namespace tidemark::storage {
 namespace {
 
-constexpr std::chrono::milliseconds kStallRetryInterval{5};
+constexpr std::chrono::milliseconds kStallRetryInterval{2};
 
 // Holds the highest flushed sequence. RocksDB opens a truncated MANIFEST without an error, as an older state.
 constexpr const char* kFlushMarkFileName = "FLUSHED";
@@ -36,9 +36,14 @@ class Engine::Listener final : public rocksdb::EventListener {
   }
 
   // RocksDB calls this after it has synced the MANIFEST, in the order of the memtables.
-  void OnFlushCompleted(rocksdb::DB* /*database*/, const rocksdb::FlushJobInfo& flush) override {
+  void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo& flush) override {
     engine_.store_flush_mark(flush.largest_seqno);
     engine_.advance_durable_sequence(flush.largest_seqno);
+    engine_.update_pressure(*database);
+  }
+
+  void OnCompactionCompleted(rocksdb::DB* database, const rocksdb::CompactionJobInfo& /*compaction*/) override {
+    engine_.update_pressure(*database);
   }
 
   void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
@@ -132,11 +137,17 @@ bool Engine::write_batch(rocksdb::WriteBatch& batch, const std::atomic<bool>& is
   options.no_slowdown = true;  // A write that RocksDB blocks could not be cancelled.
   while (!is_cancelled && !has_failed_) {
     const rocksdb::Status status = database_->Write(options, &batch);
+    update_pressure(*database_);
     if (status.ok()) return true;
     if (!status.IsIncomplete()) fail_engine(convert_error(status));
     std::this_thread::sleep_for(kStallRetryInterval);
   }
   return false;
+}
+
+void Engine::update_pressure(rocksdb::DB& database) {
+  const std::lock_guard lock(pressure_mutex_);
+  database_pressure_.set_value(measure_database_pressure(database, budget_));
 }
 
 void Engine::request_flush(Sequence sequence) {

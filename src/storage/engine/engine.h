@@ -10,7 +10,9 @@
 
 #include "net/worker_pool.h"
 #include "storage/engine/engine_file_system.h"
+#include "storage/engine/large_read_scope.h"
 #include "storage/engine/memory_budget.h"
+#include "storage/engine/write_pressure.h"
 #include "storage/row_store.h"
 
 namespace tidemark::storage {
@@ -32,6 +34,9 @@ class Engine {
   [[nodiscard]] rocksdb::DB& get_database() const { return *database_; }
   [[nodiscard]] const RowStoreOptions& get_options() const { return options_; }
   [[nodiscard]] const MemoryBudget& get_budget() const { return budget_; }
+
+  [[nodiscard]] LargeReadPermits& get_large_read_permits() { return large_read_permits_; }
+  [[nodiscard]] WritePressure& get_write_pressure() { return write_pressure_; }
 
   // Writes `batch` atomically, waiting while RocksDB stalls. Returns false if `is_cancelled` became true first, or if
   // the engine has failed.
@@ -68,6 +73,7 @@ class Engine {
   absl::Status check_flush_mark();
   void store_flush_mark(Sequence sequence);
   void advance_durable_sequence(Sequence sequence);
+  void update_pressure(rocksdb::DB& database);
 
   const RowStoreOptions options_;
   const MemoryBudget budget_;
@@ -78,6 +84,11 @@ class Engine {
   std::atomic<uint64_t> purged_key_count_ = 0;
   std::atomic<bool> has_failed_ = false;
   std::atomic<bool> is_closing_ = false;
+
+  LargeReadPermits large_read_permits_{.free_count = budget_.large_read_count};
+  WritePressure write_pressure_;
+  std::mutex pressure_mutex_;
+  WritePressure::Contribution database_pressure_{write_pressure_};
 
   std::mutex listener_mutex_;
   absl::flat_hash_map<const void*, std::function<void()>> flush_listeners_;

@@ -77,6 +77,7 @@ void EngineHandle::read_on_worker(net::WorkerPool& threads, ShardId shard_id, co
     threads.post_task([this, is_scan = &threads == &scan_threads_, buffers = std::move(buffers),
                        snapshot = std::make_unique<rocksdb::ManagedSnapshot>(&engine_.get_database()),
                        read = std::move(read), on_done = std::move(on_done)]() mutable {
+      const LargeReadScope large_read_scope(engine_.get_large_read_permits());
       EngineSource base(engine_.get_database(), snapshot->snapshot());
       if (is_scan) base.bypass_cache();
       BufferedSource source(base, buffers);

@@ -13,6 +13,8 @@
 #include <cstdio>
 
 #include "model/record.h"
+#include "storage/engine/large_read_scope.h"
+#include "storage/engine/write_pressure.h"
 
 namespace tidemark::storage {
 namespace {
@@ -22,6 +24,7 @@ bool merge_operands(const rocksdb::Slice* base, const Operands& operands, std::s
   absl::InlinedVector<std::string_view, 8> records;
   if (base != nullptr) records.push_back(base->ToStringView());
   for (const rocksdb::Slice& operand : operands) records.push_back(operand.ToStringView());
+  for (const std::string_view record : records) LargeReadScope::reserve_bytes(record.size());
   return merge_records(records, output);
 }
 
@@ -106,7 +109,10 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryBudget& budget) {
   table.cache_index_and_filter_blocks = true;
   table.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
   table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kFlushedAndSimilar;
-  table.block_cache = rocksdb::NewLRUCache(budget.block_cache_bytes);
+  rocksdb::LRUCacheOptions cache;
+  cache.capacity = budget.block_cache_bytes;
+  cache.memory_allocator = LargeReadScope::make_block_allocator();
+  table.block_cache = rocksdb::NewLRUCache(cache);
   return table;
 }
 
@@ -140,11 +146,16 @@ rocksdb::Options make_engine_options(const MemoryBudget& budget, size_t loop_cou
   options.max_background_flushes = 1;
   // With one thread, level 0 would fill while a lower level is being compacted.
   options.max_background_compactions = static_cast<int>(std::max<size_t>(2, 1 + loop_count / 2));
-  options.max_subcompactions = options.max_background_compactions;
-  // Each subcompaction holds one such buffer for each level 0 file, of which there may be 20.
-  options.compaction_readahead_size = std::clamp(budget.memtable_bytes / 64, size_t{64} << 10, size_t{2} << 20);
+  options.max_subcompactions = std::min<size_t>(options.max_background_compactions, budget.large_read_count);
+  // Each subcompaction holds one such buffer for each level 0 file, of which there may be 32.
+  options.compaction_readahead_size = std::clamp(budget.memtable_bytes / 128, size_t{64} << 10, size_t{2} << 20);
   options.level_compaction_dynamic_level_bytes = true;
   options.level0_file_num_compaction_trigger = 4;
+  // WritePressure slows the clients down instead. RocksDB's own delay would stop the writer threads altogether, because
+  // it charges each retry of a nonblocking write.
+  options.level0_slowdown_writes_trigger = WritePressure::kMaxLevel0FileCount;
+  options.level0_stop_writes_trigger = WritePressure::kMaxLevel0FileCount;
+  options.soft_pending_compaction_bytes_limit = 0;
   options.max_bytes_for_level_base = 4 * budget.memtable_bytes;
   options.compression = rocksdb::kLZ4Compression;
   return options;

@@ -70,6 +70,11 @@ void WritePipeline::enforce_budget(ShardId shard_id) {
   const Shard& shard = shards_[to_underlying(shard_id)];
   if (shard.is_last_buffer_open && shard.buffers.back()->get_row_count() >= kMaxBufferRowCount) seal_shard(shard_id);
   while (open_bytes_ > engine_.get_budget().write_buffer_bytes) seal_next_shard();
+  if (sealed_bytes_ > 0) update_pressure();
+}
+
+void WritePipeline::update_pressure() {
+  pressure_.set_value(compute_buffer_pressure(open_bytes_ + sealed_bytes_, engine_.get_budget()));
 }
 
 void WritePipeline::put_checkpoint(ShardId shard_id, std::string_view checkpoint) {
@@ -88,6 +93,7 @@ void WritePipeline::seal_shard(ShardId shard_id) {
     release_buffer = [this, &shard] {
       sealed_bytes_ -= shard.buffers.front()->get_size_bytes();
       shard.buffers.erase(shard.buffers.begin());
+      update_pressure();
     };
   }
   submit_batch(

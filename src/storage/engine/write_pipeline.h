@@ -62,7 +62,9 @@ class WritePipeline {
   void wait_for_flush(FlushUrgency urgency, Task on_flushed);
 
   [[nodiscard]] bool is_overloaded() const {
-    return sealed_bytes_ > engine_.get_budget().sealed_buffer_bytes || engine_.refuses_writes();
+    const MemoryBudget& budget = engine_.get_budget();
+    return open_bytes_ + sealed_bytes_ > budget.write_buffer_bytes + budget.sealed_buffer_bytes ||
+           engine_.refuses_writes();
   }
 
  private:
@@ -79,6 +81,7 @@ class WritePipeline {
     Task on_flushed;
   };
 
+  void update_pressure();
   void seal_next_shard();
   void start_flush(uint64_t sweep_position);
   void request_flush();
@@ -91,6 +94,7 @@ class WritePipeline {
   size_t open_bytes_ = 0;
   size_t sealed_bytes_ = 0;
   uint64_t read_seal_count_ = 0;
+  WritePressure::Contribution pressure_{engine_.get_write_pressure()};
 
   // Shards are sealed round-robin, which spreads the work and keeps RocksDB's inserts ascending.
   uint64_t sweep_position_ = 0;

@@ -173,6 +173,7 @@ Outcome QueryHarness::take_outcome() {
 void QueryHarness::write_mutation(ShardId shard_id, replication::WriteRequest request, Callback<Outcome> on_done) {
   TIDEMARK_CHECK(validate_mutation(request.mutation).ok(), "the engine wrote an invalid mutation");
   ++write_count;
+  if (holds_writes) return held_writes.push_back(std::move(on_done));
   if (const Outcome outcome = take_outcome(); outcome != Outcome::kSuccess) return on_done(outcome);
   on_done(store_.apply_mutation(shard_id, request.mutation) == ApplyResult::kApplied ? Outcome::kSuccess
                                                                                      : Outcome::kFenced);

@@ -69,6 +69,9 @@ class QueryHarness : public Scheduler, public Database, public catalog::TableLoo
   Duration read_delay{};  // Zero answers inside the call.
   // The outcomes of the next reads and writes. Any but kSuccess leaves the store unchanged.
   std::deque<replication::Outcome> forced_outcomes;
+  // While set, writes have no effect, and their callbacks are kept.
+  bool holds_writes = false;
+  std::vector<Callback<replication::Outcome>> held_writes;
   size_t write_count = 0;
   size_t read_count = 0;
   replication::ReadLevel last_read_level{};

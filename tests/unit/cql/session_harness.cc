@@ -49,7 +49,8 @@ SessionHarness::SessionHarness(SessionOptions options)
            {.scheduler = cluster,
             .database = database,
             .catalog = cluster.get_catalog(0),
-            .get_node_lag = [this] { return node_lag; }},
+            .get_node_lag = [this] { return node_lag; },
+            .get_write_pressure = [this] { return write_pressure; }},
            std::make_shared<const Topology>(make_test_topology(3))) {
   const std::unique_ptr<Session> session = open_session();
   for (const char* keyspace : {"heavy", "light"}) {

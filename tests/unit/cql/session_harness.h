@@ -46,6 +46,7 @@ class SessionHarness {
   catalog::FakeCluster cluster;
   QueryHarness database;
   Duration node_lag{};
+  double write_pressure = 0;
   SessionService service;
   SessionHost host;
 };

@@ -57,6 +57,8 @@ TEST(ConfigTest, ErrorIsOneLineThatNamesKey) {
       {replace_text("data_directory = \"data\"", ""), R"("data_directory" is required)"},
       {"loop_count = 0\n" + minimal, R"("loop_count" must be an integer from 1 to 256)"},
       {"memory_limit_mib = '1G'\n" + minimal, R"("memory_limit_mib" must be an integer)"},
+      {"memory_limit_mib = 32\n" + minimal, R"("memory_limit_mib" must be at least 60 with loop_count = 1)"},
+      {"memory_limit_mib = 128\nloop_count = 32\n" + minimal, "must be at least 184 with loop_count = 32"},
       {"tls = true\n" + minimal, R"("tls" must be a table)"},
       {replace_text("node_id = 2\n", "node_id = 4\n"), R"("node_id" is 4, which is not in cluster.members)"},
       {replace_text(", \"europe\"]", "]"), R"("cluster.regions" must name exactly three regions)"},

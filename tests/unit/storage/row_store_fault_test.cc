@@ -1,3 +1,4 @@
+#include <absl/synchronization/notification.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <rocksdb/file_system.h>
@@ -8,6 +9,7 @@
 
 #include "net/file_descriptor.h"
 #include "row_store_fixture.h"
+#include "storage/engine/memory_budget.h"
 #include "support/memory_store.h"
 
 namespace tidemark::storage {
@@ -115,6 +117,31 @@ TEST_F(RowStoreFaultTest, FullDiskDelaysFlushAndRecoversWithoutLoss) {
   ASSERT_TRUE(reopen_store().ok());
   EXPECT_EQ(read_pages(*store_, {.store_name = kTestStore}).value().size(), 3 * kRowCount);
   EXPECT_THAT(get_failures(), IsEmpty());
+}
+
+TEST_F(RowStoreFaultTest, WritePressureRisesBeforeWritesAreRefusedAndEndsWithTheBacklog) {
+  absl::Notification may_flush;
+  options_.before_flush = [&] { may_flush.WaitForNotification(); };
+  ASSERT_TRUE(reopen_store().ok());
+  EXPECT_EQ(row_store_->get_write_pressure(), 0);
+  double pressure = 0;
+  for (int index = 0; !store_->is_overloaded(); ++index) {
+    pressure = row_store_->get_write_pressure();
+    write_row("large", std::to_string(index), 1, std::string(10'000, 'v'));
+  }
+  EXPECT_EQ(pressure, 1);
+  may_flush.Notify();
+  flush_store();
+  loop_.run_until([&] { return !store_->is_overloaded() && row_store_->get_write_pressure() < 1; });
+  close_store();
+}
+
+TEST_F(RowStoreFaultTest, SealingAllBuffersForAFlushIsNoOverload) {
+  const MemoryBudget budget(options_.memory_budget_bytes, 1);
+  write_row("large", "", 1, std::string(budget.write_buffer_bytes * 9 / 10, 'v'));
+  store_->wait_for_flush(FlushUrgency::kImmediate, [] {});
+  write_row("large", "", 2, std::string(budget.sealed_buffer_bytes * 9 / 10, 'v'));
+  EXPECT_FALSE(store_->is_overloaded());
 }
 
 TEST_F(RowStoreFaultTest, ClosesWhileDiskIsFull) {

@@ -1,0 +1,136 @@
+#include "cql/session/admission_control.h"
+
+#include <cmath>
+
+#include "cql/error.h"
+#include "cql/session/client_request.h"
+#include "cql/session/tenant.h"
+
+namespace tidemark::cql {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kPublicationStepBytes = size_t{32} << 10;
+
+// Above two round trips between regions, and half the delay after which a coordinator sends a write again.
+constexpr Duration kTargetWriteLatency = 400ms;
+// The window doubles with each round trip while it is more than half used.
+constexpr size_t kInitialWindowBytes = size_t{4} << 20;
+
+// A tenant or frame that holds no more than this is not held back for the sake of larger ones.
+constexpr size_t kSmallShareBytes = size_t{64} << 10;
+
+// The rate of one tenant on one loop falls exponentially with the pressure, so some pressure matches any disk.
+constexpr double kMaxWriteBytesPerSecond = 128 << 20;
+constexpr double kRateHalvingCount = 11;
+constexpr Duration kRateUpdateInterval = 250us;
+
+constexpr size_t kPageBytes = size_t{1} << 20;
+constexpr size_t kEstimateDecayDivisor = 16;
+
+ResponseEstimate& get_response_estimate(const ClientRequest& request) {
+  return request.was_unprepared || request.statement == nullptr ? request.tenant->unprepared_response
+                                                                : request.statement->response;
+}
+
+// An unprepared statement is not parsed yet, and may be a write.
+bool may_be_write(const ClientRequest& request) {
+  if (request.opcode == Opcode::kPrepare) return false;
+  const CompiledStatement* statement = request.statement.get();
+  return statement == nullptr || (statement->dml != nullptr && !statement->dml->is_select());
+}
+
+}  // namespace
+
+void SharedByteCount::set_loop_bytes(size_t loop_bytes) {
+  loop_bytes_ = loop_bytes;
+  if (loop_bytes >= published_bytes_ && loop_bytes < published_bytes_ + 2 * kPublicationStepBytes) return;
+  const size_t published_bytes = loop_bytes - std::min(loop_bytes, kPublicationStepBytes);
+  node_bytes_.fetch_add(published_bytes - std::exchange(published_bytes_, published_bytes), std::memory_order_relaxed);
+}
+
+NodeAdmission::NodeAdmission(const AdmissionLimits& node_limits)
+    : limits(node_limits), write_window(kTargetWriteLatency, kInitialWindowBytes, limits.max_running_bytes) {}
+
+AdmissionControl::AdmissionControl(NodeAdmission& node, std::function<double()> get_write_pressure)
+    : node_(node),
+      get_write_pressure_(std::move(get_write_pressure)),
+      running_(node.running_bytes),
+      writes_(node.write_bytes),
+      input_(node.input_bytes) {}
+
+bool AdmissionControl::may_start_request(const ClientRequest& request, MonotonicTime now) {
+  const Tenant& tenant = *request.tenant;
+  const bool is_write = may_be_write(request);
+  if (is_write) {
+    if (now - rate_time_ >= kRateUpdateInterval) update_write_rate(now);
+    if (tenant.write_position > allowed_position_ + kSmallShareBytes) return false;
+  }
+  const size_t max_bytes = node_.limits.max_running_bytes;
+  const size_t running_bytes = running_.get_node_bytes();
+  if (tenant.running_bytes + request.get_size_bytes() + get_response_estimate(request).size_bytes <= kSmallShareBytes) {
+    // Beyond the limit by one request of the largest size, small ones still start.
+    return running_bytes < 2 * max_bytes + node_.limits.max_request_bytes;
+  }
+  const bool is_memory_scarce = node_.is_memory_scarce.load(std::memory_order_relaxed);
+  return running_bytes < (is_memory_scarce ? std::min(max_bytes, DelayWindow::kMinBytes) : max_bytes) &&
+         (!is_write || writes_.get_node_bytes() < node_.write_window.get_limit_bytes());
+}
+
+void AdmissionControl::update_write_rate(MonotonicTime now) {
+  const std::chrono::duration<double> interval = now - std::exchange(rate_time_, now);
+  const double pressure = get_write_pressure_();
+  write_bytes_per_second_ = pressure > 0 ? kMaxWriteBytesPerSecond * std::exp2(-kRateHalvingCount * pressure) : 0;
+  const auto owed_bytes = static_cast<double>(max_tenant_position_ - allowed_position_);
+  allowed_position_ += static_cast<uint64_t>(
+      pressure > 0 ? std::min(owed_bytes, write_bytes_per_second_ * interval.count()) : owed_bytes);
+}
+
+void AdmissionControl::start_request(ClientRequest& request) {
+  Tenant& tenant = *request.tenant;
+  ResponseEstimate& estimate = get_response_estimate(request);
+  request.running_bytes = request.get_size_bytes() + estimate.size_bytes;
+  request.was_unprepared = request.statement == nullptr;
+  // Until the first execution of a query has finished, further ones are expected to return a full page.
+  if (!estimate.is_measured && !request.was_unprepared && !may_be_write(request)) estimate.size_bytes = kPageBytes;
+  tenant.running_bytes += request.running_bytes;
+  running_.add_bytes(request.running_bytes);
+  if (!may_be_write(request)) return;
+  writes_.add_bytes(request.running_bytes);
+  request.start_write_bytes = writes_.get_node_bytes();
+  request.start_time = rate_time_;
+  if (write_bytes_per_second_ == 0) return;
+  tenant.write_position = std::max(tenant.write_position, allowed_position_) + request.running_bytes;
+  max_tenant_position_ = std::max(max_tenant_position_, tenant.write_position);
+}
+
+void AdmissionControl::finish_request(const ClientRequest& request, const absl::Status& status, size_t response_bytes,
+                                      MonotonicTime now) {
+  request.tenant->running_bytes -= request.running_bytes;
+  running_.remove_bytes(request.running_bytes);
+  ResponseEstimate& estimate = get_response_estimate(request);
+  const size_t decayed_bytes =
+      estimate.is_measured ? estimate.size_bytes - estimate.size_bytes / kEstimateDecayDivisor : 0;
+  estimate = {.size_bytes = std::max(response_bytes, decayed_bytes), .is_measured = true};
+  if (request.start_write_bytes == 0) return;
+  writes_.remove_bytes(request.running_bytes);
+  if (!may_be_write(request)) return;
+  if (status.ok() || get_error_code(status) == ErrorCode::kWriteTimeout) {
+    node_.write_window.record_latency(request.start_write_bytes, now - request.start_time);
+  } else if (get_error_code(status) == ErrorCode::kOverloaded) {
+    node_.write_window.record_refusal(request.start_write_bytes);
+  }
+}
+
+bool AdmissionControl::may_grow_queue(size_t own_bytes) const {
+  // One frame of the largest size may exceed the limit, and must not displace small queues.
+  const size_t slack_bytes = own_bytes <= kSmallShareBytes ? 2 * node_.limits.max_request_bytes : 0;
+  return input_.get_node_bytes() < node_.limits.max_input_bytes + slack_bytes;
+}
+
+bool AdmissionControl::may_grow_frame(size_t own_bytes) const {
+  return own_bytes <= kSmallShareBytes || input_.get_node_bytes() < node_.limits.max_input_bytes + own_bytes;
+}
+
+}  // namespace tidemark::cql

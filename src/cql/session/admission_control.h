@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <atomic>
+#include <functional>
+
+#include "base/delay_window.h"
+#include "cql/session/session_options.h"
+
+namespace tidemark::cql {
+
+class ClientRequest;
+
+// One loop's part of a byte count of the whole node. The other loops see it in steps, which keeps the shared cache line
+// unchanged by most requests.
+class SharedByteCount {
+ public:
+  explicit SharedByteCount(std::atomic<size_t>& node_bytes) : node_bytes_(node_bytes) {}
+  SharedByteCount(const SharedByteCount&) = delete;
+  SharedByteCount& operator=(const SharedByteCount&) = delete;
+  ~SharedByteCount() { node_bytes_ -= published_bytes_; }
+
+  void add_bytes(size_t size_bytes) { set_loop_bytes(loop_bytes_ + size_bytes); }
+  void remove_bytes(size_t size_bytes) { set_loop_bytes(loop_bytes_ - size_bytes); }
+
+  [[nodiscard]] size_t get_node_bytes() const {
+    return node_bytes_.load(std::memory_order_relaxed) - published_bytes_ + loop_bytes_;
+  }
+
+ private:
+  void set_loop_bytes(size_t loop_bytes);
+
+  std::atomic<size_t>& node_bytes_;
+  size_t loop_bytes_ = 0;
+  size_t published_bytes_ = 0;  // At most loop_bytes_.
+};
+
+// What the AdmissionControl of all loops share. Thread-safe.
+struct NodeAdmission {
+  explicit NodeAdmission(const AdmissionLimits& node_limits);
+
+  const AdmissionLimits limits;
+  DelayWindow write_window;
+  std::atomic<bool> is_memory_scarce = false;
+  alignas(64) std::atomic<size_t> running_bytes = 0;
+  std::atomic<size_t> write_bytes = 0;
+  std::atomic<size_t> input_bytes = 0;
+};
+
+// Keeps the work that a node's clients have in progress within its memory, and within what its replicas complete well
+// before the request timeout. What may not start yet waits in its tenant's queue, and then in its socket. Three rules
+// apply, and a tenant with little in progress is not affected by the first two:
+//
+// - The bodies and expected responses of all running requests stay within AdmissionLimits::max_running_bytes.
+// - Running writes stay within a window that shrinks when they become slow.
+// - While flushes or compactions are behind, each tenant's writes are paced, more strongly the further behind they are.
+//
+// journal/overload.md has the measurements. Used on one event loop only.
+class AdmissionControl {
+ public:
+  AdmissionControl(NodeAdmission& node, std::function<double()> get_write_pressure);
+
+  // Whether `request`, whose tenant is set, may start now.
+  [[nodiscard]] bool may_start_request(const ClientRequest& request, MonotonicTime now);
+  void start_request(ClientRequest& request);
+  void finish_request(const ClientRequest& request, const absl::Status& status, size_t response_bytes,
+                      MonotonicTime now);
+
+  // Count incomplete frames and queued requests.
+  void add_input(size_t size_bytes) { input_.add_bytes(size_bytes); }
+  void remove_input(size_t size_bytes) { input_.remove_bytes(size_bytes); }
+
+  // Whether a tenant's queue or a frame that already holds `own_bytes` of the input may grow.
+  [[nodiscard]] bool may_grow_queue(size_t own_bytes) const;
+  [[nodiscard]] bool may_grow_frame(size_t own_bytes) const;
+
+ private:
+  void update_write_rate(MonotonicTime now);
+
+  NodeAdmission& node_;
+  std::function<double()> get_write_pressure_;
+  SharedByteCount running_;
+  SharedByteCount writes_;
+  SharedByteCount input_;
+
+  MonotonicTime rate_time_;
+  double write_bytes_per_second_ = 0;  // For each tenant. Zero means no pacing.
+  // The integral of that rate: how much a tenant may have written. Jumps past every tenant while there is no pacing.
+  uint64_t allowed_position_ = 0;
+  uint64_t max_tenant_position_ = 0;
+};
+
+}  // namespace tidemark::cql

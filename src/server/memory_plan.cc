@@ -1,0 +1,42 @@
+#include "server/memory_plan.h"
+
+#include <algorithm>
+
+namespace tidemark::server {
+namespace {
+
+// Machine code, thread stacks, the state of 256 replicas, and socket buffers in the process.
+constexpr size_t kFixedBytes = size_t{32} << 20;
+constexpr size_t kFixedBytesPerLoop = size_t{2} << 20;
+// Below these, the smallest useful buffers exceed their shares.
+constexpr size_t kMinSharedBytes = size_t{24} << 20;
+constexpr size_t kMinSharedBytesPerLoop = size_t{2} << 20;
+// A full queue drops messages, so it must hold a few pages of rows.
+constexpr size_t kMinMessageQueueBytes = size_t{4} << 20;
+
+}  // namespace
+
+size_t get_min_memory_limit_bytes(size_t loop_count) {
+  return kFixedBytes + kMinSharedBytes + (kFixedBytesPerLoop + kMinSharedBytesPerLoop) * loop_count;
+}
+
+MemoryPlan::MemoryPlan(size_t limit_bytes, size_t loop_count) {
+  const size_t percent_bytes = (limit_bytes - kFixedBytes - kFixedBytesPerLoop * loop_count) / 100;
+  row_store_bytes = 45 * percent_bytes;
+  catalog_cache_bytes = 10 * percent_bytes;
+  prepared_statement_bytes = 6 * percent_bytes;
+  // A running write has up to eight copies on a node, those for the other replicas included. The bounds of the queues
+  // that hold the copies are therefore reached only when other nodes send more than this one admits.
+  admission = {.max_request_bytes = std::min(cql::kMaxRequestBytes, 4 * percent_bytes),
+               .max_running_bytes = 2 * percent_bytes,
+               .max_input_bytes = 4 * percent_bytes,
+               .max_loop_output_bytes = 10 * percent_bytes / loop_count};
+  log_queue_bytes = 3 * admission.max_running_bytes;
+  // A hot key puts all running requests on one loop.
+  pending_entry_bytes = std::max(3 * admission.max_running_bytes / loop_count, admission.max_running_bytes / 2);
+  waiting_read_bytes = pending_entry_bytes;
+  message_queue_bytes = std::max(pending_entry_bytes, kMinMessageQueueBytes);
+  transfer_bytes = 6 * percent_bytes / loop_count;
+}
+
+}  // namespace tidemark::server

@@ -1,0 +1,124 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "session_harness.h"
+
+namespace tidemark::cql {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kLargeBytes = size_t{256} << 10;
+constexpr AdmissionLimits kLimits{
+    .max_request_bytes = 4 * kLargeBytes, .max_running_bytes = 16 * kLargeBytes, .max_input_bytes = 64 * kLargeBytes};
+
+std::string encode_inserts(const char* keyspace, size_t count, size_t value_bytes) {
+  const std::string body = encode_query_body(
+      fmt::format("INSERT INTO {}.items (id, name) VALUES (1, '{}')", keyspace, std::string(value_bytes, 'v')));
+  std::string frames;
+  for (size_t index = 0; index < count; ++index)
+    frames += encode_request(static_cast<StreamId>(index), Opcode::kQuery, body);
+  return frames;
+}
+
+size_t count_results(const std::vector<TestFrame>& frames) {
+  return std::count_if(frames.begin(), frames.end(),
+                       [](const TestFrame& frame) { return frame.opcode == Opcode::kResult; });
+}
+
+class AdmissionControlTest : public testing::Test, public SessionHarness {
+ protected:
+  // The first statement of a superuser's connection assigns it to the keyspace's tenant.
+  AdmissionControlTest() : SessionHarness({.admission = kLimits}) {
+    heavy_->receive_bytes(encode_inserts("heavy", 1, 1));
+    light_->receive_bytes(encode_inserts("light", 1, 1));
+    await_frames(*heavy_);
+    await_frames(*light_);
+  }
+
+  // Sends `count` large writes that do not finish, and returns how many start.
+  size_t start_large_writes(size_t count) {
+    database.holds_writes = true;
+    heavy_->receive_bytes(encode_inserts("heavy", count, kLargeBytes));
+    cluster.run_for(100ms);
+    return database.held_writes.size();
+  }
+
+  void finish_writes(replication::Outcome outcome) {
+    database.holds_writes = false;
+    for (auto& on_done : std::exchange(database.held_writes, {})) on_done(outcome);
+  }
+
+  std::unique_ptr<Session> heavy_ = open_session();
+  std::unique_ptr<Session> light_ = open_session();
+};
+
+TEST_F(AdmissionControlTest, RequestsBeyondTheRunningLimitWaitButSmallOnesOfAnotherTenantStart) {
+  EXPECT_EQ(start_large_writes(40), 16);
+  EXPECT_FALSE(heavy_->is_accepting_input());
+  light_->receive_bytes(encode_inserts("light", 3, 10));
+  EXPECT_EQ(database.held_writes.size(), 19);
+  finish_writes(replication::Outcome::kSuccess);
+  EXPECT_EQ(count_results(await_frames(*heavy_)), 40);
+  EXPECT_TRUE(heavy_->is_accepting_input());
+}
+
+TEST_F(AdmissionControlTest, TimeoutsShrinkTheWriteWindowAndFastWritesRestoreIt) {
+  start_large_writes(16);
+  cluster.run_for(2s);
+  finish_writes(replication::Outcome::kTimeout);
+  take_frames(*heavy_);
+  EXPECT_EQ(start_large_writes(48), 3);
+  for (const size_t min_count : {6, 12, 16}) {
+    finish_writes(replication::Outcome::kSuccess);
+    EXPECT_GE(start_large_writes(0), min_count);
+  }
+  finish_writes(replication::Outcome::kSuccess);
+}
+
+TEST_F(AdmissionControlTest, ScarceMemoryLimitsRunningRequests) {
+  service.set_memory_scarce(true);
+  EXPECT_EQ(start_large_writes(16), 3);
+  finish_writes(replication::Outcome::kSuccess);
+}
+
+TEST_F(AdmissionControlTest, WritePressurePacesOnlyTheTenantThatExceedsTheRate) {
+  write_pressure = 6.0 / 11;  // 2 MiB/s.
+  cluster.run_for(1ms);
+  heavy_->receive_bytes(encode_inserts("heavy", 32, kLargeBytes));
+  cluster.run_for(600ms);
+  EXPECT_EQ(count_results(take_frames(*heavy_)), 6);
+  light_->receive_bytes(encode_inserts("light", 10, 100));
+  EXPECT_EQ(count_results(take_frames(*light_)), 10);
+  write_pressure = 0;
+  EXPECT_EQ(count_results(await_frames(*heavy_)), 26);
+}
+
+TEST_F(AdmissionControlTest, IncompleteFramesBeyondTheInputLimitAreRefusedAndTheirConnectionsStayUsable) {
+  const std::string frame = encode_inserts("heavy", 1, 3 * kLargeBytes);
+  const std::string_view first_part = std::string_view(frame).substr(0, 2 * kLargeBytes);
+  std::vector<std::unique_ptr<Session>> sessions;
+  while (sessions.size() < 34) sessions.emplace_back(open_session())->receive_bytes(first_part);
+
+  Session& refused = *sessions.back();
+  refused.receive_bytes(std::string_view(frame).substr(first_part.size()));
+  refused.receive_bytes(encode_inserts("light", 1, 1));
+  const std::vector<TestFrame> frames = await_frames(refused);
+  ASSERT_EQ(frames.size(), 2);
+  EXPECT_EQ(frames[0].get_error_code(), ErrorCode::kOverloaded);
+  EXPECT_EQ(frames[1].opcode, Opcode::kResult);
+
+  // Closed connections release their frames.
+  sessions.resize(1);
+  sessions.front()->receive_bytes(std::string_view(frame).substr(first_part.size()));
+  EXPECT_EQ(count_results(await_frames(*sessions.front())), 1);
+}
+
+TEST_F(AdmissionControlTest, RequestAboveTheSizeLimitIsInvalid) {
+  heavy_->receive_bytes(encode_inserts("heavy", 1, kLimits.max_request_bytes));
+  EXPECT_EQ(take_frames(*heavy_).at(0).get_error_code(), ErrorCode::kInvalid);
+}
+
+}  // namespace
+}  // namespace tidemark::cql
