@@ -48,7 +48,7 @@ class WriteExecution final : public Execution {
 
   // An error that lets a driver retry would be wrong once a part has been written.
   void fail_execution(absl::Status error) override {
-    if (!written_stores_.empty()) {
+    if (has_written_part_) {
       error =
           make_write_timeout_error(consistency_, "UNLOGGED_BATCH",
                                    fmt::format("Only some partitions were written: {}", std::string(error.message())));
@@ -137,6 +137,7 @@ class WriteExecution final : public Execution {
       failure_ = std::max(failure_, outcome);
     } else if (!is_single_partition_) {
       written_stores_.insert(store_name);
+      has_written_part_ = true;
     }
   }
 
@@ -156,6 +157,7 @@ class WriteExecution final : public Execution {
 
   const bool is_logged_;
   bool is_single_partition_ = false;
+  bool has_written_part_ = false;  // Also in a store that was fenced later, where reads may have returned it.
   size_t pending_count_ = 0;
   Outcome failure_ = Outcome::kSuccess;  // kTimeout takes precedence.
   ListRows list_rows_;

@@ -16,10 +16,13 @@ class ClusterTime:
     def __init__(self, history: list[Operation]) -> None:
         operation_by_id = {operation.id: operation for operation in history}
         self._times_by_write: dict[Operation, set[int]] = {}
-        for operation in history:
-            for value, write_time in operation.read.write_times if operation.read else []:
-                if value in operation_by_id:
-                    self._times_by_write.setdefault(operation_by_id[value], set()).add(write_time)
+        # The parts of an unlogged batch that meet a truncation are written again, with a new version.
+        truncated_tables = {operation.subject for operation in history if operation.kind in ("truncate", "drop_table")}
+        for read in (operation.read for operation in history if operation.read):
+            for value, write_time in read.write_times:
+                write = operation_by_id.get(value)
+                if write and not (write.kind == "unlogged_batch" and read.table in truncated_tables):
+                    self._times_by_write.setdefault(write, set()).add(write_time)
         versions = [(write, min(times) / 1e6) for write, times in self._times_by_write.items()]
         acknowledged = sorted(((write.end, version, write.id) for write, version in versions if write.is_success))
         self._end_times = [end for end, _, _ in acknowledged]

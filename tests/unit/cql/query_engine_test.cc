@@ -94,6 +94,12 @@ TEST_F(QueryEngineTest, RepeatsOnlyFencedPartOfUnloggedBatch) {
   EXPECT_THAT(read_all_rows("SELECT k FROM t"), ElementsAre("5"));
 }
 
+// Until the fence reaches its shard, reads return the part that was written.
+TEST_F(QueryEngineTest, ReportsTimeoutIfBatchFailsAfterWritingPartOfFencedTable) {
+  forced_outcomes = {Outcome::kSuccess, Outcome::kFenced, Outcome::kUnavailable, Outcome::kUnavailable};
+  EXPECT_THAT(execute_text("UPDATE t SET v = 'b' WHERE k IN (5, 6) AND c = 1"), FailsWith(ErrorCode::kWriteTimeout));
+}
+
 constexpr std::string_view kLoggedBatch =
     "BEGIN BATCH UPDATE lists SET l = l + [7] WHERE k = 1; INSERT INTO t (k, c) VALUES (5, 5) APPLY BATCH";
 
