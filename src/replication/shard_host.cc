@@ -19,6 +19,10 @@ constexpr Duration kTransferPlanningDelay = std::chrono::milliseconds(5);
 
 constexpr Duration kReplayPause = std::chrono::milliseconds(20);
 
+// A slice takes about 0.1 ms. The pause also spreads the statuses that the peers handle.
+constexpr size_t kReplicasPerTickSlice = 16;
+constexpr Duration kTickSlicePause = std::chrono::microseconds(500);
+
 class LoopShardHost final : public ShardHost {
  public:
   LoopShardHost(Environment environment, const std::map<ShardId, ShardAssignment>& assignments)
@@ -170,13 +174,24 @@ class LoopShardHost final : public ShardHost {
     context_.scheduler.schedule_task(context_.options.status_interval, [this] {
       if (context_.is_stopped) return;
       checkpointer_.run_cycle();
-      for (const auto& replica : replicas_) {
-        if (!replica) continue;
-        replica->handle_tick();
-        restore_floor(replica->get_shard_id());
-      }
-      schedule_tick();
+      tick_replicas(0);
     });
+  }
+
+  // Yields to the loop after each slice of the replicas, so that requests do not wait for all of them.
+  void tick_replicas(size_t first_index) {
+    size_t ticked_count = 0;
+    for (size_t index = first_index; index < kShardCount; ++index) {
+      if (!replicas_[index]) continue;
+      if (context_.replicas[index]->exists() && ++ticked_count > kReplicasPerTickSlice) {
+        return context_.scheduler.schedule_task(kTickSlicePause, [this, index] {
+          if (!context_.is_stopped) tick_replicas(index);
+        });
+      }
+      replicas_[index]->handle_tick();
+      restore_floor(replicas_[index]->get_shard_id());
+    }
+    schedule_tick();
   }
 
   // Completes the floor with an empty read, so that a client's first read of a local shard needs no probe.
