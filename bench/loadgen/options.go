@@ -80,6 +80,7 @@ func defineConnectionFlags(o *options) {
 	defineList(&o.regions, "regions", "the `list` of regions that have clients (default all)")
 	defineList(&o.excludedHosts, "exclude", "the `list` of hosts that receive no request")
 	flag.BoolVar(&o.client.IsTokenAware, "token-aware", true, "send to the region's replica instead of a random node")
+	flag.BoolVar(&o.client.IsPolling, "busy-poll", false, "occupy one core per region and connection instead of sleeping")
 	definePositiveNumber(&o.client.WorkersPerRegion, "connections", 2, "the `number` of connections to each node")
 	flag.DurationVar(&o.client.RequestTimeout, "request-timeout", 20*time.Second, "the client's timeout")
 }

@@ -5,7 +5,7 @@ import uuid
 import pytest
 
 from support.cluster import LocalCluster
-from support.load_generator import start_load
+from support.load_generator import run_load, start_load
 
 
 @pytest.mark.parametrize(
@@ -27,3 +27,10 @@ def test_lost_or_changed_data_is_reported(
     assert load.process.returncode == 1
     (violation,) = report["verifications"][0]["violations"]
     assert expected_message in violation
+
+
+@pytest.mark.parametrize(("workload", "rate"), [("mixed", 200), ("large-read", 0)])
+def test_polling_client_completes_open_and_closed_loops(shared_cluster: LocalCluster, workload: str, rate: int) -> None:
+    """Loading 1 MB values overfills the socket, and reading them takes many polls."""
+    report = run_load(shared_cluster, "1s", workload=workload, rate=rate, regions="east", busy_poll=True)
+    assert report["phases"][0]["reads"]["count"] > 0

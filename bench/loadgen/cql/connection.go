@@ -29,6 +29,7 @@ type DialOptions struct {
 // requests, write to Socket on one goroutine and call FillBuffer and NextFrame on another.
 type Connection struct {
 	Socket     net.Conn
+	transport  *pollableSocket // Socket itself, or what carries its TLS.
 	buffer     []byte
 	start, end int
 }
@@ -36,16 +37,16 @@ type Connection struct {
 // Dial connects to host and authenticates.
 func Dial(host string, options DialOptions) (*Connection, error) {
 	address := net.JoinHostPort(host, options.Port)
-	dialer := &net.Dialer{Timeout: dialTimeout}
-	connection := &Connection{buffer: make([]byte, readBufferSize)}
-	var err error
-	if options.TLS == nil {
-		connection.Socket, err = dialer.Dial("tcp", address)
-	} else {
-		connection.Socket, err = tls.DialWithDialer(dialer, "tcp", address, options.TLS)
-	}
+	socket, err := net.DialTimeout("tcp", address, dialTimeout)
 	if err != nil {
 		return nil, err
+	}
+	transport := &pollableSocket{Conn: socket}
+	connection := &Connection{Socket: transport, transport: transport, buffer: make([]byte, readBufferSize)}
+	if options.TLS != nil {
+		config := options.TLS.Clone()
+		config.ServerName = host
+		connection.Socket = tls.Client(transport, config)
 	}
 	if err := connection.performHandshake(options); err != nil {
 		connection.Socket.Close()
@@ -102,12 +103,11 @@ func (c *Connection) getFrameSize() int {
 // TryWrite writes as many bytes as the socket accepts without blocking, and returns their count. That is zero with TLS
 // and after an error, which Socket.Write then reports.
 func (c *Connection) TryWrite(bytes []byte) int {
-	socket, isPlain := c.Socket.(*net.TCPConn)
-	if !isPlain {
+	if c.Socket != c.transport {
 		return 0
 	}
 	writtenCount := 0
-	if rawSocket, err := socket.SyscallConn(); err == nil {
+	if rawSocket, err := c.transport.Conn.(*net.TCPConn).SyscallConn(); err == nil {
 		_ = rawSocket.Control(func(descriptor uintptr) {
 			if count, err := syscall.Write(int(descriptor), bytes); err == nil {
 				writtenCount = count

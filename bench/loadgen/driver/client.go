@@ -17,8 +17,10 @@ type Options struct {
 	EntryNodes       []*cql.Node
 	WorkersPerRegion int
 	IsTokenAware     bool
-	RequestTimeout   time.Duration
-	Seed             int64
+	// IsPolling makes each worker occupy a core instead of sleeping.
+	IsPolling      bool
+	RequestTimeout time.Duration
+	Seed           int64
 }
 
 // Client is a set of workers with their connections, which it reopens after a failure.
@@ -39,7 +41,7 @@ func ConnectClient(nodes []*cql.Node, options Options) (*Client, error) {
 		for index := 0; index < options.WorkersPerRegion; index++ {
 			seed := cql.MixBits(uint64(options.Seed)<<32 + uint64(index*len(nodes)+regionNodes[0].Index))
 			w := &worker{region: region, pipelineByNode: make([]*pipeline, len(nodes)), result: newResult(),
-				random: rand.New(rand.NewSource(int64(seed)))}
+				isPolling: options.IsPolling, random: rand.New(rand.NewSource(int64(seed)))}
 			if options.IsTokenAware {
 				w.ring = cql.NewRing(nodes, region)
 			}
@@ -47,6 +49,9 @@ func ConnectClient(nodes []*cql.Node, options Options) (*Client, error) {
 				pipeline := &pipeline{worker: w, node: node}
 				w.pipelines, w.pipelineByNode[node.Index] = append(w.pipelines, pipeline), pipeline
 				go pipeline.maintainConnection(options.Dial, dialResults)
+			}
+			if w.isPolling {
+				go w.pollConnections()
 			}
 			client.workers = append(client.workers, w)
 		}

@@ -87,6 +87,11 @@ func (p *pipeline) flushOutput() {
 func (p *pipeline) maintainConnection(options cql.DialOptions, firstResult chan<- error) {
 	for ; ; time.Sleep(reconnectInterval) {
 		connection, err := cql.Dial(p.node.Host, options)
+		if err == nil && p.worker.isPolling {
+			if err = connection.StartPolling(); err != nil {
+				connection = nil
+			}
+		}
 		hasOutput := make(chan struct{}, 1)
 		p.worker.mutex.Lock()
 		p.connection, p.hasOutput = connection, hasOutput
@@ -95,9 +100,13 @@ func (p *pipeline) maintainConnection(options cql.DialOptions, firstResult chan<
 			firstResult <- err
 			firstResult = nil
 		}
-		if err == nil {
+		if err == nil && p.worker.isPolling {
+			for range hasOutput { // Ends when the connection closes.
+			}
+		} else if err == nil {
 			go p.writeRequests(connection, hasOutput)
-			p.readResponses(connection)
+			for p.handleInput(connection, connection.FillBuffer()) {
+			}
 		}
 	}
 }
@@ -119,25 +128,23 @@ func (p *pipeline) writeRequests(connection *cql.Connection, hasOutput <-chan st
 	}
 }
 
-func (p *pipeline) readResponses(connection *cql.Connection) {
-	for isOpen := true; isOpen; {
-		err := connection.FillBuffer()
-		p.worker.mutex.Lock()
-		if err != nil && p.connection == connection {
-			p.closeConnection(errConnectionLost)
-		}
-		now := time.Now()
-		for p.connection == connection {
-			frame, ok := connection.NextFrame()
-			if !ok {
-				break
-			}
-			p.handleResponse(frame, now)
-		}
-		isOpen = p.connection == connection
-		p.worker.fillClosedLoop(now)
-		p.worker.mutex.Unlock()
+// handleInput handles the result of one read, and reports whether the connection is still open.
+func (p *pipeline) handleInput(connection *cql.Connection, readError error) bool {
+	p.worker.mutex.Lock()
+	defer p.worker.mutex.Unlock()
+	if readError != nil && p.connection == connection {
+		p.closeConnection(errConnectionLost)
 	}
+	now := time.Now()
+	for p.connection == connection {
+		frame, ok := connection.NextFrame()
+		if !ok {
+			break
+		}
+		p.handleResponse(frame, now)
+	}
+	p.worker.fillClosedLoop(now)
+	return p.connection == connection
 }
 
 func (p *pipeline) handleResponse(frame cql.Frame, now time.Time) {

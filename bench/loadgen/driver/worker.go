@@ -29,11 +29,14 @@ type worker struct {
 	ring           cql.Ring // Nil without token-aware routing.
 	pipelines      []*pipeline
 	pipelineByNode []*pipeline // By node index; nil for nodes that this worker does not use.
+	isPolling      bool
 
 	mutex      sync.Mutex
 	random     *rand.Rand
 	run        *Run // Nil between runs.
 	isIssuing  bool
+	rate       float64   // This worker's share of an open loop.
+	dueTime    time.Time // Of the open loop's next operation.
 	inFlight   int
 	retries    []Operation // Failed since the last tick.
 	dueRetries []Operation
@@ -126,28 +129,32 @@ func (w *worker) recordOutcome(pending request, err error, now time.Time) {
 	}
 }
 
-// paceOpenLoop issues operations at Poisson arrival times, whatever the responses do. Go's timers are too coarse for
-// that, so it sleeps in the kernel on its own thread.
-func (w *worker) paceOpenLoop(run *Run, rate float64) {
+// issueDueOperations issues an open loop's operations at Poisson arrival times, whatever the responses do.
+func (w *worker) issueDueOperations() {
+	now := time.Now()
+	for count := 0; count < maxBurstSize && !w.dueTime.After(now); count++ {
+		w.issueOperation(w.dueTime)
+		w.result.ScheduleLag.RecordLatency(now.Sub(w.dueTime))
+		w.dueTime = w.dueTime.Add(time.Duration(w.random.ExpFloat64() / w.rate * float64(time.Second)))
+	}
+}
+
+// paceOpenLoop sleeps in the kernel on its own thread, because Go's timers are too coarse for an open loop.
+func (w *worker) paceOpenLoop(run *Run) {
 	runtime.LockOSThread()
 	syscall.Syscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, 1, 0)
-	for dueTime := time.Now(); ; {
+	for {
 		w.mutex.Lock()
 		if w.run != run || !w.isIssuing {
 			w.mutex.Unlock()
 			return
 		}
-		now := time.Now()
-		for count := 0; count < maxBurstSize && !dueTime.After(now); count++ {
-			w.issueOperation(dueTime)
-			w.result.ScheduleLag.RecordLatency(now.Sub(dueTime))
-			dueTime = dueTime.Add(time.Duration(w.random.ExpFloat64() / rate * float64(time.Second)))
-		}
+		w.issueDueOperations()
 		for _, pipeline := range w.pipelines {
 			pipeline.flushOutput()
 		}
+		delay := time.Until(w.dueTime)
 		w.mutex.Unlock()
-		delay := time.Until(dueTime)
 		if delay > maxSleep {
 			delay = maxSleep
 		}
@@ -165,8 +172,9 @@ func (w *worker) executeRun(run *Run, workerCount int, requestTimeout time.Durat
 	w.run, w.isIssuing, w.result = run, true, newResult()
 	w.timeline, w.retries, w.dueRetries = nil, nil, nil
 	w.nodeCounts = make([]NodeCounts, len(w.pipelineByNode))
-	if run.Rate > 0 {
-		go w.paceOpenLoop(run, run.Rate/float64(workerCount))
+	w.rate, w.dueTime = run.Rate/float64(workerCount), time.Now()
+	if run.Rate > 0 && !w.isPolling {
+		go w.paceOpenLoop(run)
 	}
 	for stopped := run.stopped; w.isIssuing || w.inFlight > 0; {
 		now := time.Now()
