@@ -18,6 +18,7 @@ from bench.wan import (
     get_minimum_ms,
     open_wan_cluster,
     open_wan_load,
+    restart_on_own_cores,
     save_plot,
 )
 from support.cluster import LocalCluster
@@ -27,7 +28,8 @@ FAULTS = ("kill", "pause", "partition", "region")
 Run = dict[str, Any]
 
 
-def inject_fault(cluster: LocalCluster, fault: str, indexes: list[int], duration_seconds: float) -> None:
+def inject_fault(cluster: LocalCluster, fault: str, indexes: list[int], arguments: argparse.Namespace) -> None:
+    duration_seconds = arguments.fault_seconds
     if fault == "pause":
         cluster.pause_nodes(*indexes)
         time.sleep(duration_seconds)
@@ -35,7 +37,7 @@ def inject_fault(cluster: LocalCluster, fault: str, indexes: list[int], duration
     elif fault == "kill":
         cluster.kill_nodes(*indexes)
         time.sleep(duration_seconds)
-        cluster.restart_nodes(*indexes, wait=False)
+        restart_on_own_cores(cluster, arguments, *indexes)
     else:
         cluster.partition_nodes(*indexes)
         time.sleep(duration_seconds)
@@ -54,7 +56,7 @@ def measure_fault(fault: str, arguments: argparse.Namespace) -> Run:
         with open_wan_load(cluster, arguments, **options) as load:
             load.wait_until_measuring()
             time.sleep(arguments.fault_seconds)
-            inject_fault(cluster, fault, [node.index for node in failed_nodes], arguments.fault_seconds)
+            inject_fault(cluster, fault, [node.index for node in failed_nodes], arguments)
             (phase,) = load.wait_for_report()["phases"]
     regions = {
         region: {

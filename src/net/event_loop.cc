@@ -48,10 +48,12 @@ EventLoop::EventLoop(FileDescriptor epoll, FileDescriptor wake_event, FileDescri
 
 EventLoop::~EventLoop() { stop_thread(); }
 
-void EventLoop::start_thread(const std::string& thread_name) {
+void EventLoop::start_thread(const std::string& thread_name, const ThreadOptions& options) {
+  poll_duration_ = options.poll_duration;
   iteration_time_ = get_time();
-  thread_ = std::thread([this, name = thread_name.substr(0, kMaxThreadNameLength)] {
+  thread_ = std::thread([this, options, name = thread_name.substr(0, kMaxThreadNameLength)] {
     ::pthread_setname_np(::pthread_self(), name.c_str());
+    apply_thread_options(options);
     while (!is_stopping_) run_iteration();
   });
 }
@@ -133,8 +135,7 @@ void EventLoop::run_iteration() {
 
 void EventLoop::poll_descriptors() {
   std::array<epoll_event, kMaxEventsPerPoll> events;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  const int timeout_ms = prepare_to_sleep() ? -1 : 0;
-  const int event_count = ::epoll_wait(epoll_.get_value(), events.data(), kMaxEventsPerPoll, timeout_ms);
+  const int event_count = wait_for_events(events);
   TIDEMARK_CHECK(event_count >= 0 || errno == EINTR, "epoll_wait failed: errno={}", errno);
   is_sleeping_.store(false, std::memory_order_relaxed);
   const MonotonicTime now = get_time();
@@ -149,10 +150,26 @@ void EventLoop::poll_descriptors() {
   }
 }
 
+// Returns the result of epoll_wait.
+int EventLoop::wait_for_events(std::span<epoll_event> events) {
+  const auto read_events = [&](int timeout_ms) {
+    return ::epoll_wait(epoll_.get_value(), events.data(), static_cast<int>(events.size()), timeout_ms);
+  };
+  if (!deferred_tasks_.empty() || !flush_requests_.empty() || stalled_poll_count_ > 0) return read_events(0);
+  if (poll_duration_ > Duration::zero()) {
+    int event_count = 0;
+    const bool has_work = poll_until(std::min(get_time() + poll_duration_, timers_.get_next_deadline()), [&] {
+      event_count = read_events(0);
+      return event_count != 0 || has_posted_tasks_.load();
+    });
+    if (has_work || timers_.get_next_deadline() <= get_time()) return event_count;
+  }
+  return read_events(prepare_to_sleep() ? -1 : 0);
+}
+
 // Returns false if there is work to do. The timer descriptor is set only when it has expired or would expire too late,
 // whereas a timeout argument of epoll_wait would program a kernel timer for every sleep.
 bool EventLoop::prepare_to_sleep() {
-  if (!deferred_tasks_.empty() || !flush_requests_.empty() || stalled_poll_count_ > 0) return false;
   const MonotonicTime deadline = std::min(timers_.get_next_deadline(), iteration_time_ + kMaxSleep);
   if (deadline < armed_deadline_ || armed_deadline_ <= iteration_time_) {
     if (deadline <= get_time()) return false;

@@ -14,7 +14,10 @@
 
 #include "base/scheduler.h"
 #include "net/file_descriptor.h"
+#include "net/thread_options.h"
 #include "net/timer_queue.h"
+
+struct epoll_event;
 
 namespace tidemark::net {
 
@@ -51,7 +54,7 @@ class EventLoop final : public Scheduler {
 
   // Both are called by the loop's owner, on another thread. stop_thread returns after the current iteration.
   // Tasks that have not run are destroyed with the loop.
-  void start_thread(const std::string& thread_name);
+  void start_thread(const std::string& thread_name, const ThreadOptions& options = {});
   void stop_thread();
 
   [[nodiscard]] MonotonicTime get_time() const override { return std::chrono::steady_clock::now(); }
@@ -109,6 +112,7 @@ class EventLoop final : public Scheduler {
 
   void run_iteration();
   void poll_descriptors();
+  int wait_for_events(std::span<epoll_event> events);
   bool prepare_to_sleep();
   void run_posted_tasks();
   void run_deferred_tasks();
@@ -120,6 +124,7 @@ class EventLoop final : public Scheduler {
   FileDescriptor wake_event_;
   FileDescriptor timer_;
   std::thread thread_;
+  Duration poll_duration_{};
   bool is_stopping_ = false;
   MonotonicTime iteration_time_;
   MonotonicTime armed_deadline_;

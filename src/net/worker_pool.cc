@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "net/thread_options.h"
+
 namespace tidemark::net {
 
 void WorkerPool::post_task(Task task) {
@@ -30,6 +32,7 @@ void WorkerPool::stop_threads() {
 
 void WorkerPool::run_tasks() {
   ::pthread_setname_np(::pthread_self(), thread_name_.c_str());
+  adopt_unreserved_cores();
   while (true) {
     std::unique_lock lock(mutex_);
     ++idle_thread_count_;

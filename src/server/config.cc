@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <system_error>
 
 #include "server/config_table.h"
@@ -25,6 +26,18 @@ int64_t count_usable_cores() {
   return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
+void read_dedicated_cores(ConfigTable& root, Config& config) {
+  config.dedicated_cores = root.read_integers("dedicated_cores", 0, CPU_SETSIZE - 1);
+  const std::set<int> cores(config.dedicated_cores.begin(), config.dedicated_cores.end());
+  if (cores.empty()) return;
+  if (!root.has_key("loop_count")) config.loop_count = std::clamp<int64_t>(std::ssize(cores) - 1, 1, kMaxLoopCount);
+  if (cores.size() != config.dedicated_cores.size() || cores.size() != config.loop_count + 1) {
+    root.report_error(
+        "dedicated_cores",
+        fmt::format("must list {} different cores: one for each loop and one for the log", config.loop_count + 1));
+  }
+}
+
 uint64_t read_size_bytes(ConfigTable& table, std::string_view key, int64_t min_mebibytes, uint64_t default_bytes) {
   return table.read_integer(key, min_mebibytes, kMaxMebibytes, default_bytes >> 20) << 20;
 }
@@ -36,6 +49,8 @@ void read_resources(ConfigTable& root, Config& config) {
     --default_loop_count;
   }
   config.loop_count = root.read_integer("loop_count", 1, kMaxLoopCount, default_loop_count);
+  read_dedicated_cores(root, config);
+  config.poll_duration = std::chrono::microseconds(root.read_integer("busy_poll_micros", 0, 100'000, 0));
   if (const size_t min_bytes = get_min_memory_limit_bytes(config.loop_count); config.memory_limit_bytes < min_bytes) {
     root.report_error("memory_limit_mib",
                       fmt::format("must be at least {} with loop_count = {}", min_bytes >> 20, config.loop_count));
@@ -196,6 +211,8 @@ absl::StatusOr<Config> parse_config(std::string_view text, const std::string& pa
                    {"node_id",
                     "data_directory",
                     "loop_count",
+                    "dedicated_cores",
+                    "busy_poll_micros",
                     "memory_limit_mib",
                     "log_cap_mib",
                     "log_commit_interval_micros",

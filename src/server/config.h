@@ -40,6 +40,10 @@ struct Config {
   std::chrono::microseconds log_commit_interval{0};  // log_commit_interval_micros = 0
   std::chrono::seconds scrub_interval{3600};         // scrub_interval_seconds = 3600
 
+  // dedicated_cores = [1, 2, 3]: empty, or one core for each loop and then one for the log writer.
+  std::vector<int> dedicated_cores;
+  std::chrono::microseconds poll_duration{0};  // busy_poll_micros = 0
+
   // The listeners. Each defaults to the address of this node's entry in [[cluster.members]]. The member's addresses are
   // the advertised ones, which others dial, so set these keys where a proxy or NAT makes the two differ.
   Address cql_address;    // cql_address = "127.0.0.1:9042"

@@ -46,6 +46,19 @@ int64_t ConfigTable::read_integer(std::string_view key, int64_t min_value, int64
   return 0;
 }
 
+std::vector<int> ConfigTable::read_integers(std::string_view key, int min_value, int max_value) {
+  if (!has_key(key)) return {};
+  std::vector<int> values;
+  const toml::array* elements = table_->get(key)->as_array();
+  for (size_t index = 0; elements != nullptr && index < elements->size(); ++index) {
+    const std::optional<int64_t> value = (*elements)[index].value_exact<int64_t>();
+    if (value && *value >= min_value && *value <= max_value) values.push_back(static_cast<int>(*value));
+  }
+  if (elements != nullptr && values.size() == elements->size()) return values;
+  report_error(key, fmt::format("must be an array of integers from {} to {}", min_value, max_value));
+  return {};
+}
+
 cluster::Address ConfigTable::parse_address(std::string_view key, std::string_view text) {
   const absl::StatusOr<cluster::Address> address = cluster::parse_address(text);
   if (!address.ok()) report_error(key, fmt::format("is invalid: {}", std::string(address.status().message())));

@@ -30,6 +30,8 @@ class ConfigTable {
   std::string read_string(std::string_view key);
   int64_t read_integer(std::string_view key, int64_t min_value, int64_t max_value,
                        std::optional<int64_t> default_value = std::nullopt);
+  // Empty if the key is absent.
+  std::vector<int> read_integers(std::string_view key, int min_value, int max_value);
   cluster::Address read_address(std::string_view key);
   std::vector<std::string> read_strings(std::string_view key);
   std::vector<cluster::Address> read_addresses(std::string_view key);

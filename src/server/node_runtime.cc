@@ -15,6 +15,13 @@ cql::SessionOptions make_session_options(cql::SessionOptions options, const Memo
   return options;
 }
 
+// `thread_index` is a loop's index, or the loop count for the log writer.
+net::ThreadOptions make_thread_options(const Config& config, size_t thread_index) {
+  net::ThreadOptions options{.poll_duration = config.poll_duration};
+  if (!config.dedicated_cores.empty()) options.core = config.dedicated_cores[thread_index];
+  return options;
+}
+
 }  // namespace
 
 NodeRuntime::NodeRuntime(const Config& config, StopSignal& stop_signal)
@@ -31,6 +38,9 @@ NodeRuntime::~NodeRuntime() {
 }
 
 absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::open_runtime(const Config& config, StopSignal& stop_signal) {
+  if (const absl::Status status = net::reserve_cores(config.dedicated_cores); !status.ok()) {
+    return absl::InvalidArgumentError(fmt::format("cannot use dedicated_cores: {}", std::string(status.message())));
+  }
   std::unique_ptr<NodeRuntime> node(new NodeRuntime(config, stop_signal));
   TIDEMARK_RETURN_IF_ERROR(node->load_tls_contexts());
   while (node->loops_.size() < config.loop_count) {
@@ -45,7 +55,7 @@ absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::open_runtime(const Con
   node->create_loop_services(record);
   node->create_cluster_services(record);
   for (size_t index = 0; index < config.loop_count; ++index) {
-    node->loops_[index]->start_thread(fmt::format("loop-{}", index));
+    node->loops_[index]->start_thread(fmt::format("loop-{}", index), make_thread_options(config, index));
   }
   TIDEMARK_RETURN_IF_ERROR(node->start_admin_server());
   return node;
@@ -66,6 +76,7 @@ absl::Status NodeRuntime::open_data_directory() {
   options.row_store.memory_budget_bytes = memory_plan_.row_store_bytes;
   options.log.max_queued_bytes = memory_plan_.log_queue_bytes;
   options.log.min_commit_interval = config_.log_commit_interval;
+  options.log.writer_thread = make_thread_options(config_, config_.loop_count);
   options.row_store.max_read_queue_delay = std::chrono::seconds(1);
   options.row_store.loop_count = config_.loop_count;
   options.row_store.on_failure = [this](const absl::Status& failure) { stop_signal_.report_failure(failure); };

@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "net/thread_options.h"
+
 namespace tidemark::storage {
 
 // The largest batch that a log accepts.
@@ -27,6 +29,7 @@ struct LogOptions {
   // much to each of a write's two syncs, so it is off. Set it where CPU or disk operations are scarcer than latency.
   // See journal/replication-log.md.
   std::chrono::microseconds min_commit_interval{0};
+  net::ThreadOptions writer_thread;
 };
 
 }  // namespace tidemark::storage

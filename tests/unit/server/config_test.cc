@@ -42,6 +42,12 @@ TEST(ConfigTest, AppliesDefaults) {
   EXPECT_FALSE(config.session.is_authentication_enabled);
 }
 
+TEST(ConfigTest, DerivesLoopCountFromDedicatedCores) {
+  const Config config = parse_text("dedicated_cores = [5, 2, 3]\n" + std::string(kMinimalConfig)).value();
+  EXPECT_EQ(config.dedicated_cores, (std::vector{5, 2, 3}));
+  EXPECT_EQ(config.loop_count, 2);
+}
+
 TEST(ConfigTest, AcceptsByteOrderMarkAndCarriageReturns) {
   EXPECT_EQ(get_error("\xef\xbb\xbf" + replace_text("\n", "\r\n")), "");
   EXPECT_THAT(get_error("\xff\xfen"), HasSubstr("UTF-16"));
@@ -56,6 +62,10 @@ TEST(ConfigTest, ErrorIsOneLineThatNamesKey) {
       {replace_text("region = \"west\"", "zone = 1"), R"(line 8: "cluster.members.zone" is an unknown key)"},
       {replace_text("data_directory = \"data\"", ""), R"("data_directory" is required)"},
       {"loop_count = 0\n" + minimal, R"("loop_count" must be an integer from 1 to 256)"},
+      {"dedicated_cores = [1]\n" + minimal, R"("dedicated_cores" must list 2 different cores)"},
+      {"dedicated_cores = [1, 2, 2]\n" + minimal, R"("dedicated_cores" must list 2 different cores)"},
+      {"dedicated_cores = [1, -2]\n" + minimal, R"("dedicated_cores" must be an array of integers from 0 to 1023)"},
+      {"dedicated_cores = 2\n" + minimal, R"("dedicated_cores" must be an array of integers)"},
       {"memory_limit_mib = '1G'\n" + minimal, R"("memory_limit_mib" must be an integer)"},
       {"memory_limit_mib = 32\n" + minimal, R"("memory_limit_mib" must be at least 60 with loop_count = 1)"},
       {"memory_limit_mib = 128\nloop_count = 32\n" + minimal, "must be at least 184 with loop_count = 32"},
