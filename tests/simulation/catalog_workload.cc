@@ -20,6 +20,10 @@ using std::chrono::seconds;
 constexpr const char* kPermanentKeyspace = "permanent";
 constexpr std::array<const char*, 2> kVolatileKeyspaces = {"first", "second"};
 constexpr size_t kVolatileTableCount = 3;
+// The prefix of keyspaces in each of which kBurstSize creates compete for a quota of kLimitedTableCount.
+constexpr const char* kLimitedKeyspace = "limited";
+constexpr size_t kBurstSize = 4;
+constexpr uint32_t kLimitedTableCount = 2;
 
 bool has_attribute(const TableDescriptor& table, const std::string& name) {
   return std::any_of(table.attributes().begin(), table.attributes().end(),
@@ -80,6 +84,7 @@ catalog::ChangeCallback CatalogWorkload::expect_result(const std::string& statem
 void CatalogWorkload::start_next_statement() {
   simulator_.schedule_event(simulator_.draw_duration({}, milliseconds(120)), [this] { start_next_statement(); });
   if (!is_running_) return;
+  if (simulator_.draw_chance(0.03)) return exceed_table_quota();
   const bool is_permanent = simulator_.draw_chance(0.5);
   // A permanent name is in use for about two seconds.
   const size_t table_index = is_permanent ? simulator_.get_time() / seconds(1) + simulator_.draw_index(2)
@@ -100,6 +105,29 @@ void CatalogWorkload::create_keyspace(const std::string& keyspace_name) {
   keyspace.set_name(keyspace_name);
   run_on_random_node([&](CatalogNode& node) {
     node.get_catalog().create_keyspace(keyspace, Conditional::kYes, expect_result("create keyspace", [](bool) {}));
+  });
+}
+
+void CatalogWorkload::exceed_table_quota() {
+  const std::string keyspace_name = kLimitedKeyspace + std::to_string(limited_keyspace_count_++);
+  catalog::KeyspaceDescriptor keyspace;
+  keyspace.set_name(keyspace_name);
+  keyspace.mutable_options()->set_max_table_count(kLimitedTableCount);
+  const auto create_tables = [this, keyspace_name](bool) {
+    for (size_t index = 0; index < kBurstSize; ++index) {
+      simulator_.schedule_event(simulator_.draw_duration({}, milliseconds(300)), [this, keyspace_name, index] {
+        run_on_random_node([&](CatalogNode& node) {
+          node.get_catalog().create_table(history_.propose_table(keyspace_name, std::to_string(index), 1),
+                                          Conditional::kNo, [this](const absl::StatusOr<bool>& result) {
+                                            if (absl::IsResourceExhausted(result.status()))
+                                              simulator_.record_event("table quota reached");
+                                          });
+        });
+      });
+    }
+  };
+  run_on_random_node([&](CatalogNode& node) {
+    node.get_catalog().create_keyspace(keyspace, Conditional::kYes, expect_result("create keyspace", create_tables));
   });
 }
 
@@ -212,12 +240,21 @@ void CatalogWorkload::check_final_state() {
       references.push_back({keyspace_name, 0, std::to_string(index)});
     }
   }
+  for (size_t index = 0; index < limited_keyspace_count_ * kBurstSize; ++index) {
+    references.push_back(
+        {kLimitedKeyspace + std::to_string(index / kBurstSize), 0, std::to_string(index % kBurstSize)});
+  }
   std::set<StoreName> live_stores;
+  std::map<std::string, size_t> table_counts;
   size_t loaded_count = 0;
   for (const Reference& reference : references) {
     load_table(reference, Freshness::kStrong, [&, reference](const Table& table) {
       ++loaded_count;
       if (table) live_stores.insert(catalog::get_store_name(*table));
+      if (table && reference.keyspace_name.starts_with(kLimitedKeyspace) &&
+          ++table_counts[reference.keyspace_name] > kLimitedTableCount) {
+        throw Violation("P8: keyspace {} exceeds its quota of {} tables", reference.keyspace_name, kLimitedTableCount);
+      }
       const auto expected = permanent_attributes_.find(reference.table_name);
       if (reference.keyspace_name != kPermanentKeyspace || expected == permanent_attributes_.end()) return;
       if (!table || !std::all_of(expected->second.begin(), expected->second.end(),

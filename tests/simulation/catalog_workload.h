@@ -37,6 +37,7 @@ class CatalogWorkload {
 
   void start_next_statement();
   void create_keyspace(const std::string& keyspace_name);
+  void exceed_table_quota();
   void create_table(const Reference& reference);
   void add_attribute(const Reference& reference);
   // Runs a DROP TABLE, TRUNCATE or DROP KEYSPACE, then requires that the table's former store refuses writes.
@@ -52,6 +53,7 @@ class CatalogWorkload {
   std::map<NodeId, std::weak_ptr<CatalogNode>> catalog_nodes_;
   bool is_running_ = false;
   size_t attribute_count_ = 0;
+  size_t limited_keyspace_count_ = 0;
   std::set<std::string> created_permanent_names_;                      // Those whose CREATE reported a change.
   std::map<std::string, std::set<std::string>> permanent_attributes_;  // By the name of each table known to exist.
 };

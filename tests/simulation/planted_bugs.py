@@ -124,6 +124,13 @@ PLANTED_BUGS = [
         "catalog",
     ),
     PlantedBug(
+        "a table quota that ignores other replicas' proposals",
+        "src/catalog/paxos/count_validator.cc",
+        "partition.is_listed && waiter.seen_epoch <= partition.epoch && count <= waiter.max_count",
+        "count > 0",
+        "catalog",
+    ),
+    PlantedBug(
         "not recognizing an own proposal",
         "src/catalog/paxos/register_update.cc",
         "static_cast<int>(age)) == update_id_",

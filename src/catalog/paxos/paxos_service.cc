@@ -50,23 +50,31 @@ void PaxosService::handle_propose(replication::LocalReplica& replica, const Regi
 void PaxosService::start_proposal(replication::LocalReplica& replica, const Instance& instance,
                                   ProposeRequest request) {
   if (!request.has_max_counted_records()) {
-    return run_proposal(client_, instance.first, std::move(request),
+    return run_proposal(client_, instance.first, std::move(request), nullptr,
                         [this, instance](const ProposeReply& reply) { finish_proposal(instance, reply); });
   }
   const uint32_t max_count = request.max_counted_records();
-  counter_.reserve_name(
-      replica, instance.first, max_count,
-      [this, instance, request = std::move(request)](const absl::StatusOr<bool>& is_reserved) mutable {
-        if (!is_reserved.value_or(false)) {
-          ProposeReply refusal;
-          if (is_reserved.ok()) refusal.set_result(ProposeReply::RESULT_COUNT_EXCEEDED);
-          return finish_proposal(instance, refusal);
-        }
-        run_proposal(client_, instance.first, std::move(request), [this, instance](const ProposeReply& reply) {
-          counter_.release_name(instance.first);
-          finish_proposal(instance, reply);
-        });
-      });
+  counter_.reserve_name(replica, instance.first, max_count,
+                        [this, &replica, instance, max_count,
+                         request = std::move(request)](const absl::StatusOr<bool>& is_reserved) mutable {
+                          if (!is_reserved.value_or(false)) {
+                            ProposeReply refusal;
+                            if (is_reserved.ok()) refusal.set_result(ProposeReply::RESULT_COUNT_EXCEEDED);
+                            return finish_proposal(instance, refusal);
+                          }
+                          const RegisterKey parent_key{instance.first.partition, request.parent_name()};
+                          validator_.prefetch_names(replica, parent_key);
+                          auto validate_record = [this, &replica, parent_key, name = instance.first.name, max_count](
+                                                     uint64_t count_epoch, Callback<bool> on_done) {
+                            validator_.validate_name(replica, parent_key, name, max_count, count_epoch,
+                                                     std::move(on_done));
+                          };
+                          run_proposal(client_, instance.first, std::move(request), std::move(validate_record),
+                                       [this, instance](const ProposeReply& reply) {
+                                         counter_.release_name(instance.first);
+                                         finish_proposal(instance, reply);
+                                       });
+                        });
 }
 
 void PaxosService::finish_proposal(const Instance& instance, const ProposeReply& reply) {

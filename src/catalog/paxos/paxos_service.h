@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "catalog/paxos/count_validator.h"
 #include "catalog/paxos/record_counter.h"
 #include "catalog/paxos/register_client.h"
 #include "catalog/paxos/update_resumer.h"
@@ -17,7 +18,12 @@ class PaxosService : public replication::ShardService {
  public:
   // `resumer` must outlive the service.
   PaxosService(const RegisterClient& client, UpdateResumer& resumer)
-      : client_(client), resumer_(resumer), counter_(client.get_scheduler()) {}
+      : client_(client),
+        resumer_(resumer),
+        counter_(client.get_scheduler()),
+        validator_(client, [this](const RegisterKey& key, uint64_t revision) {
+          return proposal_replies_.contains({key, revision});
+        }) {}
 
   void handle_call(replication::LocalReplica& replica, NodeId caller_id, std::string_view payload,
                    Callback<std::string> reply) override;
@@ -33,6 +39,7 @@ class PaxosService : public replication::ShardService {
   RegisterClient client_;
   UpdateResumer& resumer_;
   RecordCounter counter_;
+  CountValidator validator_;
   std::map<Instance, std::vector<Callback<std::string>>> proposal_replies_;
 };
 

@@ -13,10 +13,12 @@ constexpr Duration kProposalTimeout = std::chrono::seconds(3);
 
 class Proposer : public std::enable_shared_from_this<Proposer> {
  public:
-  Proposer(const RegisterClient& client, RegisterKey key, ProposeRequest request, Callback<ProposeReply> on_done)
+  Proposer(const RegisterClient& client, RegisterKey key, ProposeRequest request, RecordValidator validate_record,
+           Callback<ProposeReply> on_done)
       : client_(client),
         key_(std::move(key)),
         request_(std::move(request)),
+        validate_record_(std::move(validate_record)),
         on_done_(std::move(on_done)),
         deadline_(client.get_scheduler().get_time() + kProposalTimeout) {
     ballot_.set_revision(request_.record().revision());
@@ -72,7 +74,11 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
       conflict.set_parent_revision(reply.parent_revision());
       return on_done_(std::move(conflict));
     }
-    send_accept(request_.record().SerializeAsString());
+    if (!validate_record_) return send_accept(request_.record().SerializeAsString());
+    validate_record_(std::max(replies[0].count_epoch(), replies[1].count_epoch()),
+                     [self = shared_from_this()](bool is_valid) {
+                       is_valid ? self->send_accept(self->request_.record().SerializeAsString()) : self->on_done_({});
+                     });
   }
 
   void send_accept(const std::string& record) {
@@ -99,6 +105,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
   RegisterClient client_;
   RegisterKey key_;
   ProposeRequest request_;
+  RecordValidator validate_record_;
   Callback<ProposeReply> on_done_;
   MonotonicTime deadline_;
   Ballot ballot_;
@@ -108,8 +115,9 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
 }  // namespace
 
 void run_proposal(const RegisterClient& client, RegisterKey key, ProposeRequest request,
-                  Callback<ProposeReply> on_done) {
-  std::make_shared<Proposer>(client, std::move(key), std::move(request), std::move(on_done))->send_prepare();
+                  RecordValidator validate_record, Callback<ProposeReply> on_done) {
+  std::make_shared<Proposer>(client, std::move(key), std::move(request), std::move(validate_record), std::move(on_done))
+      ->send_prepare();
 }
 
 }  // namespace tidemark::catalog

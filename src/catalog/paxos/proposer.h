@@ -1,12 +1,18 @@
 #pragma once
 
+#include <functional>
+
 #include "catalog/paxos/register_client.h"
 
 namespace tidemark::catalog {
 
+// Decides, given the highest count epoch in the replies to a prepare, whether the request's own record may be accepted.
+using RecordValidator = std::function<void(uint64_t count_epoch, Callback<bool> on_done)>;
+
 // Runs Paxos for request.record().revision() and publishes the decided record, which may be a rival's. Retries after
-// a preemption, with randomized backoff, for a bounded time. Ignores request.max_counted_records().
+// a preemption, with randomized backoff, for a bounded time. `validate_record`, which may be null,
+// enforces request.max_counted_records().
 void run_proposal(const RegisterClient& client, RegisterKey key, ProposeRequest request,
-                  Callback<ProposeReply> on_done);
+                  RecordValidator validate_record, Callback<ProposeReply> on_done);
 
 }  // namespace tidemark::catalog

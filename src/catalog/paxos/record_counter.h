@@ -10,9 +10,9 @@
 
 namespace tidemark::catalog {
 
-// Enforces ProposeRequest.max_counted_records on the replica that proposes. It keeps an upper bound for each recently
-// used partition and counts the rows again only when that bound reaches the limit. Exact while one replica proposes
-// for the partition; proposals that another replica runs at the same time are not seen.
+// Applies ProposeRequest.max_counted_records on the replica that proposes. It keeps an upper bound for each recently
+// used partition and counts the rows again only when that bound reaches the limit. It refuses the excess before any
+// acceptor hears of it, but does not see the proposals of other replicas: CountValidator does.
 class RecordCounter {
  public:
   explicit RecordCounter(Scheduler& scheduler) : scheduler_(scheduler) {}

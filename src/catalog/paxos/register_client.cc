@@ -1,7 +1,6 @@
 #include "catalog/paxos/register_client.h"
 
 #include <algorithm>
-#include <set>
 
 #include "catalog/paxos/quorum_call.h"
 #include "catalog/paxos/register_rows.h"
@@ -9,7 +8,7 @@
 namespace tidemark::catalog {
 namespace {
 
-using NamesCallback = Callback<absl::StatusOr<std::vector<std::string>>>;
+using RevisionsCallback = Callback<absl::StatusOr<ProposedRevisions>>;
 
 absl::StatusOr<std::string> extract_rows(replication::ReadResult result) {
   if (result.outcome == replication::Outcome::kSuccess) return std::move(result.rows);
@@ -19,8 +18,9 @@ absl::StatusOr<std::string> extract_rows(replication::ReadResult result) {
   return absl::DeadlineExceededError("the replicas of the catalog shard did not answer in time");
 }
 
-void list_children_from(const RegisterClient& client, PaxosRequest request, std::set<std::string> names,
-                        NamesCallback on_done) {
+// A name has revision 0 if no acceptor reported one.
+void list_children_from(const RegisterClient& client, PaxosRequest request, ProposedRevisions names,
+                        RevisionsCallback on_done) {
   call_quorum<ListChildrenReply>(
       client, request,
       [client, request, names = std::move(names),
@@ -29,7 +29,10 @@ void list_children_from(const RegisterClient& client, PaxosRequest request, std:
         // The union is complete only up to the end of the shorter page.
         std::optional<std::string> last_name;
         for (const ListChildrenReply& reply : *replies) {
-          names.insert(reply.names().begin(), reply.names().end());
+          for (int index = 0; index < reply.names_size(); ++index) {
+            uint64_t& revision = names[reply.names(index)];
+            if (index < reply.promised_revisions_size()) revision = std::max(revision, reply.promised_revisions(index));
+          }
           if (!reply.has_more() || reply.names().empty()) continue;
           const std::string& page_end = *reply.names().rbegin();
           if (!last_name || page_end < *last_name) last_name = page_end;
@@ -39,7 +42,7 @@ void list_children_from(const RegisterClient& client, PaxosRequest request, std:
           return list_children_from(client, std::move(request), std::move(names), std::move(on_done));
         }
         names.erase(request.name());
-        on_done(std::vector<std::string>(names.begin(), names.end()));
+        on_done(std::move(names));
       });
 }
 
@@ -73,10 +76,28 @@ void RegisterClient::settle_revision(RegisterKey key, uint64_t revision, UpdateC
 }
 
 void RegisterClient::list_children(const RegisterKey& parent_key, uint64_t parent_revision,
-                                   NamesCallback on_done) const {
+                                   Callback<absl::StatusOr<std::vector<std::string>>> on_done) const {
   PaxosRequest request = make_paxos_request(parent_key);
   request.mutable_list_children()->set_parent_revision(parent_revision);
-  list_children_from(*this, std::move(request), {}, std::move(on_done));
+  list_children_from(*this, std::move(request), {},
+                     [on_done = std::move(on_done)](const absl::StatusOr<ProposedRevisions>& revisions) mutable {
+                       if (!revisions.ok()) return on_done(revisions.status());
+                       std::vector<std::string> names;
+                       for (const auto& [name, revision] : *revisions) names.push_back(name);
+                       on_done(std::move(names));
+                     });
+}
+
+void RegisterClient::list_proposals(const RegisterKey& parent_key, uint64_t count_epoch,
+                                    RevisionsCallback on_done) const {
+  PaxosRequest request = make_paxos_request(parent_key);
+  request.mutable_list_children()->set_count_epoch(count_epoch);
+  list_children_from(*this, std::move(request), {},
+                     [on_done = std::move(on_done)](absl::StatusOr<ProposedRevisions> revisions) mutable {
+                       if (revisions.ok())
+                         std::erase_if(*revisions, [](const auto& entry) { return entry.second == 0; });
+                       on_done(std::move(revisions));
+                     });
 }
 
 }  // namespace tidemark::catalog

@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -58,6 +59,9 @@ struct RegisterPage {
   std::string next_cursor;  // Empty after the last page.
 };
 
+// The highest revision that was prepared, by register name.
+using ProposedRevisions = std::map<std::string, uint64_t>;
+
 using RecordCallback = Callback<absl::StatusOr<RegisterRecord>>;
 using PageCallback = Callback<absl::StatusOr<RegisterPage>>;
 using UpdateCallback = Callback<absl::StatusOr<UpdateResult>>;
@@ -92,6 +96,12 @@ class RegisterClient {
   // next revision of a listed register ends it.
   void list_children(const RegisterKey& parent_key, uint64_t parent_revision,
                      Callback<absl::StatusOr<std::vector<std::string>>> on_done) const;
+
+  // Records `count_epoch` for the parent, and lists the other registers of its partition that were ever proposed. A
+  // prepare that names the parent either is listed, or reports at least that epoch. Ignores acceptors before release
+  // 0.3.
+  void list_proposals(const RegisterKey& parent_key, uint64_t count_epoch,
+                      Callback<absl::StatusOr<ProposedRevisions>> on_done) const;
 
   [[nodiscard]] Scheduler& get_scheduler() const { return *scheduler_; }
   [[nodiscard]] replication::ShardClient& get_shard_client() const { return *shard_client_; }

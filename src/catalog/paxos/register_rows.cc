@@ -12,6 +12,7 @@ namespace {
 
 constexpr AttributeId kRecordAttribute = 1;
 constexpr AttributeId kPromiseAttribute = 2;
+constexpr AttributeId kCountEpochAttribute = 3;
 constexpr uint32_t kScanRowLimit = 1000;
 
 std::string make_cell_mutation(const StoreName& store_name, const RegisterKey& key, AttributeId attribute_id,
@@ -43,6 +44,12 @@ std::string make_publish_mutation(const RegisterKey& key, const RegisterRecord& 
 
 std::string make_promise_mutation(const RegisterKey& key, const Ballot& ballot) {
   return make_cell_mutation(kAcceptorStore, key, kPromiseAttribute, {}, convert_to_version(ballot));
+}
+
+// As a promise, which is how releases before 0.3 read every cell, the version only states that revision 0 is published.
+std::string make_count_epoch_mutation(const RegisterKey& key, uint64_t count_epoch) {
+  return make_cell_mutation(kAcceptorStore, key, kCountEpochAttribute, {},
+                            {.clock_micros = 1, .writer_id = count_epoch});
 }
 
 std::string make_accept_mutation(const RegisterKey& key, const AcceptRequest& request) {
@@ -78,6 +85,7 @@ absl::StatusOr<AcceptorPage> decode_acceptor_page(const absl::StatusOr<std::stri
     RecordReader cells(row.cells);
     for (Cell cell; cells.read_cell(cell);) {
       decoded.promised_ballot = std::max(decoded.promised_ballot, cell.version);
+      if (cell.attribute_id == kCountEpochAttribute) decoded.count_epoch = cell.version.writer_id;
       if (cell.attribute_id != kRecordAttribute) continue;
       decoded.accepted_ballot = cell.version;
       decoded.accepted_record = cell.value;

@@ -113,6 +113,66 @@ TEST_F(TableTest, StrongLoadFinishesAnAbandonedTruncation) {
   EXPECT_EQ(get_cluster().count_fenced_shards(store), kShardCount);
 }
 
+class TableQuotaTest : public CatalogTest {
+ protected:
+  TableQuotaTest() : CatalogTest({.default_max_table_count = 3}) {}
+};
+
+TEST_F(TableQuotaTest, HoldsWhileSeveralReplicasPropose) {
+  // Two of three requests are lost and fail over, so that all three replicas propose at the same time.
+  size_t request_count = 0;
+  get_cluster().get_faults().drops_request = [&](RegionIndex /*region*/, const PaxosRequest& request) {
+    return request.has_propose() && ++request_count % 3 != 0;
+  };
+  std::vector<const Result*> results;
+  for (size_t index = 0; index < 24; ++index) {
+    results.push_back(&start_change(index % FakeCluster::kNodeCount, &Catalog::create_table,
+                                    make_table(std::to_string(index)), Conditional::kNo));
+  }
+  for (const Result* result : results) await_change(*result);
+  get_cluster().get_faults().drops_request = nullptr;
+  get_cluster().run_for(30s);
+  for (const char* name : {"a", "b", "c"}) {
+    EXPECT_THAT(create_table(3, name), testing::AnyOf(Yields(true), HasCode(StatusCode::kResourceExhausted)));
+  }
+  EXPECT_EQ(list_tables().size(), 3);
+}
+
+TEST_F(TableQuotaTest, CountsAValueThatACrashedProposerLeftOnOneAcceptor) {
+  ASSERT_THAT(create_table(3, "a"), Yields(true));
+  ASSERT_THAT(create_table(3, "b"), Yields(true));
+  bool is_accepted = false;
+  get_cluster().get_faults().drops_request = [&](RegionIndex region, const PaxosRequest& request) {
+    is_accepted |= request.has_accept();
+    return request.has_accept() && region != 1;
+  };
+  start_change(0, &Catalog::create_table, make_table("abandoned"), Conditional::kNo);
+  get_cluster().run_until([&] { return is_accepted; });
+  get_cluster().run_for(100ms);
+  get_cluster().stop_node(0);
+  get_cluster().get_faults().drops_request = nullptr;
+  EXPECT_THAT(create_table(4, "c"), HasCode(StatusCode::kResourceExhausted));
+  get_cluster().start_node(0);
+  get_cluster().run_for(30s);
+  EXPECT_THAT(list_tables(), testing::ElementsAre("a", "abandoned", "b"));
+}
+
+TEST_F(TableQuotaTest, ReleasesTheShareOfAProposalThatWasOnlyPrepared) {
+  ASSERT_THAT(create_table(3, "a"), Yields(true));
+  ASSERT_THAT(create_table(3, "b"), Yields(true));
+  get_cluster().get_faults().drops_request = [](RegionIndex /*region*/, const PaxosRequest& request) {
+    return request.has_accept();
+  };
+  start_change(0, &Catalog::create_table, make_table("abandoned"), Conditional::kNo);
+  get_cluster().run_for(200ms);
+  get_cluster().stop_node(0);
+  get_cluster().start_node(0);
+  get_cluster().get_faults().drops_request = nullptr;
+  EXPECT_THAT(create_table(4, "c"), Yields(true));
+  get_cluster().run_for(30s);
+  EXPECT_THAT(list_tables(), testing::ElementsAre("a", "b", "c"));
+}
+
 TEST_F(TableTest, QuotaHoldsUnderConcurrentCreatesAndFollowsDrops) {
   const Editor<KeyspaceOptions> set_quota = [](KeyspaceOptions& options) {
     options.set_max_table_count(3);

@@ -1,0 +1,119 @@
+#include "catalog/paxos/count_validator.h"
+
+#include <algorithm>
+
+#include "catalog/paxos/register_rows.h"
+
+namespace tidemark::catalog {
+namespace {
+
+constexpr Duration kListingLifetime = std::chrono::seconds(10);
+// An epoch is a counter above these random bits, which keep two validators from sharing it.
+constexpr int kEpochRandomBits = 32;
+
+}  // namespace
+
+void CountValidator::prefetch_names(replication::LocalReplica& replica, const RegisterKey& parent_key) {
+  if (!partitions_.try_emplace(parent_key).second) return;
+  schedule_expiry(parent_key);
+  start_listing(replica, parent_key);
+}
+
+void CountValidator::validate_name(replication::LocalReplica& replica, const RegisterKey& parent_key, std::string name,
+                                   uint32_t max_count, uint64_t seen_epoch, Callback<bool> on_done) {
+  prefetch_names(replica, parent_key);
+  Partition& partition = partitions_.at(parent_key);
+  partition.waiters.push_back({std::move(name), max_count, seen_epoch, std::move(on_done)});
+  if (!partition.is_listing) answer_waiters(replica, parent_key);
+}
+
+void CountValidator::start_listing(replication::LocalReplica& replica, const RegisterKey& parent_key) {
+  Partition& partition = partitions_.at(parent_key);
+  partition.is_listing = true;
+  partition.names.clear();
+  for (Waiter& waiter : partition.waiters) {
+    waiter.precedes_listing = true;
+    partition.epoch = std::max(partition.epoch, waiter.seen_epoch);
+  }
+  // The local acceptor normally knows the latest epoch.
+  replica.read_local(make_point_request(kAcceptorStore, parent_key), [this, &replica, parent_key, &partition](
+                                                                         const absl::StatusOr<std::string>& rows) {
+    const absl::StatusOr<AcceptorPage> page = decode_acceptor_page(rows);
+    if (!page.ok()) return finish_listing(replica, parent_key, /*is_listed=*/false);
+    for (const AcceptorRow& row : page->rows) partition.epoch = std::max(partition.epoch, row.count_epoch);
+    partition.epoch = ((partition.epoch >> kEpochRandomBits) + 1) << kEpochRandomBits |
+                      client_.get_scheduler().generate_random() >> (64 - kEpochRandomBits);
+    client_.list_proposals(parent_key, partition.epoch,
+                           [this, &replica, parent_key, &partition](absl::StatusOr<ProposedRevisions> revisions) {
+                             if (!revisions.ok()) return finish_listing(replica, parent_key, /*is_listed=*/false);
+                             partition.unpublished_revisions = *std::move(revisions);
+                             read_published(replica, parent_key, {});
+                           });
+  });
+}
+
+// If the local rows lag, more names are unpublished, which is safe.
+void CountValidator::read_published(replication::LocalReplica& replica, const RegisterKey& parent_key,
+                                    std::string cursor) {
+  replica.read_local(
+      make_scan_request(kDescriptorStore, {.partition = parent_key.partition, .cursor = std::move(cursor)}),
+      [this, &replica, parent_key](const absl::StatusOr<std::string>& rows) {
+        absl::StatusOr<RegisterPage> page = decode_register_page(rows);
+        if (!page.ok()) return finish_listing(replica, parent_key, /*is_listed=*/false);
+        Partition& partition = partitions_.at(parent_key);
+        ProposedRevisions& unpublished = partition.unpublished_revisions;
+        for (const RegisterRow& row : page->rows) {
+          if (row.record.is_counted()) partition.names.insert(row.key.name);
+          const auto proposed = unpublished.find(row.key.name);
+          if (proposed != unpublished.end() && (row.record.is_counted() || proposed->second <= row.record.revision())) {
+            unpublished.erase(proposed);
+          }
+        }
+        if (!page->next_cursor.empty()) return read_published(replica, parent_key, std::move(page->next_cursor));
+        for (const auto& [name, revision] : unpublished) partition.names.insert(name);
+        finish_listing(replica, parent_key, /*is_listed=*/true);
+      });
+}
+
+void CountValidator::finish_listing(replication::LocalReplica& replica, const RegisterKey& parent_key, bool is_listed) {
+  Partition& partition = partitions_.at(parent_key);
+  partition.is_listing = false;
+  partition.is_listed = is_listed;
+  answer_waiters(replica, parent_key);
+}
+
+void CountValidator::answer_waiters(replication::LocalReplica& replica, const RegisterKey& parent_key) {
+  Partition& partition = partitions_.at(parent_key);
+  // The callbacks may validate again, so they run after all decisions.
+  std::vector<std::pair<Callback<bool>, bool>> answers;
+  ProposedRevisions unsettled_revisions;
+  for (Waiter& waiter : std::exchange(partition.waiters, {})) {
+    const size_t count = partition.names.size() + (partition.names.contains(waiter.name) ? 0 : 1);
+    const bool is_valid = partition.is_listed && waiter.seen_epoch <= partition.epoch && count <= waiter.max_count;
+    if (!is_valid && !waiter.precedes_listing) {
+      partition.waiters.push_back(std::move(waiter));
+      continue;
+    }
+    if (is_valid) partition.names.insert(std::move(waiter.name));
+    if (!is_valid && partition.is_listed) unsettled_revisions.merge(partition.unpublished_revisions);
+    answers.emplace_back(std::move(waiter.on_done), is_valid);
+  }
+  std::erase_if(unsettled_revisions, [&](const auto& proposal) {
+    return is_proposing_({parent_key.partition, proposal.first}, proposal.second);
+  });
+  if (!partition.waiters.empty()) start_listing(replica, parent_key);
+  for (const auto& [name, revision] : unsettled_revisions) {
+    client_.settle_revision({parent_key.partition, name}, revision,
+                            [](const absl::StatusOr<UpdateResult>& /*result*/) {});
+  }
+  for (auto& [on_done, is_valid] : answers) on_done(is_valid);
+}
+
+void CountValidator::schedule_expiry(const RegisterKey& parent_key) {
+  client_.get_scheduler().schedule_task(kListingLifetime, [this, parent_key] {
+    if (partitions_.at(parent_key).is_listing) return schedule_expiry(parent_key);
+    partitions_.erase(parent_key);
+  });
+}
+
+}  // namespace tidemark::catalog

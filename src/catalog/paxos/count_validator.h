@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "catalog/paxos/register_client.h"
+
+namespace tidemark::catalog {
+
+// Makes ProposeRequest.max_counted_records exact while several replicas propose for one partition, as in a failover.
+//
+// The validator records a new count epoch on a quorum of acceptors, which answer with every name that they have heard
+// of. A proposal is valid if its prepare met no later epoch, and if the names that may be counted, together with those
+// validated since, are within the limit. So each valid proposal is seen by the validator of every later epoch. The
+// listing runs beside the first prepare, and adds a round trip only after another replica has taken an epoch.
+class CountValidator {
+ public:
+  // Returns whether this replica is running a proposal for a key and revision.
+  using ProposalLookup = std::function<bool(const RegisterKey&, uint64_t)>;
+
+  CountValidator(const RegisterClient& client, ProposalLookup is_proposing)
+      : client_(client), is_proposing_(std::move(is_proposing)) {}
+
+  // Starts to list the partition of `parent_key`, unless it was listed recently.
+  void prefetch_names(replication::LocalReplica& replica, const RegisterKey& parent_key);
+
+  // Called between prepare and accept; `seen_epoch` is the highest in the prepare's replies. Yields whether `name` may
+  // become a counted record. Before it yields false at the limit, it starts to settle other replicas' proposals.
+  void validate_name(replication::LocalReplica& replica, const RegisterKey& parent_key, std::string name,
+                     uint32_t max_count, uint64_t seen_epoch, Callback<bool> on_done);
+
+ private:
+  struct Waiter {
+    std::string name;
+    uint32_t max_count = 0;
+    uint64_t seen_epoch = 0;
+    Callback<bool> on_done;
+    bool precedes_listing = false;  // The current listing began after this validation.
+  };
+
+  struct Partition {
+    uint64_t epoch = 0;
+    bool is_listed = false;  // `names` is complete for `epoch`.
+    bool is_listing = false;
+    std::set<std::string> names;  // Those that are counted, or may become counted.
+    ProposedRevisions unpublished_revisions;
+    std::vector<Waiter> waiters;
+  };
+
+  void start_listing(replication::LocalReplica& replica, const RegisterKey& parent_key);
+  void read_published(replication::LocalReplica& replica, const RegisterKey& parent_key, std::string cursor);
+  void finish_listing(replication::LocalReplica& replica, const RegisterKey& parent_key, bool is_listed);
+  void answer_waiters(replication::LocalReplica& replica, const RegisterKey& parent_key);
+  void schedule_expiry(const RegisterKey& parent_key);
+
+  RegisterClient client_;
+  ProposalLookup is_proposing_;
+  std::map<RegisterKey, Partition> partitions_;  // By parent key.
+};
+
+}  // namespace tidemark::catalog
