@@ -1,48 +1,94 @@
 """Measures a light tenant's p99, alone and while another tenant sends three times what the cluster can execute.
 
-Each repetition uses a new cluster. All clients are in one region. Both tenants' answers are checked.
+Each measurement uses a new cluster. All clients are in one region. Both tenants' answers are checked.
 """
 
 import argparse
+import time
+from collections.abc import Callable
 from typing import Any
 
-from bench.machine import assign_cores, create_parser, open_tidemark, save_report
+from bench.machine import assign_cores, create_parser, open_tidemark, print_figures, save_report
+from support.cluster import LocalCluster
 from support.load_generator import open_load_generator
+from support.tenant_generator import read_report, start_stage
+from support.tenants import create_tenant
 
 Phase = dict[str, Any]
 
+# The load generator's workloads, and "ddl": CREATE, INSERT, TRUNCATE and DROP in turn.
+HEAVY_WORKLOADS = ["update:hottest", "update:uniform", "scan:uniform", "large-write:uniform", "ddl"]
+# A tenant runs at most this many schema statements at once on an event loop.
+SCHEMA_STATEMENTS_PER_LOOP = 64
 
-def measure_interference(arguments: argparse.Namespace) -> dict[str, Any]:
+
+class Tenants:
+    """Runs the two tenants' clients on one cluster."""
+
+    def __init__(self, arguments: argparse.Namespace, cluster: LocalCluster, cpu_set: set[int]) -> None:
+        self._arguments = arguments
+        self._cluster = cluster
+        self._cpu_set = cpu_set
+
+    def _open_load(self, **options: object) -> Any:
+        common = {"tenants": 1, "records": 10_000, "large_records": 50, "regions": "east"}
+        return open_load_generator(
+            self._cluster.cql_port, common | options, self._cluster.admin_credentials, self._cpu_set
+        )
+
+    def _run_load(self, **options: object) -> Phase:
+        with self._open_load(**options) as load:
+            return load.wait_for_report()["phases"][0]
+
+    def run_light(self) -> Phase:
+        arguments = self._arguments
+        return self._run_load(
+            workload=arguments.light_workload, rate=arguments.light_rate, duration=f"{arguments.seconds}s"
+        )
+
+    def run_beside_load(self, workload: str) -> dict[str, Any]:
+        heavy = {"workload": workload, "connections": 8, "allow_failures": True}
+        capacity = self._run_load(**heavy, concurrency=32_768, warmup="1s", duration="3s")["requests_per_second"]
+        with self._open_load(**heavy, rate=int(3 * capacity), duration="10m") as load:
+            load.wait_until_measuring()
+            shared = self.run_light()
+            (overloaded,) = load.finish_load()["phases"]
+        return {"capacity": capacity, "shared": shared, "heavy": overloaded}
+
+    def run_beside_schema_statements(self) -> dict[str, Any]:
+        tenant = create_tenant(self._cluster.connect_node(0))
+        self._cluster.close_sessions()
+        concurrency = SCHEMA_STATEMENTS_PER_LOOP * self._arguments.loops
+
+        def run_churn(client_count: int, measure: Callable[[], Any]) -> tuple[Any, Phase]:
+            options = {"prefix": tenant.name, "concurrency": client_count}
+            with start_stage(self._cluster, "churn", tenant.credentials, **options) as process:
+                return measure(), read_report(process)
+
+        _, alone = run_churn(concurrency, lambda: time.sleep(4))
+        shared, overloaded = run_churn(3 * concurrency, self.run_light)
+        return {"capacity": alone["requests_per_second"], "shared": shared, "heavy": overloaded}
+
+
+def measure_interference(arguments: argparse.Namespace, workload: str) -> dict[str, Any]:
     cores = assign_cores(arguments.nodes, arguments.loops + 1)
     flags = ["--direct"] if arguments.wan == "none" else []
     options = {"wan": arguments.wan, "loop_count": arguments.loops, "memory_mib": 2048, "binary": arguments.binary}
-    with open_tidemark(arguments.directory, cores, *flags, **options) as cluster:
-        common = {"tenants": 1, "records": 10_000, "regions": "east", "duration": f"{arguments.seconds}s"}
-        heavy = {**common, "workload": arguments.heavy_workload, "connections": 8, "allow_failures": True}
-        light = {**common, "workload": arguments.light_workload, "rate": arguments.light_rate}
+    with open_tidemark(arguments.directory, cores, *flags, auth=True, **options) as cluster:
+        tenants = Tenants(arguments, cluster, cores.client)
+        alone = tenants.run_light()
+        run = tenants.run_beside_schema_statements() if workload == "ddl" else tenants.run_beside_load(workload)
+    return {"workload": workload, "alone": alone, **run}
 
-        def run_phase(options: dict[str, object]) -> Phase:
-            with open_load_generator(cluster.cql_port, options, cpu_set=cores.client) as load:
-                return load.wait_for_report()["phases"][0]
 
-        capacity = run_phase({**heavy, "concurrency": 32_768, "duration": "4s"})["requests_per_second"]
-        alone = run_phase(light)
-        overload = {**heavy, "rate": int(3 * capacity), "duration": "10m"}
-        with open_load_generator(cluster.cql_port, overload, cpu_set=cores.client) as heavy_load:
-            heavy_load.wait_until_measuring()
-            shared = run_phase(light)
-            (overloaded,) = heavy_load.finish_load()["phases"]
-        recovered = run_phase(light)
-
-    print(
-        f"capacity {capacity:.0f}/s; the heavy tenant's client ran {overloaded['schedule_lag']['p99_ms']:.0f} ms late "
-        f"(p99) and got {overloaded['requests_per_second']:.0f}/s"
-    )
-    phases = {"alone": alone, "shared": shared, "recovered": recovered}
+def summarize_run(run: dict[str, Any]) -> dict[str, str]:
+    row = {"Heavy tenant": run["workload"], "Capacity": f"{run['capacity']:.0f}"}
+    # The light tenant is active for most of the heavy tenant's run.
+    row["Heavy requests/s"] = f"{run['heavy']['requests_per_second']:.0f}"
     for kind in ("writes", "reads"):
-        figures = [f"{name} {phase[kind]['p50_ms']:.2f}/{phase[kind]['p99_ms']:.2f}" for name, phase in phases.items()]
-        print(f"  light tenant's {kind}, p50/p99 ms: {', '.join(figures)}", flush=True)
-    return {"capacity": capacity, "heavy": overloaded, **phases}
+        figures = (f"{run[name][kind]['p50_ms']:.2f} / {run[name][kind]['p99_ms']:.2f}" for name in ("alone", "shared"))
+        row[f"Light {kind}, p50 / p99 alone and shared"] = ", ".join(figures)
+    return row
 
 
 def main() -> None:
@@ -50,13 +96,16 @@ def main() -> None:
     parser.add_argument("--wan", choices=["none", "reference"], default="reference")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--loops", type=int, default=2, help="event loops per node")
-    parser.add_argument("--heavy-workload", default="update:hottest")
+    parser.add_argument("--heavy-workloads", nargs="+", default=HEAVY_WORKLOADS)
     parser.add_argument("--light-workload", default="mixed:uniform")
     parser.add_argument("--light-rate", type=int, default=1000, help="requests/s")
     parser.add_argument("--seconds", type=int, default=10, help="of each measurement of the light tenant")
     parser.add_argument("--repetitions", type=int, default=3)
     arguments = parser.parse_args()
-    save_report(arguments, {"runs": [measure_interference(arguments) for _ in range(arguments.repetitions)]})
+    workloads = arguments.heavy_workloads * arguments.repetitions
+    runs = [measure_interference(arguments, workload) for workload in workloads]
+    save_report(arguments, {"runs": runs})
+    print_figures(*map(summarize_run, runs))
 
 
 if __name__ == "__main__":

@@ -13,9 +13,11 @@ TENANTGEN_BINARY = ROOT_DIRECTORY / "build/bench/tenantgen"
 
 
 @contextmanager
-def start_stage(cluster: LocalCluster, stage: str, **options: object) -> Iterator[subprocess.Popen[str]]:
-    """`options` are the flags. The create stage connects its clients, then waits for begin_creating or read_report."""
-    user, password = cluster.admin_credentials or ("", "")
+def start_stage(
+    cluster: LocalCluster, stage: str, credentials: tuple[str, str] | None = None, **options: object
+) -> Iterator[subprocess.Popen[str]]:
+    """`options` are the flags. The create stage waits for begin_creating or read_report; churn runs until read_report."""
+    user, password = credentials or cluster.admin_credentials or ("", "")
     flags = {"stage": stage, "port": cluster.cql_port, "user": user, **options}
     with subprocess.Popen(
         [TENANTGEN_BINARY, *(f"-{flag}={value}" for flag, value in flags.items())],
@@ -26,7 +28,11 @@ def start_stage(cluster: LocalCluster, stage: str, **options: object) -> Iterato
         env={**os.environ, "CQL_PASSWORD": password},
     ) as process:
         try:
-            if stage == "create" and process.stderr and "Connected" not in (line := process.stderr.readline()):
+            if (
+                stage in ("create", "churn")
+                and process.stderr
+                and "Connected" not in (line := process.stderr.readline())
+            ):
                 raise RuntimeError(line)
             yield process
         finally:
@@ -46,5 +52,5 @@ def read_report(process: subprocess.Popen[str]) -> dict[str, Any]:
 
 
 def run_stage(cluster: LocalCluster, stage: str, **options: object) -> dict[str, Any]:
-    with start_stage(cluster, stage, **options) as process:
+    with start_stage(cluster, stage, None, **options) as process:
         return read_report(process)

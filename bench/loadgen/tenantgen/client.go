@@ -3,9 +3,11 @@ package main
 import (
 	"fmt"
 	"math/rand"
+	"os"
 	"time"
 
 	"tidemark/loadgen/cql"
+	"tidemark/loadgen/driver"
 )
 
 const (
@@ -32,6 +34,24 @@ func connectRegion(o *options, nodeIndex int) (*regionClient, error) {
 	}
 	_, err := client.runStatement("SELECT key FROM system.local")
 	return client, err
+}
+
+// connectClients calls connectRegion for getNodeIndex(0) to getNodeIndex(count-1).
+func connectClients(o *options, count int, getNodeIndex func(int) int) ([]*regionClient, error) {
+	clients := make([]*regionClient, count)
+	// A few at a time, since each login computes a slow hash.
+	const dialConcurrency = 16
+	return clients, driver.RunInParallel(dialConcurrency, func(first int) (err error) {
+		for index := first; index < count && err == nil; index += dialConcurrency {
+			clients[index], err = connectRegion(o, getNodeIndex(index))
+		}
+		return err
+	})
+}
+
+func waitForLine(action string) {
+	fmt.Fprintln(os.Stderr, "Connected; press Enter to", action)
+	fmt.Scanln()
 }
 
 // runStatement repeats an idempotent statement until it succeeds, or an error blames the statement.

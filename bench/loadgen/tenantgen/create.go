@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"sync"
 	"time"
@@ -68,20 +67,11 @@ func getRowID(o *options, tenant, table, racer int) int {
 }
 
 func createTenants(o *options) (any, error) {
-	clients := make([]*regionClient, o.concurrency*o.racerCount)
-	// A few at a time, since each login computes a slow hash.
-	const dialConcurrency = 16
-	err := driver.RunInParallel(dialConcurrency, func(first int) (err error) {
-		for index := first; index < len(clients) && err == nil; index += dialConcurrency {
-			clients[index], err = connectRegion(o, index)
-		}
-		return err
-	})
+	clients, err := connectClients(o, o.concurrency*o.racerCount, func(index int) int { return index })
 	if err != nil {
 		return nil, err
 	}
-	fmt.Fprintln(os.Stderr, "Connected; press Enter to begin")
-	fmt.Scanln()
+	waitForLine("begin")
 	var creates, inserts sharedHistogram
 	start := time.Now()
 	err = driver.RunInParallel(o.concurrency, func(worker int) (err error) {

@@ -30,10 +30,10 @@ func (o *options) getTableName(tenant, table int) string {
 
 func runStage() (any, error) {
 	o := &options{}
-	stage := flag.String("stage", "", "create, check or write")
+	stage := flag.String("stage", "", "create, check, write or churn")
 	flag.StringVar(&o.host, "host", "127.0.0.1", "any node; the others are discovered")
 	o.dial.DefineFlags()
-	flag.StringVar(&o.prefix, "prefix", "tenant", "of the keyspace names")
+	flag.StringVar(&o.prefix, "prefix", "tenant", "of the keyspace names; churn: the keyspace")
 	flag.IntVar(&o.tenantCount, "tenants", 500, "keyspaces")
 	flag.IntVar(&o.tableCount, "tables", 25, "tables per keyspace")
 	flag.IntVar(&o.racerCount, "racers", 3, "clients, in different regions, that create each name at once")
@@ -43,9 +43,10 @@ func runStage() (any, error) {
 	flag.DurationVar(&o.duration, "duration", 10*time.Second, "write: measured time")
 	usesOneNode := flag.Bool("single", false, "create, check: send every statement to the first node")
 	flag.Parse()
-	stageFunction, ok := map[string]func(*options) (any, error){"create": createTenants, "check": checkTenants, "write": writeTables}[*stage]
+	stageFunction, ok := map[string]func(*options) (any, error){"create": createTenants, "check": checkTenants, "write": writeTables,
+		"churn": churnTables}[*stage]
 	if !ok {
-		return nil, fmt.Errorf("-stage must be create, check or write")
+		return nil, fmt.Errorf("-stage must be create, check, write or churn")
 	}
 	if o.tenantCount <= 0 || o.tableCount <= 0 || o.racerCount <= 0 || o.concurrency <= 0 || o.rate <= 0 {
 		return nil, fmt.Errorf("-tenants, -tables, -racers, -concurrency and -rate must be positive")
