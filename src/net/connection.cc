@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
 
 namespace tidemark::net {
@@ -11,7 +12,7 @@ namespace {
 
 constexpr size_t kMaxRetainedBufferBytes = size_t{512} << 10;
 // A backlog of this size may have closed the receive window, so that more stale bytes follow from the sender's buffers.
-constexpr ssize_t kFullWindowBytes = ssize_t{32} << 10;
+constexpr size_t kFullWindowBytes = size_t{32} << 10;
 constexpr Duration kSenderBacklogGrace = std::chrono::milliseconds(500);
 
 }  // namespace
@@ -72,7 +73,8 @@ void Connection::handle_events(uint32_t events) {
 
 void Connection::read_input() {
   const std::span<char> buffer = loop_->get_read_buffer();
-  const ssize_t size_bytes = ::recv(socket_.get_value(), buffer.data(), buffer.size(), 0);
+  const size_t limit_bytes = std::min(buffer.size(), handler_->get_input_limit());
+  const ssize_t size_bytes = ::recv(socket_.get_value(), buffer.data(), limit_bytes, 0);
   if (size_bytes < 0) {
     if (errno != EAGAIN && errno != EINTR) close_connection(absl::ErrnoToStatus(errno, "cannot receive"));
     return;
@@ -82,7 +84,8 @@ void Connection::read_input() {
     return;
   }
   if (std::exchange(is_resuming_late_, false) || loop_->is_stalled()) {
-    const Duration grace = size_bytes >= kFullWindowBytes ? kSenderBacklogGrace : Duration::zero();
+    const bool has_backlog = static_cast<size_t>(size_bytes) >= std::min(kFullWindowBytes, limit_bytes);
+    const Duration grace = has_backlog ? kSenderBacklogGrace : Duration::zero();
     stale_input_deadline_ = std::max(stale_input_deadline_, loop_->get_iteration_time() + grace);
   }
   deliver_input({buffer.data(), static_cast<size_t>(size_bytes)});

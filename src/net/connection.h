@@ -20,6 +20,9 @@ class ConnectionHandler {
   // Consumes all of `bytes`, which are valid only during the call.
   virtual void handle_input(std::string_view bytes) = 0;
 
+  // The most bytes to take from the socket in the next read. Nonzero.
+  [[nodiscard]] virtual size_t get_input_limit() const { return SIZE_MAX; }
+
   // Swaps the empty `buffer` with the pending output. Called after request_flush, once all earlier output is written.
   virtual void take_output(std::string& buffer) = 0;
 

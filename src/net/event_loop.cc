@@ -131,6 +131,9 @@ void EventLoop::run_iteration() {
   timers_.run_due_timers(iteration_time_);
   run_deferred_tasks();
   flush_outputs();
+  if (const Duration excess = get_time() - iteration_time_ - kShortIteration; excess > Duration::zero()) {
+    blocked_time_.store(get_blocked_time() + excess, std::memory_order_relaxed);
+  }
 }
 
 void EventLoop::poll_descriptors() {

@@ -46,6 +46,8 @@ class EventLoop final : public Scheduler {
   // A loop that has not polled its descriptors for this long counts as stalled.
   static constexpr Duration kStallThreshold = std::chrono::seconds(1);
 
+  static constexpr Duration kShortIteration = std::chrono::microseconds(100);
+
   // Fails if the process is out of descriptors.
   static absl::StatusOr<std::unique_ptr<EventLoop>> create_loop();
 
@@ -92,6 +94,9 @@ class EventLoop final : public Scheduler {
 
   // Thread-safe. When the oldest task that the loop has not yet taken was posted; MonotonicTime::max() without one.
   [[nodiscard]] MonotonicTime get_first_post_time() const { return first_post_time_.load(std::memory_order_relaxed); }
+
+  // Thread-safe. The total time by which iterations have exceeded kShortIteration, during which events waited.
+  [[nodiscard]] Duration get_blocked_time() const { return blocked_time_.load(std::memory_order_relaxed); }
 
   // Scratch space for reads, shared by all handlers of this loop.
   [[nodiscard]] std::span<char> get_read_buffer() const { return {read_buffer_.get(), kReadBufferBytes}; }
@@ -146,6 +151,7 @@ class EventLoop final : public Scheduler {
   std::atomic<bool> has_posted_tasks_ = false;
   std::atomic<MonotonicTime> first_post_time_ = MonotonicTime::max();
   std::atomic<bool> is_sleeping_ = false;
+  std::atomic<Duration> blocked_time_{};
 };
 
 }  // namespace tidemark::net

@@ -50,6 +50,8 @@ class ClientConnections::Client final : private net::ConnectionHandler {
     if (!session_.is_accepting_input()) connection_.set_reading_paused(true);
   }
 
+  [[nodiscard]] size_t get_input_limit() const override { return session_.get_input_limit(); }
+
   void take_output(std::string& buffer) override {
     if (is_closing_) return;
     session_.take_output(buffer);

@@ -50,11 +50,22 @@ std::unique_ptr<catalog::CatalogHost> create_catalog_host(const SharedServices& 
       shared.catalog_cache);
 }
 
-Duration get_node_lag(const std::vector<ShardOwner>& owners) {
+cql::NodeLoad get_node_load(const std::vector<ShardOwner>& owners) {
   const MonotonicTime now = std::chrono::steady_clock::now();
   MonotonicTime oldest_time = now;
-  for (const ShardOwner& owner : owners) oldest_time = std::min(oldest_time, owner.loop->get_first_post_time());
-  return now - oldest_time;
+  Duration blocked_time{};
+  for (const ShardOwner& owner : owners) {
+    oldest_time = std::min(oldest_time, owner.loop->get_first_post_time());
+    blocked_time += owner.loop->get_blocked_time();
+  }
+  return {.lag = now - oldest_time, .blocked_time = blocked_time / std::ssize(owners)};
+}
+
+void run_on_worker(net::WorkerPool& workers, net::EventLoop& loop, Task computation, Task on_done) {
+  workers.post_task([&loop, computation = std::move(computation), on_done = std::move(on_done)]() mutable {
+    computation();
+    loop.post_task([computation = std::move(computation), on_done = std::move(on_done)]() mutable { on_done(); });
+  });
 }
 
 }  // namespace
@@ -91,7 +102,11 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
                     .database = database,
                     .catalog = catalog_host->get_catalog(),
                     .post_task = [this](Task task) { loop.post_task(std::move(task)); },
-                    .get_node_lag = [&owners = shared.shard_owners] { return get_node_lag(owners); },
+                    .get_node_load = [&owners = shared.shard_owners] { return get_node_load(owners); },
+                    .run_on_worker =
+                        [this](Task computation, Task on_done) {
+                          run_on_worker(statement_workers, loop, std::move(computation), std::move(on_done));
+                        },
                     .get_write_pressure =
                         [&store = shared.data_directory.get_row_store()] { return store.get_write_pressure(); }},
                    make_topology(record, shared.config.node_id, [](NodeId) { return true; })),

@@ -9,6 +9,7 @@
 #include "cql/session/session.h"
 #include "lifecycle/data_directory.h"
 #include "net/peer/peer_network.h"
+#include "net/worker_pool.h"
 #include "replication/shard_host.h"
 #include "server/client_connections.h"
 #include "server/config.h"
@@ -53,6 +54,8 @@ struct LoopServices {
   batch::IntentResolver intent_resolver;
   cql::SessionHost session_host;
   ClientConnections clients;
+  // For costly statements. A tenant uses one thread at a time, so a second tenant does not wait for it.
+  net::WorkerPool statement_workers{"cql-compute", 2};
 };
 
 }  // namespace tidemark::server

@@ -159,6 +159,17 @@ def test_prepared_id_of_another_tenant_is_unknown(
     assert other.name not in message
 
 
+def test_roles_share_no_prepared_statement(shared_cluster: LocalCluster, client: NativeClient, tenant: Tenant) -> None:
+    """Not even one that both may execute, so an unknown id and another role's id take the same path and time."""
+    with NativeClient(shared_cluster.nodes[0]) as superuser:
+        superuser.start_session(shared_cluster.admin_credentials)
+        prepared_id = superuser.prepare_statement(f"SELECT id FROM {tenant.name}.items LIMIT 7")
+        assert superuser.execute_statement(prepared_id).opcode == Opcode.RESULT
+    assert client.execute_statement(prepared_id).get_error()[0] == ErrorCode.UNPREPARED
+    assert client.prepare_statement(f"SELECT id FROM {tenant.name}.items LIMIT 7") == prepared_id
+    assert client.execute_statement(prepared_id).opcode == Opcode.RESULT
+
+
 @pytest.mark.parametrize("template", ["USE {}", "SELECT * FROM system_schema.tables WHERE keyspace_name = '{}'"])
 def test_prepared_id_does_not_confirm_a_guessed_text(
     shared_cluster: LocalCluster, client: NativeClient, other: Tenant, template: str

@@ -35,9 +35,11 @@ void Accumulator::add_value(const Value& value, Evaluator& evaluator) {
   const bool is_summed = kind_ == AggregateKind::kSum || kind_ == AggregateKind::kAverage;
   if (!value.is_present() || (is_summed && value.bytes.empty())) return;
   ++count_;
+  if (kind_ == AggregateKind::kCount) return;
+  if (!evaluator.charge_value(*type_, value) || (state_ && !evaluator.charge_value(*type_, {*state_}))) return;
   if (is_summed) {
     evaluator.record_error(add_to_sum(value.bytes));
-  } else if (kind_ != AggregateKind::kCount) {
+  } else {
     const int sign = kind_ == AggregateKind::kMin ? -1 : 1;
     if (!state_ || sign * compare_values(*type_, value.bytes, *state_) > 0) state_ = value.bytes;
   }

@@ -53,7 +53,7 @@ void Execution::update_plans(bool is_strong) {
     if (!updated_statements.insert(statement.get()).second) continue;
     ++pending_update_count_;
     StatementPlanner::update_plan(
-        context_, statement, is_strong, [self = shared_from_this(), index](absl::Status status) {
+        context_, work_, statement, is_strong, [self = shared_from_this(), index](absl::Status status) {
           if (!status.ok() && get_error_code(status) == ErrorCode::kUnprepared) {
             status = make_error(ErrorCode::kUnprepared, std::string(status.message()), std::to_string(index));
           }
@@ -91,6 +91,12 @@ void Execution::refresh_plans() {
 
 void Execution::handle_error(absl::Status error) {
   absl::IsNotFound(error) && !has_refreshed_plans() ? refresh_plans() : fail_execution(std::move(error));
+}
+
+void Execution::handle_evaluation_error(const Evaluator& evaluator) {
+  if (!evaluator.has_excess_work()) return handle_error(evaluator.get_status());
+  uses_worker_ = true;
+  run_attempt();
 }
 
 void Execution::wait_for_clock() {

@@ -17,8 +17,8 @@ namespace tidemark::cql {
 // The callbacks that it waits for keep it alive.
 class Execution : public std::enable_shared_from_this<Execution> {
  public:
-  Execution(QueryContext& context, Consistency consistency, ResultCallback on_done)
-      : context_(context), consistency_(consistency), on_done_(std::move(on_done)) {}
+  Execution(QueryContext& context, WorkScheduler& work, Consistency consistency, ResultCallback on_done)
+      : context_(context), work_(work), consistency_(consistency), on_done_(std::move(on_done)) {}
   virtual ~Execution() = default;
 
   // Copies the values. The statements must be prepared.
@@ -41,6 +41,8 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void refresh_plans();
   // Fails with `error`, unless newer descriptors may resolve it.
   void handle_error(absl::Status error);
+  // The same for the error of `evaluator`. After excess work it runs another attempt with uses_worker_ instead.
+  void handle_evaluation_error(const Evaluator& evaluator);
   // Runs another attempt soon, or fails if the clock has been unsynchronized for too long.
   void wait_for_clock();
 
@@ -52,9 +54,21 @@ class Execution : public std::enable_shared_from_this<Execution> {
     return std::static_pointer_cast<Derived>(shared_from_this());
   }
 
+  // Calls `computation`, which may touch nothing that the loop uses meanwhile, and then `on_done` on the loop.
+  template <typename Computation, typename Continuation>
+  void run_computation(bool needs_worker, Computation computation, Continuation on_done) {
+    if (needs_worker) [[unlikely]] {
+      return work_.run_on_worker(std::move(computation), [self = shared_from_this(), on_done] { on_done(); });
+    }
+    computation();
+    on_done();
+  }
+
   QueryContext& context_;
+  WorkScheduler& work_;  // Valid until finish_execution.
   const Consistency consistency_;
   absl::InlinedVector<BoundStatement, 1> statements_;
+  bool uses_worker_ = false;  // Expressions are evaluated on a worker thread, without a work limit.
 
  private:
   void update_plans(bool is_strong);
@@ -70,11 +84,11 @@ class Execution : public std::enable_shared_from_this<Execution> {
 };
 
 // Defined in select_execution.cc. Copies what it needs of `options`, except the values.
-std::shared_ptr<Execution> create_select_execution(QueryContext& context, const QueryOptions& options,
-                                                   ResultCallback on_done);
+std::shared_ptr<Execution> create_select_execution(QueryContext& context, WorkScheduler& work,
+                                                   const QueryOptions& options, ResultCallback on_done);
 
 // Defined in write_execution.cc.
-std::shared_ptr<Execution> create_write_execution(QueryContext& context, Consistency consistency, bool is_logged,
-                                                  ResultCallback on_done);
+std::shared_ptr<Execution> create_write_execution(QueryContext& context, WorkScheduler& work, Consistency consistency,
+                                                  bool is_logged, ResultCallback on_done);
 
 }  // namespace tidemark::cql

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "cql/query/limits.h"
 #include "cql/query/table_schema.h"
 #include "cql/types/wire.h"
 
@@ -42,12 +43,18 @@ inline Expression make_call(TypePtr type, std::vector<Expression> arguments, Fun
 }
 
 // Evaluates the expressions of one request. Errors are sticky: a failed evaluation returns null, and the caller checks
-// get_status() before it uses the results.
+// get_status() before it uses the results. Used by one thread at a time, which need not be the event loop's.
 class Evaluator {
  public:
-  // `clock_micros` is zero if the clock is not synchronized.
-  Evaluator(QueryContext& query_context, Arguments bound_values, ClockMicros clock_micros)
-      : context(query_context), values(bound_values), now_micros(clock_micros) {}
+  // The work of handling one value, besides its bytes.
+  static constexpr size_t kWorkBytesPerValue = 16;
+  // This many bytes that are only copied count as one byte of work.
+  static constexpr size_t kCopiedBytesPerWorkByte = 32;
+  static constexpr size_t kWorkBytesPerCostUnit = 1024;
+
+  // `clock_micros` is zero if the clock is not synchronized. Without `has_work_limit`, charge_work never fails.
+  Evaluator(QueryContext& query_context, Arguments bound_values, ClockMicros clock_micros, bool has_work_limit)
+      : context(query_context), values(bound_values), now_micros(clock_micros), has_work_limit_(has_work_limit) {}
 
   // The result is valid until clear_values.
   Value evaluate_expression(const Expression& expression) {
@@ -59,7 +66,25 @@ class Evaluator {
   void clear_values() {
     stored_values_.clear();
     stored_bytes_ = 0;
+    work_bytes_ = 0;
   }
+
+  // Counts work before it is done, in bytes to decode or convert. Records an error if the work since clear_values
+  // exceeds kMaxLoopWorkBytes. Returns whether there is no error, so that the work may be done.
+  bool charge_work(size_t size_bytes) {
+    work_bytes_ += size_bytes;
+    if (has_work_limit_ && work_bytes_ > kMaxLoopWorkBytes) [[unlikely]] {
+      record_excess_work();
+    }
+    return status_.ok();
+  }
+  // The same for a computation on `value`.
+  bool charge_value(const Type& type, const Value& value);
+  // The same for what JSON text gains as a value of `type`: "{}" expands to every field of a user type.
+  bool charge_json(const Type& type, size_t text_bytes);
+  [[nodiscard]] size_t get_work_bytes() const { return work_bytes_; }
+  // If true, the results and the status are void, and the caller repeats the evaluation without a work limit.
+  [[nodiscard]] bool has_excess_work() const { return has_excess_work_; }
 
   // Returns null.
   Value record_error(absl::Status error);
@@ -70,12 +95,14 @@ class Evaluator {
   ClockMicros now_micros;
   RowView* row = nullptr;
   Arguments aggregate_values;
-  // Grows with the number of function calls and the size of their arguments. The caller may reset it.
-  size_t work_bytes = 0;
 
  private:
   Value evaluate_other(const Expression& expression);
+  void record_excess_work();
 
+  const bool has_work_limit_;
+  bool has_excess_work_ = false;
+  size_t work_bytes_ = 0;
   std::forward_list<std::string> stored_values_;
   size_t stored_bytes_ = 0;
   absl::Status status_;

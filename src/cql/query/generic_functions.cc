@@ -169,6 +169,7 @@ Expression make_element_selection(Expression collection, std::vector<Expression>
 Expression make_from_json(const TypePtr& type, Expression text) {
   return make_call(
       type, {std::move(text)}, make_strict([type](Arguments arguments, Evaluator& evaluator) {
+        if (!evaluator.charge_json(*type, arguments[0].bytes.size())) return Value::make_null();
         const absl::StatusOr<Term> json = parse_json(arguments[0].bytes);
         const auto bytes = json.ok() ? convert_json(*type, *json) : json.status();
         if (absl::IsNotFound(bytes.status())) return evaluator.record_error(bytes.status());

@@ -24,4 +24,10 @@ inline constexpr size_t kMaxRelationCount = 256;
 // Of a result without paging, and of the intermediate values of one row or statement.
 inline constexpr size_t kMaxResultBytes = size_t{128} << 20;
 
+// Past these, a request continues on a worker thread. Each stands for at most about 1 ms
+// (journal/costly-statements.md).
+inline constexpr size_t kMaxLoopWorkBytes = size_t{64} << 10;  // Of one row or write, as Evaluator::charge_work counts.
+inline constexpr size_t kMaxLoopTextBytes = size_t{16} << 10;  // Of a statement that is parsed or planned.
+inline constexpr size_t kMaxLoopResultBytes = size_t{256} << 10;  // Of one replica's rows, or of rows to sort.
+
 }  // namespace tidemark::cql

@@ -5,6 +5,17 @@
 #include "cql/types/json.h"
 
 namespace tidemark::cql {
+namespace {
+
+constexpr size_t kWorkBytesPerRow = 64;
+
+size_t estimate_work_bytes(const EvaluatedOperation& evaluated) {
+  const size_t value_bytes = evaluated.key.bytes.size() + evaluated.value.bytes.size();
+  const bool is_copied = !evaluated.operation->column->type->is_multi_cell();
+  return Evaluator::kWorkBytesPerValue + (is_copied ? value_bytes / Evaluator::kCopiedBytesPerWorkByte : value_bytes);
+}
+
+}  // namespace
 
 void MutationSet::add_write(const WritePlan& plan) {
   EvaluatedWrite write{.plan = plan, .ttl_seconds = evaluate_ttl(plan)};
@@ -37,7 +48,7 @@ void MutationSet::add_write(const WritePlan& plan) {
                                                kMaxWriteRowCount, kMaxWriteOperationCount));
   }
   for (std::string& key : partition_keys) {
-    if (row_count == 0 || !evaluator_.get_status().ok()) break;
+    if (row_count == 0 || !evaluator_.charge_work(kWorkBytesPerRow + key.size())) break;
     PartitionWrite& partition = find_partition(plan.schema->store_name, std::move(key));
     deletes_rows ? add_deletion(write, partition) : add_rows(write, partition);
     update_size(partition);
@@ -47,6 +58,8 @@ void MutationSet::add_write(const WritePlan& plan) {
 ValueList MutationSet::evaluate_json_columns(const WritePlan& plan) {
   ValueList values(plan.schema->columns.size(), plan.is_default_unset ? Value::make_unset() : Value::make_null());
   const Value text = evaluator_.evaluate_expression(*plan.json);
+  for (const Column& column : plan.schema->columns) evaluator_.charge_json(*column.type, text.bytes.size());
+  if (!evaluator_.charge_work(text.bytes.size())) return values;
   const absl::StatusOr<Term> json = parse_json(text.is_present() ? text.bytes : "null");
   if (json.ok() && json->kind == TermKind::kNull)
     evaluator_.record_error(make_invalid_error("Got null for INSERT JSON values"));
@@ -107,6 +120,7 @@ void MutationSet::add_deletion(const EvaluatedWrite& write, PartitionWrite& part
   const bool selects_rows = restrictions.clustering_prefix_size == write.plan.schema->clustering_count;
   if (!selects_rows && !restrictions.has_clustering_key_condition()) return partition.builder.delete_partition();
   for (const ClusteringRange& range : write.ranges) {
+    evaluator_.charge_work(kWorkBytesPerRow + range.start.size() + range.end.size());
     if (!update_size(partition)) return;
     if (selects_rows) {
       partition.builder.begin_row(range.start);
@@ -122,6 +136,7 @@ void MutationSet::add_rows(const EvaluatedWrite& write, PartitionWrite& partitio
   const size_t static_count = write.plan.static_operations.size();
   const auto apply_operations = [&](RowWriter& writer, absl::Span<const EvaluatedOperation> selected) {
     for (const EvaluatedOperation& operation : selected) {
+      evaluator_.charge_work(estimate_work_bytes(operation));
       if (!update_size(partition)) return;
       writer.apply_operation(operation);
     }
@@ -136,6 +151,7 @@ void MutationSet::add_rows(const EvaluatedWrite& write, PartitionWrite& partitio
   for (size_t index = 0; index < write.clustering_keys.size(); ++index) {
     const std::string& key = write.clustering_keys[index];
     check_clustering_size(key, evaluator_);
+    evaluator_.charge_work(kWorkBytesPerRow + key.size());
     if (!update_size(partition)) return;
     partition.builder.begin_row(key);
     const std::string* scales = write.clustering_scales.empty() ? nullptr : &write.clustering_scales[index];

@@ -197,6 +197,7 @@ void PageBuilder::append_values(absl::Span<const Value> values) {
         make_invalid_error("The result exceeds the limit of {} bytes; use paging", kMaxResultBytes));
     return;
   }
+  if (!evaluator_.charge_work(values.size() + (end_offset - offset) / Evaluator::kCopiedBytesPerWorkByte)) return;
   body_.resize(end_offset);
   char* output = body_.data() + offset;
   for (const Value& value : values) {
@@ -210,13 +211,18 @@ void PageBuilder::append_json_row() {
   std::string json = "{";
   for (size_t index = 0; index < select_.selectors.size() && json.size() <= kMaxResultBytes; ++index) {
     if (index > 0) json += ", ";
+    const Expression& selector = select_.selectors[index];
+    const Value value = evaluator_.evaluate_expression(selector);
+    if (!evaluator_.charge_work(select_.json_names[index].size()) || !evaluator_.charge_value(*selector.type, value))
+      return;
     append_json_name(json, select_.json_names[index]);
-    append_json(json, *select_.selectors[index].type, evaluator_.evaluate_expression(select_.selectors[index]));
+    append_json(json, *selector.type, value);
   }
   append_values({Value{json += '}'}});
 }
 
 void PageBuilder::finish_rows() {
+  evaluator_.clear_values();
   // An aggregate over no rows still has a result.
   if (accumulators_.empty() && !select_.group_column_count) begin_group();
   if (!accumulators_.empty()) finish_group();

@@ -39,6 +39,9 @@ class PageBuilder {
   [[nodiscard]] uint32_t get_read_row_limit() const;
   [[nodiscard]] uint32_t get_read_partition_limit() const;
 
+  // The size of the rows that finish_rows sorts.
+  [[nodiscard]] size_t get_sorted_bytes() const { return sorted_bytes_; }
+
   // Whether the page may end after any row, and may be empty.
   [[nodiscard]] bool can_end_early() const { return page_size_ != kUnlimited && !is_grouped(); }
   [[nodiscard]] bool has_stale_schema() const {

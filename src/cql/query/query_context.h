@@ -4,6 +4,8 @@
 
 #include <cstdint>
 #include <memory>
+#include <mutex>
+#include <random>
 #include <string>
 
 #include "base/scheduler.h"
@@ -16,6 +18,14 @@ class TableLookup;
 
 namespace tidemark::cql {
 
+// The state of uuid() and now(). now() returns increasing times, and low bits that differ between loops.
+struct UuidSource {
+  std::mutex mutex;  // Guards the members below.
+  std::mt19937_64 random{uint64_t{std::random_device()()} << 32 | std::random_device()()};
+  uint64_t timeuuid_low_bits = random();
+  int64_t last_timeuuid_ticks = 0;
+};
+
 // The state that the statements of one event loop share.
 struct QueryContext {
   Scheduler& scheduler;
@@ -23,9 +33,7 @@ struct QueryContext {
   catalog::TableLookup& catalog;
   // By keyspace name, then table name.
   absl::flat_hash_map<std::string, absl::flat_hash_map<std::string, std::shared_ptr<const TableSchema>>> virtual_tables;
-  // now() returns increasing times, and low bits that differ between loops.
-  int64_t last_timeuuid_ticks = 0;
-  uint64_t timeuuid_low_bits = 0;
+  UuidSource uuid_source;  // The only member that worker threads use.
 };
 
 }  // namespace tidemark::cql

@@ -29,7 +29,7 @@ absl::Status order_named_values(const Statement& statement, const QueryOptions& 
 }  // namespace
 
 QueryEngine::QueryEngine(Scheduler& scheduler, Database& database, catalog::TableLookup& catalog)
-    : context_(std::make_unique<QueryContext>(QueryContext{scheduler, database, catalog})) {}
+    : context_(new QueryContext{scheduler, database, catalog}) {}
 
 QueryEngine::~QueryEngine() = default;
 
@@ -38,13 +38,14 @@ void QueryEngine::register_virtual_table(std::shared_ptr<const TableSchema> tabl
   slot = std::move(table);
 }
 
-void QueryEngine::prepare_statement(const std::shared_ptr<Statement>& statement, Callback<absl::Status> on_done) {
+void QueryEngine::prepare_statement(WorkScheduler& work, const std::shared_ptr<Statement>& statement,
+                                    Callback<absl::Status> on_done) {
   if (StatementPlanner::has_current_plan(*context_, *statement)) return on_done(absl::OkStatus());
-  StatementPlanner::update_plan(*context_, statement, false, std::move(on_done));
+  StatementPlanner::update_plan(*context_, work, statement, false, std::move(on_done));
 }
 
-void QueryEngine::execute_statement(const std::shared_ptr<Statement>& statement, const QueryOptions& options,
-                                    ResultCallback on_done) {
+void QueryEngine::execute_statement(WorkScheduler& work, const std::shared_ptr<Statement>& statement,
+                                    const QueryOptions& options, ResultCallback on_done) {
   BatchEntry entry{statement, options.values};
   ValueList named_values;
   if (!options.value_names.empty()) {
@@ -53,13 +54,13 @@ void QueryEngine::execute_statement(const std::shared_ptr<Statement>& statement,
     entry.values = named_values;
   }
   const StatementPlan& plan = *StatementPlanner::get_plan(*statement);
-  (plan.select ? create_select_execution(*context_, options, std::move(on_done))
-               : create_write_execution(*context_, options.consistency, plan.is_logged, std::move(on_done)))
+  (plan.select ? create_select_execution(*context_, work, options, std::move(on_done))
+               : create_write_execution(*context_, work, options.consistency, plan.is_logged, std::move(on_done)))
       ->start_execution({&entry, 1});
 }
 
-void QueryEngine::execute_batch(BatchKind kind, absl::Span<const BatchEntry> entries, Consistency consistency,
-                                ResultCallback on_done) {
+void QueryEngine::execute_batch(WorkScheduler& work, BatchKind kind, absl::Span<const BatchEntry> entries,
+                                Consistency consistency, ResultCallback on_done) {
   if (kind == BatchKind::kCounter) return on_done(make_unsupported_error("A counter batch"));
   for (const BatchEntry& entry : entries) {
     const StatementPlan& plan = *StatementPlanner::get_plan(*entry.statement);
@@ -68,7 +69,7 @@ void QueryEngine::execute_batch(BatchKind kind, absl::Span<const BatchEntry> ent
           make_invalid_error("Invalid statement in batch: only UPDATE, INSERT and DELETE statements are allowed."));
     }
   }
-  create_write_execution(*context_, consistency, kind == BatchKind::kLogged, std::move(on_done))
+  create_write_execution(*context_, work, consistency, kind == BatchKind::kLogged, std::move(on_done))
       ->start_execution(entries);
 }
 

@@ -9,6 +9,7 @@
 #include "cql/query/database.h"
 #include "cql/query/statement.h"
 #include "cql/query/table_schema.h"
+#include "cql/query/work_scheduler.h"
 
 namespace tidemark::catalog {
 class TableLookup;
@@ -22,7 +23,7 @@ using ResultCallback = Callback<absl::StatusOr<QueryResult>>;
 
 // Plans and executes DML statements on one event loop. Each callback runs exactly once, on that loop, possibly inside
 // the call. Errors carry a code and details (cql/error.h). The constructor's arguments must outlive the engine, and the
-// engine must outlive the loop's last task.
+// engine must outlive the loop's last task. `work` must stay valid until `on_done` is called.
 class QueryEngine {
  public:
   QueryEngine(Scheduler& scheduler, Database& database, catalog::TableLookup& catalog);
@@ -32,14 +33,15 @@ class QueryEngine {
   void register_virtual_table(std::shared_ptr<const TableSchema> table);
 
   // Resolves the statement's tables, columns and types. Reads the catalog strongly before it reports an unknown name.
-  void prepare_statement(const std::shared_ptr<Statement>& statement, Callback<absl::Status> on_done);
+  void prepare_statement(WorkScheduler& work, const std::shared_ptr<Statement>& statement,
+                         Callback<absl::Status> on_done);
 
   // `statement` must be prepared, as must those of a batch.
-  void execute_statement(const std::shared_ptr<Statement>& statement, const QueryOptions& options,
+  void execute_statement(WorkScheduler& work, const std::shared_ptr<Statement>& statement, const QueryOptions& options,
                          ResultCallback on_done);
 
   // Executes a BATCH message. With kUnprepared, the error's details hold the decimal index of the stale entry.
-  void execute_batch(BatchKind kind, absl::Span<const BatchEntry> entries, Consistency consistency,
+  void execute_batch(WorkScheduler& work, BatchKind kind, absl::Span<const BatchEntry> entries, Consistency consistency,
                      ResultCallback on_done);
 
  private:

@@ -43,6 +43,7 @@ void multiply_keys(KeyList& keys, const KeyList& suffixes, Evaluator& evaluator)
   size_t size_bytes = 0;
   for (const std::string& key : keys) {
     for (const std::string& suffix : suffixes) {
+      if (!evaluator.charge_work(Evaluator::kWorkBytesPerValue + key.size() + suffix.size())) return keys.clear();
       size_bytes += products.emplace_back(key + suffix).size();
       if (products.size() > kMaxKeyCombinationCount || size_bytes > kMaxKeyCombinationBytes) {
         evaluator.record_error(make_invalid_error("The IN restrictions select more than {} keys or {} bytes of keys",
@@ -144,6 +145,7 @@ ValueList evaluate_operands(const Condition& condition, Evaluator& evaluator) {
   ValueList values;
   for (const Expression& operand : condition.operands) {
     check_presence(values.emplace_back(evaluator.evaluate_expression(operand)), *condition.column, evaluator);
+    if (!evaluator.charge_value(*operand.type, values.back())) return {};
   }
   if (!evaluator.get_status().ok()) return {};
   if (condition.has_list_operand) return split_value(*condition.operands[0].type, values[0].bytes);
@@ -251,6 +253,7 @@ RangeList evaluate_clustering_ranges(const Restrictions& restrictions, const Tab
       check_clustering_size(range.start, evaluator);
       check_clustering_size(range.end, evaluator);
       size_bytes += range.start.size() + range.end.size();
+      evaluator.charge_work(range.start.size() + range.end.size());
       ranges.push_back(std::move(range));
     }
     if (size_bytes > kMaxKeyCombinationBytes) {
@@ -287,6 +290,7 @@ RowFilter::RowFilter(const std::vector<Condition>& conditions, Evaluator& evalua
 bool RowFilter::matches_row(Evaluator& evaluator) const {
   for (size_t index = 0; index < conditions_.size(); ++index) {
     const Value value = evaluator.evaluate_expression(conditions_[index].left);
+    if (!evaluator.charge_work(Evaluator::kWorkBytesPerValue + value.bytes.size())) return false;
     if (!value.is_present() || !matches_value(conditions_[index], operands_[index], value.bytes)) return false;
   }
   return true;

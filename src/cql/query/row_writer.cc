@@ -151,6 +151,8 @@ void RowWriter::set_list_element(const Column& column, int32_t index, const Valu
 
 RowWriter::List* RowWriter::read_list(const Column& column) {
   List& list = lists_[column.attribute_id];
+  // Each operation by index or value visits the whole list.
+  if (!evaluator_.charge_work(Evaluator::kWorkBytesPerValue * list.elements.size())) return nullptr;
   if (list.has_stored_elements) return &list;
   const std::optional<std::string>& record = list_rows_[{
       partition_.store_name, partition_.key, clustering_key_ ? std::optional(*clustering_key_) : std::nullopt}];
@@ -158,7 +160,7 @@ RowWriter::List* RowWriter::read_list(const Column& column) {
     evaluator_.record_error(
         make_invalid_error("List updates by index or value would read more than {} rows", kMaxListReadCount));
   }
-  if (!record) return nullptr;
+  if (!record || !evaluator_.charge_work(record->size())) return nullptr;
   std::vector<ListElement> stored;
   RecordReader reader(*record);
   for (Cell cell; reader.read_cell(cell);) {

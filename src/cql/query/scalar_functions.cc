@@ -75,18 +75,18 @@ Function make_clock_function(TypeKind kind) {
       return evaluator.record_error(make_unavailable_error(Consistency::kOne, "The node's clock is not synchronized"));
     }
     if (kind != TypeKind::kTimeuuid) return evaluator.store_value(encode_millis(kind, micros / 1000));
-    QueryContext& context = evaluator.context;
-    if (context.timeuuid_low_bits == 0)
-      context.timeuuid_low_bits = set_uuid_variant(context.scheduler.generate_random());
-    context.last_timeuuid_ticks = std::max(context.last_timeuuid_ticks + 1, micros * 10);
-    return evaluator.store_value(make_timeuuid(context.last_timeuuid_ticks, context.timeuuid_low_bits));
+    UuidSource& source = evaluator.context.uuid_source;
+    const std::scoped_lock lock(source.mutex);
+    source.last_timeuuid_ticks = std::max(source.last_timeuuid_ticks + 1, micros * 10);
+    return evaluator.store_value(make_timeuuid(source.last_timeuuid_ticks, set_uuid_variant(source.timeuuid_low_bits)));
   };
 }
 
 Value generate_uuid(Arguments /*arguments*/, Evaluator& evaluator) {
-  Scheduler& scheduler = evaluator.context.scheduler;
-  std::string uuid = encode_number((scheduler.generate_random() & ~uint64_t{0xf000}) | 0x4000);
-  append_big_endian(uuid, set_uuid_variant(scheduler.generate_random()));
+  UuidSource& source = evaluator.context.uuid_source;
+  const std::scoped_lock lock(source.mutex);
+  std::string uuid = encode_number((source.random() & ~uint64_t{0xf000}) | 0x4000);
+  append_big_endian(uuid, set_uuid_variant(source.random()));
   return evaluator.store_value(std::move(uuid));
 }
 

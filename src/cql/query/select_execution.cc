@@ -18,10 +18,13 @@ constexpr size_t kFirstParallelReadCount = 8;
 constexpr size_t kMaxParallelReadCount = 64;
 // Shared by the reads that run in parallel.
 constexpr size_t kReadBudgetBytes = size_t{4} << 20;
-// Other requests run after about this many rows have been processed.
-constexpr size_t kRowsPerTask = 4096;
-// They also run after the row that takes Evaluator::work_bytes past this.
-constexpr size_t kWorkBytesPerTask = size_t{1} << 20;
+// Other requests run after the row that takes the work of a task past this.
+constexpr size_t kWorkBytesPerTask = size_t{32} << 10;
+constexpr size_t kWorkBytesPerComputation = size_t{1} << 20;
+constexpr size_t kWorkBytesPerRow = 64;
+// The cost of a replica's work, which is about the same whether or not its rows reach the client.
+constexpr int64_t kRangeReadCost = 4;
+constexpr size_t kRowsPerCostUnit = 4;
 // After this time a page ends even if it is short or empty. Drivers time out after 2 s or more.
 constexpr auto kTargetPageDuration = std::chrono::milliseconds(700);
 // For results that cannot be split: aggregates, and reads without paging.
@@ -31,8 +34,8 @@ constexpr auto kMaxPageDuration = std::chrono::seconds(60);
 // several at a time and consumed in order.
 class SelectExecution final : public Execution {
  public:
-  SelectExecution(QueryContext& context, const QueryOptions& options, ResultCallback on_done)
-      : Execution(context, options.consistency, std::move(on_done)),
+  SelectExecution(QueryContext& context, WorkScheduler& work, const QueryOptions& options, ResultCallback on_done)
+      : Execution(context, work, options.consistency, std::move(on_done)),
         page_size_(options.page_size),
         skips_metadata_(options.skip_metadata),
         client_paging_state_(options.paging_state),
@@ -52,12 +55,18 @@ class SelectExecution final : public Execution {
     if (skips_metadata_ && get_plan().has_new_result_columns) {
       return fail_execution(make_error(ErrorCode::kUnprepared, "The result columns have changed"));
     }
-    evaluator_.emplace(context_, statements_[0].values, now_micros.value_or(0));
-    if (absl::Status status = select_sources(); !status.ok()) return handle_error(std::move(status));
+    evaluator_.emplace(context_, statements_[0].values, now_micros.value_or(0), !uses_worker_);
+    run_computation(
+        uses_worker_, [this] { evaluator_->record_error(select_sources()); }, [this] { start_reading(); });
+  }
+
+  void start_reading() {
+    if (!evaluator_->get_status().ok()) return handle_evaluation_error(*evaluator_);
     results_.clear();
     row_reader_.reset();
     consumed_count_ = 0;
     consumed_row_count_ = 0;
+    is_page_complete_ = false;
     start_time_ = context_.scheduler.get_time();
     if (source_index_ >= source_count_) return finish_page(false);
     if (state_.parallel_read_count != 0) return read_sources(state_.parallel_read_count);
@@ -150,7 +159,17 @@ class SelectExecution final : public Execution {
     request_.row_limit = builder_->get_read_row_limit();
     request_.byte_limit = static_cast<uint32_t>(kReadBudgetBytes / std::max<size_t>(count, 4));
     pending_count_ = count + 1;
-    for (size_t offset = 0; offset < count; ++offset) {
+    send_reads(0, count);
+  }
+
+  void send_reads(size_t first_offset, size_t count) {
+    for (size_t offset = first_offset; offset < count; ++offset) {
+      if (offset > first_offset && !work_.has_credit()) {
+        return work_.schedule_step(
+            [self = share_as<SelectExecution>(), offset, count] { self->send_reads(offset, count); });
+      }
+      // The request's own unit pays for one read by key.
+      work_.charge_cost(is_scan() ? kRangeReadCost : source_count_ > 1 ? 1 : 0);
       if (!is_scan()) request_.partition_key = partition_keys_[source_index_ + offset];
       read_source(source_index_ + offset, results_[consumed_count_ + offset]);
       request_.resume_position.clear();
@@ -162,6 +181,7 @@ class SelectExecution final : public Execution {
     if (!get_select().schema->is_virtual) {
       return context_.database.read_rows(get_source_shard(index), get_read_level(), encode_read_request(request_),
                                          [self = share_as<SelectExecution>(), &destination](ReadResult result) {
+                                           self->charge_rows(result.rows);
                                            destination = std::move(result);
                                            self->finish_read();
                                          });
@@ -176,15 +196,21 @@ class SelectExecution final : public Execution {
         });
   }
 
+  void charge_rows(std::string_view rows) {
+    const size_t work_bytes = rows.size() / Evaluator::kCopiedBytesPerWorkByte;
+    const size_t cost =
+        ReadResultReader(rows).get_row_count() / kRowsPerCostUnit + work_bytes / Evaluator::kWorkBytesPerCostUnit;
+    if (cost > 0) work_.charge_cost(static_cast<int64_t>(cost));
+  }
+
   void finish_read() {
     if (--pending_count_ > 0) return;
     evaluator_->get_status().ok() ? consume_results() : fail_execution(evaluator_->get_status());
   }
 
   void consume_results() {
-    evaluator_->work_bytes = 0;
-    for (size_t row_count = 0; consumed_count_ < results_.size(); ++consumed_count_, advance_source()) {
-      if (row_count >= kRowsPerTask) return schedule_consumption();
+    task_work_bytes_ = 0;
+    while (consumed_count_ < results_.size()) {
       if (!row_reader_) {
         ReadResult& result = results_[consumed_count_];
         if (result.outcome == Outcome::kFenced) return refresh_plans();
@@ -194,32 +220,72 @@ class SelectExecution final : public Execution {
         unread_count_ = row_reader_.emplace(current_rows_).get_row_count();
         consumed_row_count_ += unread_count_;
       }
-      row_count += unread_count_;
-      bool is_page_complete = false;
-      for (ResultRow row; !is_page_complete && evaluator_->get_status().ok(); --unread_count_) {
-        if (evaluator_->work_bytes > kWorkBytesPerTask) return schedule_consumption();
-        if (!row_reader_->read_row(row)) break;
-        is_page_complete = !builder_->add_row(row, source_index_);
+      if (unread_count_ > 0 && (uses_worker_ || current_rows_.size() > kMaxLoopResultBytes))
+        return add_rows_on_worker();
+      const size_t initial_work_bytes = task_work_bytes_;
+      const bool is_source_done = add_rows(kWorkBytesPerTask);
+      if (const size_t cost = (task_work_bytes_ - initial_work_bytes) / Evaluator::kWorkBytesPerCostUnit; cost > 0) {
+        work_.charge_cost(static_cast<int64_t>(cost));
       }
-      const ReadResultReader reader = *std::exchange(row_reader_, std::nullopt);
-      if (builder_->has_stale_schema()) return refresh_plans();
-      if (!reader.is_ok()) evaluator_->record_error(absl::InternalError("a replica returned a malformed read result"));
-      if (!evaluator_->get_status().ok()) return fail_execution(evaluator_->get_status());
-      request_.resume_position = reader.get_resume_position();
-      if (is_page_complete) {
-        const bool is_exhausted = unread_count_ == 0 && request_.resume_position.empty() &&
-                                  source_index_ + 1 == source_count_ && get_select().aggregates.empty();
-        return is_exhausted ? finish_execution(QueryResult{builder_->build_body(false)}) : finish_page(true);
-      }
-      if (!request_.resume_position.empty()) return continue_reading(1);
+      if (!is_source_done) return schedule_consumption();
+      if (!finish_source()) return;
     }
     if (source_index_ == source_count_) return finish_page(false);
     continue_reading(estimates_shard_count() ? estimate_shard_count() : results_.size() * 8);
   }
 
+  // Passes the rows of the current source to builder_. Returns false if it stopped because of `max_work_bytes`.
+  bool add_rows(size_t max_work_bytes) {
+    for (ResultRow row; !is_page_complete_ && evaluator_->get_status().ok(); --unread_count_) {
+      if (unread_count_ > 0 && task_work_bytes_ > max_work_bytes) return false;
+      if (!row_reader_->read_row(row)) break;
+      is_page_complete_ = !builder_->add_row(row, source_index_);
+      task_work_bytes_ += kWorkBytesPerRow + evaluator_->get_work_bytes();
+    }
+    return true;
+  }
+
+  // In slices, between which the worker serves the tenant's other requests and the page's timeout is checked.
+  void add_rows_on_worker() {
+    work_.run_on_worker(
+        [this] {
+          task_work_bytes_ = 0;
+          is_source_done_ = add_rows(kWorkBytesPerComputation);
+        },
+        [self = share_as<SelectExecution>()] {
+          if (self->is_source_done_ && !self->finish_source()) return;
+          self->is_overdue() ? self->fail_with_timeout() : self->consume_results();
+        });
+  }
+
+  // Returns whether consumption continues with the next source. Otherwise it has started the next step itself.
+  bool finish_source() {
+    const ReadResultReader reader = *std::exchange(row_reader_, std::nullopt);
+    if (!reader.is_ok()) evaluator_->record_error(absl::InternalError("a replica returned a malformed read result"));
+    request_.resume_position = reader.get_resume_position();
+    if (builder_->has_stale_schema()) {
+      refresh_plans();
+    } else if (!evaluator_->get_status().ok()) {
+      handle_row_error();
+    } else if (is_page_complete_) {
+      const bool is_exhausted = unread_count_ == 0 && request_.resume_position.empty() &&
+                                source_index_ + 1 == source_count_ && get_select().aggregates.empty();
+      send_page(!is_exhausted);
+    } else if (!request_.resume_position.empty()) {
+      continue_reading(1);
+    } else {
+      ++consumed_count_;
+      advance_source();
+      return true;
+    }
+    return false;
+  }
+
+  [[nodiscard]] bool is_overdue() const { return context_.scheduler.get_time() - start_time_ > kMaxPageDuration; }
+
   void schedule_consumption() {
-    if (context_.scheduler.get_time() - start_time_ > kMaxPageDuration) return fail_with_timeout();
-    context_.scheduler.schedule_task({}, [self = share_as<SelectExecution>()] { self->consume_results(); });
+    if (is_overdue()) return fail_with_timeout();
+    work_.schedule_step([self = share_as<SelectExecution>()] { self->consume_results(); });
   }
 
   void fail_with_timeout() {
@@ -250,12 +316,22 @@ class SelectExecution final : public Execution {
       return finish_page(true);
     }
     if (elapsed > kMaxPageDuration) return fail_with_timeout();
-    context_.scheduler.schedule_task({}, [self = share_as<SelectExecution>(), count] { self->read_sources(count); });
+    work_.schedule_step([self = share_as<SelectExecution>(), count] { self->read_sources(count); });
   }
 
   void finish_page(bool has_more_rows) {
-    if (!has_more_rows) builder_->finish_rows();
-    if (!evaluator_->get_status().ok()) return fail_execution(evaluator_->get_status());
+    if (has_more_rows) return send_page(true);
+    const bool is_costly = !get_select().aggregates.empty() && uses_worker_;
+    run_computation(
+        is_costly || builder_->get_sorted_bytes() > kMaxLoopResultBytes, [this] { builder_->finish_rows(); },
+        [this] { evaluator_->get_status().ok() ? send_page(false) : handle_row_error(); });
+  }
+
+  void handle_row_error() {
+    evaluator_->has_excess_work() ? handle_evaluation_error(*evaluator_) : fail_execution(evaluator_->get_status());
+  }
+
+  void send_page(bool has_more_rows) {
     // The next page probably spans as many sources as this one.
     state_.parallel_read_count = state_.source_index - first_source_index_ + 1;
     finish_execution(QueryResult{builder_->build_body(has_more_rows)});
@@ -282,14 +358,17 @@ class SelectExecution final : public Execution {
   size_t consumed_row_count_ = 0;
   tidemark::Token page_start_token_ = 0;  // Only its offset within a shard is used.
   size_t pending_count_ = 0;
+  size_t task_work_bytes_ = 0;  // Since the loop last ran other tasks.
+  bool is_page_complete_ = false;
+  bool is_source_done_ = false;  // The result of add_rows on a worker.
   MonotonicTime start_time_;
 };
 
 }  // namespace
 
-std::shared_ptr<Execution> create_select_execution(QueryContext& context, const QueryOptions& options,
-                                                   ResultCallback on_done) {
-  return std::make_shared<SelectExecution>(context, options, std::move(on_done));
+std::shared_ptr<Execution> create_select_execution(QueryContext& context, WorkScheduler& work,
+                                                   const QueryOptions& options, ResultCallback on_done) {
+  return std::make_shared<SelectExecution>(context, work, options, std::move(on_done));
 }
 
 }  // namespace tidemark::cql

@@ -64,6 +64,7 @@ bool is_dml_statement(const TokenCursor& cursor) {
 absl::StatusOr<std::shared_ptr<Statement>> Statement::parse_statement(TokenCursor& cursor,
                                                                       std::string_view default_keyspace) {
   TIDEMARK_ASSIGN_OR_RETURN(StatementSyntax syntax, parse_dml_statement(cursor, default_keyspace));
+  syntax.text_bytes = cursor.get_text_bytes();
   auto statement = std::make_shared<Statement>(std::make_unique<const StatementSyntax>(std::move(syntax)));
   if (statement->accesses_.size() > kMaxBatchTableCount) {
     return make_invalid_error("The batch uses more than {} tables", kMaxBatchTableCount);

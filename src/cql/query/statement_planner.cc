@@ -5,22 +5,27 @@
 #include "base/status_macros.h"
 #include "catalog/catalog.h"
 #include "cql/error.h"
+#include "cql/query/limits.h"
 #include "cql/query/outcome_error.h"
 
 namespace tidemark::cql {
 namespace {
 
 // The descriptor loads of one update_plan call.
-struct TableLoads {
+struct TableLoads : std::enable_shared_from_this<TableLoads> {
   std::shared_ptr<StatementPlan> plan = std::make_shared<StatementPlan>();
   size_t pending_count = 1;
   absl::Status status;
-  Callback<TableLoads&> on_done;
+  Callback<const std::shared_ptr<TableLoads>&> on_done;
 
   void finish_load() {
-    if (--pending_count == 0) on_done(*this);
+    if (--pending_count == 0) on_done(shared_from_this());
   }
 };
+
+absl::Status make_stale_error() {
+  return make_error(ErrorCode::kUnprepared, "The schema has changed since the statement was prepared");
+}
 
 absl::Status convert_load_error(const absl::Status& error) {
   if (!absl::IsUnavailable(error) && !absl::IsDeadlineExceeded(error)) return error;
@@ -73,17 +78,27 @@ bool StatementPlanner::has_current_plan(QueryContext& context, const Statement& 
          });
 }
 
-void StatementPlanner::update_plan(QueryContext& context, std::shared_ptr<Statement> statement, bool is_strong,
-                                   Callback<absl::Status> on_done) {
+void StatementPlanner::update_plan(QueryContext& context, WorkScheduler& work, std::shared_ptr<Statement> statement,
+                                   bool is_strong, Callback<absl::Status> on_done) {
   const std::vector<TableAccess>& accesses = statement->accesses_;
   const auto loads = std::make_shared<TableLoads>();
   loads->plan->tables.resize(accesses.size());
-  loads->on_done = [&context, statement = std::move(statement), is_strong,
-                    on_done = std::move(on_done)](TableLoads& result) mutable {
-    if (!result.status.ok()) return on_done(result.status);
-    const absl::Status status = install_plan(*statement, std::move(result.plan));
-    if (status.ok() || is_strong) return on_done(status);
-    update_plan(context, std::move(statement), true, std::move(on_done));
+  loads->on_done = [&context, &work, statement = std::move(statement), is_strong,
+                    on_done = std::move(on_done)](const std::shared_ptr<TableLoads>& result) mutable {
+    if (!result->status.ok()) return on_done(result->status);
+    const Statement& planned = *statement;
+    const auto build = [&planned, &result = *result] { result.status = build_plan(planned, *result.plan); };
+    auto install = [&context, &work, statement = std::move(statement), is_strong, result,
+                    on_done = std::move(on_done)]() mutable {
+      absl::Status status = check_keyspaces(*statement, *result->plan);
+      status.Update(result->status);
+      if (status.ok()) status = install_plan(*statement, std::move(result->plan));
+      if (status.ok() || is_strong) return on_done(status);
+      update_plan(context, work, std::move(statement), true, std::move(on_done));
+    };
+    if (planned.syntax_->text_bytes > kMaxLoopTextBytes) return work.run_on_worker(build, std::move(install));
+    build();
+    install();
   };
   for (size_t index = 0; index < accesses.size(); ++index) {
     load_table(context, accesses[index].table, index, is_strong, loads);
@@ -91,26 +106,31 @@ void StatementPlanner::update_plan(QueryContext& context, std::shared_ptr<Statem
   loads->finish_load();
 }
 
-absl::Status StatementPlanner::install_plan(Statement& statement, std::shared_ptr<StatementPlan> plan) {
-  const auto make_stale_error = [] {
-    return make_error(ErrorCode::kUnprepared, "The schema has changed since the statement was prepared");
-  };
-  for (size_t index = 0; index < plan->tables.size() && statement.prepared_plan_; ++index) {
-    if (plan->tables[index].schema->keyspace_id != statement.accesses_[index].keyspace_id) return make_stale_error();
-  }
+absl::Status StatementPlanner::build_plan(const Statement& statement, StatementPlan& plan) {
   const StatementSyntax& syntax = *statement.syntax_;
-  plan->is_batch = syntax.is_batch;
-  plan->is_logged = syntax.is_logged;
-  plan->bind_columns.resize(syntax.marker_count);
+  plan.is_batch = syntax.is_batch;
+  plan.is_logged = syntax.is_logged;
+  plan.bind_columns.resize(syntax.marker_count);
   if (syntax.select) {
-    TermCompiler compiler = make_compiler(*plan, 0);
-    TIDEMARK_ASSIGN_OR_RETURN(plan->select, plan_select(*syntax.select, compiler, plan->result_columns));
-    append_rows_metadata(plan->result_metadata, plan->result_columns, {}, false);
+    TermCompiler compiler = make_compiler(plan, 0);
+    TIDEMARK_ASSIGN_OR_RETURN(plan.select, plan_select(*syntax.select, compiler, plan.result_columns));
+    append_rows_metadata(plan.result_metadata, plan.result_columns, {}, false);
   }
   for (const WriteSyntax& write : syntax.writes) {
-    TermCompiler compiler = make_compiler(*plan, statement.find_access(write.table));
-    TIDEMARK_ASSIGN_OR_RETURN(plan->writes.emplace_back(), plan_write(write, compiler));
+    TermCompiler compiler = make_compiler(plan, statement.find_access(write.table));
+    TIDEMARK_ASSIGN_OR_RETURN(plan.writes.emplace_back(), plan_write(write, compiler));
   }
+  return absl::OkStatus();
+}
+
+absl::Status StatementPlanner::check_keyspaces(const Statement& statement, const StatementPlan& plan) {
+  for (size_t index = 0; index < plan.tables.size() && statement.prepared_plan_; ++index) {
+    if (plan.tables[index].schema->keyspace_id != statement.accesses_[index].keyspace_id) return make_stale_error();
+  }
+  return absl::OkStatus();
+}
+
+absl::Status StatementPlanner::install_plan(Statement& statement, std::shared_ptr<StatementPlan> plan) {
   if (statement.prepared_plan_) {
     if (!have_same_columns(plan->bind_columns, statement.get_bind_columns())) return make_stale_error();
     plan->has_new_result_columns = !have_same_columns(plan->result_columns, statement.get_result_columns());

@@ -6,6 +6,7 @@
 
 #include "cql/query/plan.h"
 #include "cql/query/query_context.h"
+#include "cql/query/work_scheduler.h"
 
 namespace tidemark::cql {
 
@@ -20,10 +21,13 @@ class StatementPlanner {
 
   // Plans the statement for the cached descriptors, or, if `is_strong`, for the latest. An error always rests on the
   // latest. Fails with kUnprepared if the bind types or keyspaces are no longer those of the first plan.
-  static void update_plan(QueryContext& context, std::shared_ptr<Statement> statement, bool is_strong,
-                          Callback<absl::Status> on_done);
+  static void update_plan(QueryContext& context, WorkScheduler& work, std::shared_ptr<Statement> statement,
+                          bool is_strong, Callback<absl::Status> on_done);
 
  private:
+  // Completes `plan`, whose tables are set. Reads only the constant parts of `statement`, so a worker may call it.
+  static absl::Status build_plan(const Statement& statement, StatementPlan& plan);
+  static absl::Status check_keyspaces(const Statement& statement, const StatementPlan& plan);
   static absl::Status install_plan(Statement& statement, std::shared_ptr<StatementPlan> plan);
 };
 

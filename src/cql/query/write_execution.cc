@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <set>
 
 #include "cql/error.h"
@@ -16,34 +17,74 @@ constexpr int32_t kVoidResultKind = 1;
 
 class WriteExecution final : public Execution {
  public:
-  WriteExecution(QueryContext& context, Consistency consistency, bool is_logged, ResultCallback on_done)
-      : Execution(context, consistency, std::move(on_done)), is_logged_(is_logged) {}
+  WriteExecution(QueryContext& context, WorkScheduler& work, Consistency consistency, bool is_logged,
+                 ResultCallback on_done)
+      : Execution(context, work, consistency, std::move(on_done)), is_logged_(is_logged) {}
 
  private:
+  // The evaluation of all statements.
+  struct Attempt {
+    Attempt(WriteExecution& execution, ClockMicros now_micros)
+        : evaluator(execution.context_, {}, now_micros, !execution.uses_worker_),
+          mutations(evaluator, execution.list_rows_) {}
+
+    Evaluator evaluator;
+    MutationSet mutations;
+  };
+
   void run_attempt() override {
     if (consistency_ == Consistency::kSerial || consistency_ == Consistency::kLocalSerial) {
       return fail_execution(make_unsupported_error("A write at a serial consistency level (lightweight transaction)"));
     }
+    if (uses_worker_) [[unlikely]] {
+      return run_attempt_on_worker();
+    }
     const std::optional<Version> version = context_.database.assign_version();
     if (!version) return wait_for_clock();
-    const size_t list_row_count = list_rows_.size();
-    Evaluator evaluator(context_, {}, version->clock_micros);
-    MutationSet mutations(evaluator, list_rows_);
+    Attempt attempt(*this, version->clock_micros);
+    build_mutations(attempt);
+    work_.charge_cost(static_cast<int64_t>(attempt.evaluator.get_work_bytes() / Evaluator::kWorkBytesPerCostUnit));
+    submit_mutations(attempt, *version);
+  }
+
+  // Assigns the version after the evaluation, which may take so long that replicas would refuse an earlier one.
+  void run_attempt_on_worker() {
+    const std::optional<ClockMicros> now_micros = context_.database.read_clock();
+    if (!now_micros) return wait_for_clock();
+    const auto attempt = std::make_shared<Attempt>(*this, *now_micros);
+    run_computation(
+        /*needs_worker=*/true, [this, attempt] { build_mutations(*attempt); },
+        [this, attempt] {
+          const std::optional<Version> version = context_.database.assign_version();
+          version ? submit_mutations(*attempt, *version) : wait_for_clock();
+        });
+  }
+
+  void build_mutations(Attempt& attempt) {
     for (const BoundStatement& bound : statements_) {
-      evaluator.values = bound.values;
+      attempt.evaluator.values = bound.values;
       for (const WritePlan& write : bound.plan->writes) {
-        mutations.add_write(write);
-        if (!evaluator.get_status().ok()) return handle_error(evaluator.get_status());
+        attempt.mutations.add_write(write);
+        if (!attempt.evaluator.get_status().ok()) return;
       }
     }
+  }
+
+  void submit_mutations(Attempt& attempt, const Version& version) {
+    if (!attempt.evaluator.get_status().ok()) return handle_evaluation_error(attempt.evaluator);
+    MutationSet& mutations = attempt.mutations;
     const bool needs_intents = is_logged_ && mutations.get_partitions().size() > 1;
     if (needs_intents && !context_.database.can_write_batch()) {
       return fail_execution(
           make_unsupported_error("A logged batch across partitions or tables in format 1",
                                  "run 'tidemark upgrade finalize', or use an UNLOGGED batch for independent writes"));
     }
-    if (list_rows_.size() > list_row_count) return read_list_rows(version->clock_micros);
-    needs_intents ? write_logged_batch(mutations, *version) : write_mutations(mutations, *version);
+    if (std::any_of(list_rows_.begin(), list_rows_.end(), [](const auto& row) { return !row.second; })) {
+      return read_list_rows(version.clock_micros);
+    }
+    if (const size_t count = mutations.get_partitions().size(); count > 1)
+      work_.charge_cost(static_cast<int64_t>(count));
+    needs_intents ? write_logged_batch(mutations, version) : write_mutations(mutations, version);
   }
 
   // An error that lets a driver retry would be wrong once a part has been written.
@@ -167,9 +208,9 @@ class WriteExecution final : public Execution {
 
 }  // namespace
 
-std::shared_ptr<Execution> create_write_execution(QueryContext& context, Consistency consistency, bool is_logged,
-                                                  ResultCallback on_done) {
-  return std::make_shared<WriteExecution>(context, consistency, is_logged, std::move(on_done));
+std::shared_ptr<Execution> create_write_execution(QueryContext& context, WorkScheduler& work, Consistency consistency,
+                                                  bool is_logged, ResultCallback on_done) {
+  return std::make_shared<WriteExecution>(context, work, consistency, is_logged, std::move(on_done));
 }
 
 }  // namespace tidemark::cql

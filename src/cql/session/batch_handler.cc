@@ -16,6 +16,10 @@ namespace {
 constexpr size_t kMaxPreparedTextBytes = size_t{16} << 20;
 constexpr size_t kMaxPreparedTermCount = size_t{1} << 21;
 
+constexpr size_t kEntriesPerCostUnit = 64;
+// A small batch never waits for credit.
+constexpr size_t kMinEntriesPerStep = 16;
+
 // Compiles the entries concurrently, then executes them.
 class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
  public:
@@ -23,11 +27,20 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
       : request_(std::move(request)), message_(std::move(message)), entries_(message_.entries.size()) {}
 
   void compile_entries() {
-    ClientState& client = *request_->client;
     pending_count_ = 1;
     prepared_text_bytes_ = 0;
     prepared_term_count_ = 0;
-    for (size_t index = 0; index < entries_.size() && status_.ok(); ++index) {
+    compile_entries_from(0);
+  }
+
+ private:
+  void compile_entries_from(size_t first_index) {
+    ClientState& client = *request_->client;
+    for (size_t index = first_index; index < entries_.size() && status_.ok(); ++index) {
+      if (index > first_index + kMinEntriesPerStep && !request_->has_credit()) {
+        return request_->schedule_step([self = shared_from_this(), index] { self->compile_entries_from(index); });
+      }
+      if ((index + 1) % kEntriesPerCostUnit == 0) request_->charge_cost(1);
       const BatchMessage::Entry& entry = message_.entries[index];
       const std::optional<PreparedId> id = entry.is_prepared ? decode_prepared_id(entry.statement) : std::nullopt;
       if (const CompiledPointer* statement = id ? find_prepared_statement(client, *id) : nullptr) {
@@ -39,7 +52,7 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
         continue;
       }
       ++pending_count_;
-      compile_for_client(client, entry.statement, client.default_keyspace,
+      compile_for_client(*request_, entry.statement, client.default_keyspace,
                          [self = shared_from_this(), index](const absl::StatusOr<CompiledPointer>& statement) {
                            self->finish_compilation({index}, statement);
                          });
@@ -47,7 +60,6 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
     finish_entry();
   }
 
- private:
   // Entries with the same id share one compilation, whose cost depends on the statement and not on the request's size.
   void load_prepared_entry(size_t index) {
     const std::string_view id_bytes = message_.entries[index].statement;
@@ -55,7 +67,7 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
     indexes.push_back(index);
     if (indexes.size() > 1) return;
     ++pending_count_;
-    load_prepared_statement(*request_->client, id_bytes,
+    load_prepared_statement(*request_, id_bytes,
                             [self = shared_from_this(), id_bytes](const absl::StatusOr<CompiledPointer>& statement) {
                               self->finish_compilation(self->loading_indexes_.extract(id_bytes).mapped(), statement);
                             });
@@ -95,7 +107,7 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
     if (--pending_count_ > 0) return;
     if (!status_.ok()) return request_->send_error(status_);
     request_->client->loop.engine.execute_batch(
-        message_.kind, entries_, message_.consistency,
+        *request_, message_.kind, entries_, message_.consistency,
         [self = shared_from_this()](const absl::StatusOr<QueryResult>& result) {
           if (!result.ok() && get_error_code(result.status()) == ErrorCode::kUnprepared) {
             return self->handle_stale_entry(get_error_details(result.status()));
@@ -109,7 +121,7 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
     TIDEMARK_CHECK(absl::SimpleAtoi(index_text, &index) && index < entries_.size(), "stale entry index={}", index_text);
     const BatchMessage::Entry& entry = message_.entries[index];
     if (entry.is_prepared) {
-      request_->client->loop.prepared_statements.remove_entry(*decode_prepared_id(entry.statement));
+      remove_prepared_statement(*request_->client, *decode_prepared_id(entry.statement));
       return request_->send_error(refuse_prepared_id(*request_->client, entry.statement));
     }
     if (!request_->allow_retry()) return request_->send_error(make_schema_race_error());

@@ -23,11 +23,21 @@ void ClientRequest::retain_body() {
   body_ = retained_body_;
 }
 
+void ClientRequest::charge_cost(int64_t cost) { client->loop.tenant_scheduler.charge_cost(*tenant, cost); }
+
+bool ClientRequest::has_credit() const { return tenant->credit > 0; }
+
+void ClientRequest::schedule_step(Task step) { client->loop.tenant_scheduler.schedule_step(tenant, std::move(step)); }
+
+void ClientRequest::run_on_worker(Task computation, Task on_done) {
+  client->loop.tenant_scheduler.run_on_worker(tenant, std::move(computation), std::move(on_done));
+}
+
 void ClientRequest::finish_request(const absl::Status& status, size_t response_bytes) {
   LoopState& loop = client->loop;
   const MonotonicTime now = loop.scheduler.get_time();
   if (is_started) {
-    TenantScheduler::finish_request(*this, response_bytes);
+    loop.tenant_scheduler.finish_request(*this, response_bytes);
     loop.admission.finish_request(*this, status, response_bytes, now);
   }
   if (tenant != nullptr) record_request(*this, status, now - arrival_time, loop.statistics);

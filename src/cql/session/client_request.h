@@ -16,7 +16,7 @@ class ClientState;
 struct Tenant;
 
 // One request from its arrival to its response. Exactly one send function is called, unless the loop stops first.
-class ClientRequest {
+class ClientRequest final : public WorkScheduler {
  public:
   // `body` is borrowed until retain_body() is called.
   ClientRequest(std::shared_ptr<ClientState> client_state, const FrameHeader& header, std::string_view body);
@@ -37,6 +37,12 @@ class ClientRequest {
   void send_error(const absl::Status& error);
   void send_encoded_error(const absl::Status& error, std::string_view body);
   void send_result(const absl::StatusOr<QueryResult>& result);
+
+  // These require that the request has started.
+  void charge_cost(int64_t cost) override;
+  [[nodiscard]] bool has_credit() const override;
+  void schedule_step(Task step) override;
+  void run_on_worker(Task computation, Task on_done) override;
 
   const std::shared_ptr<ClientState> client;
   const StreamId stream_id;

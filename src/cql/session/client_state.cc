@@ -1,5 +1,7 @@
 #include "cql/session/client_state.h"
 
+#include <algorithm>
+
 #include "cql/protocol/response.h"
 #include "cql/schema/authorization.h"
 
@@ -9,6 +11,9 @@ namespace {
 constexpr size_t kMaxPendingBytes = size_t{32} << 20;
 constexpr size_t kMaxQueuedCount = 256;
 constexpr size_t kMaxQueuedBytes = size_t{256} << 10;
+// While its tenant has a backlog, a connection is read in portions that take tens of microseconds to decode or copy.
+constexpr size_t kBackloggedReadBytes = size_t{8} << 10;
+constexpr size_t kBackloggedFrameReadBytes = size_t{64} << 10;
 constexpr size_t kBacklogBytes = size_t{4} << 20;
 constexpr size_t kSmallResponseBytes = 1024;
 
@@ -108,6 +113,12 @@ void ClientState::extend_partial_frame(std::string_view bytes) {
 std::string ClientState::take_partial_frame() {
   loop.admission.remove_input(partial_frame.size());
   return std::exchange(partial_frame, {});
+}
+
+size_t ClientState::get_input_limit() const {
+  if (role == nullptr || !select_tenant(nullptr)->waiting_time) return SIZE_MAX;
+  return partial_frame.empty() ? kBackloggedReadBytes
+                               : std::clamp(missing_bytes, kBackloggedReadBytes, kBackloggedFrameReadBytes);
 }
 
 bool ClientState::is_accepting_input() const {

@@ -60,6 +60,7 @@ class ClientState : public std::enable_shared_from_this<ClientState> {
   std::string take_partial_frame();
 
   [[nodiscard]] bool is_accepting_input() const;
+  [[nodiscard]] size_t get_input_limit() const;
   [[nodiscard]] bool is_closed() const { return on_change_ == nullptr; }
   [[nodiscard]] bool has_output() const { return !output_.empty(); }
   [[nodiscard]] bool is_output_backlogged() const;

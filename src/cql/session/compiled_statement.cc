@@ -6,7 +6,9 @@
 #include <cstring>
 #include <set>
 
+#include "base/status_macros.h"
 #include "cql/error.h"
+#include "cql/query/limits.h"
 #include "cql/schema/authorization.h"
 #include "cql/schema/catalog_error.h"
 #include "cql/system/system_tables.h"
@@ -15,6 +17,8 @@ namespace tidemark::cql {
 namespace {
 
 using CompileCallback = catalog::ResultCallback<CompiledPointer>;
+
+constexpr size_t kTextBytesPerCostUnit = 256;
 
 uint32_t get_required_permission(const TableAccess& access) {
   return access.is_write ? catalog::PERMISSION_MODIFY : catalog::PERMISSION_SELECT;
@@ -31,30 +35,74 @@ bool contains_user_type(const std::vector<ColumnSpecification>& columns) {
                      [](const ColumnSpecification& column) { return contains_user_type(*column.type); });
 }
 
-void resolve_tables(QueryEngine& engine, CompiledPointer compiled, CompileCallback on_done) {
-  const std::shared_ptr<Statement> dml = compiled->dml;
-  engine.prepare_statement(
-      dml, [compiled = std::move(compiled), on_done = std::move(on_done)](const absl::Status& status) mutable {
-        if (!status.ok()) return on_done(status);
-        compiled->has_growing_result =
-            compiled->dml->is_wildcard_select() || contains_user_type(compiled->dml->get_result_columns());
-        on_done(std::move(compiled));
+absl::StatusOr<CompiledPointer> parse_text(std::string_view text, std::string_view default_keyspace) {
+  TokenCursor cursor(text);
+  auto compiled = std::make_shared<CompiledStatement>();
+  compiled->text_bytes = text.size();
+  compiled->term_count = std::count_if(text.begin(), text.end(), [](char character) {
+    return character == ',' || character == '(' || character == '=';
+  });
+  if (is_dml_statement(cursor)) {
+    TIDEMARK_ASSIGN_OR_RETURN(compiled->dml, Statement::parse_statement(cursor, default_keyspace));
+  } else {
+    TIDEMARK_ASSIGN_OR_RETURN(SchemaStatement statement, parse_schema_statement(cursor, default_keyspace));
+    compiled->schema_statement = std::make_shared<const SchemaStatement>(std::move(statement));
+  }
+  return compiled;
+}
+
+// The steps that follow parsing.
+struct Resolution {
+  QueryEngine& engine;
+  WorkScheduler& work;
+  catalog::Catalog& catalog;
+  catalog::RolePointer role;
+  CompileCallback on_done;
+  CompiledPointer compiled;
+  std::set<std::string> unchecked_keyspaces;
+};
+
+void resolve_tables(Resolution resolution) {
+  const std::shared_ptr<Statement> dml = resolution.compiled->dml;
+  resolution.engine.prepare_statement(resolution.work, dml,
+                                      [compiled = std::move(resolution.compiled),
+                                       on_done = std::move(resolution.on_done)](const absl::Status& status) mutable {
+                                        if (!status.ok()) return on_done(status);
+                                        compiled->has_growing_result =
+                                            compiled->dml->is_wildcard_select() ||
+                                            contains_user_type(compiled->dml->get_result_columns());
+                                        on_done(std::move(compiled));
+                                      });
+}
+
+// Authorizes the unchecked keyspaces, one at a time, then resolves the tables.
+void authorize_keyspaces(Resolution resolution) {
+  std::set<std::string>& unchecked = resolution.unchecked_keyspaces;
+  if (unchecked.empty()) return resolve_tables(std::move(resolution));
+  std::string keyspace_name = std::move(unchecked.extract(unchecked.begin()).value());
+  const uint32_t permission = get_required_permission(resolution.compiled->dml->get_accesses().front());
+  catalog::Catalog& catalog = resolution.catalog;
+  catalog::RolePointer role = resolution.role;
+  authorize_keyspace(
+      catalog, std::move(role), std::move(keyspace_name), permission, catalog::Freshness::kCached,
+      [resolution = std::move(resolution)](const absl::StatusOr<catalog::KeyspacePointer>& keyspace) mutable {
+        if (!keyspace.ok()) return resolution.on_done(convert_catalog_error(keyspace.status()));
+        authorize_keyspaces(std::move(resolution));
       });
 }
 
-// Authorizes the keyspaces in `unchecked`, one at a time, then resolves the tables.
-void authorize_keyspaces(QueryEngine& engine, catalog::Catalog& catalog, const catalog::RolePointer& role,
-                         std::set<std::string> unchecked, CompiledPointer compiled, CompileCallback on_done) {
-  if (unchecked.empty()) return resolve_tables(engine, std::move(compiled), std::move(on_done));
-  std::string keyspace_name = std::move(unchecked.extract(unchecked.begin()).value());
-  const uint32_t permission = get_required_permission(compiled->dml->get_accesses().front());
-  authorize_keyspace(catalog, role, std::move(keyspace_name), permission, catalog::Freshness::kCached,
-                     [&engine, &catalog, role, unchecked = std::move(unchecked), compiled = std::move(compiled),
-                      on_done = std::move(on_done)](const absl::StatusOr<catalog::KeyspacePointer>& keyspace) mutable {
-                       if (!keyspace.ok()) return on_done(convert_catalog_error(keyspace.status()));
-                       authorize_keyspaces(engine, catalog, role, std::move(unchecked), std::move(compiled),
-                                           std::move(on_done));
-                     });
+void resolve_statement(Resolution resolution, absl::StatusOr<CompiledPointer> parsed) {
+  if (!parsed.ok() || (*parsed)->dml == nullptr) return resolution.on_done(std::move(parsed));
+  resolution.compiled = *std::move(parsed);
+  for (const TableAccess& access : resolution.compiled->dml->get_accesses()) {
+    if (is_system_keyspace(access.table.keyspace)) {
+      if (access.is_write) return resolution.on_done(make_system_keyspace_error(access.table.keyspace));
+      resolution.compiled->is_system_read = true;
+    } else if (!resolution.role->descriptor.is_superuser()) {
+      resolution.unchecked_keyspaces.insert(access.table.keyspace);
+    }
+  }
+  authorize_keyspaces(std::move(resolution));
 }
 
 // With `has_fields`, includes the current fields of user types.
@@ -87,38 +135,26 @@ void append_signature(std::string& output, const Statement& dml, bool is_result_
 
 }  // namespace
 
-void compile_statement(QueryEngine& engine, catalog::Catalog& catalog, const catalog::RolePointer& role,
-                       std::string_view text, std::string_view default_keyspace, CompileCallback on_done) {
-  TokenCursor cursor(text);
-  auto compiled = std::make_shared<CompiledStatement>();
-  compiled->text_bytes = text.size();
-  compiled->term_count = std::count_if(text.begin(), text.end(), [](char character) {
-    return character == ',' || character == '(' || character == '=';
-  });
-  if (!is_dml_statement(cursor)) {
-    absl::StatusOr<SchemaStatement> statement = parse_schema_statement(cursor, default_keyspace);
-    if (!statement.ok()) return on_done(statement.status());
-    compiled->schema_statement = std::make_shared<const SchemaStatement>(*std::move(statement));
-    return on_done(std::move(compiled));
+void compile_statement(QueryEngine& engine, WorkScheduler& work, catalog::Catalog& catalog,
+                       const catalog::RolePointer& role, std::string_view text, std::string_view default_keyspace,
+                       CompileCallback on_done) {
+  Resolution resolution{engine, work, catalog, role, std::move(on_done)};
+  if (text.size() <= kMaxLoopTextBytes) [[likely]] {
+    work.charge_cost(static_cast<int64_t>(text.size() / kTextBytesPerCostUnit));
+    return resolve_statement(std::move(resolution), parse_text(text, default_keyspace));
   }
-  absl::StatusOr<std::shared_ptr<Statement>> dml = Statement::parse_statement(cursor, default_keyspace);
-  if (!dml.ok()) return on_done(dml.status());
-  compiled->dml = *std::move(dml);
-
-  std::set<std::string> keyspace_names;
-  for (const TableAccess& access : compiled->dml->get_accesses()) {
-    if (is_system_keyspace(access.table.keyspace)) {
-      if (access.is_write) return on_done(make_system_keyspace_error(access.table.keyspace));
-      compiled->is_system_read = true;
-    } else if (!role->descriptor.is_superuser()) {
-      keyspace_names.insert(access.table.keyspace);
-    }
-  }
-  authorize_keyspaces(engine, catalog, role, std::move(keyspace_names), std::move(compiled), std::move(on_done));
+  const auto parsed = std::make_shared<absl::StatusOr<CompiledPointer>>();
+  work.run_on_worker(
+      [parsed, text = std::string(text), default_keyspace = std::string(default_keyspace)] {
+        *parsed = parse_text(text, default_keyspace);
+      },
+      [parsed, resolution = std::move(resolution)]() mutable {
+        resolve_statement(std::move(resolution), std::move(*parsed));
+      });
 }
 
 bool is_authorized(const catalog::RoleDescriptor& role, const CompiledStatement& statement) {
-  if (role.is_superuser() || statement.is_system_read) return true;
+  if (role.is_superuser() || statement.dml == nullptr || statement.is_system_read) return true;
   const std::vector<TableAccess>& accesses = statement.dml->get_accesses();
   return std::all_of(accesses.begin(), accesses.end(), [&](const TableAccess& access) {
     return has_permission(role, access.keyspace_id, get_required_permission(access));
@@ -135,14 +171,6 @@ PreparedId compute_prepared_id(const StatementSource& source, const CompiledStat
     append_signature(input, *statement.dml, source.is_result_metadata_fixed && statement.has_growing_result);
   }
   return {text_digest, compute_digest_prefix(input)};
-}
-
-bool is_private_to_role(const CompiledStatement& statement) {
-  return statement.dml == nullptr || statement.is_system_read || statement.dml->get_accesses().empty();
-}
-
-PreparedId make_role_cache_key(const PreparedId& id, const catalog::RoleDescriptor& role) {
-  return {id[0], compute_digest_prefix(std::string(encode_prepared_id(id)) + role.name())};
 }
 
 size_t estimate_compiled_bytes(const CompiledStatement& statement) {

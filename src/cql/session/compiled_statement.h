@@ -44,23 +44,17 @@ struct StatementSource {
 
 // Parses `text`. For DML, also authorizes `role`, before anything about a keyspace is revealed, and resolves the
 // tables. `text` and `default_keyspace` need to stay valid only during the call.
-void compile_statement(QueryEngine& engine, catalog::Catalog& catalog, const catalog::RolePointer& role,
-                       std::string_view text, std::string_view default_keyspace,
+void compile_statement(QueryEngine& engine, WorkScheduler& work, catalog::Catalog& catalog,
+                       const catalog::RolePointer& role, std::string_view text, std::string_view default_keyspace,
                        catalog::ResultCallback<CompiledPointer> on_done);
 
-// Whether `role` may execute the DML `statement`, judged without the catalog.
+// Whether `role` may execute `statement`, judged without the catalog. Schema statements are authorized when they run.
 bool is_authorized(const catalog::RoleDescriptor& role, const CompiledStatement& statement);
 
 // Returns the id of a prepared statement. Its first element depends on the text. The second also depends on the types
 // that the client encodes and decodes with, so an id from before a table was re-created with other types matches
 // nothing. Drivers compare ids between nodes and across restarts: the computation must never change.
 PreparedId compute_prepared_id(const StatementSource& source, const CompiledStatement& statement);
-
-// Whether `statement` names no user table. Authorization then cannot tell who may learn that its text was prepared, so
-// it is cached for its role alone, under make_role_cache_key.
-bool is_private_to_role(const CompiledStatement& statement);
-
-PreparedId make_role_cache_key(const PreparedId& id, const catalog::RoleDescriptor& role);
 
 // Returns an estimate of the memory that `statement` occupies.
 size_t estimate_compiled_bytes(const CompiledStatement& statement);

@@ -1,27 +1,32 @@
 #include "cql/session/overload_pacer.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 namespace tidemark::cql {
 namespace {
 
-using namespace std::chrono_literals;
+using Seconds = std::chrono::duration<double>;
 
-constexpr Duration kMinInterval = 100us;
-constexpr Duration kMaxInterval = 2ms;
-constexpr Duration kLagThreshold = 500us;
-// The interval is stable when one round in kShrinkDivisor / kGrowthDivisor exceeds kLagThreshold.
-constexpr int kGrowthDivisor = 16;
-constexpr int kShrinkDivisor = 160;
+// The rate is stable while the loops are blocked for this fraction of the time.
+constexpr double kTargetBlockedFraction = 0.005;
+// Without blocking, the rate grows by a factor of e in this time.
+constexpr double kGrowthSeconds = 0.5;
+// Bounds the logarithm of one change, so that one preempted iteration does not end in the lowest rate.
+constexpr double kMaxRateChange = 0.2;
 
 }  // namespace
 
-bool OverloadPacer::allow_round(MonotonicTime now, Duration lag) {
-  interval_ += lag > kLagThreshold ? interval_ / kGrowthDivisor : -interval_ / kShrinkDivisor;
-  interval_ = std::clamp(interval_, kMinInterval, kMaxInterval);
-  if (lag > kLagThreshold || now < next_round_time_) return false;
-  next_round_time_ = now + interval_;
-  return true;
+int64_t OverloadPacer::take_credit(MonotonicTime now, Duration blocked_time) {
+  const double elapsed_seconds = Seconds(now - std::exchange(update_time_, now)).count();
+  const double blocked_seconds = Seconds(blocked_time - std::exchange(blocked_time_, blocked_time)).count();
+  const double change = (elapsed_seconds - blocked_seconds / kTargetBlockedFraction) / kGrowthSeconds;
+  rate_ *= std::exp(std::clamp(change, -kMaxRateChange, kMaxRateChange));
+  rate_ = std::clamp(rate_, saturated_rate_ / kMaxSlowdown, saturated_rate_);
+  double credit = 0;
+  credit_fraction_ = std::modf(credit_fraction_ + rate_ * elapsed_seconds, &credit);
+  return static_cast<int64_t>(credit);
 }
 
 }  // namespace tidemark::cql

@@ -1,23 +1,34 @@
 #pragma once
 
+#include <cstdint>
+
 #include "base/scheduler.h"
 
 namespace tidemark::cql {
 
-// Spaces the rounds of one tenant that by itself saturates the node while other tenants use it too.
+// Limits the rate of one tenant that by itself saturates the node while other tenants use it too.
 //
-// A saturated loop works in batches of several milliseconds, and another tenant's write waits behind one at each of its
-// steps. The pacer adjusts the interval between rounds until few of them find a loop behind, which leaves the node
-// partly idle.
+// A saturated loop works in batches of several milliseconds, and another tenant's request waits behind one at each of
+// its steps. The pacer adjusts the rate until the loops spend almost no time in long iterations, which leaves the node
+// partly idle. Rates are in cost units per second. journal/fair-scheduling.md has the measurements.
 class OverloadPacer {
  public:
-  // Called at each round while the tenant is paced. `lag` is the node's lag, or the round's own delay if that is
-  // longer. Returns whether the tenant receives a quantum.
-  bool allow_round(MonotonicTime now, Duration lag);
+  // The tenant keeps at least `saturated_rate` divided by this, whatever else delays the loops.
+  static constexpr int kMaxSlowdown = 8;
+
+  // `saturated_rate` is what the tenant reached without pacing. `blocked_time` is NodeLoad::blocked_time.
+  OverloadPacer(double saturated_rate, MonotonicTime now, Duration blocked_time)
+      : saturated_rate_(saturated_rate), rate_(saturated_rate / 2), update_time_(now), blocked_time_(blocked_time) {}
+
+  // Adjusts the rate, and returns the credit that has accrued since the previous call.
+  int64_t take_credit(MonotonicTime now, Duration blocked_time);
 
  private:
-  Duration interval_{};
-  MonotonicTime next_round_time_;
+  double saturated_rate_;
+  double rate_;
+  double credit_fraction_ = 0;
+  MonotonicTime update_time_;
+  Duration blocked_time_;
 };
 
 }  // namespace tidemark::cql

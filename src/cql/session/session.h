@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/scheduler.h"
+#include "cql/session/node_load.h"
 #include "cql/session/session_options.h"
 #include "cql/session/statistics.h"
 #include "cql/session/topology.h"
@@ -43,8 +44,9 @@ struct SessionEnvironment {
   catalog::Catalog& catalog;
   // Runs a task on the event loop. Called from other threads, never after the SessionHost's destructor has returned.
   std::function<void(Task)> post_task;
-  // Returns for how long the most delayed loop of the node has left work from other loops waiting.
-  std::function<Duration()> get_node_lag;
+  std::function<NodeLoad()> get_node_load;
+  // Runs the first task on another thread, then the second on the event loop, which also destroys both.
+  std::function<void(Task, Task)> run_on_worker;
   // Returns RowStore::get_write_pressure.
   std::function<double()> get_write_pressure = [] { return 0.0; };
 };
@@ -81,9 +83,8 @@ enum class Admission : uint8_t {
 class Session {
  public:
   // `on_change` is called when has_output(), is_accepting_input() or is_finished() may have become true; check the last
-  // two
-  // after each take_output. It may be called inside receive_bytes, and must not call or destroy the session: defer a
-  // task instead, which also lets one write carry many responses.
+  // two after each take_output. It may be called inside receive_bytes, and must not call or destroy the session: defer
+  // a task instead, which also lets one write carry many responses.
   Session(SessionHost& host, Task on_change);
   ~Session();
   Session(const Session&) = delete;
@@ -101,6 +102,9 @@ class Session {
   // False while too many requests or output bytes are pending, and after a fatal protocol error. The caller then stops
   // reading from the socket.
   [[nodiscard]] bool is_accepting_input() const;
+
+  // How many bytes the caller should pass to the next receive_bytes at most. Small while the tenant has a backlog.
+  [[nodiscard]] size_t get_input_limit() const;
 
   // True after a fatal protocol error, a failed login or a handshake timeout, once no request is running: write the
   // remaining output, then close.

@@ -21,7 +21,7 @@ void execute_schema_statement(const RequestPointer& request, const QueryOptions&
   LoopState& loop = request->client->loop;
   const catalog::RolePointer& role = request->client->role;
   // An operator's onboarding tool runs many schema statements at once.
-  if (!role->descriptor.is_superuser()) TenantScheduler::charge_schema_statement(*request);
+  if (!role->descriptor.is_superuser()) loop.tenant_scheduler.charge_schema_statement(*request);
   const std::string requester = role->descriptor.is_superuser() ? "" : "role " + role->descriptor.name();
   execute_operation(std::make_shared<SchemaOperation>(SchemaOperation{
       .catalog = loop.catalog,
@@ -47,7 +47,7 @@ void execute_schema_statement(const RequestPointer& request, const QueryOptions&
 // The table changed in a way that the compiled statement cannot follow. Nothing was executed.
 void handle_stale_statement(const RequestPointer& request) {
   if (request->opcode == Opcode::kExecute) {
-    request->client->loop.prepared_statements.remove_entry(request->prepared_id);
+    remove_prepared_statement(*request->client, request->prepared_id);
     return request->send_error(refuse_prepared_id(*request->client, encode_prepared_id(request->prepared_id)));
   }
   if (!request->allow_retry()) return request->send_error(make_schema_race_error());
@@ -72,7 +72,7 @@ void execute_statement(const RequestPointer& request) {
   }
   if (statement.keyspace_tenant != nullptr)
     client.loop.hot_key_sampler.begin_statement(statement.dml->get_accesses().front().table);
-  client.loop.engine.execute_statement(statement.dml, message.options,
+  client.loop.engine.execute_statement(*request, statement.dml, message.options,
                                        [request](const absl::StatusOr<QueryResult>& result) {
                                          if (!result.ok() && get_error_code(result.status()) == ErrorCode::kUnprepared)
                                            return handle_stale_statement(request);
@@ -91,7 +91,7 @@ catalog::ResultCallback<CompiledPointer> execute_when_compiled(const RequestPoin
 }
 
 void compile_query(const RequestPointer& request, std::string_view text) {
-  compile_for_client(*request->client, text, request->client->default_keyspace, execute_when_compiled(request));
+  compile_for_client(*request, text, request->client->default_keyspace, execute_when_compiled(request));
 }
 
 void handle_query(const RequestPointer& request) {
@@ -105,7 +105,7 @@ void handle_query(const RequestPointer& request) {
 void handle_prepare(const RequestPointer& request) {
   const absl::StatusOr<std::string_view> text = decode_prepare(request->get_body());
   if (!text.ok()) return request->send_error(text.status());
-  prepare_for_client(*request->client, *text, [request](const absl::StatusOr<std::string>& body) {
+  prepare_for_client(*request, *text, [request](const absl::StatusOr<std::string>& body) {
     if (!body.ok()) return request->send_error(body.status());
     request->send_response(Opcode::kResult, *body);
   });
@@ -119,7 +119,7 @@ void handle_execute(const RequestPointer& request) {
   StatementMessage message;
   const absl::Status status = decode_statement_message(Opcode::kExecute, request->get_body(), message);
   if (!status.ok()) return request->send_error(status);
-  load_prepared_statement(*request->client, message.statement, execute_when_compiled(request));
+  load_prepared_statement(*request, message.statement, execute_when_compiled(request));
 }
 
 void submit_with_current_role(const RequestPointer& request) {

@@ -20,14 +20,14 @@ CacheOwner get_cache_owner(const ClientState& client, const CompiledStatement& s
   return {tenant.name, tenant.quotas.max_prepared_bytes};
 }
 
-PreparedId get_cache_key(const ClientState& client, const PreparedId& id, const CompiledStatement& statement) {
-  return is_private_to_role(statement) ? make_role_cache_key(id, client.role->descriptor) : id;
+PreparedKey get_cache_key(const ClientState& client, const PreparedId& id) {
+  return {client.role->descriptor.role_id(), id};
 }
 
 void store_on_loop(ClientState& client, const PreparedId& id, const CompiledPointer& statement) {
   const NodeState& node = client.loop.node;
   const size_t budget_bytes = node.options.max_prepared_bytes - node.options.max_prepared_bytes / kSourceBudgetDivisor;
-  client.loop.prepared_statements.insert_entry(get_cache_key(client, id, *statement), statement,
+  client.loop.prepared_statements.insert_entry(get_cache_key(client, id), statement,
                                                estimate_compiled_bytes(*statement), get_cache_owner(client, *statement),
                                                budget_bytes / node.loop_count);
 }
@@ -48,22 +48,22 @@ absl::StatusOr<std::string> store_statement(ClientState& client, const SourcePoi
   NodeState& node = client.loop.node;
   {
     const std::scoped_lock lock(node.sources_mutex);
-    node.statement_sources.insert_entry(get_cache_key(client, id, *statement), source,
-                                        kSourceOverheadBytes + source->text.size(), owner,
-                                        node.options.max_prepared_bytes / kSourceBudgetDivisor);
+    node.statement_sources.insert_entry(get_cache_key(client, id), source, kSourceOverheadBytes + source->text.size(),
+                                        owner, node.options.max_prepared_bytes / kSourceBudgetDivisor);
   }
   return encode_prepared_result(encode_prepared_id(id), statement->dml.get());
 }
 
-SourcePointer find_source(NodeState& node, const PreparedId& id) {
+SourcePointer find_source(NodeState& node, const PreparedKey& key) {
   const std::scoped_lock lock(node.sources_mutex);
-  const SourcePointer* source = node.statement_sources.find_entry(id);
+  const SourcePointer* source = node.statement_sources.find_entry(key);
   return source == nullptr ? nullptr : *source;
 }
 
 // Compiling may have loaded a later revision of the role, or a keyspace that was re-created meanwhile.
 absl::Status finish_compilation(ClientState& client, CompiledStatement& statement) {
-  if (is_private_to_role(statement)) return absl::OkStatus();
+  if (statement.dml == nullptr || statement.is_system_read || statement.dml->get_accesses().empty())
+    return absl::OkStatus();
   if (!is_authorized(client.role->descriptor, statement)) {
     const catalog::RolePointer* latest = client.loop.catalog.find_role(client.role->descriptor.name());
     if (latest == nullptr || (*latest)->descriptor.role_id() != client.role->descriptor.role_id() ||
@@ -80,9 +80,10 @@ absl::Status finish_compilation(ClientState& client, CompiledStatement& statemen
 
 }  // namespace
 
-void compile_for_client(ClientState& client, std::string_view text, std::string_view default_keyspace,
+void compile_for_client(ClientRequest& request, std::string_view text, std::string_view default_keyspace,
                         catalog::ResultCallback<CompiledPointer> on_done) {
-  compile_statement(client.loop.engine, client.loop.catalog, client.role, text, default_keyspace,
+  ClientState& client = *request.client;
+  compile_statement(client.loop.engine, request, client.loop.catalog, client.role, text, default_keyspace,
                     [client = client.shared_from_this(),
                      on_done = std::move(on_done)](absl::StatusOr<CompiledPointer> statement) mutable {
                       const absl::Status status =
@@ -92,10 +93,11 @@ void compile_for_client(ClientState& client, std::string_view text, std::string_
                     });
 }
 
-void prepare_for_client(ClientState& client, std::string_view text, catalog::ResultCallback<std::string> on_done) {
+void prepare_for_client(ClientRequest& request, std::string_view text, catalog::ResultCallback<std::string> on_done) {
+  ClientState& client = *request.client;
   const auto source = std::make_shared<const StatementSource>(
       StatementSource{std::string(text), client.default_keyspace, client.is_result_metadata_fixed});
-  compile_for_client(client, text, client.default_keyspace,
+  compile_for_client(request, text, client.default_keyspace,
                      [client = client.shared_from_this(), source,
                       on_done = std::move(on_done)](const absl::StatusOr<CompiledPointer>& statement) mutable {
                        on_done(statement.ok() ? store_statement(*client, source, *statement) : statement.status());
@@ -103,22 +105,23 @@ void prepare_for_client(ClientState& client, std::string_view text, catalog::Res
 }
 
 const CompiledPointer* find_prepared_statement(ClientState& client, const PreparedId& id) {
-  const CompiledPointer* statement = client.loop.prepared_statements.find_entry(id);
-  if (statement == nullptr) {
-    return client.loop.prepared_statements.find_entry(make_role_cache_key(id, client.role->descriptor));
-  }
-  return !is_private_to_role(**statement) && is_authorized(client.role->descriptor, **statement) ? statement : nullptr;
+  const CompiledPointer* statement = client.loop.prepared_statements.find_entry(get_cache_key(client, id));
+  return statement != nullptr && is_authorized(client.role->descriptor, **statement) ? statement : nullptr;
 }
 
-void load_prepared_statement(ClientState& client, std::string_view id_bytes,
+void remove_prepared_statement(ClientState& client, const PreparedId& id) {
+  client.loop.prepared_statements.remove_entry(get_cache_key(client, id));
+}
+
+void load_prepared_statement(ClientRequest& request, std::string_view id_bytes,
                              catalog::ResultCallback<CompiledPointer> on_done) {
+  ClientState& client = *request.client;
   const std::optional<PreparedId> id = decode_prepared_id(id_bytes);
   if (!id) return on_done(refuse_prepared_id(client, id_bytes));
   if (const CompiledPointer* statement = find_prepared_statement(client, *id)) return on_done(*statement);
-  SourcePointer source = find_source(client.loop.node, *id);
-  if (source == nullptr) source = find_source(client.loop.node, make_role_cache_key(*id, client.role->descriptor));
+  const SourcePointer source = find_source(client.loop.node, get_cache_key(client, *id));
   if (source == nullptr) return on_done(refuse_prepared_id(client, id_bytes));
-  compile_for_client(client, source->text, source->default_keyspace,
+  compile_for_client(request, source->text, source->default_keyspace,
                      [client = client.shared_from_this(), id = *id, source,
                       on_done = std::move(on_done)](absl::StatusOr<CompiledPointer> statement) mutable {
                        if (!statement.ok() || compute_prepared_id(*source, **statement) != id) {

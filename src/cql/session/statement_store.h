@@ -5,23 +5,26 @@
 #include "cql/session/client_state.h"
 #include "cql/session/compiled_statement.h"
 
-// Finds, compiles and caches statements for a client. Callbacks may run inside the call.
+// Finds, compiles and caches statements for a client. Callbacks may run inside the call, and keep `request` alive.
 namespace tidemark::cql {
 
 // Compiles `text` for one execution. A DML result is authorized for the client's role.
-void compile_for_client(ClientState& client, std::string_view text, std::string_view default_keyspace,
+void compile_for_client(ClientRequest& request, std::string_view text, std::string_view default_keyspace,
                         catalog::ResultCallback<CompiledPointer> on_done);
 
 // Compiles `text` and stores it under its id, at the expense of the client's tenant. Yields a Prepared result's body.
-void prepare_for_client(ClientState& client, std::string_view text, catalog::ResultCallback<std::string> on_done);
+void prepare_for_client(ClientRequest& request, std::string_view text, catalog::ResultCallback<std::string> on_done);
 
 // Returns the statement if this loop has compiled it and the client may execute it, and null otherwise. The result is
 // valid until the cache changes.
 const CompiledPointer* find_prepared_statement(ClientState& client, const PreparedId& id);
 
-// Also compiles a statement that was prepared on another loop. Fails with kUnprepared if the id is unknown or stale,
-// and also if the client may not execute it, so that an id reveals nothing about another tenant.
-void load_prepared_statement(ClientState& client, std::string_view id_bytes,
+// Removes a stale statement from this loop's cache.
+void remove_prepared_statement(ClientState& client, const PreparedId& id);
+
+// Also compiles a statement that the client's role prepared on another loop. Fails with kUnprepared if the id is
+// unknown or stale, or if the role may no longer execute the statement.
+void load_prepared_statement(ClientRequest& request, std::string_view id_bytes,
                              catalog::ResultCallback<CompiledPointer> on_done);
 
 // Returns kUnprepared, or kInvalid if the client has just prepared the statement again and received another id.

@@ -7,6 +7,7 @@
 #include <list>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "base/scheduler.h"
@@ -51,12 +52,21 @@ class TenantAccounts {
 
 // A tenant's state on one event loop.
 struct Tenant {
+  struct Computation {
+    Task compute;
+    Task on_done;
+  };
+
   std::string name;  // "role:NAME", "keyspace:NAME", or kSystemTenantName.
   std::shared_ptr<TenantAccount> account;
   TenantQuotas quotas;
 
   std::list<std::shared_ptr<ClientRequest>> queue;  // Requests that wait for their start, oldest first.
   size_t queued_bytes = 0;
+  std::list<Task> steps;                // Continuations of started requests that wait for credit.
+  std::list<Computation> computations;  // The first is running on a worker thread.
+  // Set while the tenant waits for a round: when it began to wait, or its latest round.
+  std::optional<MonotonicTime> waiting_time;
   size_t running_weight = 0;  // The sum over the started requests.
   int64_t credit = 0;         // In units of request cost. Requests start while it is positive.
   MonotonicTime refill_time;

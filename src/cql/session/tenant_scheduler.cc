@@ -30,11 +30,12 @@ constexpr Duration kMaxRoundInterval = 5ms;
 // The delay of the next round if the node lags or no queue waits for credit.
 constexpr Duration kRoundRetryDelay = 200us;
 
-// A tenant is paced while it has a queue, had kDominantPercent of the loop's cost in the last kPacingWindow, and
-// another tenant has used the node within kActivityTimeout.
-constexpr int64_t kDominantPercent = 80;
-constexpr Duration kPacingWindow = 100ms;
-constexpr Duration kActivityTimeout = 2s;
+// A paced tenant's largest burst. Its rounds are kRoundRetryDelay apart.
+constexpr int64_t kPacedQuantum = 16;
+// While a tenant has this many steps and computations waiting, it starts no request.
+constexpr size_t kMaxWaitingStepCount = 16;
+// Loops write TenantAccount::last_request_time at most this often.
+constexpr Duration kActivityResolution = 100ms;
 
 void refuse_request(ClientRequest& request) {
   static const absl::Status kError =
@@ -54,20 +55,26 @@ void add_quanta(Tenant& tenant, int64_t count, MonotonicTime now) {
 }  // namespace
 
 TenantScheduler::TenantScheduler(Scheduler& scheduler, AdmissionControl& admission, TenantAccounts& accounts,
-                                 const TenantQuotas& default_quotas, std::function<Duration()> get_node_lag,
-                                 RequestRunner run_request)
+                                 const TenantQuotas& default_quotas, std::function<NodeLoad()> get_node_load,
+                                 WorkerRunner run_on_worker, RequestRunner run_request)
     : scheduler_(scheduler),
       admission_(admission),
       accounts_(accounts),
       default_quotas_(default_quotas),
-      get_node_lag_(std::move(get_node_lag)),
-      run_request_(run_request) {
+      get_node_load_(std::move(get_node_load)),
+      run_on_worker_(std::move(run_on_worker)),
+      run_request_(run_request),
+      dominance_detector_(accounts) {
   scheduler_.schedule_task(kCleanupInterval, [this] { remove_idle_tenants(); });
 }
 
 TenantScheduler::~TenantScheduler() {
   // A queued request refers to its tenant.
-  for (const std::shared_ptr<Tenant>& tenant : waiting_tenants_) tenant->queue.clear();
+  for (const auto& [name, tenant] : tenants_) {
+    tenant->queue.clear();
+    tenant->steps.clear();
+    tenant->computations.clear();
+  }
 }
 
 const std::shared_ptr<Tenant>& TenantScheduler::get_tenant(const std::string& name) {
@@ -80,17 +87,15 @@ void TenantScheduler::submit_request(const RequestPointer& request) {
   Tenant& tenant = *request->tenant;
   const MonotonicTime now = request->arrival_time;
   std::atomic<MonotonicTime>& last_request_time = tenant.account->last_request_time;
-  if (now - last_request_time.load(std::memory_order_relaxed) > kPacingWindow)
+  if (now - last_request_time.load(std::memory_order_relaxed) > kActivityResolution)
     last_request_time.store(now, std::memory_order_relaxed);
   if (tenant.queue.empty()) [[likely]] {
-    if (const int64_t count = (now - tenant.refill_time) / kRefillInterval; count > 0) add_quanta(tenant, count, now);
+    const int64_t count = (now - tenant.refill_time) / kRefillInterval;
+    if (count > 0 && dominance_detector_.find_pacer(tenant) == nullptr) add_quanta(tenant, count, now);
     if (admit_request(*request, now)) return start_request(request);
   }
   if (!admission_.may_grow_queue(tenant.queued_bytes)) return refuse_request(*request);
-  if (tenant.queue.empty()) {
-    if (waiting_tenants_.empty()) schedule_round(0ns);
-    waiting_tenants_.push_back(request->tenant);
-  }
+  add_waiting_tenant(request->tenant, now);
   request->retain_body();
   tenant.queued_bytes += request->get_size_bytes();
   tenant.queue.push_back(request);
@@ -99,14 +104,45 @@ void TenantScheduler::submit_request(const RequestPointer& request) {
 
 void TenantScheduler::charge_schema_statement(ClientRequest& request) {
   request.tenant->running_weight += kSchemaStatementWeight - std::exchange(request.weight, kSchemaStatementWeight);
-  request.tenant->credit -= kQuantum;
+  charge_cost(*request.tenant, kSchemaStatementWeight);
+}
+
+void TenantScheduler::charge_cost(Tenant& tenant, int64_t cost) {
+  tenant.credit -= cost;
+  dominance_detector_.record_cost(tenant, cost);
+}
+
+void TenantScheduler::schedule_step(const std::shared_ptr<Tenant>& tenant, Task step) {
+  tenant->steps.push_back(std::move(step));
+  add_waiting_tenant(tenant, scheduler_.get_time());
+}
+
+void TenantScheduler::run_on_worker(const std::shared_ptr<Tenant>& tenant, Task computation, Task on_done) {
+  tenant->computations.push_back({std::move(computation), std::move(on_done)});
+  if (tenant->computations.size() == 1) start_computation(tenant);
+}
+
+void TenantScheduler::start_computation(const std::shared_ptr<Tenant>& tenant) {
+  run_on_worker_(std::move(tenant->computations.front().compute), [this, tenant] {
+    Task on_done = std::move(tenant->computations.front().on_done);
+    tenant->computations.pop_front();
+    if (!tenant->computations.empty()) start_computation(tenant);
+    on_done();
+  });
+}
+
+void TenantScheduler::add_waiting_tenant(const std::shared_ptr<Tenant>& tenant, MonotonicTime now) {
+  if (tenant->waiting_time) return;
+  tenant->waiting_time = now;
+  if (waiting_tenants_.empty()) schedule_round(0ns);
+  waiting_tenants_.push_back(tenant);
 }
 
 void TenantScheduler::finish_request(const ClientRequest& request, size_t response_bytes) {
   request.tenant->running_weight -= request.weight;
   const int64_t response_cost = get_size_cost(response_bytes);
   if (response_cost == request.prepaid_cost) return;
-  request.tenant->credit -= response_cost - request.prepaid_cost;
+  charge_cost(*request.tenant, response_cost - request.prepaid_cost);
   if (request.statement != nullptr) request.statement->last_response_cost = response_cost;
 }
 
@@ -119,7 +155,9 @@ std::map<std::string, TenantCounters> TenantScheduler::get_tenant_counters() con
 bool TenantScheduler::admit_request(const ClientRequest& request, MonotonicTime now) {
   Tenant& tenant = *request.tenant;
   const uint32_t max_rate = tenant.quotas.max_requests_per_second;
-  return tenant.credit > 0 && tenant.running_weight < kMaxRunningWeight && admission_.may_start_request(request, now) &&
+  return tenant.credit > 0 && tenant.running_weight < kMaxRunningWeight &&
+         tenant.steps.size() + tenant.computations.size() < kMaxWaitingStepCount &&
+         admission_.may_start_request(request, now) &&
          (max_rate == 0 || tenant.account->take_request_token(now, max_rate));
 }
 
@@ -128,12 +166,23 @@ void TenantScheduler::start_request(const RequestPointer& request) {
   request->tenant->running_weight += request->weight;
   // In advance, or a whole quantum of scans would start before the first is charged.
   if (request->statement != nullptr) request->prepaid_cost = request->statement->last_response_cost;
-  const int64_t cost = 1 + get_size_cost(request->get_body().size()) + request->prepaid_cost;
-  request->tenant->credit -= cost;
-  window_cost_ += cost;
-  if (request->tenant == window_tenant_) window_tenant_cost_ += cost;
+  charge_cost(*request->tenant, 1 + get_size_cost(request->get_body().size()) + request->prepaid_cost);
   request->is_started = true;
   run_request_(request);
+}
+
+// New requests go first, but one step runs in any round that begins with credit, so neither kind starves the other.
+void TenantScheduler::serve_tenant(Tenant& tenant, MonotonicTime now) {
+  bool has_credit = tenant.credit > 0;
+  const size_t step_count = tenant.steps.size();
+  serve_queue(tenant, now);
+  for (size_t index = 0; index < step_count && has_credit; ++index) {
+    Task step = std::move(tenant.steps.front());
+    tenant.steps.pop_front();
+    charge_cost(tenant, 1);
+    step();
+    has_credit = tenant.credit > 0;
+  }
 }
 
 void TenantScheduler::serve_queue(Tenant& tenant, MonotonicTime now) {
@@ -154,40 +203,37 @@ void TenantScheduler::serve_queue(Tenant& tenant, MonotonicTime now) {
 }
 
 void TenantScheduler::schedule_round(Duration delay) {
-  scheduler_.schedule_task(delay, [this, due_time = scheduler_.get_time() + delay] { run_round(due_time); });
+  scheduler_.schedule_task(delay, [this] { run_round(); });
 }
 
-void TenantScheduler::select_paced_tenant(MonotonicTime now) {
-  const auto has_shorter_queue = [](const auto& left, const auto& right) {
-    return left->queued_bytes < right->queued_bytes;
-  };
-  const std::shared_ptr<Tenant>& tenant =
-      *std::max_element(waiting_tenants_.begin(), waiting_tenants_.end(), has_shorter_queue);
-  is_paced_ = tenant == window_tenant_ && now - window_start_time_ < 2 * kPacingWindow &&
-              100 * window_tenant_cost_ >= kDominantPercent * window_cost_ &&
-              accounts_.has_other_active_tenant(tenant->name, now - kActivityTimeout);
-  window_tenant_ = tenant;
-  window_start_time_ = now;
-  window_cost_ = window_tenant_cost_ = 0;
-}
-
-void TenantScheduler::run_round(MonotonicTime due_time) {
+void TenantScheduler::run_round() {
   const MonotonicTime now = scheduler_.get_time();
-  if (now - window_start_time_ >= kPacingWindow) select_paced_tenant(now);
-  const Duration lag = get_node_lag_();
+  const NodeLoad load = get_node_load_();
+  const bool is_lagging = load.lag > kMaxNodeLag;
   bool needs_credit = false;
-  for (const std::shared_ptr<Tenant>& tenant : waiting_tenants_) {
-    const bool is_paced = is_paced_ && tenant == window_tenant_;
-    const bool is_due = is_paced ? pacer_.allow_round(now, std::max(lag, now - due_time)) : lag <= kMaxNodeLag;
-    if (is_due || now - tenant->refill_time >= kMaxRoundInterval) add_quanta(*tenant, 1, now);
-    serve_queue(*tenant, now);
-    needs_credit |= !is_paced && !tenant->queue.empty() && tenant->credit <= 0;
+  // By index, because a request that starts may add a tenant.
+  for (size_t index = 0; index < waiting_tenants_.size(); ++index) {
+    Tenant& tenant = *waiting_tenants_[index];
+    dominance_detector_.record_waiting(tenant, now - std::exchange(tenant.waiting_time, now).value_or(now));
+    OverloadPacer* const pacer = dominance_detector_.find_pacer(tenant);
+    if (pacer != nullptr) {
+      tenant.credit = std::min(tenant.credit + pacer->take_credit(now, load.blocked_time), kPacedQuantum);
+      tenant.refill_time = now;
+    } else if (!is_lagging || now - tenant.refill_time >= kMaxRoundInterval) {
+      add_quanta(tenant, 1, now);
+    }
+    serve_tenant(tenant, now);
+    needs_credit |= pacer == nullptr && (!tenant.steps.empty() || (!tenant.queue.empty() && tenant.credit <= 0));
   }
-  std::erase_if(waiting_tenants_, [](const std::shared_ptr<Tenant>& tenant) { return tenant->queue.empty(); });
+  dominance_detector_.update_window(waiting_tenants_, now, load.blocked_time);
+  std::erase_if(waiting_tenants_, [](const std::shared_ptr<Tenant>& tenant) {
+    if (tenant->queue.empty() && tenant->steps.empty()) tenant->waiting_time.reset();
+    return !tenant->waiting_time;
+  });
   if (waiting_tenants_.empty()) return;
   // The tenants take turns at being first for what AdmissionControl admits.
   std::rotate(waiting_tenants_.begin(), waiting_tenants_.begin() + 1, waiting_tenants_.end());
-  schedule_round(needs_credit && lag <= kMaxNodeLag ? 0ns : kRoundRetryDelay);
+  schedule_round(needs_credit && !is_lagging ? 0ns : kRoundRetryDelay);
 }
 
 void TenantScheduler::remove_idle_tenants() {

@@ -10,25 +10,29 @@
 
 #include "cql/session/admission_control.h"
 #include "cql/session/client_request.h"
-#include "cql/session/overload_pacer.h"
+#include "cql/session/dominance_detector.h"
+#include "cql/session/node_load.h"
 #include "cql/session/tenant.h"
 
 namespace tidemark::cql {
 
-// Decides when the requests of one event loop start, by deficit round robin between tenants.
+// Decides when the requests of one event loop start and continue, by deficit round robin between tenants.
 //
 // A tenant starts requests at once while it has credit. The rest wait in its queue, and get one quantum of credit per
 // round. A round begins only when every loop of the node has caught up with the work of the previous ones, so the
 // backlog of a tenant that exceeds the node's capacity stays out of the queues that it shares with others. A connection
 // with many queued requests is not read, so that the excess costs the node nothing. A request that waits too long, for
-// credit or for the tenant's rate quota, is refused with kOverloaded. OverloadPacer further slows a dominant tenant.
+// credit or for the tenant's rate quota, is refused with kOverloaded. A dominant tenant gets its credit from an
+// OverloadPacer instead.
 class TenantScheduler {
  public:
   using RequestRunner = void (*)(const RequestPointer&);
+  // Runs the first task on another thread, then the second on the loop.
+  using WorkerRunner = std::function<void(Task, Task)>;
 
   TenantScheduler(Scheduler& scheduler, AdmissionControl& admission, TenantAccounts& accounts,
-                  const TenantQuotas& default_quotas, std::function<Duration()> get_node_lag,
-                  RequestRunner run_request);
+                  const TenantQuotas& default_quotas, std::function<NodeLoad()> get_node_load,
+                  WorkerRunner run_on_worker, RequestRunner run_request);
   ~TenantScheduler();
 
   // Creates the tenant on first use.
@@ -38,36 +42,40 @@ class TenantScheduler {
   void submit_request(const RequestPointer& request);
 
   // Raises the cost of a started request that turned out to be a schema statement.
-  static void charge_schema_statement(ClientRequest& request);
+  void charge_schema_statement(ClientRequest& request);
+
+  // As in WorkScheduler. A tenant's computations run one at a time, so that it cannot occupy all worker threads.
+  void charge_cost(Tenant& tenant, int64_t cost);
+  void schedule_step(const std::shared_ptr<Tenant>& tenant, Task step);
+  void run_on_worker(const std::shared_ptr<Tenant>& tenant, Task computation, Task on_done);
 
   // Called once for each request that was started.
-  static void finish_request(const ClientRequest& request, size_t response_bytes);
+  void finish_request(const ClientRequest& request, size_t response_bytes);
 
   [[nodiscard]] std::map<std::string, TenantCounters> get_tenant_counters() const;
 
  private:
   bool admit_request(const ClientRequest& request, MonotonicTime now);
   void start_request(const RequestPointer& request);
+  void start_computation(const std::shared_ptr<Tenant>& tenant);
+  void add_waiting_tenant(const std::shared_ptr<Tenant>& tenant, MonotonicTime now);
+  void serve_tenant(Tenant& tenant, MonotonicTime now);
   void serve_queue(Tenant& tenant, MonotonicTime now);
   void schedule_round(Duration delay);
-  void select_paced_tenant(MonotonicTime now);
-  void run_round(MonotonicTime due_time);
+  void run_round();
   void remove_idle_tenants();
 
   Scheduler& scheduler_;
   AdmissionControl& admission_;
   TenantAccounts& accounts_;
   const TenantQuotas& default_quotas_;
-  std::function<Duration()> get_node_lag_;
+  std::function<NodeLoad()> get_node_load_;
+  WorkerRunner run_on_worker_;
   RequestRunner run_request_;
   absl::flat_hash_map<std::string, std::shared_ptr<Tenant>> tenants_;
-  std::vector<std::shared_ptr<Tenant>> waiting_tenants_;  // Those with a queue. A timer is pending unless it is empty.
-  MonotonicTime window_start_time_;
-  int64_t window_cost_ = 0;
-  std::shared_ptr<Tenant> window_tenant_;  // The tenant whose cost the window measures.
-  int64_t window_tenant_cost_ = 0;
-  bool is_paced_ = false;  // Whether pacer_ applies to window_tenant_.
-  OverloadPacer pacer_;
+  // Those with queued requests or steps. A timer is pending unless it is empty.
+  std::vector<std::shared_ptr<Tenant>> waiting_tenants_;
+  DominanceDetector dominance_detector_;
 };
 
 }  // namespace tidemark::cql

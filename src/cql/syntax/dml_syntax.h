@@ -82,6 +82,7 @@ struct StatementSyntax {
   bool is_logged = false;
   bool uses_default_keyspace = false;
   size_t marker_count = 0;
+  size_t text_bytes = 0;
 };
 
 // Parses to the end of `cursor`, and qualifies table names with `default_keyspace`. Fails with kSyntaxError, or with

@@ -31,6 +31,7 @@ class TokenCursor {
     return tokens_[std::min(index_ + offset, tokens_.size() - 1)];
   }
   const Token& take_token();
+  [[nodiscard]] size_t get_text_bytes() const { return statement_.size(); }
 
   [[nodiscard]] bool is_keyword(std::string_view keyword, size_t offset = 0) const;
   [[nodiscard]] bool is_symbol(std::string_view symbol, size_t offset = 0) const {

@@ -1,5 +1,7 @@
 #include "query_harness.h"
 
+#include <thread>
+
 #include "base/check.h"
 #include "base/status_macros.h"
 #include "cql/types/json.h"
@@ -115,16 +117,18 @@ void QueryHarness::define_type(const std::string& name, const std::vector<std::s
 absl::StatusOr<std::shared_ptr<Statement>> QueryHarness::prepare_text(std::string_view text) {
   TokenCursor cursor(text);
   TIDEMARK_ASSIGN_OR_RETURN(std::shared_ptr<Statement> statement, Statement::parse_statement(cursor, "ks"));
-  absl::Status status = absl::UnknownError("prepare_statement did not complete");
-  engine.prepare_statement(statement, [&](absl::Status result) { status = std::move(result); });
-  TIDEMARK_RETURN_IF_ERROR(status);
+  std::optional<absl::Status> status;
+  engine.prepare_statement(*this, statement, [&](absl::Status result) { status = std::move(result); });
+  while (!status) run_task();
+  TIDEMARK_RETURN_IF_ERROR(*status);
   return statement;
 }
 
 absl::StatusOr<TestPage> QueryHarness::execute_prepared(const std::shared_ptr<Statement>& statement,
                                                         const QueryOptions& options) {
   std::optional<absl::StatusOr<QueryResult>> result;
-  engine.execute_statement(statement, options, [&](absl::StatusOr<QueryResult> value) { result = std::move(value); });
+  engine.execute_statement(*this, statement, options,
+                           [&](absl::StatusOr<QueryResult> value) { result = std::move(value); });
   while (!result) run_task();
   TIDEMARK_RETURN_IF_ERROR(result->status());
   return decode_page((*result)->body, *statement);
@@ -161,6 +165,12 @@ std::optional<ClockMicros> QueryHarness::read_clock() {
 std::optional<Version> QueryHarness::assign_version() {
   if (!is_clock_synchronized) return std::nullopt;
   return Version{*read_clock(), ++version_count_, 1};
+}
+
+void QueryHarness::run_on_worker(Task computation, Task on_done) {
+  ++computation_count;
+  std::thread(std::ref(computation)).join();
+  defer_task(std::move(on_done));
 }
 
 Outcome QueryHarness::take_outcome() {

@@ -22,7 +22,7 @@ struct TestPage {
 
 // A query engine above one MemoryStore and the keyspace "ks", in virtual time. Its descriptor cache changes only on a
 // strong load, as if every notification were lost.
-class QueryHarness : public Scheduler, public Database, public catalog::TableLookup {
+class QueryHarness : public Scheduler, public Database, public catalog::TableLookup, public WorkScheduler {
  public:
   QueryHarness();
 
@@ -58,6 +58,11 @@ class QueryHarness : public Scheduler, public Database, public catalog::TableLoo
   void load_table(std::string_view keyspace_name, std::string_view table_name, catalog::Freshness freshness,
                   catalog::ResultCallback<catalog::TablePointer> on_done) override;
 
+  void charge_cost(int64_t cost) override { charged_cost += cost; }
+  [[nodiscard]] bool has_credit() const override { return true; }
+  void schedule_step(Task step) override { defer_task(std::move(step)); }
+  void run_on_worker(Task computation, Task on_done) override;
+
   // Runs the next task, which must exist.
   void run_task();
   void advance_time(Duration duration) { now_ += duration; }
@@ -74,6 +79,8 @@ class QueryHarness : public Scheduler, public Database, public catalog::TableLoo
   std::vector<Callback<replication::Outcome>> held_writes;
   size_t write_count = 0;
   size_t read_count = 0;
+  size_t computation_count = 0;  // Of those that ran on a worker thread.
+  int64_t charged_cost = 0;
   replication::ReadLevel last_read_level{};
 
  private:

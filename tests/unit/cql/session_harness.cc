@@ -49,7 +49,13 @@ SessionHarness::SessionHarness(SessionOptions options)
            {.scheduler = cluster,
             .database = database,
             .catalog = cluster.get_catalog(0),
-            .get_node_lag = [this] { return node_lag; },
+            .get_node_load = [this] { return node_load; },
+            .run_on_worker =
+                [this](Task computation, Task on_done) {
+                  ++computation_count;
+                  computation();
+                  cluster.schedule_task(computation_delay, std::move(on_done));
+                },
             .get_write_pressure = [this] { return write_pressure; }},
            std::make_shared<const Topology>(make_test_topology(3))) {
   const std::unique_ptr<Session> session = open_session();

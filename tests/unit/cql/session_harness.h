@@ -45,7 +45,9 @@ class SessionHarness {
 
   catalog::FakeCluster cluster;
   QueryHarness database;
-  Duration node_lag{};
+  NodeLoad node_load;
+  Duration computation_delay{};  // How long each computation on a worker takes.
+  size_t computation_count = 0;
   double write_pressure = 0;
   SessionService service;
   SessionHost host;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cql/protocol/response.h"
+#include "cql/session/overload_pacer.h"
 #include "cql/session/prepared_cache.h"
 #include "cql/system/token_ring.h"
 #include "model/token.h"
@@ -44,7 +45,7 @@ class SessionTest : public testing::Test, public SessionHarness {
 };
 
 TEST_F(SessionTest, BacklogOfOneTenantDoesNotDelayAnother) {
-  node_lag = 1s;
+  node_load.lag = 1s;
   get_session().receive_bytes(encode_inserts("heavy", 5000));
   cluster.run_for(100ms);
   const size_t started_count = database.write_count;
@@ -55,7 +56,7 @@ TEST_F(SessionTest, BacklogOfOneTenantDoesNotDelayAnother) {
   light->receive_bytes(encode_inserts("light", 10));
   EXPECT_EQ(take_frames(*light).size(), 10);
 
-  node_lag = 0s;
+  node_load.lag = 0s;
   const std::vector<TestFrame> frames = await_frames(get_session());
   EXPECT_TRUE(get_session().is_accepting_input());
   ASSERT_EQ(frames.size(), 5000);
@@ -65,28 +66,114 @@ TEST_F(SessionTest, BacklogOfOneTenantDoesNotDelayAnother) {
   }
 }
 
-TEST_F(SessionTest, SaturatingTenantIsPacedOnlyWhileAnotherIsActive) {
-  const std::unique_ptr<Session> light = open_session();
-  // Counts the heavy tenant's requests that start while the node lags for 99 ms and then is idle for 1 ms.
-  const auto count_heavy_writes = [&](bool has_light_requests) {
-    cluster.run_for(5s);
-    node_lag = 1ms;
-    if (has_light_requests) light->receive_bytes(encode_inserts("light", 2));
-    get_session().receive_bytes(encode_inserts("heavy", 20000));
-    cluster.run_for(250ms);
-    const size_t initial_count = database.write_count;
-    for (int millisecond = 0; millisecond < 100; ++millisecond) {
-      node_lag = millisecond < 99 ? 1ms : 0ms;
-      cluster.run_for(1ms);
+// A heavy tenant with a standing backlog, on a node that lags.
+class PacingTest : public SessionTest {
+ protected:
+  // Returns how many of the heavy tenant's requests start in the last 500 ms of `duration`.
+  size_t count_heavy_writes(Duration duration, bool has_light_requests, bool are_loops_blocked) {
+    size_t count = 0;
+    for (Duration elapsed{}; elapsed < duration; elapsed += 4ms) {
+      if (has_light_requests) light_->receive_bytes(encode_inserts("light", 1));
+      if (get_session().is_accepting_input()) get_session().receive_bytes(frames_);
+      if (are_loops_blocked) node_load.blocked_time += 1ms;
+      const size_t initial_count = database.write_count;
+      cluster.run_for(4ms);
+      if (elapsed >= duration - 500ms) count += database.write_count - initial_count;
+      take_frames(get_session());
     }
-    return database.write_count - initial_count;
+    return count;
+  }
+
+  void SetUp() override { node_load.lag = 1ms; }
+
+ private:
+  std::unique_ptr<Session> light_ = open_session();
+  std::string frames_ = encode_inserts("heavy", 256);
+};
+
+TEST_F(PacingTest, SlowsADominantTenantOnlyWhileAnotherIsActiveAndLoopsAreBlocked) {
+  const size_t lone_count = count_heavy_writes(3s, /*has_light_requests=*/false, /*are_loops_blocked=*/true);
+  ASSERT_GT(lone_count, 5000);
+  const size_t paced_count = count_heavy_writes(1s, /*has_light_requests=*/true, /*are_loops_blocked=*/true);
+  EXPECT_NEAR(paced_count, lone_count / OverloadPacer::kMaxSlowdown, lone_count / 50);
+  EXPECT_GT(count_heavy_writes(2s, /*has_light_requests=*/true, /*are_loops_blocked=*/false), lone_count * 9 / 10);
+  EXPECT_GT(count_heavy_writes(3s, /*has_light_requests=*/false, /*are_loops_blocked=*/true), lone_count * 9 / 10);
+}
+
+TEST_F(PacingTest, DoesNotSlowAShortBurst) {
+  EXPECT_GT(count_heavy_writes(500ms, /*has_light_requests=*/true, /*are_loops_blocked=*/true), 5000);
+}
+
+TEST_F(SessionTest, ConnectionOfABackloggedTenantIsReadInSmallPortions) {
+  node_load.lag = 1s;
+  const std::unique_ptr<Session> light = open_session();
+  light->receive_bytes(encode_inserts("light", 2));
+  get_session().receive_bytes(encode_inserts("heavy", 200));
+  EXPECT_LT(get_session().get_input_limit(), 20'000);
+  EXPECT_EQ(light->get_input_limit(), SIZE_MAX);
+  await_frames(get_session());
+  EXPECT_EQ(get_session().get_input_limit(), SIZE_MAX);
+}
+
+TEST_F(SessionTest, AggregateIsChargedForItsReadsAndWaitsForCredit) {
+  ASSERT_EQ(run_request(get_session(), Opcode::kQuery, encode_query_body("USE heavy")).opcode, Opcode::kResult);
+  get_session().receive_bytes(encode_inserts("heavy", 1));
+  await_frames(get_session());
+  node_load.lag = 1s;
+  const size_t initial_count = database.read_count;
+  get_session().receive_bytes(encode_request(1, Opcode::kQuery, encode_query_body("SELECT count(*) FROM items")));
+  cluster.run_for(20ms);
+  EXPECT_LT(database.read_count - initial_count, kShardCount / 2);
+  // The tenant's own small requests do not wait for the end of the scan.
+  get_session().receive_bytes(encode_inserts("heavy", 1));
+  cluster.run_for(10ms);
+  EXPECT_EQ(take_frames(get_session()).size(), 1);
+  EXPECT_EQ(await_frames(get_session()).at(0).opcode, Opcode::kResult);
+  EXPECT_EQ(database.read_count - initial_count, kShardCount);
+}
+
+TEST_F(SessionTest, TenantUsesOneWorkerAtATime) {
+  computation_delay = 10ms;
+  const std::unique_ptr<Session> light = open_session();
+  const auto send_long_inserts = [](Session& session, const char* keyspace, StreamId count) {
+    session.receive_bytes(encode_inserts(keyspace, 1));
+    const std::string text =
+        fmt::format("INSERT INTO {}.items (id, name) VALUES (1, '{}')", keyspace, std::string(20'000, 'x'));
+    for (StreamId id = 1; id <= count; ++id)
+      session.receive_bytes(encode_request(id, Opcode::kQuery, encode_query_body(text)));
   };
-  EXPECT_GT(count_heavy_writes(/*has_light_requests=*/false), 10000);
-  EXPECT_LT(count_heavy_writes(/*has_light_requests=*/true), 2000);
+  send_long_inserts(get_session(), "heavy", 10);
+  send_long_inserts(*light, "light", 1);
+  EXPECT_EQ(computation_count, 2);
+  EXPECT_EQ(await_frames(*light).size(), 2);
+  EXPECT_TRUE(get_session().has_pending_requests());
+  for (const TestFrame& frame : await_frames(get_session())) EXPECT_EQ(frame.opcode, Opcode::kResult);
+  EXPECT_EQ(database.write_count, 13);
+}
+
+TEST_F(SessionTest, LargeBatchOfTextsIsCompiledInSteps) {
+  constexpr uint16_t kEntryCount = 3000;
+  get_session().receive_bytes(encode_inserts("heavy", 1));
+  await_frames(get_session());
+  std::string body(1, static_cast<char>(BatchKind::kUnlogged));
+  append_big_endian(body, kEntryCount);
+  for (uint16_t index = 0; index < kEntryCount; ++index) {
+    body += '\0';
+    append_value(body, {"INSERT INTO heavy.items (id, name) VALUES (1, '" + std::string(300, 'x') + "')"});
+    append_big_endian(body, uint16_t{0});
+  }
+  body += std::string("\0\1\0", 3);
+  node_load.lag = 1s;
+  get_session().receive_bytes(encode_request(1, Opcode::kBatch, body));
+  cluster.run_for(50ms);
+  EXPECT_EQ(database.write_count, 1);
+  node_load.lag = 0s;
+  EXPECT_EQ(await_frames(get_session()).at(0).opcode, Opcode::kResult);
+  EXPECT_EQ(database.write_count, 2);
 }
 
 TEST_F(SessionTest, RequestThatWaitsTooLongIsRefusedAndNotExecuted) {
-  node_lag = 1s;
+  node_load.lag = 1s;
   get_session().receive_bytes(encode_inserts("heavy", 20000));
   const std::vector<TestFrame> frames = await_frames(get_session());
   ASSERT_EQ(frames.size(), 20000);
@@ -186,23 +273,23 @@ TEST(StatisticsTest, MergeKeepsOnlyTheBusiestTenants) {
 
 TEST(PreparedCacheTest, OwnerAboveItsLimitEvictsOnlyItsOwnUnusedEntries) {
   PreparedCache<uint64_t> cache;
-  cache.insert_entry({0, 0}, 0, 10, {"light", 30}, 1000);
+  cache.insert_entry({0, {0}}, 0, 10, {"light", 30}, 1000);
   for (uint64_t index = 1; index <= 100; ++index) {
-    cache.insert_entry({1, index}, index, 10, {"heavy", 30}, 1000);
-    ASSERT_NE(cache.find_entry({1, 1}), nullptr) << index;
+    cache.insert_entry({1, {index}}, index, 10, {"heavy", 30}, 1000);
+    ASSERT_NE(cache.find_entry({1, {1}}), nullptr) << index;
   }
-  EXPECT_NE(cache.find_entry({0, 0}), nullptr);
-  EXPECT_EQ(cache.find_entry({1, 50}), nullptr);
+  EXPECT_NE(cache.find_entry({0, {0}}), nullptr);
+  EXPECT_EQ(cache.find_entry({1, {50}}), nullptr);
   EXPECT_EQ(cache.get_size_bytes(), 40);
 }
 
 TEST(PreparedCacheTest, TotalLimitBoundsManyOwners) {
   PreparedCache<uint64_t> cache;
   for (uint64_t index = 0; index < 100; ++index)
-    cache.insert_entry({0, index}, index, 10, {std::to_string(index), 30}, 55);
+    cache.insert_entry({0, {index}}, index, 10, {std::to_string(index), 30}, 55);
   EXPECT_EQ(cache.get_size_bytes(), 50);
-  cache.insert_entry({0, 99}, 7, 5, {"other", 30}, 55);
-  EXPECT_EQ(*cache.find_entry({0, 99}), 7);
+  cache.insert_entry({0, {99}}, 7, 5, {"other", 30}, 55);
+  EXPECT_EQ(*cache.find_entry({0, {99}}), 7);
   EXPECT_EQ(cache.get_size_bytes(), 45);
 }
 

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/scheduler.h"
+
+namespace tidemark::cql {
+
+// Decides when and where the work of one request runs, so that a costly request cannot occupy its event loop. Called
+// on that loop. A cost unit is about the work of one small write.
+class WorkScheduler {
+ public:
+  virtual ~WorkScheduler() = default;
+
+  // Debits the request's tenant for work that the sizes of the request and of its response do not show.
+  virtual void charge_cost(int64_t cost) = 0;
+
+  // Whether the request may start more work in the current task. If not, it continues with schedule_step.
+  [[nodiscard]] virtual bool has_credit() const = 0;
+
+  // Runs `step` in a later task, once the tenant has credit.
+  virtual void schedule_step(Task step) = 0;
+
+  // Runs `computation` on another thread, then `on_done` on the loop, which also destroys both.
+  virtual void run_on_worker(Task computation, Task on_done) = 0;
+};
+
+}  // namespace tidemark::cql

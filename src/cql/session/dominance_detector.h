@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "cql/session/overload_pacer.h"
+#include "cql/session/tenant.h"
+
+namespace tidemark::cql {
+
+// Decides which tenant of one event loop is paced, if any.
+//
+// Pacing begins once a tenant has had a backlog and nearly all of the loop's cost for half a second, and another tenant
+// uses the node. So neither a lone tenant, nor a burst, nor a skewed mix of many tenants loses capacity. It ends when
+// the backlog or the other tenants are gone.
+class DominanceDetector {
+ public:
+  explicit DominanceDetector(TenantAccounts& accounts) : accounts_(accounts) {}
+
+  void record_cost(const Tenant& tenant, int64_t cost) {
+    total_cost_ += cost;
+    if (&tenant == candidate_.get()) candidate_cost_ += cost;
+  }
+  void record_waiting(const Tenant& tenant, Duration duration) {
+    if (&tenant == candidate_.get()) candidate_waiting_time_ += duration;
+  }
+
+  // Called at each round. `waiting_tenants` is not empty.
+  void update_window(const std::vector<std::shared_ptr<Tenant>>& waiting_tenants, MonotonicTime now,
+                     Duration blocked_time);
+
+  // Null unless `tenant` is paced.
+  OverloadPacer* find_pacer(const Tenant& tenant) { return pacer_ && &tenant == candidate_.get() ? &*pacer_ : nullptr; }
+
+ private:
+  TenantAccounts& accounts_;
+  std::shared_ptr<Tenant> candidate_;  // The tenant that the window measures.
+  std::optional<OverloadPacer> pacer_;
+  MonotonicTime window_start_time_;
+  int64_t total_cost_ = 0;
+  int64_t candidate_cost_ = 0;
+  Duration candidate_waiting_time_{};
+  // Over the consecutive windows in which the candidate was dominant and not paced. Older windows decay.
+  Duration dominant_time_{};
+  int64_t dominant_cost_ = 0;
+};
+
+}  // namespace tidemark::cql
