@@ -16,7 +16,7 @@ TENANTGEN_BINARY = ROOT_DIRECTORY / "build/bench/tenantgen"
 def start_stage(
     cluster: LocalCluster, stage: str, credentials: tuple[str, str] | None = None, **options: object
 ) -> Iterator[subprocess.Popen[str]]:
-    """`options` are the flags. The create stage waits for begin_creating or read_report; churn runs until read_report."""
+    """`options` are the flags. Stage create waits for begin_creating or read_report; churn runs until read_report."""
     user, password = credentials or cluster.admin_credentials or ("", "")
     flags = {"stage": stage, "port": cluster.cql_port, "user": user, **options}
     with subprocess.Popen(

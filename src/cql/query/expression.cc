@@ -50,9 +50,10 @@ Value Evaluator::evaluate_other(const Expression& expression) {
       size_t argument_bytes = 0;
       for (const Expression& argument : expression.arguments) {
         argument_bytes += arguments.emplace_back(evaluate_expression(argument)).bytes.size();
-        if (!charge_value(*argument.type, arguments.back())) return Value::make_null();
+        // An omitted field of a user type has no type.
+        if (arguments.back().is_present() && !charge_value(*argument.type, arguments.back())) return Value::make_null();
       }
-      charge_work(kWorkBytesPerValue);
+      charge_work(kWorkBytesPerValue + arguments.size());
       if (argument_bytes + stored_bytes_ > kMaxResultBytes) {
         record_error(make_invalid_error("Intermediate values exceed the limit of {} bytes", kMaxResultBytes));
       }

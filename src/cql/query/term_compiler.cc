@@ -222,6 +222,10 @@ TermCompiler::Result TermCompiler::compile_composite(const Term& term, const Typ
 }
 
 TermCompiler::Result TermCompiler::compile_user_type(const Term& term, const TypePtr& type, std::string_view receiver) {
+  field_count_ += type->parameters.size();
+  if (field_count_ > kMaxTokenCount) {
+    return make_invalid_error("The user type literals of the statement have more than {} fields", kMaxTokenCount);
+  }
   std::vector<Expression> fields(type->parameters.size());
   for (size_t index = 0; index < term.children.size(); index += 2) {
     const std::string& name = term.children[index].text;

@@ -16,9 +16,10 @@ namespace tidemark::cql {
 class TermCompiler {
  public:
   // `keyspace` is null for a virtual table. `bind_columns` has one element per marker, and receives their types.
+  // `field_count` counts the fields of the whole statement's user type literals, omitted ones included.
   TermCompiler(const TableSchema& schema, const catalog::KeyspaceDescriptor* keyspace,
-               std::vector<ColumnSpecification>& bind_columns)
-      : schema_(schema), keyspace_(keyspace), bind_columns_(bind_columns) {}
+               std::vector<ColumnSpecification>& bind_columns, size_t& field_count)
+      : schema_(schema), keyspace_(keyspace), bind_columns_(bind_columns), field_count_(field_count) {}
 
   // Compiles a term without columns as a value of `type`. `receiver` names it in errors and in bind metadata.
   absl::StatusOr<Expression> compile_value(const Term& term, const TypePtr& type, std::string_view receiver);
@@ -53,6 +54,7 @@ class TermCompiler {
   const TableSchema& schema_;
   const catalog::KeyspaceDescriptor* keyspace_;
   std::vector<ColumnSpecification>& bind_columns_;
+  size_t& field_count_;
   std::vector<Aggregate>* aggregates_ = nullptr;  // Set while a selector is compiled.
   bool is_inside_aggregate_ = false;
   size_t selector_term_count_ = 0;

@@ -91,6 +91,21 @@ TEST_F(CostlyStatementTest, LongStatementIsPlannedOnTheWorker) {
   EXPECT_EQ(computation_count, 1);
 }
 
+TEST_F(CostlyStatementTest, ShortTextThatExpandsToEveryFieldOfAUserType) {
+  std::vector<std::string> fields;
+  for (int index = 0; index < 2000; ++index) fields.push_back(fmt::format("f{} int", index));
+  define_type("wide", fields);
+  define_table("u", {"key k int", "v frozen<list<wide>>"}, {1001, 1});
+  const auto make_list = [](std::string_view element, size_t count) {
+    return fmt::format("[{}]", fmt::join(std::vector(count, element), ","));
+  };
+  run_statement("INSERT INTO u (k, v) VALUES (1, [{f1: 1}])", false);
+  run_statement("INSERT INTO u (k, v) VALUES (1, fromJson('" + make_list("{}", 500) + "'))", true);
+  EXPECT_THAT(read_all_rows("SELECT collection_count(v) FROM u"), ElementsAre("500"));
+  EXPECT_THAT(read_all_rows("INSERT INTO u (k, v) VALUES (1, " + make_list("{f1: 1}", 300) + ")"),
+              ElementsAre(HasSubstr("more than 524288 fields")));
+}
+
 TEST_F(CostlyStatementTest, RowsThatAreReadButNotReturnedAreCharged) {
   run_statement("UPDATE t SET n = 2 WHERE k = 1 AND c IN ?", true, {Value{encode_numbers(20'000)}});
   charged_cost = 0;

@@ -95,7 +95,8 @@ TEST_F(PacingTest, SlowsADominantTenantOnlyWhileAnotherIsActiveAndLoopsAreBlocke
   const size_t lone_count = count_heavy_writes(3s, /*has_light_requests=*/false, /*are_loops_blocked=*/true);
   ASSERT_GT(lone_count, 5000);
   const size_t paced_count = count_heavy_writes(1s, /*has_light_requests=*/true, /*are_loops_blocked=*/true);
-  EXPECT_NEAR(paced_count, lone_count / OverloadPacer::kMaxSlowdown, lone_count / 50);
+  EXPECT_GT(paced_count, lone_count / (OverloadPacer::kMaxSlowdown + 1));
+  EXPECT_LT(paced_count, lone_count / (OverloadPacer::kMaxSlowdown - 1));
   EXPECT_GT(count_heavy_writes(2s, /*has_light_requests=*/true, /*are_loops_blocked=*/false), lone_count * 9 / 10);
   EXPECT_GT(count_heavy_writes(3s, /*has_light_requests=*/false, /*are_loops_blocked=*/true), lone_count * 9 / 10);
 }
