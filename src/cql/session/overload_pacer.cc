@@ -15,15 +15,24 @@ constexpr double kTargetBlockedFraction = 0.005;
 constexpr double kGrowthSeconds = 0.5;
 // Bounds the logarithm of one change, so that one preempted iteration does not end in the lowest rate.
 constexpr double kMaxRateChange = 0.2;
+// A backlog may also come from a slow disk or an outage, so the rate starts at kMaxRate, whatever it was before.
+constexpr double kMinRate = 1000;
+constexpr double kMaxRate = 100'000;
 
 }  // namespace
+
+OverloadPacer::OverloadPacer(double saturated_rate, MonotonicTime now, Duration blocked_time)
+    : min_rate_(std::max(saturated_rate / kMaxSlowdown, kMinRate)),
+      rate_(kMaxRate),
+      update_time_(now),
+      blocked_time_(blocked_time) {}
 
 int64_t OverloadPacer::take_credit(MonotonicTime now, Duration blocked_time) {
   const double elapsed_seconds = Seconds(now - std::exchange(update_time_, now)).count();
   const double blocked_seconds = Seconds(blocked_time - std::exchange(blocked_time_, blocked_time)).count();
   const double change = (elapsed_seconds - blocked_seconds / kTargetBlockedFraction) / kGrowthSeconds;
   rate_ *= std::exp(std::clamp(change, -kMaxRateChange, kMaxRateChange));
-  rate_ = std::clamp(rate_, saturated_rate_ / kMaxSlowdown, saturated_rate_);
+  rate_ = std::clamp(rate_, min_rate_, std::max(min_rate_, kMaxRate));
   double credit = 0;
   credit_fraction_ = std::modf(credit_fraction_ + rate_ * elapsed_seconds, &credit);
   return static_cast<int64_t>(credit);

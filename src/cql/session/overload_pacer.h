@@ -17,14 +17,13 @@ class OverloadPacer {
   static constexpr int kMaxSlowdown = 8;
 
   // `saturated_rate` is what the tenant reached without pacing. `blocked_time` is NodeLoad::blocked_time.
-  OverloadPacer(double saturated_rate, MonotonicTime now, Duration blocked_time)
-      : saturated_rate_(saturated_rate), rate_(saturated_rate / 2), update_time_(now), blocked_time_(blocked_time) {}
+  OverloadPacer(double saturated_rate, MonotonicTime now, Duration blocked_time);
 
   // Adjusts the rate, and returns the credit that has accrued since the previous call.
   int64_t take_credit(MonotonicTime now, Duration blocked_time);
 
  private:
-  double saturated_rate_;
+  double min_rate_;
   double rate_;
   double credit_fraction_ = 0;
   MonotonicTime update_time_;

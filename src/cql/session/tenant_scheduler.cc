@@ -214,7 +214,10 @@ void TenantScheduler::run_round() {
   // By index, because a request that starts may add a tenant.
   for (size_t index = 0; index < waiting_tenants_.size(); ++index) {
     Tenant& tenant = *waiting_tenants_[index];
-    dominance_detector_.record_waiting(tenant, now - std::exchange(tenant.waiting_time, now).value_or(now));
+    const Duration waiting_duration = now - std::exchange(tenant.waiting_time, now).value_or(now);
+    // A tenant with credit that waits for its rate quota does not saturate the node.
+    if (tenant.quotas.max_requests_per_second == 0 || tenant.credit <= 0)
+      dominance_detector_.record_waiting(tenant, waiting_duration);
     OverloadPacer* const pacer = dominance_detector_.find_pacer(tenant);
     if (pacer != nullptr) {
       tenant.credit = std::min(tenant.credit + pacer->take_credit(now, load.blocked_time), kPacedQuantum);
