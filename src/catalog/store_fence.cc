@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kFenceTimeout = std::chrono::seconds(5);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
+// All fences at once would occupy the event loops of every replica for milliseconds.
+constexpr size_t kShardsPerBurst = 8;
+constexpr Duration kBurstInterval = std::chrono::milliseconds(1);
 
 void fence_shard(const Environment& environment, const StoreName& store_name, ShardId shard_id, MonotonicTime deadline,
                  StatusCallback on_done) {
@@ -35,7 +38,12 @@ void fence_store(const Environment& environment, const StoreName& store_name, St
   run_steps(
       kShardCount, kShardCount,
       [&environment, store_name, deadline](size_t index, StatusCallback on_fenced) {
-        fence_shard(environment, store_name, static_cast<ShardId>(index), deadline, std::move(on_fenced));
+        environment.scheduler.schedule_task(static_cast<int>(index / kShardsPerBurst) * kBurstInterval,
+                                            [&environment, store_name, deadline, shard_id = static_cast<ShardId>(index),
+                                             on_fenced = std::move(on_fenced)]() mutable {
+                                              fence_shard(environment, store_name, shard_id, deadline,
+                                                          std::move(on_fenced));
+                                            });
       },
       std::move(on_done));
 }

@@ -35,16 +35,18 @@ class DominanceDetector {
   OverloadPacer* find_pacer(const Tenant& tenant) { return pacer_ && &tenant == candidate_.get() ? &*pacer_ : nullptr; }
 
  private:
+  void select_candidate(const std::vector<std::shared_ptr<Tenant>>& waiting_tenants);
+
   TenantAccounts& accounts_;
   std::shared_ptr<Tenant> candidate_;  // The tenant that the window measures.
   std::optional<OverloadPacer> pacer_;
   MonotonicTime window_start_time_;
+  Duration candidate_waiting_time_{};  // In this window.
+  Duration backlog_time_{};            // The consecutive windows in which the candidate had a backlog.
+  // Sums over those windows, in which older ones decay. One window may hold no costly request at all.
   int64_t total_cost_ = 0;
   int64_t candidate_cost_ = 0;
-  Duration candidate_waiting_time_{};
-  // Over the consecutive windows in which the candidate was dominant and not paced. Older windows decay.
-  Duration dominant_time_{};
-  int64_t dominant_cost_ = 0;
+  Duration measured_time_{};
 };
 
 }  // namespace tidemark::cql

@@ -219,11 +219,13 @@ void TenantScheduler::run_round() {
     if (tenant.quotas.max_requests_per_second == 0 || tenant.credit <= 0)
       dominance_detector_.record_waiting(tenant, waiting_duration);
     OverloadPacer* const pacer = dominance_detector_.find_pacer(tenant);
-    if (pacer != nullptr) {
-      tenant.credit = std::min(tenant.credit + pacer->take_credit(now, load.blocked_time), kPacedQuantum);
-      tenant.refill_time = now;
-    } else if (!is_lagging || now - tenant.refill_time >= kMaxRoundInterval) {
+    const bool is_due = !is_lagging || now - tenant.refill_time >= kMaxRoundInterval;
+    if (is_due && pacer == nullptr) {
       add_quanta(tenant, 1, now);
+    } else if (is_due) {
+      const int64_t max_credit = is_lagging ? kQuantum : kPacedQuantum;
+      tenant.credit = std::min(tenant.credit + pacer->take_credit(now, load.blocked_time), max_credit);
+      tenant.refill_time = now;
     }
     serve_tenant(tenant, now);
     needs_credit |= pacer == nullptr && (!tenant.steps.empty() || (!tenant.queue.empty() && tenant.credit <= 0));
