@@ -101,9 +101,9 @@ def summarize_nodes(samples_by_node: list[list[Sample]], seconds: range) -> dict
         f"{name} %": [100 * compute_rate(samples, f"{name}_seconds") for samples in selected]
         for name in ("busy", "steal", "node")
     }
-    for name in ("sent_segments", "sent_datagrams", "context_switches", "opened_connections"):
+    for name in ("sent_packets", "sent_bytes", "context_switches"):
         values[f"{name}/s"] = [compute_rate(samples, name) for samples in selected]
-    for name in ("connection_count", "resident_mib", "uncertainty_micros"):
+    for name in ("descriptor_count", "resident_mib", "uncertainty_micros"):
         values[name] = [statistics.median([s[name] for s in samples if s.get(name)] or [0]) for samples in selected]
     behind_seconds = [sample["unix_second"] for samples in selected for sample in samples if is_node_behind(sample)]
     return {

@@ -17,32 +17,27 @@ from typing import Any
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 
 
-def read_machine() -> dict[str, Any]:
+def read_machine(interface: str) -> dict[str, Any]:
     kernel = {name: values for name, *values in map(str.split, Path("/proc/stat").read_text().splitlines())}
     user, nice, system, idle, iowait, interrupt, soft_interrupt, steal = map(int, kernel["cpu"][:8])
-    rows = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
-    network = {
-        names[0] + name: int(value)
-        for names, values in zip(rows[::2], rows[1::2], strict=True)
-        for name, value in zip(names[1:], values[1:], strict=True)
-    }
+    interface_statistics = Path("/sys/class/net", interface, "statistics")
     return {
         "busy_seconds": (user + nice + system + interrupt + soft_interrupt) / TICKS_PER_SECOND,
         "idle_seconds": (idle + iowait) / TICKS_PER_SECOND,
         "steal_seconds": steal / TICKS_PER_SECOND,
         "context_switches": int(kernel["ctxt"][0]),
-        "sent_segments": network["Tcp:OutSegs"],
-        "sent_datagrams": network["Udp:OutDatagrams"],
-        "opened_connections": network["Tcp:ActiveOpens"] + network["Tcp:PassiveOpens"],
-        "connection_count": network["Tcp:CurrEstab"],
+        "sent_packets": int((interface_statistics / "tx_packets").read_text()),
+        "sent_bytes": int((interface_statistics / "tx_bytes").read_text()),
     }
 
 
 def read_process(pid_path: Path) -> dict[str, Any]:
-    fields = Path(f"/proc/{int(pid_path.read_text())}/stat").read_text().rpartition(")")[2].split()
+    process_directory = Path(f"/proc/{int(pid_path.read_text())}")
+    fields = (process_directory / "stat").read_text().rpartition(")")[2].split()
     return {
         "node_seconds": (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND,
         "resident_mib": int(fields[21]) * os.sysconf("SC_PAGESIZE") >> 20,
+        "descriptor_count": len(os.listdir(process_directory / "fd")),
     }
 
 
@@ -61,6 +56,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--admin", required=True, help="the admin URL of this machine's node")
     parser.add_argument("--pid-file", type=Path, required=True, help="holds the process id of the running node")
+    parser.add_argument("--interface", default="eth0", help="whose packets are counted")
     arguments = parser.parse_args()
 
     context = ssl.create_default_context(cafile=os.environ.get("TIDEMARK_CA_FILE"))
@@ -68,7 +64,7 @@ def main() -> None:
     request = urllib.request.Request(f"{arguments.admin}/v1/node", headers=headers)
     while True:
         time.sleep(1 - time.time() % 1)
-        sample = {"unix_second": round(time.time()), **read_machine()}
+        sample = {"unix_second": round(time.time()), **read_machine(arguments.interface)}
         try:
             sample |= read_process(arguments.pid_file) | read_node(request, context)
         except (OSError, ValueError, http.client.HTTPException) as error:

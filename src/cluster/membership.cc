@@ -13,6 +13,10 @@ constexpr Duration kRoundInterval = std::chrono::seconds(1);
 constexpr int kProbeCountUntilDown = 5;
 // Distances in the ring of members. They keep the diameter of a 300-node cluster near 10 hops.
 constexpr std::array<int, 3> kNeighborDistances = {1, 8, 47};
+// The disputed members that one round probes; later hints name the others again. When a partition heals, every member
+// is disputed at once, and each probe needs a new TLS connection.
+constexpr size_t kMaxDisputedDownCount = 12;
+constexpr size_t kMaxDisputedLiveCount = 6;
 
 }  // namespace
 
@@ -69,10 +73,31 @@ std::set<NodeId> Membership::select_neighbors() const {
   return neighbor_ids;
 }
 
+std::set<NodeId> Membership::take_disputed_members() {
+  std::vector<NodeId> down_ids;
+  std::vector<NodeId> live_ids;
+  for (const NodeId node_id : std::exchange(disputed_ids_, {})) {
+    if (!is_live(node_id)) down_ids.push_back(node_id);
+    // A live member under suspicion is probed anyway.
+    if (!suspicions_.contains(node_id)) live_ids.push_back(node_id);
+  }
+  std::set<NodeId> selected_ids;
+  const auto select_at_random = [&](std::vector<NodeId>& node_ids, size_t max_count) {
+    while (node_ids.size() > max_count) {
+      node_ids[environment_.scheduler.generate_random() % node_ids.size()] = node_ids.back();
+      node_ids.pop_back();
+    }
+    selected_ids.insert(node_ids.begin(), node_ids.end());
+  };
+  select_at_random(down_ids, kMaxDisputedDownCount);
+  select_at_random(live_ids, kMaxDisputedLiveCount);
+  return selected_ids;
+}
+
 void Membership::run_round() {
   environment_.scheduler.schedule_task(kRoundInterval, [this] { run_round(); });
   std::set<NodeId> target_ids = select_neighbors();
-  target_ids.merge(std::exchange(disputed_ids_, {}));
+  target_ids.merge(take_disputed_members());
   bool has_changed = false;
   for (auto& [node_id, suspicion] : suspicions_) {
     if (suspicion.is_down) continue;

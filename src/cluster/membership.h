@@ -69,6 +69,7 @@ class Membership {
 
   void run_round();
   [[nodiscard]] std::set<NodeId> select_neighbors() const;
+  std::set<NodeId> take_disputed_members();
   void send_gossip(NodeId node_id, bool is_reply, bool includes_record);
   void spread_start_notice(const StartNotice& notice);
   void compare_silent_members(const GossipMessage& gossip);
@@ -77,7 +78,7 @@ class Membership {
   ClusterRecord record_;
   uint64_t adopted_revision_ = 0;           // Above record_.revision() while a newer record is being persisted.
   std::map<NodeId, Suspicion> suspicions_;  // The members that have not answered since their last probe.
-  std::set<NodeId> disputed_ids_;           // To be probed in the next round.
+  std::set<NodeId> disputed_ids_;           // Candidates for the probes of the next round.
   std::deque<uint64_t> seen_start_nonces_;
 };
 

@@ -47,6 +47,7 @@ class GossipCluster {
     nodes[index] = std::make_unique<Node>(*this, NodeId(index + 1), record);
     network.set_receiver(NodeId(index + 1), [this, index](NodeId sender_id, const Route&, const std::string& message) {
       received_bytes += message.size();
+      if (index == 0) first_node_contact_ids.insert(sender_id);
       nodes[index]->membership.handle_message(sender_id, message);
     });
     nodes[index]->membership.start_gossip();
@@ -71,12 +72,22 @@ class GossipCluster {
     return simulator.run_until([this] { return is_liveness_exact(); }, timeout);
   }
 
+  void cut_off_last_region() {
+    for (uint32_t inside = 3; inside <= nodes.size(); inside += 3) {
+      for (uint32_t outside = 1; outside <= nodes.size(); ++outside) {
+        network.set_blocked(NodeId{inside}, NodeId{outside}, outside % 3 != 0);
+        network.set_blocked(NodeId{outside}, NodeId{inside}, outside % 3 != 0);
+      }
+    }
+  }
+
   simulation::Simulator simulator{1};
   simulation::Network network{simulator, /*has_wan_delay=*/true};
   const ClusterRecord record;
   std::vector<std::unique_ptr<Node>> nodes;
   size_t change_count = 0;
   size_t received_bytes = 0;
+  std::set<NodeId> first_node_contact_ids;
 };
 
 TEST(MembershipTest, LossCausesNoFalseFailureAndTrafficPerNodeIsConstant) {
@@ -111,16 +122,27 @@ TEST(MembershipTest, DetectsLossOfConsecutiveThirdOfNodes) {
 
 TEST(MembershipTest, RecoversAfterPartition) {
   GossipCluster cluster(30);
-  for (uint32_t inside = 3; inside <= 30; inside += 3) {
-    for (uint32_t outside = 1; outside <= 30; ++outside) {
-      cluster.network.set_blocked(NodeId{inside}, NodeId{outside}, outside % 3 != 0);
-      cluster.network.set_blocked(NodeId{outside}, NodeId{inside}, outside % 3 != 0);
-    }
-  }
+  cluster.cut_off_last_region();
   cluster.simulator.run_for(60s);
   EXPECT_FALSE(cluster.nodes[0]->membership.is_live(NodeId{30}));
   cluster.network.unblock_all();
   EXPECT_TRUE(cluster.wait_for_exact_liveness(15s));
+}
+
+// Each new contact costs a TLS handshake.
+TEST(MembershipTest, HealedPartitionCausesFewNewContactsPerSecond) {
+  GossipCluster cluster(300);
+  cluster.cut_off_last_region();
+  cluster.simulator.run_for(35s);
+  EXPECT_FALSE(cluster.nodes[0]->membership.is_live(NodeId{150}));
+  cluster.network.unblock_all();
+  cluster.first_node_contact_ids.clear();
+  for (int second = 0; second < 15; ++second) {
+    const size_t previous_count = cluster.first_node_contact_ids.size();
+    cluster.simulator.run_for(1s);
+    EXPECT_LT(cluster.first_node_contact_ids.size() - previous_count, 45) << "second " << second;
+  }
+  EXPECT_TRUE(cluster.is_liveness_exact());
 }
 
 TEST(MembershipTest, SpreadsAndPersistsNewestRecord) {
