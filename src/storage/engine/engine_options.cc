@@ -135,7 +135,9 @@ rocksdb::Options make_engine_options(const MemoryBudget& budget, size_t loop_cou
   options.avoid_flush_during_shutdown = true;
   options.avoid_unnecessary_blocking_io = true;  // An iterator's destructor on a loop must not delete files.
   options.max_bgerror_resume_count = 0;          // A failed sync is final.
-  options.bytes_per_sync = size_t{1} << 20;      // Keeps the log's syncs from queueing behind a whole table file.
+  // The log's syncs queue behind at most this much of a table file. Without the wait, write-back only starts early.
+  options.bytes_per_sync = size_t{512} << 10;
+  options.strict_bytes_per_sync = true;
   options.enable_write_thread_adaptive_yield = false;
 
   options.write_buffer_size = budget.memtable_bytes;
