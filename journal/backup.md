@@ -12,14 +12,28 @@ frozen while this was written, so nothing stored or sent between nodes could cha
 | RocksDB checkpoints on each node | Not built. The files mix all tenants, depend on the store format and the shard map, and one replica may lack acknowledged writes. |
 | `SELECT` and `INSERT` through a driver | Not built. It needs a CQL client in the binary, and cannot see the row marker or each element's TTL. |
 | Strong `ReadRequest`s through any node | The first plan. Results omit the row marker, so a row of key columns only would lose its TTL, and a row made by `UPDATE` would outlive its cells. A flag for it would have changed a peer message. It also costs 256 reads per table, empty or not. |
-| An empty strong read that the node's own replica serves, then reads of its own store | Chosen. The marker flag never leaves the process, `list_stores` skips empty tables at one seek per store, and one WAN round trip covers a 2 MiB block of any number of tables. |
+| An empty strong read that the node's own replica serves, then reads of its own store | Chosen for 0.2, and extended below. The marker flag never leaves the process, `list_stores` skips empty tables at one seek per store, and one WAN round trip covers a 2 MiB block of any number of tables. |
 
-A page can end inside a partition. The backup drops that partition from the page and starts the next page with it. If it
-makes no progress, it reads the partition alone with an 8 MiB limit. So a batch is torn only in larger partitions, without
-a store snapshot that would have to live across requests and survive a change of replica.
+## Atomic batches in a backup
 
-The schema is read before the rows, to select stores, and again afterwards, because rows can use a column that was added in
-between. A store that changed in between was fenced shard by shard, so its rows are discarded and not kept in part.
+Release 0.2 read each block at its own time. A restore could then show half of a logged batch, or of a write to a partition
+above 8 MiB.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the fuzzy copy, and append the writes made meanwhile | The backup would need versions and tombstones, and each replica a redo log of hours. |
+| Read again the partitions that batches touched | The second reading sees new batches, so it need not end. |
+| Cut at a closed timestamp | The store keeps no older values, and closing needs all three replicas. |
+| Pause batches while the shards are pinned | Costs latency, and misses batches that await recovery. |
+| Pin each replica, and complete the batches in flight from their intents | Chosen. docs/backup.md has the steps and the argument. No stored byte and no peer message changes. |
+
+All replicas are pinned, so that a failure costs at most the current partition: the command truncates its file back to the last
+partition boundary when another replica answers. A part at or below the replica's closed timestamp is not merged, because its
+tombstone may have been purged. A replica that imports a chunk meanwhile leaves the snapshot, since an intent and its removal
+could arrive as one record.
+
+The cost is disk space during the backup, and a failure if all replicas of a shard restart. In exchange a block no longer costs
+a WAN round trip, and is read on an admin thread instead of an event loop.
 
 Expiry times are absolute. Restarting each TTL at the restore would bring back sessions and data past their retention.
 

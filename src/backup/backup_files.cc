@@ -1,6 +1,7 @@
 #include "backup/backup_files.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include "base/bytes.h"
@@ -84,6 +85,14 @@ absl::Status ShardFileWriter::append_block(const RowBlock& block) {
   TIDEMARK_RETURN_IF_ERROR(file_->write_at(description_.size_bytes(), bytes.append(payload)));
   description_.set_size_bytes(description_.size_bytes() + bytes.size());
   return absl::OkStatus();
+}
+
+absl::Status ShardFileWriter::restore_checkpoint() {
+  description_ = checkpoint_;
+  const std::string path = get_shard_path(directory_, description_.shard());
+  if (file_ == nullptr || ::truncate(path.c_str(), static_cast<off_t>(description_.size_bytes())) == 0)
+    return absl::OkStatus();
+  return absl::ErrnoToStatus(errno, "cannot truncate " + path);
 }
 
 absl::StatusOr<ShardFile> ShardFileWriter::finish_file() {

@@ -28,12 +28,17 @@ class ShardFileWriter {
   // The first call creates the file.
   absl::Status append_block(const RowBlock& block);
 
+  // restore_checkpoint removes the blocks that were appended since the last set_checkpoint.
+  void set_checkpoint() { checkpoint_ = description_; }
+  absl::Status restore_checkpoint();
+
   // Syncs the file. The result's size_bytes is zero if there is none.
   absl::StatusOr<ShardFile> finish_file();
 
  private:
   std::string directory_;
   ShardFile description_;
+  ShardFile checkpoint_;
   std::unique_ptr<storage::File> file_;
 };
 

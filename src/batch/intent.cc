@@ -39,6 +39,19 @@ ReadRequest make_range_read(ClusteringRange range) {
   return {.store_name = kIntentStore, .partition_key = std::string(kPartitionKey), .ranges = {std::move(range)}};
 }
 
+// Returns nullopt if the row is malformed or has no cell.
+std::optional<Intent> decode_intent(ShardId shard_id, std::string_view clustering_key, std::string_view record) {
+  Cell cell;
+  if (!RecordReader(record).read_cell(cell)) return std::nullopt;
+  ByteReader key(clustering_key);
+  ByteReader value(cell.value);
+  Intent intent{{read_big_endian<ClockMicros>(key), read_big_endian<uint32_t>(key), read_big_endian<uint64_t>(key)}};
+  for (const uint8_t shard_index : value.read_sized()) intent.shard_ids.push_back(ShardId{shard_index});
+  while (!value.is_at_end()) intent.parts.push_back({shard_id, std::string(value.read_sized())});
+  if (!key.is_ok() || !value.is_ok() || intent.shard_ids.empty()) return std::nullopt;
+  return intent;
+}
+
 }  // namespace
 
 replication::WriteRequest make_intent_write(const Intent& intent) {
@@ -57,6 +70,15 @@ replication::WriteRequest make_intent_removal(const Version& batch_version, cons
   return finish_request(builder, removal_version);
 }
 
+std::optional<Intent> decode_intent_write(ShardId shard_id, std::string_view mutation) {
+  if (read_mutation_header(mutation).value_or(MutationHeader{}).store_name != kIntentStore) return std::nullopt;
+  std::optional<Intent> intent;
+  const auto decode_row = [&](RecordKind /*kind*/, std::string_view clustering_key, std::string_view record) {
+    intent = decode_intent(shard_id, clustering_key, record);
+  };
+  return expand_mutation(mutation, decode_row) ? intent : std::nullopt;
+}
+
 ReadRequest make_intent_read(const Version& batch_version) {
   return make_range_read(make_row_range(make_row_key(batch_version)));
 }
@@ -70,16 +92,9 @@ std::optional<std::vector<Intent>> decode_intents(ShardId shard_id, std::string_
   std::vector<Intent> intents;
   ReadResultReader reader(rows);
   for (ResultRow row; reader.read_row(row);) {
-    Cell cell;
-    if (!RecordReader(row.cells).read_cell(cell)) return std::nullopt;
-    ByteReader key(row.clustering_key);
-    ByteReader value(cell.value);
-    Intent& intent = intents.emplace_back();
-    intent.version = {read_big_endian<ClockMicros>(key), read_big_endian<uint32_t>(key),
-                      read_big_endian<uint64_t>(key)};
-    for (const uint8_t shard_index : value.read_sized()) intent.shard_ids.push_back(ShardId{shard_index});
-    while (!value.is_at_end()) intent.parts.push_back({shard_id, std::string(value.read_sized())});
-    if (!key.is_ok() || !value.is_ok() || intent.shard_ids.empty()) return std::nullopt;
+    std::optional<Intent> intent = decode_intent(shard_id, row.clustering_key, row.cells);
+    if (!intent) return std::nullopt;
+    intents.push_back(*std::move(intent));
   }
   return reader.is_ok() ? std::optional(std::move(intents)) : std::nullopt;
 }

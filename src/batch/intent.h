@@ -32,6 +32,9 @@ constexpr ClockMicros get_intent_micros(const Version& batch_version) { return b
 replication::WriteRequest make_intent_write(const Intent& intent);
 replication::WriteRequest make_intent_removal(const Version& batch_version, const Version& removal_version);
 
+// Returns nullopt unless `mutation` is that of a make_intent_write.
+std::optional<Intent> decode_intent_write(ShardId shard_id, std::string_view mutation);
+
 // Selects the intent of one batch.
 ReadRequest make_intent_read(const Version& batch_version);
 // Selects the intents whose get_intent_micros is in [first_micros, last_micros], oldest first.

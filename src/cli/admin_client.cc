@@ -90,6 +90,18 @@ std::vector<absl::StatusOr<std::string>> AdminClient::post_requests(const std::s
   return make_http_calls(credentials_, calls);
 }
 
+std::vector<absl::StatusOr<std::string>> AdminClient::post_to_nodes(const std::vector<std::string>& addresses,
+                                                                    const std::string& path, const std::string& body,
+                                                                    Duration timeout) const {
+  std::vector<server::HttpCall> calls;
+  for (const std::string& text : addresses) {
+    const absl::StatusOr<cluster::Address> address = cluster::parse_address(text);
+    if (!address.ok()) return {addresses.size(), address.status()};
+    calls.push_back({*address, path, body, timeout});
+  }
+  return make_http_calls(credentials_, calls);
+}
+
 AdminClient AdminClient::select_node(const cluster::Address& address) const {
   AdminClient client = *this;
   client.address_ = address;

@@ -32,6 +32,11 @@ class AdminClient {
   [[nodiscard]] std::vector<absl::StatusOr<std::string>> post_requests(const std::string& path,
                                                                        const std::vector<std::string>& bodies) const;
 
+  // Posts `body` to the admin endpoints at `addresses`, concurrently, and returns the replies in the same order.
+  [[nodiscard]] std::vector<absl::StatusOr<std::string>> post_to_nodes(const std::vector<std::string>& addresses,
+                                                                       const std::string& path, const std::string& body,
+                                                                       Duration timeout) const;
+
   // Asks this node and the members at `other_addresses`, and returns the reply with the highest record revision.
   [[nodiscard]] absl::StatusOr<server::RebalanceStatus> fetch_rebalance_status(
       const std::vector<std::string>& other_addresses) const;

@@ -4,66 +4,17 @@
 #include <random>
 
 #include "backup/backup_files.h"
-#include "backup/store.h"
 #include "catalog/descriptor_records.h"
-#include "cli/backup/parallel_steps.h"
 #include "cli/backup/schema_reader.h"
+#include "cli/backup/shard_copier.h"
 #include "cli/backup/transfer_report.h"
 #include "cli/command.h"
 
 namespace tidemark::cli {
 namespace {
 
-constexpr int kMaxStoresPerRequest = 2000;
-
-// The "keyspace.table" of each store.
-using StoreTables = std::map<StoreName, std::string>;
-
-// Copies the rows that `store_names` have in one shard to its file.
-absl::StatusOr<backup::ShardFile> copy_shard(ClusterClient& client, const std::string& directory, uint32_t shard,
-                                             const StoreTables& store_names, std::atomic<uint64_t>& row_count) {
-  backup::StoresRequest stores_request;
-  stores_request.set_shard(shard);
-  TIDEMARK_ASSIGN_OR_RETURN(auto listing,
-                            client.call_replica<backup::StoresReply>(shard, "/v1/backup/stores", stores_request));
-  auto& stores = *listing.mutable_stores();
-  keep_elements(stores, [&](const backup::Store& store) { return store_names.contains(get_store_name(store)); });
-
-  backup::ShardFileWriter writer(directory, shard);
-  backup::RowsRequest request;
-  request.set_shard(shard);
-  for (int index = 0; index < stores.size();) {
-    request.mutable_stores()->Assign(stores.begin() + index,
-                                     stores.begin() + std::min(stores.size(), index + kMaxStoresPerRequest));
-    TIDEMARK_ASSIGN_OR_RETURN(const auto reply,
-                              client.call_replica<backup::RowsReply>(shard, "/v1/backup/rows", request));
-    if (!reply.block().table_ids().empty()) TIDEMARK_RETURN_IF_ERROR(writer.append_block(reply.block()));
-    row_count += reply.block().row_count();
-    index += static_cast<int>(reply.finished_store_count());
-    *request.mutable_position() = reply.position();
-  }
-  return writer.finish_file();
-}
-
-absl::Status copy_shards(ClusterClient& client, const TransferOptions& options, const StoreTables& store_names,
-                         backup::Manifest& manifest) {
-  std::vector<backup::ShardFile> files(kShardCount);
-  std::atomic<uint64_t> row_count = 0;
-  const auto copy_step = [&](size_t shard) -> absl::Status {
-    TIDEMARK_ASSIGN_OR_RETURN(files[shard], copy_shard(client, options.directory, shard, store_names, row_count));
-    return absl::OkStatus();
-  };
-  TIDEMARK_RETURN_IF_ERROR(run_parallel_steps("Copying", kShardCount, options.concurrency, copy_step, &row_count));
-  for (backup::ShardFile& file : files) {
-    if (file.size_bytes() > 0) *manifest.add_files() = std::move(file);
-  }
-  manifest.set_row_count(row_count);
-  return absl::OkStatus();
-}
-
-absl::StatusOr<backup::Schema> read_selected_schema(ClusterClient& client, const std::string& keyspace_name,
-                                                    RoleSelection role_selection) {
-  TIDEMARK_ASSIGN_OR_RETURN(backup::Schema schema, read_schema(client, keyspace_name, role_selection));
+absl::StatusOr<backup::Schema> read_selected_schema(ClusterClient& client, const std::string& keyspace_name) {
+  TIDEMARK_ASSIGN_OR_RETURN(backup::Schema schema, read_schema(client, keyspace_name, RoleSelection::kAll));
   if (!keyspace_name.empty()) TIDEMARK_RETURN_IF_ERROR(select_keyspace(schema, keyspace_name));
   return schema;
 }
@@ -95,9 +46,11 @@ absl::Status create_backup(const TransferOptions& options) {
   ::umask(S_IRWXG | S_IRWXO);  // The files hold the tenants' data and password hashes.
   TIDEMARK_ASSIGN_OR_RETURN(const auto client, ClusterClient::create_client(options));
   const MonotonicTime start_time = std::chrono::steady_clock::now();
+  const absl::StatusOr<std::unique_ptr<ClusterSnapshot>> snapshot = ClusterSnapshot::take_snapshot(*client);
+  if (!absl::IsUnimplemented(snapshot.status())) TIDEMARK_RETURN_IF_ERROR(snapshot.status());
+  // A later schema defines every table, column and type field of the snapshot, and no store that was fenced in it.
   backup::Manifest manifest;
-  TIDEMARK_ASSIGN_OR_RETURN(*manifest.mutable_schema(),
-                            read_selected_schema(*client, options.keyspace_name, RoleSelection::kNone));
+  TIDEMARK_ASSIGN_OR_RETURN(*manifest.mutable_schema(), read_selected_schema(*client, options.keyspace_name));
   const auto elapsed = std::chrono::ceil<std::chrono::microseconds>(std::chrono::steady_clock::now() - start_time);
   manifest.set_start_time_micros(client->estimate_cluster_time() - elapsed.count());
   std::random_device random;
@@ -107,12 +60,12 @@ absl::Status create_backup(const TransferOptions& options) {
 
   StoreTables stores = list_live_stores(manifest.schema());
   TIDEMARK_RETURN_IF_ERROR(backup::create_backup_directory(options.directory));
-  TIDEMARK_RETURN_IF_ERROR(copy_shards(*client, options, stores, manifest));
-
-  // The later schema defines every column and type field that the copied rows use.
-  TIDEMARK_ASSIGN_OR_RETURN(*manifest.mutable_schema(),
-                            read_selected_schema(*client, options.keyspace_name, RoleSelection::kAll));
+  TIDEMARK_RETURN_IF_ERROR(copy_shards(*client, options, snapshot.ok() ? snapshot->get() : nullptr, stores, manifest));
   backup::Report report;
+  if (!snapshot.ok()) {
+    report.add_warnings("nodes before release 0.3 take no snapshot, so the backup may hold part of a concurrent batch");
+    TIDEMARK_ASSIGN_OR_RETURN(*manifest.mutable_schema(), read_selected_schema(*client, options.keyspace_name));
+  }
   exclude_changed_tables(std::move(stores), manifest, report);
   TIDEMARK_RETURN_IF_ERROR(backup::write_manifest(options.directory, manifest));
   report.set_row_count(static_cast<double>(manifest.row_count()));

@@ -64,7 +64,7 @@ absl::StatusOr<uint64_t> write_rows(ClusterClient& client, const TransferOptions
     request.set_shard(shard);
     *request.mutable_block() = std::move(block);
     TIDEMARK_ASSIGN_OR_RETURN(const auto reply,
-                              client.call_replica<backup::WriteReply>(shard, "/v1/restore/rows", std::move(request)));
+                              client.call_replica<backup::WriteReply>({shard}, "/v1/restore/rows", std::move(request)));
     row_count += reply.row_count();
     return absl::OkStatus();
   };

@@ -14,7 +14,6 @@
 #include "base/status_macros.h"
 #include "lifecycle/directory_layout.h"
 #include "lifecycle/directory_lock.h"
-#include "lifecycle/journaled_store.h"
 #include "lifecycle/store_check.h"
 #include "storage/background_thread.h"
 #include "storage/disk_errors.h"
@@ -93,7 +92,7 @@ class DataDirectoryImpl final : public DataDirectory {
   }
 
   Log& get_log(size_t loop_index) override { return log_->get_handle(loop_index); }
-  storage::StoreHandle& get_replica_store(size_t loop_index) override { return *stores_.at(loop_index); }
+  JournaledStore& get_replica_store(size_t loop_index) override { return *stores_.at(loop_index); }
   storage::RowStore& get_row_store() override { return *row_store_; }
   [[nodiscard]] const format::FormatGate& get_format_gate() const override { return gate_; }
 

@@ -12,6 +12,7 @@
 #include "base/scheduler.h"
 #include "format/format_gate.h"
 #include "format/manifest.h"
+#include "lifecycle/journaled_store.h"
 #include "lifecycle/store_report.h"
 #include "storage/log/log_options.h"
 #include "storage/row_store.h"
@@ -48,7 +49,7 @@ class DataDirectory {
 
   // The handles are used on their loop only.
   virtual Log& get_log(size_t loop_index) = 0;
-  virtual storage::StoreHandle& get_replica_store(size_t loop_index) = 0;
+  virtual JournaledStore& get_replica_store(size_t loop_index) = 0;
 
   // For metrics and scans. Mutations must go through get_replica_store.
   virtual storage::RowStore& get_row_store() = 0;

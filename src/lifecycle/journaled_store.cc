@@ -29,6 +29,7 @@ ApplyResult JournaledStore::apply_mutation(ShardId shard_id, std::string_view mu
   const std::optional<MutationHeader> header = read_mutation_header(mutation);
   if (header && is_system_store(header->store_name)) {
     if (const std::optional<StoreName> fenced_store = get_fenced_store(*header)) drop_store(shard_id, *fenced_store);
+    notify_observers([&](StoreObserver& observer) { observer.handle_system_mutation(shard_id, mutation); });
   } else if (header && get_cache_slot(header->store_name) != header->store_name) {
     return apply_uncached_mutation(shard_id, header->store_name, mutation);
   }
@@ -47,6 +48,7 @@ ApplyResult JournaledStore::apply_uncached_mutation(ShardId shard_id, const Stor
 }
 
 void JournaledStore::import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) {
+  notify_observers([&](StoreObserver& observer) { observer.handle_bulk_change(shard_id); });
   // The store rejects a corrupt chunk itself.
   const storage::ChunkStores stores = storage::list_chunk_stores(data).value_or(storage::ChunkStores{});
   for (const StoreName& store_name : stores.fenced_stores) drop_store(shard_id, store_name);
@@ -60,6 +62,19 @@ void JournaledStore::import_chunk(ShardId shard_id, std::string data, Callback<a
         for (const StoreName& store_name : new_stores) finish_creation(store_name);
         on_done(std::move(status));
       });
+}
+
+void JournaledStore::clear_shard(ShardId shard_id) {
+  notify_observers([&](StoreObserver& observer) { observer.handle_bulk_change(shard_id); });
+  store_.clear_shard(shard_id);
+}
+
+void JournaledStore::notify_observers(absl::FunctionRef<void(StoreObserver&)> notify) {
+  std::erase_if(observers_, [&](const std::weak_ptr<StoreObserver>& lifetime) {
+    const std::shared_ptr<StoreObserver> observer = lifetime.lock();
+    if (observer) notify(*observer);
+    return observer == nullptr;
+  });
 }
 
 void JournaledStore::drop_store(ShardId shard_id, const StoreName& store_name) {

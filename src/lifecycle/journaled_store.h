@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lifecycle/lifecycle_journal.h"
+#include "lifecycle/store_observer.h"
 #include "storage/store_handle.h"
 
 namespace tidemark::lifecycle {
@@ -20,8 +21,12 @@ class JournaledStore final : public storage::StoreHandle {
   // Finishes the unfinished drops in `shard_ids`, and all unfinished creations. Idempotent.
   void settle_intents(const std::vector<ShardId>& shard_ids);
 
+  // Notifies `observer` for as long as it exists.
+  void add_observer(std::weak_ptr<StoreObserver> observer) { observers_.push_back(std::move(observer)); }
+
   ApplyResult apply_mutation(ShardId shard_id, std::string_view mutation) override;
   void import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) override;
+  void clear_shard(ShardId shard_id) override;
 
   // The remaining methods only forward.
   bool is_fenced(ShardId shard_id, std::string_view mutation) override { return store_.is_fenced(shard_id, mutation); }
@@ -52,7 +57,9 @@ class JournaledStore final : public storage::StoreHandle {
   void reclaim_store(ShardId shard_id, const StoreName& store_name) override {
     store_.reclaim_store(shard_id, store_name);
   }
-  void clear_shard(ShardId shard_id) override { store_.clear_shard(shard_id); }
+  void pin_shard(ShardId shard_id, Callback<std::unique_ptr<storage::PinnedShard>> on_done) override {
+    store_.pin_shard(shard_id, std::move(on_done));
+  }
   void compute_digest(ShardId shard_id, storage::DigestRequest request,
                       Callback<absl::StatusOr<storage::DigestResult>> on_done) override {
     store_.compute_digest(shard_id, std::move(request), std::move(on_done));
@@ -64,11 +71,13 @@ class JournaledStore final : public storage::StoreHandle {
   void finish_creation(const StoreName& store_name);
   void finish_drop(ShardId shard_id, const StoreName& store_name);
   StoreName& get_cache_slot(const StoreName& store_name);
+  void notify_observers(absl::FunctionRef<void(StoreObserver&)> notify);
 
   storage::StoreHandle& store_;
   LifecycleJournal& journal_;
   // A direct-mapped cache of stores whose creation is journaled, so that most writes take no lock.
   std::vector<StoreName> journaled_stores_;
+  std::vector<std::weak_ptr<StoreObserver>> observers_;
 };
 
 }  // namespace tidemark::lifecycle

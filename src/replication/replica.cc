@@ -226,7 +226,8 @@ std::optional<ReplicaStatus> Replica::get_status() const {
       .pending_entry_count = origin_.get_pending_count(),
       .lag = state_.lag_start ? context_.scheduler.get_time() - *state_.lag_start : Duration{},
       .is_receiving_snapshot = state_.is_snapshot_needed(),
-      .purge_horizon = state_.get_purge_horizon()};
+      .purge_horizon = state_.get_purge_horizon(),
+      .closed_micros = std::max(state_.get_closed_micros(), state_.flushed_closed_micros)};
 }
 
 }  // namespace tidemark::replication

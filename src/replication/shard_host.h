@@ -32,6 +32,7 @@ struct ReplicaStatus {
   Duration lag{};
   bool is_receiving_snapshot = false;
   ClockMicros purge_horizon = 0;
+  ClockMicros closed_micros = 0;  // Every write with a version up to this one is applied. At least purge_horizon.
 };
 
 // Runs replication for the shards that one event loop owns: the entry node's side for all of them, and the replica's

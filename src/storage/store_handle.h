@@ -3,12 +3,14 @@
 #include <absl/status/statusor.h>
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/replica_store.h"
 #include "model/store_name.h"
+#include "storage/rows/record_source.h"
 
 namespace tidemark::storage {
 
@@ -34,8 +36,18 @@ struct DigestResult {
   bool operator==(const DigestResult&) const = default;
 };
 
-// A ReplicaStore with the operations that the table lifecycle and `verify` need. The contract of ReplicaStore applies.
-// The callbacks of these methods never run inside the call.
+// The records of one shard at one instant. While it exists, the space of what is overwritten or removed later stays in
+// use. It must not outlive the RowStore.
+class PinnedShard {
+ public:
+  virtual ~PinnedShard() = default;
+
+  // Returns the result of `read`. Thread-safe. Blocks on the disk.
+  virtual absl::Status read_records(absl::FunctionRef<absl::Status(RecordSource&)> read) = 0;
+};
+
+// A ReplicaStore with the operations that the table lifecycle, backups and `verify` need. The contract of ReplicaStore
+// applies. The callbacks of these methods never run inside the call.
 class StoreHandle : public ReplicaStore {
  public:
   [[nodiscard]] virtual bool is_store_fenced(ShardId shard_id, const StoreName& store_name) = 0;
@@ -46,6 +58,9 @@ class StoreHandle : public ReplicaStore {
   // Removes all records of the store from the shard. Idempotent. Durable after the next wait_for_flush. The purge index
   // entries of a fenced store follow in the background.
   virtual void reclaim_store(ShardId shard_id, const StoreName& store_name) = 0;
+
+  // Pins the shard's state as of this call.
+  virtual void pin_shard(ShardId shard_id, Callback<std::unique_ptr<PinnedShard>> on_done) = 0;
 
   virtual void compute_digest(ShardId shard_id, DigestRequest request,
                               Callback<absl::StatusOr<DigestResult>> on_done) = 0;

@@ -1,6 +1,8 @@
 """Backups and restores under load, with failing nodes and with interruptions."""
 
 import itertools
+import json
+import os
 import signal
 import subprocess
 import threading
@@ -36,8 +38,9 @@ def write_numbers(session: Session, value: int) -> None:
 
 
 def pause_after_first_file(backup: subprocess.Popen[bytes], directory: Path) -> None:
-    """The first file exists long before the last of 256, since the cluster has WAN delay."""
-    wait_until(lambda: any(directory.glob("shard-*")), "the backup has written a file")
+    """Polls without sleeping, since no WAN round trip delays the copying."""
+    while not any(directory.glob("shard-*")):
+        assert backup.poll() is None
     backup.send_signal(signal.SIGSTOP)
     assert not (directory / "manifest").exists()
 
@@ -50,23 +53,23 @@ def test_backup_and_restore_under_load_survive_killed_nodes(new_cluster: LocalCl
     execute_concurrent_with_args(session, "INSERT INTO shop.truncated (k) VALUES (%s)", [(key,) for key in range(500)])
     directory = tmp_path / "backup"
     with start_load(new_cluster, allow_failures=True) as load:
-        with start_transfer(new_cluster, "backup", directory, concurrency=8) as backup:
+        with start_transfer(new_cluster, "backup", directory, concurrency=1) as backup:
             pause_after_first_file(backup, directory)
             assert "was interrupted" in read_refusal(new_cluster, "restore", directory)
             session.execute("TRUNCATE shop.truncated")
             session.execute("ALTER TABLE shop.numbers ADD added int")
             new_cluster.kill_nodes(0)
             backup.send_signal(signal.SIGCONT)
-            assert "shop.truncated was dropped or truncated" in backup.communicate()[0].decode()
-            assert backup.returncode == 0
+            assert json.loads(backup.communicate()[0])["warnings"] == []
         new_cluster.restart_nodes(0)
         new_cluster.kill_nodes(2)
         run_transfer(new_cluster, "restore", directory, "--keyspace", "shop", "--as", "copy")
         new_cluster.restart_nodes(2)
         load.finish_load()
     reader = new_cluster.connect_node(0)
-    assert sorted(read_rows(reader, "SELECT k, v, added FROM copy.numbers")) == [(k, 1, None) for k in range(KEY_COUNT)]
-    assert read_rows(reader, "SELECT * FROM copy.truncated") == []
+    # The backup has the schema and rows of its start.
+    assert sorted(read_rows(reader, "SELECT * FROM copy.numbers")) == [(k, 1) for k in range(KEY_COUNT)]
+    assert len(read_rows(reader, "SELECT * FROM copy.truncated")) == 500
 
 
 def test_backup_through_a_stale_node_has_every_acknowledged_write(cluster: LocalCluster, tmp_path: Path) -> None:
@@ -136,3 +139,25 @@ def test_partition_batches_are_not_torn(cluster: LocalCluster, tmp_path: Path) -
         ):
             versions[key].add(version)
         assert [len(values) for values in versions.values()] == [1, 1, 1, 1], versions
+
+
+@pytest.mark.parametrize("kills_replica", [False, True])
+def test_large_partition_is_copied_as_of_one_instant(
+    cluster: LocalCluster, tmp_path: Path, kills_replica: bool
+) -> None:
+    session = cluster.connect_node(1)
+    session.execute(f"CREATE KEYSPACE shop WITH replication = {REPLICATION}")
+    session.execute("CREATE TABLE shop.batches (k int, c int, version int, padding blob, PRIMARY KEY (k, c))")
+    insert = session.prepare("INSERT INTO shop.batches (k, c, version, padding) VALUES (0, ?, 0, ?)")
+    for index in range(160):  # Three blocks.
+        session.execute(insert, (index, os.urandom(150_000)))
+    with start_transfer(cluster, "backup", tmp_path / "backup", concurrency=1) as backup:
+        pause_after_first_file(backup, tmp_path / "backup")
+        session.execute("UPDATE shop.batches SET version = 1 WHERE k = 0 AND c IN (0, 159)")
+        if kills_replica:
+            cluster.kill_nodes(0)
+        backup.send_signal(signal.SIGCONT)
+        assert json.loads(backup.communicate()[0])["row_count"] == 160
+    report = run_transfer(cluster, "restore", tmp_path / "backup", "--keyspace", "shop", "--as", "copy", index=1)
+    assert report["row_count"] == 160
+    assert read_rows(session, "SELECT c, version FROM copy.batches") == [(index, 0) for index in range(160)]

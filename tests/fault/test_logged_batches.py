@@ -1,61 +1,18 @@
-"""Logged batches across partitions take effect entirely or not at all when their entry node is killed."""
+"""Logged batches across partitions are atomic when their entry node is killed, and in backups."""
 
-import collections
 import itertools
-import threading
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
-from cassandra import ConsistencyLevel, InvalidRequest
+from cassandra import InvalidRequest
 from cassandra.cluster import Session
-from cassandra.query import BatchStatement, SimpleStatement
+from cassandra.query import BatchStatement
 
-from support.cluster import BINARY, REPLICATION, LocalCluster
+from support.backups import run_transfer
+from support.batch_load import CONCURRENCY, PART_COUNT, TABLES, BatchLoad, count_parts, create_tables
+from support.cluster import BINARY, LocalCluster
 from support.waiting import wait_until
-
-TABLES = ("shop.orders", "shop.invoices")
-PARTITIONS_PER_TABLE = 4
-PART_COUNT = len(TABLES) * PARTITIONS_PER_TABLE
-CONCURRENCY = 40
-
-
-class BatchLoad:
-    """Keeps CONCURRENCY default batches in flight, and stops at the first error of each."""
-
-    def __init__(self, session: Session, numbers: Iterator[int]) -> None:
-        self.session = session
-        self.inserts = [session.prepare(f"INSERT INTO {table} (number, part) VALUES (?, ?)") for table in TABLES]
-        self.numbers = numbers
-        self.acknowledged_numbers: set[int] = set()
-        self.errors: list[Exception] = []
-        for index in range(CONCURRENCY):
-            # Staggered, so that the batches are in different phases at any time.
-            threading.Timer(index * 0.005, self.send_batch).start()
-
-    def send_batch(self) -> None:
-        number = next(self.numbers)
-        batch = BatchStatement()
-        for insert, part in itertools.product(self.inserts, range(PARTITIONS_PER_TABLE)):
-            batch.add(insert, (number, part))
-        self.session.execute_async(batch).add_callbacks(self.handle_success, self.errors.append, (number,))
-
-    def handle_success(self, _rows: object, number: int) -> None:
-        self.acknowledged_numbers.add(number)
-        self.send_batch()
-
-
-def count_parts(session: Session) -> collections.Counter[int]:
-    """Returns the number of stored partitions of each batch."""
-    queries = [
-        SimpleStatement(f"SELECT number FROM {name}", consistency_level=ConsistencyLevel.QUORUM) for name in TABLES
-    ]
-    return collections.Counter(row.number for query in queries for row in session.execute(query))
-
-
-def create_tables(session: Session) -> None:
-    session.execute(f"CREATE KEYSPACE shop WITH replication = {REPLICATION}")
-    for table in TABLES:
-        session.execute(f"CREATE TABLE {table} (number int, part int, PRIMARY KEY ((number, part)))")
 
 
 def kill_entry_node(cluster: LocalCluster, observer: Session, numbers: Iterator[int]) -> bool:
@@ -85,13 +42,34 @@ def test_replicas_finish_the_batches_of_a_killed_entry_node(new_cluster: LocalCl
     new_cluster.verify_replicas()
 
 
+def test_backup_holds_each_batch_entirely_or_not_at_all(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster = new_cluster
+    cluster.start(node_count=6, loop_count=1, wan="reference")
+    session = cluster.connect_node(1)
+    create_tables(session)
+    load = BatchLoad(cluster.connect_node(0), itertools.count())
+    wait_until(lambda: len(load.acknowledged_numbers) > CONCURRENCY, "batches are acknowledged")
+    required_numbers = []
+    for index in range(4):
+        if index == 3:  # The last backup finds batches that await recovery.
+            cluster.kill_nodes(0)
+        required_numbers.append(set(load.acknowledged_numbers))
+        run_transfer(cluster, "backup", tmp_path / str(index), "--keyspace", "shop", index=1)
+    cluster.restart_nodes(0)
+    for index, numbers in enumerate(required_numbers):
+        run_transfer(cluster, "restore", tmp_path / str(index), "--as", f"copy_{index}", "--concurrency", 128)
+        counts = count_parts(session, f"copy_{index}")
+        assert {number: count for number, count in counts.items() if count != PART_COUNT} == {}, f"backup {index}"
+        assert numbers <= counts.keys()
+
+
 def test_logged_batch_is_refused_until_format_2_is_active(new_cluster: LocalCluster) -> None:
     new_cluster.start(binary=BINARY)  # With an explicit binary, a cluster starts in format 1.
     session = new_cluster.connect_node(0)
     create_tables(session)
     batch = BatchStatement()
     for table in TABLES:
-        batch.add(f"INSERT INTO {table} (number, part) VALUES (1, 1)")
+        batch.add(f"INSERT INTO shop.{table} (number, part) VALUES (1, 1)")
     with pytest.raises(InvalidRequest, match="upgrade finalize"):
         session.execute(batch)
     assert not count_parts(session)

@@ -22,7 +22,7 @@ def test_restore_keeps_value_encodings(cluster: LocalCluster, tmp_path: Path) ->
         old_cluster.start(binary=BINARY)  # With an explicit binary, a cluster starts in format 1.
         create_prices(old_cluster.connect_node(0), "first")
         run_transfer(old_cluster, "backup", tmp_path / "first")
-        assert "upgrade finalize" in read_refusal(old_cluster, "restore", tmp_path / "second")
+        assert "upgrade finalize" in read_refusal(old_cluster, "restore", tmp_path / "second", "--retry-seconds", 0)
     run_transfer(cluster, "restore", tmp_path / "first")
     run_transfer(cluster, "restore", tmp_path / "second", "--keyspace", "second", "--as", "copied")
     session = cluster.connect_node(0)

@@ -105,6 +105,27 @@ def test_driver_writes_and_reads_large_value(tls_cluster: TlsCluster) -> None:
         assert session.execute("SELECT value FROM files.contents WHERE id = 1").one().value == value
 
 
+def test_backup_and_restore_need_the_token_and_the_ca(tls_cluster: TlsCluster, tmp_path: Path) -> None:
+    (tmp_path / "token").write_text(ADMIN_TOKEN)
+    run_tidemark("certificates", "--dir", tmp_path / "other", "--node", HOSTS["east"])
+    target = ["--admin", f"https://{HOSTS['east']}:{tls_cluster.cql_port + 2}", "--dir", tmp_path / "backup"]
+    ca_option, token_option = ["--ca-file", tls_cluster.directory / "ca.pem"], ["--token-file", tmp_path / "token"]
+    with tls_cluster.create_driver() as driver:
+        session = driver.connect()
+        session.default_timeout = REQUEST_TIMEOUT_SECONDS
+        session.execute(f"CREATE KEYSPACE saved WITH replication = {REPLICATION}")
+        session.execute("CREATE TABLE saved.contents (id int PRIMARY KEY, value blob)")
+        value = os.urandom(3 << 20)
+        session.execute(session.prepare("INSERT INTO saved.contents (id, value) VALUES (1, ?)"), [value])
+        for command in (["backup", "--keyspace", "saved"], ["restore", "--as", "restored"]):
+            assert "token is missing" in run_tidemark(*command, *target, *ca_option, check=False).stderr
+            other_ca_option = ["--ca-file", tmp_path / "other/ca.pem"]
+            result = run_tidemark(*command, *target, *other_ca_option, *token_option, check=False)
+            assert "certificate verify failed" in result.stderr
+            run_tidemark(*command, *target, *ca_option, *token_option)
+        assert session.execute("SELECT value FROM restored.contents WHERE id = 1").one().value == value
+
+
 def test_cqlsh_connects(tls_cluster: TlsCluster) -> None:
     command = [Path(sys.executable).with_name("cqlsh"), "--ssl", "-u", "admin", "-p", PASSWORD]
     result = subprocess.run(

@@ -10,9 +10,11 @@ from typing import Any
 from support.cluster import BINARY, LocalCluster
 
 
-def run_transfer(cluster: LocalCluster, command: str, directory: Path, *arguments: object) -> dict[str, Any]:
+def run_transfer(
+    cluster: LocalCluster, command: str, directory: Path, *arguments: object, index: int = 0
+) -> dict[str, Any]:
     """Runs `command`, which is "backup" or "restore", and returns its report."""
-    return json.loads(cluster.run_admin(command, "--dir", directory, "--json", *arguments).stdout)
+    return json.loads(cluster.run_admin(command, "--dir", directory, "--json", *arguments, index=index).stdout)
 
 
 def read_refusal(cluster: LocalCluster, command: str, directory: Path, *arguments: object) -> str:
@@ -26,9 +28,9 @@ def read_refusal(cluster: LocalCluster, command: str, directory: Path, *argument
 def start_transfer(
     cluster: LocalCluster, command: str, directory: Path, concurrency: int
 ) -> Iterator[subprocess.Popen[bytes]]:
-    """Yields the running command, whose report goes to a pipe, and kills it afterwards."""
+    """Yields the command, which runs at a low priority and reports to a pipe, and kills it afterwards."""
     options = ["--admin", cluster.nodes[0].admin_url, "--dir", str(directory), "--concurrency", str(concurrency)]
-    with subprocess.Popen([BINARY, command, "--json", *options], stdout=subprocess.PIPE) as process:
+    with subprocess.Popen(["nice", BINARY, command, "--json", *options], stdout=subprocess.PIPE) as process:
         try:
             yield process
         finally:

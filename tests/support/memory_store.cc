@@ -37,6 +37,19 @@ class MapSource final : public RecordSource {
   const std::map<std::string, std::string, std::less<>>& records_;
 };
 
+class CopiedShard final : public PinnedShard {
+ public:
+  explicit CopiedShard(std::map<std::string, std::string, std::less<>> records) : records_(std::move(records)) {}
+
+  absl::Status read_records(absl::FunctionRef<absl::Status(RecordSource&)> read) override {
+    MapSource source(records_);
+    return read(source);
+  }
+
+ private:
+  const std::map<std::string, std::string, std::less<>> records_;
+};
+
 }  // namespace
 
 MemoryStore::MemoryStore(Scheduler& scheduler, MemoryStoreOptions options)
@@ -176,6 +189,10 @@ void MemoryStore::reclaim_store(ShardId shard_id, const StoreName& store_name) {
 void MemoryStore::clear_shard(ShardId shard_id) {
   commit_write({.shard_id = shard_id, .kind = WriteKind::kRemove, .removed_range = get_shard_range(shard_id)});
   boot_checkpoints_[to_underlying(shard_id)].clear();
+}
+
+void MemoryStore::pin_shard(ShardId /*shard_id*/, Callback<std::unique_ptr<PinnedShard>> on_done) {
+  answer_later<std::unique_ptr<PinnedShard>>({}, std::move(on_done), std::make_unique<CopiedShard>(records_));
 }
 
 void MemoryStore::compute_digest(ShardId shard_id, DigestRequest request,

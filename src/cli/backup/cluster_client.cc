@@ -61,11 +61,20 @@ std::string ClusterClient::get_cluster_name() {
   return status_.cluster_name();
 }
 
-absl::StatusOr<std::string> ClusterClient::post_request(uint32_t shard, const std::string& path,
+std::vector<std::string> ClusterClient::list_live_addresses() {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> addresses;
+  for (const server::NodeStatus& node : status_.nodes()) {
+    if (node.state() != server::kDownState) addresses.push_back(node.admin_address());
+  }
+  return addresses;
+}
+
+absl::StatusOr<std::string> ClusterClient::post_request(const RequestTarget& target, const std::string& path,
                                                         const std::function<std::string()>& make_body) {
   std::optional<MonotonicTime> retry_deadline;
   for (size_t attempt_count = 1;; ++attempt_count) {
-    const std::string address_text = select_replica(shard);
+    const std::string address_text = select_replica(target);
     TIDEMARK_ASSIGN_OR_RETURN(const cluster::Address address, cluster::parse_address(address_text));
     const AdminClient node = client_.select_node(address);
     if (attempt_count > kReplicaCount) refresh_status(node);
@@ -76,7 +85,11 @@ absl::StatusOr<std::string> ClusterClient::post_request(uint32_t shard, const st
     if (!retry_deadline) retry_deadline = now + retry_period_;
     if (attempt_count >= kReplicaCount && now >= *retry_deadline) {
       return absl::UnavailableError(fmt::format("{} failed {} times for shard {}, last on {}: {}", path, attempt_count,
-                                                shard, address_text, std::string(body.status().message())));
+                                                target.shard, address_text, std::string(body.status().message())));
+    }
+    if (attempt_count == kReplicaCount && !has_reported_retry_.exchange(true)) {
+      fmt::print(stderr, "Repeating {} for up to {} s: {}\n", path, retry_period_ / std::chrono::seconds(1),
+                 std::string(body.status().message()));
     }
     if (attempt_count >= kReplicaCount) std::this_thread::sleep_for(kRetryDelay);
     const std::lock_guard lock(mutex_);
@@ -84,15 +97,19 @@ absl::StatusOr<std::string> ClusterClient::post_request(uint32_t shard, const st
   }
 }
 
-std::string ClusterClient::select_replica(uint32_t shard) {
+std::string ClusterClient::select_replica(const RequestTarget& target) {
   const std::lock_guard lock(mutex_);
   std::string first_region;
   for (const server::NodeStatus& node : status_.nodes()) {
     if (node.node_id() == first_node_id_) first_region = node.region();
   }
+  const auto& replica_ids = status_.shards(static_cast<int>(target.shard)).node_ids();
   std::optional<std::tuple<MonotonicTime, bool, bool, std::string>> best;
   for (const server::NodeStatus& node : status_.nodes()) {
-    if (!absl::c_linear_search(status_.shards(static_cast<int>(shard)).node_ids(), node.node_id())) continue;
+    const bool is_candidate = target.admin_addresses == nullptr
+                                  ? absl::c_linear_search(replica_ids, node.node_id())
+                                  : target.admin_addresses->contains(node.admin_address());
+    if (!is_candidate) continue;
     // A node that is known to be down counts as having failed, since a paused one would cost a whole timeout.
     const bool is_serving = node.state() == server::kServingState;
     const auto failure =

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "base/ids.h"
@@ -25,6 +26,12 @@ struct TransferOptions {
 // `options` must outlive parsing.
 void add_transfer_options(CLI::App& command, TransferOptions& options);
 
+// The nodes that may serve a request.
+struct RequestTarget {
+  uint32_t shard = 0;
+  const std::set<std::string>* admin_addresses = nullptr;  // Null: the shard's current replicas.
+};
+
 // Sends idempotent requests to the admin endpoints of a shard's replicas, preferably in the region of --admin, and
 // repeats a failed one on the next replica for the retry period. Thread-safe; all methods block.
 class ClusterClient {
@@ -33,8 +40,8 @@ class ClusterClient {
 
   // Sets the deadline_micros of each attempt, if `request` has one; that requires an earlier observe_cluster_time.
   template <typename Reply, typename Request>
-  absl::StatusOr<Reply> call_replica(uint32_t shard, const std::string& path, Request request) {
-    return server::decode_json<Reply>(post_request(shard, path, [&] {
+  absl::StatusOr<Reply> call_replica(const RequestTarget& target, const std::string& path, Request request) {
+    return server::decode_json<Reply>(post_request(target, path, [&] {
       if constexpr (requires { request.deadline_micros(); }) request.set_deadline_micros(compute_deadline());
       return server::encode_json(request);
     }));
@@ -45,22 +52,29 @@ class ClusterClient {
   [[nodiscard]] ClockMicros estimate_cluster_time() const;
 
   [[nodiscard]] std::string get_cluster_name();
+  [[nodiscard]] const AdminClient& get_admin_client() const { return client_; }
+  [[nodiscard]] Duration get_retry_period() const { return retry_period_; }
+
+  // The admin addresses of the members that were not down at the last refresh.
+  [[nodiscard]] std::vector<std::string> list_live_addresses();
+  void refresh_status() { refresh_status(client_); }
 
  private:
   ClusterClient(AdminClient client, server::ClusterStatus status, Duration retry_period)
       : client_(std::move(client)), retry_period_(retry_period), status_(std::move(status)) {}
 
-  absl::StatusOr<std::string> post_request(uint32_t shard, const std::string& path,
+  absl::StatusOr<std::string> post_request(const RequestTarget& target, const std::string& path,
                                            const std::function<std::string()>& make_body);
   [[nodiscard]] ClockMicros compute_deadline() const;
   // Returns the admin address of the replica that failed least recently.
-  std::string select_replica(uint32_t shard);
+  std::string select_replica(const RequestTarget& target);
   // Reloads the shard map from `node`, unless that was tried recently.
   void refresh_status(const AdminClient& node);
 
   const AdminClient client_;
   const Duration retry_period_;
   std::atomic<ClockMicros> clock_offset_micros_ = 0;  // The cluster time minus the steady clock, modulo 2^64.
+  std::atomic<bool> has_reported_retry_ = false;
 
   std::mutex mutex_;  // Guards the members below.
   server::ClusterStatus status_;

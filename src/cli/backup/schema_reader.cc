@@ -36,8 +36,8 @@ absl::Status read_pages(ClusterClient& client, backup::SchemaRequest request, ba
   do {
     schema.Clear();
     do {
-      TIDEMARK_ASSIGN_OR_RETURN(const auto page,
-                                client.call_replica<backup::SchemaPage>(request.shard(), "/v1/backup/schema", request));
+      TIDEMARK_ASSIGN_OR_RETURN(
+          const auto page, client.call_replica<backup::SchemaPage>({request.shard()}, "/v1/backup/schema", request));
       client.observe_cluster_time(page.clock_micros());
       schema.MergeFrom(page.schema());
       request.set_cursor(page.next_cursor());

@@ -199,8 +199,8 @@ absl::Status SchemaRestorer::apply_changes(std::string_view activity, const std:
       *request.add_changes() = changes[index];
     }
     // Any node can apply them; the shard only spreads the requests.
-    return client_.call_replica<backup::WriteReply>(request_index % kShardCount, "/v1/restore/schema", request)
-        .status();
+    const RequestTarget target{static_cast<uint32_t>(request_index % kShardCount)};
+    return client_.call_replica<backup::WriteReply>(target, "/v1/restore/schema", request).status();
   });
 }
 

@@ -94,6 +94,7 @@ std::map<std::string, Endpoint> make_endpoints() {
       {"/v1/members/register", make_post_endpoint(Queue::kClusterState, handle_registration)},
       {"/v1/members/change", make_post_endpoint(Queue::kClusterState, handle_member_change)},
       {"/v1/backup/schema", make_post_endpoint(Queue::kClusterScan, read_schema_page)},
+      {"/v1/backup/snapshot", make_post_endpoint(Queue::kClusterScan, handle_snapshot_request)},
       {"/v1/backup/stores", make_post_endpoint(Queue::kClusterScan, list_shard_stores)},
       {"/v1/backup/rows", make_post_endpoint(Queue::kClusterScan, read_row_block)},
       {"/v1/restore/schema", make_post_endpoint(Queue::kClusterScan, apply_schema_changes)},
@@ -125,8 +126,8 @@ class Server final : public AdminServer {
  private:
   // Only a client that has shown the token may make the node buffer a large body.
   [[nodiscard]] size_t get_body_limit(const HttpRequest& request) const {
-    const bool is_restore = request.path.starts_with("/v1/restore/");
-    return is_restore && !check_request(request, node_.config.admin_token) ? kMaxHttpBodyBytes : size_t{1} << 20;
+    const bool is_large = request.path.starts_with("/v1/restore/") || request.path == "/v1/backup/snapshot";
+    return is_large && !check_request(request, node_.config.admin_token) ? kMaxHttpBodyBytes : size_t{1} << 20;
   }
 
   void dispatch_request(HttpRequest request, Callback<HttpResponse> respond) {

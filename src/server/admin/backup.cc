@@ -8,9 +8,8 @@
 #include "base/status_macros.h"
 #include "catalog/descriptor_records.h"
 #include "catalog/paxos/register_client.h"
-#include "model/read_request.h"
-#include "model/resume_position.h"
 #include "server/admin/loop_call.h"
+#include "server/admin/node_snapshot.h"
 
 namespace tidemark::server {
 namespace {
@@ -18,94 +17,17 @@ namespace {
 using catalog::DescriptorKind;
 using replication::ReadLevel;
 
-// A page can occupy the event loop, so it is small unless one partition needs more.
-constexpr uint32_t kPageBytes = uint32_t{256} << 10;
-constexpr uint32_t kLargePartitionPageBytes = uint32_t{8} << 20;
-constexpr uint32_t kLargePartitionDeadRowCount = 100'000;
-
 // A block ends after the page that reaches either limit.
 constexpr size_t kBlockBytes = size_t{2} << 20;
 constexpr Duration kBlockDuration = std::chrono::seconds(2);
 
-// This node's replica of one shard.
-class OwnReplica {
- public:
-  OwnReplica(const NodeHandles& node, ShardId shard_id)
-      : node_id_(node.config.node_id),
-        shard_id_(shard_id),
-        handles_(node.loops[get_loop_index(shard_id, node.loops.size())]),
-        store_(node.data_directory.get_replica_store(get_loop_index(shard_id, node.loops.size()))) {}
-
-  // Succeeds if this replica serves an empty read at `level`. After kStrong its store holds every acknowledged write.
-  // A later kLocal shows that the shard did not move away, and leave the store empty, in between.
-  [[nodiscard]] absl::Status check_serving(ReadLevel level) const {
-    const auto result = wait_for_callback<replication::ReadResult>(
-        handles_.loop, [&](auto on_done) { handles_.router.read_rows(shard_id_, level, {}, std::move(on_done)); });
-    if (result.outcome == replication::Outcome::kSuccess && result.replica_id == node_id_) return absl::OkStatus();
-    return absl::UnavailableError(fmt::format("node {} has no current replica of shard {}, or reaches no second one",
-                                              to_underlying(node_id_), to_underlying(shard_id_)));
-  }
-
-  [[nodiscard]] absl::StatusOr<std::vector<StoreName>> list_stores() const {
-    return wait_for_callback<absl::StatusOr<std::vector<StoreName>>>(
-        handles_.loop, [&](auto on_done) { store_.list_stores(shard_id_, std::move(on_done)); });
-  }
-
-  // Appends one page to `writer` and advances `position`. Returns whether the store is exhausted.
-  absl::StatusOr<bool> copy_page(const StoreName& store_name, ClockMicros now_micros, backup::ScanPosition& position,
-                                 backup::RowBlockWriter& writer) const {
-    const std::string request = encode_read_request(make_page_request(store_name, now_micros, position));
-    const auto page = wait_for_callback<absl::StatusOr<std::string>>(
-        handles_.loop, [&](auto on_done) { store_.read_rows(shard_id_, request, std::move(on_done)); });
-    if (absl::IsFailedPrecondition(page.status())) return true;
-    TIDEMARK_RETURN_IF_ERROR(page.status());
-
-    ReadResultReader reader(*page);
-    const std::optional<ResumePosition> resume = decode_resume_position(reader.get_resume_position());
-    // The last partition of an ordinary page may be incomplete, so the next page starts with it.
-    std::optional<Token> next_token;
-    if (resume && !position.is_large_partition()) next_token = compute_token(resume->partition_key);
-    for (ResultRow row; reader.read_row(row) && !(next_token && compute_token(row.partition_key) == next_token);) {
-      writer.append_row(store_name.table_id, row);
-    }
-    if (next_token) {
-      position.set_is_large_partition(next_token == position.first_token());
-      position.set_first_token(*next_token);
-      return false;
-    }
-    position.set_resume_position(std::string(reader.get_resume_position()));
-    if (resume) return false;
-    if (!position.is_large_partition() || position.first_token() >= get_last_token(shard_id_)) return true;
-    position.set_is_large_partition(false);
-    position.set_first_token(position.first_token() + 1);
-    return false;
-  }
-
- private:
-  [[nodiscard]] ReadRequest make_page_request(const StoreName& store_name, ClockMicros now_micros,
-                                              const backup::ScanPosition& position) const {
-    ReadRequest request{.store_name = store_name,
-                        .first_token = position.first_token(),
-                        .last_token = get_last_token(shard_id_),
-                        .reads_static_cells = true,
-                        .returns_static_only_rows = true,
-                        .keeps_row_markers = true,
-                        .resume_position = position.resume_position(),
-                        .byte_limit = kPageBytes,
-                        .now_micros = now_micros};
-    if (position.is_large_partition()) {
-      request.last_token = request.first_token;
-      request.byte_limit = kLargePartitionPageBytes;
-      request.dead_row_limit = kLargePartitionDeadRowCount;
-    }
-    return request;
-  }
-
-  NodeId node_id_;
-  ShardId shard_id_;
-  const LoopHandles& handles_;
-  storage::StoreHandle& store_;
-};
+template <typename Request>
+absl::StatusOr<std::shared_ptr<const backup::ShardView>> find_view(const NodeHandles& node, const Request& request) {
+  TIDEMARK_ASSIGN_OR_RETURN(const ShardId shard_id, parse_shard_id(request.shard()));
+  if (request.snapshot_id() == 0) return pin_current_view(node, shard_id);
+  TIDEMARK_ASSIGN_OR_RETURN(const auto snapshot, node.backup_snapshots->renew_snapshot(request.snapshot_id()));
+  return snapshot->get_view(shard_id);
+}
 
 template <typename Descriptor>
 absl::Status append_descriptor(const catalog::RegisterRow& row, DescriptorKind kind,
@@ -151,25 +73,38 @@ absl::StatusOr<backup::SchemaPage> read_schema_page(const NodeHandles& node, con
   return page;
 }
 
+absl::StatusOr<backup::SnapshotReply> handle_snapshot_request(const NodeHandles& node,
+                                                              const backup::SnapshotRequest& request) {
+  SnapshotLeases& leases = *node.backup_snapshots;
+  const uint64_t snapshot_id = request.snapshot_id();
+  if (request.step() == backup::SnapshotRequest::RECORD_INTENTS) {
+    net::EventLoop& loop = node.loops.front().loop;
+    loop.run_task_and_wait([&] {
+      leases.add_snapshot(snapshot_id, std::make_shared<NodeSnapshot>(), loop, node.data_directory.get_log(0));
+    });
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(const auto snapshot, leases.renew_snapshot(snapshot_id));
+  if (request.step() == backup::SnapshotRequest::RENEW) return backup::SnapshotReply();
+  const bool is_release = request.step() == backup::SnapshotRequest::RELEASE;
+  auto reply = is_release ? backup::SnapshotReply() : snapshot->run_step(node, request);
+  if (is_release || !reply.ok()) leases.release_snapshot(snapshot_id);
+  return reply;
+}
+
 absl::StatusOr<backup::StoresReply> list_shard_stores(const NodeHandles& node, const backup::StoresRequest& request) {
-  TIDEMARK_ASSIGN_OR_RETURN(const ShardId shard_id, parse_shard_id(request.shard()));
-  const OwnReplica replica(node, shard_id);
-  TIDEMARK_RETURN_IF_ERROR(replica.check_serving(ReadLevel::kStrong));
-  TIDEMARK_ASSIGN_OR_RETURN(const std::vector<StoreName> store_names, replica.list_stores());
-  TIDEMARK_RETURN_IF_ERROR(replica.check_serving(ReadLevel::kLocal));
+  TIDEMARK_ASSIGN_OR_RETURN(const auto view, find_view(node, request));
+  TIDEMARK_ASSIGN_OR_RETURN(const std::vector<StoreName> store_names, view->list_stores());
   backup::StoresReply reply;
   for (const StoreName& store_name : store_names) *reply.add_stores() = backup::make_store(store_name);
   return reply;
 }
 
 absl::StatusOr<backup::RowsReply> read_row_block(const NodeHandles& node, const backup::RowsRequest& request) {
-  TIDEMARK_ASSIGN_OR_RETURN(const ShardId shard_id, parse_shard_id(request.shard()));
-  const OwnReplica replica(node, shard_id);
-  TIDEMARK_RETURN_IF_ERROR(replica.check_serving(ReadLevel::kStrong));
+  TIDEMARK_ASSIGN_OR_RETURN(const auto view, find_view(node, request));
   TIDEMARK_ASSIGN_OR_RETURN(ClockMicros now_micros, read_cluster_time(node));
 
   backup::ScanPosition start_position;
-  start_position.set_first_token(get_first_token(shard_id));
+  start_position.set_first_token(get_first_token(static_cast<ShardId>(request.shard())));
   backup::ScanPosition position = request.has_position() ? request.position() : start_position;
   backup::RowBlockWriter writer;
   const MonotonicTime end_time = std::chrono::steady_clock::now() + kBlockDuration;
@@ -177,17 +112,17 @@ absl::StatusOr<backup::RowsReply> read_row_block(const NodeHandles& node, const 
   while (store_index < request.stores_size() && writer.get_size_bytes() < kBlockBytes &&
          std::chrono::steady_clock::now() < end_time) {
     const StoreName store_name = backup::get_store_name(request.stores(store_index));
-    TIDEMARK_ASSIGN_OR_RETURN(const bool is_exhausted, replica.copy_page(store_name, now_micros, position, writer));
+    TIDEMARK_ASSIGN_OR_RETURN(const bool is_exhausted, view->copy_page(store_name, now_micros, position, writer));
     if (!is_exhausted) continue;
     ++store_index;
     position = start_position;
   }
-  TIDEMARK_RETURN_IF_ERROR(replica.check_serving(ReadLevel::kLocal));
 
   backup::RowsReply reply;
   TIDEMARK_ASSIGN_OR_RETURN(now_micros, read_cluster_time(node));
   TIDEMARK_ASSIGN_OR_RETURN(*reply.mutable_block(), writer.finish_block(now_micros));
   reply.set_finished_store_count(store_index);
+  if (request.snapshot_id() != 0) reply.set_node_id(to_underlying(node.config.node_id));
   *reply.mutable_position() = std::move(position);
   return reply;
 }

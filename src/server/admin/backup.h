@@ -4,7 +4,7 @@
 #include "server/admin/node_handles.h"
 
 // The endpoints of `tidemark backup` (backup/backup.proto). Each blocks, and reflects every change that was
-// acknowledged before its call or fails with Unavailable.
+// acknowledged before its call or its snapshot, or fails with Unavailable.
 namespace tidemark::server {
 
 // Returns InvalidArgument unless `shard` is below kShardCount.
@@ -15,9 +15,11 @@ absl::StatusOr<ClockMicros> read_cluster_time(const NodeHandles& node);
 
 absl::StatusOr<backup::SchemaPage> read_schema_page(const NodeHandles& node, const backup::SchemaRequest& request);
 
+absl::StatusOr<backup::SnapshotReply> handle_snapshot_request(const NodeHandles& node,
+                                                              const backup::SnapshotRequest& request);
+
 // These read this node's own replica, so rows cross no network but the one to the client.
 absl::StatusOr<backup::StoresReply> list_shard_stores(const NodeHandles& node, const backup::StoresRequest& request);
-// Reads each partition below 8 MiB from one consistent view. A fenced store has no rows.
 absl::StatusOr<backup::RowsReply> read_row_block(const NodeHandles& node, const backup::RowsRequest& request);
 
 }  // namespace tidemark::server

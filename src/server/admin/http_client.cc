@@ -68,8 +68,9 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     http::response<http::string_body> response = parser_.release();
     if (response.result() == http::status::ok) return on_done_(std::move(response.body()));
     const absl::string_view message = absl::StripAsciiWhitespace(response.body());
-    on_done_(response.result() == http::status::unauthorized ? absl::UnauthenticatedError(message)
-                                                             : absl::FailedPreconditionError(message));
+    if (response.result() == http::status::unauthorized) return on_done_(absl::UnauthenticatedError(message));
+    if (response.result() == http::status::not_found) return on_done_(absl::UnimplementedError(message));
+    on_done_(absl::FailedPreconditionError(message));
   }
 
   HttpStream stream_;

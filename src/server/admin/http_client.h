@@ -29,8 +29,8 @@ struct HttpCall {
 };
 
 // Makes the calls concurrently, one connection each, and blocks until all have ended. Returns the bodies in the order
-// of the calls. Errors: Unavailable if no response arrived in time, Unauthenticated for status 401, and
-// FailedPrecondition, with the body as its message, for any other status but 200.
+// of the calls. Errors: Unavailable if no response arrived in time, Unauthenticated for status 401,
+// Unimplemented for 404, and FailedPrecondition, with the body as its message, for any other status but 200.
 std::vector<absl::StatusOr<std::string>> make_http_calls(const HttpCredentials& credentials,
                                                          const std::vector<HttpCall>& calls);
 

@@ -14,6 +14,7 @@
 #include "net/event_loop.h"
 #include "net/tls.h"
 #include "replication/shard_host.h"
+#include "server/admin/snapshot_leases.h"
 #include "server/config.h"
 
 namespace tidemark::server {
@@ -40,6 +41,7 @@ struct NodeHandles {
   const net::TlsContext* tls_context = nullptr;    // For clients; null without TLS.
   // Thread-safe. Whether the node accepts CQL connections: false before the log is replayed and while it drains.
   std::function<bool()> is_accepting_clients;
+  std::shared_ptr<SnapshotLeases> backup_snapshots = std::make_shared<SnapshotLeases>();
 };
 
 }  // namespace tidemark::server

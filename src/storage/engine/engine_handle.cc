@@ -4,6 +4,7 @@
 
 #include "storage/engine/cached_source.h"
 #include "storage/engine/engine_source.h"
+#include "storage/engine/pinned_engine_shard.h"
 #include "storage/rows/page_reader.h"
 #include "storage/rows/shard_scan.h"
 #include "storage/rows/snapshot_chunk.h"
@@ -185,6 +186,17 @@ void EngineHandle::list_stores(ShardId shard_id, Callback<absl::StatusOr<std::ve
   read_on_worker(
       scan_threads_, shard_id, get_shard_range(shard_id),
       [shard_id](RecordSource& source) { return list_user_stores(source, shard_id); }, std::move(on_done));
+}
+
+void EngineHandle::pin_shard(ShardId shard_id, Callback<std::unique_ptr<PinnedShard>> on_done) {
+  const auto pinned = std::make_shared<std::unique_ptr<PinnedShard>>();
+  pipeline_.seal_shard(shard_id);
+  pipeline_.submit_batch(
+      [this, pinned](rocksdb::WriteBatch& /*batch*/) {
+        *pinned = std::make_unique<PinnedEngineShard>(engine_);
+        return absl::OkStatus();
+      },
+      [pinned, on_done = std::move(on_done)]() mutable { on_done(std::move(*pinned)); });
 }
 
 void EngineHandle::compute_digest(ShardId shard_id, DigestRequest request,

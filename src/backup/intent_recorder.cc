@@ -1,0 +1,57 @@
+#include "backup/intent_recorder.h"
+
+#include <fmt/format.h>
+
+#include <limits>
+
+#include "base/status_macros.h"
+#include "model/read_result.h"
+#include "storage/rows/page_reader.h"
+
+namespace tidemark::backup {
+namespace {
+
+constexpr size_t kIntentOverheadBytes = 256;
+
+}  // namespace
+
+void IntentRecorder::handle_system_mutation(ShardId shard_id, std::string_view mutation) {
+  if (auto intent = batch::decode_intent_write(shard_id, mutation)) add_intent(shard_id, *std::move(intent));
+}
+
+void IntentRecorder::handle_bulk_change(ShardId shard_id) {
+  const std::lock_guard lock(mutex_);
+  recording_.incomplete_shards.set(to_underlying(shard_id));
+}
+
+absl::Status IntentRecorder::add_stored_intents(ShardId shard_id, storage::PinnedShard& shard) {
+  return shard.read_records([&](storage::RecordSource& source) -> absl::Status {
+    ReadRequest request = batch::make_intent_scan(0, std::numeric_limits<int64_t>::max());
+    do {
+      TIDEMARK_ASSIGN_OR_RETURN(const std::string page, storage::read_page(source, shard_id, request));
+      auto intents = batch::decode_intents(shard_id, page);
+      if (!intents) return absl::InternalError(fmt::format("shard {} has a malformed intent", to_underlying(shard_id)));
+      for (batch::Intent& intent : *intents) add_intent(shard_id, std::move(intent));
+      request.resume_position = ReadResultReader(page).get_resume_position();
+    } while (!request.resume_position.empty());
+    return absl::OkStatus();
+  });
+}
+
+void IntentRecorder::add_intent(ShardId shard_id, batch::Intent intent) {
+  const std::lock_guard lock(mutex_);
+  size_bytes_ += kIntentOverheadBytes + intent.shard_ids.size() * sizeof(ShardId);
+  for (const batch::Part& part : intent.parts) size_bytes_ += sizeof(part) + part.mutation.size();
+  if (size_bytes_ > max_bytes_) return recording_.intents.clear();
+  auto& shard_intents = recording_.intents[intent.version];
+  shard_intents.emplace(shard_id, std::move(intent));
+}
+
+absl::StatusOr<IntentRecorder::Recording> IntentRecorder::take_recording() {
+  const std::lock_guard lock(mutex_);
+  if (size_bytes_ <= max_bytes_) return std::exchange(recording_, {});
+  return absl::ResourceExhaustedError(
+      fmt::format("the logged batches during the snapshot exceed {} bytes; raise memory_limit_mib", max_bytes_));
+}
+
+}  // namespace tidemark::backup

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "backup/row_block.h"
+#include "model/read_request.h"
+#include "storage/engine/buffered_source.h"
+#include "storage/store_handle.h"
+
+namespace tidemark::backup {
+
+// What a backup copies of one shard: a replica's records at one instant, and the batch parts that complete them. The
+// const methods are thread-safe and block on the disk.
+class ShardView {
+ public:
+  // The replica had applied all writes with versions up to `closed_micros` when it was pinned.
+  ShardView(ShardId shard_id, std::unique_ptr<storage::PinnedShard> shard, ClockMicros closed_micros)
+      : shard_id_(shard_id), shard_(std::move(shard)), closed_micros_(closed_micros) {}
+
+  // Merges a part of a committed batch, which the view may hold already. Returns Internal if it is malformed.
+  absl::Status merge_part(std::string_view mutation);
+
+  [[nodiscard]] absl::StatusOr<std::vector<StoreName>> list_stores() const;
+
+  // Appends one page to `writer` and advances `position`. Returns whether the store is exhausted. The new position has
+  // a resume_position only if it lies inside a partition.
+  absl::StatusOr<bool> copy_page(const StoreName& store_name, ClockMicros now_micros, ScanPosition& position,
+                                 RowBlockWriter& writer) const;
+
+ private:
+  template <typename Result, typename Read>
+  absl::StatusOr<Result> read_merged_records(Read read) const;
+
+  [[nodiscard]] ReadRequest make_page_request(const StoreName& store_name, ClockMicros now_micros,
+                                              const ScanPosition& position) const;
+
+  ShardId shard_id_;
+  std::unique_ptr<storage::PinnedShard> shard_;
+  ClockMicros closed_micros_;
+  storage::WriteBufferList parts_{std::make_shared<storage::WriteBuffer>()};
+};
+
+}  // namespace tidemark::backup

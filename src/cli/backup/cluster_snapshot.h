@@ -1,0 +1,50 @@
+#pragma once
+
+#include <future>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "backup/backup.pb.h"
+#include "cli/backup/cluster_client.h"
+
+namespace tidemark::cli {
+
+// A snapshot on the replicas of all shards that holds each logged batch entirely or not at all (docs/backup.md). It is
+// renewed in the background, and released by the destructor.
+class ClusterSnapshot {
+ public:
+  // Retries for the retry period of `client`, which must outlive the result. Returns Unimplemented if a shard is left
+  // out because its nodes run a release before 0.3.
+  static absl::StatusOr<std::unique_ptr<ClusterSnapshot>> take_snapshot(ClusterClient& client);
+
+  explicit ClusterSnapshot(ClusterClient& client);
+  ClusterSnapshot(const ClusterSnapshot&) = delete;
+  ClusterSnapshot& operator=(const ClusterSnapshot&) = delete;
+  ~ClusterSnapshot();
+
+  [[nodiscard]] uint64_t get_id() const { return id_; }
+
+  // The admin addresses of the nodes that have `shard` in the snapshot.
+  [[nodiscard]] const std::set<std::string>& get_holders(uint32_t shard) const { return holders_[shard]; }
+
+ private:
+  using Replies = std::map<std::string, backup::SnapshotReply>;  // By admin address.
+
+  absl::Status run_steps();
+  // Runs the step on the nodes that passed the previous one, and updates holders_. Fails if a shard has no holder left.
+  absl::StatusOr<Replies> run_step(backup::SnapshotRequest::Step step, backup::SnapshotRequest request = {});
+  [[nodiscard]] backup::SnapshotRequest select_committed_batches(const Replies& replies) const;
+  void notify_nodes(backup::SnapshotRequest::Step step) const;
+
+  ClusterClient& client_;
+  const uint64_t id_;
+  const std::vector<std::string> asked_addresses_;
+  std::vector<std::string> participant_addresses_ = asked_addresses_;
+  std::vector<std::set<std::string>> holders_;  // By shard.
+  bool has_older_release_ = false;
+  std::promise<void> stop_renewing_;
+  std::future<void> renewer_;
+};
+
+}  // namespace tidemark::cli
