@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <array>
 #include <string>
 
@@ -7,6 +9,7 @@
 #include "replication/bulk_congestion.h"
 #include "replication/compression.h"
 #include "replication/environment.h"
+#include "replication/home_monitor.h"
 #include "replication/latency_estimate.h"
 #include "replication/log_writer.h"
 #include "replication/messages.h"
@@ -45,6 +48,12 @@ struct HostContext : Environment {
            scheduler.get_time() - last_append_time < options.request_timeout;
   }
 
+  // Returns null unless this loop has sent writes to `home_id` as a home replica.
+  [[nodiscard]] HomeMonitor* find_home(NodeId home_id) {
+    const auto found = homes.find(home_id);
+    return found == homes.end() ? nullptr : &found->second;
+  }
+
   // Starts at a random value, so that a reply to an earlier boot matches no request.
   RequestId allocate_request_id() { return ++next_id; }
 
@@ -61,6 +70,7 @@ struct HostContext : Environment {
   // Passes a successful read to this loop's coordinator without copying its rows into a message.
   absl::AnyInvocable<void(const ReadReplyMessage&, std::string rows)> deliver_local_rows;
   IntentSource* intent_source = nullptr;
+  absl::node_hash_map<NodeId, HomeMonitor> homes;
   LatencyEstimate commit_latency;  // From sending an entry to its first acknowledgement.
   BulkCongestion bulk_congestion;
   size_t pending_bytes = 0;

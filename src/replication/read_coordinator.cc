@@ -43,7 +43,8 @@ void ReadCoordinator::try_replicas(RequestId id, Read& read, size_t max_count) {
     if (max_count == 0 || std::exchange(read.is_tried[region], true)) return;
     read.is_open[region] = send_request(id, read, shard.select_route(context_, region));
     if (!read.is_open[region]) return;
-    --max_count;
+    const HomeMonitor* home = context_.find_home(shard.routes[region]);
+    if (home == nullptr || !home->is_suspected_for_reads()) --max_count;
     round_trip = std::max(round_trip, shard.get_round_trip(context_, region));
   };
   try_replica(context_.region);
@@ -114,6 +115,7 @@ void ReadCoordinator::handle_probe_reply(NodeId sender_id, const ProbeReplyMessa
 }
 
 void ReadCoordinator::handle_read_reply(NodeId sender_id, const ReadReplyMessage& reply, std::string rows) {
+  if (HomeMonitor* home = context_.find_home(sender_id)) home->record_read_reply();
   Read* read = reads_.find_request(reply.request_id);
   if (read == nullptr || reply.region >= kReplicaCount || read->is_probing()) return;
   if (reply.outcome == Outcome::kFenced) return finish_read(reply.request_id, *read, {Outcome::kFenced});

@@ -40,6 +40,7 @@ class ReadCoordinator {
   };
 
   // Sends the probe or the read to up to `max_count` replicas that were not tried, nearest first, and sets the timer.
+  // A suspected home replica does not count.
   void try_replicas(RequestId id, Read& read, size_t max_count);
   bool send_request(RequestId id, const Read& read, NodeId replica_id);
   void handle_timer(RequestId id, Read& read);

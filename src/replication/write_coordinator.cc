@@ -26,7 +26,7 @@ void WriteCoordinator::start_write(ShardId shard_id, WriteRequest request, Callb
   const EntryShard& shard = shards_[to_underlying(shard_id)];
   const std::optional<Duration> hedge_delay = find_hedge_delay(shard);
   if (hedge_delay) {
-    write.home = &homes_[shard.routes[context_.region]];
+    write.home = &context_.homes[shard.routes[context_.region]];
     if (!is_sent) suspect_home(*write.home);
     if (!write.home->is_suspected(write.start_time))
       return writes_.set_timer(id, write, write.start_time + *hedge_delay);
@@ -112,9 +112,7 @@ void WriteCoordinator::handle_timer(RequestId id, Write& write) {
 }
 
 void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& reply) {
-  if (const auto home = homes_.find(sender_id); home != homes_.end()) {
-    home->second.record_reply(context_.scheduler.get_time());
-  }
+  if (HomeMonitor* home = context_.find_home(sender_id)) home->record_reply(context_.scheduler.get_time());
   Write* write = writes_.find_request(reply.request_id);
   if (write == nullptr || reply.region >= kReplicaCount || reply.attempt >= kMaxAttemptCount) return;
   write->replica_clock_micros = std::max(write->replica_clock_micros, reply.clock_micros);

@@ -1,12 +1,9 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <array>
 #include <optional>
 
 #include "replication/entry_shard.h"
-#include "replication/home_monitor.h"
 #include "replication/request_table.h"
 
 namespace tidemark::replication {
@@ -55,7 +52,6 @@ class WriteCoordinator {
   HostContext& context_;
   EntryShards& shards_;
   RequestTable<Write> writes_;
-  absl::node_hash_map<NodeId, HomeMonitor> homes_;
   LatencyEstimate receipt_latency_;
   LatencyEstimate write_latency_;
 };

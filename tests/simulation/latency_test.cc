@@ -76,6 +76,17 @@ TEST_F(LatencyTest, LocalReadStaysInRegion) {
   }
 }
 
+TEST_F(LatencyTest, ReadDoesNotWaitForSuspectedHomeReplica) {
+  ASSERT_EQ(read_value(4, "key", ReadLevel::kLocal).outcome, Outcome::kSuccess);
+  ASSERT_EQ(write_value(4, "key", "old").outcome, Outcome::kSuccess);
+  get_node(1).set_paused(true);
+  ASSERT_EQ(write_value(4, "key", "new").outcome, Outcome::kSuccess);
+  const Answer answer = read_value(4, "key", ReadLevel::kLocal);
+  EXPECT_EQ(answer.value, "new");
+  // A probe of both remote replicas, then a read of the nearer one.
+  EXPECT_LT(answer.latency, (80ms + 60ms) * 1.05 + 30ms);
+}
+
 // The pace of cluster::start_moves assumes about 0.2 s.
 TEST_F(LatencyTest, MoveDelaysWritesOnlyBriefly) {
   constexpr Duration kWriteInterval = 2ms;
