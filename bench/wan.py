@@ -42,6 +42,7 @@ def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--busy-poll-micros", type=int, help="the configuration key busy_poll_micros")
     parser.add_argument("--polling-client", action="store_true", help="the load generator's -busy-poll")
     parser.add_argument("--workload", default="mixed", help="mixed is half updates and half reads")
+    parser.add_argument("--warmup", type=int, default=8, help="unmeasured seconds before each rate")
     parser.add_argument("--records", type=int, default=200_000, help="of 400 bytes")
     parser.add_argument("--tenants", type=int, default=100, help="keyspaces")
     parser.add_argument("--connections", type=int, default=2, help="per node")
@@ -104,8 +105,8 @@ def open_wan_cluster(arguments: argparse.Namespace, *flags: str) -> Iterator[Loc
 @contextmanager
 def open_wan_load(cluster: LocalCluster, arguments: argparse.Namespace, **options: object) -> Iterator[LoadGenerator]:
     options |= {name: getattr(arguments, name) for name in ("workload", "records", "tenants", "connections")}
-    options |= {"token_aware": not arguments.any_node, "allow_failures": True, "concurrency": 8192, "warmup": "3s"}
-    options["busy_poll"] = arguments.polling_client
+    options |= {"token_aware": not arguments.any_node, "allow_failures": True, "concurrency": 8192}
+    options |= {"busy_poll": arguments.polling_client, "warmup": f"{arguments.warmup}s"}
     with open_load_generator(cluster.cql_port, options, cpu_set=split_client_cores(arguments)[1]) as load:
         yield load
 
