@@ -145,10 +145,11 @@ class WriteExecution final : public Execution {
     if (result.outcome == Outcome::kSuccess) return finish_execution(QueryResult{encode_number(kVoidResultKind)});
     if (result.outcome == Outcome::kFenced) return refresh_plans();
     if (result.outcome != Outcome::kTimeout) return fail_execution(make_outcome_error(consistency_, result.outcome));
+    // Drivers resend a batch after the type BATCH_LOG, which would apply it twice.
     finish_execution(
         result.is_committed
             ? make_write_timeout_error(consistency_, "BATCH", "The batch is committed; all of it will take effect")
-            : make_write_timeout_error(consistency_, "BATCH_LOG",
+            : make_write_timeout_error(consistency_, "SIMPLE",
                                        "The batch was not confirmed in time; all of it may still take effect"));
   }
 

@@ -115,7 +115,10 @@ TEST_F(QueryEngineTest, MapsLoggedBatchOutcomesToErrors) {
   define_table("lists", {"key k int", "l list<int>"}, {1001, 1});
   forced_outcomes = {Outcome::kUnavailable, Outcome::kTimeout};
   EXPECT_THAT(execute_text(kLoggedBatch), FailsWith(ErrorCode::kUnavailable));
-  EXPECT_THAT(execute_text(kLoggedBatch), FailsWith(ErrorCode::kWriteTimeout));
+  const absl::StatusOr<TestPage> timeout = execute_text(kLoggedBatch);
+  EXPECT_THAT(timeout, FailsWith(ErrorCode::kWriteTimeout));
+  // Drivers resend the request after the write type BATCH_LOG.
+  EXPECT_THAT(timeout.status().ToString(), HasSubstr("\\x06SIMPLE"));
 }
 
 TEST_F(QueryEngineTest, RefusesLoggedBatchInFormatWithoutIntents) {
