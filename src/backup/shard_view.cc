@@ -52,6 +52,8 @@ absl::StatusOr<std::vector<StoreName>> ShardView::list_stores() const {
 
 absl::StatusOr<bool> ShardView::copy_page(const StoreName& store_name, ClockMicros now_micros, ScanPosition& position,
                                           RowBlockWriter& writer) const {
+  if (position.copied_cell_count() != 0) now_micros = position.page_time_micros();
+  writer.begin_page(position.copied_cell_count());
   const ReadRequest request = make_page_request(store_name, now_micros, position);
   const auto read_rows = [&](storage::RecordSource& source) { return storage::read_page(source, shard_id_, request); };
   TIDEMARK_ASSIGN_OR_RETURN(const std::string page, read_merged_records<std::string>(read_rows));
@@ -64,6 +66,9 @@ absl::StatusOr<bool> ShardView::copy_page(const StoreName& store_name, ClockMicr
   for (ResultRow row; reader.read_row(row) && !(next_token && compute_token(row.partition_key) == next_token);) {
     writer.append_row(store_name.table_id, row);
   }
+  position.set_copied_cell_count(writer.get_split_cell_count().value_or(0));
+  position.set_page_time_micros(now_micros);
+  if (writer.get_split_cell_count()) return false;
   if (next_token) {
     position.set_is_large_partition(next_token == position.first_token());
     position.set_first_token(*next_token);

@@ -26,8 +26,8 @@ class ShardView {
 
   [[nodiscard]] absl::StatusOr<std::vector<StoreName>> list_stores() const;
 
-  // Appends one page to `writer` and advances `position`. Returns whether the store is exhausted. The new position has
-  // a resume_position only if it lies inside a partition.
+  // Appends one page to `writer` and advances `position`. Returns whether the store is exhausted. If `writer` splits
+  // the page, it takes no further one.
   absl::StatusOr<bool> copy_page(const StoreName& store_name, ClockMicros now_micros, ScanPosition& position,
                                  RowBlockWriter& writer) const;
 
@@ -43,5 +43,9 @@ class ShardView {
   ClockMicros closed_micros_;
   storage::WriteBufferList parts_{std::make_shared<storage::WriteBuffer>()};
 };
+
+inline bool is_inside_partition(const ScanPosition& position) {
+  return !position.resume_position().empty() || position.copied_cell_count() != 0;
+}
 
 }  // namespace tidemark::backup

@@ -1,6 +1,7 @@
 #include "cli/backup/shard_copier.h"
 
 #include "backup/backup_files.h"
+#include "backup/shard_view.h"
 #include "backup/store.h"
 #include "base/status_macros.h"
 #include "cli/backup/parallel_steps.h"
@@ -38,7 +39,7 @@ class ShardCopier {
     uint64_t row_count = 0;
     uint32_t node_id = 0;  // Of the last reply.
 
-    [[nodiscard]] bool is_inside_partition() const { return position && !position->resume_position().empty(); }
+    [[nodiscard]] bool is_inside_partition() const { return position && backup::is_inside_partition(*position); }
   };
 
   template <typename Request>

@@ -1,0 +1,133 @@
+#include "backup/shard_view.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "backup/intent_recorder.h"
+#include "backup/store.h"
+#include "model/mutation.h"
+#include "support/memory_store.h"
+#include "support/task_queue.h"
+
+namespace tidemark::backup {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr StoreName kStore{.table_id = 1000};
+constexpr std::string_view kPartitionKey = "partition";
+constexpr ClockMicros kSecondMicros = 1'000'000;
+
+std::string make_mutation(ClockMicros clock_micros, const std::function<void(MutationBuilder&)>& add_changes) {
+  MutationBuilder builder(kStore, kPartitionKey);
+  add_changes(builder);
+  std::string mutation = builder.finish_mutation();
+  stamp_mutation(mutation, {.clock_micros = clock_micros});
+  return mutation;
+}
+
+std::string make_write(ClockMicros clock_micros, std::string_view clustering_key, std::string_view value) {
+  return make_mutation(clock_micros, [&](MutationBuilder& builder) {
+    builder.begin_row(clustering_key);
+    builder.set_cell(1, value);
+  });
+}
+
+class ShardViewTest : public testing::Test {
+ protected:
+  std::unique_ptr<storage::PinnedShard> pin_shard() {
+    std::unique_ptr<storage::PinnedShard> pinned;
+    store_.pin_shard(shard_id_, [&](std::unique_ptr<storage::PinnedShard> result) { pinned = std::move(result); });
+    loop_.run_until([&] { return pinned != nullptr; });
+    return pinned;
+  }
+
+  // Copies the view, a second later for each block, and returns "clustering/element=value" for each restored cell.
+  std::vector<std::string> copy_cells(const ShardView& view, size_t split_bytes = SIZE_MAX) {
+    std::vector<std::string> cells;
+    ScanPosition position;
+    position.set_first_token(get_first_token(shard_id_));
+    for (bool is_exhausted = false; !is_exhausted;) {
+      RowBlockWriter writer(split_bytes);
+      is_exhausted = view.copy_page(kStore, ++block_count_ * kSecondMicros, position, writer).value();
+      WriteRequest request;
+      *request.mutable_block() = writer.finish_block(0).value();
+      (*request.mutable_targets())[kStore.table_id] = make_store(kStore);
+      row_count_ += request.block().row_count();
+      BlockMutations block = decode_row_block(request, 0).value();
+      for (std::string& mutation : block.mutations) append_cells(mutation, cells);
+    }
+    return cells;
+  }
+
+  static void append_cells(std::string& mutation, std::vector<std::string>& cells) {
+    stamp_mutation(mutation, {.clock_micros = 1});
+    EXPECT_TRUE(expand_mutation(mutation, [&](RecordKind, std::string_view clustering_key, std::string_view record) {
+      RecordReader reader(record);
+      for (Cell cell; reader.read_cell(cell);) {
+        cells.push_back(fmt::format("{}/{}={}", clustering_key, cell.element_key, cell.value));
+      }
+    }));
+  }
+
+  const ShardId shard_id_ = get_partition_shard(kPartitionKey);
+  test::TaskQueue loop_;
+  storage::MemoryStore store_{loop_};
+  size_t block_count_ = 0;
+  size_t row_count_ = 0;
+};
+
+TEST_F(ShardViewTest, PartLosesToLaterWritesAndStaysOutBelowTheClosedTimestamp) {
+  store_.apply_mutation(shard_id_, make_write(30, "overwritten", "later"));
+  store_.apply_mutation(shard_id_, make_mutation(30, [](MutationBuilder& builder) {
+                          builder.begin_row("deleted");
+                          builder.delete_row();
+                        }));
+  ShardView view(shard_id_, pin_shard(), /*closed_micros=*/10);
+  for (const char* clustering_key : {"deleted", "missing", "overwritten"}) {
+    ASSERT_TRUE(view.merge_part(make_write(20, clustering_key, "part")).ok());
+  }
+  ASSERT_TRUE(view.merge_part(make_write(10, "purged", "part")).ok());
+  EXPECT_THAT(copy_cells(view), ElementsAre("missing/=part", "overwritten/=later"));
+}
+
+TEST_F(ShardViewTest, SplitsRowsAcrossBlocksWhileCellsExpire) {
+  store_.apply_mutation(shard_id_, make_mutation(1, [](MutationBuilder& builder) {
+                          for (const std::string_view clustering_key : {"", "a", "b"}) {
+                            clustering_key.empty() ? builder.begin_static_row() : builder.begin_row(clustering_key);
+                            for (int index = 0; index < 50; ++index) {
+                              builder.set_element(1, fmt::format("{:02}", index), "v", index % 7);
+                            }
+                          }
+                        }));
+  const ShardView view(shard_id_, pin_shard(), 0);
+  const std::vector<std::string> expected_cells = copy_cells(view);
+  ASSERT_EQ(expected_cells.size(), 150);
+  for (const size_t split_bytes : {1, 100, 333}) {
+    block_count_ = row_count_ = 0;
+    EXPECT_EQ(copy_cells(view, split_bytes), expected_cells);
+    EXPECT_GT(block_count_, 2);
+    EXPECT_EQ(row_count_, 2);
+  }
+}
+
+TEST_F(ShardViewTest, RecorderKeepsStoredAndRemovedIntentsWithinItsLimit) {
+  const auto make_intent = [this](ClockMicros clock_micros) {
+    return batch::make_intent_write({{clock_micros}, {shard_id_}, {{shard_id_, make_write(clock_micros, "a", "v")}}})
+        .mutation;
+  };
+  store_.apply_mutation(shard_id_, make_intent(10));
+  IntentRecorder recorder(2000);
+  ASSERT_TRUE(recorder.add_stored_intents(shard_id_, *pin_shard()).ok());
+  recorder.handle_system_mutation(shard_id_, make_intent(20));
+  recorder.handle_system_mutation(shard_id_, batch::make_intent_removal({20}, {21}).mutation);
+  recorder.handle_system_mutation(shard_id_, make_fence_mutation(kStore));
+  const RecordedIntents intents = recorder.take_recording().value().intents;
+  EXPECT_THAT(intents, ElementsAre(testing::Key(Version{10}), testing::Key(Version{20})));
+  EXPECT_EQ(intents.at({20}).at(shard_id_).parts.at(0).mutation, make_write(20, "a", "v"));
+  for (ClockMicros time = 30; time < 40; ++time) recorder.handle_system_mutation(shard_id_, make_intent(time));
+  EXPECT_TRUE(absl::IsResourceExhausted(recorder.take_recording().status()));
+}
+
+}  // namespace
+}  // namespace tidemark::backup
