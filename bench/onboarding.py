@@ -5,8 +5,9 @@ import random
 import subprocess
 import time
 from collections.abc import Callable
+from functools import partial
 
-from bench.machine import create_parser, save_report
+from bench.machine import create_parser, print_figures, save_report
 from bench.tenants import (
     TABLES_PER_TENANT,
     Measurements,
@@ -21,6 +22,8 @@ from support.load_generator import start_load
 from support.tenant_generator import begin_creating, read_report, run_stage, start_stage
 from support.tenants import Tenant, create_tenant
 
+# Undisturbed; while stock drivers connect, create and write; while nodes are killed in turn.
+VARIANTS = ["plain", "drivers", "kills"]
 LIVE_WRITES = {"workload": "update", "records": 30_000, "warmup": "2s"}
 
 # Runs while the process that it receives creates tables.
@@ -58,7 +61,9 @@ def kill_nodes(cluster: LocalCluster, process: subprocess.Popen[str]) -> Measure
     return {"kill_count": kill_count}
 
 
-def run_stock_drivers(cluster: LocalCluster, tenants: dict[str, Tenant]) -> Measurements:
+def run_stock_drivers(
+    cluster: LocalCluster, tenants: dict[str, Tenant], process: subprocess.Popen[str]
+) -> Measurements:
     """Each driver, at its default settings and timeouts, connects as a tenant, creates a table and writes."""
     clients = [
         subprocess.Popen(make_client_command(language, cluster, tenants[language]), stdout=subprocess.DEVNULL)
@@ -70,29 +75,45 @@ def run_stock_drivers(cluster: LocalCluster, tenants: dict[str, Tenant]) -> Meas
     cluster.close_sessions()
     if any([client.wait() for client in clients]):
         raise RuntimeError("the Go or the Java client failed")
-    return {"drivers": list(tenants)}
+    return {"drivers_finished_during_onboarding": process.poll() is None}
+
+
+def run_variant(arguments: argparse.Namespace, cluster: LocalCluster, variant: str, prefix: str) -> Measurements:
+    disturbance: Disturbance | None = None
+    if variant == "drivers":
+        superuser = cluster.connect_node(0)
+        tenants = {language: create_tenant(superuser) for language in ("python", "go", "java")}
+        cluster.close_sessions()
+        disturbance = partial(run_stock_drivers, cluster, tenants)
+    elif variant == "kills":
+        disturbance = partial(kill_nodes, cluster)
+    with start_load(cluster, rate=arguments.rate, duration="8s", **LIVE_WRITES) as load:
+        before = {f"{name}_before": value for name, value in summarize_live_writes(load.wait_for_report()).items()}
+    return before | run_onboarding(arguments, cluster, prefix, disturbance)
+
+
+def summarize_run(run: Measurements) -> Measurements:
+    return {
+        "Run": run["run"],
+        "Seconds": run["seconds"],
+        "CREATE p50 / p99": f"{run['create_p50_ms']:.0f} / {run['create_p99_ms']:.0f}",
+        "Other writes before": f"{run['live_write_p50_ms_before']} / {run['live_write_p99_ms_before']}",
+        "During": f"{run['live_write_p50_ms']} / {run['live_write_p99_ms']}",
+    }
 
 
 def main() -> None:
     parser = create_parser(__doc__, "onboarding")
     add_cluster_options(parser, tenant_count=500)
+    parser.add_argument("--variants", nargs="+", choices=VARIANTS, default=VARIANTS)
     arguments = parser.parse_args()
     runs: list[Measurements] = []
-    with open_wan_cluster(arguments) as cluster:
-        superuser = cluster.connect_node(0)
-        tenants = {language: create_tenant(superuser) for language in ("python", "go", "java")}
-        cluster.close_sessions()
-        for repeat in range(arguments.repeats):
-            with start_load(cluster, rate=arguments.rate, duration="9s", **LIVE_WRITES) as load:
-                record_run(runs, "no onboarding", summarize_live_writes(load.wait_for_report()))
-            record_run(runs, "onboarding", run_onboarding(arguments, cluster, f"firm{repeat}"))
-        disturbances: dict[str, Disturbance] = {
-            "drivers": lambda _: run_stock_drivers(cluster, tenants),
-            "kills": lambda process: kill_nodes(cluster, process),
-        }
-        for name, disturbance in disturbances.items():
-            record_run(runs, f"onboarding with {name}", run_onboarding(arguments, cluster, name, disturbance))
+    for variant in arguments.variants:
+        with open_wan_cluster(arguments) as cluster:
+            for repeat in range(arguments.repeats):
+                record_run(runs, variant, run_variant(arguments, cluster, variant, f"firm{repeat}"))
     save_report(arguments, {"runs": runs})
+    print_figures(*map(summarize_run, runs))
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from bench.machine import create_parser, save_report
+from bench.machine import create_parser, print_figures, save_report
 from bench.tenants import (
     TABLES_PER_TENANT,
     Measurements,
@@ -20,6 +20,16 @@ from support.tenant_generator import run_stage
 from support.tenants import Tenant
 
 SMALL_TENANT_COUNT = 4
+FIGURES = (
+    "create_p50_ms",
+    "create_p99_ms",
+    "write_p50_ms",
+    "write_p99_ms",
+    "connect_ms",
+    "restart_seconds",
+    "mib_after_restart",
+    "mib_after_reads",
+)
 TENANT = Tenant("tenant_0", "benchmark")
 
 
@@ -77,6 +87,14 @@ def measure_memory(cluster: LocalCluster, tenant_count: int) -> Measurements:
     return {"mib_after_restart": initial_mib, "mib_after_reads": read_anonymous_mib(cluster)}
 
 
+def summarize_runs(runs: list[Measurements], tenant_count: int) -> Measurements:
+    names = (f"{tenant_count} tenants", f"memory with {tenant_count} tenants")
+    row: Measurements = {"tables": tenant_count * TABLES_PER_TENANT}
+    for figure in FIGURES:
+        row[figure] = ", ".join(str(run[figure]) for run in runs if run["run"] in names and figure in run)
+    return row
+
+
 def main() -> None:
     parser = create_parser(__doc__, "tables")
     add_cluster_options(parser, tenant_count=4000)
@@ -96,6 +114,7 @@ def main() -> None:
         for count, cluster in clusters.items():
             record_run(runs, f"memory with {count} tenants", measure_memory(cluster, count))
     save_report(arguments, {"runs": runs})
+    print_figures(*(summarize_runs(runs, count) for count in clusters))
 
 
 if __name__ == "__main__":
