@@ -12,6 +12,8 @@ namespace tidemark::cql {
 namespace {
 
 constexpr int kMaxRefreshCount = 5;
+// A larger batch is freed on a worker thread, since each of its entries may own a syntax tree and a plan.
+constexpr size_t kMaxLoopStatementCount = 1024;
 constexpr int kMaxClockWaitCount = 100;
 constexpr auto kClockWaitInterval = std::chrono::milliseconds(10);
 
@@ -82,6 +84,14 @@ void Execution::begin_attempt() {
     }
   }
   run_attempt();
+}
+
+void Execution::finish_execution(absl::StatusOr<QueryResult> result) {
+  if (statements_.size() <= kMaxLoopStatementCount) return std::exchange(on_done_, nullptr)(std::move(result));
+  work_.run_on_worker([statements = std::move(statements_)]() mutable { statements.clear(); },
+                      [on_done = std::exchange(on_done_, nullptr), result = std::move(result)]() mutable {
+                        on_done(std::move(result));
+                      });
 }
 
 void Execution::refresh_plans() {

@@ -34,7 +34,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   // Runs the request from its beginning, with current plans and valid values.
   virtual void run_attempt() = 0;
 
-  void finish_execution(absl::StatusOr<QueryResult> result) { std::exchange(on_done_, nullptr)(std::move(result)); }
+  void finish_execution(absl::StatusOr<QueryResult> result);
   virtual void fail_execution(absl::Status error) { finish_execution(std::move(error)); }
 
   // Reads the descriptors strongly and runs another attempt, or fails if there were too many.

@@ -24,9 +24,10 @@ constexpr size_t kMinEntriesPerStep = 16;
 class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
  public:
   BatchExecution(RequestPointer request, BatchMessage message)
-      : request_(std::move(request)), message_(std::move(message)), entries_(message_.entries.size()) {}
+      : request_(std::move(request)), message_(std::move(message)) {}
 
   void compile_entries() {
+    entries_.resize(message_.entries.size());
     pending_count_ = 1;
     prepared_text_bytes_ = 0;
     prepared_term_count_ = 0;
@@ -107,7 +108,7 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
     if (--pending_count_ > 0) return;
     if (!status_.ok()) return request_->send_error(status_);
     request_->client->loop.engine.execute_batch(
-        *request_, message_.kind, entries_, message_.consistency,
+        *request_, message_.kind, std::exchange(entries_, {}), message_.consistency,
         [self = shared_from_this()](const absl::StatusOr<QueryResult>& result) {
           if (!result.ok() && get_error_code(result.status()) == ErrorCode::kUnprepared) {
             return self->handle_stale_entry(get_error_details(result.status()));
@@ -118,7 +119,8 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
 
   void handle_stale_entry(const std::string& index_text) {
     size_t index = 0;
-    TIDEMARK_CHECK(absl::SimpleAtoi(index_text, &index) && index < entries_.size(), "stale entry index={}", index_text);
+    TIDEMARK_CHECK(absl::SimpleAtoi(index_text, &index) && index < message_.entries.size(), "stale entry index={}",
+                   index_text);
     const BatchMessage::Entry& entry = message_.entries[index];
     if (entry.is_prepared) {
       remove_prepared_statement(*request_->client, *decode_prepared_id(entry.statement));
