@@ -90,6 +90,7 @@ func defineDatasetFlags(dataset *workload.Options) {
 		"the prefix of the new keyspaces' names")
 	flag.StringVar(&dataset.TableOptions, "table-options", "", "a WITH clause for CREATE TABLE")
 	definePositiveNumber(&dataset.TenantCount, "tenants", 4, "the `number` of keyspaces")
+	definePositiveNumber(&dataset.ShardCount, "shards", workload.MaxShardCount, "the `number` of shards that hold the data")
 	definePositiveNumber(&dataset.RecordCount, "records", 100_000, "the `number` of 400-byte records over all tenants")
 	definePositiveNumber(&dataset.StreamCount, "streams", 2_000, "the `number` of event streams over all tenants")
 	definePositiveNumber(&dataset.LargeCount, "large-records", 200, "the `number` of 1 MB records over all tenants")

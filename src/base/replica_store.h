@@ -17,11 +17,19 @@ enum class FlushUrgency : uint8_t {
   kImmediate,  // Starts a flush.
 };
 
+struct ChunkRequest {
+  std::string cursor;  // Empty for the first chunk.
+  size_t max_bytes = SIZE_MAX;
+  bool ends_after_system_stores = false;
+};
+
 struct SnapshotChunk {
   std::string data;
-  std::string next_cursor;             // Empty after the last chunk.
-  bool is_past_system_stores = false;  // No later chunk holds a record of a system store.
+  std::string next_cursor;  // Empty after the last chunk. Otherwise bytewise above the request's cursor.
 };
+
+// Names a series of staged chunks. The caller chooses it, uniquely on its loop.
+using ImportId = uint64_t;
 
 // One event loop's handle on the node's data. Mutations, read requests and read results are opaque here; `model`
 // defines them. Only the loop that owns a shard passes its id. No method blocks on the disk, and callbacks run on that
@@ -41,13 +49,25 @@ class ReplicaStore {
   // FailedPrecondition if the store is fenced, InvalidArgument for a malformed request and DataLoss on corruption.
   virtual void read_rows(ShardId shard_id, std::string_view request, Callback<absl::StatusOr<std::string>> on_done) = 0;
 
-  // Exports about `max_bytes` of the shard's records, tombstones and fences from `cursor`, which is empty for the first
-  // chunk. A chunk reflects at least the mutations applied before its call.
-  virtual void export_chunk(ShardId shard_id, std::string cursor, size_t max_bytes,
+  // Exports about `max_bytes` of the shard's records, tombstones and fences from the request's cursor. A chunk
+  // reflects at least the mutations applied before its call.
+  virtual void export_chunk(ShardId shard_id, ChunkRequest request,
                             Callback<absl::StatusOr<SnapshotChunk>> on_done) = 0;
 
   // Merges the `data` of another replica's chunk into the shard.
   virtual void import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) = 0;
+
+  // A much faster import_chunk for consecutive chunks, which need not be merged before commit_chunks. For a shard that
+  // does not purge, and that is imported again after a crash: the crash may leave records without their index entries.
+  // An import has one call in progress at a time. After an error, the caller calls discard_chunks.
+  virtual void stage_chunk(ShardId shard_id, ImportId import_id, std::string data, Callback<absl::Status> on_done) = 0;
+
+  // Merges the staged chunks; the id can then be used again. Returns Aborted if a store that they hold has been fenced
+  // meanwhile. May call `on_done` inside the call.
+  virtual void commit_chunks(ShardId shard_id, ImportId import_id, Callback<absl::Status> on_done) = 0;
+
+  // Drops the staged chunks, if there are any.
+  virtual void discard_chunks(ImportId import_id) = 0;
 
   // Removes everything that the shard holds: records, fences, system stores, checkpoint and purge horizon. Durable
   // after the next wait_for_flush.

@@ -48,6 +48,18 @@ ApplyResult JournaledStore::apply_uncached_mutation(ShardId shard_id, const Stor
 }
 
 void JournaledStore::import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) {
+  on_done = journal_chunk(shard_id, data, std::move(on_done));
+  store_.import_chunk(shard_id, std::move(data), std::move(on_done));
+}
+
+void JournaledStore::stage_chunk(ShardId shard_id, ImportId import_id, std::string data,
+                                 Callback<absl::Status> on_done) {
+  on_done = journal_chunk(shard_id, data, std::move(on_done));
+  store_.stage_chunk(shard_id, import_id, std::move(data), std::move(on_done));
+}
+
+Callback<absl::Status> JournaledStore::journal_chunk(ShardId shard_id, std::string_view data,
+                                                     Callback<absl::Status> on_done) {
   notify_observers([&](StoreObserver& observer) { observer.handle_bulk_change(shard_id); });
   // The store rejects a corrupt chunk itself.
   const storage::ChunkStores stores = storage::list_chunk_stores(data).value_or(storage::ChunkStores{});
@@ -56,12 +68,10 @@ void JournaledStore::import_chunk(ShardId shard_id, std::string data, Callback<a
   for (const StoreName& store_name : stores.written_stores) {
     if (journal_.record_create_intent(store_name)) new_stores.push_back(store_name);
   }
-  store_.import_chunk(
-      shard_id, std::move(data),
-      [this, new_stores = std::move(new_stores), on_done = std::move(on_done)](absl::Status status) mutable {
-        for (const StoreName& store_name : new_stores) finish_creation(store_name);
-        on_done(std::move(status));
-      });
+  return [this, new_stores = std::move(new_stores), on_done = std::move(on_done)](absl::Status status) mutable {
+    for (const StoreName& store_name : new_stores) finish_creation(store_name);
+    on_done(std::move(status));
+  };
 }
 
 void JournaledStore::clear_shard(ShardId shard_id) {

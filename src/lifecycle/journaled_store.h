@@ -27,16 +27,20 @@ class JournaledStore final : public storage::StoreHandle {
   ApplyResult apply_mutation(ShardId shard_id, std::string_view mutation) override;
   void import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) override;
   void clear_shard(ShardId shard_id) override;
+  void stage_chunk(ShardId shard_id, ImportId import_id, std::string data, Callback<absl::Status> on_done) override;
 
   // The remaining methods only forward.
   bool is_fenced(ShardId shard_id, std::string_view mutation) override { return store_.is_fenced(shard_id, mutation); }
   void read_rows(ShardId shard_id, std::string_view request, Callback<absl::StatusOr<std::string>> on_done) override {
     store_.read_rows(shard_id, request, std::move(on_done));
   }
-  void export_chunk(ShardId shard_id, std::string cursor, size_t max_bytes,
-                    Callback<absl::StatusOr<SnapshotChunk>> on_done) override {
-    store_.export_chunk(shard_id, std::move(cursor), max_bytes, std::move(on_done));
+  void export_chunk(ShardId shard_id, ChunkRequest request, Callback<absl::StatusOr<SnapshotChunk>> on_done) override {
+    store_.export_chunk(shard_id, std::move(request), std::move(on_done));
   }
+  void commit_chunks(ShardId shard_id, ImportId import_id, Callback<absl::Status> on_done) override {
+    store_.commit_chunks(shard_id, import_id, std::move(on_done));
+  }
+  void discard_chunks(ImportId import_id) override { store_.discard_chunks(import_id); }
   void put_checkpoint(ShardId shard_id, std::string_view checkpoint) override {
     store_.put_checkpoint(shard_id, checkpoint);
   }
@@ -67,6 +71,8 @@ class JournaledStore final : public storage::StoreHandle {
 
  private:
   ApplyResult apply_uncached_mutation(ShardId shard_id, const StoreName& store_name, std::string_view mutation);
+  // Journals the stores of a chunk that is about to be imported. Returns the callback to pass to the store.
+  Callback<absl::Status> journal_chunk(ShardId shard_id, std::string_view data, Callback<absl::Status> on_done);
   void drop_store(ShardId shard_id, const StoreName& store_name);
   void finish_creation(const StoreName& store_name);
   void finish_drop(ShardId shard_id, const StoreName& store_name);

@@ -2,17 +2,27 @@
 
 #include <lz4.h>
 
+#include <array>
+
 #include "replication/messages.h"
 
 namespace tidemark::replication {
 namespace {
 
 constexpr size_t kMaxOriginalBytes = size_t{64} << 20;
+constexpr int kSampleBytes = 16 << 10;
+
+// Estimates from a sample in its middle whether a large message is worth compressing.
+bool may_compress(std::string_view message) {
+  if (message.size() < size_t{8} * kSampleBytes) return true;
+  std::array<char, kSampleBytes - kSampleBytes / 12> block{};
+  return LZ4_compress_default(&message[message.size() / 2], block.data(), kSampleBytes, block.size()) > 0;
+}
 
 }  // namespace
 
 void compress_message(std::string& message) {
-  if (message.size() > kMaxOriginalBytes) return;
+  if (message.size() > kMaxOriginalBytes || !may_compress(message)) return;
   std::string compressed(1, static_cast<char>(MessageType::kCompressed));
   append_varint(compressed, message.size());
   const size_t header_bytes = compressed.size();

@@ -78,7 +78,8 @@ struct HostContext : Environment {
   DelayWindow pending_window{options.request_timeout / 2, options.max_pending_bytes, options.max_pending_bytes};
   MonotonicTime last_append_time;
   size_t waiting_read_bytes = 0;
-  size_t snapshot_count = 0;
+  size_t snapshot_count = 0;  // That this loop receives.
+  size_t served_snapshot_count = 0;
   bool is_draining = false;
   bool is_stopped = false;
 };

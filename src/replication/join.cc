@@ -7,6 +7,8 @@ namespace {
 
 // The claim follows once a round of catch-up takes less than this.
 constexpr Duration kMaxFinalRoundDuration = std::chrono::seconds(1);
+// Stands for the source's work, so that round trips far below it do not decide between sources.
+constexpr Duration kSourceDelay = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -41,9 +43,9 @@ bool Join::is_latest_holder(const Holder& outgoing) const {
          });
 }
 
-void Join::handle_snapshot(RegionIndex source, const proto::SnapshotReply& first_reply) {
-  if (make_holders(first_reply.state().holders())[own_region_] == state_.own_holder) {
-    fenced_snapshots_[source] = first_reply;
+void Join::handle_snapshot(RegionIndex source, const CompletedSnapshot& snapshot) {
+  if (make_holders(snapshot.first_reply.state().holders())[own_region_] == state_.own_holder) {
+    fenced_snapshots_[source] = snapshot;
   }
   has_precopy_ |= source == own_region_;
 }
@@ -59,6 +61,7 @@ Join::Step Join::advance_join() {
   state_.holders[own_region_] = state_.own_holder;
   state_.peers[own_region_] = {};
   state_.needs_snapshot = {};
+  state_.needs_only_local_records = {};
   state_.is_joined = true;
   return Step::kJoined;
 }
@@ -142,22 +145,21 @@ bool Join::try_handover() {
   };
   const auto [first, second] = get_other_regions(own_region_);
   if (!has_fenced_outgoing(own_region_) || !is_outgoing_responsive()) return false;
-  const std::optional<proto::SnapshotReply>& snapshot = fenced_snapshots_[own_region_];
-  if (!snapshot) {
-    state_.needs_only_local_records = has_precopy_;
+  if (!fenced_snapshots_[own_region_]) {
+    state_.needs_only_local_records[own_region_] = has_precopy_;
     state_.needs_snapshot[own_region_] = true;
     return false;
   }
-  state_.needs_only_local_records = false;
-  if (state_.fork_counts[own_region_] < make_vector(snapshot->state().fork_counts())[own_region_]) {
+  const proto::SnapshotReply& snapshot = fenced_snapshots_[own_region_]->first_reply;
+  if (state_.fork_counts[own_region_] < make_vector(snapshot.state().fork_counts())[own_region_]) {
     // Records from a fork are in no stream, so only a full snapshot holds them.
     has_precopy_ = false;
     fenced_snapshots_[own_region_].reset();
     return false;
   }
   // The pending entries of the outgoing replica are inherited; everything else that it holds must be applied.
-  Vector target = make_vector(snapshot->logged());
-  target[own_region_] = make_vector(snapshot->state().applied())[own_region_];
+  Vector target = make_vector(snapshot.logged());
+  target[own_region_] = make_vector(snapshot.state().applied())[own_region_];
   return catch_up_to(target) && (has_fenced_outgoing(first) || has_fenced_outgoing(second));
 }
 
@@ -168,9 +170,43 @@ bool Join::try_rebuild() {
     rebuild_target_ = make_vector(reports_[first]->status.logged());
     raise_vector(*rebuild_target_, make_vector(reports_[second]->status.logged()));
   }
-  for (const RegionIndex region : {first, second}) state_.needs_snapshot[region] |= !fenced_snapshots_[region];
-  if (!fenced_snapshots_[first] || !fenced_snapshots_[second]) return false;
-  return catch_up_to(*rebuild_target_);
+  const auto has_copied = [&](RegionIndex region) {
+    return fenced_snapshots_[region] && !fenced_snapshots_[region]->is_local_only;
+  };
+  if (!has_copied(first) && !has_copied(second)) {
+    choose_rebuild_source({first, second});
+    return false;
+  }
+  // If a peer's log lacks entries that the copy lacks too, catch-up requests that peer's full snapshot.
+  return try_merging_peer(first) && try_merging_peer(second) && catch_up_to(*rebuild_target_);
+}
+
+// Divides the loop's replicas between the peers in inverse proportion to the round trip, as a TCP window does the rate.
+void Join::choose_rebuild_source(const std::array<RegionIndex, 2>& regions) {
+  std::optional<std::pair<Duration, RegionIndex>> best;
+  for (const RegionIndex region : regions) {
+    if (state_.needs_snapshot[region]) return;
+    if (!state_.can_copy_from(region)) continue;
+    const NodeId source_id = state_.holders[region].node_id;
+    const auto copy_count =
+        std::count_if(context_.replicas.begin(), context_.replicas.end(), [&](const ReplicaState* replica) {
+          return replica != nullptr && replica->needs_snapshot[region] && replica->holders[region].node_id == source_id;
+        });
+    const std::pair cost((copy_count + 1) * (context_.get_link_status(source_id).round_trip + kSourceDelay), region);
+    if (!best || cost < *best) best = cost;
+  }
+  if (best) state_.needs_snapshot[best->second] = true;
+}
+
+// Returns whether this replica holds the peer's records that are in no stream, and requests them otherwise.
+bool Join::try_merging_peer(RegionIndex region) {
+  const std::optional<CompletedSnapshot>& snapshot = fenced_snapshots_[region];
+  // Besides the local records, these are the records from a fork, which only a full snapshot holds.
+  if (snapshot && (!snapshot->is_local_only || make_vector(snapshot->first_reply.state().fork_counts()) == Vector{})) {
+    return true;
+  }
+  if (!std::exchange(state_.needs_snapshot[region], true)) state_.needs_only_local_records[region] = !snapshot;
+  return false;
 }
 
 bool Join::catch_up_to(const Vector& target) {
@@ -191,7 +227,7 @@ void Join::log_completion(Task on_durable) {
   context_.log_writer.append_atomically([&] {
     state_.log_state([] {});
     if (is_handed_over_) {
-      for (const std::string& encoded_entry : fenced_snapshots_[own_region_]->pending_entries()) {
+      for (const std::string& encoded_entry : fenced_snapshots_[own_region_]->first_reply.pending_entries()) {
         if (Entry entry; decode_body(encoded_entry, entry) && entry.is_valid()) origin_.inherit_entry(entry);
       }
     }

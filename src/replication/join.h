@@ -5,6 +5,7 @@
 
 #include "replication/origin.h"
 #include "replication/replica_state.h"
+#include "replication/snapshot_receiver.h"
 
 namespace tidemark::replication {
 
@@ -15,14 +16,15 @@ namespace tidemark::replication {
 // - a handover: the outgoing replica of a move and one peer have fenced, and it holds everything that the outgoing
 //   replica holds, pending entries included. It copies most of that before it claims, while the outgoing one votes.
 // - a rebuild: both peers have fenced, and it holds everything that they had logged by then. One peer is never enough,
-//   because an acknowledged write may survive on either.
+//   because an acknowledged write may survive on either. It copies the store of one, and takes from the other only
+//   the local records and the entries that the copy lacks.
 class Join {
  public:
   Join(ReplicaState& state, Origin& origin);
 
   // `status` was created during this boot.
   void handle_status(const proto::Status& status);
-  void handle_snapshot(RegionIndex source, const proto::SnapshotReply& first_reply);
+  void handle_snapshot(RegionIndex source, const CompletedSnapshot& snapshot);
 
   enum class Step : uint8_t {
     kWait,
@@ -46,6 +48,8 @@ class Join {
   [[nodiscard]] Step advance_claim();
   [[nodiscard]] bool try_handover();
   [[nodiscard]] bool try_rebuild();
+  void choose_rebuild_source(const std::array<RegionIndex, 2>& regions);
+  [[nodiscard]] bool try_merging_peer(RegionIndex region);
   [[nodiscard]] bool catch_up_to(const Vector& target);
   [[nodiscard]] bool is_source(RegionIndex region) const;
   [[nodiscard]] bool has_fenced(RegionIndex region) const;
@@ -62,8 +66,8 @@ class Join {
   bool has_precopy_ = false;
   MonotonicTime precopy_round_start_;
   Vector precopy_target_{};
-  // The first reply of each source's snapshot that started after its fence.
-  std::array<std::optional<proto::SnapshotReply>, kReplicaCount> fenced_snapshots_;
+  // Each source's latest snapshot that started after its fence.
+  std::array<std::optional<CompletedSnapshot>, kReplicaCount> fenced_snapshots_;
   std::optional<Vector> rebuild_target_;
   bool is_handed_over_ = false;
 };

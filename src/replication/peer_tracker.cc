@@ -50,8 +50,8 @@ void PeerTracker::advance_join() {
   }
 }
 
-void PeerTracker::handle_snapshot(RegionIndex source, const proto::SnapshotReply& first_reply) {
-  if (!state_.is_joined) join_->handle_snapshot(source, first_reply);
+void PeerTracker::handle_snapshot(RegionIndex source, const CompletedSnapshot& snapshot) {
+  if (!state_.is_joined) join_->handle_snapshot(source, snapshot);
 }
 
 void PeerTracker::handle_status(NodeId sender_id, const proto::Status& status) {

@@ -19,7 +19,7 @@ class PeerTracker {
   void start_tracking();
 
   void handle_status(NodeId sender_id, const proto::Status& status);
-  void handle_snapshot(RegionIndex source, const proto::SnapshotReply& first_reply);
+  void handle_snapshot(RegionIndex source, const CompletedSnapshot& snapshot);
   void broadcast_status();
 
   // Advances the phase if its conditions are met.

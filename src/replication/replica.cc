@@ -22,8 +22,8 @@ Replica::Replica(HostContext& context, ShardId shard_id, const ShardAssignment& 
   state_.on_progress = [this] { handle_progress(); };
   peer_tracker_.on_join_restart = [this] { start_removal(); };
   snapshot_receiver_.on_capacity = request_transfers_;
-  snapshot_receiver_.on_complete = [this](RegionIndex source, const proto::SnapshotReply& first_reply) {
-    peer_tracker_.handle_snapshot(source, first_reply);
+  snapshot_receiver_.on_complete = [this](RegionIndex source, const CompletedSnapshot& snapshot) {
+    peer_tracker_.handle_snapshot(source, snapshot);
     handle_progress();
   };
 }
@@ -73,6 +73,7 @@ void Replica::start_removal() {
 }
 
 void Replica::delete_data() {
+  snapshot_server_.expire_transfers();
   snapshot_receiver_.check_timeouts();
   if (state_.snapshot_transfer_count > 0) {
     return context_.scheduler.schedule_task(kRemovalPollInterval, [this] { delete_data(); });
@@ -142,7 +143,7 @@ void Replica::handle_message(NodeId sender_id, MessageType type, std::string_vie
       });
     case MessageType::kSnapshotRequest:
       return decode_and_handle<proto::SnapshotRequest>(
-          body, [&](auto& request) { serve_snapshot(state_, origin_, sender_id, request); });
+          body, [&](auto& request) { snapshot_server_.handle_request(sender_id, std::move(request)); });
     case MessageType::kSnapshotReply:
       return decode_and_handle<proto::SnapshotReply>(
           body, [&](auto& reply) { snapshot_receiver_.handle_reply(std::move(reply)); });
@@ -170,6 +171,7 @@ void Replica::handle_tick() {
   if (!is_running()) return;
   raise_vector(state_.overdue, reported_at_last_tick_);
   for (const Peer& peer : state_.peers) raise_vector(reported_at_last_tick_, peer.applied);
+  snapshot_server_.expire_transfers();
   snapshot_receiver_.check_timeouts();
   origin_.publish_closed_timestamp();
   peer_tracker_.broadcast_status();

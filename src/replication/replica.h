@@ -7,7 +7,8 @@
 #include "replication/peer_tracker.h"
 #include "replication/read_server.h"
 #include "replication/replica_state.h"
-#include "replication/snapshot.h"
+#include "replication/snapshot_receiver.h"
+#include "replication/snapshot_server.h"
 
 namespace tidemark::replication {
 
@@ -57,6 +58,7 @@ class Replica final : public LocalReplica {
   Origin origin_{state_};
   std::array<Follower, kReplicaCount> followers_{{{state_, 0}, {state_, 1}, {state_, 2}}};  // By origin region.
   ReadServer read_server_{state_};
+  SnapshotServer snapshot_server_{state_, origin_};
   SnapshotReceiver snapshot_receiver_{state_};
   PeerTracker peer_tracker_{state_, origin_};
   std::function<void()> request_transfers_;

@@ -59,6 +59,10 @@ struct ReplicaState {
 
   // Whether entries may be exchanged with that region's replica.
   [[nodiscard]] bool can_reach_peer(RegionIndex peer_region) const;
+  // Whether that region's replica can serve a snapshot.
+  [[nodiscard]] bool can_copy_from(RegionIndex source) const {
+    return peers[source].is_active && can_reach_peer(source);
+  }
 
   // Whether a gap or a peer's report shows that committed entries of the stream are missing here.
   [[nodiscard]] bool is_behind(RegionIndex stream) const;
@@ -112,8 +116,8 @@ struct ReplicaState {
   // The highest vector that a peer reported at least one status interval ago.
   Vector overdue{};
   bool is_catch_up_allowed = false;
-  std::array<bool, kReplicaCount> needs_snapshot{};  // By source region.
-  bool needs_only_local_records = false;             // Of the outgoing replica, whose other data was copied before.
+  std::array<bool, kReplicaCount> needs_snapshot{};            // By source region.
+  std::array<bool, kReplicaCount> needs_only_local_records{};  // Of that source, because the other data was copied.
   size_t snapshot_transfer_count = 0;
   bool needs_checkpoint = false;
   bool has_new_mutations = false;

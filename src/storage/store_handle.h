@@ -69,9 +69,10 @@ class StoreHandle : public ReplicaStore {
 struct ChunkStores {
   std::vector<StoreName> written_stores;  // The user stores that have records in the chunk.
   std::vector<StoreName> fenced_stores;   // The stores that the chunk fences.
+  bool has_system_records = false;
 };
 
-// Inspects SnapshotChunk::data. Returns DataLoss if its checksum does not match.
+// Inspects SnapshotChunk::data. Returns DataLoss if its checksum does not match. Does not validate the records.
 absl::StatusOr<ChunkStores> list_chunk_stores(std::string_view chunk_data);
 
 }  // namespace tidemark::storage

@@ -19,6 +19,8 @@ ClusterOptions draw_cluster_options(Simulator& simulator) {
   replication.log_cap_bytes = simulator.draw_chance(0.5) ? 16 << 10 : 1 << 30;
   replication.max_pending_bytes = simulator.draw_chance(0.2) ? 4 << 10 : 1 << 20;
   replication.transfer_chunk_bytes = size_t{512} << simulator.draw_index(8);
+  replication.snapshot_chunk_bytes = size_t{128} << simulator.draw_index(8);
+  replication.max_staged_bytes = replication.snapshot_chunk_bytes << simulator.draw_index(4);
   replication.max_concurrent_snapshots = 1 + simulator.draw_index(4);
   replication.move_bytes_per_second = size_t{8192} << simulator.draw_index(8);
   options.node.log.max_delay =

@@ -86,6 +86,30 @@ PLANTED_BUGS = [
         "bool Join::try_rebuild() {\n  const RegionIndex first = get_other_regions(own_region_)[0], second = first;",
     ),
     PlantedBug(
+        "rebuilding without the second peer's local records",
+        "src/replication/join.cc",
+        "try_merging_peer(first) && try_merging_peer(second) && ",
+        "",
+    ),
+    PlantedBug(
+        "rebuilding without the second peer's entries",
+        "src/replication/join.cc",
+        "catch_up_to(*rebuild_target_)",
+        "catch_up_to({})",
+    ),
+    PlantedBug(
+        "not committing the last staged chunks",
+        "src/replication/snapshot_receiver.cc",
+        "transfer.cursor.empty() || transfer.staged_bytes >=",
+        "transfer.staged_bytes >=",
+    ),
+    PlantedBug(
+        "importing chunks out of order",
+        "src/replication/snapshot_receiver.cc",
+        "transfer.replies.find(transfer.cursor)",
+        "transfer.replies.begin()",
+    ),
+    PlantedBug(
         "acknowledging across a gap",
         "src/replication/follower.cc",
         "entry.get_previous() > std::max(entry.get_committed(), accepted_through_)",

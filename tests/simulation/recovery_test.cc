@@ -13,9 +13,11 @@ using replication::ReplicaPhase;
 class RecoveryTest : public ScriptedCluster {
  protected:
   RecoveryTest()
-      : ScriptedCluster(
-            {.replication = {.closed_timestamp_lag = 1s, .log_cap_bytes = 16 << 10, .transfer_chunk_bytes = 4 << 10},
-             .log = {.max_delay = 200us}}) {}
+      : ScriptedCluster({.replication = {.closed_timestamp_lag = 1s,
+                                         .log_cap_bytes = 16 << 10,
+                                         .transfer_chunk_bytes = 4 << 10,
+                                         .snapshot_chunk_bytes = 4 << 10},
+                         .log = {.max_delay = 200us}}) {}
 
   std::optional<ReplicaPhase> get_phase(uint32_t node_id) {
     const auto status = get_node(node_id).find_replica_status(kShardId);

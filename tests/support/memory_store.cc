@@ -132,14 +132,44 @@ void MemoryStore::read_rows(ShardId shard_id, std::string_view request, Callback
   answer_later(delay, std::move(on_done), std::move(result));
 }
 
-void MemoryStore::export_chunk(ShardId shard_id, std::string cursor, size_t max_bytes,
+void MemoryStore::export_chunk(ShardId shard_id, ChunkRequest request,
                                Callback<absl::StatusOr<SnapshotChunk>> on_done) {
   MapSource source(records_);
-  answer_later({}, std::move(on_done), encode_chunk(source, shard_id, cursor, max_bytes));
+  answer_later({}, std::move(on_done), encode_chunk(source, shard_id, request));
 }
 
-void MemoryStore::import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) {
-  absl::Status status = merge_chunk(shard_id, data);
+void MemoryStore::write_chunk(ShardId shard_id, ImportId import_id, std::string data,
+                              Callback<absl::StatusOr<IndexedRecords>> on_done) {
+  std::vector<RecordReplacement>& changes = staged_imports_[import_id].changes;
+  const absl::StatusOr<std::vector<ChunkRecord>> records = decode_chunk(shard_id, data);
+  if (!records.ok()) return answer_later<absl::StatusOr<IndexedRecords>>({}, std::move(on_done), records.status());
+  for (const ChunkRecord& record : *records) {
+    if (!changes.empty() && record.key <= changes.back().key) {
+      return answer_later<absl::StatusOr<IndexedRecords>>({}, std::move(on_done),
+                                                          absl::InternalError("the staged keys do not ascend"));
+    }
+    changes.push_back({.key = std::string(record.key), .record = std::string(record.record)});
+  }
+  answer_later<absl::StatusOr<IndexedRecords>>({}, std::move(on_done),
+                                               list_indexed_records(*records, get_purge_interval_micros()));
+}
+
+void MemoryStore::seal_import(ImportId import_id, Callback<absl::Status> on_done) {
+  run_later(options_.immediate_flush_delay, [this, import_id, on_done = std::move(on_done)]() mutable {
+    if (!before_flush_()) return seal_import(import_id, std::move(on_done));
+    on_done(absl::OkStatus());
+  });
+}
+
+// As with an ingested table file, the records are durable at once, unlike their index entries.
+void MemoryStore::merge_import(ImportId import_id, Callback<absl::Status> on_done) {
+  const Write write = std::move(staged_imports_.extract(import_id).mapped());
+  apply_write(write, records_);
+  apply_write(write, durable_records_);
+  answer_later({}, std::move(on_done), absl::OkStatus());
+}
+
+void MemoryStore::finish_import(ShardId shard_id, absl::Status status, Callback<absl::Status> on_done) {
   commit_write({.shard_id = shard_id, .changes = std::exchange(merged_records_, {})});
   answer_later({}, std::move(on_done), std::move(status));
 }

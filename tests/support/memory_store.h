@@ -26,7 +26,7 @@ struct MemoryStoreOptions {
 
 // A deterministic, in-memory StoreHandle for one loop. It shares the production code for merging, reading, snapshots,
 // digests and purging, and purges as soon as the horizon allows.
-class MemoryStore final : public MergingStore {
+class MemoryStore final : public MergingStore, private ChunkStaging {
  public:
   explicit MemoryStore(Scheduler& scheduler, MemoryStoreOptions options = {});
 
@@ -47,9 +47,7 @@ class MemoryStore final : public MergingStore {
 
   ApplyResult apply_mutation(ShardId shard_id, std::string_view mutation) override;
   void read_rows(ShardId shard_id, std::string_view request, Callback<absl::StatusOr<std::string>> on_done) override;
-  void export_chunk(ShardId shard_id, std::string cursor, size_t max_bytes,
-                    Callback<absl::StatusOr<SnapshotChunk>> on_done) override;
-  void import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) override;
+  void export_chunk(ShardId shard_id, ChunkRequest request, Callback<absl::StatusOr<SnapshotChunk>> on_done) override;
   void put_checkpoint(ShardId shard_id, std::string_view checkpoint) override;
   [[nodiscard]] std::string get_checkpoint(ShardId shard_id) override;
   void wait_for_flush(FlushUrgency urgency, Task on_flushed) override;
@@ -88,6 +86,14 @@ class MemoryStore final : public MergingStore {
               [on_done = std::move(on_done), result = std::move(result)]() mutable { on_done(std::move(result)); });
   }
 
+  ChunkStaging& get_staging() override { return *this; }
+  void finish_import(ShardId shard_id, absl::Status status, Callback<absl::Status> on_done) override;
+  void write_chunk(ShardId shard_id, ImportId import_id, std::string data,
+                   Callback<absl::StatusOr<IndexedRecords>> on_done) override;
+  void seal_import(ImportId import_id, Callback<absl::Status> on_done) override;
+  void merge_import(ImportId import_id, Callback<absl::Status> on_done) override;
+  void discard_import(ImportId import_id) override { staged_imports_.erase(import_id); }
+
   void merge_record(ShardId shard_id, std::string_view key, std::string_view record) override;
   void handle_partition_tombstones(ShardId /*shard_id*/, const StoreName& /*store_name*/,
                                    std::string_view /*key*/) override {}
@@ -100,6 +106,7 @@ class MemoryStore final : public MergingStore {
   RecordMap durable_records_;
   std::vector<Write> unflushed_writes_;
   std::vector<RecordReplacement> merged_records_;  // Of the current mutation or chunk.
+  std::map<ImportId, Write> staged_imports_;
   std::array<std::string, kShardCount> boot_checkpoints_;
   std::function<bool()> before_flush_ = [] { return true; };
   bool is_overloaded_ = false;

@@ -12,7 +12,7 @@ import (
 type Options struct {
 	KeyspacePrefix                       string
 	TableOptions                         string
-	TenantCount                          int
+	TenantCount, ShardCount              int
 	RecordCount, StreamCount, LargeCount int
 	ReadConsistency, WriteConsistency    cql.Consistency
 	// ReadsOwnWrites requires a read at any level to see the writes that the same node acknowledged.

@@ -53,7 +53,7 @@ func (a *eventAppend) GetStatement() *cql.Statement {
 }
 
 func (a *eventAppend) bindEvent(encoder *cql.Encoder, sequence uint32) {
-	encoder.AppendBigint(int64(a.write.key))
+	encoder.AppendBigint(a.GetPartitionKey())
 	encoder.AppendBigint(int64(sequence))
 	a.table.dataset.values.bindValue(encoder, a.write.key, 0, sequence, eventSize)
 }
@@ -92,7 +92,7 @@ func (r *eventRead) GetStatement() *cql.Statement {
 
 func (r *eventRead) EncodeRequest(encoder *cql.Encoder) {
 	encoder.BeginExecute(r.GetStatement(), r.consistency, 3)
-	encoder.AppendBigint(int64(r.key))
+	encoder.AppendBigint(r.GetPartitionKey())
 	encoder.AppendBigint(int64(r.firstSequence))
 	encoder.AppendBigint(int64(r.endSequence))
 	encoder.EndStatement(r.table.dataset.readClockMicros())

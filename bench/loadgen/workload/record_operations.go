@@ -40,7 +40,7 @@ func (w *recordWrite) EncodeRequest(encoder *cql.Encoder) {
 	for column := w.firstGroup * t.groupSize; column < w.endGroup*t.groupSize; column++ {
 		t.dataset.values.bindValue(encoder, w.write.key, column, w.write.id, t.valueSize)
 	}
-	encoder.AppendBigint(int64(w.write.key))
+	encoder.AppendBigint(w.GetPartitionKey())
 	encoder.EndStatement(w.timestampMicros)
 }
 
@@ -60,7 +60,7 @@ func (w unpreparedWrite) EncodeRequest(encoder *cql.Encoder) {
 		text = append(t.dataset.values.appendValue(append(text, '\''), w.write.key, column, w.write.id, t.valueSize), '\'')
 		column++
 	}
-	encoder.BeginQuery(string(strconv.AppendInt(text, int64(w.write.key), 10)), t.dataset.options.WriteConsistency)
+	encoder.BeginQuery(string(strconv.AppendInt(text, w.GetPartitionKey(), 10)), t.dataset.options.WriteConsistency)
 	encoder.EndStatement(w.timestampMicros)
 }
 
@@ -78,7 +78,7 @@ func (r *recordRead) GetStatement() *cql.Statement { return &r.records.getStatem
 
 func (r *recordRead) EncodeRequest(encoder *cql.Encoder) {
 	encoder.BeginExecute(r.GetStatement(), r.consistency, 1)
-	encoder.AppendBigint(int64(r.key))
+	encoder.AppendBigint(r.GetPartitionKey())
 	encoder.EndStatement(r.table.dataset.readClockMicros())
 }
 
@@ -113,7 +113,7 @@ func (s *recordScan) GetStatement() *cql.Statement { return &s.records.getStatem
 
 func (s *recordScan) EncodeRequest(encoder *cql.Encoder) {
 	encoder.BeginExecute(s.GetStatement(), s.consistency, 1)
-	encoder.AppendBigint(cql.ComputeToken(int64(s.key)))
+	encoder.AppendBigint(cql.ComputeToken(s.GetPartitionKey()))
 	encoder.EndStatement(s.table.dataset.readClockMicros())
 }
 
@@ -123,7 +123,7 @@ func (s *recordScan) CheckResult(rows cql.Rows) error {
 	}
 	for _, key := range s.expectedKeys {
 		lookahead := rows
-		if id, ok := lookahead.ReadBigint(); !ok || cql.ComputeToken(id) > cql.ComputeToken(int64(key)) {
+		if id, ok := lookahead.ReadBigint(); !ok || cql.ComputeToken(id) > cql.ComputeToken(s.records.getID(key)) {
 			return s.table.describeViolation(key, s.describeMissingRows("a scan omitted the row"))
 		}
 		snapshot := s.table.history.getKey(key)

@@ -70,7 +70,7 @@ func (t *recordTable) getTokenOrder(key int) []int {
 			keys[index] = t.getTenant(key)*t.keysPerTenant + index
 		}
 		sort.Slice(keys, func(left, right int) bool {
-			return cql.ComputeToken(int64(keys[left])) < cql.ComputeToken(int64(keys[right]))
+			return cql.ComputeToken(t.getID(keys[left])) < cql.ComputeToken(t.getID(keys[right]))
 		})
 		tenant.tokenOrder = keys
 	})
@@ -79,7 +79,7 @@ func (t *recordTable) getTokenOrder(key int) []int {
 
 // checkRow consumes one row, which must be that of key. snapshot is the key's history when the read started.
 func (t *recordTable) checkRow(rows *cql.Rows, key int, snapshot *keyHistory, readerNode int) error {
-	if id, ok := rows.ReadBigint(); !ok || id != int64(key) {
+	if id, ok := rows.ReadBigint(); !ok || id != t.getID(key) {
 		return fmt.Errorf("returned id %d", id)
 	}
 	for group := 0; group < t.groupCount; group++ {

@@ -12,12 +12,17 @@ import (
 // Replicas converge within this time, after which a weak read must find every row.
 const convergenceTime = 30 * time.Second
 
+// MaxShardCount is the number of equal token ranges in Tidemark.
+const MaxShardCount = 256
+
 // table is what all kinds of table share.
 type table struct {
 	keySpace
 	dataset   *Dataset
 	tableName string
 	history   history
+	// ids holds the partition key of each key. If it is nil, they are equal.
+	ids []int64
 	// lastInsertMicros is when the last write that creates rows was acknowledged.
 	lastInsertMicros atomic.Int64
 }
@@ -26,10 +31,31 @@ func (t *table) initialize(dataset *Dataset, keyCount int, name, columnDefinitio
 	t.dataset, t.tableName = dataset, name
 	t.keySpace = newKeySpace(dataset.options.TenantCount, keyCount)
 	t.history.keys = make([]keyHistory, t.getKeyCount())
+	if dataset.options.ShardCount < MaxShardCount {
+		t.ids = listIDs(t.getKeyCount(), dataset.options.ShardCount)
+	}
 	for tenant := range dataset.Schemas {
 		dataset.Schemas[tenant] = append(dataset.Schemas[tenant], fmt.Sprintf("CREATE TABLE %s (%s) %s",
 			t.getQualifiedName(tenant), columnDefinitions, dataset.options.TableOptions))
 	}
+}
+
+// listIDs returns the lowest idCount partition keys in shardCount evenly spaced shards.
+func listIDs(idCount, shardCount int) []int64 {
+	ids := make([]int64, 0, idCount)
+	for id := int64(0); len(ids) < idCount; id++ {
+		if shard := int(uint64(cql.ComputeToken(id)) >> 56); shard*shardCount%MaxShardCount < shardCount {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (t *table) getID(key int) int64 {
+	if t.ids == nil {
+		return int64(key)
+	}
+	return t.ids[key]
 }
 
 func (t *table) getQualifiedName(tenant int) string {
@@ -58,7 +84,7 @@ type writeAttempt struct {
 }
 
 func (w *writeAttempt) IsWrite() bool          { return true }
-func (w *writeAttempt) GetPartitionKey() int64 { return int64(w.write.key) }
+func (w *writeAttempt) GetPartitionKey() int64 { return w.table.getID(w.write.key) }
 
 func (w *writeAttempt) BeginAttempt(nodeIndex int) {
 	w.write, w.oldestConcurrentID = w.table.history.beginWrite(w.write.key, w.idCount)
@@ -91,7 +117,7 @@ type readAttempt struct {
 }
 
 func (r *readAttempt) IsWrite() bool          { return false }
-func (r *readAttempt) GetPartitionKey() int64 { return int64(r.key) }
+func (r *readAttempt) GetPartitionKey() int64 { return r.table.getID(r.key) }
 func (r *readAttempt) HandleFailure(bool)     {}
 
 func (r *readAttempt) BeginAttempt(nodeIndex int) {

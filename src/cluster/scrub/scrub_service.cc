@@ -89,7 +89,7 @@ void ScrubService::compute_digest(ShardId shard_id, const ScrubRequest& request,
 }
 
 void ScrubService::export_chunk(ShardId shard_id, const ScrubRequest& request, ScrubCallback on_done) {
-  environment_.store.export_chunk(shard_id, request.range().start_cursor(), kRepairChunkBytes,
+  environment_.store.export_chunk(shard_id, {request.range().start_cursor(), kRepairChunkBytes},
                                   [this, on_done = std::move(on_done)](absl::StatusOr<SnapshotChunk> chunk) mutable {
                                     if (!chunk.ok()) return on_done(chunk.status());
                                     if (const absl::Status status = check_chunk(environment_, chunk->data);

@@ -18,6 +18,8 @@ constexpr std::chrono::milliseconds kStallRetryInterval{2};
 // Holds the highest flushed sequence. RocksDB opens a truncated MANIFEST without an error, as an older state.
 constexpr const char* kFlushMarkFileName = "FLUSHED";
 
+constexpr std::string_view kStagedFilePrefix = "STAGED-";
+
 absl::Status convert_error(const rocksdb::Status& status) {
   const std::string message = fmt::format("row store: {}", status.ToString());
   const bool is_data_loss = status.IsCorruption() || status.IsNotFound() || status.IsPathNotFound();
@@ -72,9 +74,13 @@ Engine::Engine(RowStoreOptions options)
                                                                            : rocksdb::FileSystem::Default())),
       environment_(rocksdb::NewCompositeEnv(file_system_)) {}
 
-Engine::~Engine() {
+void Engine::begin_closing() {
   is_closing_ = true;
   file_system_->stop_retries();
+}
+
+Engine::~Engine() {
+  begin_closing();
   flush_thread_.stop_threads();
   database_.reset();
 }
@@ -94,6 +100,7 @@ absl::Status Engine::open_database() {
   options.create_if_missing = options_.creates_if_missing;
   options.compaction_filter_factory = make_record_converter(*options_.format_gate);
   options.periodic_compaction_seconds = 0;  // With a filter, the default rewrites all data every 30 days.
+  options.sst_partitioner_factory = import_partitioner_;
   options.env = environment_.get();
   options.listeners.push_back(std::make_shared<Listener>(*this));
   options.disable_auto_compactions = true;  // Until the state is known to be complete.
@@ -103,6 +110,7 @@ absl::Status Engine::open_database() {
   if (!status.ok()) return convert_error(status);
   durable_sequence_ = database_->GetLatestSequenceNumber();
   TIDEMARK_RETURN_IF_ERROR(check_flush_mark());
+  TIDEMARK_RETURN_IF_ERROR(remove_staged_files());
   const rocksdb::Status enabled = database_->EnableAutoCompaction({database_->DefaultColumnFamily()});
   return enabled.ok() ? absl::OkStatus() : convert_error(enabled);
 }
@@ -148,6 +156,35 @@ bool Engine::write_batch(rocksdb::WriteBatch& batch, const std::atomic<bool>& is
 void Engine::update_pressure(rocksdb::DB& database) {
   const std::lock_guard lock(pressure_mutex_);
   database_pressure_.set_value(measure_database_pressure(database, budget_));
+}
+
+std::string Engine::allocate_staging_path() {
+  return options_.directory / fmt::format("{}{}", kStagedFilePrefix, ++staged_file_count_);
+}
+
+absl::Status Engine::remove_staged_files() {
+  std::vector<std::string> names;
+  rocksdb::Status status = environment_->GetChildren(options_.directory, &names);
+  for (const std::string& name : names) {
+    if (status.ok() && name.starts_with(kStagedFilePrefix))
+      status = environment_->DeleteFile(options_.directory / name);
+  }
+  return status.ok() ? absl::OkStatus() : convert_error(status);
+}
+
+absl::Status Engine::check_staging_status(const rocksdb::Status& status) {
+  if (status.ok()) return absl::OkStatus();
+  if (status.IsIOError() && !status.IsNoSpace()) fail_engine(convert_error(status));
+  return convert_error(status);
+}
+
+absl::Status Engine::ingest_file(const std::string& path) {
+  if (has_failed_) return absl::InternalError("row store: the engine has failed");
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  options.write_global_seqno = false;    // The MANIFEST holds the sequence, and the synced file stays unchanged.
+  options.snapshot_consistency = false;  // A file that overlaps no key then needs no sequence.
+  return check_staging_status(database_->IngestExternalFile({path}, options));
 }
 
 void Engine::request_flush(Sequence sequence) {

@@ -10,6 +10,7 @@
 
 #include "net/worker_pool.h"
 #include "storage/engine/engine_file_system.h"
+#include "storage/engine/import_partitioner.h"
 #include "storage/engine/large_read_scope.h"
 #include "storage/engine/memory_budget.h"
 #include "storage/engine/write_pressure.h"
@@ -42,6 +43,24 @@ class Engine {
   // the engine has failed.
   [[nodiscard]] bool write_batch(rocksdb::WriteBatch& batch, const std::atomic<bool>& is_cancelled);
 
+  // Returns an unused path for a table file that ingest_file may adopt. Opening the engine removes such files.
+  [[nodiscard]] std::string allocate_staging_path();
+
+  // Converts the status of writing or ingesting such a file. Fails the engine after an I/O error other than a full
+  // disk.
+  absl::Status check_staging_status(const rocksdb::Status& status);
+
+  // Durably adds the synced table file at `path`, as if its records were written now. Blocks, as do other writes.
+  absl::Status ingest_file(const std::string& path);
+
+  // Counts the staged files that are about to be ingested.
+  [[nodiscard]] std::atomic<int>& get_admitted_file_count() { return admitted_file_count_; }
+
+  [[nodiscard]] ImportPartitionerFactory& get_import_partitioner() const { return *import_partitioner_; }
+
+  // Ends the waits for disk space, and stops reporting failures.
+  void begin_closing();
+
   // Starts a flush unless `sequence` is durable. Does not block.
   void request_flush(Sequence sequence);
 
@@ -71,6 +90,7 @@ class Engine {
 
   absl::Status open_database();
   absl::Status check_flush_mark();
+  absl::Status remove_staged_files();
   void store_flush_mark(Sequence sequence);
   void advance_durable_sequence(Sequence sequence);
   void update_pressure(rocksdb::DB& database);
@@ -79,7 +99,10 @@ class Engine {
   const MemoryBudget budget_;
   const std::shared_ptr<EngineFileSystem> file_system_;
   const std::unique_ptr<rocksdb::Env> environment_;
+  const std::shared_ptr<ImportPartitionerFactory> import_partitioner_ = std::make_shared<ImportPartitionerFactory>();
 
+  std::atomic<uint64_t> staged_file_count_ = 0;
+  std::atomic<int> admitted_file_count_ = 0;
   std::atomic<Sequence> durable_sequence_ = 0;
   std::atomic<uint64_t> purged_key_count_ = 0;
   std::atomic<bool> has_failed_ = false;

@@ -38,7 +38,8 @@ EngineHandle::EngineHandle(Engine& engine, BootState state, Scheduler& scheduler
       read_threads_("store-read", engine.get_options().worker_count),
       scan_threads_("store-scan", kScanThreadCount),
       pipeline_(engine, channel_),
-      purge_scheduler_(engine, pipeline_) {}
+      purge_scheduler_(engine, pipeline_),
+      chunk_ingester_(engine, pipeline_, channel_) {}
 
 ApplyResult EngineHandle::apply_mutation(ShardId shard_id, std::string_view mutation) {
   const ApplyResult result = MergingStore::apply_mutation(shard_id, mutation);
@@ -164,18 +165,25 @@ void EngineHandle::read_rows(ShardId shard_id, std::string_view request,
       std::move(on_done));
 }
 
-void EngineHandle::export_chunk(ShardId shard_id, std::string cursor, size_t max_bytes,
+void EngineHandle::export_chunk(ShardId shard_id, ChunkRequest request,
                                 Callback<absl::StatusOr<SnapshotChunk>> on_done) {
   read_on_worker(
       scan_threads_, shard_id, get_shard_range(shard_id),
-      [shard_id, cursor = std::move(cursor), max_bytes](RecordSource& source) {
-        return encode_chunk(source, shard_id, cursor, max_bytes);
+      [shard_id, request = std::move(request)](RecordSource& source) {
+        return encode_chunk(source, shard_id, request);
       },
       std::move(on_done));
 }
 
-void EngineHandle::import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) {
-  absl::Status status = merge_chunk(shard_id, data);
+void EngineHandle::commit_chunks(ShardId shard_id, ImportId import_id, Callback<absl::Status> on_done) {
+  MergingStore::commit_chunks(shard_id, import_id,
+                              [this, shard_id, on_done = std::move(on_done)](absl::Status status) mutable {
+                                row_cache_.invalidate_shard(shard_id);
+                                on_done(std::move(status));
+                              });
+}
+
+void EngineHandle::finish_import(ShardId shard_id, absl::Status status, Callback<absl::Status> on_done) {
   // Answering once RocksDB holds the chunk limits a copy to the speed of the disk.
   pipeline_.seal_shard(shard_id);
   pipeline_.submit_batch(nullptr,

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "model/read_request.h"
+#include "storage/engine/chunk_ingester.h"
 #include "storage/engine/fence_set.h"
 #include "storage/engine/purge_scheduler.h"
 #include "storage/engine/row_cache.h"
@@ -29,9 +30,8 @@ class EngineHandle final : public MergingStore {
 
   ApplyResult apply_mutation(ShardId shard_id, std::string_view mutation) override;
   void read_rows(ShardId shard_id, std::string_view request, Callback<absl::StatusOr<std::string>> on_done) override;
-  void export_chunk(ShardId shard_id, std::string cursor, size_t max_bytes,
-                    Callback<absl::StatusOr<SnapshotChunk>> on_done) override;
-  void import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) override;
+  void export_chunk(ShardId shard_id, ChunkRequest request, Callback<absl::StatusOr<SnapshotChunk>> on_done) override;
+  void commit_chunks(ShardId shard_id, ImportId import_id, Callback<absl::Status> on_done) override;
   void put_checkpoint(ShardId shard_id, std::string_view checkpoint) override {
     pipeline_.put_checkpoint(shard_id, checkpoint);
   }
@@ -64,6 +64,8 @@ class EngineHandle final : public MergingStore {
   void read_on_worker(net::WorkerPool& threads, ShardId shard_id, const KeyRange& range, Read read,
                       Callback<Result> on_done);
 
+  ChunkStaging& get_staging() override { return chunk_ingester_; }
+  void finish_import(ShardId shard_id, absl::Status status, Callback<absl::Status> on_done) override;
   void merge_record(ShardId shard_id, std::string_view key, std::string_view record) override;
   void handle_partition_tombstones(ShardId shard_id, const StoreName& store_name, std::string_view key) override;
   void handle_fence(ShardId shard_id, const StoreName& store_name) override;
@@ -78,6 +80,7 @@ class EngineHandle final : public MergingStore {
   net::WorkerPool scan_threads_;  // Separate, so that scans do not delay partition reads.
   WritePipeline pipeline_;
   PurgeScheduler purge_scheduler_;
+  ChunkIngester chunk_ingester_;
 };
 
 }  // namespace tidemark::storage

@@ -1,5 +1,7 @@
 #include "storage/rows/merging_store.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/status_macros.h"
 #include "model/mutation.h"
@@ -37,6 +39,10 @@ bool MergingStore::is_fenced(ShardId shard_id, std::string_view mutation) {
   return header && is_store_fenced(shard_id, header->store_name);
 }
 
+void MergingStore::import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) {
+  finish_import(shard_id, merge_chunk(shard_id, data), std::move(on_done));
+}
+
 absl::Status MergingStore::merge_chunk(ShardId shard_id, std::string_view chunk_data) {
   TIDEMARK_ASSIGN_OR_RETURN(const std::vector<ChunkRecord> records, decode_chunk(shard_id, chunk_data));
   for (const auto& [key, parsed_key, record] : records) {
@@ -48,12 +54,59 @@ absl::Status MergingStore::merge_chunk(ShardId shard_id, std::string_view chunk_
   return absl::OkStatus();
 }
 
+void MergingStore::stage_chunk(ShardId shard_id, ImportId import_id, std::string data, Callback<absl::Status> on_done) {
+  const absl::StatusOr<ChunkStores> stores = list_chunk_stores(data);
+  // Fences take effect at once, and the records under them are omitted.
+  if (!stores.ok() || stores->has_system_records || is_any_fenced(shard_id, stores->written_stores)) {
+    return import_chunk(shard_id, std::move(data), std::move(on_done));
+  }
+  std::vector<StoreName>& staged_stores = staged_stores_[import_id];
+  staged_stores.insert(staged_stores.end(), stores->written_stores.begin(), stores->written_stores.end());
+  get_staging().write_chunk(
+      shard_id, import_id, std::move(data),
+      [this, shard_id, on_done = std::move(on_done)](const absl::StatusOr<IndexedRecords>& records) mutable {
+        if (!records.ok()) return on_done(records.status());
+        if (records->empty()) return on_done(absl::OkStatus());
+        for (const auto& [key, store_name, kind, index_time] : *records) {
+          index_record(shard_id, store_name, kind, key, index_time);
+        }
+        finish_import(shard_id, absl::OkStatus(), std::move(on_done));
+      });
+}
+
+void MergingStore::commit_chunks(ShardId shard_id, ImportId import_id, Callback<absl::Status> on_done) {
+  if (!staged_stores_.contains(import_id)) return on_done(absl::OkStatus());
+  get_staging().seal_import(
+      import_id, [this, shard_id, import_id, on_done = std::move(on_done)](const absl::Status& status) mutable {
+        if (!status.ok()) return on_done(status);
+        // Nothing would reclaim the records. A store that is fenced later is reclaimed after the merge.
+        if (is_any_fenced(shard_id, staged_stores_.at(import_id))) {
+          return on_done(absl::AbortedError("a store of the staged chunks has been fenced"));
+        }
+        staged_stores_.erase(import_id);
+        get_staging().merge_import(import_id, std::move(on_done));
+      });
+}
+
+void MergingStore::discard_chunks(ImportId import_id) {
+  if (staged_stores_.erase(import_id) > 0) get_staging().discard_import(import_id);
+}
+
+bool MergingStore::is_any_fenced(ShardId shard_id, const std::vector<StoreName>& store_names) {
+  return std::any_of(store_names.begin(), store_names.end(),
+                     [&](const StoreName& store_name) { return is_store_fenced(shard_id, store_name); });
+}
+
 void MergingStore::merge_indexed_record(ShardId shard_id, const StoreName& store_name, RecordKind kind,
                                         std::string_view key, std::string_view record) {
   merge_record(shard_id, key, record);
+  index_record(shard_id, store_name, kind, key,
+               !is_purged_store(store_name) ? kNeverPurged : get_purge_index_time(record, purge_interval_micros_));
+}
+
+void MergingStore::index_record(ShardId shard_id, const StoreName& store_name, RecordKind kind, std::string_view key,
+                                ClockMicros index_time) {
   if (kind == RecordKind::kPartitionTombstones) handle_partition_tombstones(shard_id, store_name, key);
-  if (!is_purged_store(store_name)) return;
-  const ClockMicros index_time = get_purge_index_time(record, purge_interval_micros_);
   if (index_time == kNeverPurged) return;
   merge_record(shard_id, make_purge_index_key(index_time, key), {});
   handle_purge_index_entry(shard_id, index_time);

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <map>
 #include <string>
+#include <vector>
 
 #include "format/format_gate.h"
 #include "model/record_filter.h"
 #include "model/row_key.h"
+#include "storage/rows/chunk_staging.h"
 #include "storage/store_handle.h"
 
 namespace tidemark::storage {
@@ -16,16 +19,22 @@ class MergingStore : public StoreHandle {
   // Ends the process if `mutation` is malformed, since skipping it would lose a logged write.
   ApplyResult apply_mutation(ShardId shard_id, std::string_view mutation) override;
   [[nodiscard]] bool is_fenced(ShardId shard_id, std::string_view mutation) override;
+  void import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) override;
+  void stage_chunk(ShardId shard_id, ImportId import_id, std::string data, Callback<absl::Status> on_done) override;
+  void commit_chunks(ShardId shard_id, ImportId import_id, Callback<absl::Status> on_done) override;
+  void discard_chunks(ImportId import_id) override;
 
  protected:
   // Purge times are rounded up to multiples of `purge_interval_micros`.
   MergingStore(ClockMicros purge_interval_micros, const format::FormatGate& format_gate)
       : purge_interval_micros_(purge_interval_micros), format_gate_(format_gate) {}
 
-  // Merges the records of a chunk, or returns DataLoss and changes nothing.
-  absl::Status merge_chunk(ShardId shard_id, std::string_view chunk_data);
-
   [[nodiscard]] ClockMicros get_purge_interval_micros() const { return purge_interval_micros_; }
+
+  virtual ChunkStaging& get_staging() = 0;
+
+  // Follows the merge_record calls of a chunk. Passes `status` to `on_done`, never inside the call.
+  virtual void finish_import(ShardId shard_id, absl::Status status, Callback<absl::Status> on_done) = 0;
 
   // Merges the well-formed `record` into what is stored for `key`.
   virtual void merge_record(ShardId shard_id, std::string_view key, std::string_view record) = 0;
@@ -40,12 +49,18 @@ class MergingStore : public StoreHandle {
   virtual void handle_purge_index_entry(ShardId shard_id, ClockMicros index_time) = 0;
 
  private:
+  // Merges the records of a chunk, or returns DataLoss and changes nothing.
+  absl::Status merge_chunk(ShardId shard_id, std::string_view chunk_data);
   void merge_indexed_record(ShardId shard_id, const StoreName& store_name, RecordKind kind, std::string_view key,
                             std::string_view record);
+  void index_record(ShardId shard_id, const StoreName& store_name, RecordKind kind, std::string_view key,
+                    ClockMicros index_time);
+  [[nodiscard]] bool is_any_fenced(ShardId shard_id, const std::vector<StoreName>& store_names);
 
   ClockMicros purge_interval_micros_;
   const format::FormatGate& format_gate_;
-  std::string key_;  // Reused by apply_mutation.
+  std::string key_;                                           // Reused by apply_mutation.
+  std::map<ImportId, std::vector<StoreName>> staged_stores_;  // Of the imports that get_staging holds.
 };
 
 }  // namespace tidemark::storage

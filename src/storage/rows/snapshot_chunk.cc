@@ -4,7 +4,7 @@
 #include <xxhash.h>
 
 #include "base/status_macros.h"
-#include "model/record_filter.h"
+#include "storage/rows/purge_pass.h"
 #include "storage/rows/shard_scan.h"
 
 namespace tidemark::storage {
@@ -12,12 +12,43 @@ namespace {
 
 constexpr uint8_t kChunkFormat = 1;
 constexpr size_t kShardOffset = 1;
+constexpr size_t kMaxReservedBytes = size_t{4} << 20;
+
+absl::Status make_chunk_error(ShardId shard_id, std::string_view chunk_data, std::string_view problem) {
+  return absl::DataLossError(
+      fmt::format("shard {}: snapshot chunk of {} bytes {}", to_underlying(shard_id), chunk_data.size(), problem));
+}
+
+// Checks the frame of a chunk. `visit_record` takes a key and a record, and returns false if they are malformed.
+template <typename Visitor>
+absl::Status visit_chunk(ShardId shard_id, std::string_view chunk_data, Visitor visit_record) {
+  ByteReader frame(chunk_data);
+  const std::string_view payload = frame.read_bytes(chunk_data.size() - sizeof(uint64_t));
+  if (frame.read_fixed<uint64_t>() != XXH3_64bits(payload.data(), payload.size())) {
+    return make_chunk_error(shard_id, chunk_data, "has a checksum mismatch");
+  }
+  ByteReader reader(payload);
+  if (reader.read_fixed<uint8_t>() != kChunkFormat || reader.read_fixed<ShardId>() != shard_id || !reader.is_ok()) {
+    return make_chunk_error(shard_id, chunk_data, "has an unknown format or belongs to another shard");
+  }
+  while (!reader.is_at_end()) {
+    const std::string_view key = reader.read_sized();
+    const std::string_view record = reader.read_sized();
+    const std::optional<RecordKey> parsed = parse_record_key(key);
+    if (!parsed || static_cast<ShardId>(key.front()) != shard_id || parsed->store_name.table_id == 0 ||
+        !is_supported_store_format(parsed->store_name.format) || record.empty() ||
+        !visit_record(ChunkRecord{.key = key, .parsed_key = *parsed, .record = record})) {
+      return make_chunk_error(shard_id, chunk_data, "has a malformed record");
+    }
+  }
+  return absl::OkStatus();
+}
 
 }  // namespace
 
-absl::StatusOr<SnapshotChunk> encode_chunk(RecordSource& source, ShardId shard_id, const std::string& cursor,
-                                           size_t max_bytes) {
+absl::StatusOr<SnapshotChunk> encode_chunk(RecordSource& source, ShardId shard_id, const ChunkRequest& request) {
   SnapshotChunk chunk;
+  if (request.max_bytes <= kMaxReservedBytes) chunk.data.reserve(request.max_bytes + request.max_bytes / 8);
   append_fixed(chunk.data, kChunkFormat);
   append_fixed(chunk.data, shard_id);
   std::string covered_record;
@@ -31,56 +62,47 @@ absl::StatusOr<SnapshotChunk> encode_chunk(RecordSource& source, ShardId shard_i
     append_sized(chunk.data, record);
     return is_valid_record(record);
   };
-  TIDEMARK_ASSIGN_OR_RETURN(chunk.next_cursor,
-                            scan_shard(source, shard_id, {.start = cursor}, max_bytes, append_record));
-  chunk.is_past_system_stores =
-      chunk.next_cursor.empty() ||
-      chunk.next_cursor >= make_store_prefix(shard_id, {.table_id = kFirstUserTableId, .format = 0});
+  KeyRange cursors{.start = request.cursor};
+  if (request.ends_after_system_stores) {
+    cursors.end = make_store_prefix(shard_id, {.table_id = kFirstUserTableId, .format = 0});
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(chunk.next_cursor, scan_shard(source, shard_id, cursors, request.max_bytes, append_record));
   append_fixed<uint64_t>(chunk.data, XXH3_64bits(chunk.data.data(), chunk.data.size()));
   return chunk;
 }
 
 absl::StatusOr<std::vector<ChunkRecord>> decode_chunk(ShardId shard_id, std::string_view chunk_data) {
-  const auto make_error = [&](std::string_view problem) {
-    return absl::DataLossError(
-        fmt::format("shard {}: snapshot chunk of {} bytes {}", to_underlying(shard_id), chunk_data.size(), problem));
-  };
-  ByteReader frame(chunk_data);
-  const std::string_view payload = frame.read_bytes(chunk_data.size() - sizeof(uint64_t));
-  if (frame.read_fixed<uint64_t>() != XXH3_64bits(payload.data(), payload.size())) {
-    return make_error("has a checksum mismatch");
-  }
-  ByteReader reader(payload);
-  if (reader.read_fixed<uint8_t>() != kChunkFormat || reader.read_fixed<ShardId>() != shard_id || !reader.is_ok()) {
-    return make_error("has an unknown format or belongs to another shard");
-  }
   std::vector<ChunkRecord> records;
-  while (!reader.is_at_end()) {
-    const std::string_view key = reader.read_sized();
-    const std::string_view record = reader.read_sized();
-    const std::optional<RecordKey> parsed = parse_record_key(key);
-    if (!parsed || static_cast<ShardId>(key.front()) != shard_id || parsed->store_name.table_id == 0 ||
-        !is_supported_store_format(parsed->store_name.format) || record.empty() || !is_valid_record(record)) {
-      return make_error("has a malformed record");
-    }
-    records.push_back({.key = key, .parsed_key = *parsed, .record = record});
-  }
+  TIDEMARK_RETURN_IF_ERROR(visit_chunk(shard_id, chunk_data, [&records](const ChunkRecord& record) {
+    records.push_back(record);
+    return is_valid_record(record.record);
+  }));
   return records;
+}
+
+IndexedRecords list_indexed_records(const std::vector<ChunkRecord>& records, ClockMicros purge_interval_micros) {
+  IndexedRecords indexed_records;
+  for (const auto& [key, parsed_key, record] : records) {
+    const ClockMicros index_time = get_purge_index_time(record, purge_interval_micros);
+    if (index_time == kNeverPurged && parsed_key.kind != RecordKind::kPartitionTombstones) continue;
+    indexed_records.push_back({std::string(key), parsed_key.store_name, parsed_key.kind, index_time});
+  }
+  return indexed_records;
 }
 
 absl::StatusOr<ChunkStores> list_chunk_stores(std::string_view chunk_data) {
   const auto shard_id = static_cast<ShardId>(chunk_data.size() > kShardOffset ? chunk_data[kShardOffset] : 0);
-  TIDEMARK_ASSIGN_OR_RETURN(const std::vector<ChunkRecord> records, decode_chunk(shard_id, chunk_data));
   ChunkStores stores;
-  for (const ChunkRecord& record : records) {
+  TIDEMARK_RETURN_IF_ERROR(visit_chunk(shard_id, chunk_data, [&stores](const ChunkRecord& record) {
     const StoreName& store_name = record.parsed_key.store_name;
-    if (const std::optional<StoreName> fenced_store = get_fenced_store(record.parsed_key)) {
-      stores.fenced_stores.push_back(*fenced_store);
-    } else if (!is_system_store(store_name) &&
-               (stores.written_stores.empty() || stores.written_stores.back() != store_name)) {
+    if (is_system_store(store_name)) {
+      stores.has_system_records = true;
+      if (const auto fenced_store = get_fenced_store(record.parsed_key)) stores.fenced_stores.push_back(*fenced_store);
+    } else if (stores.written_stores.empty() || stores.written_stores.back() != store_name) {
       stores.written_stores.push_back(store_name);
     }
-  }
+    return true;
+  }));
   return stores;
 }
 

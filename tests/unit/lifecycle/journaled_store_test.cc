@@ -68,7 +68,7 @@ class Node {
     peer.apply_mutation(shard_id, mutation);
     std::optional<SnapshotChunk> chunk = SnapshotChunk{};
     do {
-      peer.export_chunk(shard_id, std::exchange(chunk, std::nullopt)->next_cursor, SIZE_MAX,
+      peer.export_chunk(shard_id, {std::exchange(chunk, std::nullopt)->next_cursor, SIZE_MAX},
                         [&](absl::StatusOr<SnapshotChunk> result) { chunk = result.value(); });
       peer_queue.run_until([&] { return chunk.has_value(); });
       store->import_chunk(shard_id, chunk->data, [](const absl::Status& status) { EXPECT_TRUE(status.ok()); });

@@ -28,8 +28,9 @@ class RecordConversionTest : public RowStoreFixture {
   }
 
   std::map<StoreFormat, int> count_records_by_format() {
-    const auto chunk = wait_for_result<absl::StatusOr<SnapshotChunk>>(
-        [&](auto on_done) { store_->export_chunk(kTestShard, "", SIZE_MAX, on_done); });
+    const auto chunk = wait_for_result<absl::StatusOr<SnapshotChunk>>([&](auto on_done) {
+      store_->export_chunk(kTestShard, {"", SIZE_MAX}, on_done);
+    });
     const auto records = decode_chunk(kTestShard, chunk.value().data);
     std::map<StoreFormat, int> counts;
     for (const ChunkRecord& record : records.value()) ++counts[get_record_format(record.record)];

@@ -157,6 +157,38 @@ TEST_F(RowStoreFaultTest, ClosesWhileDiskIsFull) {
   EXPECT_THAT(get_failures(), IsEmpty());
 }
 
+TEST_F(RowStoreFaultTest, FailedSyncOfStagedFileIsFinal) {
+  MemoryStore peer(loop_);
+  ASSERT_TRUE(copy_shard(*store_, peer, SIZE_MAX).ok());
+  ASSERT_TRUE(stage_shard(peer, *store_, 10'000).ok());
+  faults_->fails_next_sync = true;
+  EXPECT_FALSE(commit_shard(*store_).ok());
+  EXPECT_EQ(get_failures().size(), 1);
+}
+
+TEST_F(RowStoreFaultTest, ClosesWhileStagedFileWaitsForDiskSpace) {
+  MemoryStore peer(loop_);
+  ASSERT_TRUE(copy_shard(*store_, peer, SIZE_MAX).ok());
+  ASSERT_TRUE(stage_shard(peer, *store_, 10'000).ok());
+  faults_->is_full = true;
+  store_->commit_chunks(kTestShard, kTestImportId, [](const absl::Status&) { ADD_FAILURE() << "the disk is full"; });
+  loop_.run_until([&] { return store_->is_overloaded(); });
+  close_store();
+  EXPECT_THAT(get_failures(), IsEmpty());
+}
+
+TEST_F(RowStoreFaultTest, DetectsManifestThatLacksIngestedFile) {
+  MemoryStore peer(loop_);
+  ASSERT_TRUE(copy_shard(*store_, peer, SIZE_MAX).ok());
+  const uintmax_t manifest_bytes = fs::file_size(find_file("MANIFEST"));
+  ASSERT_TRUE(stage_shard(peer, *store_, 10'000).ok());
+  ASSERT_TRUE(commit_shard(*store_).ok());
+  flush_store();
+  close_store();
+  fs::resize_file(find_file("MANIFEST"), manifest_bytes);
+  EXPECT_TRUE(absl::IsDataLoss(reopen_store()));
+}
+
 TEST_F(RowStoreFaultTest, FailedSyncIsFinal) {
   write_rows("second");
   faults_->fails_next_sync = true;
@@ -202,8 +234,9 @@ TEST_F(RowStoreFaultTest, CorruptBlockIsDataLossForReadsAndSnapshots) {
 }
 
 TEST_F(RowStoreFaultTest, DamagedChunkChangesNothing) {
-  const std::string chunk = wait_for_result<absl::StatusOr<SnapshotChunk>>(
-                                [&](auto on_done) { store_->export_chunk(kTestShard, "", 200, on_done); })
+  const std::string chunk = wait_for_result<absl::StatusOr<SnapshotChunk>>([&](auto on_done) {
+                              store_->export_chunk(kTestShard, {"", 200}, on_done);
+                            })
                                 .value()
                                 .data;
   MemoryStore peer(loop_);

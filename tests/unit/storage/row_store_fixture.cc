@@ -114,20 +114,38 @@ DigestResult RowStoreFixture::compute_digest(StoreHandle& store, ClockMicros now
 }
 
 absl::Status RowStoreFixture::copy_shard(StoreHandle& source, StoreHandle& destination, size_t max_chunk_bytes) {
+  return transfer_chunks(source, max_chunk_bytes, [&](std::string data, Callback<absl::Status> on_done) {
+    destination.import_chunk(kTestShard, std::move(data), std::move(on_done));
+  });
+}
+
+absl::Status RowStoreFixture::stage_shard(StoreHandle& source, StoreHandle& destination, size_t max_chunk_bytes) {
+  return transfer_chunks(source, max_chunk_bytes, [&](std::string data, Callback<absl::Status> on_done) {
+    destination.stage_chunk(kTestShard, kTestImportId, std::move(data), std::move(on_done));
+  });
+}
+
+absl::Status RowStoreFixture::commit_shard(StoreHandle& destination) {
+  return wait_for_result<absl::Status>(
+      [&](auto on_done) { destination.commit_chunks(kTestShard, kTestImportId, on_done); });
+}
+
+absl::Status RowStoreFixture::transfer_chunks(StoreHandle& source, size_t max_chunk_bytes,
+                                              const ChunkImporter& import_chunk) {
   SnapshotChunk chunk;
   do {
     TIDEMARK_ASSIGN_OR_RETURN(chunk, wait_for_result<absl::StatusOr<SnapshotChunk>>([&](auto on_done) {
-                                source.export_chunk(kTestShard, chunk.next_cursor, max_chunk_bytes, on_done);
+                                source.export_chunk(kTestShard, {chunk.next_cursor, max_chunk_bytes}, on_done);
                               }));
-    TIDEMARK_RETURN_IF_ERROR(wait_for_result<absl::Status>(
-        [&](auto on_done) { destination.import_chunk(kTestShard, chunk.data, on_done); }));
+    TIDEMARK_RETURN_IF_ERROR(wait_for_result<absl::Status>([&](auto on_done) { import_chunk(chunk.data, on_done); }));
   } while (!chunk.next_cursor.empty());
   return absl::OkStatus();
 }
 
 size_t RowStoreFixture::count_stored_records() {
-  const auto chunk = wait_for_result<absl::StatusOr<SnapshotChunk>>(
-      [&](auto on_done) { store_->export_chunk(kTestShard, "", SIZE_MAX, on_done); });
+  const auto chunk = wait_for_result<absl::StatusOr<SnapshotChunk>>([&](auto on_done) {
+    store_->export_chunk(kTestShard, {"", SIZE_MAX}, on_done);
+  });
   return decode_chunk(kTestShard, chunk.value().data).value().size();
 }
 

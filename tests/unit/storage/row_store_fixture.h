@@ -18,6 +18,7 @@ namespace tidemark::storage {
 
 inline constexpr StoreName kTestStore{.table_id = 1000};
 inline constexpr ShardId kTestShard{255};
+inline constexpr ImportId kTestImportId = 1;
 
 // One live row as text: "partition/clustering" or "partition/static", then " attribute[element]=value" for each cell.
 using RowText = std::string;
@@ -57,6 +58,8 @@ class RowStoreFixture : public testing::Test {
   DigestResult compute_digest(StoreHandle& store, ClockMicros now_micros, size_t max_bytes = SIZE_MAX);
 
   absl::Status copy_shard(StoreHandle& source, StoreHandle& destination, size_t max_chunk_bytes);
+  absl::Status stage_shard(StoreHandle& source, StoreHandle& destination, size_t max_chunk_bytes);
+  absl::Status commit_shard(StoreHandle& destination);
 
   // Counts the records that a snapshot holds, tombstones included.
   size_t count_stored_records();
@@ -71,6 +74,9 @@ class RowStoreFixture : public testing::Test {
   size_t page_count_ = 0;  // Of the last read_pages.
 
  private:
+  using ChunkImporter = std::function<void(std::string data, Callback<absl::Status> on_done)>;
+  absl::Status transfer_chunks(StoreHandle& source, size_t max_chunk_bytes, const ChunkImporter& import_chunk);
+
   std::mutex failure_mutex_;
   std::vector<absl::Status> failures_;
 };

@@ -132,19 +132,19 @@ TEST_F(RowStoreTest, ManyFencesHoldBeforeAndAfterTheirBackgroundLoad) {
   }
 }
 
-TEST_F(RowStoreTest, ChunkReportsEndOfSystemStores) {
+TEST_F(RowStoreTest, ExportCanEndAfterSystemStores) {
   for (const char* partition_key : {"p", "q"}) {
     write_row(partition_key, "", 1, "v", kAcceptorStore);
     write_row(partition_key, "", 1, "v");
   }
   SnapshotChunk chunk;
-  for (const bool expected : {false, true, true, true}) {
+  for (const bool is_last : {false, true}) {
     chunk = wait_for_result<absl::StatusOr<SnapshotChunk>>([&](auto on_done) {
-              store_->export_chunk(kTestShard, chunk.next_cursor, 1, on_done);
+              store_->export_chunk(kTestShard, {chunk.next_cursor, 1, /*ends_after_system_stores=*/true}, on_done);
             }).value();
-    EXPECT_EQ(chunk.is_past_system_stores, expected);
+    EXPECT_EQ(chunk.next_cursor.empty(), is_last);
+    EXPECT_THAT(list_chunk_stores(chunk.data).value().written_stores, IsEmpty());
   }
-  EXPECT_EQ(chunk.next_cursor, "");
 }
 
 TEST_F(RowStoreTest, ImportDoesNotRecreateFencedStore) {
