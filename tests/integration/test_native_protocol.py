@@ -76,6 +76,7 @@ def test_handshake_errors_leave_the_connection_usable(new_client: NativeClient) 
         (Opcode.QUERY, b"\x00\x09", CUSTOM_PAYLOAD, "Malformed custom payload"),
         (Opcode.QUERY, b"\x00\x00\x00\x10garbage", COMPRESSED, "not valid LZ4"),
         (Opcode.QUERY, b"\x7f\x00\x00\x00garbage", COMPRESSED, "above the limit"),
+        (Opcode.QUERY, encode_query("?")[:-1] + b"\x01\x00\x01\xff\xff\xff\xfd", 0, "invalid length"),
         (Opcode.PREPARE, b"\x00\x00", 0, "Malformed PREPARE"),
         (Opcode.EXECUTE, b"\x00\x10short", 0, "Malformed EXECUTE"),
         (Opcode.EXECUTE, encode_string("short") + CONSISTENCY_ONE + b"\x00", 0, "not found"),
@@ -130,3 +131,7 @@ def test_disconnecting_with_requests_in_flight_is_harmless(shared_cluster: Local
     with NativeClient(shared_cluster.nodes[0]) as client:
         client.start_session()
         assert client.run_query(f"DESCRIBE KEYSPACE {keyspace}").opcode == Opcode.RESULT
+
+
+def test_tracing_flag_is_ignored_outside_statements(client: NativeClient) -> None:
+    assert client.send_request(Opcode.OPTIONS, flags=TRACING).opcode == Opcode.SUPPORTED

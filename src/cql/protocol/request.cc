@@ -21,12 +21,21 @@ std::string_view read_string(ByteReader& reader) { return reader.read_bytes(read
 
 std::string_view read_long_string(ByteReader& reader) { return reader.read_bytes(read_big_endian<uint32_t>(reader)); }
 
+// Unlike [bytes], a [value] has no other negative length than those of null and unset.
+Value read_bound_value(ByteReader& reader) {
+  ByteReader length_reader = reader;
+  if (read_big_endian<int32_t>(length_reader) < -2) reader.set_failed();
+  return read_value(reader);
+}
+
 absl::Status check_complete(const ByteReader& reader, const char* message_name) {
   if (reader.is_ok()) [[likely]] {
     return absl::OkStatus();
   }
-  return make_error(ErrorCode::kProtocolError,
-                    fmt::format("Malformed {} message: a field extends past the end of the frame", message_name));
+  return make_error(
+      ErrorCode::kProtocolError,
+      fmt::format("Malformed {} message: a field has an invalid length or extends past the end of the frame",
+                  message_name));
 }
 
 absl::Status check_consistency(Consistency consistency) {
@@ -98,7 +107,7 @@ absl::StatusOr<BatchMessage> decode_batch(std::string_view body) {
     entry.first_value_index = message.values.size();
     entry.value_count = read_short(reader);
     for (size_t index = 0; index < entry.value_count && reader.is_ok(); ++index) {
-      message.values.push_back(read_value(reader));
+      message.values.push_back(read_bound_value(reader));
     }
   }
   message.consistency = static_cast<Consistency>(read_short(reader));
@@ -119,7 +128,7 @@ absl::Status decode_statement_message(Opcode opcode, std::string_view body, Stat
   if ((flags & kValuesFlag) != 0) {
     for (size_t count = read_short(reader); count > 0 && reader.is_ok(); --count) {
       if ((flags & kValueNamesFlag) != 0) message.value_names.push_back(read_string(reader));
-      message.values.push_back(read_value(reader));
+      message.values.push_back(read_bound_value(reader));
     }
   }
   options.values = message.values;

@@ -90,7 +90,10 @@ absl::Status unwrap_body(const ClientState& client, const FrameHeader& header, s
   if ((header.flags & kCustomPayloadFlag) != 0) {
     TIDEMARK_ASSIGN_OR_RETURN(body, skip_custom_payload(body));
   }
-  return (header.flags & kTracingFlag) != 0 ? make_unsupported_error("Query tracing") : absl::OkStatus();
+  const bool is_statement = header.opcode == Opcode::kQuery || header.opcode == Opcode::kPrepare ||
+                            header.opcode == Opcode::kExecute || header.opcode == Opcode::kBatch;
+  return is_statement && (header.flags & kTracingFlag) != 0 ? make_unsupported_error("Query tracing")
+                                                            : absl::OkStatus();
 }
 
 void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std::string_view body,
