@@ -49,3 +49,10 @@ row. The load average was about 80, and the changes were not timed separately.
 
 Only the gain on many rows, about 20% in two of the three pairs, stands out from the noise. A separate fast path for point
 reads was planned and dropped: the general path already takes about 1 µs.
+
+## The first page is never empty
+
+The Python driver's `one()` and gocql's `Query.Scan` look at the first page only, and report that no row exists if it is empty.
+So `SELECT ... LIMIT 1` on a queue gave a wrong answer once its tombstones, or a failover, took 0.7 s. Cassandra sends no empty
+page, so applications do not expect one. The first page now waits for a row, for up to 60 s. That turns the wrong answer into a
+delay or a timeout. A client that sends a paging state is iterating, so later pages may still be empty.

@@ -44,6 +44,7 @@ class PageBuilder {
 
   // Whether the page may end after any row, and may be empty.
   [[nodiscard]] bool can_end_early() const { return page_size_ != kUnlimited && !is_grouped(); }
+  [[nodiscard]] bool has_rows() const { return row_count_ > 0; }
   [[nodiscard]] bool has_stale_schema() const {
     return row_.has_unknown_field() || (select_.is_wildcard && row_.has_unknown_attribute());
   }

@@ -25,9 +25,9 @@ constexpr size_t kWorkBytesPerRow = 64;
 // The cost of a replica's work, which is about the same whether or not its rows reach the client.
 constexpr int64_t kRangeReadCost = 4;
 constexpr size_t kRowsPerCostUnit = 4;
-// After this time a page ends even if it is short or empty. Drivers time out after 2 s or more.
+// After this time a page ends even if it is short. Drivers time out after 2 s or more.
 constexpr auto kTargetPageDuration = std::chrono::milliseconds(700);
-// For results that cannot be split: aggregates, and reads without paging.
+// For results that cannot be split: aggregates, reads without paging, and the search for the first row.
 constexpr auto kMaxPageDuration = std::chrono::seconds(60);
 
 // Produces one page. A source is one selected partition, or the part of a token range in one shard. Sources are read
@@ -310,7 +310,9 @@ class SelectExecution final : public Execution {
   // Lets other requests run first, which also keeps the stack shallow when reads complete inside the call.
   void continue_reading(size_t count) {
     const Duration elapsed = context_.scheduler.get_time() - start_time_;
-    if (elapsed > kTargetPageDuration && builder_->can_end_early()) {
+    // To the Python driver's one() and gocql's Scan, an empty first page means that no row exists.
+    const bool may_be_empty = !client_paging_state_.empty();
+    if (elapsed > kTargetPageDuration && builder_->can_end_early() && (may_be_empty || builder_->has_rows())) {
       state_.source_index = source_index_;
       state_.resume_position = request_.resume_position;
       return finish_page(true);

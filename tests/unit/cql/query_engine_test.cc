@@ -194,17 +194,21 @@ TEST_F(QueryEngineTest, ScansAllShardsInFewRoundTrips) {
   EXPECT_EQ((get_time() - start_time) / read_delay, 5);
 }
 
-TEST_F(QueryEngineTest, EndsPageEarlyInLongRunOfTombstones) {
+TEST_F(QueryEngineTest, EndsPageEarlyInLongRunOfTombstonesExceptBeforeTheFirstRow) {
   const auto remove = prepare_text("DELETE FROM t WHERE k = 2 AND c = ?").value();
   for (int32_t clustering = 0; clustering < 45'000; ++clustering) {
     ASSERT_TRUE(execute_prepared(remove, {.values = {Value{encode_number(clustering)}}}).ok());
   }
   run_write("INSERT INTO t (k, c) VALUES (2, 50000)");
   read_delay = 400ms;
-  const TestPage first_page = execute_text("SELECT c FROM t WHERE k = 2", {.page_size = 10}).value();
-  EXPECT_THAT(first_page.rows, IsEmpty());
-  EXPECT_FALSE(first_page.paging_state.empty());
-  EXPECT_THAT(read_all_rows("SELECT c FROM t WHERE k = 2", 10), ElementsAre("50000"));
+  EXPECT_THAT(execute_text("SELECT c FROM t WHERE k = 2 LIMIT 1", {.page_size = 10})->rows, ElementsAre("50000"));
+  const std::string_view select_both = "SELECT c FROM t WHERE k IN (1, 2)";
+  const TestPage first_page = execute_text(select_both, {.page_size = 10}).value();
+  EXPECT_THAT(first_page.rows, ElementsAre("1"));
+  const TestPage second_page =
+      execute_text(select_both, {.page_size = 10, .paging_state = first_page.paging_state}).value();
+  EXPECT_THAT(second_page.rows, IsEmpty());
+  EXPECT_THAT(read_all_rows(select_both, 10), ElementsAre("1", "50000"));
   EXPECT_THAT(execute_text("SELECT count(*) FROM t WHERE k = 2", {.page_size = 10})->rows, ElementsAre("1"));
 }
 
