@@ -1,7 +1,8 @@
 #include "net/socket.h"
 
 #include <linux/filter.h>
-#include <netinet/tcp.h>
+#include <linux/sock_diag.h>
+#include <linux/tcp.h>
 
 #include <array>
 #include <cerrno>
@@ -96,12 +97,20 @@ void set_congestion_control(int descriptor, const std::string& name) {
   ::setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
 }
 
-uint32_t get_retransmission_count(int descriptor) {
+RetransmissionCounts get_retransmission_counts(int descriptor) {
   tcp_info information{};
   socklen_t size_bytes = sizeof(information);
   TIDEMARK_CHECK(::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &information, &size_bytes) == 0,
                  "TCP_INFO failed: descriptor={} errno={}", descriptor, errno);
-  return information.tcpi_total_retrans;
+  return {information.tcpi_total_retrans, information.tcpi_dsack_dups};
+}
+
+uint32_t get_drop_count(int descriptor) {
+  std::array<uint32_t, SK_MEMINFO_VARS> information{};
+  socklen_t size_bytes = sizeof(information);
+  TIDEMARK_CHECK(::getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, information.data(), &size_bytes) == 0,
+                 "SO_MEMINFO failed: descriptor={} errno={}", descriptor, errno);
+  return information[SK_MEMINFO_DROPS];
 }
 
 }  // namespace tidemark::net

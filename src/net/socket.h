@@ -25,7 +25,15 @@ std::string get_congestion_control(int descriptor);
 // Does nothing if the kernel forbids the algorithm. It always allows "reno" and the default.
 void set_congestion_control(int descriptor, const std::string& name);
 
-// The number of segments that a TCP socket has retransmitted.
-uint32_t get_retransmission_count(int descriptor);
+// Totals of a TCP socket, modulo 2^32.
+struct RetransmissionCounts {
+  uint32_t sent_count = 0;
+  uint32_t spurious_count = 0;  // The receiver reported that it already had the segment.
+};
+
+RetransmissionCounts get_retransmission_counts(int descriptor);
+
+// The number of datagrams that a UDP socket has dropped, such as for a full receive buffer, modulo 2^32.
+uint32_t get_drop_count(int descriptor);
 
 }  // namespace tidemark::net

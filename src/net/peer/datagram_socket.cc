@@ -5,11 +5,16 @@
 
 #include <array>
 
+#include "net/socket.h"
+
 namespace tidemark::net {
 namespace {
 
 constexpr size_t kMaxDatagramsPerRead = 64;
 constexpr size_t kDatagramBufferBytes = 2048;
+// One socket serves all peers, so a long iteration must be followed by more than one read.
+constexpr int kMaxReadsPerEvent = 8;
+constexpr Duration kOverflowDuration = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -31,7 +36,20 @@ void DatagramSocket::send_datagram(const SocketAddress& destination, std::string
            destination.get_native_size());
 }
 
+bool DatagramSocket::has_overflowed() {
+  const uint32_t drop_count = get_drop_count(socket_.get_value());
+  const MonotonicTime now = loop_.get_iteration_time();
+  if (std::exchange(drop_count_, drop_count) != drop_count) overflow_end_time_ = now + kOverflowDuration;
+  return now < overflow_end_time_;
+}
+
 void DatagramSocket::handle_events(uint32_t /*events*/) {
+  for (int count = 0; count < kMaxReadsPerEvent; ++count) {
+    if (!read_datagrams()) return;
+  }
+}
+
+bool DatagramSocket::read_datagrams() {
   std::array<iovec, kMaxDatagramsPerRead> buffers{};
   std::array<mmsghdr, kMaxDatagramsPerRead> messages{};
   for (size_t index = 0; index < kMaxDatagramsPerRead; ++index) {
@@ -47,6 +65,7 @@ void DatagramSocket::handle_events(uint32_t /*events*/) {
       (*entry->second)(*header, datagram);
     }
   }
+  return datagram_count == kMaxDatagramsPerRead;
 }
 
 }  // namespace tidemark::net

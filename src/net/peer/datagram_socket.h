@@ -26,17 +26,24 @@ class DatagramSocket final : private EventHandler {
   // Any error loses the datagram.
   void send_datagram(const SocketAddress& destination, std::string_view datagram);
 
+  // Whether the receive buffer has overflowed within about the last second. Makes a system call.
+  bool has_overflowed();
+
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] uint8_t get_loop_index() const { return loop_index_; }
 
  private:
   void handle_events(uint32_t events) override;
+  // Returns whether more datagrams may wait.
+  bool read_datagrams();
 
   EventLoop& loop_;
   const uint8_t loop_index_;
   FileDescriptor socket_;
   absl::flat_hash_map<uint32_t, Receiver*> receivers_;
   uint32_t next_stream_id_ = 0;
+  uint32_t drop_count_ = 0;
+  MonotonicTime overflow_end_time_;
 };
 
 }  // namespace tidemark::net

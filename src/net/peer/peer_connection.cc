@@ -103,8 +103,7 @@ void PeerConnection::handle_tick(bool was_used, Duration idle_timeout) {
 
 void PeerConnection::observe_tcp() {
   RedundantSender& sender = stream_->get_sender();
-  const uint32_t count = get_retransmission_count(connection_.get_descriptor());
-  sender.record_losses(count - std::exchange(retransmission_count_, count));
+  sender.record_losses(loss_counter_.count_new_losses(get_retransmission_counts(connection_.get_descriptor())));
   // Without loss, Reno adds no delay, whereas BBR paces and pauses for 200 ms every 10 s. Under loss, where TCP carries
   // only large backlogs, the host's default algorithm is at least as fast.
   const bool uses_reno = !sender.has_repeated_loss() && (uses_reno_ || sender.do_datagrams_arrive());

@@ -8,6 +8,7 @@
 #include "net/peer/frame.h"
 #include "net/peer/heartbeat.h"
 #include "net/peer/redundant_stream.h"
+#include "net/peer/tcp_loss_counter.h"
 
 namespace tidemark::net {
 
@@ -85,7 +86,7 @@ class PeerConnection final : private ConnectionHandler, private Flushable {
   std::unique_ptr<RedundantStream> stream_;
   FrameParser stream_parser_{kMaxMessageBytes};
   std::string stream_output_;  // Of the current iteration.
-  uint32_t retransmission_count_ = 0;
+  TcpLossCounter loss_counter_;
   bool is_sending_on_stream_ = false;
   bool is_stream_flush_requested_ = false;
   bool uses_reno_ = false;

@@ -62,7 +62,8 @@ void RedundantSender::write_bytes(std::string_view bytes, bool is_tcp_idle) {
       return;
     }
   }
-  --protected_write_count_;
+  // Packets are lost, not writes, so a large write counts as several.
+  protected_write_count_ -= std::min<uint64_t>(protected_write_count_, 1 + bytes.size() / kMaxDatagramPieceBytes);
   buffer_.append(bytes);
   transmit_new_bytes();
   if (is_tcp_idle && get_end_offset() - sent_offset_ >= kLargeBacklogBytes) copy_buffer_to_tcp();

@@ -46,6 +46,11 @@ bool RedundantStream::handle_reliable_piece(uint64_t offset, std::string_view by
 
 void RedundantStream::handle_datagram(const DatagramHeader& header, std::string_view datagram) {
   if (!has_peer_offer() || !input_cipher_->open_datagram(header, datagram, piece_)) return;
+  // What an overloaded receiver dropped itself is not reported as missing, or the sender would answer with more
+  // datagrams.
+  if (header.datagram_number > highest_datagram_number_ + 1 && socket_.has_overflowed()) {
+    received_datagram_count_ += header.datagram_number - highest_datagram_number_ - 1;
+  }
   highest_datagram_number_ = std::max(highest_datagram_number_, header.datagram_number);
   received_datagram_count_ = std::min(received_datagram_count_ + 1, highest_datagram_number_);
   if (!piece_.empty()) {

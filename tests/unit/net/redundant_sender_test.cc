@@ -8,6 +8,7 @@
 #include "net/peer/heartbeat.h"
 #include "net/peer/queue_limit.h"
 #include "net/peer/stream_merger.h"
+#include "net/peer/tcp_loss_counter.h"
 #include "net/timer_queue.h"
 
 namespace tidemark::net {
@@ -141,6 +142,23 @@ TEST(RedundantSenderTest, StopsSendingDatagramsWithoutLoss) {
   path.advance_time(1s);
   EXPECT_EQ(path.datagram_count, datagram_count);
   EXPECT_TRUE(path.delivered == path.written);
+}
+
+TEST(RedundantSenderTest, LargeWritesEndTheInitialCopiesAfterAsManyDatagramsAsSmallOnes) {
+  SimulatedPath path(1);
+  for (int index = 0; index < 2000; ++index) path.write_bytes(10 * kMaxDatagramPieceBytes - 1, 40ms);
+  EXPECT_LE(path.datagram_count, 4000);
+}
+
+TEST(TcpLossCounterTest, CountsOnlyRetransmissionsThatWereNoDuplicates) {
+  TcpLossCounter counter;
+  uint32_t loss_count = 0;
+  for (const RetransmissionCounts counts : {RetransmissionCounts{1, 0}, {2, 0}, {2, 1}, {2, 2}, {2, 2}}) {
+    loss_count += counter.count_new_losses(counts);
+  }
+  EXPECT_EQ(loss_count, 0);
+  for (int tick = 0; tick < 5; ++tick) loss_count += counter.count_new_losses({5, 3});
+  EXPECT_EQ(loss_count, 2);
 }
 
 TEST(QueueLimitTest, ShrinksWhileBacklogPersistsAndThenRecovers) {

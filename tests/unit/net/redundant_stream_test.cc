@@ -50,6 +50,17 @@ TEST(DatagramCipherTest, HidesThePieceAndRejectsEveryChangedByteAndOtherKeys) {
   EXPECT_EQ(piece, "secret");
 }
 
+TEST(DatagramSocketTest, NoticesOverflowOfItsReceiveBuffer) {
+  const std::unique_ptr<EventLoop> loop = EventLoop::create_loop().value();
+  const SocketAddress address = find_free_address();
+  DatagramSocket socket(*loop, 0, std::move(open_datagram_sockets(address, 1).value().front()));
+  const std::string datagram(60'000, 'x');
+  socket.send_datagram(address, datagram);
+  EXPECT_FALSE(socket.has_overflowed());
+  for (int count = 0; count < 1000; ++count) socket.send_datagram(address, datagram);
+  EXPECT_TRUE(wait_until([&] { return socket.has_overflowed(); }));
+}
+
 // The streams use the first and the second socket of one port, and TCP delivers only the first write.
 TEST(RedundantStreamTest, DeliversThroughDatagramsWhileTcpIsStalled) {
   const std::unique_ptr<EventLoop> loop = EventLoop::create_loop().value();
