@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/scheduler.h"
+#include "base/scratch_space.h"
 
 namespace tidemark {
 
@@ -46,6 +47,9 @@ class Log {
 
   // This loop no longer needs the batches before `position`. A segment is removed once every loop has released it.
   virtual void release_before(LogPosition position) = 0;
+
+  // On the log's volume.
+  virtual ScratchSpace& get_scratch_space() = 0;
 
   [[nodiscard]] virtual LogPosition get_begin_position() const = 0;
 

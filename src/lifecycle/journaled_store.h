@@ -52,6 +52,7 @@ class JournaledStore final : public storage::StoreHandle {
     store_.set_purge_horizon(shard_id, horizon);
   }
   [[nodiscard]] bool is_overloaded() const override { return store_.is_overloaded(); }
+  [[nodiscard]] bool is_congested() const override { return store_.is_congested(); }
   bool is_store_fenced(ShardId shard_id, const StoreName& store_name) override {
     return store_.is_store_fenced(shard_id, store_name);
   }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/check.h"
-
 namespace tidemark::replication {
 namespace {
 
@@ -12,8 +10,6 @@ using std::chrono::milliseconds;
 constexpr Duration kBaseTimeout = milliseconds(250);
 constexpr int kMaxTimeoutCount = 6;
 
-// Entries are logged and applied in slices of this size, one at a time, so that live traffic interleaves with them.
-constexpr size_t kSliceBytes = size_t{128} << 10;
 constexpr size_t kMaxBufferedChunks = 2;
 
 Sequence get_available_sequence(const ReplicaState& replica, RegionIndex source, RegionIndex stream) {
@@ -23,6 +19,17 @@ Sequence get_available_sequence(const ReplicaState& replica, RegionIndex source,
   // peer's pending entries, as their second copy. Those of the outgoing replica are inherited instead.
   const bool is_inherited = source == replica.context.region && stream == source;
   return std::max(peer.applied[stream], is_inherited ? 0 : peer.logged[stream]);
+}
+
+// The highest sequence up to which the stream's first gap can only be filled from a log.
+Sequence find_backlog_start(const ReplicaState& replica, RegionIndex stream) {
+  const Sequence applied = replica.streams[stream].applied.get_prefix_end();
+  Sequence start = UINT64_MAX;
+  for (RegionIndex source = 0; source < kReplicaCount; ++source) {
+    const SequenceRange run = replica.peers[source].backlog_runs[stream];
+    if (run.through > applied && !run.is_empty() && replica.can_reach_peer(source)) start = std::min(start, run.after);
+  }
+  return start;
 }
 
 bool is_same_stream(const proto::EntryRange& left, const proto::EntryRange& right) {
@@ -37,7 +44,7 @@ void CatchUpClient::plan_sessions() {
   const uint64_t first_shard = context_.scheduler.generate_random();
   for (size_t offset = 0; offset < kShardCount; ++offset) {
     ReplicaState* replica = context_.replicas[(first_shard + offset) % kShardCount];
-    if (replica == nullptr || !replica->is_catch_up_allowed || replica->is_superseded()) continue;
+    if (replica == nullptr || !replica->can_catch_up()) continue;
     for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) plan_stream(*replica, stream, new_sessions);
   }
   for (auto& [source_id, session] : new_sessions) {
@@ -49,11 +56,12 @@ void CatchUpClient::plan_sessions() {
 void CatchUpClient::plan_stream(ReplicaState& replica, RegionIndex stream, std::map<NodeId, Session>& new_sessions) {
   StreamProgress& progress = progress_[to_underlying(replica.shard_id)][stream];
   if (progress.is_in_session) return;
-  if (!replica.is_behind(stream) || replica.is_snapshot_needed()) {
+  const SequenceSet& applied = replica.streams[stream].applied;
+  const Sequence backlog_start = find_backlog_start(replica, stream);
+  if (!replica.is_behind(stream) || replica.is_snapshot_needed() || backlog_start <= applied.get_prefix_end()) {
     progress = {};
     return;
   }
-  const SequenceSet& applied = replica.streams[stream].applied;
   // The own region's source is the outgoing replica of a move.
   std::array<RegionIndex, kReplicaCount> sources{0, 1, 2};
   std::array<Duration, kReplicaCount> round_trips{};
@@ -79,7 +87,7 @@ void CatchUpClient::plan_stream(ReplicaState& replica, RegionIndex stream, std::
     range.set_shard_id(to_underlying(replica.shard_id));
     range.set_stream(stream);
     range.set_after(applied.get_prefix_end());
-    range.set_through(applied.has_gap() ? std::min(available, applied.get_last_gap_end()) : available);
+    range.set_through(std::min({available, backlog_start, applied.has_gap() ? applied.get_last_gap_end() : available}));
     progress.is_in_session = true;
     return;
   }
@@ -93,6 +101,7 @@ void CatchUpClient::send_request(NodeId source_id, Session& session) {
   request.set_request_id(session.request_id);
   request.set_position(session.position);
   request.set_chunk_count(session.chunk_count);
+  request.set_prefers_backlog(true);
   request.mutable_ranges()->Assign(session.ranges.begin(), session.ranges.end());
   context_.send_message(source_id, session.route_shard_id, MessageType::kCatchUpRequest, request);
   const Duration timeout = kBaseTimeout * session.chunk_count + 2 * context_.get_link_status(source_id).round_trip;
@@ -128,7 +137,7 @@ void CatchUpClient::handle_reply(NodeId sender_id, proto::CatchUpReply reply) {
   Session& session = found->second;
   session.request_id = 0;
   session.chunk_count =
-      std::exchange(session.is_late, false) ? 1 : std::min(2 * session.chunk_count, kMaxCatchUpChunkCount);
+      std::exchange(session.is_late, false) ? 1 : std::min(2 * session.chunk_count, context_.get_max_chunk_count());
   session.timeout_count = 0;
   session.position = reply.next_position();
   session.is_end = reply.is_end();
@@ -141,14 +150,19 @@ void CatchUpClient::handle_reply(NodeId sender_id, proto::CatchUpReply reply) {
     release_range(sender_id, range, is_missing);
     return true;
   });
-  if (!reply.records().empty()) session.chunks.push_back(std::move(*reply.mutable_records()));
+  if (!reply.records().empty()) {
+    ++session.importing_count;
+    importer_.import_records(std::move(*reply.mutable_records()), [this, sender_id] {
+      --sessions_.at(sender_id).importing_count;
+      advance_session(sender_id);
+    });
+  }
   advance_session(sender_id);
 }
 
 void CatchUpClient::advance_session(NodeId source_id) {
   Session& session = sessions_.at(source_id);
-  while (!session.is_logging && !session.chunks.empty()) log_next_slice(source_id, session);
-  const bool is_exhausted = session.is_end && !session.is_logging;
+  const bool is_exhausted = session.is_end && session.importing_count == 0;
   const bool is_overloaded = context_.is_disk_overloaded();
   std::erase_if(session.ranges, [&](const proto::EntryRange& range) {
     const bool is_complete = get_applied(range) >= range.through();
@@ -156,55 +170,14 @@ void CatchUpClient::advance_session(NodeId source_id) {
     release_range(source_id, range, !is_complete && is_exhausted && get_applied(range) == range.after());
     return true;
   });
-  if (session.ranges.empty() && !session.is_logging) {
+  if (session.ranges.empty() && session.importing_count == 0) {
     sessions_.erase(source_id);
     return on_session_end_();
   }
   if (!session.ranges.empty() && !session.is_end && session.request_id == 0 &&
-      session.chunks.size() < kMaxBufferedChunks) {
+      session.importing_count < kMaxBufferedChunks) {
     send_request(source_id, session);
   }
-}
-
-void CatchUpClient::log_next_slice(NodeId source_id, Session& session) {
-  const std::string& chunk = session.chunks.front();
-  ByteReader reader(std::string_view(chunk).substr(session.chunk_offset));
-  const size_t slice_end = reader.get_remaining().size() - std::min(reader.get_remaining().size(), kSliceBytes);
-  while (reader.get_remaining().size() > slice_end) {
-    Record record;
-    decode_value(reader, record);
-    ReplicaState* replica = find_replica_lacking(record);
-    if (replica == nullptr) continue;
-    session.is_logging = true;
-    context_.log_writer.append_record(record, [replica](LogPosition position, std::string_view body) {
-      Entry entry;
-      TIDEMARK_CHECK(decode_body(body, entry), "cannot decode the entry logged at position={}", position);
-      replica->index_entry(entry, position);
-      replica->apply_entry(entry);
-    });
-  }
-  session.chunk_offset = chunk.size() - reader.get_remaining().size();
-  if (reader.is_at_end()) {
-    session.chunks.pop_front();
-    session.chunk_offset = 0;
-  }
-  if (!session.is_logging) return;
-  context_.log_writer.call_when_durable([this, source_id] {
-    sessions_.at(source_id).is_logging = false;
-    advance_session(source_id);
-  });
-}
-
-ReplicaState* CatchUpClient::find_replica_lacking(const Record& record) const {
-  ReplicaState* replica = context_.replicas[to_underlying(record.shard_id)];
-  Entry entry;
-  if (replica == nullptr || !replica->is_catch_up_allowed || record.type != RecordType::kEntry ||
-      !decode_body(record.body, entry) || !entry.is_valid() ||
-      (entry.stream == context_.region && replica->is_joined) ||
-      replica->streams[entry.stream].applied.contains(entry.sequence)) {
-    return nullptr;
-  }
-  return replica;
 }
 
 void CatchUpClient::release_range(NodeId source_id, const proto::EntryRange& range, bool is_missing) {

@@ -1,19 +1,19 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <vector>
 
-#include "replication/replica_state.h"
+#include "replication/entry_importer.h"
 
 namespace tidemark::replication {
 
 // Fetches the committed entries that this loop's replicas lack from their peers' logs, with one session per source
-// node. It asks for a snapshot when no reachable peer's log has them.
+// node. It leaves to the BacklogClient what a peer serves from a backlog, and asks for a snapshot when no reachable
+// peer has the entries.
 class CatchUpClient {
  public:
-  CatchUpClient(HostContext& context, Task on_session_end)
-      : context_(context), on_session_end_(std::move(on_session_end)) {}
+  CatchUpClient(HostContext& context, EntryImporter& importer, Task on_session_end)
+      : context_(context), importer_(importer), on_session_end_(std::move(on_session_end)) {}
 
   // Starts sessions for the streams that are behind.
   void plan_sessions();
@@ -33,23 +33,20 @@ class CatchUpClient {
     bool is_end = false;
     MonotonicTime request_time;
     int timeout_count = 0;
-    bool is_late = false;            // The awaited reply has missed a timeout.
-    uint32_t chunk_count = 1;        // Doubles with each reply, so that the round trip does not limit a long catch-up.
-    std::deque<std::string> chunks;  // Received records that are not logged yet.
-    size_t chunk_offset = 0;
-    bool is_logging = false;
+    bool is_late = false;        // The awaited reply has missed a timeout.
+    uint32_t chunk_count = 1;    // Doubles with each reply, so that the round trip does not limit a long catch-up.
+    size_t importing_count = 0;  // Replies whose entries are not applied yet.
   };
 
   void plan_stream(ReplicaState& replica, RegionIndex stream, std::map<NodeId, Session>& new_sessions);
   void advance_session(NodeId source_id);
   void send_request(NodeId source_id, Session& session);
   void handle_timeout(NodeId source_id, RequestId request_id);
-  void log_next_slice(NodeId source_id, Session& session);
-  [[nodiscard]] ReplicaState* find_replica_lacking(const Record& record) const;
   void release_range(NodeId source_id, const proto::EntryRange& range, bool is_missing);
   [[nodiscard]] Sequence get_applied(const proto::EntryRange& range) const;
 
   HostContext& context_;
+  EntryImporter& importer_;
   Task on_session_end_;
   std::array<std::array<StreamProgress, kReplicaCount>, kShardCount> progress_{};
   std::map<NodeId, Session> sessions_;

@@ -1,10 +1,9 @@
 #include "replication/catch_up_server.h"
 
-#include <spdlog/spdlog.h>
-
 #include <limits>
 #include <memory>
 
+#include "replication/log_filter.h"
 #include "replication/replica_state.h"
 
 namespace tidemark::replication {
@@ -26,14 +25,14 @@ class LogScan {
 
   static void start_scan(std::unique_ptr<LogScan> scan, const proto::CatchUpRequest& request) {
     scan->reply_.set_request_id(request.request_id());
-    const uint32_t chunk_count = std::min(request.chunk_count(), kMaxCatchUpChunkCount);
+    const uint32_t chunk_count = std::min(request.chunk_count(), scan->context_.get_max_chunk_count());
     scan->max_reply_bytes_ = scan->context_.options.transfer_chunk_bytes * chunk_count;
     scan->deadline_ = scan->context_.scheduler.get_time() + kMaxScanDurationPerChunk * chunk_count;
     LogPosition start = std::numeric_limits<LogPosition>::max();
     for (const proto::EntryRange& range : request.ranges()) {
-      start = std::min(start, scan->add_range(range, request.position() == 0).value_or(start));
+      start = std::min(start, scan->add_range(range, request).value_or(start));
     }
-    if (scan->open_range_count_ == 0) {
+    if (scan->filter_.is_complete()) {
       scan->reply_.set_is_end(true);
       return scan->send_reply();
     }
@@ -41,27 +40,21 @@ class LogScan {
   }
 
  private:
-  struct Range {
-    Sequence after = 0;
-    Sequence through = 0;
-    bool has_last_entry = false;
-  };
-
   // Returns where the log's entries of `range` start, unless it is not served.
-  std::optional<LogPosition> add_range(const proto::EntryRange& range, bool is_first_request) {
+  std::optional<LogPosition> add_range(const proto::EntryRange& range, const proto::CatchUpRequest& request) {
     if (range.shard_id() >= kShardCount || range.stream() >= kReplicaCount) return std::nullopt;
     const ReplicaState* replica = context_.replicas[range.shard_id()];
-    if (replica == nullptr) {
+    if (replica == nullptr || (request.prefers_backlog() &&
+                               replica->streams[range.stream()].get_backlog_run().contains_successor(range.after()))) {
       *reply_.add_skipped_ranges() = range;
       return std::nullopt;
     }
     const LogIndex& index = replica->streams[range.stream()].log_index;
-    if (is_first_request && !index.may_contain_successor(range.after())) {
+    if (request.position() == 0 && !index.may_contain_successor(range.after())) {
       *reply_.add_missing_ranges() = range;
       return std::nullopt;
     }
-    ranges_[range.shard_id()][range.stream()] = {range.after(), range.through()};
-    ++open_range_count_;
+    filter_.add_range(static_cast<ShardId>(range.shard_id()), range.stream(), {range.after(), range.through()});
     return index.find_start(range.after());
   }
 
@@ -75,42 +68,16 @@ class LogScan {
 
   // Returns true if the scan continues.
   bool add_chunk(const absl::StatusOr<LogChunk>& chunk) {
-    if (!chunk.ok()) {
-      spdlog::warn("catch-up cannot read the log: {}", chunk.status().ToString());
-      if (absl::IsDataLoss(chunk.status())) context_.stop_for_lost_disk(chunk.status().ToString());
-      return false;
-    }
-    for (const LogBatch& batch : chunk->batches) {
-      if (!visit_records(batch.data, [&](const Record& record) { return add_record(record, batch.position); })) {
-        context_.stop_for_lost_disk(fmt::format("the log batch at position {} is malformed", batch.position));
-        return false;
-      }
-    }
+    const auto add_entry = [this](const Record& record, const Entry&) {
+      encode_value(*reply_.mutable_records(), record);
+    };
+    if (!filter_.visit_entries(chunk, add_entry)) return false;
     reply_.set_next_position(chunk->next_position);
     reply_.set_is_end(chunk->is_end);
-    const bool is_reply_due = chunk->is_end || open_range_count_ == 0 || ++read_count_ == kMaxReadsPerRequest ||
+    const bool is_reply_due = chunk->is_end || filter_.is_complete() || ++read_count_ == kMaxReadsPerRequest ||
                               reply_.records().size() >= max_reply_bytes_ || context_.scheduler.get_time() >= deadline_;
     if (is_reply_due) send_reply();
     return !is_reply_due;
-  }
-
-  bool add_record(const Record& record, LogPosition position) {
-    if (record.type != RecordType::kEntry) return true;
-    Entry entry;
-    if (!decode_body(record.body, entry) || !entry.is_valid()) return false;
-    Range& range = ranges_[to_underlying(record.shard_id)][entry.stream];
-    if (entry.sequence <= range.after || entry.get_previous() >= range.through) return true;
-    // A removed replica's entries may have been pending, and a pending entry is sent only on explicit request.
-    const ReplicaState& replica = *context_.replicas[to_underlying(record.shard_id)];
-    const bool is_requested_pending =
-        entry.stream == context_.region && replica.is_active() && entry.sequence <= range.through;
-    if (position < replica.start_position ||
-        (!is_requested_pending && !replica.streams[entry.stream].applied.contains(entry.sequence))) {
-      return true;
-    }
-    encode_value(*reply_.mutable_records(), record);
-    if (entry.sequence >= range.through && !std::exchange(range.has_last_entry, true)) --open_range_count_;
-    return true;
   }
 
   void send_reply() {
@@ -120,8 +87,7 @@ class LogScan {
   HostContext& context_;
   const NodeId requester_id_;
   const ShardId shard_id_;
-  std::array<std::array<Range, kReplicaCount>, kShardCount> ranges_{};
-  size_t open_range_count_ = 0;
+  LogFilter filter_{context_};
   size_t max_reply_bytes_ = 0;
   MonotonicTime deadline_{};
   int read_count_ = 0;

@@ -61,7 +61,9 @@ void Checkpointer::release_log() {
   const LogPosition end_position = context_.log.get_end_position();
   // A log that is retained for a dead peer must not fill the disk.
   const uint64_t cap_bytes = context_.log.is_space_low() ? 0 : context_.options.log_cap_bytes;
-  const LogPosition cap_position = end_position - std::min(end_position, cap_bytes);
+  // The backlogs hold the same entries in less space, so the log yields to them.
+  const uint64_t backlog_bytes = std::min(cap_bytes, context_.log.get_scratch_space().get_size_bytes());
+  const LogPosition cap_position = end_position - std::min(end_position, cap_bytes - backlog_bytes);
   LogPosition needed_position = flushed_position_;
   for (ReplicaState* replica : context_.replicas) {
     if (replica == nullptr || !replica->exists()) continue;

@@ -49,7 +49,7 @@ struct Options {
   Duration max_version_lead = std::chrono::seconds(1);
   // How long the target of a move waits for the outgoing replica before it copies the other two instead.
   Duration handover_timeout = std::chrono::seconds(5);
-  // Beyond this size, the log is no longer retained for lagging peers, which then take a snapshot.
+  // The most that the log and the backlogs together retain for lagging peers, which otherwise take a snapshot.
   uint64_t log_cap_bytes = uint64_t{16} << 30;
   // Per loop: bytes of entries that only their origin holds.
   size_t max_pending_bytes = size_t{40} << 20;
@@ -64,6 +64,8 @@ struct Options {
   size_t snapshot_chunk_bytes = size_t{256} << 10;
   // A joining replica commits the chunks that it has staged at this size, which is that of a table file.
   size_t max_staged_bytes = size_t{64} << 20;
+  // The usual size of a reply from a backlog. Preparing or receiving one occupies the loop.
+  size_t backlog_reply_bytes = size_t{256} << 10;
   // Per loop.
   size_t max_concurrent_snapshots = 8;
   // The rate at which each move copies the outgoing replica.

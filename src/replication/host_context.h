@@ -54,6 +54,11 @@ struct HostContext : Environment {
     return found == homes.end() ? nullptr : &found->second;
   }
 
+  // The limit of proto::CatchUpRequest::chunk_count. A session holds up to three replies in memory.
+  [[nodiscard]] uint32_t get_max_chunk_count() const {
+    return std::clamp<size_t>(options.max_transfer_bytes / 3 / options.transfer_chunk_bytes, 1, 8);
+  }
+
   // Starts at a random value, so that a reply to an earlier boot matches no request.
   RequestId allocate_request_id() { return ++next_id; }
 

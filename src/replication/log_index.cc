@@ -3,15 +3,40 @@
 #include <algorithm>
 
 namespace tidemark::replication {
+namespace {
+
+constexpr size_t kMaxBucketCount = 256;
+// The latest buckets decide how much log a checkpoint releases, so they keep their resolution.
+constexpr size_t kUnmergedBucketCount = 64;
+constexpr size_t kMergedBucketCount = 128;
+
+}  // namespace
 
 void LogIndex::add_entry(Sequence previous, Sequence sequence, LogPosition position, size_t bucket_bytes) {
   if (buckets_.empty() || position >= buckets_.back().first_position + bucket_bytes) {
+    if (buckets_.size() == kMaxBucketCount) merge_old_buckets();
     buckets_.push_back({position, position, previous, buckets_.empty() ? 0 : buckets_.back().max_sequence});
   }
   Bucket& bucket = buckets_.back();
   bucket.last_position = position;
   bucket.min_previous = std::min(bucket.min_previous, previous);
   bucket.max_sequence = std::max(bucket.max_sequence, sequence);
+}
+
+void LogIndex::merge_old_buckets() {
+  const auto end = buckets_.end() - kUnmergedBucketCount;
+  const uint64_t max_span_bytes = 2 * (end->first_position - buckets_.front().first_position) / kMergedBucketCount;
+  auto merged = buckets_.begin();
+  for (auto bucket = std::next(merged); bucket != end; ++bucket) {
+    // Any two adjacent results span more than the limit, which bounds their number by kMergedBucketCount + 1.
+    if (bucket->last_position > merged->first_position + max_span_bytes) {
+      *++merged = *bucket;
+    } else {
+      *merged = {merged->first_position, bucket->last_position, std::min(merged->min_previous, bucket->min_previous),
+                 bucket->max_sequence};
+    }
+  }
+  buckets_.erase(std::next(merged), end);
 }
 
 std::optional<LogPosition> LogIndex::find_start(Sequence after) const {

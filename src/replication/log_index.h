@@ -11,7 +11,7 @@ namespace tidemark::replication {
 // A sparse index from the sequences of one stream to positions in the log, which may hold them out of order.
 class LogIndex {
  public:
-  // Positions must not decrease. The index has at most one element per `bucket_bytes` of log.
+  // Positions must not decrease. The index has at most one element per `bucket_bytes` of log, and at most 256.
   void add_entry(Sequence previous, Sequence sequence, LogPosition position, size_t bucket_bytes);
 
   // A position at or before every logged entry with a sequence above `after`, or nullopt if there is none.
@@ -30,6 +30,9 @@ class LogIndex {
     Sequence min_previous;
     Sequence max_sequence;  // Of this bucket and all earlier ones.
   };
+
+  void merge_old_buckets();
+
   std::deque<Bucket> buckets_;
 };
 

@@ -30,12 +30,11 @@ enum class MessageType : uint8_t {
   kSnapshotReply = 15,
   kCompressed = 16,        // Since format 2. Contains a message of the bulk channel.
   kBatchPartRequest = 17,  // Since format 2. A WriteRequestMessage with WriteRequest::is_batch_part.
+  kBacklogRequest = 20,    // Since release 0.3. Sent only to a node whose status advertises a backlog.
+  kBacklogReply = 21,
 };
 
 using RequestId = uint64_t;
-
-// The limit of proto::CatchUpRequest::chunk_count.
-inline constexpr uint32_t kMaxCatchUpChunkCount = 8;
 
 // One element of a stream. It covers the sequences in (get_previous(), sequence].
 struct Entry {
@@ -49,6 +48,9 @@ struct Entry {
 
   [[nodiscard]] Sequence get_previous() const { return sequence - span; }
   [[nodiscard]] Sequence get_committed() const { return get_previous() - uncommitted_span; }
+  [[nodiscard]] bool overlaps_range(SequenceRange range) const {
+    return sequence > range.after && get_previous() < range.through;
+  }
   // A logged mutation that the store cannot apply would end the process at every boot.
   [[nodiscard]] bool is_valid() const {
     return stream < kReplicaCount && span > 0 && span <= sequence && uncommitted_span <= get_previous() &&
@@ -161,6 +163,20 @@ struct CallReplyMessage {
   uint64_t epoch = 0;
   std::string_view payload;
   TIDEMARK_FIELDS(request_id, is_refused, epoch, payload)
+};
+
+struct BacklogRequestMessage {
+  RequestId request_id = 0;
+  RegionIndex stream = 0;
+  SequenceRange range;
+  TIDEMARK_FIELDS(request_id, stream, range.after, range.through)
+};
+
+struct BacklogReplyMessage {
+  RequestId request_id = 0;
+  Sequence through = 0;      // Of the last entry. The source may end its reply before the end of the range.
+  std::string_view records;  // Consecutive entries, encoded as in the log. Empty if the backlog lacks the first one.
+  TIDEMARK_FIELDS(request_id, through, records)
 };
 
 }  // namespace tidemark::replication

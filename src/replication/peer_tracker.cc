@@ -128,6 +128,10 @@ void PeerTracker::update_peer(NodeId sender_id, const proto::Status& status) {
   if (is_new_boot) peer.applied = {};
   raise_vector(peer.applied, applied);
   peer.logged = make_vector(status.logged());
+  peer.backlog_runs = {};
+  for (const proto::EntryRange& run : status.backlog_runs()) {
+    if (run.stream() < kReplicaCount) peer.backlog_runs[run.stream()] = {run.after(), run.through()};
+  }
   if (!peer.is_verified) raise_vector(state_.overdue, applied);
   peer.is_verified |= status.is_joined();
   peer.is_active = status.is_active();
@@ -172,6 +176,14 @@ void PeerTracker::send_status(NodeId recipient_id) {
   store_vector(state_.get_logged(), status.mutable_logged());
   status.set_flushed_closed_micros(state_.is_joined ? state_.flushed_closed_micros : 0);
   store_vector(state_.fork_counts, status.mutable_fork_counts());
+  for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) {
+    const SequenceRange run = state_.streams[stream].get_backlog_run();
+    if (run.is_empty()) continue;
+    proto::EntryRange& range = *status.add_backlog_runs();
+    range.set_stream(stream);
+    range.set_after(run.after);
+    range.set_through(run.through);
+  }
   context_.send_message(recipient_id, state_.shard_id, MessageType::kStatus, status);
 }
 

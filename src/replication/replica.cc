@@ -68,6 +68,7 @@ void Replica::start_removal() {
   state_.phase = ReplicaPhase::kRemoving;
   state_.is_catch_up_allowed = false;
   state_.needs_snapshot = {};
+  for (Stream& stream : state_.streams) stream.discard_backlog();
   read_server_.serve_waiting_reads();
   state_.log_state([this] { delete_data(); });
 }

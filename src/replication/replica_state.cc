@@ -19,6 +19,7 @@ ApplyResult ReplicaState::apply_entry(const Entry& entry) {
     return is_fenced ? ApplyResult::kFenced : ApplyResult::kApplied;
   }
   if (entry.span > 1) record_jump(entry.stream, entry.get_previous(), entry.sequence);
+  if (stream.backlog) stream.backlog->add_new_entry(entry);
   ApplyResult result = ApplyResult::kApplied;
   if (!entry.mutation.empty()) {
     result = context.store.apply_mutation(shard_id, entry.mutation);

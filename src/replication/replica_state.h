@@ -1,8 +1,10 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 
+#include "replication/backlog.h"
 #include "replication/control.pb.h"
 #include "replication/holder.h"
 #include "replication/host_context.h"
@@ -21,6 +23,12 @@ struct Stream {
   ClockMicros next_closed_micros = 0;
   std::map<Sequence, Sequence> jumps;  // sequence -> previous, of the latest applied entries that began a boot.
   LogIndex log_index;
+  std::shared_ptr<Backlog> backlog;  // Null unless a peer lags.
+
+  [[nodiscard]] SequenceRange get_backlog_run() const { return backlog ? backlog->get_first_run() : SequenceRange{}; }
+  void discard_backlog() {
+    if (backlog) std::exchange(backlog, nullptr)->release_through(UINT64_MAX);
+  }
 };
 
 // What the replica of another region last reported. Reset when its holder changes.
@@ -31,6 +39,7 @@ struct Peer {
   bool is_overloaded = false;
   Vector applied{};
   Vector logged{};
+  std::array<SequenceRange, kReplicaCount> backlog_runs{};  // By stream.
   Vector fork_counts{};
   ClockMicros flushed_closed_micros = 0;
 };
@@ -86,6 +95,7 @@ struct ReplicaState {
     return assignment.is_moving(context.region) && own_holder.move_count < assignment.move_counts[context.region];
   }
   [[nodiscard]] bool is_superseded() const { return is_joined && holders[context.region] != own_holder; }
+  [[nodiscard]] bool can_catch_up() const { return is_catch_up_allowed && !is_superseded(); }
   // The disk is confirmed to be current.
   [[nodiscard]] bool is_verified() const { return phase == ReplicaPhase::kActive; }
   // The replica votes and answers.

@@ -30,4 +30,12 @@ bool SequenceSet::overlaps_range(Sequence after, Sequence through) const {
   return next != ranges_.begin() && std::prev(next)->second > after;
 }
 
+SequenceRange SequenceSet::find_gap(SequenceRange bounds) const {
+  bounds.after = std::max(bounds.after, prefix_end_);
+  const auto next = ranges_.upper_bound(bounds.after);
+  if (next != ranges_.begin()) bounds.after = std::max(bounds.after, std::prev(next)->second);
+  if (next != ranges_.end()) bounds.through = std::min(bounds.through, next->first);
+  return bounds;
+}
+
 }  // namespace tidemark::replication

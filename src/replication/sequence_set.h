@@ -17,6 +17,9 @@ class SequenceSet {
   // Whether any sequence in (after, through] is in the set.
   [[nodiscard]] bool overlaps_range(Sequence after, Sequence through) const;
 
+  // The first range of sequences within `bounds` that are not in the set. Empty if there is none.
+  [[nodiscard]] SequenceRange find_gap(SequenceRange bounds) const;
+
   // Every sequence up to this one is in the set.
   [[nodiscard]] Sequence get_prefix_end() const { return prefix_end_; }
 

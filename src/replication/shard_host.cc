@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "replication/backlog_client.h"
+#include "replication/backlog_keeper.h"
+#include "replication/backlog_server.h"
 #include "replication/call_coordinator.h"
 #include "replication/catch_up_client.h"
 #include "replication/catch_up_server.h"
@@ -112,6 +115,13 @@ class LoopShardHost final : public ShardHost {
       case MessageType::kCatchUpReply:
         return decode_and_handle<proto::CatchUpReply>(
             body, [&](auto& reply) { catch_up_client_.handle_reply(sender_id, std::move(reply)); });
+      case MessageType::kBacklogRequest:
+        return decode_and_handle<BacklogRequestMessage>(body, [&](auto& request) {
+          if (replicas_[to_underlying(shard_id)]) backlog_server_.handle_request(sender_id, shard_id, request);
+        });
+      case MessageType::kBacklogReply:
+        return decode_and_handle<BacklogReplyMessage>(
+            body, [&](auto& reply) { backlog_client_.handle_reply(sender_id, reply); });
       default:
         if (const auto& replica = replicas_[to_underlying(shard_id)]) replica->handle_message(sender_id, type, body);
     }
@@ -173,6 +183,7 @@ class LoopShardHost final : public ShardHost {
   void schedule_tick() {
     context_.scheduler.schedule_task(context_.options.status_interval, [this] {
       if (context_.is_stopped) return;
+      backlog_keeper_.run_cycle();
       checkpointer_.run_cycle();
       tick_replicas(0);
     });
@@ -206,6 +217,7 @@ class LoopShardHost final : public ShardHost {
     context_.scheduler.schedule_task(kTransferPlanningDelay, [this] {
       is_transfer_planning_scheduled_ = false;
       if (context_.is_disk_overloaded()) return;
+      backlog_client_.send_requests();
       catch_up_client_.plan_sessions();
       for (const auto& replica : replicas_) {
         if (replica) replica->start_snapshots();
@@ -218,7 +230,11 @@ class LoopShardHost final : public ShardHost {
   WriteCoordinator write_coordinator_{context_, entry_shards_};
   ReadCoordinator read_coordinator_{context_, entry_shards_};
   CallCoordinator call_coordinator_{context_, entry_shards_};
-  CatchUpClient catch_up_client_{context_, [this] { schedule_transfer_planning(); }};
+  EntryImporter entry_importer_{context_};
+  BacklogKeeper backlog_keeper_{context_};
+  BacklogServer backlog_server_{context_};
+  BacklogClient backlog_client_{context_, entry_importer_};
+  CatchUpClient catch_up_client_{context_, entry_importer_, [this] { schedule_transfer_planning(); }};
   Checkpointer checkpointer_{context_};
   std::array<std::unique_ptr<Replica>, kShardCount> replicas_;
   std::vector<std::unique_ptr<Replica>> removed_replicas_;  // Timers and disk callbacks may still refer to them.

@@ -11,6 +11,18 @@ namespace tidemark::replication {
 // A position in the stream of one replica. Sequences grow by one, except that they jump at each boot of the origin.
 using Sequence = uint64_t;
 
+// The sequences in (after, through].
+struct SequenceRange {
+  Sequence after = 0;
+  Sequence through = 0;
+
+  bool operator==(const SequenceRange&) const = default;
+
+  [[nodiscard]] bool is_empty() const { return through <= after; }
+  // Whether the sequence that follows `sequence` is in the range.
+  [[nodiscard]] bool contains_successor(Sequence sequence) const { return after <= sequence && sequence < through; }
+};
+
 // One sequence per stream, indexed by the origin's region.
 using Vector = std::array<Sequence, kReplicaCount>;
 

@@ -49,16 +49,16 @@ def write_until_flushed(cluster: LocalCluster, key: int) -> None:
 
 
 def flip_log_byte(directory: Path, key: int) -> None:
-    flip_byte(*find_rows(directory, "log/segment-*", key)[0])
+    flip_byte(*find_rows(directory, "log/segment-0*", key)[0])
 
 
 def truncate_log_at_record_boundary(directory: Path, key: int) -> None:
-    path, offset = find_rows(directory, "log/segment-*", key)[0]
+    path, offset = find_rows(directory, "log/segment-0*", key)[0]
     os.truncate(path, offset // BLOCK_BYTES * BLOCK_BYTES)
 
 
 def delete_last_log_segment(directory: Path, _key: int) -> None:
-    max(directory.glob("log/segment-*")).unlink()
+    max(directory.glob("log/segment-0*")).unlink()
 
 
 def flip_journal_byte(directory: Path, _key: int) -> None:
@@ -143,7 +143,7 @@ def test_corrupt_snapshot_source_does_not_spread_damage(new_cluster: LocalCluste
     write_until_flushed(cluster, key)
     directory = cluster.nodes[0].data_directory
     filler = RowWriter(session, "filler", FILLER_BYTES)
-    wait_until(lambda: filler.try_write(session) and not find_rows(directory, "log/segment-*", key), "the log is cut")
+    wait_until(lambda: filler.try_write(session) and not find_rows(directory, "log/segment-0*", key), "the log is cut")
     cluster.kill_nodes(0, 2)
     flip_table_file_byte(directory, key)
 

@@ -21,6 +21,7 @@ ClusterOptions draw_cluster_options(Simulator& simulator) {
   replication.transfer_chunk_bytes = size_t{512} << simulator.draw_index(8);
   replication.snapshot_chunk_bytes = size_t{128} << simulator.draw_index(8);
   replication.max_staged_bytes = replication.snapshot_chunk_bytes << simulator.draw_index(4);
+  replication.backlog_reply_bytes = size_t{256} << simulator.draw_index(6);
   replication.max_concurrent_snapshots = 1 + simulator.draw_index(4);
   replication.move_bytes_per_second = size_t{8192} << simulator.draw_index(8);
   options.node.log.max_delay =

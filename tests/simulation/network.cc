@@ -65,6 +65,7 @@ bool Network::send_message(NodeId sender_id, const Route& route, std::string_vie
   if (link.block_time || simulator_.draw_chance(faults.loss_probability)) return true;
   if (route.channel == Channel::kBulk && route.node_id == blocks_bulk_channel_to) return true;
   if (sender_id == drops_appends_from && has_type(route, message, replication::MessageType::kAppend)) return true;
+  if (has_type(route, message, replication::MessageType::kBacklogRequest)) simulator_.record_event("backlog request");
   if (has_type(route, message, replication::MessageType::kCompressed)) simulator_.record_event("compressed transfer");
   const Duration base_delay = get_one_way_delay(sender_id, route.node_id);
   Duration& arrival_time = link.last_arrival_times[to_underlying(route.channel)];

@@ -82,6 +82,25 @@ TEST_P(ReplicationFuzzTest, SurvivesMutatedMessages) {
   EXPECT_GT(mutated_count, 0) << "no message of type " << fuzzed_type;
 }
 
+class BacklogFuzzTest : public ReplicationFuzzTest {};
+
+TEST_P(BacklogFuzzTest, SurvivesMutatedMessages) {
+  const auto fuzzed_type =
+      GetParam() % 2 == 0 ? replication::MessageType::kBacklogRequest : replication::MessageType::kBacklogReply;
+  int mutated_count = 0;
+  set_isolated(3, true);
+  run_requests(300);
+  cluster_.network.edit_message = [&](const Route& route, std::string& message) {
+    if (route.protocol != Protocol::kReplication || message.front() != static_cast<char>(fuzzed_type)) return;
+    ++mutated_count;
+    mutate_bytes(message);
+  };
+  set_isolated(3, false);
+  run_requests(200);
+  cluster_.network.edit_message = nullptr;
+  EXPECT_GT(mutated_count, 0);
+}
+
 TEST_P(ReplicationFuzzTest, SurvivesMutatedLogBatches) {
   run_requests(30);
   Node& node = get_node(1);
@@ -103,6 +122,7 @@ TEST_P(ReplicationFuzzTest, SurvivesMutatedLogBatches) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReplicationFuzzTest, testing::Range(0, 400));
+INSTANTIATE_TEST_SUITE_P(Seeds, BacklogFuzzTest, testing::Range(0, 50));
 
 }  // namespace
 }  // namespace tidemark::simulation

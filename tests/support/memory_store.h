@@ -53,6 +53,7 @@ class MemoryStore final : public MergingStore, private ChunkStaging {
   void wait_for_flush(FlushUrgency urgency, Task on_flushed) override;
   void set_purge_horizon(ShardId shard_id, ClockMicros horizon) override;
   [[nodiscard]] bool is_overloaded() const override { return is_overloaded_; }
+  [[nodiscard]] bool is_congested() const override { return is_overloaded_; }
   [[nodiscard]] bool is_store_fenced(ShardId shard_id, const StoreName& store_name) override;
   void list_stores(ShardId shard_id, Callback<absl::StatusOr<std::vector<StoreName>>> on_done) override;
   void reclaim_store(ShardId shard_id, const StoreName& store_name) override;

@@ -27,7 +27,13 @@ absl::StatusOr<std::unique_ptr<SimulatedLog>> SimulatedLog::open_log(Scheduler& 
 }
 
 SimulatedLog::SimulatedLog(Scheduler& scheduler, std::unique_ptr<SegmentedLog> log, Duration max_delay)
-    : LogHandle(*log), scheduler_(scheduler), log_(std::move(log)), max_delay_(max_delay) {}
+    : LogHandle(*log),
+      scheduler_(scheduler),
+      log_(std::move(log)),
+      max_delay_(max_delay),
+      scratch_files_(
+          log_->get_scratch_directory(), [](Task task) { task(); },
+          [this](Task task) { schedule_disk_task(std::move(task)); }) {}
 
 void SimulatedLog::append_batch(std::string data, Callback<LogPosition> on_durable) {
   batches_.push_back(std::move(data));

@@ -38,6 +38,7 @@ class SimulatedLog final : public LogHandle {
   void append_batch(std::string data, Callback<LogPosition> on_durable) override;
   void read_batches(LogPosition start, size_t max_bytes, Callback<absl::StatusOr<LogChunk>> on_done) override;
   void release_before(LogPosition position) override;
+  ScratchSpace& get_scratch_space() override { return scratch_files_; }
   [[nodiscard]] bool is_overloaded() const override;
   [[nodiscard]] bool is_space_low() const override;
 
@@ -59,6 +60,7 @@ class SimulatedLog final : public LogHandle {
   Scheduler& scheduler_;
   std::unique_ptr<SegmentedLog> log_;
   Duration max_delay_;
+  ScratchFiles scratch_files_;
   std::vector<std::string> batches_;
   std::vector<Callback<LogPosition>> callbacks_;
   bool is_committing_ = false;

@@ -45,6 +45,7 @@ class EngineHandle final : public MergingStore {
     purge_scheduler_.set_horizon(shard_id, horizon);
   }
   [[nodiscard]] bool is_overloaded() const override { return pipeline_.is_overloaded(); }
+  [[nodiscard]] bool is_congested() const override { return pipeline_.is_congested(); }
   [[nodiscard]] bool is_store_fenced(ShardId shard_id, const StoreName& store_name) override;
   void list_stores(ShardId shard_id, Callback<absl::StatusOr<std::vector<StoreName>>> on_done) override;
   void reclaim_store(ShardId shard_id, const StoreName& store_name) override;

@@ -66,6 +66,10 @@ class WritePipeline {
     return open_bytes_ + sealed_bytes_ > budget.write_buffer_bytes + budget.sealed_buffer_bytes ||
            engine_.refuses_writes();
   }
+  [[nodiscard]] bool is_congested() const {
+    constexpr double kMaxPressure = 0.25;  // Up to it, the pacing of clients is mild.
+    return engine_.get_write_pressure().get_value() > kMaxPressure || is_overloaded();
+  }
 
  private:
   struct Shard {

@@ -15,6 +15,7 @@
 #include "storage/log/aligned_buffer.h"
 #include "storage/log/log_control.h"
 #include "storage/log/log_options.h"
+#include "storage/log/scratch_files.h"
 
 namespace tidemark::storage {
 
@@ -64,6 +65,7 @@ class SegmentedLog {
   [[nodiscard]] uint32_t get_boot_id() const { return control_.boots.back().boot_id; }
   [[nodiscard]] bool contains_mark(DurableMark mark) const;
   [[nodiscard]] const LogOptions& get_options() const { return options_; }
+  [[nodiscard]] ScratchDirectory& get_scratch_directory() { return scratch_directory_; }
 
  private:
   SegmentedLog(FileSystem& file_system, std::string directory, const LogOptions& options);
@@ -78,6 +80,7 @@ class SegmentedLog {
   FileSystem& file_system_;
   const std::string directory_;
   const LogOptions options_;
+  ScratchDirectory scratch_directory_{file_system_, directory_, options_.max_segment_bytes / 4};
 
   // Guards spare_segments_, and control_.segments, which the writer alone may read without it.
   mutable std::mutex mutex_;

@@ -29,7 +29,13 @@ const char* describe_space(FreeSpace space) {
 class ThreadedLog::Handle final : public LogHandle {
  public:
   Handle(ThreadedLog& owner, size_t loop_index, PostFunction post_task)
-      : LogHandle(*owner.log_), owner_(owner), loop_index_(loop_index), post_task_(std::move(post_task)) {}
+      : LogHandle(*owner.log_),
+        owner_(owner),
+        loop_index_(loop_index),
+        post_task_(std::move(post_task)),
+        scratch_files_(
+            owner.log_->get_scratch_directory(), [&owner](Task task) { owner.reader_.post_task(std::move(task)); },
+            post_task_) {}
 
   void append_batch(std::string data, Callback<LogPosition> on_durable) override {
     append_callbacks_.push_back(std::move(on_durable));
@@ -46,6 +52,8 @@ class ThreadedLog::Handle final : public LogHandle {
   }
 
   void release_before(LogPosition position) override { owner_.request_release(loop_index_, position); }
+
+  ScratchSpace& get_scratch_space() override { return scratch_files_; }
 
   [[nodiscard]] bool is_overloaded() const override {
     return owner_.is_disk_full_ || owner_.free_space_ == FreeSpace::kCritical ||
@@ -74,6 +82,7 @@ class ThreadedLog::Handle final : public LogHandle {
   ThreadedLog& owner_;
   const size_t loop_index_;
   const PostFunction post_task_;
+  ScratchFiles scratch_files_;
   // Callbacks never leave the loop's thread.
   std::deque<Callback<LogPosition>> append_callbacks_;
   std::deque<Callback<absl::StatusOr<LogChunk>>> read_callbacks_;

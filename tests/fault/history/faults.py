@@ -175,8 +175,8 @@ def corrupt_disk(target: FaultyCluster, generator: random.Random) -> Fault:
     index = choose_disk_to_lose(target, generator)
     with damage_disk(target, index, is_latent=True):
         directory = target.cluster.nodes[index].data_directory
-        pattern = generator.choice(["log/segment-*", "journal/segment-*", "rows/*.sst", "rows/MANIFEST-*"])
-        paths = sorted(directory.glob(pattern)) or sorted(directory.glob("log/segment-*"))
+        pattern = generator.choice(["log/segment-0*", "journal/segment-*", "rows/*.sst", "rows/MANIFEST-*"])
+        paths = sorted(directory.glob(pattern)) or sorted(directory.glob("log/segment-0*"))
         path, damage = generator.choice(paths), generator.choice(["flip", "truncate", "delete"])
         # Segments are preallocated with zeros.
         contents = path.read_bytes().rstrip(b"\0")

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace tidemark::replication {
 namespace {
 
@@ -25,6 +27,24 @@ TEST(LogIndexTest, ReportsTrimmedEntriesAsMissing) {
   index.trim_before(1500);
   EXPECT_FALSE(index.may_contain_successor(0));
   EXPECT_TRUE(index.may_contain_successor(1));
+}
+
+TEST(LogIndexTest, LongLogHasCoarserButCorrectStarts) {
+  constexpr Sequence kEntryCount = 100'000;
+  LogIndex index;
+  for (Sequence sequence = 1; sequence <= kEntryCount; ++sequence) {
+    index.add_entry(sequence - 1, sequence, sequence * kBucketBytes, kBucketBytes);
+  }
+  std::set<LogPosition> starts;
+  for (Sequence after = 0; after < kEntryCount; after += 10) {
+    const LogPosition start = index.find_start(after).value();
+    ASSERT_LE(start, (after + 1) * kBucketBytes);
+    ASSERT_GT(start + kEntryCount * kBucketBytes / 50, after * kBucketBytes);
+    ASSERT_TRUE(index.may_contain_successor(after));
+    starts.insert(start);
+  }
+  EXPECT_LE(starts.size(), 256);
+  EXPECT_EQ(index.find_start(kEntryCount - 1), kEntryCount * kBucketBytes);
 }
 
 }  // namespace

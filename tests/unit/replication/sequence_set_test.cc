@@ -39,5 +39,15 @@ TEST(SequenceSetTest, ReportsEndOfLastGap) {
   EXPECT_EQ(sequences.get_last_gap_end(), 10);
 }
 
+TEST(SequenceSetTest, FindsFirstGapWithinBounds) {
+  SequenceSet set;
+  set.add_range(0, 2);
+  set.add_range(5, 7);
+  EXPECT_EQ(set.find_gap({0, 10}), (SequenceRange{2, 5}));
+  EXPECT_EQ(set.find_gap({3, 4}), (SequenceRange{3, 4}));
+  EXPECT_EQ(set.find_gap({5, 10}), (SequenceRange{7, 10}));
+  EXPECT_TRUE(set.find_gap({5, 7}).is_empty());
+}
+
 }  // namespace
 }  // namespace tidemark::replication

@@ -1,0 +1,132 @@
+#include "replication/messages.h"
+#include "simulation/scripted_cluster.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::MessageType;
+
+// Node 3 is cut off while node 1 takes writes. Each of them has a sync, and so a block of the log, of its own.
+class BacklogTest : public ScriptedCluster {
+ protected:
+  static constexpr int kWriteCount = 1500;
+  static constexpr size_t kValueBytes = 100;
+
+  explicit BacklogTest(uint64_t log_cap_bytes = uint64_t{1} << 30)
+      : ScriptedCluster({.replication = {.log_cap_bytes = log_cap_bytes,
+                                         .transfer_chunk_bytes = 16 << 10,
+                                         .backlog_reply_bytes = 2 << 10},
+                         .log = {.max_delay = 200us}}) {}
+
+  void write_during_outage() {
+    set_isolated(3, true);
+    for (int index = 0; index < kWriteCount; ++index) {
+      start_write(1, std::to_string(index), std::string(kValueBytes, 'x'), [](const Answer&) {});
+      simulator_.run_for(20ms);
+    }
+  }
+
+  // Returns the time until convergence.
+  Duration heal_partition() {
+    cluster_.network.edit_message = [this](const Route& route, std::string& message) {
+      if (route.protocol != Protocol::kReplication) return;
+      const auto type = static_cast<MessageType>(message.front());
+      ++message_counts_[type];
+      if (type == MessageType::kBacklogRequest) ++request_counts_[to_underlying(route.node_id)];
+    };
+    const Duration start_time = simulator_.get_time();
+    set_isolated(3, false);
+    EXPECT_TRUE(simulator_.run_until([this] { return cluster_.find_divergence().empty(); }, 30s))
+        << cluster_.find_divergence();
+    return simulator_.get_time() - start_time;
+  }
+
+  std::vector<std::string> list_scratch_files(uint32_t node_id) {
+    std::vector<std::string> names = get_node(node_id).get_files().list_directory("/log").value();
+    std::erase_if(names, [](const std::string& name) { return !name.starts_with("segment-scratch-"); });
+    return names;
+  }
+
+  uint64_t get_read_bytes() {
+    return get_node(1).get_files().get_read_bytes() + get_node(2).get_files().get_read_bytes();
+  }
+
+  std::map<MessageType, int> message_counts_;
+  std::map<uint32_t, int> request_counts_;  // By source.
+};
+
+TEST_F(BacklogTest, SourcesReadTheEntriesAndNotThePadding) {
+  write_during_outage();
+  const uint64_t read_bytes = get_read_bytes();
+  heal_partition();
+  EXPECT_LT(get_read_bytes() - read_bytes, kWriteCount * storage::kBlockBytes / 4);
+}
+
+TEST_F(BacklogTest, OneStreamIsFetchedFromBothPeersWithSeveralRequestsPerRoundTrip) {
+  write_during_outage();
+  const Duration duration = heal_partition();
+  EXPECT_GT(request_counts_[1], 20);
+  EXPECT_GT(request_counts_[2], 20);
+  EXPECT_LT(duration, request_counts_[1] * 80ms / 2);
+}
+
+TEST_F(BacklogTest, FilesAreRemovedAfterCatchUp) {
+  write_during_outage();
+  ASSERT_FALSE(list_scratch_files(1).empty());
+  heal_partition();
+  simulator_.run_for(2s);
+  EXPECT_TRUE(list_scratch_files(1).empty());
+  EXPECT_TRUE(list_scratch_files(2).empty());
+}
+
+TEST_F(BacklogTest, RestartedSourcesRefillTheirBacklogsFromTheLog) {
+  write_during_outage();
+  for (const uint32_t node_id : {1, 2}) {
+    get_node(node_id).crash_node(true);
+    get_node(node_id).start_node();
+    simulator_.run_for(10s);
+  }
+  const uint64_t read_bytes = get_read_bytes();
+  heal_partition();
+  EXPECT_LT(get_read_bytes() - read_bytes, kWriteCount * storage::kBlockBytes / 4);
+}
+
+TEST_F(BacklogTest, DamagedBacklogsCostNeitherDiskNorSnapshot) {
+  write_during_outage();
+  for (const uint32_t node_id : {1, 2}) {
+    for (const std::string& name : list_scratch_files(node_id)) {
+      get_node(node_id).get_files().flip_byte("/log/" + name, 50);
+    }
+  }
+  heal_partition();
+  EXPECT_EQ(lost_disk_count_, 0);
+  EXPECT_EQ(message_counts_[MessageType::kSnapshotRequest], 0);
+}
+
+// The outage writes 6 MB of log, of which 0.25 MB are entries.
+class SmallLogCapTest : public BacklogTest {
+ protected:
+  SmallLogCapTest() : BacklogTest(1500 << 10) {}
+};
+
+TEST_F(SmallLogCapTest, PaddingDoesNotCountTowardsTheCap) {
+  write_during_outage();
+  EXPECT_LT(get_node(1).get_files().get_used_bytes(), 2500 << 10);
+  heal_partition();
+  EXPECT_EQ(message_counts_[MessageType::kSnapshotRequest], 0);
+}
+
+TEST_F(SmallLogCapTest, BacklogIsDiscardedAtTheCap) {
+  for (int round = 0; round < 10; ++round) {
+    write_during_outage();
+    EXPECT_LT(get_node(1).get_files().get_used_bytes(), 2500 << 10);
+  }
+  // The backlog of node 2's stream, which has only closed timestamps, may remain.
+  EXPECT_LT(get_node(1).get_boot()->log->get_scratch_space().get_size_bytes(), 500 << 10);
+  heal_partition();
+  EXPECT_GT(message_counts_[MessageType::kSnapshotRequest], 0);
+}
+
+}  // namespace
+}  // namespace tidemark::simulation
