@@ -182,8 +182,9 @@ absl::Status Engine::ingest_file(const std::string& path) {
   if (has_failed_) return absl::InternalError("row store: the engine has failed");
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
-  options.write_global_seqno = false;    // The MANIFEST holds the sequence, and the synced file stays unchanged.
-  options.snapshot_consistency = false;  // A file that overlaps no key then needs no sequence.
+  options.write_global_seqno = false;  // The MANIFEST holds the sequence, and the synced file stays unchanged.
+  // Otherwise a file that overlaps no key needs no sequence, but becomes visible in older snapshots.
+  options.snapshot_consistency = pinned_shard_count_ > 0;
   return check_staging_status(database_->IngestExternalFile({path}, options));
 }
 

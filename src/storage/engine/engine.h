@@ -56,6 +56,8 @@ class Engine {
   // Counts the staged files that are about to be ingested.
   [[nodiscard]] std::atomic<int>& get_admitted_file_count() { return admitted_file_count_; }
 
+  [[nodiscard]] std::atomic<int>& get_pinned_shard_count() { return pinned_shard_count_; }
+
   [[nodiscard]] ImportPartitionerFactory& get_import_partitioner() const { return *import_partitioner_; }
 
   // Ends the waits for disk space, and stops reporting failures.
@@ -103,6 +105,7 @@ class Engine {
 
   std::atomic<uint64_t> staged_file_count_ = 0;
   std::atomic<int> admitted_file_count_ = 0;
+  std::atomic<int> pinned_shard_count_ = 0;
   std::atomic<Sequence> durable_sequence_ = 0;
   std::atomic<uint64_t> purged_key_count_ = 0;
   std::atomic<bool> has_failed_ = false;

@@ -11,7 +11,12 @@ namespace tidemark::storage {
 // A RocksDB snapshot. Create it on the shard's writer thread, where RocksDB holds all sealed writes.
 class PinnedEngineShard final : public PinnedShard {
  public:
-  explicit PinnedEngineShard(Engine& engine) : engine_(engine), snapshot_(&engine.get_database()) {}
+  explicit PinnedEngineShard(Engine& engine) : engine_(engine), snapshot_(&engine.get_database()) {
+    ++engine_.get_pinned_shard_count();
+  }
+  PinnedEngineShard(const PinnedEngineShard&) = delete;
+  PinnedEngineShard& operator=(const PinnedEngineShard&) = delete;
+  ~PinnedEngineShard() override { --engine_.get_pinned_shard_count(); }
 
   absl::Status read_records(absl::FunctionRef<absl::Status(RecordSource&)> read) override {
     EngineSource source(engine_.get_database(), snapshot_.snapshot());

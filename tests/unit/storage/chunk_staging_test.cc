@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "row_store_fixture.h"
+#include "storage/rows/shard_scan.h"
 #include "support/memory_store.h"
 
 namespace tidemark::storage {
@@ -47,6 +48,22 @@ TEST_F(ChunkStagingTest, CommitMergesWithStoredAndBufferedRowsAndRefreshesCached
   flush_store();
   ASSERT_TRUE(reopen_store().ok());
   EXPECT_THAT(read_partition("p"), ElementsAre("p/a 1=imported", "p/b 1=newer", "p/c 1=imported"));
+}
+
+TEST_F(ChunkStagingTest, PinnedShardDoesNotSeeLaterCommit) {
+  write_row("p", "a", 1, "imported");
+  move_shard_to_peer();
+  ASSERT_TRUE(row_store_->compact_shards(ShardId{0}, kTestShard).ok());
+  const auto pinned =
+      wait_for_result<std::unique_ptr<PinnedShard>>([&](auto on_done) { store_->pin_shard(kTestShard, on_done); });
+  ASSERT_TRUE(stage_shard(peer_, *store_, 1).ok());
+  ASSERT_TRUE(commit_shard(*store_).ok());
+  ASSERT_THAT(read_partition("p"), ElementsAre("p/a 1=imported"));
+  const auto expect_no_store = [](RecordSource& source) {
+    EXPECT_THAT(list_user_stores(source, kTestShard).value(), IsEmpty());
+    return absl::OkStatus();
+  };
+  EXPECT_TRUE(pinned->read_records(expect_no_store).ok());
 }
 
 TEST_F(ChunkStagingTest, StagedTombstonesHideLateWritesAndArePurged) {
