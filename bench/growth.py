@@ -12,6 +12,7 @@ from matplotlib.figure import Figure
 
 from bench.machine import create_parser, save_report
 from bench.wan import REGION_COLORS, add_cluster_arguments, get_latency_ms, open_wan_cluster, open_wan_load, save_plot
+from support.faulty_disk import FaultyDisk
 
 Run = dict[str, Any]
 
@@ -20,8 +21,13 @@ def measure_run(arguments: argparse.Namespace) -> Run:
     """`stages` maps each stage to its first and last second, counted from the start of the measurement."""
     stages = {}
     with open_wan_cluster(arguments) as cluster:
+        disks = [FaultyDisk(cluster, index) for index in range(arguments.nodes if arguments.sync_delay_ms else 0)]
+        for disk in disks:
+            disk.restart_node()
         with open_wan_load(cluster, arguments, rate=arguments.rate, duration="2h") as load:
             load.wait_until_measuring()
+            for disk in disks:
+                disk.delay_syncs(arguments.sync_delay_ms)
             start_time = time.monotonic()
             new_ids = cluster.start_spare_nodes(arguments.nodes)
             commands = {"before": None, "grow": "add", "doubled": None, "shrink": "remove", "after": None}
@@ -71,6 +77,7 @@ def main() -> None:
     add_cluster_arguments(parser)
     parser.add_argument("--rate", type=int, default=20_000, help="requests/s")
     parser.add_argument("--steady-seconds", type=int, default=15, help="before, between and after the changes")
+    parser.add_argument("--sync-delay-ms", type=int, default=0, help="slows each sync of the original nodes")
     parser.add_argument("--repeats", type=int, default=3, help="runs, each on a new cluster")
     arguments = parser.parse_args()
 

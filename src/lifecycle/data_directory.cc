@@ -6,6 +6,7 @@
 #include <atomic>
 #include <filesystem>
 #include <future>
+#include <map>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -14,6 +15,7 @@
 #include "base/status_macros.h"
 #include "lifecycle/directory_layout.h"
 #include "lifecycle/directory_lock.h"
+#include "lifecycle/state_file_writer.h"
 #include "lifecycle/store_check.h"
 #include "storage/background_thread.h"
 #include "storage/disk_errors.h"
@@ -63,7 +65,8 @@ class DataDirectoryImpl final : public DataDirectory {
 
   ~DataDirectoryImpl() override {
     is_closing_ = true;
-    state_thread_.reset();
+    state_writers_.clear();
+    journal_thread_.reset();
     if (log_) prepare_exit();
   }
 
@@ -84,8 +87,8 @@ class DataDirectoryImpl final : public DataDirectory {
       stores_.push_back(std::make_unique<JournaledStore>(*row_handles_.back(), *journal_));
     }
     log_ = std::make_unique<storage::ThreadedLog>(std::move(opened_log_), std::move(post_functions));
-    state_thread_ = std::make_unique<storage::BackgroundThread>(
-        "state-writer", kJournalSyncInterval, [this] { storage::check_disk_write(journal_->sync_changes()); });
+    journal_thread_ = std::make_unique<storage::BackgroundThread>(
+        "journal-sync", kJournalSyncInterval, [this] { storage::check_disk_write(journal_->sync_changes()); });
     for (size_t index = 0; index < loops_.size(); ++index) {
       loops_[index].post_task([this, index] { recover_stores(index); });
     }
@@ -132,12 +135,10 @@ class DataDirectoryImpl final : public DataDirectory {
   }
 
   void write_state_file_async(std::string name, std::string contents, size_t loop_index, Task on_durable) override {
-    storage::BackgroundThread& thread = *state_thread_;
-    thread.post_task([this, &thread, name = std::move(name), contents = std::move(contents), loop_index,
-                      on_durable = std::move(on_durable)]() mutable {
-      while (!storage::check_disk_write(write_state_file(name, contents))) {
-        if (!thread.sleep_for(storage::kFullDiskRetryInterval)) return;
-      }
+    const std::lock_guard lock(state_writer_mutex_);
+    StateFileWriter& writer =
+        state_writers_.try_emplace(name, file_system_, layout_.get_state_path(), name).first->second;
+    writer.write_contents(std::move(contents), [this, loop_index, on_durable = std::move(on_durable)]() mutable {
       loops_[loop_index].post_task(std::move(on_durable));
     });
   }
@@ -169,7 +170,6 @@ class DataDirectoryImpl final : public DataDirectory {
   }
 
   void remove_lost_data() override {
-    // Not on the state thread, where hundreds of gigabytes would delay the clock ceiling.
     lost_data_removal_ = std::async(std::launch::async, [this] {
       const absl::Status status = file_system_.remove_entry(layout_.get_lost_path());
       if (!status.ok()) spdlog::warn("cannot remove lost data: {}", std::string(status.message()));
@@ -263,7 +263,9 @@ class DataDirectoryImpl final : public DataDirectory {
   std::unique_ptr<storage::RowStore> row_store_;
   std::vector<std::unique_ptr<storage::StoreHandle>> row_handles_;
   std::vector<std::unique_ptr<JournaledStore>> stores_;
-  std::unique_ptr<storage::BackgroundThread> state_thread_;
+  std::unique_ptr<storage::BackgroundThread> journal_thread_;
+  std::mutex state_writer_mutex_;
+  std::map<std::string, StateFileWriter> state_writers_;  // By file name.
   std::future<void> lost_data_removal_;
 };
 

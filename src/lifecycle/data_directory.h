@@ -71,8 +71,8 @@ class DataDirectory {
   // Atomically and durably replaces a small checksummed file. Blocks. Returns ResourceExhausted on a full disk.
   virtual absl::Status write_state_file(const std::string& name, std::string_view contents) = 0;
 
-  // Runs write_state_file on a background thread, in call order, and retries while the disk is full. Calls `on_durable`
-  // on loop `loop_index`. Any other error ends the process.
+  // Passes `contents` to the file's StateFileWriter, and calls `on_durable` on loop `loop_index`. write_state_file must
+  // not be called for that file afterwards.
   virtual void write_state_file_async(std::string name, std::string contents, size_t loop_index, Task on_durable) = 0;
 
   // Compares the lifecycle journal with the row store, for `verify`. Repairs nothing. Blocks for O(stores) seeks that

@@ -11,6 +11,7 @@ from typing import Any
 from cassandra.cluster import Session
 
 from support.cluster import REPLICATION, LocalCluster, run_tidemark
+from support.faulty_disk import FaultyDisk
 from support.load_generator import start_load
 from support.waiting import wait_until
 
@@ -101,6 +102,20 @@ def test_all_founders_are_replaced_without_failed_request(new_cluster: LocalClus
     cluster.stop()
     cluster.start()
     assert [node.state for node in cluster.nodes] == ["stopped"] * 3 + ["serving"] * 3
+
+
+def test_slow_writes_of_cluster_record_fail_no_request(new_cluster: LocalCluster) -> None:
+    """Each write of the record outlasts the time servers' ceilings, which must not wait for it."""
+    cluster = new_cluster
+    cluster.start()
+    for index in range(3):
+        disk = FaultyDisk(cluster, index)
+        disk.restart_node()
+        disk.delay_syncs(4000, "/cluster-record")
+    with start_load(cluster, rate=200) as load:
+        cluster.start_spare_nodes(1)
+        wait_until(lambda: all(4 in count_replicas(cluster, index) for index in range(3)), "the record is stored")
+        load.finish_load()
 
 
 def test_replacement_survives_partitions_and_loss_of_disk(new_cluster: LocalCluster) -> None:

@@ -1,4 +1,4 @@
-"""Disk faults for a real node process: a full disk, a failed fsync, a crash at a file operation, and power loss.
+"""Disk faults for a real node process: a full disk, a slow or failed fsync, a crash at a file operation, power loss.
 
 The node preloads tests/fault/disk_faults, which documents the control files. To cut a node's power:
 
@@ -109,6 +109,9 @@ class FaultyDisk:
 
     def fail_next_sync(self, path_substring: str) -> None:
         self._write_control_file("fail-sync", path_substring)
+
+    def delay_syncs(self, delay_milliseconds: int, path_substring: str = "/") -> None:
+        self._write_control_file("slow-sync", f"{delay_milliseconds} {path_substring}")
 
     def crash_after(self, operation_count: int) -> None:
         """The running node kills itself once it has completed `operation_count` further file operations."""

@@ -3,6 +3,8 @@
 //
 //   full       While it exists, no file can be created or grow, and the volume reports no free space.
 //   fail-sync  The next sync or synchronous write of a path that contains its text fails with EIO, and removes it.
+//   slow-sync  Holds milliseconds, a space and a text. Each sync or synchronous write of a path that contains the
+//              text takes that much longer.
 //   crash      The process kills itself after as many further file operations as its text says.
 //   events     Written here, before each operation: what is needed to undo the operation if it is never synced.
 //
@@ -19,6 +21,7 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <chrono>
 #include <climits>
 #include <csignal>
 #include <cstdarg>
@@ -27,6 +30,7 @@
 #include <fstream>
 #include <optional>
 #include <string>
+#include <thread>
 
 // The C library's definition of a function that this file overrides.
 #define REAL(name) reinterpret_cast<decltype(&::name)>(dlsym(RTLD_NEXT, #name))
@@ -83,7 +87,18 @@ std::optional<TrackedFile> find_tracked_file(int descriptor) {
   return is_below_root(file.path) ? std::optional(file) : std::nullopt;
 }
 
-bool consume_sync_failure(const TrackedFile& file) {
+void delay_sync(const TrackedFile& file) {
+  int delay_milliseconds = 0;
+  std::string pattern;
+  if (std::ifstream(get_control_path("slow-sync")) >> delay_milliseconds >> pattern &&
+      file.path.find(pattern) != std::string::npos) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(delay_milliseconds));
+  }
+}
+
+// Returns whether the sync fails.
+bool inject_sync_faults(const TrackedFile& file) {
+  delay_sync(file);
   const std::string control_path = get_control_path("fail-sync");
   std::string pattern;
   return std::getline(std::ifstream(control_path), pattern) && file.path.find(pattern) != std::string::npos &&
@@ -99,7 +114,7 @@ int prepare_write(int descriptor, off_t offset, size_t size_bytes) {
   const off_t file_bytes = file->attributes.st_size;
   if (offset < 0) offset = (flags & O_APPEND) != 0 ? file_bytes : lseek(descriptor, 0, SEEK_CUR);
   if (offset + static_cast<off_t>(size_bytes) > file_bytes && is_disk_full()) return ENOSPC;
-  if ((flags & O_DSYNC) != 0) return consume_sync_failure(*file) ? EIO : 0;
+  if ((flags & O_DSYNC) != 0) return inject_sync_faults(*file) ? EIO : 0;
 
   std::string old_bytes(std::clamp<off_t>(file_bytes - offset, 0, static_cast<off_t>(size_bytes)), '\0');
   std::ifstream(get_descriptor_path(descriptor))
@@ -114,7 +129,7 @@ int prepare_write(int descriptor, off_t offset, size_t size_bytes) {
 int sync_descriptor(int descriptor, int (*sync_function)(int)) {
   if (const std::optional<TrackedFile> file = find_tracked_file(descriptor)) {
     count_operation();
-    if (consume_sync_failure(*file)) return fail_with(EIO);
+    if (inject_sync_faults(*file)) return fail_with(EIO);
     record_event(S_ISDIR(file->attributes.st_mode) ? "sync_directory\t" + file->path
                                                    : "sync_file\t" + std::to_string(file->attributes.st_ino));
   }

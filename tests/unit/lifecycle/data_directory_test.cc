@@ -85,6 +85,26 @@ TEST_F(DataDirectoryTest, KeepsDiskIdStoresAndStateFilesAcrossRestart) {
   EXPECT_THAT(report.problems, IsEmpty());
 }
 
+TEST_F(DataDirectoryTest, OverwritesSmallStateFileInPlaceWhileItsSizeStays) {
+  const auto write_file = [&](const std::string& contents) {
+    bool is_durable = false;
+    directory->write_state_file_async("ceiling", contents, 0, [&] { is_durable = true; });
+    queue->run_until([&] { return is_durable; });
+    EXPECT_EQ(directory->read_state_file("ceiling").value(), contents);
+  };
+  const auto is_overwritten_in_place = [&](const std::string& first_contents, const std::string& second_contents) {
+    write_file(first_contents);
+    const std::filesystem::path link_path = parent.get_path() / "link";
+    std::filesystem::remove(link_path);
+    std::filesystem::create_hard_link(path + "/state/ceiling", link_path);
+    write_file(second_contents);
+    return std::filesystem::equivalent(path + "/state/ceiling", link_path);
+  };
+  EXPECT_TRUE(is_overwritten_in_place("first", "other"));
+  EXPECT_FALSE(is_overwritten_in_place("first", "second"));
+  EXPECT_FALSE(is_overwritten_in_place(std::string(512, 'a'), std::string(512, 'b')));
+}
+
 TEST_F(DataDirectoryTest, RefusesSecondOpen) {
   EXPECT_THAT(open_directory().status().ToString(), HasSubstr("locked by another process"));
 }
