@@ -22,6 +22,14 @@ bool absorbs_record(const WriteBuffer::Operand& operand, size_t record_bytes) {
   return operand.size_bytes <= std::max(kSmallOperandBytes, 2 * record_bytes);
 }
 
+constexpr size_t kCacheLineBytes = 64;
+
+void prefetch_bytes(const void* start, size_t size_bytes) {
+  for (size_t offset = 0; offset < size_bytes; offset += kCacheLineBytes) {
+    __builtin_prefetch(static_cast<const char*>(start) + offset, 1);
+  }
+}
+
 }  // namespace
 
 WriteBuffer::Entry::Entry(const Row& target) : row(&target) {
@@ -36,9 +44,32 @@ WriteBuffer::Entry::Entry(const Row& target) : row(&target) {
   low = swap_bytes(words[1]);
 }
 
-void WriteBuffer::merge_record(std::string_view key, std::string_view record) {
+void WriteBuffer::prefetch_slot(size_t hash) const {
+  slots_.prefetch(Slot{hash, nullptr});
+  __builtin_prefetch(free_begin_, 1);
+  __builtin_prefetch(entries_.data() + entries_.size(), 1);
+}
+
+const WriteBuffer::Row* WriteBuffer::prefetch_row(size_t hash) const {
+  const auto slot = slots_.find(Slot{hash, nullptr});
+  if (slot == slots_.end()) return nullptr;
+  prefetch_bytes(slot->row, 2 * kCacheLineBytes);
+  return slot->row;
+}
+
+void WriteBuffer::prefetch_record(const Row& row) {
+  prefetch_bytes(row.operand.data, std::min<size_t>(row.operand.size_bytes, kSmallOperandBytes));
+}
+
+size_t WriteBuffer::merge_record(size_t hash, std::string_view key, std::string_view record) {
+  const size_t previous_bytes = get_size_bytes();
+  insert_record(hash, key, record);
+  return get_size_bytes() - previous_bytes;
+}
+
+void WriteBuffer::insert_record(size_t hash, std::string_view key, std::string_view record) {
   Row probe{.key = key};
-  const auto [slot, is_new] = slots_.insert(make_slot(probe));
+  const auto [slot, is_new] = slots_.insert(Slot{hash, &probe});
   if (!is_new) return merge_operand(slot->row->operand, record);
   char* const storage = allocate_bytes(sizeof(Row) + key.size());
   slot->row = new (storage) Row{.key = {storage + sizeof(Row), key.size()}};
@@ -92,7 +123,7 @@ char* WriteBuffer::allocate_bytes(size_t size_bytes) {
 
 const WriteBuffer::Row* WriteBuffer::find_row(std::string_view key) const {
   Row probe{.key = key};
-  const auto slot = slots_.find(make_slot(probe));
+  const auto slot = slots_.find(Slot{hash_key(key), &probe});
   return slot == slots_.end() ? nullptr : slot->row;
 }
 

@@ -45,8 +45,17 @@ class WriteBuffer {
 
   using Iterator = absl::btree_set<Entry>::const_iterator;
 
-  // `record` is well-formed.
-  void merge_record(std::string_view key, std::string_view record);
+  static size_t hash_key(std::string_view key) { return absl::Hash<std::string_view>()(key); }
+
+  // `hash` is hash_key(key), and `record` is well-formed. Returns by how much get_size_bytes has grown.
+  size_t merge_record(size_t hash, std::string_view key, std::string_view record);
+  void merge_record(std::string_view key, std::string_view record) { insert_record(hash_key(key), key, record); }
+
+  // The steps that bring what merge_record reads into the cache; each reads what the previous one fetched.
+  void prefetch_slot(size_t hash) const;
+  // Returns a row whose key has `hash`, or null.
+  [[nodiscard]] const Row* prefetch_row(size_t hash) const;
+  static void prefetch_record(const Row& row);
 
   // Returns null if `key` is absent.
   [[nodiscard]] const Row* find_row(std::string_view key) const;
@@ -68,7 +77,10 @@ class WriteBuffer {
 
   // The stored hash lets the table grow without reading the rows.
   struct Slot {
-    bool operator==(const Slot& other) const { return hash == other.hash && row->key == other.row->key; }
+    // Without a row, it equals every slot of that hash.
+    bool operator==(const Slot& other) const {
+      return hash == other.hash && (row == nullptr || other.row == nullptr || row->key == other.row->key);
+    }
 
     size_t hash;
     mutable Row* row;
@@ -78,8 +90,7 @@ class WriteBuffer {
     size_t operator()(const Slot& slot) const { return slot.hash; }
   };
 
-  static Slot make_slot(Row& row) { return {absl::Hash<std::string_view>()(row.key), &row}; }
-
+  void insert_record(size_t hash, std::string_view key, std::string_view record);
   char* allocate_bytes(size_t size_bytes);
   void assign_record(Operand& operand, std::string_view record, size_t capacity_bytes);
   void merge_operand(Operand& operand, std::string_view record);

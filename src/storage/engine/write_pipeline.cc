@@ -60,10 +60,7 @@ WritePipeline::~WritePipeline() {
 void WritePipeline::merge_record(ShardId shard_id, std::string_view key, std::string_view record) {
   Shard& shard = shards_[to_underlying(shard_id)];
   if (!std::exchange(shard.is_last_buffer_open, true)) shard.buffers.push_back(std::make_shared<WriteBuffer>());
-  WriteBuffer& buffer = *shard.buffers.back();
-  open_bytes_ -= buffer.get_size_bytes();
-  buffer.merge_record(key, record);
-  open_bytes_ += buffer.get_size_bytes();
+  open_bytes_ += merge_queue_.add_merge(*shard.buffers.back(), key, record);
 }
 
 void WritePipeline::enforce_budget(ShardId shard_id) {
@@ -84,6 +81,7 @@ void WritePipeline::put_checkpoint(ShardId shard_id, std::string_view checkpoint
 void WritePipeline::seal_shard(ShardId shard_id) {
   Shard& shard = shards_[to_underlying(shard_id)];
   if (!shard.is_last_buffer_open && !shard.checkpoint) return;
+  run_queued_merges();
   // `shard.buffers` owns the buffer until the batch is stored.
   const WriteBuffer* buffer = std::exchange(shard.is_last_buffer_open, false) ? shard.buffers.back().get() : nullptr;
   Task release_buffer;
@@ -107,7 +105,7 @@ void WritePipeline::seal_shard(ShardId shard_id) {
 
 WriteBufferList WritePipeline::share_buffers(ShardId shard_id, const KeyRange& range) {
   const Shard& shard = shards_[to_underlying(shard_id)];
-  WriteBufferList buffers = shard.buffers;
+  WriteBufferList buffers = get_buffers(shard_id);
   for (const auto& buffer : buffers) buffer->update_order();
   if (!shard.is_last_buffer_open) return buffers;
   if (buffers.back()->find_lower_bound(range.start) == buffers.back()->find_lower_bound(range.end)) {

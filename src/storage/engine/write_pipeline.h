@@ -10,6 +10,7 @@
 #include "storage/engine/buffered_source.h"
 #include "storage/engine/engine.h"
 #include "storage/engine/loop_channel.h"
+#include "storage/engine/merge_queue.h"
 
 namespace tidemark::storage {
 
@@ -45,7 +46,8 @@ class WritePipeline {
   WriteBufferList share_buffers(ShardId shard_id, const KeyRange& range);
 
   // The buffers that RocksDB may lack. They are stale where has_pending_removal.
-  [[nodiscard]] const WriteBufferList& get_buffers(ShardId shard_id) const {
+  [[nodiscard]] const WriteBufferList& get_buffers(ShardId shard_id) {
+    run_queued_merges();
     return shards_[to_underlying(shard_id)].buffers;
   }
 
@@ -85,6 +87,7 @@ class WritePipeline {
     Task on_flushed;
   };
 
+  void run_queued_merges() { open_bytes_ += merge_queue_.run_merges(); }
   void update_pressure();
   void seal_next_shard();
   void start_flush(uint64_t sweep_position);
@@ -95,6 +98,7 @@ class WritePipeline {
   Engine& engine_;
   const LoopChannel& channel_;
   std::array<Shard, kShardCount> shards_;
+  MergeQueue merge_queue_;  // Into open buffers.
   size_t open_bytes_ = 0;
   size_t sealed_bytes_ = 0;
   uint64_t read_seal_count_ = 0;
