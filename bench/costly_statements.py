@@ -1,4 +1,4 @@
-"""Measures for how long each of the costliest statements keeps a node with one event loop from answering a heartbeat."""
+"""Measures for how long the costliest statements keep a node with one event loop from answering a heartbeat."""
 
 import struct
 import time

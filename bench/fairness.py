@@ -4,13 +4,16 @@ Each measurement uses a new cluster. All clients are in one region. Both tenants
 """
 
 import argparse
+import re
 import time
+from collections import Counter
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 from typing import Any
 
 from bench.machine import assign_cores, create_parser, open_tidemark, print_figures, save_report
 from support.cluster import LocalCluster
-from support.load_generator import open_load_generator
+from support.load_generator import LoadGenerator, open_load_generator
 from support.tenant_generator import read_report, start_stage
 from support.tenants import create_tenant
 
@@ -20,6 +23,7 @@ Phase = dict[str, Any]
 HEAVY_WORKLOADS = ["update:hottest", "update:uniform", "scan:uniform", "large-write:uniform", "ddl"]
 # A tenant runs at most this many schema statements at once on an event loop.
 SCHEMA_STATEMENTS_PER_LOOP = 64
+TENANT_SAMPLE = re.compile(r'^tidemark_tenant_(requests|errors)_total\{.*?tenant="([^"]*)".*\} (\S+)$', re.MULTILINE)
 
 
 class Tenants:
@@ -30,30 +34,52 @@ class Tenants:
         self._cluster = cluster
         self._cpu_set = cpu_set
 
-    def _open_load(self, **options: object) -> Any:
+    def _open_load(self, **options: object) -> AbstractContextManager[LoadGenerator]:
         common = {"tenants": 1, "records": 10_000, "large_records": 50, "regions": "east"}
         return open_load_generator(
             self._cluster.cql_port, common | options, self._cluster.admin_credentials, self._cpu_set
         )
 
-    def _run_load(self, **options: object) -> Phase:
-        with self._open_load(**options) as load:
+    def _open_light(self, keyspace: str) -> AbstractContextManager[LoadGenerator]:
+        arguments = self._arguments
+        return self._open_load(
+            keyspace=keyspace,
+            workload=arguments.light_workload,
+            rate=arguments.light_rate,
+            duration=f"{arguments.seconds}s",
+        )
+
+    def run_light_alone(self) -> Phase:
+        with self._open_light("alone") as load:
             return load.wait_for_report()["phases"][0]
 
-    def run_light(self) -> Phase:
-        arguments = self._arguments
-        return self._run_load(
-            workload=arguments.light_workload, rate=arguments.light_rate, duration=f"{arguments.seconds}s"
-        )
+    def _count_successes(self) -> Counter[str]:
+        """By tenant, over all nodes. A client's report cannot tell when its backlog was executed."""
+        counts: Counter[str] = Counter()
+        for node in self._cluster.nodes:
+            for name, tenant, count in TENANT_SAMPLE.findall(self._cluster.fetch_admin_page("/metrics", node.index)):
+                counts[tenant] += int(float(count)) * (1 if name == "requests" else -1)
+        return counts
+
+    def _run_light_beside_heavy(self) -> dict[str, Any]:
+        with self._open_light("shared") as load:
+            load.wait_until_measuring()
+            start_time, initial_counts = time.monotonic(), self._count_successes()
+            time.sleep(self._arguments.seconds)
+            final_counts, seconds = self._count_successes(), time.monotonic() - start_time
+            report = load.wait_for_report()
+        heavy_count = sum(count for tenant, count in (final_counts - initial_counts).items() if "shared" not in tenant)
+        return {"shared": report["phases"][0], "heavy_requests_per_second": heavy_count / seconds}
 
     def run_beside_load(self, workload: str) -> dict[str, Any]:
         heavy = {"workload": workload, "connections": 8, "allow_failures": True}
-        capacity = self._run_load(**heavy, concurrency=32_768, warmup="1s", duration="3s")["requests_per_second"]
+        with self._open_load(**heavy, concurrency=32_768, warmup="1s", duration="3s") as load:
+            capacity = load.wait_for_report()["phases"][0]["requests_per_second"]
         with self._open_load(**heavy, rate=int(3 * capacity), duration="10m") as load:
             load.wait_until_measuring()
-            shared = self.run_light()
-            (overloaded,) = load.finish_load()["phases"]
-        return {"capacity": capacity, "shared": shared, "heavy": overloaded}
+            shared = self._run_light_beside_heavy()
+            load.finish_load()
+        return {"capacity": capacity, **shared}
 
     def run_beside_schema_statements(self) -> dict[str, Any]:
         tenant = create_tenant(self._cluster.connect_node(0))
@@ -66,8 +92,8 @@ class Tenants:
                 return measure(), read_report(process)
 
         _, alone = run_churn(concurrency, lambda: time.sleep(4))
-        shared, overloaded = run_churn(3 * concurrency, self.run_light)
-        return {"capacity": alone["requests_per_second"], "shared": shared, "heavy": overloaded}
+        shared, _ = run_churn(3 * concurrency, self._run_light_beside_heavy)
+        return {"capacity": alone["requests_per_second"], **shared}
 
 
 def measure_interference(arguments: argparse.Namespace, workload: str) -> dict[str, Any]:
@@ -76,15 +102,14 @@ def measure_interference(arguments: argparse.Namespace, workload: str) -> dict[s
     options = {"wan": arguments.wan, "loop_count": arguments.loops, "memory_mib": 2048, "binary": arguments.binary}
     with open_tidemark(arguments.directory, cores, *flags, auth=True, **options) as cluster:
         tenants = Tenants(arguments, cluster, cores.client)
-        alone = tenants.run_light()
+        alone = tenants.run_light_alone()
         run = tenants.run_beside_schema_statements() if workload == "ddl" else tenants.run_beside_load(workload)
     return {"workload": workload, "alone": alone, **run}
 
 
 def summarize_run(run: dict[str, Any]) -> dict[str, str]:
     row = {"Heavy tenant": run["workload"], "Capacity": f"{run['capacity']:.0f}"}
-    # The light tenant is active for most of the heavy tenant's run.
-    row["Heavy requests/s"] = f"{run['heavy']['requests_per_second']:.0f}"
+    row["Heavy requests/s"] = f"{run['heavy_requests_per_second']:.0f}"
     for kind in ("writes", "reads"):
         figures = (f"{run[name][kind]['p50_ms']:.2f} / {run[name][kind]['p99_ms']:.2f}" for name in ("alone", "shared"))
         row[f"Light {kind}, p50 / p99 alone and shared"] = ", ".join(figures)

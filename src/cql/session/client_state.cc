@@ -117,8 +117,8 @@ std::string ClientState::take_partial_frame() {
 
 size_t ClientState::get_input_limit() const {
   if (role == nullptr || !select_tenant(nullptr)->waiting_time) return SIZE_MAX;
-  return partial_frame.empty() ? kBackloggedReadBytes
-                               : std::clamp(missing_bytes, kBackloggedReadBytes, kBackloggedFrameReadBytes);
+  return std::clamp(partial_frame.empty() ? discarded_bytes : missing_bytes, kBackloggedReadBytes,
+                    kBackloggedFrameReadBytes);
 }
 
 bool ClientState::is_accepting_input() const {

@@ -13,7 +13,11 @@ constexpr Duration kMinBacklogTime = 500ms;
 constexpr int kDecayDivisor = 8;
 constexpr int64_t kDominantPercent = 80;
 // A tenant has a backlog if it waited for this part of a window.
-constexpr int64_t kBacklogPercent = 50;
+constexpr int64_t kWaitingPercent = 50;
+// Its backlog may also be in its sockets, if reading them is what saturates the loops. The rate, in cost units per
+// second, tells that from a machine that is short of processor time.
+constexpr int64_t kBlockedPercent = 40;
+constexpr double kMinSaturatedRate = 10'000;
 constexpr Duration kActivityTimeout = 2s;
 
 }  // namespace
@@ -23,9 +27,15 @@ void DominanceDetector::update_window(const std::vector<std::shared_ptr<Tenant>>
   const Duration window = now - window_start_time_;
   if (window < kWindow) return;
   window_start_time_ = now;
-  const bool has_backlog = std::exchange(candidate_waiting_time_, {}) * 100 / kBacklogPercent >= window;
   backlog_time_ += window;
   measured_time_ += window;
+  const double candidate_rate =
+      static_cast<double>(candidate_cost_) / std::chrono::duration<double>(measured_time_).count();
+  const auto is_prevalent = [window](Duration duration, int64_t percent) { return duration * 100 / percent >= window; };
+  const bool was_waiting = is_prevalent(std::exchange(candidate_waiting_time_, {}), kWaitingPercent);
+  const bool were_loops_blocked =
+      is_prevalent(blocked_time - std::exchange(blocked_time_, blocked_time), kBlockedPercent);
+  const bool has_backlog = was_waiting || (were_loops_blocked && candidate_rate >= kMinSaturatedRate);
   // Pacing itself lowers the tenant's share, so it continues down to a fair share between two.
   const bool is_dominant = 100 * candidate_cost_ >= (pacer_ ? 50 : kDominantPercent) * total_cost_;
   if (!has_backlog || (backlog_time_ >= kMinBacklogTime && !is_dominant)) return select_candidate(waiting_tenants);
@@ -33,8 +43,7 @@ void DominanceDetector::update_window(const std::vector<std::shared_ptr<Tenant>>
   if (!accounts_.has_other_active_tenant(candidate_->name, now - kActivityTimeout)) {
     pacer_.reset();
   } else if (!pacer_) {
-    const double measured_seconds = std::chrono::duration<double>(measured_time_).count();
-    pacer_.emplace(static_cast<double>(candidate_cost_) / measured_seconds, now, blocked_time);
+    pacer_.emplace(candidate_rate, now, blocked_time);
   }
   total_cost_ -= total_cost_ / kDecayDivisor;
   candidate_cost_ -= candidate_cost_ / kDecayDivisor;

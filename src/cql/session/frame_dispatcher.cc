@@ -29,6 +29,11 @@ void send_error(ClientState& client, const FrameHeader& header, const absl::Stat
 
 absl::Status make_protocol_error(std::string_view message) { return make_error(ErrorCode::kProtocolError, message); }
 
+absl::Status make_refusal_error() {
+  return make_unavailable_error(Consistency::kQuorum,
+                                "The node was stalled or is shutting down; the request was not executed");
+}
+
 // Answers a frame whose body cannot be accepted, and returns false.
 bool check_header(ClientState& client, const FrameHeader& header) {
   if (header.version != kProtocolVersion) [[unlikely]] {
@@ -117,8 +122,7 @@ void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std:
       return handle_register(*request);
     default:
       if (admission == Admission::kAccept) return submit_statement_request(request);
-      request->send_error(make_unavailable_error(
-          Consistency::kQuorum, "The node was stalled or is shutting down; the request was not executed"));
+      request->send_error(make_refusal_error());
   }
 }
 
@@ -133,6 +137,12 @@ size_t consume_frame(const ClientPointer& client, std::string_view bytes, Admiss
     if (bytes.size() >= frame_bytes) {
       dispatch_frame(client, header, bytes.substr(kFrameHeaderBytes, header.body_bytes), admission);
       return frame_bytes;
+    }
+    // A backlog of large statements is refused without being buffered. Only a statement is that large.
+    if (admission == Admission::kRefuse && header.body_bytes > kMaxHandshakeRequestBytes) {
+      client->discarded_bytes = frame_bytes - bytes.size();
+      send_error(*client, header, make_refusal_error());
+      return bytes.size();
     }
   }
   missing_bytes = frame_bytes - bytes.size();

@@ -195,6 +195,16 @@ TEST_F(SessionTest, RefusedAdmissionAnswersHeartbeatsButExecutesNothing) {
   EXPECT_EQ(database.write_count, 0);
 }
 
+TEST_F(SessionTest, RefusedLargeStatementIsAnsweredAtOnceAndSkipped) {
+  const std::string frame = encode_request(7, Opcode::kQuery, encode_query_body(std::string(200'000, ' ')));
+  get_session().receive_bytes(frame.substr(0, 1000), Admission::kRefuse);
+  EXPECT_EQ(take_frames(get_session()).at(0).get_error_code(), ErrorCode::kUnavailable);
+  get_session().receive_bytes(frame.substr(1000) + encode_inserts("heavy", 1));
+  const std::vector<TestFrame> frames = await_frames(get_session());
+  ASSERT_EQ(frames.size(), 1);
+  EXPECT_EQ(frames[0].opcode, Opcode::kResult);
+}
+
 TEST_F(SessionTest, ConnectionWithoutHandshakeTimesOut) {
   bool is_notified = false;
   const Session silent(host, [&] { is_notified = true; });
