@@ -23,6 +23,10 @@ class WorkScheduler {
 
   // Runs `computation` on another thread, then `on_done` on the loop, which also destroys both.
   virtual void run_on_worker(Task computation, Task on_done) = 0;
+
+  // Whether the request has waited for worker threads for so long that its client may have given up. A write must then
+  // not receive a version, which could be above that of the client's next write.
+  [[nodiscard]] virtual bool is_expired() const = 0;
 };
 
 }  // namespace tidemark::cql

@@ -15,6 +15,11 @@ using replication::Outcome;
 
 constexpr int32_t kVoidResultKind = 1;
 
+absl::Status make_expiry_error() {
+  return make_error(ErrorCode::kOverloaded,
+                    "The write waited too long for other costly statements, and was not executed");
+}
+
 class WriteExecution final : public Execution {
  public:
   WriteExecution(QueryContext& context, WorkScheduler& work, Consistency consistency, bool is_logged,
@@ -36,6 +41,7 @@ class WriteExecution final : public Execution {
     if (consistency_ == Consistency::kSerial || consistency_ == Consistency::kLocalSerial) {
       return fail_execution(make_unsupported_error("A write at a serial consistency level (lightweight transaction)"));
     }
+    if (work_.is_expired()) return fail_execution(make_expiry_error());
     if (uses_worker_) [[unlikely]] {
       return run_attempt_on_worker();
     }
@@ -55,6 +61,7 @@ class WriteExecution final : public Execution {
     run_computation(
         /*needs_worker=*/true, [this, attempt] { build_mutations(*attempt); },
         [this, attempt] {
+          if (work_.is_expired()) return fail_execution(make_expiry_error());
           const std::optional<Version> version = context_.database.assign_version();
           version ? submit_mutations(*attempt, *version) : wait_for_clock();
         });

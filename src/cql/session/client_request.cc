@@ -30,7 +30,18 @@ bool ClientRequest::has_credit() const { return tenant->credit > 0; }
 void ClientRequest::schedule_step(Task step) { client->loop.tenant_scheduler.schedule_step(tenant, std::move(step)); }
 
 void ClientRequest::run_on_worker(Task computation, Task on_done) {
-  client->loop.tenant_scheduler.run_on_worker(tenant, std::move(computation), std::move(on_done));
+  const auto run_time = std::make_shared<Duration>();
+  client->loop.tenant_scheduler.run_on_worker(
+      tenant,
+      [run_time, computation = std::move(computation)]() mutable {
+        const MonotonicTime start_time = std::chrono::steady_clock::now();
+        computation();
+        *run_time = std::chrono::steady_clock::now() - start_time;
+      },
+      [this, run_time, queue_time = client->loop.scheduler.get_time(), on_done = std::move(on_done)]() mutable {
+        worker_delay_ += client->loop.scheduler.get_time() - queue_time - *run_time;
+        on_done();
+      });
 }
 
 void ClientRequest::finish_request(const absl::Status& status, size_t response_bytes) {

@@ -15,6 +15,9 @@ namespace tidemark::cql {
 class ClientState;
 struct Tenant;
 
+// Below the shortest default timeout of a driver, 2 s, so that no abandoned request starts.
+inline constexpr Duration kMaxQueueDelay = std::chrono::seconds(1);
+
 // One request from its arrival to its response. Exactly one send function is called, unless the loop stops first.
 class ClientRequest final : public WorkScheduler {
  public:
@@ -43,6 +46,7 @@ class ClientRequest final : public WorkScheduler {
   [[nodiscard]] bool has_credit() const override;
   void schedule_step(Task step) override;
   void run_on_worker(Task computation, Task on_done) override;
+  [[nodiscard]] bool is_expired() const override { return worker_delay_ > kMaxQueueDelay; }
 
   const std::shared_ptr<ClientState> client;
   const StreamId stream_id;
@@ -66,6 +70,7 @@ class ClientRequest final : public WorkScheduler {
   void finish_request(const absl::Status& status, size_t response_bytes);
 
   int retry_count_ = 0;
+  Duration worker_delay_{};  // The total wait of its computations, without the time that they ran.
   std::string_view body_;
   std::string retained_body_;
 };

@@ -11,8 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Below the shortest default timeout of a driver, 2 s, so that no abandoned request starts.
-constexpr Duration kMaxQueueDelay = 1s;
 constexpr size_t kMaxRunningWeight = 16384;
 // A schema statement may write to every shard.
 constexpr size_t kSchemaStatementWeight = kShardCount;

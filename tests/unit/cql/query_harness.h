@@ -62,6 +62,7 @@ class QueryHarness : public Scheduler, public Database, public catalog::TableLoo
   [[nodiscard]] bool has_credit() const override { return true; }
   void schedule_step(Task step) override { defer_task(std::move(step)); }
   void run_on_worker(Task computation, Task on_done) override;
+  [[nodiscard]] bool is_expired() const override { return false; }
 
   // Runs the next task, which must exist.
   void run_task();
