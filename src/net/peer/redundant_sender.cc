@@ -90,6 +90,8 @@ void RedundantSender::handle_feedback(const StreamFeedback& feedback) {
   const uint32_t loss_count = get_increase(feedback_.missing_datagram_count, feedback.missing_datagram_count);
   feedback_.missing_datagram_count += loss_count;
   record_losses(loss_count);
+  stall_estimate_.record_counts(scheduler_.get_time(), feedback_.received_datagram_count,
+                                feedback_.missing_datagram_count, round_trip_ + kReorderingMargin);
 
   const uint64_t offset = feedback.delivered_offset;
   if (offset < feedback_.delivered_offset || offset > get_end_offset()) return;
@@ -130,13 +132,20 @@ void RedundantSender::transmit_new_bytes() {
   const uint64_t window_end = std::max(secured_offset_, feedback_.delivered_offset + window_bytes_);
   const uint64_t end_offset = std::min({get_end_offset(), window_end, sent_offset_ + kMaxBurstBytes - burst_bytes_});
   if (end_offset > sent_offset_) {
-    transmit_range(repeated_offset_, end_offset);
     burst_bytes_ += end_offset - sent_offset_;
-    repeated_offset_ = std::exchange(sent_offset_, end_offset);
+    transmit_with_copies(end_offset);
     if (end_offset > secured_offset_) transmissions_.push_back({.end_offset = end_offset, .time = now});
   }
   trim_buffer();
   schedule_timer();
+}
+
+// Sends the new bytes below `end_offset`, preceded by the copies that earlier bytes are due.
+void RedundantSender::transmit_with_copies(uint64_t end_offset) {
+  const uint64_t third_copy_offset = std::min(std::max(tripled_offset_, secured_offset_), repeated_offset_);
+  const bool sends_third_copy = stall_estimate_.needs_third_copy() && end_offset - third_copy_offset <= kMaxBurstBytes;
+  transmit_range(sends_third_copy ? third_copy_offset : repeated_offset_, end_offset);
+  tripled_offset_ = std::exchange(repeated_offset_, std::exchange(sent_offset_, end_offset));
 }
 
 void RedundantSender::transmit_range(uint64_t start_offset, uint64_t end_offset) {
@@ -184,7 +193,7 @@ void RedundantSender::handle_timer() {
   }
   transmit_new_bytes();
   if (repeated_offset_ < sent_offset_ && now - transmission_time_ >= kPacingInterval) {
-    transmit_range(std::exchange(repeated_offset_, sent_offset_), sent_offset_);
+    transmit_with_copies(sent_offset_);
   } else if (get_buffered_bytes() > 0 && now - transmission_time_ >= round_trip_ + kReorderingMargin) {
     transmit_range(secured_offset_, secured_offset_ + 1);  // Asks for feedback, and is a witness.
   }

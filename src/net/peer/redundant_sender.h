@@ -8,6 +8,7 @@
 
 #include "base/scheduler.h"
 #include "net/peer/datagram_codec.h"
+#include "net/peer/stall_estimate.h"
 
 namespace tidemark::net {
 
@@ -16,7 +17,7 @@ namespace tidemark::net {
 //   No recent loss:  TCP only.
 //   Little loss, or datagrams not known to arrive:  TCP, and two datagrams.
 //   Repeated loss:  two datagrams, with its own window and go-back-N retransmission. An idle TCP also gets any
-//                   large backlog, which it may deliver sooner.
+//                   large backlog, which it may deliver sooner. A busy stream sends three datagrams.
 // Invariant: before a byte goes to TCP, every earlier one has gone to TCP or is acknowledged. Performs no I/O.
 class RedundantSender {
  public:
@@ -58,6 +59,7 @@ class RedundantSender {
   void trim_buffer();
   void retransmit_if_lost(uint32_t highest_received_number);
   void transmit_new_bytes();
+  void transmit_with_copies(uint64_t end_offset);
   void transmit_range(uint64_t start_offset, uint64_t end_offset);
   void schedule_timer();
   void handle_timer();
@@ -75,11 +77,13 @@ class RedundantSender {
   uint64_t copied_offset_ = 0;    // are secured, or have gone to TCP although datagrams remain responsible.
   uint64_t sent_offset_ = 0;      // need no first datagram.
   uint64_t repeated_offset_ = 0;  // need no second datagram.
+  uint64_t tripled_offset_ = 0;   // get no third datagram.
   std::deque<Transmission> transmissions_;
   size_t witnessed_count_ = 0;  // The leading transmissions that have a witness_number.
   uint64_t last_datagram_number_ = 0;
 
   StreamFeedback feedback_;
+  StallEstimate stall_estimate_;
   MonotonicTime confirmation_deadline_;
   uint64_t window_bytes_;
   uint64_t burst_bytes_ = 0;

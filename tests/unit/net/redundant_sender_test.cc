@@ -47,6 +47,7 @@ class SimulatedPath final : private Scheduler {
   std::string delivered;
   std::vector<Duration> latencies;
   uint64_t datagram_count = 0;
+  uint64_t third_copy_count = 0;  // Datagrams with exactly three writes of 100 bytes.
 
  private:
   [[nodiscard]] MonotonicTime get_time() const override { return now_; }
@@ -62,6 +63,7 @@ class SimulatedPath final : private Scheduler {
   }
 
   uint64_t send_datagram(uint64_t offset, std::string_view bytes) {
+    third_copy_count += bytes.size() == 300 ? 1 : 0;
     send_packet([this, offset, bytes = std::string(bytes), number = ++datagram_count] {
       highest_number_ = std::max(highest_number_, number);
       receive_piece(offset, bytes);
@@ -121,6 +123,26 @@ TEST(RedundantSenderTest, HidesLossAtRateThatTcpCannotCarry) {
   std::sort(path.latencies.begin(), path.latencies.end());
   ASSERT_GT(path.latencies.size(), 19'900);
   EXPECT_LT(path.latencies[path.latencies.size() * 99 / 100], kOneWayDelay + 5ms);
+}
+
+// Each write that loses all its copies stalls 250 later ones.
+TEST(RedundantSenderTest, RareLossDelaysFewWritesOfBusyStream) {
+  SimulatedPath path(1);
+  path.loss_probability = 0.005;
+  for (int index = 0; index < 180'000; ++index) path.write_bytes(1000, 333us);
+  const auto delayed_count = std::count_if(path.latencies.begin(), path.latencies.end(),
+                                           [](Duration latency) { return latency > kOneWayDelay + 10ms; });
+  EXPECT_GT(path.latencies.size(), 179'000);
+  EXPECT_LT(delayed_count, 360);
+}
+
+TEST(RedundantSenderTest, SendsNoThirdCopyAtLowRateOrUnderHeavyLoss) {
+  for (const auto& [loss_probability, interval] : {std::pair{0.002, 1900us}, {0.04, 333us}}) {
+    SimulatedPath path(1);
+    path.loss_probability = loss_probability;
+    for (int index = 0; index < 20'000; ++index) path.write_bytes(100, interval);
+    EXPECT_LT(path.third_copy_count, 1000) << loss_probability;
+  }
 }
 
 TEST(RedundantSenderTest, KeepsItsRateWhileBusyNodesDelayPackets) {
