@@ -4,57 +4,74 @@ Clients use the original nodes throughout, which forward the requests for replic
 """
 
 import argparse
-import statistics
 import time
 from typing import Any
 
 from matplotlib.figure import Figure
 
-from bench.machine import create_parser, save_report
-from bench.wan import REGION_COLORS, add_cluster_arguments, get_latency_ms, open_wan_cluster, open_wan_load, save_plot
+from bench.cluster_report import merge_timelines, read_samples, summarize_requests
+from bench.machine import create_parser, print_figures, save_report
+from bench.wan import REGION_COLORS, add_cluster_arguments, open_wan_cluster, open_wan_load, save_plot
 from support.faulty_disk import FaultyDisk
 
 Run = dict[str, Any]
 
+# Keeps the start of the new processes out of the baseline.
+SETTLE_SECONDS = 3
+
 
 def measure_run(arguments: argparse.Namespace) -> Run:
-    """`stages` maps each stage to its first and last second, counted from the start of the measurement."""
+    """In the result, `stages` maps each stage to its first and last second, counted from the start of the first."""
     stages = {}
     with open_wan_cluster(arguments) as cluster:
+        histogram_path = cluster.directory / "histograms.gz"
         disks = [FaultyDisk(cluster, index) for index in range(arguments.nodes if arguments.sync_delay_ms else 0)]
         for disk in disks:
             disk.restart_node()
-        with open_wan_load(cluster, arguments, rate=arguments.rate, duration="2h") as load:
+        with open_wan_load(cluster, arguments, rate=arguments.rate, duration="2h", histograms=histogram_path) as load:
             load.wait_until_measuring()
             for disk in disks:
                 disk.delay_syncs(arguments.sync_delay_ms)
-            start_time = time.monotonic()
             new_ids = cluster.start_spare_nodes(arguments.nodes)
+            time.sleep(SETTLE_SECONDS)
             commands = {"before": None, "grow": "add", "doubled": None, "shrink": "remove", "after": None}
             for stage, command in commands.items():
-                first_second = int(time.monotonic() - start_time)
+                first_second = int(time.time())
                 if command:
                     cluster.run_admin("node", command, *new_ids)
                 else:
                     time.sleep(arguments.steady_seconds)
-                stages[stage] = (first_second, int(time.monotonic() - start_time))
+                stages[stage] = range(first_second, int(time.time()))
             (phase,) = load.finish_load()["phases"]
         cluster.verify_replicas()
-    p99_ms = {
-        region: [get_latency_ms(second["writes"], "p99_ms") for second in timeline["seconds"][: stages["after"][1]]]
-        for region, timeline in phase["regions"].items()
+        timelines = merge_timelines(read_samples(histogram_path), "writes")
+    all_seconds = range(stages["before"].start, stages["after"].stop)
+    return {
+        "stages": {
+            name: (stage.start - all_seconds.start, stage.stop - all_seconds.start) for name, stage in stages.items()
+        },
+        "writes": {
+            name: {region: summarize_requests(timelines[region], stage) for region in REGION_COLORS}
+            for name, stage in stages.items()
+        },
+        "p99_ms": {
+            region: [timelines[region][second].compute_quantile_ms(0.99) for second in all_seconds]
+            for region in REGION_COLORS
+        },
+        "failures": phase["failures"],
     }
-    return {"stages": stages, "p99_ms": p99_ms, "failures": phase["failures"]}
 
 
 def print_run(run: Run) -> None:
-    """Prints the median and the worst second of each stage."""
-    print(f"| Stage | Seconds | {' | '.join(f'{region} p99 ms (worst)' for region in run['p99_ms'])} |")
-    print("| --- " * (2 + len(run["p99_ms"])) + "|")
+    """Prints the write p99 of each whole stage, and of its worst second."""
+    rows = []
     for stage, (first, last) in run["stages"].items():
-        series = [values[first:last] for values in run["p99_ms"].values()]
-        cells = [f"{statistics.median(values):.1f} ({max(values):.1f})" for values in series]
-        print(f"| {stage} | {last - first} | {' | '.join(cells)} |")
+        writes = run["writes"][stage]
+        row = {"Stage": stage, "Seconds": last - first}
+        for region, summary in writes.items():
+            row[f"{region} p99 ms (worst second)"] = "{} ({})".format(summary["p99 ms"], summary["Worst second's p99"])
+        rows.append(row | {"Failed writes": sum(summary["Failures"] for summary in writes.values())})
+    print_figures(*rows)
     print(f"Failed requests: {run['failures'] or 'none'}", flush=True)
 
 
