@@ -91,7 +91,8 @@ class Client:
         self._history = history
         self._lock = threading.Lock()
         self._session: Session | None = None
-        self._prepared_by_text: dict[str, PreparedStatement] = {}
+        self._prepared_statements: dict[Session, dict[str, PreparedStatement]] = {}
+        self._all_prepared: list[PreparedStatement] = []
 
     @contextmanager
     def record_operation(self, kind: str, **fields: Any) -> Iterator[Operation]:
@@ -123,29 +124,33 @@ class Client:
         return self._get_session().execute(SimpleStatement(text, consistency_level=cassandra.ConsistencyLevel.QUORUM))
 
     def execute_prepared(self, statement: Statement, consistency_level: int, page_size: int = 5000) -> ResultSet:
-        bound = self._prepare_statement(statement[0]).bind(statement[1])
+        session = self._get_session()
+        bound = self._prepare_statement(session, statement[0]).bind(statement[1])
         bound.consistency_level, bound.fetch_size = consistency_level, page_size
-        return self._get_session().execute(bound)
+        return session.execute(bound)
 
     def execute_batch(self, statements: list[Statement], is_logged: bool) -> None:
+        session = self._get_session()
         batch = BatchStatement(BatchType.LOGGED if is_logged else BatchType.UNLOGGED)
         for text, values in statements:
-            batch.add(self._prepare_statement(text), values)
-        self._get_session().execute(batch)
+            batch.add(self._prepare_statement(session, text), values)
+        session.execute(batch)
 
     def close(self) -> None:
         with self._lock:
             if self._session:
                 self._session.cluster.shutdown()
 
-    def _prepare_statement(self, text: str) -> PreparedStatement:
-        if text not in self._prepared_by_text:
-            session = self._get_session()
+    def _prepare_statement(self, session: Session, text: str) -> PreparedStatement:
+        prepared_by_text = self._prepared_statements.setdefault(session, {})
+        if text not in prepared_by_text:
+            # The driver keeps a weak reference to the latest object of a statement, and needs it after Unprepared.
             try:
-                self._prepared_by_text[text] = session.prepare(text)
+                self._all_prepared.append(prepared := session.prepare(text))
             except Exception as error:
                 raise NotSentError from error
-        return self._prepared_by_text[text]
+            prepared_by_text[text] = prepared
+        return prepared_by_text[text]
 
     def _get_session(self) -> Session:
         with self._lock:
@@ -153,7 +158,7 @@ class Client:
                 # A new driver reconnects at once, whereas this one may wait for an event.
                 self._session.cluster.shutdown()
                 self._session = None
-                self._prepared_by_text.clear()
+                self._prepared_statements.clear()
             if not self._session:
                 driver = open_driver(self._endpoint, self._credentials)
                 try:

@@ -118,6 +118,9 @@ class Operation:
     def is_before(self, other: "Operation") -> bool:
         return self.effect_deadline < other.start
 
+    def overlaps(self, other: "Operation") -> bool:
+        return not self.is_before(other) and not other.is_before(self)
+
 
 @dataclass
 class Violation:

@@ -69,6 +69,12 @@ CASES: dict[str, tuple[str, list[Operation], list[Operation], list[Operation]]] 
         [replace(FIRST, outcome=Outcome.REFUSED)],
         [replace(FIRST, outcome=Outcome.UNKNOWN)],
     ),
+    "invalid write is visible": (
+        "P1 value without a write",
+        [replace(SECOND, outcome=Outcome.INVALID), make_access("create_table", 5), make_read(1, {STATUS: 2})],
+        [make_delete(3, None)],
+        [make_delete(1, None)],
+    ),
     "one region acknowledges": (
         "P1 two replicas",
         [make_operation("outage", -1, end=5)],

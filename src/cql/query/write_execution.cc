@@ -100,6 +100,10 @@ class WriteExecution final : public Execution {
       error =
           make_write_timeout_error(consistency_, "UNLOGGED_BATCH",
                                    fmt::format("Only some partitions were written: {}", std::string(error.message())));
+    } else if (const ErrorCode code = get_error_code(error);
+               has_met_fence_ && (code == ErrorCode::kUnavailable || code == ErrorCode::kOverloaded)) {
+      // A replica that the fence reached later may have applied the write and returned it to a read.
+      error = make_timeout_error("The table was dropped or truncated during the write, which could not be repeated");
     }
     finish_execution(std::move(error));
   }
@@ -182,6 +186,7 @@ class WriteExecution final : public Execution {
   void record_outcome(const StoreName& store_name, Outcome outcome) {
     if (outcome == Outcome::kFenced) {
       fenced_stores_.insert(store_name);
+      has_met_fence_ = true;
     } else if (outcome != Outcome::kSuccess) {
       failure_ = std::max(failure_, outcome);
     } else if (!is_single_partition_) {
@@ -195,8 +200,7 @@ class WriteExecution final : public Execution {
     if (--pending_count_ > 0) return;
     if (failure_ == Outcome::kTimeout) {
       return finish_execution(
-          make_write_timeout_error(consistency_, is_single_partition_ ? "SIMPLE" : "UNLOGGED_BATCH",
-                                   "Two replicas did not confirm the write in time; it may still take effect"));
+          make_timeout_error("Two replicas did not confirm the write in time; it may still take effect"));
     }
     if (failure_ != Outcome::kSuccess) return fail_execution(make_outcome_error(consistency_, failure_));
     if (fenced_stores_.empty()) return finish_execution(QueryResult{encode_number(kVoidResultKind)});
@@ -204,9 +208,14 @@ class WriteExecution final : public Execution {
     refresh_plans();
   }
 
+  [[nodiscard]] absl::Status make_timeout_error(const std::string& message) const {
+    return make_write_timeout_error(consistency_, is_single_partition_ ? "SIMPLE" : "UNLOGGED_BATCH", message);
+  }
+
   const bool is_logged_;
   bool is_single_partition_ = false;
   bool has_written_part_ = false;  // Also in a store that was fenced later, where reads may have returned it.
+  bool has_met_fence_ = false;
   size_t pending_count_ = 0;
   Outcome failure_ = Outcome::kSuccess;  // kTimeout takes precedence.
   ListRows list_rows_;

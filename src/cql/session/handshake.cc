@@ -53,11 +53,15 @@ void accept_login(ClientRequest& request, RolePointer role) {
   request.send_response(Opcode::kAuthSuccess, body);
 }
 
-// `role` is null if there is no such role; the answer and its delay are then those of a wrong password.
-void verify_credentials(const RequestPointer& request, const Credentials& credentials, const RolePointer& role) {
-  const auto handle_result = [request, role, role_name = credentials.role_name](const absl::StatusOr<bool>& is_match) {
+// `role` is null if there is no such role; the answer and its delay are then those of a wrong password. If
+// `read_status` is an error, `role` may be outdated, and a refusal reports that error instead of bad credentials.
+void verify_credentials(const RequestPointer& request, const Credentials& credentials, const RolePointer& role,
+                        const absl::Status& read_status = absl::OkStatus()) {
+  const auto handle_result = [request, role, read_status,
+                              role_name = credentials.role_name](const absl::StatusOr<bool>& is_match) {
     if (!is_match.ok()) return refuse_login(*request, is_match.status());
     if (*is_match && role->descriptor.can_login()) return accept_login(*request, role);
+    if (!read_status.ok()) return refuse_login(*request, convert_catalog_error(read_status));
     refuse_login(*request,
                  make_error(ErrorCode::kBadCredentials,
                             *is_match ? fmt::format("{} is not permitted to log in", role_name)
@@ -68,15 +72,21 @@ void verify_credentials(const RequestPointer& request, const Credentials& creden
                                                 loop.bind_to_loop<bool>(handle_result));
 }
 
-void load_login_role(const RequestPointer& request, const Credentials& credentials, catalog::Freshness freshness) {
-  request->client->loop.catalog.load_role(credentials.role_name, freshness,
-                                          [request, credentials, freshness](const absl::StatusOr<RolePointer>& role) {
+// A node that is cut off still admits the roles that it has seen recently.
+void load_cached_role(const RequestPointer& request, const Credentials& credentials, const absl::Status& read_status) {
+  request->client->loop.catalog.load_role(credentials.role_name, catalog::Freshness::kCached,
+                                          [request, credentials, read_status](const absl::StatusOr<RolePointer>& role) {
+                                            verify_credentials(request, credentials, role.value_or(nullptr),
+                                                               read_status);
+                                          });
+}
+
+void load_login_role(const RequestPointer& request, const Credentials& credentials) {
+  request->client->loop.catalog.load_role(credentials.role_name, catalog::Freshness::kStrong,
+                                          [request, credentials](const absl::StatusOr<RolePointer>& role) {
                                             if (role.ok() || absl::IsNotFound(role.status()))
                                               return verify_credentials(request, credentials, role.value_or(nullptr));
-                                            // A node that is cut off still admits the roles that it has seen recently.
-                                            if (freshness == catalog::Freshness::kStrong)
-                                              return load_login_role(request, credentials, catalog::Freshness::kCached);
-                                            refuse_login(*request, convert_catalog_error(role.status()));
+                                            load_cached_role(request, credentials, role.status());
                                           });
 }
 
@@ -109,7 +119,7 @@ void handle_auth_response(const RequestPointer& request) {
   if (is_superuser || credentials->role_name.empty() || credentials->role_name.size() > kMaxRoleNameBytes) {
     return verify_credentials(request, *credentials, nullptr);
   }
-  load_login_role(request, *credentials, catalog::Freshness::kStrong);
+  load_login_role(request, *credentials);
 }
 
 void handle_register(ClientRequest& request) {

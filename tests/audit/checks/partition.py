@@ -43,8 +43,16 @@ class PartitionCheck:
         committed_batches: set[Operation],
         cluster_time: ClusterTime,
     ) -> None:
-        """`changes` has the writes that may take effect. The final reads must reflect `committed_batches`."""
+        """`changes` has the writes that were not refused. The final reads must reflect `committed_batches`."""
         self._partition = partition
+        truncations = [write for write, change in changes.items() if change.partition is None and write.may_take_effect]
+        # For the writes that race with TRUNCATE or DROP, the time until which a strong read can see the old table.
+        self._race_deadlines = {
+            write: max(write.effect_deadline, *deadlines)
+            for write in changes
+            if (deadlines := [other.effect_deadline for other in truncations if write.overlaps(other)])
+        }
+        changes = {write: change for write, change in changes.items() if write.may_take_effect}
         self._changes = changes
         self._committed_batches = committed_batches
         self._cluster_time = cluster_time
@@ -68,6 +76,8 @@ class PartitionCheck:
         """`operations` are the successful reads, by start time. Stops at the first violation."""
         for operation in operations:
             assert operation.read
+            if self._may_show_repeated_write(operation, operation.read):
+                continue
             if violation := next(self._check_read(operation, operation.read), None):
                 yield violation
                 return
@@ -79,6 +89,14 @@ class PartitionCheck:
         except CycleError as error:
             message = f"partition {self._partition}: each of these writes wins over the previous one"
             yield Violation("P6 one order", message, error.args[1])
+
+    def _may_show_repeated_write(self, operation: Operation, read: Read) -> bool:
+        """A write can be visible in a table that is being truncated or dropped, before it is repeated or refused."""
+        values = {value for _, value in read.cells.get(self._partition, [])}
+        return any(
+            write.id in values and (not read.is_strong or operation.start < deadline)
+            for write, deadline in self._race_deadlines.items()
+        )
 
     def _check_read(self, operation: Operation, read: Read) -> Iterator[Violation]:
         shown: dict[Cell, Operation] = {}

@@ -59,8 +59,7 @@ def check_invalid_answers(history: list[Operation]) -> Iterator[Violation]:
         if operation.outcome is not Outcome.INVALID or not tables:
             continue
         is_paging_state_lost = operation.read and any(
-            truncation.start < operation.end and not truncation.is_before(operation)
-            for truncation in all_truncations[operation.read.table]
+            truncation.overlaps(operation) for truncation in all_truncations[operation.read.table]
         )
         if not is_paging_state_lost and not any(may_be_absent(table, operation) for table in tables):
             yield Violation("P3 table works", operation.error, [operation])

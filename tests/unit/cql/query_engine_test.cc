@@ -100,6 +100,11 @@ TEST_F(QueryEngineTest, ReportsTimeoutIfBatchFailsAfterWritingPartOfFencedTable)
   EXPECT_THAT(execute_text("UPDATE t SET v = 'b' WHERE k IN (5, 6) AND c = 1"), FailsWith(ErrorCode::kWriteTimeout));
 }
 
+TEST_F(QueryEngineTest, ReportsTimeoutIfFencedWriteCannotBeRepeated) {
+  forced_outcomes = {Outcome::kFenced, Outcome::kUnavailable};
+  EXPECT_THAT(execute_text("INSERT INTO t (k, c) VALUES (5, 5)"), FailsWith(ErrorCode::kWriteTimeout));
+}
+
 constexpr std::string_view kLoggedBatch =
     "BEGIN BATCH UPDATE lists SET l = l + [7] WHERE k = 1; INSERT INTO t (k, c) VALUES (5, 5) APPLY BATCH";
 
