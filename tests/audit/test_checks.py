@@ -142,6 +142,12 @@ CASES: dict[str, tuple[str, list[Operation], list[Operation], list[Operation]]] 
         [make_batch(Outcome.UNKNOWN)],
         [make_batch(Outcome.UNKNOWN, "unlogged_batch")],
     ),
+    "backup holds part of a batch": (
+        "backup",
+        [make_batch(Outcome.UNKNOWN)],
+        [replace(make_read(2, {STATUS: 1}, "copy", "backup_read"), detail="snapshot")],
+        [replace(make_read(2, {}, "copy", "backup_read"), detail="snapshot")],
+    ),
     "committed batch is lost": (
         "P1/P2 final state",
         [make_read(2, {}, kind="final_scan")],

@@ -40,10 +40,10 @@ class PartitionCheck:
         self,
         partition: int,
         changes: dict[Operation, Change],
-        committed_batches: set[Operation],
+        required_batches: dict[Operation, set[Operation]],
         cluster_time: ClusterTime,
     ) -> None:
-        """`changes` has the writes that were not refused. The final reads must reflect `committed_batches`."""
+        """`changes` has the writes that were not refused. Some reads must also reflect `required_batches`."""
         self._partition = partition
         truncations = [write for write, change in changes.items() if change.partition is None and write.may_take_effect]
         # For the writes that race with TRUNCATE or DROP, the time until which a strong read can see the old table.
@@ -54,7 +54,7 @@ class PartitionCheck:
         }
         changes = {write: change for write, change in changes.items() if write.may_take_effect}
         self._changes = changes
-        self._committed_batches = committed_batches
+        self._required_batches = required_batches
         self._cluster_time = cluster_time
         self._puts: dict[Cell, dict[int, Operation]] = defaultdict(dict)
         for write, change in changes.items():
@@ -114,8 +114,7 @@ class PartitionCheck:
         is_final = operation.kind == "final_scan"
         is_strong = read.is_strong or is_final
         known = {write for write, proof in self._applied.items() if find_evidence(proof, operation, is_strong)}
-        if is_final:
-            known |= self._committed_batches & self._changes.keys()
+        known |= self._changes.keys() & self._required_batches.get(operation, set())
         cells = [
             cell
             for cell in self._puts

@@ -14,18 +14,28 @@ def list_reads(history: list[Operation]) -> list[tuple[Operation, Read]]:
     return sorted(reads, key=lambda pair: pair[0].start)
 
 
-def find_committed_batches(history: list[Operation]) -> set[Operation]:
-    """Returns the logged batches that must take effect entirely: a read showed a part, or the answer said so."""
-    values = {value for _, read in list_reads(history) for cells in read.cells.values() for _, value in cells}
+def find_required_batches(history: list[Operation]) -> dict[Operation, set[Operation]]:
+    """Returns the logged batches that a read must reflect entirely.
+
+    For a final scan, those of which any read showed a part or whose answer said so. For the reads of a backup that is a
+    snapshot, those of which the backup holds a part.
+    """
+    batch_by_id = {batch.id: batch for batch in history if batch.kind == "logged_batch"}
+    batches_by_host: dict[str, set[Operation]] = defaultdict(set)
+    for operation, read in list_reads(history):
+        values = (value for cells in read.cells.values() for _, value in cells)
+        batches_by_host[operation.host].update(batch_by_id[value] for value in values if value in batch_by_id)
+    committed_batches = {batch for batch in batch_by_id.values() if batch.outcome is Outcome.COMMITTED}
+    committed_batches.update(*batches_by_host.values())
     return {
-        batch
-        for batch in history
-        if batch.kind == "logged_batch" and (batch.id in values or batch.outcome is Outcome.COMMITTED)
+        operation: committed_batches if operation.kind == "final_scan" else batches_by_host[operation.host]
+        for operation in history
+        if operation.kind == "final_scan" or (operation.kind == "backup_read" and operation.detail == "snapshot")
     }
 
 
 def check_partitions(history: list[Operation]) -> Iterator[Violation]:
-    cluster_time, committed_batches = ClusterTime(history), find_committed_batches(history)
+    cluster_time, required_batches = ClusterTime(history), find_required_batches(history)
     yield from cluster_time.check_write_times()
     # By table and partition. The partition None holds what concerns the whole table.
     changes: dict[tuple[str, int | None], dict[Operation, Change]] = defaultdict(dict)
@@ -43,7 +53,7 @@ def check_partitions(history: list[Operation]) -> Iterator[Violation]:
         if partition is not None:
             all_changes = changes[table, partition] | changes[table, None]
             all_reads = sorted(reads[table, partition] + reads[table, None], key=lambda operation: operation.start)
-            yield from PartitionCheck(partition, all_changes, committed_batches, cluster_time).check_reads(all_reads)
+            yield from PartitionCheck(partition, all_changes, required_batches, cluster_time).check_reads(all_reads)
 
 
 def check_row_order(history: list[Operation]) -> Iterator[Violation]:

@@ -1,6 +1,8 @@
 """Backs a tenant up and restores it under another name. The restored rows count as a strong read of the original."""
 
+import json
 import shutil
+import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -14,13 +16,13 @@ from audit.workloads.tenant import Tenant
 
 ATTEMPT_COUNT = 5
 # Runs `tidemark` with the arguments against some node. Raises RuntimeError if it fails.
-RunAdmin = Callable[..., object]
+RunAdmin = Callable[..., subprocess.CompletedProcess[str]]
 
 
 def record_command(history: list[Operation], run_admin: RunAdmin, kind: str, *arguments: object) -> Operation:
     operation = Operation(kind, "admin")
     try:
-        run_admin(kind, *arguments, "--retry-seconds", 15)
+        operation.detail = json.loads(run_admin(kind, *arguments, "--retry-seconds", 15, "--json").stdout)
         operation.outcome = Outcome.SUCCESS
     except RuntimeError as error:
         operation.error = str(error)[-400:]
@@ -57,14 +59,9 @@ def copy_tenant(
     if any(restore.is_success for restore in restores):
         for table in tenant.permanent_tables:
             if read := read_restored_table(choose_superuser, table, table.replace(tenant.name, keyspace)):
-                history.append(
-                    Operation(
-                        "backup_read",
-                        keyspace,
-                        read=read,
-                        outcome=Outcome.SUCCESS,
-                        start=backup.start,
-                        end=time.monotonic(),
-                    )
-                )
+                # A backup warns if replicas of an earlier release could not take a snapshot.
+                detail = "" if backup.detail["warnings"] else "snapshot"
+                copy = Operation("backup_read", keyspace, read=read, detail=detail, outcome=Outcome.SUCCESS)
+                copy.start, copy.end = backup.start, time.monotonic()
+                history.append(copy)
     choose_superuser().run_statement("drop_copy", f"DROP KEYSPACE IF EXISTS {keyspace}")
