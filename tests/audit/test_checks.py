@@ -75,6 +75,12 @@ CASES: dict[str, tuple[str, list[Operation], list[Operation], list[Operation]]] 
         [make_delete(3, None)],
         [make_delete(1, None)],
     ),
+    "invalid write outlives its table": (
+        "P1 value without a write",
+        [replace(SECOND, outcome=Outcome.INVALID), make_access("create_table", 5), make_delete(1, None)],
+        [make_read(3, {STATUS: 2})],
+        [make_read(3, {STATUS: 2}, "b")],
+    ),
     "one region acknowledges": (
         "P1 two replicas",
         [make_operation("outage", -1, end=5)],

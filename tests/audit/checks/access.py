@@ -11,9 +11,10 @@ KINDS_WITH_SCHEMA_ERRORS = ("race_create", "race_alter", "visit")
 
 
 def may_be_cut_off(history: list[Operation], login: Operation) -> bool:
-    """A node that is cut off admits a role as it was up to 60 s ago. Other requests then fail too."""
+    """A node that is cut off admits a role as it was up to 60 s ago. Its other requests then fail."""
     return any(
-        operation.outcome in (Outcome.REFUSED, Outcome.UNKNOWN)
+        operation.host == login.host
+        and operation.outcome in (Outcome.REFUSED, Outcome.UNKNOWN)
         and operation.start < login.end
         and login.start < operation.end
         for operation in history

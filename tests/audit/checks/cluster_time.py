@@ -5,6 +5,7 @@ import itertools
 import math
 from collections.abc import Iterator
 
+from audit.checks.schema import group_by_subject
 from audit.history import Operation, Violation
 
 # TTLs have a resolution of a second, versions lead the cluster time, and a restore may extend a TTL by seconds.
@@ -16,12 +17,12 @@ class ClusterTime:
     def __init__(self, history: list[Operation]) -> None:
         operation_by_id = {operation.id: operation for operation in history}
         self._times_by_write: dict[Operation, set[int]] = {}
-        # The parts of an unlogged batch that meet a truncation are written again, with a new version.
-        truncated_tables = {operation.subject for operation in history if operation.kind in ("truncate", "drop_table")}
+        truncations = group_by_subject(history, "truncate", "drop_table")
         for read in (operation.read for operation in history if operation.read):
             for value, write_time in read.write_times:
                 write = operation_by_id.get(value)
-                if write and not (write.kind == "unlogged_batch" and read.table in truncated_tables):
+                # The parts of an unlogged batch that meet a truncation are written again, with a new version.
+                if write and not (write.kind == "unlogged_batch" and any(map(write.overlaps, truncations[read.table]))):
                     self._times_by_write.setdefault(write, set()).add(write_time)
         versions = [(write, min(times) / 1e6) for write, times in self._times_by_write.items()]
         acknowledged = sorted(((write.end, version, write.id) for write, version in versions if write.is_success))

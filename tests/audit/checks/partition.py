@@ -46,11 +46,13 @@ class PartitionCheck:
         """`changes` has the writes that were not refused. Some reads must also reflect `required_batches`."""
         self._partition = partition
         truncations = [write for write, change in changes.items() if change.partition is None and write.may_take_effect]
-        # For the writes that race with TRUNCATE or DROP, the time until which a strong read can see the old table.
-        self._race_deadlines = {
-            write: max(write.effect_deadline, *deadlines)
-            for write in changes
-            if (deadlines := [other.effect_deadline for other in truncations if write.overlaps(other)])
+        # For each write, the TRUNCATE and DROP statements that it races with.
+        self._races = {write: [other for other in truncations if write.overlaps(other)] for write in changes}
+        self._invalid_puts = {
+            (cell, write.id): write
+            for write, change in changes.items()
+            if not write.may_take_effect and self._races[write]
+            for cell in change.puts
         }
         changes = {write: change for write, change in changes.items() if write.may_take_effect}
         self._changes = changes
@@ -76,8 +78,6 @@ class PartitionCheck:
         """`operations` are the successful reads, by start time. Stops at the first violation."""
         for operation in operations:
             assert operation.read
-            if self._may_show_repeated_write(operation, operation.read):
-                continue
             if violation := next(self._check_read(operation, operation.read), None):
                 yield violation
                 return
@@ -90,18 +90,10 @@ class PartitionCheck:
             message = f"partition {self._partition}: each of these writes wins over the previous one"
             yield Violation("P6 one order", message, error.args[1])
 
-    def _may_show_repeated_write(self, operation: Operation, read: Read) -> bool:
-        """A write can be visible in a table that is being truncated or dropped, before it is repeated or refused."""
-        values = {value for _, value in read.cells.get(self._partition, [])}
-        return any(
-            write.id in values and (not read.is_strong or operation.start < deadline)
-            for write, deadline in self._race_deadlines.items()
-        )
-
     def _check_read(self, operation: Operation, read: Read) -> Iterator[Violation]:
         shown: dict[Cell, Operation] = {}
         for cell, value in read.cells.get(self._partition, []):
-            write = self._puts.get(cell, {}).get(value)
+            write = self._puts.get(cell, {}).get(value) or self._invalid_puts.get((cell, value))
             if not write or write.start > operation.end or not read.span.contains_cell(cell):
                 message = f"partition {self._partition} {cell} has the value {value} of a refused or unknown write"
                 yield Violation("P1 value without a write", message, [operation])
@@ -109,11 +101,16 @@ class PartitionCheck:
                 yield Violation("duplicate", f"partition {self._partition} returns {cell} twice", [write, operation])
             else:
                 shown[cell] = write
-        yield from self._check_list_order(operation, shown)
 
         is_final = operation.kind == "final_scan"
         is_strong = read.is_strong or is_final
         known = {write for write, proof in self._applied.items() if find_evidence(proof, operation, is_strong)}
+        # A write can be visible in a table that is being truncated or dropped, before it is repeated or refused.
+        if any(truncation not in known for write in shown.values() for truncation in self._races[write]):
+            return
+        for write in (write for write in shown.values() if not write.may_take_effect):
+            yield Violation("P1 value without a write", "the write was Invalid", [write, operation])
+        yield from self._check_list_order(operation, shown)
         known |= self._changes.keys() & self._required_batches.get(operation, set())
         cells = [
             cell
