@@ -169,9 +169,11 @@ class DataDirectoryImpl final : public DataDirectory {
     return layout_.mark_lost();
   }
 
+  absl::Status protect_lost_data() override { return layout_.protect_lost_contents(); }
+
   void remove_lost_data() override {
     lost_data_removal_ = std::async(std::launch::async, [this] {
-      const absl::Status status = file_system_.remove_entry(layout_.get_lost_path());
+      const absl::Status status = layout_.remove_lost_contents();
       if (!status.ok()) spdlog::warn("cannot remove lost data: {}", std::string(status.message()));
     });
   }

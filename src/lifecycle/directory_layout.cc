@@ -22,6 +22,8 @@ constexpr std::array kContentNames{kLogName, kJournalName, kRowsName};
 constexpr const char* kLostMarkerName = "reset-pending";
 // The contents have never been used, and are removed.
 constexpr const char* kInitializingMarkerName = "initializing";
+// In the directory of lost contents, which may be the only copy of their data.
+constexpr const char* kProtectionMarkerName = "keep";
 
 bool is_allowed_without_manifest(const std::string& name) {
   return name == kInitializingMarkerName || name == "manifest.json.tmp" || name == "lost+found";
@@ -64,6 +66,19 @@ absl::Status DirectoryLayout::begin_initialization(const format::Manifest& manif
 }
 
 absl::Status DirectoryLayout::mark_lost() { return create_marker(kLostMarkerName); }
+
+absl::Status DirectoryLayout::remove_lost_contents() {
+  const absl::StatusOr<bool> is_protected = storage::has_entry(file_system_, get_lost_path(), kProtectionMarkerName);
+  if (absl::IsNotFound(is_protected.status())) return absl::OkStatus();
+  TIDEMARK_RETURN_IF_ERROR(is_protected.status());
+  return *is_protected ? absl::OkStatus() : file_system_.remove_entry(get_lost_path());
+}
+
+absl::Status DirectoryLayout::protect_lost_contents() {
+  TIDEMARK_RETURN_IF_ERROR(file_system_.create_directory(get_lost_path()));
+  TIDEMARK_RETURN_IF_ERROR(file_system_.sync_directory(path_));
+  return storage::replace_file(file_system_, get_lost_path(), kProtectionMarkerName, "");
+}
 
 absl::StatusOr<bool> DirectoryLayout::is_reset_pending() const {
   TIDEMARK_ASSIGN_OR_RETURN(const bool is_lost, storage::has_entry(file_system_, path_, kLostMarkerName));

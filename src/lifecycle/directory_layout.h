@@ -36,6 +36,10 @@ class DirectoryLayout {
   // Makes the next prepare_contents set the log, the journal and the rows aside.
   absl::Status mark_lost();
 
+  // Removes what was set aside, unless protect_lost_contents has been called.
+  absl::Status remove_lost_contents();
+  absl::Status protect_lost_contents();
+
   // Whether the next prepare_contents will create an empty log, journal and row store.
   [[nodiscard]] absl::StatusOr<bool> is_reset_pending() const;
 

@@ -89,6 +89,7 @@ bool PeerTracker::check_own_disk(const proto::Status& status) {
   const Holder reported = make_holders(status.holders())[context_.region];
   if (state_.is_joined && reported.disk_id != 0 && reported != own_holder &&
       reported.move_count == own_holder.move_count && reported.generation >= own_holder.generation) {
+    state_.has_rival_founder |= reported.generation == 0;
     context_.stop_for_lost_disk(fmt::format("the disk was replaced: generation {} of shard {} is on disk {:016x}",
                                             reported.generation, to_underlying(state_.shard_id), reported.disk_id));
   }

@@ -225,6 +225,7 @@ std::optional<ReplicaStatus> Replica::get_status() const {
       .is_founder = state_.is_joined && state_.own_holder.generation == 0,
       .move_count = state_.own_holder.move_count,
       .snapshot_bytes = snapshot_receiver_.get_received_bytes(),
+      .has_rival_founder = state_.has_rival_founder,
       .applied = state_.get_applied(),
       .pending_entry_count = origin_.get_pending_count(),
       .lag = state_.lag_start ? context_.scheduler.get_time() - *state_.lag_start : Duration{},

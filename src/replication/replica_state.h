@@ -129,6 +129,7 @@ struct ReplicaState {
   std::array<bool, kReplicaCount> needs_snapshot{};            // By source region.
   std::array<bool, kReplicaCount> needs_only_local_records{};  // Of that source, because the other data was copied.
   size_t snapshot_transfer_count = 0;
+  bool has_rival_founder = false;  // See ReplicaStatus.
   bool needs_checkpoint = false;
   bool has_new_mutations = false;
 

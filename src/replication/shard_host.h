@@ -25,6 +25,8 @@ struct ReplicaStatus {
   bool is_founder = false;      // The replica started empty with the shard, and was not copied from other replicas.
   uint32_t move_count = 0;      // Of the assignment under which this replica was created.
   uint64_t snapshot_bytes = 0;  // Received during this boot.
+  // The peers founded the shard with another disk than this one, so a rebuild from them does not replace its data.
+  bool has_rival_founder = false;
   // Per stream: the sequence up to which every entry is applied. Equal on all replicas once they have converged.
   std::array<uint64_t, kReplicaCount> applied{};
   size_t pending_entry_count = 0;

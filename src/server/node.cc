@@ -111,6 +111,11 @@ class NodeSupervisor {
 absl::Status restart_with_empty_disk(NodeRuntime& node, const std::string& reason) {
   spdlog::error("the disk is old or corrupt, so the node restarts empty and rebuilds its replicas: reason={:?}",
                 reason);
+  if (!check_all_replicas(node, [](const auto& status) { return !status.has_rival_founder; })) {
+    spdlog::error(
+        "the cluster was founded twice, as by a start on empty directories; the data in lost/ is never removed");
+    TIDEMARK_RETURN_IF_ERROR(node.get_data_directory().protect_lost_data());
+  }
   TIDEMARK_RETURN_IF_ERROR(node.get_data_directory().mark_lost(reason));
   return restart_process();
 }
