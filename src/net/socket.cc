@@ -93,8 +93,8 @@ std::string get_congestion_control(int descriptor) {
   return name.data();
 }
 
-void set_congestion_control(int descriptor, const std::string& name) {
-  ::setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
+bool set_congestion_control(int descriptor, const std::string& name) {
+  return ::setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
 }
 
 RetransmissionCounts get_retransmission_counts(int descriptor) {

@@ -22,8 +22,8 @@ absl::StatusOr<std::vector<FileDescriptor>> open_datagram_sockets(const SocketAd
 
 std::string get_congestion_control(int descriptor);
 
-// Does nothing if the kernel forbids the algorithm. It always allows "reno" and the default.
-void set_congestion_control(int descriptor, const std::string& name);
+// Returns false if the kernel lacks or forbids the algorithm. It always allows "reno" and the default.
+bool set_congestion_control(int descriptor, const std::string& name);
 
 // Totals of a TCP socket, modulo 2^32.
 struct RetransmissionCounts {

@@ -1,6 +1,9 @@
 #include "net/peer/peer_connection.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <atomic>
 
 #include "base/bytes.h"
 #include "base/status_macros.h"
@@ -98,6 +101,13 @@ void PeerConnection::handle_tick(bool was_used, Duration idle_timeout) {
     case Heartbeat::Action::kNone:
       // The sender's ping may be queued behind a long transfer, so the receiver reports progress unasked.
       if (owes_keepalive_) send_frame({.type = FrameType::kKeepalive});
+  }
+}
+
+void PeerConnection::prefer_throughput() {
+  static std::atomic<bool> has_warned = false;
+  if (!set_congestion_control(connection_.get_descriptor(), "bbr") && !has_warned.exchange(true)) {
+    spdlog::warn("the kernel module tcp_bbr is not loaded: packet loss will slow down catch-up and rebuilds");
   }
 }
 

@@ -42,6 +42,9 @@ class PeerConnection final : private ConnectionHandler, private Flushable {
   // Lets both sides use a RedundantStream. Called on the connection's final loop, before `hello` is sent.
   void offer_datagrams(DatagramSocket& socket, const SocketAddress& peer_address, Hello& hello);
 
+  // For bulk transfers. Selects BBR if the kernel has it: random loss of 0.5% limits CUBIC to 400 KB/s on a WAN path.
+  void prefer_throughput();
+
   void send_hello(const Hello& hello);
   void send_frame(const Frame& frame) { append_frame(prepare_output(), frame); }
   void send_encoded_frames(std::string_view frames) { prepare_output().append(frames); }

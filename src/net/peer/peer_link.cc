@@ -96,7 +96,9 @@ void PeerLink::send_hello(PeerConnection& connection) {
   hello.set_loop_index(environment_.loop_index);
   hello.set_channel(to_underlying(channel_));
   const std::optional<SocketAddress> address = environment_.directory.find_address(node_id_);
-  if (address && channel_ != LinkChannel::kBulk) {
+  if (channel_ == LinkChannel::kBulk) {
+    connection.prefer_throughput();
+  } else if (address) {
     connection.offer_datagrams(environment_.datagram_socket, *address, hello);
   }
   connection.send_hello(hello);
