@@ -52,6 +52,27 @@ A value that one acceptor holds takes effect whenever the next proposer finds it
 thus run weeks later, on an unrelated `ALTER`. A periodic scan for such values costs time per table, for ever. Instead
 each acceptor follows what it accepted with a timer until it is published and finished, and scans once after a boot.
 
+## An exact table quota
+
+Release 0.2 counted on the proposing replica. In a failover two replicas counted separately, and a value that a crashed
+proposer had left on one acceptor was counted by nobody. The audit assumed that an exact count would serialize all creates of a
+keyspace. It does not. Only the last option was built; the others were rejected on paper.
+
+| Option | Problem |
+| --- | --- |
+| Each acceptor reports its count in the prepare reply | Wrong. Three creates on the quorums {1,2}, {2,3} and {3,1} can each see only one of the other two. |
+| Prepare, then list a quorum, then accept | Exact, but 320 ms from Europe, and a scan of the keyspace per create. |
+| The same only near the limit | A create that skipped the listing can be missed by one that made it. A fix needs a flag on the acceptors, which is the last option without its reset. |
+| An owner of the count in the keyspace's descriptor | A failover costs four round trips and invalidates every cache of the keyspace. |
+| **A count epoch, taken with one listing as a ballot is taken with a prepare** | Chosen. The listing runs beside the first prepare and lasts 10 s, so no create waits for it unless another replica has taken an epoch. |
+
+A create is accepted only if its prepare saw no later epoch, so its promise preceded every later listing on a common acceptor.
+The validator with the highest epoch therefore counts all winners. A name counts while its promised revision is above the
+published one. A promise that was abandoned would hold a share for ever, so a validator at the limit settles such names, and the
+entry node retries. The older counter stays in front: it refuses the plain excess before it leaves rows on the acceptors.
+
+The simulation now races four creates for a quota of two. A planted bug that skips the validation must fail it.
+
 ## What the simulation found
 
 In 10 of the first 103 seeds a write was acknowledged after `DROP TABLE IF EXISTS` had returned. The table's keyspace was

@@ -45,6 +45,11 @@ the name would let a tenant's statement reach a keyspace that was dropped and re
 the role may not execute is answered with UNPREPARED, not Unauthorized: the driver then sends the text, and the error names
 only what the client already knew.
 
+Until release 0.3 roles shared the entries. A known id of another tenant then cost a compilation and a strong read of the role
+before its UNPREPARED, at least 60 ms, while an unknown id was answered at once. Checking the cached role before compiling would have
+left a difference of microseconds, and the second-chance flag. The key now includes the role id, so both ids are the same miss.
+That also removed the separate key for statements without a table. Two roles on one keyspace now each hold a copy, and pay for it.
+
 ## Surprises
 
 - The Node.js driver neither adopts nor checks the new id: it prepares again and resends the old one without a limit. The
