@@ -8,6 +8,9 @@ namespace {
 // A peer's report is up to one status interval old, and a shorter lag is cheap to serve from the log.
 constexpr size_t kCyclesPerSample = 4;
 
+// The time in which released segments are removed and the free space is measured again.
+constexpr Duration kLogReleaseDelay = std::chrono::seconds(3);
+
 // Filtering one read occupies the loop.
 constexpr size_t kMaxReadBytes = size_t{256} << 10;
 
@@ -16,6 +19,7 @@ constexpr size_t kMaxReadBytes = size_t{256} << 10;
 void BacklogKeeper::run_cycle() {
   const bool is_sample_due = ++cycle_count_ % kCyclesPerSample == 0;
   const bool is_filling = fill_ != nullptr;
+  update_discard_time();
   for (size_t shard_index = 0; shard_index < kShardCount; ++shard_index) {
     ReplicaState* replica = context_.replicas[shard_index];
     if (replica == nullptr) continue;
@@ -29,14 +33,23 @@ void BacklogKeeper::update_backlog(ReplicaState& replica, RegionIndex stream, bo
   Stream& own = replica.streams[stream];
   bool& is_abandoned = is_abandoned_[to_underlying(replica.shard_id)][stream];
   const std::optional<Sequence> after = find_lagging_sequence(replica, stream);
-  is_abandoned = after && (is_abandoned || !has_space());
+  is_abandoned = after && (is_abandoned || (discard_time_ && context_.scheduler.get_time() >= *discard_time_));
   if (!after || is_abandoned) {
     own.discard_backlog();
   } else if (own.backlog) {
     own.backlog->release_through(*after);
-  } else if (may_create && !own.applied.has_gap()) {
+  } else if (may_create && has_space() && !own.applied.has_gap()) {
     create_backlog(replica, stream, *after);
   }
+}
+
+void BacklogKeeper::update_discard_time() {
+  if (has_space()) return discard_time_.reset();
+  if (discard_time_) return;
+  // On low space the log is no longer retained for peers. If it is the larger of the two, that may suffice.
+  const bool is_log_larger = context_.log.get_end_position() - context_.log.get_begin_position() >
+                             context_.log.get_scratch_space().get_size_bytes();
+  discard_time_ = context_.scheduler.get_time() + (is_log_larger ? kLogReleaseDelay : Duration{});
 }
 
 bool BacklogKeeper::has_space() const {

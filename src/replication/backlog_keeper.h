@@ -29,6 +29,7 @@ class BacklogKeeper {
   };
 
   void update_backlog(ReplicaState& replica, RegionIndex stream, bool may_create);
+  void update_discard_time();
   [[nodiscard]] bool has_space() const;
   // Returns the lowest sequence at which a lagging peer can continue without a snapshot.
   [[nodiscard]] std::optional<Sequence> find_lagging_sequence(const ReplicaState& replica, RegionIndex stream) const;
@@ -42,6 +43,7 @@ class BacklogKeeper {
   // Two samples of each replica's applied vector. A peer lags if it lacks the older one.
   std::array<Vector, kShardCount> older_applied_{};
   std::array<Vector, kShardCount> newer_applied_{};
+  std::optional<MonotonicTime> discard_time_;  // Set while there is no space for backlogs.
   // A backlog that was discarded for lack of space is not created again while the lag lasts: it would not fit either.
   std::array<std::array<bool, kReplicaCount>, kShardCount> is_abandoned_{};
   std::unique_ptr<Fill> fill_;

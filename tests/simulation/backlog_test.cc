@@ -104,6 +104,13 @@ TEST_F(BacklogTest, DamagedBacklogsCostNeitherDiskNorSnapshot) {
   EXPECT_EQ(message_counts_[MessageType::kSnapshotRequest], 0);
 }
 
+TEST_F(BacklogTest, OutlastsTheLogOnASmallDisk) {
+  for (const uint32_t node_id : {1, 2}) get_node(node_id).get_files().set_capacity(3 << 20);
+  write_during_outage();
+  heal_partition();
+  EXPECT_EQ(message_counts_[MessageType::kSnapshotRequest], 0);
+}
+
 // The outage writes 6 MB of log, of which 0.25 MB are entries.
 class SmallLogCapTest : public BacklogTest {
  protected:
