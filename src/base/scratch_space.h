@@ -18,8 +18,8 @@ struct ScratchBlock {
   uint32_t size_bytes = 0;
 };
 
-// One event loop's handle on disk space for data that can be recomputed. Nothing is synced, and nothing survives a
-// restart. No method blocks on the disk, and callbacks run on that loop, never inside the call.
+// One event loop's handle on disk space for data that can be recomputed. Nothing survives a restart.
+// No method blocks on the disk, and callbacks run on that loop, never inside the call.
 class ScratchSpace {
  public:
   virtual ~ScratchSpace() = default;

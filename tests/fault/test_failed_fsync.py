@@ -12,7 +12,7 @@ from support.waiting import wait_until
 
 @pytest.mark.parametrize(
     ("path_substring", "creates_tables"),
-    [("/log/segment-", False), ("/log/segment-", True), ("/journal/", True), ("/state/", False)],
+    [("/log/segment-0", False), ("/log/segment-0", True), ("/journal/", True), ("/state/", False)],
     ids=["log", "acceptor_state", "lifecycle_journal", "state_file"],
 )
 def test_node_stops_and_acknowledged_writes_survive_later_disk_loss(

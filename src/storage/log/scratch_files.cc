@@ -13,6 +13,9 @@ namespace {
 // On a disk that cannot keep up, further blocks are dropped instead of filling the memory.
 constexpr uint64_t kMaxQueuedBytes = uint64_t{32} << 20;
 
+// Not for durability: the kernel would write back 30 s of blocks at once, and the log's syncs would queue behind them.
+constexpr uint32_t kBytesPerSync = 1 << 20;
+
 }  // namespace
 
 ScratchBlock ScratchFiles::write_block(std::string data) {
@@ -68,7 +71,9 @@ std::string ScratchFiles::get_file_path(uint32_t file_id) const {
 absl::Status ScratchFiles::store_block(const ScratchBlock& block, std::string_view data) const {
   TIDEMARK_ASSIGN_OR_RETURN(const auto file,
                             directory_.file_system.open_file(get_file_path(block.file_id), OpenMode::kWrite));
-  return file->write_at(block.offset, data);
+  TIDEMARK_RETURN_IF_ERROR(file->write_at(block.offset, data));
+  const bool is_sync_due = (block.offset + block.size_bytes) / kBytesPerSync > block.offset / kBytesPerSync;
+  return is_sync_due ? file->sync_contents() : absl::OkStatus();
 }
 
 absl::StatusOr<std::string> ScratchFiles::load_blocks(const std::vector<ScratchBlock>& blocks) const {

@@ -82,7 +82,7 @@ def fill_disks(target: FaultyCluster, generator: random.Random) -> Fault:
 
 def fail_sync(target: FaultyCluster, generator: random.Random) -> Fault:
     with reserve_nodes(target, generator) as [index]:
-        target.disks[index].fail_next_sync("log/segment-")
+        target.disks[index].fail_next_sync("log/segment-0")
         yield f"node {index}"
         target.disks[index].cut_power()
         target.start_nodes(index)
