@@ -3,7 +3,7 @@
 A review of the documented caveats, of assumptions about RocksDB, of tenant isolation and of the code's structure, by
 someone who wrote none of it. Times are single runs on a machine with a load average above 200.
 
-## Found and fixed
+## First pass: found and fixed
 
 Release 0.1 has all of these faults. No fix changes stored or transmitted bytes.
 
@@ -38,7 +38,7 @@ fixed timeouts would delay recovery from lost requests, and a backoff factor wou
 loop postpones retries while large replies keep arriving late. Replies more than 15 s apart (under 140 KB/s) defeat it.
 This was tested in the simulation only.
 
-## Checked without a finding
+### Checked without a finding
 
 - By reading: flush ordering without a WAL, the flush mark, the merge operator, background errors, and the order of
   syncs in the log, its control files and `replace_file`. These were compared with the known behavior of RocksDB and
@@ -49,15 +49,53 @@ This was tested in the simulation only.
 - Module dependencies have no cycle, no file exceeds 600 lines, and the 40 largest duplicates are imports, constants and
   protobuf fields.
 
+## Second pass: found and fixed
+
+It reread every caveat in the docs, audited backup, logged batches and the format 2 codec, and reviewed the changes for release
+0.3. Release 0.2 has all of these faults but the last.
+
+| Fault | Fix | Test |
+| --- | --- | --- |
+| A backup held part of a logged batch, or of a write to a partition above 8 MiB | A snapshot, completed from the intents: [backup.md](backup.md) | `test_backup_holds_each_batch_entirely_or_not_at_all`, `test_large_partition_is_copied_as_of_one_instant` |
+| One tenant's row above 90 MiB failed every backup of the cluster | Rows are split across blocks | `SplitsRowsAcrossBlocksWhileCellsExpire` |
+| A clock stop of 60 to 90 ms misordered writes (P6): 12 of 45 simulated cases | Suspect writes wait for new samples: [version-clock.md](version-clock.md) | `ShortStopOfHardwareClockMisordersNoWrite` |
+| The first page could be empty, so Python's `one()` and gocql's `Scan` reported no row | It waits for a row: [select-paging.md](select-paging.md) | `EndsPageEarlyInLongRunOfTombstonesExceptBeforeTheFirstRow` |
+| The Python and Node.js drivers resend a batch after the write type `BATCH_LOG`, so it could apply twice | The type is `SIMPLE` | `MapsLoggedBatchOutcomesToErrors` |
+| After all nodes had run on empty directories, one that returned to its own could be rebuilt empty and delete it | That data is never deleted | `test_data_survives_a_start_of_all_nodes_on_empty_directories` |
+| The purge index kept primary keys after `DROP TABLE` | A sweep: [tombstone-purging.md](tombstone-purging.md) | `IndexSweepTest` |
+| All witnesses of a disk were in other regions (P7) | Two neighbors too: [replication-rebuild-and-moves.md](replication-rebuild-and-moves.md) | `test_neighbor_exposes_an_old_disk_whose_replica_peers_cannot` |
+| Against the v4 specification, a value length below -2 was bound as null, and the tracing flag failed requests that must ignore it | Refused; ignored | `test_native_protocol.py` |
+| A table file that a rebuild ingested could appear in a backup's older snapshot | It gets a sequence while a shard is pinned | `PinnedShardDoesNotSeeLaterCommit` |
+
+The empty page and `BATCH_LOG` are legal in the protocol. Both came to light only in the drivers' source.
+The deletion after a second founding was found by reading: in three runs of the unfixed binary the empty replicas yielded
+first, which deletes nothing.
+
+### Checked without a finding
+
+- **RocksDB.** The bug fixes in its `HISTORY.md` after 7.8.3, filtered for loss, wrong results, ingestion and range deletions.
+  The iterator fault above applies. The level 0 misordering after an ingestion (#10922) needs a compaction within level 0 that
+  passes a memtable, which 7.8.3's guard excludes for leveled compaction. That was read in the source, not tested.
+- **Linux,** from known behavior: `O_DIRECT` with `O_DSYNC` into preallocated extents, whole-block groups, the rewrite after a
+  failed sync, directory syncs, and the in-place write of a file below one sector.
+- **Logged batches,** by reading: commit and abort against closed timestamps, purging, fences and late parts.
+- **The format 2 codec,** by reading: buffer bounds, wrap-around of attribute ids and clock differences, and LZ4 limits.
+- **Backup and restore over TLS** with a token, and between releases 0.2 and 0.3 in both directions. Both are tests now.
+- **Input files.** 72 variants of the configuration, the three PEM files and the token (line ends, byte order marks, encodings)
+  were read correctly or refused with the file's name and the cause.
+- **Structure.** No include points against the module order, no file exceeds 450 lines, and only four functions in `src/` have no
+  caller but tests.
+
 ## Open
 
 | Item | Why it remains |
 | --- | --- |
-| One result row can still block a loop: 200 products of 70,000-digit numbers took 0.26 s, and only the 128 MiB limit on intermediate values ends it. A batch at the new limit takes an estimated 1 s. | It needs a work budget within an expression. |
-| The purge index keeps primary keys of rows with a TTL after `DROP TABLE`, until they expire. | No query reads them. The index is ordered by time, so removing them costs a seek per 10 s of expiry times in each shard, for every drop. It needs another key layout. |
-| A hardware clock that stops briefly can misorder writes (P6). | The node cannot observe it without another round trip. It is a stated assumption. |
-| The table quota can be exceeded by creates that are under way during a failover. | An exact count would serialize all creates of a keyspace. No data is affected. |
+| A clock stop that exceeds the uncertainty by less than the jitter, or a tenth of it, can still misorder two writes that are that close. | It cannot be told from a change of the network's delays. |
+| An old disk votes if every witness of its progress is unreachable or has restarted. Three nodes have no neighbors. | Waiting for both peers would make a second restart an outage. |
+| The index entry of a deleted row with a TTL stays until the expiry. | The delete does not know the row's expiry time without a read. |
+| A backup fails if all replicas of a shard restart before it is copied. | Snapshots are in memory. |
 | At 400 KB/s, P2's 30 s cover about 12 MB per connection. | Bulk transfers use the host's TCP congestion control. |
-| The delay of `Unprepared` can show that another tenant prepared a guessed statement. | Known ids cost a strong read of the role. Found by reading, not measured. |
+| The systemd unit has never been started. | The test machines run no systemd. |
 
-Not reviewed: the drivers' source, backup, logged batches and the format 2 codec.
+The first pass's costly rows, table quota and delay of `Unprepared` are closed; see [costly-statements.md](costly-statements.md),
+[catalog-agreement.md](catalog-agreement.md) and [prepared-statement-ids.md](prepared-statement-ids.md).
