@@ -40,6 +40,20 @@ void release_free_pages() {
 
 }  // namespace
 
+void retain_free_pages() {
+  if (mallctl == nullptr) return;
+  ssize_t never = -1;
+  unsigned arena_count = 0;
+  size_t size_bytes = sizeof(arena_count);
+  TIDEMARK_CHECK(mallctl("arenas.dirty_decay_ms", nullptr, nullptr, &never, sizeof(never)) == 0 &&
+                     mallctl("arenas.narenas", &arena_count, &size_bytes, nullptr, 0) == 0,
+                 "cannot configure jemalloc");
+  for (unsigned index = 0; index < arena_count; ++index) {
+    // Fails for an arena that is not initialized yet, to which the default above applies.
+    mallctl(fmt::format("arena.{}.dirty_decay_ms", index).c_str(), nullptr, nullptr, &never, sizeof(never));
+  }
+}
+
 MemoryMonitor::MemoryMonitor(size_t limit_bytes, std::function<void(bool)> on_scarcity)
     : limit_bytes_(limit_bytes),
       on_scarcity_(std::move(on_scarcity)),

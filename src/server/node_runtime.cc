@@ -41,6 +41,7 @@ absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::open_runtime(const Con
   if (const absl::Status status = net::reserve_cores(config.dedicated_cores); !status.ok()) {
     return absl::InvalidArgumentError(fmt::format("cannot use dedicated_cores: {}", std::string(status.message())));
   }
+  if (!config.dedicated_cores.empty()) retain_free_pages();
   std::unique_ptr<NodeRuntime> node(new NodeRuntime(config, stop_signal));
   TIDEMARK_RETURN_IF_ERROR(node->load_tls_contexts());
   while (node->loops_.size() < config.loop_count) {
