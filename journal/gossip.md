@@ -33,3 +33,11 @@ not measured maxima.
 
 The weak case is a contiguous third of the ring failing at once: its interior is found by walking successors, and the test
 allows 90 s. Drivers notice through their own connections long before.
+
+## The heal of a partition
+
+"A receiver that disagrees probes that node itself" has a cost that the first tests did not count. When a region returns,
+each side's hints name the whole other side, so in the simulation a node of 300 heard from 283 new peers within one second.
+Each is a TLS handshake, at the moment when catch-up needs the core. A round now probes at most 12 disputed members that it
+holds for down and 6 that it holds for live, chosen at random. The worst second has 28 new peers, and all views are exact
+after 9 s instead of 3 s. Accepting "it is up" second-hand would be faster, but needs incarnation numbers.

@@ -70,3 +70,19 @@ a p50 of 61.8 ms, a p99 of 63.4 ms, a p99.9 of 125 ms and a maximum of 140 ms.
 - Catch-up and snapshots use plain TCP, so with CUBIC at 0.5% loss they get about 400 KB/s per connection.
 - The window reacts only when both copies are lost, so on a congested link this traffic takes more than a TCP's share.
 - The target of 1.5 round trips at 60,000 writes/s has not been measured on a quiet machine.
+
+## An overloaded peer is not a lossy path
+
+30 one-core machines, saturated in a closed loop with no injected loss, made 96,000 writes/s with 17,000 timeouts in 25 s. Every
+node sent 600 to 2,000 datagrams per second, and the slowest ones dropped up to 3,200 per second in their own UDP buffers. Three
+signals were misread, and each made senders triple their packets towards the node that could least afford them:
+
+| Signal | Correction |
+| --- | --- |
+| Every TCP retransmission was a tail loss probe that the slow receiver then reported as a duplicate | Subtract `tcpi_dsack_dups`, two ticks later |
+| The receiver's socket overflowed, also because a loop read only 64 datagrams per iteration | It reads up to 512, and reports its own drops as received |
+| The initial budget of 2,000 writes was 2,000 batches, each of several datagrams | The budget counts datagrams |
+
+With all three: 151,000 writes/s and no failure, now limited by the clients' concurrency. These are single runs, the corrections were not
+measured separately, and the second binary included other changes. With real 0.5% loss on an overloaded machine, p99 was no worse than before (75 against
+88 ms at 2,000 writes/s, and 100 against 144 ms at 10,000; one run each).

@@ -54,7 +54,37 @@ At first every node polled all nine servers. With 300 idle local nodes each serv
 scheduling spikes to the uncertainty, where nothing hides them. So only idle nodes use the tree, and a node polls directly
 for ten seconds after it assigns a version. That
 brought the idle servers to 1.2-1.3% of a core and the median to 0.3% (20 s of `/proc/PID/stat`, 300 local nodes). Under
-load on all 300 nodes, the servers still carry the 1,500 polls per second.
+load on all 300 nodes, the servers still carried the 1,500 polls per second.
+
+## Relays for writing nodes
+
+On 300 one-core machines those polls saturated the time servers, which then lost their own synchronization.
+
+| Option | Assessment |
+| --- | --- |
+| Poll only five servers, or less often | A constant factor. The load still grows with the cluster. |
+| Every node asks one local time server for its bounds | One hop, but 165 polls per second on each server at 300 nodes, and still linear. It is now the fallback. |
+| Track the offset to the parent's hardware clock over many seconds, and map its bounds with the best sample | Removes the queueing from each hop, but a short stop of either clock would then go unnoticed for as long as that sample is kept. Not built. |
+| **The tree for all nodes, above 18 members** | Chosen. Relayed bounds were already valid, so the proof of P6 is unchanged. |
+
+The fear that nothing hides the extra hops was mostly wrong. On 30 one-core machines at 7,000 writes/s the median node's
+uncertainty was 66 ms, against 62 to 64 ms on the time servers and a write p50 of 75 ms. It is right at saturation: a sample then waits for up
+to four loop iterations, and the uncertainty was 100 to 200 ms, against 70 to 100 ms on the servers and a p50 of 165 to 210 ms. A thread of
+its own for the clock would remove that; it needs its own transport and was not built. Small clusters keep polling directly.
+
+Three details mattered:
+
+- The old fallback, all nine servers for ten seconds, turned one slow relay into 72 TLS handshakes. A node now tries one local
+  server first, and counts polls instead of time, so its own stall causes no failover.
+- "The newer sample is right" is wrong for a relay. A node's own clock stop makes its bounds too low, never too high, so a
+  lower disjoint sample comes from a suspended relay, and is ignored.
+- An idle time server's cost was wake-ups, about 100 µs each, not work. Halving the roots' fan-out left it at 1.2 to 1.6% of a
+  core. Making the nine servers poll at the same instants, so that one wake-up handles several messages, gave 0.83 to 0.95%
+  (one run each, 300 local nodes on a loaded machine).
+
+The change shifted the random runs, and the planted missing joint epoch was no longer found in 200 seeds. It had been found by luck: 2 of
+600 seeds expose it. A scripted case now finds it with every seed. It needed staggered starts, because simulated nodes that
+boot together also poll together, and so all switched sets within 100 µs.
 
 ## Readings across a restart
 
