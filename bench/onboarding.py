@@ -24,6 +24,8 @@ from support.tenants import Tenant, create_tenant
 
 # Undisturbed; while stock drivers connect, create and write; while nodes are killed in turn.
 VARIANTS = ["plain", "drivers", "kills"]
+# Further tenants follow, so that the onboarding outlasts the drivers' programs.
+DRIVER_WAVE_COUNT = 3
 LIVE_WRITES = {"workload": "update", "records": 30_000, "warmup": "2s"}
 
 # Runs while the process that it receives creates tables.
@@ -35,9 +37,9 @@ def summarize_live_writes(load_report: Measurements) -> Measurements:
 
 
 def run_onboarding(
-    arguments: argparse.Namespace, cluster: LocalCluster, prefix: str, disturbance: Disturbance | None = None
+    arguments: argparse.Namespace, cluster: LocalCluster, prefix: str, disturbance: Disturbance | None, wave_count: int
 ) -> Measurements:
-    shape = {"prefix": prefix, "tenants": arguments.tenants, "tables": TABLES_PER_TENANT}
+    shape = {"prefix": prefix, "tenants": wave_count * arguments.tenants, "tables": TABLES_PER_TENANT}
     with (
         start_stage(cluster, "create", concurrency=arguments.tenants, **shape) as process,
         start_load(cluster, rate=arguments.rate, allow_failures=disturbance is not None, **LIVE_WRITES) as load,
@@ -75,7 +77,9 @@ def run_stock_drivers(
     cluster.close_sessions()
     if any([client.wait() for client in clients]):
         raise RuntimeError("the Go or the Java client failed")
-    return {"drivers_finished_during_onboarding": process.poll() is None}
+    if process.poll() is not None:
+        raise RuntimeError("the onboarding ended before the drivers did")
+    return {"drivers": list(tenants)}
 
 
 def run_variant(arguments: argparse.Namespace, cluster: LocalCluster, variant: str, prefix: str) -> Measurements:
@@ -89,7 +93,9 @@ def run_variant(arguments: argparse.Namespace, cluster: LocalCluster, variant: s
         disturbance = partial(kill_nodes, cluster)
     with start_load(cluster, rate=arguments.rate, duration="8s", **LIVE_WRITES) as load:
         before = {f"{name}_before": value for name, value in summarize_live_writes(load.wait_for_report()).items()}
-    return before | run_onboarding(arguments, cluster, prefix, disturbance)
+    return before | run_onboarding(
+        arguments, cluster, prefix, disturbance, DRIVER_WAVE_COUNT if variant == "drivers" else 1
+    )
 
 
 def summarize_run(run: Measurements) -> Measurements:

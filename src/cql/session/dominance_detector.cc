@@ -18,6 +18,8 @@ constexpr int64_t kWaitingPercent = 50;
 // second, tells that from a machine that is short of processor time.
 constexpr int64_t kBlockedPercent = 40;
 constexpr double kMinSaturatedRate = 10'000;
+// A backlog vanishes for a moment whenever its requests expire.
+constexpr Duration kBacklogTimeout = 2s;
 constexpr Duration kActivityTimeout = 2s;
 
 }  // namespace
@@ -35,7 +37,8 @@ void DominanceDetector::update_window(const std::vector<std::shared_ptr<Tenant>>
   const bool was_waiting = is_prevalent(std::exchange(candidate_waiting_time_, {}), kWaitingPercent);
   const bool were_loops_blocked =
       is_prevalent(blocked_time - std::exchange(blocked_time_, blocked_time), kBlockedPercent);
-  const bool has_backlog = was_waiting || (were_loops_blocked && candidate_rate >= kMinSaturatedRate);
+  if (was_waiting || (were_loops_blocked && candidate_rate >= kMinSaturatedRate)) last_backlog_time_ = now;
+  const bool has_backlog = now - last_backlog_time_ <= (pacer_ ? kBacklogTimeout : 0s);
   // Pacing itself lowers the tenant's share, so it continues down to a fair share between two.
   const bool is_dominant = 100 * candidate_cost_ >= (pacer_ ? 50 : kDominantPercent) * total_cost_;
   if (!has_backlog || (backlog_time_ >= kMinBacklogTime && !is_dominant)) return select_candidate(waiting_tenants);

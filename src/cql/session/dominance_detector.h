@@ -41,6 +41,7 @@ class DominanceDetector {
   std::shared_ptr<Tenant> candidate_;  // The tenant that the window measures.
   std::optional<OverloadPacer> pacer_;
   MonotonicTime window_start_time_;
+  MonotonicTime last_backlog_time_;
   Duration blocked_time_{};            // At window_start_time_.
   Duration candidate_waiting_time_{};  // In this window.
   Duration backlog_time_{};            // The consecutive windows in which the candidate had a backlog.
