@@ -24,7 +24,7 @@ constexpr size_t kWorkBytesPerComputation = size_t{1} << 20;
 constexpr size_t kWorkBytesPerRow = 64;
 // The cost of a replica's work, which is about the same whether or not its rows reach the client.
 constexpr int64_t kRangeReadCost = 4;
-constexpr size_t kRowsPerCostUnit = 4;
+constexpr size_t kReadWorkBytesPerRow = 256;
 // After this time a page ends even if it is short. Drivers time out after 2 s or more.
 constexpr auto kTargetPageDuration = std::chrono::milliseconds(700);
 // For results that cannot be split: aggregates, reads without paging, and the search for the first row.
@@ -61,6 +61,7 @@ class SelectExecution final : public Execution {
   }
 
   void start_reading() {
+    if (!uses_worker_) charge_work(evaluator_->get_work_bytes());
     if (!evaluator_->get_status().ok()) return handle_evaluation_error(*evaluator_);
     results_.clear();
     row_reader_.reset();
@@ -192,20 +193,24 @@ class SelectExecution final : public Execution {
           self->evaluator_->record_error(rows.status());
           if (rows.ok())
             destination = {Outcome::kSuccess, encode_virtual_rows(*self->get_select().schema, request, *rows)};
+          self->charge_rows(destination.rows);
           self->finish_read();
         });
   }
 
+  void charge_work(size_t work_bytes) {
+    if (const size_t cost = work_bytes / Evaluator::kWorkBytesPerCostUnit)
+      work_.charge_cost(static_cast<int64_t>(cost));
+  }
+
   void charge_rows(std::string_view rows) {
-    const size_t work_bytes = rows.size() / Evaluator::kCopiedBytesPerWorkByte;
-    const size_t cost =
-        ReadResultReader(rows).get_row_count() / kRowsPerCostUnit + work_bytes / Evaluator::kWorkBytesPerCostUnit;
-    if (cost > 0) work_.charge_cost(static_cast<int64_t>(cost));
+    charge_work(ReadResultReader(rows).get_row_count() * kReadWorkBytesPerRow +
+                rows.size() / Evaluator::kCopiedBytesPerWorkByte);
   }
 
   void finish_read() {
     if (--pending_count_ > 0) return;
-    evaluator_->get_status().ok() ? consume_results() : fail_execution(evaluator_->get_status());
+    evaluator_->get_status().ok() ? consume_results() : handle_row_error();
   }
 
   void consume_results() {
@@ -224,9 +229,7 @@ class SelectExecution final : public Execution {
         return add_rows_on_worker();
       const size_t initial_work_bytes = task_work_bytes_;
       const bool is_source_done = add_rows(kWorkBytesPerTask);
-      if (const size_t cost = (task_work_bytes_ - initial_work_bytes) / Evaluator::kWorkBytesPerCostUnit; cost > 0) {
-        work_.charge_cost(static_cast<int64_t>(cost));
-      }
+      charge_work(task_work_bytes_ - initial_work_bytes);
       if (!is_source_done) return schedule_consumption();
       if (!finish_source()) return;
     }

@@ -281,6 +281,12 @@ TEST_F(QueryEngineTest, FiltersSortsAndPagesVirtualRows) {
   QueryOptions options{.page_size = 3, .virtual_rows = std::make_shared<LetterProvider>()};
   EXPECT_THAT(execute_text("SELECT v FROM system.letters WHERE k = 'b' AND c = 'y'", options)->rows,
               ElementsAre("\"2\""));
+  // Some of these pass the loop's work limit only when the keys are evaluated again for the provider.
+  for (std::string keys = "'y'"; keys.size() < 30'000; keys += "," + keys) {
+    EXPECT_THAT(
+        execute_text("SELECT v FROM system.letters WHERE k = 'b' AND c IN (" + keys + ")", options).value().rows,
+        ElementsAre("\"2\""));
+  }
   const TestPage page = execute_text("SELECT k + c FROM system.letters", options).value();
   EXPECT_THAT(page.rows, ElementsAre("\"ax\"", "\"ay\"", "\"bx\""));
   options.paging_state = page.paging_state;
