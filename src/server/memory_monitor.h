@@ -28,8 +28,8 @@ class MemoryMonitor {
   storage::BackgroundThread thread_;
 };
 
-// Makes the allocator keep freed pages until a MemoryMonitor needs them back. By default it returns them after 10 s, and
-// a loop then takes page faults for each new set of write buffers.
+// Makes the allocator keep freed pages until a MemoryMonitor needs them back. By default it returns them after 10 s,
+// and a loop then takes page faults for each new set of write buffers.
 void retain_free_pages();
 
 }  // namespace tidemark::server
