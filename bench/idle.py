@@ -11,8 +11,8 @@ from pathlib import Path
 from bench.machine import create_parser, open_data_directory, read_resident_mib, save_report
 from support.cluster import LocalCluster, open_cluster
 
-# Nodes poll all time servers for the first ten seconds.
-SETTLE_SECONDS = 15
+# The connections of the start-up close after 15 idle seconds.
+SETTLE_SECONDS = 20
 
 
 def read_cpu_seconds(cluster: LocalCluster) -> list[float]:
