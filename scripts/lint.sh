@@ -30,10 +30,12 @@ run_check() {
 
 check_go_files() {
   ! gofmt -l "${go_files[@]}" | grep . || return 1
-  local module_file
+  # A newer toolchain would accept library functions that Debian's lacks.
+  scripts/install_packages.sh golang-1.19-go
+  local module_file oldest_go=/usr/lib/go-1.19/bin/go
   while read -r module_file; do
     if [[ -n $(select_files "^$(dirname "$module_file")/.*\.go$") ]]; then
-      (cd "$(dirname "$module_file")" && go vet ./...) || return 1
+      (cd "$(dirname "$module_file")" && "$oldest_go" vet ./...) || return 1
     fi
   done < <(git ls-files --cached --others --exclude-standard '*go.mod')
 }

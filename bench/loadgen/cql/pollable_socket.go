@@ -1,7 +1,6 @@
 package cql
 
 import (
-	"errors"
 	"io"
 	"net"
 	"os"
@@ -31,16 +30,24 @@ func (s *pollableSocket) startPolling() error {
 	var duplicate int
 	var duplicateError error
 	err = rawSocket.Control(func(descriptor uintptr) { duplicate, duplicateError = syscall.Dup(int(descriptor)) })
-	// os.NewFile registers only non-blocking descriptors with the poller.
-	if err = errors.Join(err, duplicateError, s.Conn.Close()); err == nil {
-		err = syscall.SetNonblock(duplicate, false)
-	}
 	if err != nil {
 		return err
 	}
+	if duplicateError != nil {
+		return duplicateError
+	}
+	if err = s.Conn.Close(); err != nil {
+		return err
+	}
+	// os.NewFile registers only non-blocking descriptors with the poller.
+	if err = syscall.SetNonblock(duplicate, false); err != nil {
+		return err
+	}
 	s.file = os.NewFile(uintptr(duplicate), "socket")
-	s.rawFile, err = s.file.SyscallConn()
-	return errors.Join(err, syscall.SetNonblock(duplicate, true))
+	if s.rawFile, err = s.file.SyscallConn(); err != nil {
+		return err
+	}
+	return syscall.SetNonblock(duplicate, true)
 }
 
 func (s *pollableSocket) transferBytes(call func(int, []byte) (int, error), bytes []byte) (count int, err error) {
