@@ -1,6 +1,9 @@
 #include "format/release.h"
 
+#include <algorithm>
 #include <array>
+
+#include "base/check.h"
 
 namespace tidemark::format {
 
@@ -16,6 +19,14 @@ std::span<const FeatureDefinition> get_known_features() {
       FeatureDefinition{.name = "decimal_scales", .first_format = kCompactFormat, .first_release = "0.2"},
   };
   return kFeatures;
+}
+
+std::string_view get_first_release(FormatVersion format) {
+  const auto features = get_known_features();
+  const auto feature = std::find_if(features.begin(), features.end(),
+                                    [format](const FeatureDefinition& entry) { return entry.first_format == format; });
+  TIDEMARK_CHECK(feature != features.end(), "format={} has no feature", format);
+  return feature->first_release;
 }
 
 }  // namespace tidemark::format

@@ -10,7 +10,7 @@ namespace tidemark::format {
 using FormatVersion = uint32_t;
 
 // This binary's entry in releases.toml.
-inline constexpr std::string_view kReleaseName = "0.2";
+inline constexpr std::string_view kReleaseName = "0.3";
 inline constexpr FormatVersion kOldestFormat = 1;
 inline constexpr FormatVersion kNewestFormat = 2;
 
@@ -32,5 +32,8 @@ struct FeatureDefinition {
 
 // The features that this binary reads.
 std::span<const FeatureDefinition> get_known_features();
+
+// The oldest release that reads `format`, which must be supported.
+std::string_view get_first_release(FormatVersion format);
 
 }  // namespace tidemark::format

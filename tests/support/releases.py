@@ -1,4 +1,4 @@
-"""The binary of the previous release, and commands that concern formats."""
+"""The binaries of earlier releases, and commands that concern formats."""
 
 import json
 import re
@@ -10,15 +10,20 @@ from support.cluster import BINARY, ROOT_DIRECTORY, LocalCluster, run_tidemark
 from support.waiting import wait_until
 
 RELEASES = tomllib.loads((ROOT_DIRECTORY / "releases.toml").read_text())["release"]
-OLD_RELEASE, NEW_RELEASE = (release["name"] for release in RELEASES[-2:])
-OLD_FORMAT, NEW_FORMAT = (release["formats"][-1] for release in RELEASES[-2:])
+PREVIOUS_RELEASE, NEW_RELEASE = (release["name"] for release in RELEASES[-2:])
+NEW_FORMAT = RELEASES[-1]["formats"][-1]
+OLD_FORMAT = NEW_FORMAT - 1
+# The last release that cannot read NEW_FORMAT, and the first that can.
+OLD_RELEASE = next(release["name"] for release in reversed(RELEASES) if NEW_FORMAT not in release["formats"])
+NEW_FORMAT_RELEASE = next(release["name"] for release in RELEASES if NEW_FORMAT in release["formats"])
 
 
-def get_old_binary() -> Path:
+def get_old_binary(name: str = OLD_RELEASE) -> Path:
     """Fails unless the binary was built from the commit that releases.toml names."""
-    directory = ROOT_DIRECTORY / "build/releases" / OLD_RELEASE
-    is_built = (directory / "tidemark").exists() and (directory / "commit").read_text() == RELEASES[-2]["commit"]
-    assert is_built, f"the binary of release {OLD_RELEASE} is missing or outdated: run `make previous-releases`"
+    directory = ROOT_DIRECTORY / "build/releases" / name
+    commit = next(release["commit"] for release in RELEASES if release["name"] == name)
+    is_built = (directory / "tidemark").exists() and (directory / "commit").read_text() == commit
+    assert is_built, f"the binary of release {name} is missing or outdated: run `make previous-releases`"
     return directory / "tidemark"
 
 

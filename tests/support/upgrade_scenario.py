@@ -25,29 +25,36 @@ INDEXES = [0, 1, 2]
 
 
 class UpgradeScenario:
-    def __init__(self, cluster: LocalCluster, new_binary: Path) -> None:
+    """If `old_release` reads the newest format, that is activated before the first upgrade instead of after the last."""
+
+    def __init__(self, cluster: LocalCluster, new_binary: Path, old_release: str = OLD_RELEASE) -> None:
         self._cluster = cluster
-        self._binaries = {OLD_RELEASE: get_old_binary(), NEW_RELEASE: new_binary}
-        self._releases = [OLD_RELEASE for _ in INDEXES]
+        self._old_release = old_release
+        self._binaries = {old_release: get_old_binary(old_release), NEW_RELEASE: new_binary}
+        self._releases = [old_release for _ in INDEXES]
+        self._active_format = OLD_FORMAT
         self._victims = itertools.cycle(INDEXES)
-        cluster.start(binary=self._binaries[OLD_RELEASE])
+        cluster.start(binary=self._binaries[old_release])
         self._workload = SchemaWorkload(cluster)
         self._workload.add_table(0)
 
     def run_scenario(self) -> None:
-        old, new = OLD_RELEASE, NEW_RELEASE
+        old, new = self._old_release, NEW_RELEASE
         with start_load(self._cluster, rate=300, allow_failures=True) as load:
             self._run_phase([old, old, old], wiped_index=0)
+            if old != OLD_RELEASE:
+                self._activate_new_format()
             # The wiped node has only peers of the other release.
             self._run_phase([old, new, old], wiped_index=1)
-            assert self._cluster.run_admin("upgrade", "finalize", index=1, check=False).returncode != 0
+            if old == OLD_RELEASE:
+                assert self._cluster.run_admin("upgrade", "finalize", index=1, check=False).returncode != 0
             self._run_phase([new, new, old], wiped_index=2)
             self._run_phase([old, old, old], wiped_index=1)
             self._run_phase([new, new, new], wiped_index=0)
             self._run_phase([old, old, old], wiped_index=2)
             self._run_phase([new, new, new], wiped_index=1)
-            finalize_upgrade(self._cluster)
-            self._run_phase([new, new, new], wiped_index=2, active_format=NEW_FORMAT)
+            self._activate_new_format()
+            self._run_phase([new, new, new], wiped_index=2)
             load.finish_load()
         self._cluster.verify_replicas()
         self._cluster.stop()
@@ -55,7 +62,11 @@ class UpgradeScenario:
             names = [store["name"] for store in inspect_directory(node.data_directory)["stores"]]
             assert {name[-3:] for name in names} == {f"-f{OLD_FORMAT}", f"-f{NEW_FORMAT}"}
 
-    def _run_phase(self, releases: list[str], wiped_index: int, active_format: int = OLD_FORMAT) -> None:
+    def _activate_new_format(self) -> None:
+        finalize_upgrade(self._cluster)
+        self._active_format = NEW_FORMAT
+
+    def _run_phase(self, releases: list[str], wiped_index: int) -> None:
         cluster, workload = self._cluster, self._workload
         for index in INDEXES:
             if releases[index] != self._releases[index]:
@@ -79,7 +90,7 @@ class UpgradeScenario:
 
         workload.check_tables(INDEXES)
         assert [node["release"] for node in read_upgrade_status(cluster)["nodes"]] == releases
-        assert {read_active_format(cluster, index) for index in INDEXES} == {active_format}
+        assert {read_active_format(cluster, index) for index in INDEXES} == {self._active_format}
 
     def _is_serving(self, index: int) -> bool:
         check_logs(self._cluster)

@@ -6,7 +6,7 @@ from pathlib import Path
 from support.cluster import BINARY, LocalCluster, run_tidemark
 from support.releases import (
     NEW_FORMAT,
-    NEW_RELEASE,
+    NEW_FORMAT_RELEASE,
     finalize_upgrade,
     get_old_binary,
     inspect_directory,
@@ -17,7 +17,7 @@ from support.releases import (
 )
 from support.schema_workload import KEYSPACE, SchemaWorkload
 
-FEATURE_MESSAGE = f'required feature "compact_records" needs release {NEW_RELEASE}'
+FEATURE_MESSAGE = f'required feature "compact_records" needs release {NEW_FORMAT_RELEASE}'
 
 
 def read_refusal(config_file: Path) -> str:
@@ -43,7 +43,7 @@ def test_old_release_refuses_finalized_disk_without_change_and_cannot_join_empty
     assert read_tree(node.data_directory) == tree
 
     cluster.wipe_disk(2)
-    assert f"release {NEW_RELEASE}" in read_refusal(node.config_file)
+    assert f"release {NEW_FORMAT_RELEASE}" in read_refusal(node.config_file)
     cluster.restart_nodes(2)
     workload.check_tables([0, 1, 2])
     cluster.verify_replicas()
@@ -63,7 +63,7 @@ def test_node_that_was_down_throughout_rejoins_only_on_new_release(new_cluster: 
     finalize_upgrade(cluster, "--down-node", down_node.node_id)
     workload.change_tables([0, 1])
 
-    assert f"release {NEW_RELEASE}" in read_refusal(down_node.config_file)
+    assert f"release {NEW_FORMAT_RELEASE}" in read_refusal(down_node.config_file)
     cluster.restart_nodes(5, binary=BINARY)
     workload.check_tables([5])
     cluster.verify_replicas()

@@ -53,7 +53,7 @@ absl::Status record_format(const NodeHandles& node, const ClusterStatus& status)
     if (record.active_format() >= format::kNewestFormat) return absl::OkStatus();
     if (record.revision() != checked_revision) return absl::AbortedError("the cluster record has changed meanwhile");
     record.set_active_format(format::kNewestFormat);
-    record.set_required_release(std::string(format::kReleaseName));
+    record.set_required_release(std::string(format::get_first_release(format::kNewestFormat)));
     return absl::OkStatus();
   };
   return change_record(node, editor).status();
