@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
+
 #include <string>
 #include <vector>
 
@@ -43,6 +44,9 @@ class Backlog {
   // that follows `range.after` is missing.
   [[nodiscard]] Excerpt select_entries(SequenceRange range, size_t max_bytes) const;
 
+  // The memory that locates the stored blocks.
+  [[nodiscard]] size_t get_index_bytes() const { return stored_blocks_.size() * sizeof(StoredBlocks::value_type); }
+
  private:
   struct OpenBlock {
     SequenceRange range;
@@ -52,7 +56,7 @@ class Backlog {
     Sequence after = 0;
     ScratchBlock location;
   };
-  using StoredBlocks = std::map<Sequence, StoredBlock>;  // By the sequence of their last entry.
+  using StoredBlocks = absl::btree_map<Sequence, StoredBlock>;  // By the sequence of their last entry.
 
   void append_entry(OpenBlock& block, const Entry& entry);
   void store_block(OpenBlock& block);

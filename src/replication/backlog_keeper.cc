@@ -20,12 +20,17 @@ void BacklogKeeper::run_cycle() {
   const bool is_sample_due = ++cycle_count_ % kCyclesPerSample == 0;
   const bool is_filling = fill_ != nullptr;
   update_discard_time();
+  size_t index_bytes = 0;
   for (size_t shard_index = 0; shard_index < kShardCount; ++shard_index) {
     ReplicaState* replica = context_.replicas[shard_index];
     if (replica == nullptr) continue;
     if (is_sample_due) older_applied_[shard_index] = std::exchange(newer_applied_[shard_index], replica->get_applied());
-    for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) update_backlog(*replica, stream, !is_filling);
+    for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) {
+      update_backlog(*replica, stream, !is_filling);
+      if (const auto& backlog = replica->streams[stream].backlog) index_bytes += backlog->get_index_bytes();
+    }
   }
+  index_bytes_ = index_bytes;
   if (fill_ && !is_filling) read_log();
 }
 
@@ -53,7 +58,7 @@ void BacklogKeeper::update_discard_time() {
 }
 
 bool BacklogKeeper::has_space() const {
-  return !context_.log.is_space_low() &&
+  return !context_.log.is_space_low() && index_bytes_ < context_.options.max_transfer_bytes / 2 &&
          context_.log.get_scratch_space().get_size_bytes() < context_.options.log_cap_bytes;
 }
 

@@ -40,6 +40,7 @@ class BacklogKeeper {
 
   HostContext& context_;
   size_t cycle_count_ = 0;
+  size_t index_bytes_ = 0;  // Of all backlogs, as of the last cycle.
   // Two samples of each replica's applied vector. A peer lags if it lacks the older one.
   std::array<Vector, kShardCount> older_applied_{};
   std::array<Vector, kShardCount> newer_applied_{};

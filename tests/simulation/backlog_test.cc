@@ -13,11 +13,9 @@ class BacklogTest : public ScriptedCluster {
   static constexpr int kWriteCount = 1500;
   static constexpr size_t kValueBytes = 100;
 
-  explicit BacklogTest(uint64_t log_cap_bytes = uint64_t{1} << 30)
-      : ScriptedCluster({.replication = {.log_cap_bytes = log_cap_bytes,
-                                         .transfer_chunk_bytes = 16 << 10,
-                                         .backlog_reply_bytes = 2 << 10},
-                         .log = {.max_delay = 200us}}) {}
+  explicit BacklogTest(const replication::Options& options = {.transfer_chunk_bytes = 16 << 10,
+                                                              .backlog_reply_bytes = 2 << 10})
+      : ScriptedCluster({.replication = options, .log = {.max_delay = 200us}}) {}
 
   void write_during_outage() {
     set_isolated(3, true);
@@ -114,7 +112,8 @@ TEST_F(BacklogTest, OutlastsTheLogOnASmallDisk) {
 // The outage writes 6 MB of log, of which 0.25 MB are entries.
 class SmallLogCapTest : public BacklogTest {
  protected:
-  SmallLogCapTest() : BacklogTest(1500 << 10) {}
+  SmallLogCapTest()
+      : BacklogTest({.log_cap_bytes = 1500 << 10, .transfer_chunk_bytes = 16 << 10, .backlog_reply_bytes = 2 << 10}) {}
 };
 
 TEST_F(SmallLogCapTest, PaddingDoesNotCountTowardsTheCap) {
@@ -133,6 +132,18 @@ TEST_F(SmallLogCapTest, BacklogIsDiscardedAtTheCap) {
   EXPECT_LT(get_node(1).get_boot()->log->get_scratch_space().get_size_bytes(), 500 << 10);
   heal_partition();
   EXPECT_GT(message_counts_[MessageType::kSnapshotRequest], 0);
+}
+
+class SmallTransferMemoryTest : public BacklogTest {
+ protected:
+  SmallTransferMemoryTest() : BacklogTest({.max_transfer_bytes = 16 << 10, .backlog_reply_bytes = 2 << 10}) {}
+};
+
+TEST_F(SmallTransferMemoryTest, LogServesTheBacklogWhoseIndexDoesNotFit) {
+  write_during_outage();
+  EXPECT_TRUE(list_scratch_files(1).empty());
+  heal_partition();
+  EXPECT_EQ(message_counts_[MessageType::kSnapshotRequest], 0);
 }
 
 }  // namespace
