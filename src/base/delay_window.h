@@ -13,7 +13,7 @@ namespace tidemark {
 // above any round trip, so only a queue can reach it. Thread-safe; of concurrent updates, one takes effect.
 class DelayWindow {
  public:
-  // Admits one value of a megabyte, or a few thousand small writes.
+  // Admits one value of a megabyte, or a few thousand small writes. A smaller window shrinks to half of `max_bytes`.
   static constexpr size_t kMinBytes = size_t{768} << 10;
 
   DelayWindow(Duration target_latency, size_t initial_bytes, size_t max_bytes)
@@ -26,7 +26,7 @@ class DelayWindow {
   void record_latency(size_t start_bytes, Duration latency) {
     const bool is_slow = latency > target_latency_;
     const size_t estimate_bytes = 2 * latency <= target_latency_ ? 2 * start_bytes : scale_bytes(start_bytes, latency);
-    const size_t limit_bytes = std::min(std::max(estimate_bytes, kMinBytes), max_bytes_);
+    const size_t limit_bytes = std::clamp(estimate_bytes, std::min(kMinBytes, max_bytes_ / 2), max_bytes_);
     if (is_slow ? limit_bytes < get_limit_bytes() : limit_bytes > get_limit_bytes()) {
       limit_bytes_.store(limit_bytes, std::memory_order_relaxed);
     }

@@ -1,0 +1,84 @@
+# Keeping the memory limit, and goodput under overload
+
+## Problem
+
+Three symptoms had one cause: the node admitted work by constants, not by what it could hold or finish.
+
+| Symptom in release 0.2 | Measured |
+| --- | --- |
+| The memory limit was exceeded | 520 MiB with a limit of 256, under 64 concurrent writes of 1 MB; 347 MiB in [the long run](throughput.md) |
+| Goodput collapsed on a slow disk | Three nodes on one disk capped at 45 MiB/s, 32 concurrent writes of 1 MB: 17 succeeded in 32 s and 239 timed out. The disk allows 15 a second |
+| A bulk load was refused part of the time | The only signal from the store was "overloaded" |
+
+[docs/memory.md](../docs/memory.md) describes the result. Figures are single runs unless stated otherwise.
+
+## Memory
+
+| Option | Verdict |
+| --- | --- |
+| Charge every allocation to one account | Rejected on paper. A write has up to eight copies in five modules, and RocksDB's transient memory would still be missing |
+| React to the resident size alone | Rejected: by then the work is admitted, and caches would starve requests |
+| **A share for each bound, with admission at the entry node, and a monitor for the allocator** | 520 to 198 MiB in the run above |
+
+Bounding the running requests at the entry node bounds every later queue, so those queues only need limits for traffic from
+other nodes. The parts were not measured apart, but a heap profile near the peak shows why the monitor is needed: 101 MB were
+allocated, and the resident size sat at the purge threshold of 131 MiB. Huge pages are off below 1 GiB, because an empty node
+had 12 to 18 MiB of them.
+
+Peak resident MiB of the fullest node, with a load on two regions while the third fails, on a loaded machine. No request failed.
+
+| Limit and load | Loading | Third node paused for 12 s | Its catch-up | Its restart | Its rebuild |
+| --- | --- | --- | --- | --- | --- |
+| 128 MiB, 40,000 uniform updates/s | 86 | 87 | 85 | 86 | 96 |
+| 160 MiB, 20 writes/s of 1 MB | 131 | 120 | 119 | 115 | 125 |
+
+**A wrong guess.** The new test reported 274 MiB under a limit of 160, and large reads were blamed: a read holds one block
+of every level 0 file, and 16 workers for each loop may do so at once. The real cause was that the test's cluster had been
+started with 512 MiB. `LargeReadScope` and the estimate of response sizes stayed, because nothing else bounds those paths, but
+no run has shown their gain.
+
+**The cost.** The store's share fell from 50% of the limit to 45% of what the fixed part leaves: from 128 to 99 MiB at a limit
+of 256. With small rows and few tables, half of the limit stays unused, because the shares of the catalog, the prepared
+statements and the requests are not lent to the store.
+
+**Not bounded by a share:** the state of each client connection and each tenant, the bodies of restore requests, and results
+without paging (up to 128 MiB). They count towards the monitor's 90%, which slows the node but frees nothing.
+
+## Admission
+
+| Option | Verdict |
+| --- | --- |
+| Refuse by the age of the log's queue | A burst finds the queue empty. It also misses slow followers and slow links |
+| Queue at the origin | The entry node would take the missing receipt for a failure, and send the write to both other replicas |
+| Slow the log down when compaction lags | One pipe for all writes, but every tenant would then get the bulk loader's latency |
+| RocksDB's own write delay | It charges each attempt of a nonblocking write, so retries every few milliseconds turned the delay into a stop. It is now off |
+| **A window at the entry node, from Little's law** | Sees every bottleneck, and the excess waits where it costs nothing |
+
+[Fair scheduling](fair-scheduling.md) rejected a window that follows latency, because the loss of a region looks like a queue. This
+one ignores latencies below 400 ms, which no round trip reaches. It belongs to the node and not to a loop: with one 1 MB write
+for each loop, 8 loops would again exceed the timeout. The origin has a second window with a target of 900 ms, since 300 entry
+nodes at their minimum can overload one replica.
+
+On the capped disk, for 25 s:
+
+| Build | Writes/s, of 15 | Timeouts | Seconds without a success |
+| --- | --- | --- | --- |
+| Release 0.2 | 0.5, while loading | 239 | Not recorded |
+| With the windows | 12 | 11 | 4 |
+| Also with `strict_bytes_per_sync` | 13 | 0 | 1 |
+
+The disk wrote 44.8 MiB/s in both of the last two. The gap of four seconds was a flush: without the strict option RocksDB only
+starts write-back, so the log queued behind whole table files. Seconds are those in which the requests were sent. The clients'
+other requests waited for a second and were refused without effect: 32 in flight at 13 a second need 2.5 s each.
+
+## Pacing
+
+The store reports a pressure from 0 to 1, and each tenant's rate falls exponentially with it, so no capacity has to be known.
+Loading ten times the memory limit then ran at 70,600 writes/s with no refusal, and at 42,600 in the slowest second. A
+load of four times the limit was not refused by release 0.2 either, in one run.
+
+The pressure is that of the entry node's own store. A node whose disk alone is slow therefore slows its own clients, although the
+other two replicas could take their writes. Using the median of the three replicas would avoid that, and is untried.
+
+`wait_for_flush` sealed all open buffers at once, which could by itself exceed the budget for sealed buffers. For that moment
+the replica refused writes and dropped its peers' entries. Open and sealed buffers are now judged together.
