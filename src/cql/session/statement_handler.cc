@@ -23,7 +23,7 @@ void execute_schema_statement(const RequestPointer& request, const QueryOptions&
   // An operator's onboarding tool runs many schema statements at once.
   if (!role->descriptor.is_superuser()) loop.tenant_scheduler.charge_schema_statement(*request);
   const std::string requester = role->descriptor.is_superuser() ? "" : "role " + role->descriptor.name();
-  auto operation = std::make_shared<SchemaOperation>(SchemaOperation{
+  execute_operation(std::make_shared<SchemaOperation>(SchemaOperation{
       .catalog = loop.catalog,
       .statement = request->statement->schema_statement,
       .role = role,
@@ -41,12 +41,7 @@ void execute_schema_statement(const RequestPointer& request, const QueryOptions&
             const auto* use = std::get_if<UseKeyspace>(request->statement->schema_statement.get());
             if (use != nullptr && result.ok()) request->client->default_keyspace = use->keyspace;
             request->send_result(result);
-          }});
-  const SchemaStatement& statement = *operation->statement;
-  if (std::holds_alternative<UseKeyspace>(statement) || std::holds_alternative<Describe>(statement)) {
-    return execute_operation(operation);
-  }
-  loop.tenant_scheduler.space_schema_change([operation = std::move(operation)] { execute_operation(operation); });
+          }}));
 }
 
 // The table changed in a way that the compiled statement cannot follow. Nothing was executed.

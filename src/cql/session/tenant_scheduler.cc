@@ -14,9 +14,6 @@ using namespace std::chrono_literals;
 constexpr size_t kMaxRunningWeight = 16384;
 // A schema statement may write to every shard.
 constexpr size_t kSchemaStatementWeight = kShardCount;
-constexpr Duration kSchemaChangeInterval = 1ms;
-// A longer queue of schema changes is no burst, and is not spaced.
-constexpr Duration kMaxSchemaChangeDelay = 200ms;
 constexpr Duration kCleanupInterval = 10min;
 
 // A request costs one unit, plus one for each kBytesPerCostUnit of its body and of its response.
@@ -106,13 +103,6 @@ void TenantScheduler::submit_request(const RequestPointer& request) {
 void TenantScheduler::charge_schema_statement(ClientRequest& request) {
   request.tenant->running_weight += kSchemaStatementWeight - std::exchange(request.weight, kSchemaStatementWeight);
   charge_cost(*request.tenant, kSchemaStatementWeight);
-}
-
-void TenantScheduler::space_schema_change(Task start) {
-  const MonotonicTime now = scheduler_.get_time();
-  const Duration delay = std::clamp(next_schema_change_time_ - now, Duration::zero(), kMaxSchemaChangeDelay);
-  next_schema_change_time_ = now + delay + kSchemaChangeInterval;
-  delay == Duration::zero() ? start() : scheduler_.schedule_task(delay, std::move(start));
 }
 
 void TenantScheduler::charge_cost(Tenant& tenant, int64_t cost) {

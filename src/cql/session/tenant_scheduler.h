@@ -44,10 +44,6 @@ class TenantScheduler {
   // Raises the cost of a started request that turned out to be a schema statement.
   void charge_schema_statement(ClientRequest& request);
 
-  // Runs `start`, which begins a schema change, a short interval after the previous one of any tenant. Each step of a
-  // burst of changes would otherwise arrive at the replicas as a burst too.
-  void space_schema_change(Task start);
-
   // As in WorkScheduler. A tenant's computations run one at a time, so that it cannot occupy all worker threads.
   void charge_cost(Tenant& tenant, int64_t cost);
   void schedule_step(const std::shared_ptr<Tenant>& tenant, Task step);
@@ -80,7 +76,6 @@ class TenantScheduler {
   // Those with queued requests or steps. A timer is pending unless it is empty.
   std::vector<std::shared_ptr<Tenant>> waiting_tenants_;
   DominanceDetector dominance_detector_;
-  MonotonicTime next_schema_change_time_;
 };
 
 }  // namespace tidemark::cql

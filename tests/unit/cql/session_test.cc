@@ -160,19 +160,6 @@ TEST_F(SessionTest, WriteThatWaitsTooLongForAWorkerIsRefusedAndNotExecuted) {
   EXPECT_EQ(database.write_count, 0);
 }
 
-TEST_F(SessionTest, SchemaChangesOfABurstStartOneIntervalApart) {
-  std::string frames;
-  for (StreamId id = 0; id < 50; ++id) {
-    frames += encode_request(id, Opcode::kQuery, encode_query_body(fmt::format("CREATE KEYSPACE k{}", id)));
-  }
-  get_session().receive_bytes(frames);
-  cluster.run_until([&] { return get_session().has_output(); });
-  cluster.run_for(25ms);
-  const size_t early_count = take_frames(get_session()).size();
-  EXPECT_THAT(early_count, testing::AllOf(testing::Gt(20), testing::Lt(30)));
-  EXPECT_EQ(early_count + await_frames(get_session()).size(), 50);
-}
-
 TEST_F(SessionTest, LargeBatchOfTextsIsCompiledInSteps) {
   constexpr uint16_t kEntryCount = 3000;
   get_session().receive_bytes(encode_inserts("heavy", 1));
