@@ -22,7 +22,8 @@ stops reproducing a fault as soon as the code draws its random numbers different
 | 1 of 95,000 | A read showed an outdated value (P2) | A disk was restored to a copy from the middle of a move. The rebuild merged into its rows, whose tombstones the peers had purged. | A half-joined replica that another disk has overtaken deletes its data first. |
 | 1 of 95,000 | A node did not read its own write (P5) | The write was acknowledged on two receipts. A probe named one pending copy, that disk was erased, and the successor's jump covered the lost sequence before the other copy had committed. | A probed vector that a jump skipped does not count, so that read times out. |
 
-The last two have only their seeds as regression tests; they still need scripted ones.
+The last two first had only their seeds as regression tests. Each script fails when its fix is removed. Three earlier
+scripts did not: another check discarded the restored disk, or the read had not reached the lagging replica before the jump.
 
 Reading the store's contract found one more: a snapshot chunk in flight can hold a row whose tombstone the receiver purges
 before the chunk arrives. The purge horizon now stands still during a transfer.

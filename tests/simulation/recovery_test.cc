@@ -285,5 +285,52 @@ TEST_F(RecoveryTest, HandoverIsNotDurableWithoutPendingEntries) {
   expect_value_everywhere("key", "value");
 }
 
+TEST_F(RecoveryTest, DiskRestoredToMiddleOfRebuildDoesNotUndoDelete) {
+  for (int index = 0; index < 20; ++index) write_value(2, fmt::format("filler{}", index), std::string(1000, 'x'));
+  for (Duration copy_delay = 0ms; copy_delay < 800ms; copy_delay += 40ms) {
+    ASSERT_EQ(write_value(2, "key", "value").outcome, Outcome::kSuccess);
+    replace_disk(1, std::nullopt);
+    simulator_.run_for(copy_delay);
+    set_isolated(1, true);
+    simulator_.run_for(3s);
+    Disk copied_disk = get_node(1).copy_disk();
+    // No peer witnesses later progress of that disk. Its successor flushes the tombstone, so all replicas purge it.
+    replace_disk(1, std::nullopt);
+    set_isolated(1, false);
+    check_convergence(cluster_);
+    ASSERT_EQ(write_value(2, "key", std::nullopt).outcome, Outcome::kSuccess);
+    simulator_.run_for(20s);
+    replace_disk(1, std::move(copied_disk));
+    expect_value_everywhere("key", std::nullopt);
+  }
+}
+
+TEST_F(RecoveryTest, JumpOverLostPendingEntryDoesNotSatisfyProbe) {
+  Network& network = cluster_.network;
+  // Node 4 acknowledges on the receipts of nodes 1 and 2. Neither entry reaches another replica.
+  network.drops_appends_from = NodeId{2};
+  network.blocks_bulk_channel_to = NodeId{3};
+  for (const uint32_t peer_id : {2, 3}) network.set_blocked(NodeId{1}, NodeId{peer_id}, true);
+  network.set_blocked(NodeId{4}, NodeId{3}, true);
+  ASSERT_EQ(write_value(4, "key", "value").outcome, Outcome::kSuccess);
+  // Its read probes nodes 1 and 3, and then waits on node 3 for the entry of node 1.
+  network.set_blocked(NodeId{4}, NodeId{3}, false);
+  network.set_blocked(NodeId{4}, NodeId{2}, true);
+  std::optional<Answer> answer;
+  start_read(4, "key", ReadLevel::kLocal, [&answer](const Answer& result) { answer = result; });
+  simulator_.run_for(1s);
+  network.set_blocked(NodeId{4}, NodeId{1}, true);
+  for (const uint32_t peer_id : {2, 3}) network.set_blocked(NodeId{1}, NodeId{peer_id}, false);
+  replace_disk(1, std::nullopt);
+  wait_for_phase(1, ReplicaPhase::kActive);
+  ASSERT_FALSE(answer.has_value());
+  start_write(1, "jump", "value", [](const Answer&) {});
+  ASSERT_TRUE(simulator_.run_until([&answer] { return answer.has_value(); }, 5s));
+  EXPECT_TRUE(answer->outcome != Outcome::kSuccess || answer->value == "value");
+  network.unblock_all();
+  network.drops_appends_from = network.blocks_bulk_channel_to = NodeId{};
+  expect_value_everywhere("key", "value");
+}
+
 }  // namespace
 }  // namespace tidemark::simulation

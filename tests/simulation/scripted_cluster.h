@@ -60,18 +60,24 @@ class ScriptedCluster : public testing::Test {
     return wait_for_answer(answer);
   }
 
-  Answer read_value(uint32_t node_id, const std::string& key, replication::ReadLevel level) {
-    std::optional<Answer> answer;
+  void start_read(uint32_t node_id, const std::string& key, replication::ReadLevel level, Callback<Answer> on_done) {
     get_node(node_id).get_boot()->database->read_rows(
         kShardId, level, encode_read_request({.store_name = kStore, .partition_key = key}),
-        [&, start = simulator_.get_time()](const replication::ReadResult& result) {
-          answer = Answer{result.outcome, simulator_.get_time() - start};
+        [this, start = simulator_.get_time(),
+         on_done = std::move(on_done)](const replication::ReadResult& result) mutable {
+          Answer answer{result.outcome, simulator_.get_time() - start};
           ResultRow row;
           Cell cell;
           if (ReadResultReader(result.rows).read_row(row) && RecordReader(row.cells).read_cell(cell)) {
-            answer->value = cell.value;
+            answer.value = cell.value;
           }
+          on_done(answer);
         });
+  }
+
+  Answer read_value(uint32_t node_id, const std::string& key, replication::ReadLevel level) {
+    std::optional<Answer> answer;
+    start_read(node_id, key, level, [&answer](const Answer& result) { answer = result; });
     return wait_for_answer(answer);
   }
 

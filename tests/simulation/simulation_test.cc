@@ -16,13 +16,5 @@ TEST(SimulationTest, SeedDeterminesTheRun) {
   }
 }
 
-// Each seed found a wrong answer that journal/simulation-findings.md describes.
-TEST(SimulationTest, SeedsThatFoundWrongAnswersPass) {
-  for (const uint64_t seed : {1418704585, 408474166}) {
-    Simulator simulator(seed);
-    EXPECT_NO_THROW(run_replication_scenario(simulator)) << "seed " << seed;
-  }
-}
-
 }  // namespace
 }  // namespace tidemark::simulation
