@@ -9,8 +9,8 @@ export PYTHONPATH=tests
 # Usage: run_comparison GROUP_INDEX SYSTEM WORKLOADS [OPTION...]    Prints one line for each workload.
 run_comparison() {
   taskset --cpu-list "$((8 * $1))-$((8 * $1 + 7))" build/venv/bin/python -m bench.compare --repeats 1 \
-    --cores-per-node 2 --memory-mib 4096 --records 100000 --concurrency 2048 --warmup 3 --cassandra-warmup 28 \
-    --duration 6 --output "build/bench/group$1.json" --systems "$2" --workloads "$3" "${@:4}" |
+    --cores-per-node 2 --memory-mib 4096 --records 100000 --concurrency 2048 --warmup 3 --cassandra-warmup 60 \
+    --duration 15 --output "build/bench/group$1.json" --systems "$2" --workloads "$3" "${@:4}" |
     sed -n 's/^  \+//p' | tr --squeeze-repeats ' '
 }
 
@@ -25,7 +25,6 @@ measure_peak() {
 case ${1:-} in
   tidemark)
     measure_peak || echo "the peak measurement failed"
-    run_comparison 3 cassandra-periodic update --cassandra-warmup 45 &
     run_comparison 0 tidemark range,append &
     append_pid=$!
     run_comparison 1 tidemark batch &
@@ -41,8 +40,8 @@ case ${1:-} in
     run_comparison 0 cassandra-group unprepared,update:uniform,update &
     run_comparison 1 cassandra-group scan,read,read:hottest &
     run_comparison 2 cassandra-group range,append,batch &
-    run_comparison 3 cassandra-group large-read,large-write --cassandra-warmup 14 || true
-    run_comparison 3 cassandra-batch update --cassandra-warmup 35 &
+    run_comparison 3 cassandra-group large-read,large-write --cassandra-warmup 40 || true
+    run_comparison 3 cassandra-group ycsb --records 200000 &
     ;;
   *)
     echo "Usage: $0 tidemark|cassandra" >&2

@@ -28,3 +28,36 @@ thread counts.
 stock drivers do. With server timestamps, two coordinators in the same millisecond could reorder writes that the checker
 knows to be sequential. Cassandra does not promise that a LOCAL_ONE read sees the same node's QUORUM write, so that one
 check is off for it.
+
+## A longer warm-up lowered the ratios
+
+The first published rounds warmed Cassandra up for 14 to 45 s and measured 6 s, to save time. Three rounds with 60 s
+(40 s for 1 MB values) and 15 measured seconds, on an idle machine with 2 cores per node, gave it more on every workload. Requests
+per CPU second with group commit:
+
+| Workload | Short rounds, median | Longer rounds |
+| --- | --- | --- |
+| Update, Zipf | 2,420 | 2,688, 3,150, 3,015 |
+| Update, uniform | 2,060 | 2,464, 2,341, 2,446 |
+| Unprepared update | 1,560 | 2,098, 2,489, 2,312 |
+| Point read | 5,370 | 6,994, 6,942, 8,170 |
+| Point read, hottest key | 6,910 | 14,831, 14,130, 18,631 |
+| Append | 1,220 | 1,778, 1,941, 2,034 |
+| Batch | 933 | 1,127, 1,231, 1,230 |
+| Range | 2,350 | 4,663, 3,949; the first round's line was not kept |
+| Scan | 296 | 289, 378, 388 |
+| Read of 1 MB | 364 | 464, 482, 483 |
+| Write of 1 MB | 40 | 52, 57, 59 |
+| go-ycsb | 1,300 (one run, loaded machine) | 2,550, 2,119, 2,112 |
+
+So the published 25x overstated the lead. `make bench-compare` at its full length, with 4 cores per node and one cluster at a
+time, on commit `6b28ff4`, in writes per CPU second:
+
+| System | Three alternating rounds |
+| --- | --- |
+| Tidemark | 49,852, 58,496, 56,217 |
+| Cassandra, group | 3,371, 3,517, 3,540 |
+| Cassandra, batch | 3,727, 3,127, 3,393 |
+| Cassandra, periodic | 7,028, 6,946, 7,620 |
+
+That is 16x against the faster durable mode, and 8x against the default.

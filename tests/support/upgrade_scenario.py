@@ -25,7 +25,7 @@ INDEXES = [0, 1, 2]
 
 
 class UpgradeScenario:
-    """If `old_release` reads the newest format, that is activated before the first upgrade instead of after the last."""
+    """If `old_release` reads the newest format, that is activated before the first upgrade."""
 
     def __init__(self, cluster: LocalCluster, new_binary: Path, old_release: str = OLD_RELEASE) -> None:
         self._cluster = cluster
