@@ -72,7 +72,8 @@ def test_scrub_spreads_row_that_two_replicas_lack(new_cluster: LocalCluster) -> 
 def test_reports_store_that_journal_explains_but_catalog_does_not(new_cluster: LocalCluster) -> None:
     new_cluster.start()
     new_cluster.stop()
-    plant_row(new_cluster, 1, ORPHAN_STORE, "orphan")
+    for index in (1, 2):  # A rebuild copies either peer.
+        plant_row(new_cluster, index, ORPHAN_STORE, "orphan")
     new_cluster.wipe_disk(0)
     new_cluster.restart_nodes(0, 1, 2)
     # The rebuild copies the row to node 1, whose journal records the store.
