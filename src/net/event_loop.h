@@ -46,7 +46,8 @@ class EventLoop final : public Scheduler {
   // A loop that has not polled its descriptors for this long counts as stalled.
   static constexpr Duration kStallThreshold = std::chrono::seconds(1);
 
-  static constexpr Duration kShortIteration = std::chrono::microseconds(100);
+  // An iteration that handles one request and writes to a few sockets takes less.
+  static constexpr Duration kShortIteration = std::chrono::microseconds(300);
 
   // Fails if the process is out of descriptors.
   static absl::StatusOr<std::unique_ptr<EventLoop>> create_loop();
