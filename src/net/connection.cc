@@ -146,7 +146,8 @@ void Connection::write_output() {
 }
 
 void Connection::update_events() {
-  const uint32_t events = (is_reading_paused_ ? 0U : EPOLLIN) | (get_unsent_bytes() > 0 ? EPOLLOUT : 0U);
+  const bool has_output = get_unsent_bytes() > 0 || handler_->has_more_output();
+  const uint32_t events = (is_reading_paused_ ? 0U : EPOLLIN) | (has_output ? EPOLLOUT : 0U);
   if (std::exchange(registered_events_, events) != events) loop_->modify_descriptor(socket_.get_value(), events, *this);
 }
 

@@ -26,6 +26,9 @@ class ConnectionHandler {
   // Swaps the empty `buffer` with the pending output. Called after request_flush, once all earlier output is written.
   virtual void take_output(std::string& buffer) = 0;
 
+  // Whether take_output has left a part of the output, which a later loop iteration then takes.
+  [[nodiscard]] virtual bool has_more_output() const { return false; }
+
   // The last call. The owner destroys the connection, here or later.
   virtual void handle_close(const absl::Status& reason) = 0;
 };

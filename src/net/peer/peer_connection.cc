@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t kMaxHelloBytes = size_t{64} << 10;
 constexpr size_t kMaxPieceFrameBytes = size_t{64} << 10;
+constexpr size_t kOutputSegmentBytes = size_t{128} << 10;
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(3);
 
 }  // namespace
@@ -53,10 +54,22 @@ std::string& PeerConnection::prepare_output() {
   owes_keepalive_ = false;
   if (!is_sending_on_stream_) {
     connection_.request_flush();
+    if (is_output_segmented_ && output_.size() >= kOutputSegmentBytes) {
+      segment_bytes_ += output_.size();
+      output_segments_.push_back(std::exchange(output_, {}));
+    }
     return output_;
   }
   if (!std::exchange(is_stream_flush_requested_, true)) loop_->request_flush(*this);
   return stream_output_;
+}
+
+void PeerConnection::take_output(std::string& buffer) {
+  has_more_output_ = !output_segments_.empty();
+  if (!has_more_output_) return buffer.swap(output_);
+  buffer = std::move(output_segments_.front());
+  output_segments_.pop_front();
+  segment_bytes_ -= buffer.size();
 }
 
 void PeerConnection::flush_output() {
@@ -77,7 +90,7 @@ void PeerConnection::send_piece(uint64_t offset, std::string_view bytes) {
 }
 
 size_t PeerConnection::get_queued_bytes() const {
-  const size_t tcp_bytes = output_.size() + connection_.get_unsent_bytes();
+  const size_t tcp_bytes = segment_bytes_ + output_.size() + connection_.get_unsent_bytes();
   if (!is_sending_on_stream_) return tcp_bytes;
   // The same bytes may be in both queues.
   return stream_output_.size() + std::max(tcp_bytes, stream_->get_sender().get_buffered_bytes());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -45,6 +46,10 @@ class PeerConnection final : private ConnectionHandler, private Flushable {
   // For bulk transfers. Selects BBR if the kernel has it: random loss of 0.5% limits CUBIC to 400 KB/s on a WAN path.
   void prefer_throughput();
 
+  // Makes each loop iteration write only a segment of the queued frames. Copying and encrypting a backlog of many
+  // megabytes at once would delay the loop's other work.
+  void segment_output() { is_output_segmented_ = true; }
+
   void send_hello(const Hello& hello);
   void send_frame(const Frame& frame) { append_frame(prepare_output(), frame); }
   void send_encoded_frames(std::string_view frames) { prepare_output().append(frames); }
@@ -61,7 +66,8 @@ class PeerConnection final : private ConnectionHandler, private Flushable {
 
  private:
   void handle_input(std::string_view bytes) override { parse_input(parser_, bytes); }
-  void take_output(std::string& buffer) override { buffer.swap(output_); }
+  void take_output(std::string& buffer) override;
+  [[nodiscard]] bool has_more_output() const override { return has_more_output_; }
   void handle_close(const absl::Status& reason) override { observer_->handle_close(*this, reason); }
   void flush_output() override;
 
@@ -80,7 +86,11 @@ class PeerConnection final : private ConnectionHandler, private Flushable {
   PeerConnectionObserver* observer_ = nullptr;
   FrameParser parser_;
   absl::Status parse_status_;
-  std::string output_;
+  bool is_output_segmented_ = false;
+  std::deque<std::string> output_segments_;
+  size_t segment_bytes_ = 0;  // Of output_segments_.
+  std::string output_;        // Follows them.
+  bool has_more_output_ = false;
   std::unique_ptr<Hello> peer_hello_;  // Null until the connection is established.
   int handshake_tick_count_ = 0;
   Heartbeat heartbeat_;

@@ -101,6 +101,7 @@ void PeerLink::send_hello(PeerConnection& connection) {
   } else if (address) {
     connection.offer_datagrams(environment_.datagram_socket, *address, hello);
   }
+  if (channel_ == LinkChannel::kBulk) connection.segment_output();
   connection.send_hello(hello);
 }
 

@@ -166,6 +166,19 @@ TEST_P(PeerNetworkTest, DeliversToLocalNodeAndOnBulkChannel) {
   EXPECT_THAT(first.wait_for_messages(2), ::testing::UnorderedElementsAre("local", "bulk"));
 }
 
+TEST_P(PeerNetworkTest, DeliversBacklogOfBulkChannelInOrder) {
+  TestNode first = start_node(kFirstId, 1);
+  TestNode second = start_node(kSecondId, 1);
+  first.set_peer(kSecondId, second);
+  std::vector<std::string> expected;
+  for (char byte = 0; byte < 100; ++byte) {
+    expected.emplace_back(byte % 3 == 0 ? 10 : 200'000, byte);
+    first.send_message({kSecondId, Protocol::kReplication, ShardId{}, Channel::kBulk}, expected.back());
+    if (byte == 0) second.wait_for_messages(1);
+  }
+  EXPECT_TRUE(second.wait_for_messages(expected.size()) == expected);
+}
+
 TEST_P(PeerNetworkTest, ReconnectsToPeerThatRestartsAtAnotherAddress) {
   TestNode first = start_node(kFirstId, 1);
   for (int boot = 0; boot < 2; ++boot) {
