@@ -55,7 +55,7 @@ class Auditor:
         self._start_thread(partial(grants.change_grants, choose_superuser))
         for _ in range(2):
             self._start_thread(partial(grants.read_as_visitor, partial(self._choose_client, self._visitor.credentials)))
-        self._start_thread(lambda _: access.change_password(choose_superuser, self._open_client))
+        self._start_thread(lambda _: access.change_password(choose_superuser, self._open_client, self._visitor.name))
 
     def start_backups(self, run_admin: backups.RunAdmin, directory: Path) -> None:
         def run_round(generator: random.Random) -> None:

@@ -74,9 +74,9 @@ class GrantWorkload:
         return all(choose_superuser().run_statement("onboard", text).is_success for text in texts)
 
 
-def change_password(choose_superuser: ChooseClient, open_client: Callable[[Credentials], Client]) -> None:
+def change_password(choose_superuser: ChooseClient, open_client: Callable[[Credentials], Client], prefix: str) -> None:
     """Creates a role, changes its password and drops it, with logins after each acknowledged step."""
-    role = f"operator_{next(operation_ids)}"
+    role = f"{prefix}_{next(operation_ids)}"
     steps = [
         (f"CREATE ROLE {role} WITH PASSWORD = 'old' AND LOGIN = true", {"old": "valid_login"}),
         (f"ALTER ROLE {role} WITH PASSWORD = 'new'", {"old": "invalid_login", "new": "valid_login"}),

@@ -43,10 +43,12 @@ def find_violation(run_checker: Callable[[Trial, Path], str], bug_name: str) -> 
     """Returns how the first failing trial failed."""
     [bug] = [bug for bug in PLANTED_BUGS if bug.name == bug_name]
     kinds = [kind for kind in FAULT_KINDS if kind.name in FAULT_NAMES_BY_BUG[bug_name]]
+    # In a larger cluster, a node's neighbors would also detect its old disk.
+    node_count = 3 if bug_name == "trusting an old disk" else 6
     with tempfile.TemporaryDirectory() as name:
         binary = build_mutant(bug, ROOT_DIRECTORY / "build/release", Path(name), "tidemark")
         for seed in range(MAX_TRIAL_COUNT):
-            trial = Trial(seed, FAULTS_PER_TRIAL, node_count=6, wan="reference", binary=binary, fault_kinds=kinds)
+            trial = Trial(seed, FAULTS_PER_TRIAL, node_count, wan="reference", binary=binary, fault_kinds=kinds)
             if failure := run_checker(trial, Path(name) / str(seed)):
                 return f"trial {seed}: {failure}"
     return None

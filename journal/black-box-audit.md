@@ -1,0 +1,94 @@
+# The black-box audit
+
+## Problem
+
+The first fault test was written beside the replication code, and checks scalar cells without authentication. Nothing
+checked collections, TTLs, paging, logged batches, backups, grants or finalization under random faults. The audit's
+workloads and checks were written from the design's promises, the README and `docs/`, before reading `src/` or the first
+checker. Only the fault injection is shared. `docs/testing.md` maps each promise to its check.
+
+## Options
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Driver | gocql is fast, but the first test uses it. | Python, which records only 200 to 500 requests/s per trial on a busy machine. The load generator adds volume. |
+| Order of writes | `WRITETIME`, as in the first checker, trusts the server and does not exist for collection elements. | A graph for each partition: acknowledgements and the winners that reads show must have no cycle. `WRITETIME` is checked apart. |
+| Detecting a lost write | A register hides it under the next write. | Mostly appends to sets and lists, so that one read checks all earlier writes. |
+| Time for TTLs | The client's clock is wrong after all time servers restart with wall clocks an hour ahead. | Bounds on the cluster time from the `WRITETIME` of other writes. A violation needs both clocks to agree. |
+| Backups | A check of their own | The restored rows are a strong read that started with the backup. That needed no new rule. |
+| Packet loss | The kernel had no `netem`, and the WAN emulator only delays TCP bytes. | An nftables rule in a network namespace for each trial. |
+
+## Findings
+
+| Finding | How it showed | Action |
+| --- | --- | --- |
+| A write that met a drop fence could be answered `Unavailable`, although a replica that the fence reached later had returned it. | A read showed a write whose answer was `Invalid`, twice in 18 trials. The same path can end in `Unavailable`. | Fixed: `WriteTimeout`. |
+| The same for an unlogged batch whose written part was in the fenced table. | Reading that code after a batch showed two write times. | Fixed. |
+| A node that was cut off called a role's new password incorrect. | A valid login was refused, once in 18 trials. | Fixed: `Unavailable`. |
+| The upgrade runbook promised no failed request at default settings. | Java, Node.js and Rust lose a few requests too. | See below. |
+| In-region witnesses masked the planted bug "trusting an old disk" on six nodes. | Neither checker caught it in four trials. | It runs on three nodes, where both catch it in the first trial. |
+
+Three reports were not faults by the documented promises. The checks were changed for them, and narrowed after a second
+reader found each exemption wider than its cause.
+
+- A write that races with `TRUNCATE` or `DROP` can be read in the old table, and is then repeated or gets `Invalid`.
+  Answering every logged and fenced write with `WriteTimeout` would remove this, but would fail all writes in flight during
+  each truncation. Answering success needs proof that the truncation had not returned when the write began, which the entry
+  node lacks. The final state is right either way, so `docs/catalog.md` now says that these statements are not isolated.
+- The repeated part of an unlogged batch has a later version than the other parts.
+- A node that is cut off accepts the previous password for up to 60 s, as it does a revoked grant.
+
+Mistakes of the audit itself: it counted a refused `REVOKE` as effective, used one driver's prepared statements with
+another, and gave three auditors of one cluster the same role name.
+
+## Rolling restarts
+
+Six nodes, 12 restarts, 16 writers per driver that append to lists, load average about 100. Failed of all requests:
+
+| Driver | Reference WAN | Reference WAN, 3 s between restarts | No delay | With retries (reference WAN) |
+| --- | --- | --- | --- | --- |
+| gocql | 42 of 11,161 | 33 of 21,047 | 9 of 64,597 | 0 of 20,666 |
+| Java | 3 of 10,322 | 2 of 20,896 | 11 of 63,242 | 0 of 19,008 |
+| Node.js | 3 of 12,429 | 0 of 18,327 | 7 of 66,313 | 0 of 17,912 |
+| Rust | 0 of 10,992 | 0 of 15,647 | 1 of 61,679 | 0 of 15,317 |
+
+No failed request was executed, and none applied twice. Zero failures at default settings is missed. Protocol v4 has no
+message that tells a driver to stop using a connection, so some request always crosses the FIN.
+
+| Idea, from the drivers' source; none was built | Why not |
+| --- | --- |
+| A `DOWN` event | gocql closes connections with requests in flight. Node.js only logs it. |
+| Hide the draining node from `system.peers` | It may work for Java and Rust. gocql would again close busy connections, then with executed requests. Every restart would make all drivers read the ring twice, and a driver that has forgotten one of its two nodes is lost if the other fails. |
+| A second `system.peers` row with the same address, which makes gocql drop the node from its plans only | It depends on internals, and gocql would not use the node again. |
+
+The one `Unavailable` of the rolling upgrade test did not recur in 180 restarts of nine nodes that shared two cores with 16
+or 70 busy loops; all 96 failures there were lost connections. So a lack of CPU alone does not explain it. The original run
+also had an overloaded disk, which can stall a loop or a time server. It remains undiagnosed; the load generator now records
+each message.
+
+## Planted bugs
+
+`make fault-test-planted-bugs ARGUMENTS=--audit`, with up to four trials of ten faults:
+
+| Bug | Caught in trial | As |
+| --- | --- | --- |
+| Acknowledging after one copy | 1 | Strong read |
+| Skipping fsync | 1 | A discarded disk, lost permissions |
+| Whole-record overwrite | 1 | Strong and local reads, atomicity, backup |
+| Ignoring the read floor | 4 | Local read, once |
+| Early tombstone purge | 3 | Local read, once |
+| Rebuilding from one peer | 1 | Local read |
+| Trusting an old disk | 1 | Local read |
+
+The low request rate shows in the two bugs that needed several trials. The first fault test remains the better search for
+short races.
+
+## Separate machines
+
+Commit `35fa14a` on three virtual machines of two cores, with TLS, the reference WAN, and 1% loss, 1% duplication and 2%
+reordering. Three `audit.external` processes and the load generator ran on a fourth for about eight minutes. The hypervisor cut
+the power of one node twice, of two nodes twice and of all three three times, which drops unsynced data. The system clocks
+were stepped 103 times by 200 ms or 1 h, and twice all nodes restarted with clocks that differed by an hour or more.
+
+264,966 recorded requests and 1.5 million of the load generator showed no wrong answer, and `verify` passed. The only reports
+were two collisions of the auditors' role names.
