@@ -28,6 +28,6 @@ inline constexpr size_t kMaxResultBytes = size_t{128} << 20;
 // (journal/costly-statements.md).
 inline constexpr size_t kMaxLoopWorkBytes = size_t{64} << 10;  // Of one row or write, as Evaluator::charge_work counts.
 inline constexpr size_t kMaxLoopTextBytes = size_t{16} << 10;  // Of a statement that is parsed or planned.
-inline constexpr size_t kMaxLoopResultBytes = size_t{256} << 10;  // Of one replica's rows, or of rows to sort.
+inline constexpr size_t kMaxLoopResultBytes = size_t{256} << 10;  // Of a read with collections, or of rows to sort.
 
 }  // namespace tidemark::cql

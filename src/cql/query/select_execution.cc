@@ -225,8 +225,7 @@ class SelectExecution final : public Execution {
         unread_count_ = row_reader_.emplace(current_rows_).get_row_count();
         consumed_row_count_ += unread_count_;
       }
-      if (unread_count_ > 0 && (uses_worker_ || current_rows_.size() > kMaxLoopResultBytes))
-        return add_rows_on_worker();
+      if (unread_count_ > 0 && (uses_worker_ || are_rows_costly())) return add_rows_on_worker();
       const size_t initial_work_bytes = task_work_bytes_;
       const bool is_source_done = add_rows(kWorkBytesPerTask);
       charge_work(task_work_bytes_ - initial_work_bytes);
@@ -235,6 +234,14 @@ class SelectExecution final : public Execution {
     }
     if (source_index_ == source_count_) return finish_page(false);
     continue_reading(estimates_shard_count() ? estimate_shard_count() : results_.size() * 8);
+  }
+
+  // Whether one row of the current source may exceed the work limit, or hold very many elements.
+  [[nodiscard]] bool are_rows_costly() const {
+    if (current_rows_.size() <= kMaxLoopResultBytes) return false;
+    const std::vector<Column>& columns = get_select().schema->columns;
+    return current_rows_.size() / Evaluator::kCopiedBytesPerWorkByte >= kMaxLoopWorkBytes ||
+           std::any_of(columns.begin(), columns.end(), [](const Column& column) { return !column.type->is_scalar(); });
   }
 
   // Passes the rows of the current source to builder_. Returns false if it stopped because of `max_work_bytes`.

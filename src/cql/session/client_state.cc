@@ -11,9 +11,9 @@ namespace {
 constexpr size_t kMaxPendingBytes = size_t{32} << 20;
 constexpr size_t kMaxQueuedCount = 256;
 constexpr size_t kMaxQueuedBytes = size_t{256} << 10;
-// While its tenant has a backlog, a connection is read in portions that take tens of microseconds to decode or copy.
-constexpr size_t kBackloggedReadBytes = size_t{8} << 10;
-constexpr size_t kBackloggedFrameReadBytes = size_t{64} << 10;
+// While its tenant is paced, a connection is read in portions that take tens of microseconds to decode or copy.
+constexpr size_t kPacedReadBytes = size_t{8} << 10;
+constexpr size_t kPacedFrameReadBytes = size_t{64} << 10;
 constexpr size_t kBacklogBytes = size_t{4} << 20;
 constexpr size_t kSmallResponseBytes = 1024;
 
@@ -116,9 +116,8 @@ std::string ClientState::take_partial_frame() {
 }
 
 size_t ClientState::get_input_limit() const {
-  if (role == nullptr || !select_tenant(nullptr)->waiting_time) return SIZE_MAX;
-  return std::clamp(partial_frame.empty() ? discarded_bytes : missing_bytes, kBackloggedReadBytes,
-                    kBackloggedFrameReadBytes);
+  if (role == nullptr || !loop.tenant_scheduler.is_paced(*select_tenant(nullptr))) return SIZE_MAX;
+  return std::clamp(partial_frame.empty() ? discarded_bytes : missing_bytes, kPacedReadBytes, kPacedFrameReadBytes);
 }
 
 bool ClientState::is_accepting_input() const {

@@ -31,8 +31,9 @@ class DominanceDetector {
   void update_window(const std::vector<std::shared_ptr<Tenant>>& waiting_tenants, MonotonicTime now,
                      Duration blocked_time);
 
+  [[nodiscard]] bool is_paced(const Tenant& tenant) const { return pacer_ && &tenant == candidate_.get(); }
   // Null unless `tenant` is paced.
-  OverloadPacer* find_pacer(const Tenant& tenant) { return pacer_ && &tenant == candidate_.get() ? &*pacer_ : nullptr; }
+  OverloadPacer* find_pacer(const Tenant& tenant) { return pacer_ && is_paced(tenant) ? &*pacer_ : nullptr; }
 
  private:
   void select_candidate(const std::vector<std::shared_ptr<Tenant>>& waiting_tenants);

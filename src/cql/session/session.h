@@ -103,7 +103,7 @@ class Session {
   // reading from the socket.
   [[nodiscard]] bool is_accepting_input() const;
 
-  // How many bytes the caller should pass to the next receive_bytes at most. Small while the tenant has a backlog.
+  // How many bytes the caller should pass to the next receive_bytes at most. Small while the tenant is paced.
   [[nodiscard]] size_t get_input_limit() const;
 
   // True after a fatal protocol error, a failed login or a handshake timeout, once no request is running: write the

@@ -89,7 +89,7 @@ void TenantScheduler::submit_request(const RequestPointer& request) {
     last_request_time.store(now, std::memory_order_relaxed);
   if (tenant.queue.empty()) [[likely]] {
     const int64_t count = (now - tenant.refill_time) / kRefillInterval;
-    if (count > 0 && dominance_detector_.find_pacer(tenant) == nullptr) add_quanta(tenant, count, now);
+    if (count > 0 && !is_paced(tenant)) add_quanta(tenant, count, now);
     if (admit_request(*request, now)) return start_request(request);
   }
   if (!admission_.may_grow_queue(tenant.queued_bytes)) return refuse_request(*request);

@@ -52,6 +52,8 @@ class TenantScheduler {
   // Called once for each request that was started.
   void finish_request(const ClientRequest& request, size_t response_bytes);
 
+  [[nodiscard]] bool is_paced(const Tenant& tenant) const { return dominance_detector_.is_paced(tenant); }
+
   [[nodiscard]] std::map<std::string, TenantCounters> get_tenant_counters() const;
 
  private:

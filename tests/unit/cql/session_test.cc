@@ -105,15 +105,11 @@ TEST_F(PacingTest, DoesNotSlowAShortBurst) {
   EXPECT_GT(count_heavy_writes(500ms, /*has_light_requests=*/true, /*are_loops_blocked=*/true), 5000);
 }
 
-TEST_F(SessionTest, ConnectionOfABackloggedTenantIsReadInSmallPortions) {
-  node_load.lag = 1s;
-  const std::unique_ptr<Session> light = open_session();
-  light->receive_bytes(encode_inserts("light", 2));
-  get_session().receive_bytes(encode_inserts("heavy", 200));
-  EXPECT_LT(get_session().get_input_limit(), 20'000);
-  EXPECT_EQ(light->get_input_limit(), SIZE_MAX);
-  await_frames(get_session());
+TEST_F(PacingTest, ReadsOnlyAPacedTenantsConnectionInSmallPortions) {
+  count_heavy_writes(3s, /*has_light_requests=*/false, /*are_loops_blocked=*/true);
   EXPECT_EQ(get_session().get_input_limit(), SIZE_MAX);
+  count_heavy_writes(500ms, /*has_light_requests=*/true, /*are_loops_blocked=*/true);
+  EXPECT_LT(get_session().get_input_limit(), 20'000);
 }
 
 TEST_F(SessionTest, AggregateIsChargedForItsReadsAndWaitsForCredit) {
