@@ -23,14 +23,17 @@ void SnapshotReceiver::start_transfers() {
     transfers_[source] = Transfer{.id = context_.allocate_request_id(),
                                   .source_holder = state_.holders[source],
                                   .is_local_only = state_.needs_only_local_records[source],
-                                  .request_id = context_.allocate_request_id()};
+                                  .request_id = context_.allocate_request_id(),
+                                  .import_id = context_.allocate_request_id()};
     request_chunks(source);
   }
 }
 
 // Staged chunks are for a replica that has not joined.
 bool SnapshotReceiver::is_needed(RegionIndex source) const {
-  return state_.needs_snapshot[source] && (!state_.is_joined || transfers_[source]->staged_bytes == 0);
+  const Transfer& transfer = *transfers_[source];
+  return state_.needs_snapshot[source] &&
+         (!state_.is_joined || (transfer.staged_bytes == 0 && !transfer.is_committing));
 }
 
 void SnapshotReceiver::request_chunks(RegionIndex source) {
@@ -110,32 +113,32 @@ void SnapshotReceiver::import_next_chunk(RegionIndex source) {
       now +
       (is_throttled ? Duration(std::nano::den * data.size() / context_.options.move_bytes_per_second) : Duration{});
   auto on_imported = [this, source, resume_time, next_cursor = reply.next_cursor()](const absl::Status& status) {
-    status.ok() ? handle_import(source, next_cursor, resume_time) : rewind_transfer(source, status);
+    transfers_[source]->failure.Update(status);
+    transfers_[source]->cursor = next_cursor;
+    transfers_[source]->request_id = context_.allocate_request_id();
+    const Duration delay = resume_time - context_.scheduler.get_time();
+    if (delay <= Duration{}) return continue_transfer(source);
+    context_.scheduler.schedule_task(delay, [this, source] { continue_transfer(source); });
   };
   // A shard that fits into one chunk does not justify a file of its own.
   if (state_.is_joined || transfer.is_local_only || transfer.cursor.empty()) {
     return context_.store.import_chunk(state_.shard_id, std::move(data), std::move(on_imported));
   }
   transfer.staged_bytes += data.size();
-  context_.store.stage_chunk(state_.shard_id, transfer.id, std::move(data), std::move(on_imported));
+  context_.store.stage_chunk(state_.shard_id, transfer.import_id, std::move(data), std::move(on_imported));
 }
 
-void SnapshotReceiver::handle_import(RegionIndex source, std::string next_cursor, MonotonicTime resume_time) {
+void SnapshotReceiver::continue_transfer(RegionIndex source) {
   Transfer& transfer = *transfers_[source];
-  transfer.cursor = std::move(next_cursor);
-  transfer.request_id = context_.allocate_request_id();
   const bool is_commit_due = transfer.cursor.empty() || transfer.staged_bytes >= context_.options.max_staged_bytes;
-  if (transfer.staged_bytes == 0 || !is_commit_due) return continue_transfer(source, resume_time);
-  context_.store.commit_chunks(state_.shard_id, transfer.id, [this, source, resume_time](const absl::Status& status) {
-    if (!status.ok()) return rewind_transfer(source, status);
-    transfers_[source]->staged_bytes = 0;
-    continue_transfer(source, resume_time);
-  });
-}
-
-void SnapshotReceiver::continue_transfer(RegionIndex source, MonotonicTime resume_time) {
-  Transfer& transfer = *transfers_[source];
-  if (transfer.staged_bytes == 0) transfer.merged_cursor = transfer.cursor;
+  transfer.awaits_commit = transfer.is_committing && (is_commit_due || !transfer.failure.ok());
+  if (transfer.awaits_commit) return;
+  if (!transfer.failure.ok()) return rewind_transfer(source);
+  if (is_commit_due && transfer.staged_bytes > 0) {
+    start_commit(source);
+    return continue_transfer(source);
+  }
+  if (transfer.staged_bytes == 0 && !transfer.is_committing) transfer.merged_cursor = transfer.cursor;
   if (transfer.cursor.empty()) {
     --context_.snapshot_count;
     // In a rebuild, the loop's last transfer flushes for all. A flush for each would start compactions whose key range
@@ -145,19 +148,33 @@ void SnapshotReceiver::continue_transfer(RegionIndex source, MonotonicTime resum
                                   [this, source] { finish_transfer(source); });
     return on_capacity();
   }
-  if (const Duration delay = resume_time - context_.scheduler.get_time(); delay > Duration{}) {
-    return context_.scheduler.schedule_task(delay, [this, source] { continue_transfer(source, {}); });
-  }
   transfer.is_busy = false;
   request_chunks(source);
   import_next_chunk(source);
 }
 
-// check_timeouts requests the dropped chunks again.
-void SnapshotReceiver::rewind_transfer(RegionIndex source, const absl::Status& failure) {
-  spdlog::warn("shard {}: import failed: {}", to_underlying(state_.shard_id), failure.ToString());
+void SnapshotReceiver::start_commit(RegionIndex source) {
   Transfer& transfer = *transfers_[source];
-  context_.store.discard_chunks(transfer.id);
+  const ImportId import_id = std::exchange(transfer.import_id, context_.allocate_request_id());
+  transfer.staged_bytes = 0;
+  transfer.is_committing = true;
+  context_.store.commit_chunks(state_.shard_id, import_id,
+                               [this, source, import_id, end_cursor = transfer.cursor](const absl::Status& status) {
+                                 Transfer& transfer = *transfers_[source];
+                                 transfer.is_committing = false;
+                                 transfer.failure.Update(status);
+                                 if (status.ok()) transfer.merged_cursor = end_cursor;
+                                 context_.store.discard_chunks(import_id);
+                                 if (transfer.awaits_commit) continue_transfer(source);
+                               });
+}
+
+// check_timeouts requests the dropped chunks again.
+void SnapshotReceiver::rewind_transfer(RegionIndex source) {
+  Transfer& transfer = *transfers_[source];
+  spdlog::warn("shard {}: import failed: {}", to_underlying(state_.shard_id),
+               std::exchange(transfer.failure, {}).ToString());
+  context_.store.discard_chunks(transfer.import_id);
   transfer.staged_bytes = 0;
   transfer.cursor = transfer.merged_cursor;
   transfer.replies.clear();
@@ -195,7 +212,7 @@ void SnapshotReceiver::clear_need(RegionIndex source) {
 void SnapshotReceiver::check_timeouts() {
   for (RegionIndex source = 0; source < kReplicaCount; ++source) {
     std::optional<Transfer>& transfer = transfers_[source];
-    if (!transfer || transfer->is_busy) continue;
+    if (!transfer || transfer->is_busy || transfer->is_committing) continue;
     if (is_needed(source)) {
       const MonotonicTime now = context_.scheduler.get_time();
       if (now - transfer->request_time < kChunkTimeout || transfer->replies.contains(transfer->cursor)) continue;
@@ -208,7 +225,7 @@ void SnapshotReceiver::check_timeouts() {
         continue;
       }
     }
-    context_.store.discard_chunks(transfer->id);
+    context_.store.discard_chunks(transfer->import_id);
     transfer.reset();
     --state_.snapshot_transfer_count;
     --context_.snapshot_count;

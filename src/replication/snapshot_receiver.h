@@ -40,7 +40,7 @@ class SnapshotReceiver {
 
  private:
   struct Transfer {
-    ImportId id = 0;
+    uint64_t id = 0;
     Holder source_holder;
     bool is_local_only = false;
     std::optional<proto::SnapshotReply> first_reply;
@@ -52,18 +52,22 @@ class SnapshotReceiver {
     MonotonicTime request_time;
     int timeout_count = 0;  // Of that request.
 
-    bool is_busy = false;       // It waits for the store or the throttle, and must not be abandoned.
-    std::string merged_cursor;  // The chunks from here to `cursor` are only staged.
-    size_t staged_bytes = 0;
+    bool is_busy = false;  // It waits for the store or the throttle.
+    ImportId import_id = 0;
+    size_t staged_bytes = 0;     // Of that import.
+    bool is_committing = false;  // The previous import, while the next chunks are staged.
+    bool awaits_commit = false;  // continue_transfer runs when that commit ends.
+    std::string merged_cursor;   // All chunks before it are merged.
+    absl::Status failure;        // Of a chunk after merged_cursor.
   };
 
   [[nodiscard]] bool is_needed(RegionIndex source) const;
   void request_chunks(RegionIndex source);
   void log_visible_bound(const proto::SnapshotReply& reply);
   void import_next_chunk(RegionIndex source);
-  void handle_import(RegionIndex source, std::string next_cursor, MonotonicTime resume_time);
-  void continue_transfer(RegionIndex source, MonotonicTime resume_time);
-  void rewind_transfer(RegionIndex source, const absl::Status& failure);
+  void continue_transfer(RegionIndex source);
+  void start_commit(RegionIndex source);
+  void rewind_transfer(RegionIndex source);
   void finish_transfer(RegionIndex source);
   void clear_need(RegionIndex source);
 

@@ -9,7 +9,7 @@
 namespace tidemark::storage {
 namespace {
 
-constexpr size_t kImportThreadCount = 2;
+constexpr size_t kImportThreadCount = 3;  // One may be syncing a file.
 constexpr std::chrono::milliseconds kAdmissionPollInterval{2};
 // Lets a rebuild progress on a node whose clients keep the compactions behind.
 constexpr std::chrono::seconds kMaxPressureWait{5};
