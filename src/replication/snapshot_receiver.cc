@@ -214,8 +214,12 @@ void SnapshotReceiver::check_timeouts() {
     std::optional<Transfer>& transfer = transfers_[source];
     if (!transfer || transfer->is_busy || transfer->is_committing) continue;
     if (is_needed(source)) {
+      if (transfer->replies.contains(transfer->cursor)) {
+        import_next_chunk(source);  // It may have arrived while the transfer was briefly not needed.
+        continue;
+      }
       const MonotonicTime now = context_.scheduler.get_time();
-      if (now - transfer->request_time < kChunkTimeout || transfer->replies.contains(transfer->cursor)) continue;
+      if (now - transfer->request_time < kChunkTimeout) continue;
       if (context_.bulk_congestion.postpones_retry(now, transfer->request_time) && state_.can_copy_from(source)) {
         continue;
       }
