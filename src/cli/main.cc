@@ -8,9 +8,11 @@
 #include "format/release.h"
 
 // jemalloc's defaults, which MALLOC_CONF overrides. Few arenas keep freed memory reusable by other threads, and make
-// huge pages affordable for an idle node; see journal/event-loop.md.
+// huge pages affordable for an idle node; see journal/event-loop.md. Without an oversize threshold, the pages of a
+// freed buffer of 8 MiB are reused instead of being faulted in again; MemoryMonitor releases them when it has to.
 extern "C" {
-const char* malloc_conf = "narenas:2,thp:always";  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+const char* malloc_conf =
+    "narenas:2,thp:always,oversize_threshold:0";  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 }
 
 namespace tidemark::cli {
