@@ -258,7 +258,10 @@ def retire_node(target: FaultyCluster, generator: random.Random, node: Node, *ar
         try:
             target.start_nodes(node.index)
         except RuntimeError as error:
-            assert "was removed from cluster" in str(error), error
+            # The node either refuses to start, or learns of its departure and drains before `restart` has reached it.
+            last_run = node.log_file.read_text(errors="replace").rpartition('message="started"')[2]
+            has_drained = "has been removed from the cluster" in last_run and 'message="stopped"' in str(error)
+            assert "was removed from cluster" in str(error) or has_drained, error
 
 
 def add_node(target: FaultyCluster, _generator: random.Random) -> Fault:
