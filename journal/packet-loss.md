@@ -67,7 +67,8 @@ a p50 of 61.8 ms, a p99 of 63.4 ms, a p99.9 of 125 ms and a maximum of 140 ms.
 ## Remaining limits
 
 - Under real loss, large values move at a few MB/s, and many at once time out. Selective retransmission would help.
-- Catch-up and snapshots use plain TCP, so with CUBIC at 0.5% loss they get about 400 KB/s per connection.
+- Catch-up and snapshots use plain TCP, so with CUBIC at 0.5% loss they get about 400 KB/s per connection. They now
+  [select BBR](catch-up-backlogs.md#packet-loss), if the kernel has it.
 - The window reacts only when both copies are lost, so on a congested link this traffic takes more than a TCP's share.
 - The target of 1.5 round trips at 60,000 writes/s has not been measured on a quiet machine.
 

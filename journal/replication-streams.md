@@ -37,7 +37,8 @@ order: a read must show whatever the node had returned before the read began. Wi
 
 An index element per log entry would take 16 bytes x 36 million entries for a ten-minute outage (computed). The index has
 one element per stream and 2 MB of log instead, and the source scans and filters. The laggard pulls, so the source is
-stateless and needs no flow control.
+stateless and needs no flow control. The scan proved too slow for long outages; see
+[catch-up-backlogs.md](catch-up-backlogs.md).
 
 ## Drop fences
 

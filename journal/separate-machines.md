@@ -22,8 +22,7 @@ Both miss the 30 s. Writes continued for 45 s or more after the heal. The first 
 [loop-assignment.md](loop-assignment.md). Neither binary had the later catch-up fixes (bounded scans, retries on slow links,
 compression), so the run must be repeated. More nodes help less than expected. Each lagging peer makes the source scan its
 whole log once, and each sync pads the log to 4 KiB, so the log's size follows the number of syncs rather than the data: 2.8 GB
-after five minutes on the 12-node cluster. Untried: one scan that serves all lagging peers, and packing several syncs into one
-block.
+after five minutes on the 12-node cluster. [catch-up-backlogs.md](catch-up-backlogs.md) has the fix and the repeated runs.
 
 The failed writes on 300 nodes were refusals after a stall (45%), timeouts (43%) and tenant pacing (12%). The median
 one-second p99 was 92 to 99 ms. Their cause was not diagnosed; Zipf keys put a large share of the load on a few one-core nodes.
