@@ -1,5 +1,6 @@
 #include "replication/control.pb.h"
 #include "replication/messages.h"
+#include "replication/snapshot_receiver.h"
 #include "simulation/scripted_cluster.h"
 
 namespace tidemark::simulation {
@@ -89,6 +90,41 @@ TEST_F(SnapshotTest, RebuildCopiesSecondPeerIfItsLogLacksWhatTheFirstMissed) {
   EXPECT_GT(get_snapshot_bytes(3), kValueCount * kValueBytes / 2);
   EXPECT_EQ(get_node(3).find_replica_status(kShardId)->applied[1],
             get_node(2).find_replica_status(kShardId)->applied[1]);
+}
+
+// A join clears the need for a running snapshot, and catch-up may then set it again.
+TEST_F(SnapshotTest, ImportsChunkThatArrivedWhileItsTransferWasNotNeeded) {
+  auto& boot = *get_node(6).get_boot();
+  replication::HostContext context({.node_id = NodeId{6},
+                                    .region = 2,
+                                    .scheduler = boot.process,
+                                    .transport = boot.transport,
+                                    .log = *boot.log,
+                                    .store = *boot.store});
+  const replication::ShardAssignment assignment;
+  replication::ReplicaState state(context, ShardId{1}, assignment);
+  state.on_progress = [] {};
+  state.holders[0] = {.node_id = NodeId{1}, .disk_id = 1};
+  state.peers[0] = {.is_verified = true, .is_active = true};
+  replication::SnapshotReceiver receiver(state);
+  bool is_complete = false;
+  receiver.on_capacity = [] {};
+  receiver.on_complete = [&](RegionIndex, const replication::CompletedSnapshot&) { is_complete = true; };
+
+  replication::proto::SnapshotReply reply;
+  store_holder(state.holders[0], *reply.mutable_state()->mutable_own_holder());
+  boot.store->export_chunk(state.shard_id, {}, [&](const auto& chunk) { reply.set_data(chunk->data); });
+  edit_messages<replication::proto::SnapshotRequest>(
+      MessageType::kSnapshotRequest, [&](auto& request) { reply.set_transfer_id(request.transfer_id()); });
+  state.needs_snapshot[0] = true;
+  receiver.start_transfers();
+  simulator_.run_for(100ms);
+
+  state.needs_snapshot[0] = false;
+  receiver.handle_reply(reply);
+  state.needs_snapshot[0] = true;
+  receiver.check_timeouts();
+  EXPECT_TRUE(simulator_.run_until([&] { return is_complete; }, 1s));
 }
 
 // Release 0.2 neither sends nor reads the fields of the window.
