@@ -11,7 +11,7 @@ from typing import Any
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-from bench.machine import CORES, assign_cores, open_tidemark
+from bench.machine import CORES, assign_cores, open_tidemark, pin_process
 from support.cluster import LocalCluster
 from support.load_generator import LoadGenerator, open_load_generator
 
@@ -82,6 +82,7 @@ def split_client_cores(arguments: argparse.Namespace) -> tuple[list[int], set[in
 def pin_emulator(pid: int, arguments: argparse.Namespace) -> None:
     """The emulator stands for the network, so nothing else may delay it. Its thread i relays to node i."""
     cores, _ = split_client_cores(arguments)
+    pin_process(pid, set(cores))
     threads = sorted(Path(f"/proc/{pid}/task").iterdir(), key=lambda thread: int(thread.name))
     for index, thread in enumerate(thread for thread in threads if (thread / "comm").read_text() == "wan\n"):
         os.sched_setaffinity(int(thread.name), {cores[index % len(cores)]})

@@ -87,9 +87,11 @@ absl::StatusOr<WanEmulator*> WanEmulator::start_emulator() {
 }
 
 absl::Status WanEmulator::apply_topology(const WanTopology& topology) {
+  // All threads at once, or a partition would cut some of a node's links many milliseconds before the others.
   for (size_t index = 0; index < kThreadCount; ++index) {
-    loops_[index]->run_task_and_wait([&] { workers_[index]->apply_topology(topology); });
+    loops_[index]->post_task([&, index] { workers_[index]->apply_topology(topology); });
   }
+  for (const auto& loop : loops_) loop->run_task_and_wait([] {});
   for (; node_count_ < topology.node_count; ++node_count_) {
     const size_t index = node_count_ % kThreadCount;
     absl::Status status;
