@@ -68,8 +68,8 @@ core applies 180,000/s. With uniform keys, the profile of the whole machine is:
 | 9% | The log's writer and the kernel's disk workers |
 
 Under Zipf, the loop with the hottest row finishes 3 to 6 s after the others. Merging several updates into a row at once would
-save little: in a microbenchmark, 420 ns per update fell to 280 ns with three at a time and 310 ns with seven, of about 1,200 ns
-in all. It was not built, because every read of such a row would merge the waiting updates again.
+save little: in a microbenchmark, 420 ns per update fell to 280 ns with three at a time and 310 ns with seven, which is
+a tenth of the loops' time. It was not built, because every read of such a row would merge the waiting updates again.
 
 Live writes are not unaffected. The median of east's one-second p99 rose from 105 to 114 ms during the uniform catch-up, and from
 100 to 157 ms during the Zipf one, which moved 90 MB/s per node. Release 0.2 went from 160 to about 220 ms on the one-core nodes,
