@@ -1,8 +1,10 @@
 """Erases one node's disk and measures how fast it is rebuilt from the other two while writes go on."""
 
 import argparse
+import os
 import statistics
 import time
+from pathlib import Path
 from typing import Any
 
 from bench.machine import (
@@ -15,7 +17,7 @@ from bench.machine import (
     save_report,
 )
 from bench.wan import get_latency_ms
-from support.cluster import LocalCluster
+from support.cluster import LocalCluster, Node
 from support.load_generator import open_load_generator
 from support.waiting import wait_until
 
@@ -39,6 +41,17 @@ def make_load_options(arguments: argparse.Namespace, cluster: LocalCluster, eras
         return options | {"rate": arguments.rate // 100, "concurrency": 1024}
     options |= {"workload": "update:uniform", "records": size_bytes // RECORD_BYTES}
     return options | {"rate": arguments.rate, "concurrency": 32768 if arguments.wan else 8192}
+
+
+def read_costs(node: Node) -> dict[str, float]:
+    """Returns what the node's process has used since its start."""
+    tick_count = sum(map(int, Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
+    written_bytes = int(Path(f"/proc/{node.pid}/io").read_text().split("write_bytes:")[1].split()[0])
+    return {
+        "cpu_seconds": round(tick_count / os.sysconf("SC_CLK_TCK"), 1),
+        "written_megabytes": written_bytes // 1_000_000,
+        "peak_resident_mib": round(read_resident_mib(node, "VmHWM")),
+    }
 
 
 def summarize_p99(phase: dict[str, Any], region: str, first_second: float, last_second: float) -> str:
@@ -79,13 +92,7 @@ def main() -> None:
                 cluster.restart_nodes(index, wait=False)
                 pin_process(cluster.read_status()[index].pid, cores.nodes[index])
                 wait_until(lambda: cluster.fetch_admin_page("/ready", index), "the node is rebuilt", 3600, (OSError,))
-                runs.append(
-                    (
-                        start_time - load_time,
-                        time.monotonic() - load_time,
-                        read_resident_mib(cluster.nodes[index], "VmHWM"),
-                    )
-                )
+                runs.append((start_time - load_time, time.monotonic() - load_time, read_costs(cluster.nodes[index])))
             time.sleep(1)
             (phase,) = load.finish_load()["phases"]
         cluster.verify_replicas()
@@ -95,13 +102,13 @@ def main() -> None:
         {
             "rebuild_seconds": round(end - start, 1),
             "megabytes_per_second": round(arguments.megabytes / (end - start)),
-            "peak_resident_mib": round(peak_mib),
+            **costs,
             f"{region}_write_p99_ms_before": summarize_p99(
                 phase, region, start - arguments.steady_seconds / 2, start - 1
             ),
             "during": summarize_p99(phase, region, start, end),
         }
-        for start, end, peak_mib in runs
+        for start, end, costs in runs
     ]
     print_figures(*rows)
     print(f"Failed requests: {phase['failures'] or 'none'}")
