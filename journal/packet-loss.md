@@ -59,10 +59,21 @@ failures followed, and the table predates their fixes:
    10,000 writes/s. A retransmission now needs proof, namely the arrival of a later datagram. With the same shortage
    no write failed, and p99 was 224 ms with loss, 231 ms without, and 307 ms with loss and UDP blocked.
 
-## On an idle machine
+## A third copy
 
-One run of 8 s at `a0ed4d5`, with 0.5% loss, 10,000 writes/s and 1 s of steal time: no failed write, and 2.9 server cores. West had
-a p50 of 61.8 ms, a p99 of 63.4 ms, a p99.9 of 125 ms and a maximum of 140 ms.
+With two copies, an idle machine gave a p99 of 63.4 ms at 10,000 writes/s, but a p99.9 of 125 ms. Each double loss stalls the
+whole connection for a round trip, and their number grows with the datagram rate. In virtual time, at the 3,000 writes/s that
+one connection carries under the full load, 1,623 of 180,000 writes were over 10 ms late. A write crosses the link twice, so that
+would have set the p99.
+
+| Option | Verdict |
+| --- | --- |
+| Faster retransmission | It cannot take less than a round trip, which is already twice the allowance. |
+| Always three copies | Wasted at low rates, and harmful under congestion. |
+| Three copies while the measured loss implies stalls for over 0.1% of the time, and is below 2% | Chosen: none of the 180,000 writes was late. The receiver is unchanged. |
+
+With it, real loss at 60,000 writes/s gave a p99 of at most 1.08 round trips in three runs. Two copies were not run at that rate
+with real packets.
 
 ## Remaining limits
 
@@ -70,7 +81,6 @@ a p50 of 61.8 ms, a p99 of 63.4 ms, a p99.9 of 125 ms and a maximum of 140 ms.
 - Catch-up and snapshots use plain TCP, so with CUBIC at 0.5% loss they get about 400 KB/s per connection. They now
   [select BBR](catch-up-backlogs.md#packet-loss), if the kernel has it.
 - The window reacts only when both copies are lost, so on a congested link this traffic takes more than a TCP's share.
-- The target of 1.5 round trips at 60,000 writes/s has not been measured on a quiet machine.
 
 ## An overloaded peer is not a lossy path
 
