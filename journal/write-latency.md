@@ -163,8 +163,8 @@ cut. With three nodes in the region they are about 1% of a second's writes, whic
 three runs. Only hedging every write would remove them. The 129 ms exceed the 114 ms that this explains. The suspect is the
 emulator, which cut a node's links one thread after another; it now cuts them together.
 
-**After a restart,** the other regions' p99 stays 19 ms high for at least 2 s. The node is a time server that serves again
-after 2 to 3 s, so the commit wait is the suspect. That is unconfirmed.
+**After a restart,** the other regions' p99 stays 19 ms high for at least 2 s. The node is a time server, so the guess was
+the commit wait, but the clock's uncertainty stayed at 61 / 61 / 81 ms through two such restarts at low load. It is undiagnosed.
 
 **Reads whose home replica has failed** take a probe and a remote read, because hedged writes leave the floor incomplete:
 p99 was 210 ms on separate machines, and 390 ms in the first two seconds of a cut.
