@@ -92,6 +92,7 @@ the segment size, and theirs is 40 times the usual one. The lossy rows above the
 | On a small disk, a backlog was discarded for space, copied again from the log, and filled the disk | `SmallDiskTest` | A discarded backlog stays discarded while the lag lasts, and the copy checks the space at each read |
 | Low space discarded the backlogs together with the log, which is several times larger | Reading | The log goes first, and gets 3 s to free the space |
 | Live entries reveal a gap before the first `Status` reveals the backlog, so a full scan would start | Design | The source skips a requested range that its backlog covers |
+| A joining replica got no backlog, because its vector stays zero during its copy. A copy that outlasted the padded log was repeated, for ever under load | 1 of 4,000 batch seeds | The source remembers the vector of the first chunk (`SlowCopyTest`) |
 | The kernel would write back 30 s of scratch files at once, ahead of the log's syncs | Reading; it did not show on these disks | A sync after each MiB |
 | The log index could reach 200 MB, and the backlogs' index had no bound | Computed | 256 elements per stream, and 3% of the memory limit |
 

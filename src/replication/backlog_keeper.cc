@@ -24,6 +24,7 @@ void BacklogKeeper::run_cycle() {
   for (size_t shard_index = 0; shard_index < kShardCount; ++shard_index) {
     ReplicaState* replica = context_.replicas[shard_index];
     if (replica == nullptr) continue;
+    replica->snapshot_readers.remove_silent_readers(context_.scheduler.get_time());
     if (is_sample_due) older_applied_[shard_index] = std::exchange(newer_applied_[shard_index], replica->get_applied());
     for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) {
       update_backlog(*replica, stream, !is_filling);
@@ -66,16 +67,18 @@ std::optional<Sequence> BacklogKeeper::find_lagging_sequence(const ReplicaState&
   if (!replica.is_verified()) return std::nullopt;
   const Stream& own = replica.streams[stream];
   std::optional<Sequence> lowest;
-  for (const RegionIndex region : get_other_regions(context_.region)) {
-    const Peer& peer = replica.peers[region];
-    const Sequence applied = peer.applied[stream];
-    if (region == stream || applied >= older_applied_[to_underlying(replica.shard_id)][stream]) continue;
-    const bool is_position_unknown = peer.boot_id == 0;
-    if (is_position_unknown || own.get_backlog_run().contains_successor(applied) ||
+  const auto consider_sequence = [&](Sequence applied, bool is_unknown = false) {
+    if (applied >= older_applied_[to_underlying(replica.shard_id)][stream]) return;
+    if (is_unknown || own.get_backlog_run().contains_successor(applied) ||
         own.log_index.may_contain_successor(applied)) {
       lowest = std::min(applied, lowest.value_or(applied));
     }
+  };
+  for (const RegionIndex region : get_other_regions(context_.region)) {
+    const Peer& peer = replica.peers[region];
+    if (region != stream) consider_sequence(peer.applied[stream], /*is_unknown=*/peer.boot_id == 0);
   }
+  replica.snapshot_readers.visit_sequences(stream, consider_sequence);
   return lowest;
 }
 

@@ -31,7 +31,7 @@ class BacklogKeeper {
   void update_backlog(ReplicaState& replica, RegionIndex stream, bool may_create);
   void update_discard_time();
   [[nodiscard]] bool has_space() const;
-  // Returns the lowest sequence at which a lagging peer can continue without a snapshot.
+  // Returns the lowest sequence at which a lagging peer or the reader of a snapshot can continue without a snapshot.
   [[nodiscard]] std::optional<Sequence> find_lagging_sequence(const ReplicaState& replica, RegionIndex stream) const;
   void create_backlog(ReplicaState& replica, RegionIndex stream, Sequence after);
   [[nodiscard]] size_t get_block_bytes() const;

@@ -71,6 +71,8 @@ void PeerTracker::handle_status(NodeId sender_id, const proto::Status& status) {
   }
   adopt_holders(sender_id, status);
   if (!is_from_this_boot) return;
+  state_.snapshot_readers.record_status(sender_id, make_vector(status.applied()), status.is_joined(),
+                                        context_.scheduler.get_time());
   has_outgoing_witness_ |= status.is_joined() && status.region() != context_.region &&
                            state_.holders[status.region()].directly_follows(sender);
   if (!state_.is_joined) join_->handle_status(status);

@@ -11,6 +11,7 @@
 #include "replication/log_index.h"
 #include "replication/sequence_set.h"
 #include "replication/shard_host.h"
+#include "replication/snapshot_readers.h"
 
 namespace tidemark::replication {
 
@@ -118,6 +119,7 @@ struct ReplicaState {
 
   Holders durable_holders{};
   std::array<Peer, kReplicaCount> peers;
+  SnapshotReaders snapshot_readers;
   Sequence own_logged_sequence = 0;
   Vector flushed_applied{};
   ClockMicros flushed_closed_micros = 0;

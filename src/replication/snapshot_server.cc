@@ -61,6 +61,10 @@ void SnapshotServer::export_next_chunk(const std::shared_ptr<Transfer>& transfer
   reply.mutable_state()->clear_holders();
   store_holders(state_.durable_holders, reply.mutable_state()->mutable_holders());
   if (state_.is_superseded() && reply.cursor().empty()) origin_.export_pending(*reply.mutable_pending_entries());
+  if (reply.cursor().empty() && !request.is_local_only()) {
+    state_.snapshot_readers.record_first_chunk(transfer->receiver_id, state_.get_applied(),
+                                               context_.scheduler.get_time());
+  }
   // A receiver without a window gets one chunk per round trip, which must therefore be large.
   const size_t max_bytes =
       request.window_bytes() == 0 ? context_.options.transfer_chunk_bytes : context_.options.snapshot_chunk_bytes;

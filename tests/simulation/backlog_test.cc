@@ -134,6 +134,55 @@ TEST_F(SmallLogCapTest, BacklogIsDiscardedAtTheCap) {
   EXPECT_GT(message_counts_[MessageType::kSnapshotRequest], 0);
 }
 
+// Copying the store takes 30 s, in which the writes produce six times the log cap.
+class SlowCopyTest : public BacklogTest {
+ protected:
+  static constexpr size_t kStoreBytes = 1500 << 10;
+
+  SlowCopyTest()
+      : BacklogTest({.log_cap_bytes = 1 << 20,
+                     .transfer_chunk_bytes = 16 << 10,
+                     .snapshot_chunk_bytes = 4 << 10,
+                     .backlog_reply_bytes = 2 << 10}) {}
+
+  void SetUp() override {
+    BacklogTest::SetUp();
+    constexpr size_t kRowBytes = 4 << 10;
+    for (size_t index = 0; index < kStoreBytes / kRowBytes; ++index) {
+      ASSERT_EQ(write_value(1, std::to_string(index), std::string(kRowBytes, 'x')).outcome,
+                replication::Outcome::kSuccess);
+    }
+    simulator_.run_for(2s);
+    cluster_.network.bulk_time_per_byte = 20us;
+  }
+
+  void expect_join_after_one_copy(uint32_t node_id) {
+    for (int step = 0; step < 2500; ++step) {
+      start_write(2, "key", std::string(kValueBytes, 'x'), [](const Answer&) {});
+      simulator_.run_for(20ms);
+    }
+    EXPECT_TRUE(cluster_.is_fully_replicated());
+    const uint64_t snapshot_bytes = get_node(node_id).find_replica_status(kShardId)->snapshot_bytes;
+    EXPECT_GT(snapshot_bytes, kStoreBytes);
+    EXPECT_LT(snapshot_bytes, kStoreBytes * 5 / 4);
+    check_convergence(cluster_);
+    simulator_.run_for(2s);
+    for (uint32_t source_id = 1; source_id <= 3; ++source_id) EXPECT_TRUE(list_scratch_files(source_id).empty());
+  }
+};
+
+TEST_F(SlowCopyTest, MoveOutlastsTheLogCap) {
+  cluster_.start_move(kShardId, NodeId{4});
+  expect_join_after_one_copy(4);
+}
+
+TEST_F(SlowCopyTest, RebuildOutlastsTheLogCap) {
+  get_node(3).crash_node(true);
+  get_node(3).erase_disk();
+  get_node(3).start_node();
+  expect_join_after_one_copy(3);
+}
+
 class SmallTransferMemoryTest : public BacklogTest {
  protected:
   SmallTransferMemoryTest() : BacklogTest({.max_transfer_bytes = 16 << 10, .backlog_reply_bytes = 2 << 10}) {}
