@@ -23,7 +23,7 @@ constexpr size_t kSmallShareBytes = size_t{64} << 10;
 
 // The rate of one tenant on one loop falls exponentially with the pressure, so some pressure matches any disk.
 constexpr double kMaxWriteBytesPerSecond = 128 << 20;
-constexpr double kRateHalvingCount = 11;
+constexpr double kRateHalvingCount = 9;
 constexpr Duration kRateUpdateInterval = 250us;
 
 constexpr size_t kPageBytes = size_t{1} << 20;

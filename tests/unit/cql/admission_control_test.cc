@@ -96,7 +96,7 @@ TEST_F(AdmissionControlTest, ScarceMemoryLimitsRunningRequests) {
 }
 
 TEST_F(AdmissionControlTest, WritePressurePacesOnlyTheTenantThatExceedsTheRate) {
-  write_pressure = 6.0 / 11;  // 2 MiB/s.
+  write_pressure = 6.0 / 9;  // 2 MiB/s.
   cluster.run_for(1ms);
   heavy_->receive_bytes(encode_inserts("heavy", 32, kLargeBytes));
   cluster.run_for(600ms);
