@@ -40,6 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--repeats", type=int, default=3, help="runs of each system")
     parser.add_argument("--cores-per-node", type=int, default=max(1, min(4, len(CORES) // 4)), help="pinned")
     parser.add_argument("--loops", type=int, help="Tidemark's event loops per node, if not one per core")
+    parser.add_argument("--busy-poll-micros", type=int, default=0, help="Tidemark's configuration key")
     parser.add_argument("--memory-mib", type=int, default=min(8192, MEMORY_MIB // 8), help="limit or heap per node")
     parser.add_argument("--records", type=int, default=300_000 if len(CORES) >= 8 else 100_000, help="of 400 bytes")
     parser.add_argument("--tenants", type=int, default=4, help="keyspaces")

@@ -80,6 +80,8 @@ def open_system(name: str, arguments: argparse.Namespace, cores: CoreAssignment)
         "binary": arguments.baseline_binary if name == "baseline" else arguments.binary,
         "loop_count": arguments.loops or arguments.cores_per_node,
         "memory_mib": arguments.memory_mib,
+        # Older releases lack the key.
+        "config": {"busy_poll_micros": arguments.busy_poll_micros} if arguments.busy_poll_micros else {},
     }
     with open_tidemark(arguments.directory, cores, "--direct", **options) as cluster:
         yield RunningSystem(cluster.cql_port, [node.pid for node in cluster.nodes if node.pid])

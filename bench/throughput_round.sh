@@ -14,12 +14,15 @@ run_comparison() {
     sed -n 's/^  \+//p' | tr --squeeze-repeats ' '
 }
 
+# Two of a node's cores are left to its log writer and its row store. Each connection has a pacing thread in the client,
+# and more than about one for each core delay the requests themselves.
 measure_peak() {
-  local options=(--repeats 1 --cores-per-node 8 --connections 8 --records 300000 --tenants 4) peak_rate
+  local options=(--repeats 1 --cores-per-node 8 --loops 6 --connections 3 --busy-poll-micros 300 --records 300000
+    --tenants 4) peak_rate
   peak_rate=$(build/venv/bin/python -m bench.compare "${options[@]}" --systems tidemark --concurrency 16384 \
     --warmup 4 --duration 8 | awk '/requests\/s/ { print "peak" $0 >"/dev/stderr"; print $3 }')
-  build/venv/bin/python -m bench.latency "${options[@]}" --wan none --nodes 3 --workload update --duration 6 \
-    --rates 480000 $((peak_rate * 8 / 10)) | grep -E '^update: |^  \w+ +writes ' | tr --squeeze-repeats ' '
+  build/venv/bin/python -m bench.latency "${options[@]}" --wan none --nodes 3 --workload update --warmup 2 \
+    --duration 6 --rates 480000 $((peak_rate * 8 / 10)) | grep -E '^update: |^  \w+ +writes ' | tr --squeeze-repeats ' '
 }
 
 case ${1:-} in

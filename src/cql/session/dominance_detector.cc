@@ -41,6 +41,10 @@ void DominanceDetector::update_window(const std::vector<std::shared_ptr<Tenant>>
   const bool has_backlog = now - last_backlog_time_ <= (pacer_ ? kBacklogTimeout : 0s);
   // Pacing itself lowers the tenant's share, so it continues down to a fair share between two.
   const bool is_dominant = 100 * candidate_cost_ >= (pacer_ ? 50 : kDominantPercent) * total_cost_;
+  dominant_tenant_ = is_dominant && candidate_ != nullptr &&
+                             accounts_.has_other_active_tenant(candidate_->name, now - kActivityTimeout)
+                         ? candidate_
+                         : nullptr;
   if (!has_backlog || (backlog_time_ >= kMinBacklogTime && !is_dominant)) return select_candidate(waiting_tenants);
   if (backlog_time_ < kMinBacklogTime) return;
   if (!accounts_.has_other_active_tenant(candidate_->name, now - kActivityTimeout)) {

@@ -35,10 +35,16 @@ class DominanceDetector {
   // Null unless `tenant` is paced.
   OverloadPacer* find_pacer(const Tenant& tenant) { return pacer_ && is_paced(tenant) ? &*pacer_ : nullptr; }
 
+  // Whether `tenant` is paced, or had most of the cost up to the last window while another tenant was active.
+  [[nodiscard]] bool is_dominant(const Tenant& tenant) const {
+    return &tenant == dominant_tenant_.get() || is_paced(tenant);
+  }
+
  private:
   void select_candidate(const std::vector<std::shared_ptr<Tenant>>& waiting_tenants);
 
   TenantAccounts& accounts_;
+  std::shared_ptr<Tenant> dominant_tenant_;
   std::shared_ptr<Tenant> candidate_;  // The tenant that the window measures.
   std::optional<OverloadPacer> pacer_;
   MonotonicTime window_start_time_;

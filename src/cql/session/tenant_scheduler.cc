@@ -20,7 +20,10 @@ constexpr Duration kCleanupInterval = 10min;
 constexpr size_t kBytesPerCostUnit = 4096;
 // journal/fair-scheduling.md has the measurements behind these values.
 constexpr int64_t kQuantum = 64;
-constexpr Duration kMaxNodeLag = 200us;
+// Rounds pause while a loop is this far behind. Of eight busy loops, one nearly always exceeds the lag that pauses a
+// dominant tenant, which would hold all tenants to one quantum per kMaxRoundInterval; see journal/peak.md.
+constexpr Duration kMaxNodeLag = 2ms;
+constexpr Duration kMaxDominantNodeLag = 200us;
 // A tenant without a queue regains its quantum after this interval, without waiting for a round.
 constexpr Duration kRefillInterval = 1ms;
 // A tenant with a queue gets a quantum at least this often, even if other tenants keep the node lagging.
@@ -207,7 +210,6 @@ void TenantScheduler::schedule_round(Duration delay) {
 void TenantScheduler::run_round() {
   const MonotonicTime now = scheduler_.get_time();
   const NodeLoad load = get_node_load_();
-  const bool is_lagging = load.lag > kMaxNodeLag;
   bool needs_credit = false;
   // By index, because a request that starts may add a tenant.
   for (size_t index = 0; index < waiting_tenants_.size(); ++index) {
@@ -217,6 +219,7 @@ void TenantScheduler::run_round() {
     if (tenant.quotas.max_requests_per_second == 0 || tenant.credit <= 0)
       dominance_detector_.record_waiting(tenant, waiting_duration);
     OverloadPacer* const pacer = dominance_detector_.find_pacer(tenant);
+    const bool is_lagging = load.lag > (dominance_detector_.is_dominant(tenant) ? kMaxDominantNodeLag : kMaxNodeLag);
     const bool is_due = !is_lagging || now - tenant.refill_time >= kMaxRoundInterval;
     if (is_due && pacer == nullptr) {
       add_quanta(tenant, 1, now);
@@ -226,7 +229,8 @@ void TenantScheduler::run_round() {
       tenant.refill_time = now;
     }
     serve_tenant(tenant, now);
-    needs_credit |= pacer == nullptr && (!tenant.steps.empty() || (!tenant.queue.empty() && tenant.credit <= 0));
+    needs_credit |=
+        pacer == nullptr && !is_lagging && (!tenant.steps.empty() || (!tenant.queue.empty() && tenant.credit <= 0));
   }
   dominance_detector_.update_window(waiting_tenants_, now, load.blocked_time);
   std::erase_if(waiting_tenants_, [](const std::shared_ptr<Tenant>& tenant) {
@@ -236,7 +240,7 @@ void TenantScheduler::run_round() {
   if (waiting_tenants_.empty()) return;
   // The tenants take turns at being first for what AdmissionControl admits.
   std::rotate(waiting_tenants_.begin(), waiting_tenants_.begin() + 1, waiting_tenants_.end());
-  schedule_round(needs_credit && !is_lagging ? 0ns : kRoundRetryDelay);
+  schedule_round(needs_credit ? 0ns : kRoundRetryDelay);
 }
 
 void TenantScheduler::remove_idle_tenants() {

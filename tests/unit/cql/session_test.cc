@@ -84,7 +84,7 @@ class PacingTest : public SessionTest {
     return count;
   }
 
-  void SetUp() override { node_load.lag = 1ms; }
+  void SetUp() override { node_load.lag = 3ms; }
 
  private:
   std::unique_ptr<Session> light_ = open_session();
@@ -99,6 +99,13 @@ TEST_F(PacingTest, SlowsADominantTenantOnlyWhileAnotherIsActiveAndLoopsAreBlocke
   EXPECT_LT(paced_count, lone_count / (OverloadPacer::kMaxSlowdown - 1));
   EXPECT_GT(count_heavy_writes(2s, /*has_light_requests=*/true, /*are_loops_blocked=*/false), lone_count * 9 / 10);
   EXPECT_GT(count_heavy_writes(3s, /*has_light_requests=*/false, /*are_loops_blocked=*/true), lone_count * 9 / 10);
+}
+
+TEST_F(PacingTest, ShortLagHoldsBackOnlyATenantThatDominatesAnother) {
+  node_load.lag = 1ms;
+  // One quantum in each 5 ms would be 6,400.
+  EXPECT_GT(count_heavy_writes(3s, /*has_light_requests=*/false, /*are_loops_blocked=*/false), 20'000);
+  EXPECT_LT(count_heavy_writes(1s, /*has_light_requests=*/true, /*are_loops_blocked=*/false), 7000);
 }
 
 TEST_F(PacingTest, DoesNotSlowAShortBurst) {
