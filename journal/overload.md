@@ -66,16 +66,20 @@ On the capped disk, for 25 s:
 | Release 0.2 | 0.5, while loading | 239 | Not recorded |
 | With the windows | 12 | 11 | 4 |
 | Also with `strict_bytes_per_sync` | 13 | 0 | 1 |
+| Also with the later changes; three runs of 30 s | 14 | 0 to 1 | 0 to 2 |
 
-The disk wrote 44.8 MiB/s in both of the last two. The gap of four seconds was a flush: without the strict option RocksDB only
+The disk wrote 44.8 MiB/s in all but the first. The gap of four seconds was a flush: without the strict option RocksDB only
 starts write-back, so the log queued behind whole table files. Seconds are those in which the requests were sent. The clients'
 other requests waited for a second and were refused without effect: 32 in flight at 13 a second need 2.5 s each.
+
+Small writes had collapsed too. At 200,000 a second on that disk, release 0.2 completed none and reached 725 MiB; now 57,000 a
+second succeed. That client keeps up to 32,768 requests on a connection, so some waited in its socket for 20 s and timed out there.
 
 ## Pacing
 
 The store reports a pressure from 0 to 1, and each tenant's rate falls exponentially with it, so no capacity has to be known.
-Loading ten times the memory limit then ran at 70,600 writes/s with no refusal, and at 42,600 in the slowest second. A
-load of four times the limit was not refused by release 0.2 either, in one run.
+Loading ten times the memory limit then ran at 70,600 writes/s with no refusal, and at 42,600 in the slowest second. A second
+run had 70 refusals, probably because the lowest rate of 64 KiB/s kept requests waiting for a second; it is now 256 KiB/s. A load of four times the limit was not refused by release 0.2 either, in one run.
 
 The pressure is that of the entry node's own store. A node whose disk alone is slow therefore slows its own clients, although the
 other two replicas could take their writes. Using the median of the three replicas would avoid that, and is untried.

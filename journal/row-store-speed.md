@@ -69,3 +69,27 @@ rewrites a row of about 690. Two steps remain untried:
 
 A write of 1 MiB costs 3.7 ms in an otherwise empty store (one run), and 11 ms next to small rows, which its compactions
 then rewrite too: keys start with the shard, so all tables interleave. Blob files were not tried.
+
+## Later attempts, in format 2
+
+In a saturated cluster no function has more than 7% of the samples. The top entries were cache misses in the write buffer: the
+hash table, the row and its record, one after the other.
+
+| Change | Measure | Without | With | Kept |
+| --- | --- | --- | --- | --- |
+| `MergeQueue` prefetches each step for 32 merges | µs on the loop, Zipf; two runs side by side | 1.87, 1.91 | 0.98, 1.23 | Yes |
+| | The same, uniform | 1.31, 1.34 | 0.79, 0.88 | |
+| | Thousands of Zipf updates per CPU second, three nodes | 55, 64, 66 | 52, 59, 82 | |
+| Link-time optimization, on an earlier commit | The same | 47, 53, 64 | 51, 52, 65 | No |
+| jemalloc's `oversize_threshold:0` | Writes of 1 MB per CPU second; two runs side by side | 152, 170 | 172, 177 | Yes |
+| Table files of 4 MiB, doubling with each level | Bytes written for each uniform update, at 22 times the budget | 551 | 553 | No |
+| Also a level multiplier of 5 | The same | 551 | 576 | No |
+
+The cluster runs were on an 8-core virtual machine whose speed varied by more than either change could gain, so they show nothing.
+
+**One write at a time.** At 1,500 updates/s, three nodes made 2,150 per CPU second. Two thirds of the samples were in the kernel,
+and half of those in the log's synchronous write. The store is not what bounds it; `log_commit_interval_micros` trades
+latency for that time. With go-ycsb 39% are in the kernel, because that client does not saturate the nodes and batches stay small.
+
+**Writes of 1 MB.** `memmove` takes 31%, spread over about 20 copies in the network, the log and the store, none above 4%. Page
+faults took 13% and checksums 5%. Passing shared buffers instead of strings would be the next step.

@@ -56,24 +56,13 @@ The first run (limit 256 MiB, 8,000 uniform reads/s from a disk that other work 
 The store's own benchmark had not shown the first, because its files were in the page cache. `bench/memory.py` evicts
 them every second, which unlike a memory cgroup needs no privileges.
 
-The second run lasted 30 minutes and still missed both targets ([figures](../docs/performance.md)). All of its failures fell
+The second run lasted 30 minutes and still missed both targets: 1,180,879 requests failed, and 112 seconds had no
+successful write. All of its failures fell
 in the first 459 s, when the disk was saturated, for two minutes in part by the experiment in the next section. The remaining
 22 minutes had none, which suggests that the stall came from outside, but only a run on an idle machine can show that.
 Memory was about 165 MiB at the start and reached 347 MiB. Half of the limit is left for requests and queues, but their
 bounds are constants that do not follow it: 40 MiB of pending writes for each loop, 64 MiB for each peer link and 128 MiB in
 the log's queue. They are the likely excess; no heap profile was taken. Deriving them from the limit is the next step.
 
-## What bounds the p99 near the peak
-
-Not diagnosed. At 480,000 writes/s the median is already 11 ms while the servers use 13 of their 24 cores, and at the peak
-they use 19, so the delay is not a lack of CPU time. A write waits for two syncs in series, and all three nodes share one
-virtual disk with their flushes; that is the first suspect. The closed loop that finds the peak has 16,384 requests in flight
-and so 16 ms of latency, which means that the peak relies on batches too large for a p99 of 10 ms.
-
-## Open problem: 1 MB writes on a saturated disk
-
-With the disk saturated by other work (about 27 MB/s left for each node), 32 concurrent 1 MB writes that the client
-retried at once did not finish loading 64 values in 100 s, and the three nodes wrote 8 GB meanwhile. `baseline` did the
-same. The likely cause is that admission is limited by bytes (40 MiB for each loop) and not by time: the admitted queue
-takes longer than the request timeout, so each write times out, still takes effect, and is retried. Refusing writes by
-the age of the queue should fix it; that is untried.
+[overload.md](overload.md) continues from here, also for 1 MB writes on a saturated disk, and [peak.md](peak.md) for the latency
+near the peak.
