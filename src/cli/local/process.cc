@@ -44,8 +44,11 @@ KernelStatus read_kernel_status(pid_t pid) {
   if (fields.size() <= kStartTimeIndex) return {};
   KernelStatus status{ProcessState::kRunning, fmt::format("{}/{}", kBootId, fields[kStartTimeIndex])};
   if (fields[kStateIndex] == "T") status.state = ProcessState::kPaused;
-  // The main thread is a zombie while the others are still exiting.
-  if (fields[kStateIndex] == "Z" && fields[kThreadCountIndex] == "1") status.state = ProcessState::kExited;
+  // The main thread is a zombie while the others are still exiting. While the process is being reaped, its state is Z
+  // or X and its thread count 0 or 1.
+  const bool has_main_thread_exited = fields[kStateIndex] == "Z" || fields[kStateIndex] == "X";
+  const bool has_other_threads = fields[kThreadCountIndex] != "0" && fields[kThreadCountIndex] != "1";
+  if (has_main_thread_exited && !has_other_threads) status.state = ProcessState::kExited;
   return status;
 }
 
