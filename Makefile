@@ -52,7 +52,7 @@ unit-test: packages build/release/build.ninja
 	cd tests/fault/history/client && go test ./...
 
 cluster-test: fault-tools loadgen driver-clients previous-releases python-environment
-	scripts/install_packages.sh chromium
+	scripts/install_packages.sh chromium chromium-sandbox
 	$(PYTHON) -m pytest --numprocesses $(PYTEST_WORKERS) --dist loadfile --durations 10 $(PYTEST_ARGUMENTS)
 
 FAULTS ?= 1000
