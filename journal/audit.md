@@ -65,6 +65,7 @@ It reread every caveat in the docs, audited backup, logged batches and the forma
 | The purge index kept primary keys after `DROP TABLE` | A sweep: [tombstone-purging.md](tombstone-purging.md) | `IndexSweepTest` |
 | All witnesses of a disk were in other regions (P7) | Two neighbors too: [replication-rebuild-and-moves.md](replication-rebuild-and-moves.md) | `test_neighbor_exposes_an_old_disk_whose_replica_peers_cannot` |
 | Against the v4 specification, a value length below -2 was bound as null, and the tracing flag failed requests that must ignore it | Refused; ignored | `test_native_protocol.py` |
+| `local kill` took a process that was being reaped (state `X`) for a running one, and failed | Such a process has exited | `StaysExitedWhileItIsReaped` |
 | A table file that a rebuild ingested could appear in a backup's older snapshot | It gets a sequence while a shard is pinned | `PinnedShardDoesNotSeeLaterCommit` |
 
 The empty page and `BATCH_LOG` are legal in the protocol. Both came to light only in the drivers' source.
@@ -94,7 +95,7 @@ first, which deletes nothing.
 | An old disk votes if every witness of its progress is unreachable or has restarted. Three nodes have no neighbors. | Waiting for both peers would make a second restart an outage. |
 | The index entry of a deleted row with a TTL stays until the expiry. | The delete does not know the row's expiry time without a read. |
 | A backup fails if all replicas of a shard restart before it is copied. | Snapshots are in memory. |
-| At 400 KB/s, P2's 30 s cover about 12 MB per connection. | Bulk transfers use the host's TCP congestion control. |
+| Without the kernel module `tcp_bbr`, packet loss limits catch-up to about 400 KB/s per connection. | The node logs a warning; see [catch-up-backlogs.md](catch-up-backlogs.md). |
 | The systemd unit has never been started. | The test machines run no systemd. |
 
 The first pass's costly rows, table quota and delay of `Unprepared` are closed; see [costly-statements.md](costly-statements.md),
