@@ -119,3 +119,27 @@ one cluster, and each is slower than the last; whether the added tables or steal
 
 `make bench-tables` created 100,000 tables in 37 s (CREATE p50 250 ms, p99 281 ms, 1,000 tenants at a time). A timeout ended it
 after 87 s, before it had measured the large cluster, so it gave no comparison.
+
+## Onboarding and other writes, in release 0.3
+
+The rise of other writes' p99 is still 6.5 to 9.8% (`820c232`, 54 s of steal time in 127 s), against a target of 5%, which is 4.1 ms.
+
+The storm costs each of nine nodes about 5 s of processor time. The profile is flat: system calls take 43%, half of them sends;
+the log thread 8%; row reads 8%; compiling and running statements 6%; editing descriptors 3%. The lifecycle journal syncs only before a flush,
+so it is not involved.
+
+My guess was that the 500 tenants move in waves, each of which blocks the loops for milliseconds. So schema changes were started 1 ms apart
+on each loop (`debddcb`). On three nodes that share an 8-core VM, alternately:
+
+| Schema changes | CREATE p99, ms | Rise of other writes' p50, ms | Rise of their p99, ms |
+| --- | --- | --- | --- |
+| As they arrive | 245, 246, 240, 245 | 2.2, 1.4, 1.8, 2.8 | 5.6, 3.6, 4.9, 6.7 |
+| 1 ms apart | 258, 251, 263, 267 | 4.6, 3.6, 5.6, 6.5 | 10.2, 7.2, 9.7, 11.5 |
+
+It was worse, presumably because a wave shares its system calls and syncs, and it was removed. It was not tried on nine nodes. What remains
+is probably queueing behind the storm's own work: a table costs each replica two acceptor writes, a published row and three inserts, and a
+live write that finds a sync in progress waits for it twice. That was not traced. Fewer syncs per create, by answering before publishing,
+is the next thing to try.
+
+With three nodes on that VM, 100,000 tables changed no median by more than 1% ([catalog.md](../docs/catalog.md#measurements)). An earlier
+run gave write p99 84.2, 85.5 and 85.0 ms against 84.2, 84.2 and 84.5.

@@ -54,13 +54,43 @@ The chosen variant at `a0ed4d5`, with 5 s of steal time in 100 s. A timeout of 1
 | 169k | 141k | 61.4 / 62.7, 63.4 / 67.3 | 0.27 / 0.74, 0.83 / 3.27 |
 | 185k | 138k | 61.4 / 62.2, 63.4 / 67.1 | 0.26 / 0.58, 0.85 / 3.17 |
 
+## Release 0.3: pacing by blocked time
+
+The pacer above steered by the lag of posted tasks and never went below 32,000 requests/s per loop, whatever a request cost. Reads
+were 4 to 5 times slower beside updates, and a scan with a small result, such as `count(*)`, cost one unit.
+
+| Change | Why | Effect by itself |
+| --- | --- | --- |
+| Reads are charged by rows and shards, and a request's further steps wait for its tenant's credit | One scan issued up to 64 reads in a task | Not measured without the next row. Together, a light read's p50 beside scans is 0.35 ms; it was 20 ms, though on an overloaded machine. |
+| The signal is the time that loops spend past 300 µs in one iteration; the rate is in cost units, down to an eighth of the saturated rate | That time is the probability that a request waits, for any workload | Beside updates of one row, read p99 3.2 to 1.8 ms and write p99 +8% to +5% (medians). The heavy tenant falls from about 80% to 14% of capacity. |
+| A paced tenant's sockets are read 8 KiB at a time | One read of 256 KiB decoded 1,500 requests | Not measured alone. |
+| Dominance is judged over half a second, not per window | Schema statements finish in waves, so some windows held none and the tenant was never paced | With the next row, on an 8-core VM: write p99 111 to 76 ms, read p99 15 to 3.6 ms. |
+| A drop writes its 256 fences 8 per millisecond | They were one task on every replica | See above. It adds 32 ms to 0.8 s. |
+| Blocked loops count as a backlog, and pacing outlasts a gap of 2 s | 1 MB writes saturate a loop by being read, and never queued | On that VM, read p99 79 and 123 ms before; 56 ms with the first part; 26 and 6.5 ms with both. |
+
+Wrong guesses:
+
+- **A threshold of 100 µs.** With only the light tenant, 6 to 11% of the iterations used more processor time than that, which was 1 to 2%
+  of the time and above the target of 0.5%. Every paced tenant fell to its lowest rate. On the idle machine 100 and 300 µs gave
+  the same result all the same (2.2 ms at 25,800 writes/s, against 1.0 to 2.3 ms at 26,000 to 29,600).
+- **Starting at half the saturated rate.** A backlog can also come from a slow disk, a quota or an outage, and the tenant then
+  stayed slow on idle loops. The rate now starts at its maximum, and a backlog behind a rate quota does not count.
+- **A lower floor.** At a 40th instead of an eighth, about 3,000 writes/s, read p99 on the noisy VM was no better (3.0 to 4.6 ms).
+- **Rounds of 32 every 500 µs** instead of 16 every 200 µs gave 1.1 ms in one run, within the others' range.
+
+[performance.md](../docs/performance.md#tenant-isolation) has the figures, from `820c232` with under 1 s of steal time per run.
+
 ## What is still missed
 
-- The 20% bound holds for writes on the idle machine. Local reads miss it clearly,
-  since their p99 is a few milliseconds and one batch is as long.
-- Scans are undercharged. A scan of 100 rows counts as about 10 requests, but the cluster executes 30 to 50 updates in its time. With a scanning heavy tenant,
-  the light tenant's median read took 29 ms, and 20 ms once results were charged in advance.
-- With updates spread over all keys, the light tenant's median write took 143 ms in one run while its reads stayed at 2.5 ms.
-  That points to the disk or the WAN emulator, which the signal does not see.
+- Local reads miss the 20% bound, which allows 0.1 ms. Pacing has reached its end: the heavy tenant is near its floor, yet the light
+  tenant's median is still 0.15 ms higher. An iteration of an almost idle loop that took over 100 µs spent about 100 in deferred tasks, 55 on
+  socket events and 30 on flushing, and a read that arrives meanwhile waits for the rest of it and for the whole next one. The heavy client,
+  which generates 500,000 requests/s or more on the light client's cores, may add to the tail; that was not separated. Meeting the bound
+  needs reads that preempt the write path, or a loop that is reserved for tenants below their share.
+- A 1 MB write blocked a loop for about 2 ms on the VM, mostly in copies and page faults, and it shares the log's syncs and the peer
+  connections with small writes. Even 45 of them per second raise write p99 by 14 to 43%. They would have to be logged and sent in pieces.
+- The price is high: beside any other active tenant, a dominant one with a backlog keeps an eighth to a quarter of the capacity. It cannot
+  leave pacing while its demand is above the paced rate, even if the node could carry that demand.
+- Two tenants that overload a node together are not paced, since neither has 80%. Only the rounds protect the others.
 - A node sees only its own loops and tenants. It neither notices a saturated replica on another node nor paces for a tenant
   that uses only other nodes.
