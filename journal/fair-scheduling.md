@@ -72,13 +72,14 @@ Wrong guesses:
 
 - **A threshold of 100 µs.** With only the light tenant, 6 to 11% of the iterations used more processor time than that, which was 1 to 2%
   of the time and above the target of 0.5%. Every paced tenant fell to its lowest rate. On the idle machine 100 and 300 µs gave
-  the same result all the same (2.2 ms at 25,800 writes/s, against 1.0 to 2.3 ms at 26,000 to 29,600).
+  the same result nevertheless (2.2 ms at 25,800 writes/s, against 1.0 to 2.3 ms at 26,000 to 29,600).
 - **Starting at half the saturated rate.** A backlog can also come from a slow disk, a quota or an outage, and the tenant then
   stayed slow on idle loops. The rate now starts at its maximum, and a backlog behind a rate quota does not count.
 - **A lower floor.** At a 40th instead of an eighth, about 3,000 writes/s, read p99 on the noisy VM was no better (3.0 to 4.6 ms).
 - **Rounds of 32 every 500 µs** instead of 16 every 200 µs gave 1.1 ms in one run, within the others' range.
 
 [performance.md](../docs/performance.md#tenant-isolation) has the figures, from `820c232` with under 1 s of steal time per run.
+They precede the 2 ms lag limit for tenants that are not dominant ([peak.md](peak.md)), which leaves a paced tenant as it was.
 
 ## What is still missed
 
