@@ -54,6 +54,9 @@ replica until the heal, so 0.9% of the writes failed, and `verify` could not fin
 separately on these machines. In the simulation, `BacklogTest` fails without the copy, without the fill from the log, and with
 a window of one request.
 
+On one overloaded machine, `make bench-catch-up ARGUMENTS='--nodes 6 --outage-seconds 40 --write-seconds 10'` took 10.4 s with
+release 0.2 and 4.6 s with the first version, once each.
+
 ## The receiver is now the limit
 
 A node of 4 cores applies 500,000 to 700,000 entries/s beside 15,000 live writes/s, with 5 to 15% idle time and about 6% steal. One
