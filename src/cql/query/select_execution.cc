@@ -31,7 +31,8 @@ constexpr auto kTargetPageDuration = std::chrono::milliseconds(700);
 constexpr auto kMaxPageDuration = std::chrono::seconds(60);
 
 // Produces one page. A source is one selected partition, or the part of a token range in one shard. Sources are read
-// several at a time and consumed in order.
+// several at a time and consumed in order. If a read stops inside a partition, that partition is read again from its
+// start, so that the page shows it as of one instant. Only one that exceeds a whole read is joined from several.
 class SelectExecution final : public Execution {
  public:
   SelectExecution(QueryContext& context, WorkScheduler& work, const QueryOptions& options, ResultCallback on_done)
@@ -64,6 +65,7 @@ class SelectExecution final : public Execution {
     if (!uses_worker_) charge_work(evaluator_->get_work_bytes());
     if (!evaluator_->get_status().ok()) return handle_evaluation_error(*evaluator_);
     results_.clear();
+    restart_token_.reset();
     row_reader_.reset();
     consumed_count_ = 0;
     consumed_row_count_ = 0;
@@ -145,6 +147,9 @@ class SelectExecution final : public Execution {
   void advance_source() {
     ++source_index_;
     request_.resume_position.clear();
+    start_position_.clear();
+    restart_token_.reset();
+    has_whole_budget_ = false;
   }
 
   // Reads up to `count` sources from the current one, whose earlier result, if any, has been consumed.
@@ -158,7 +163,9 @@ class SelectExecution final : public Execution {
       consumed_count_ = 0;
     }
     request_.row_limit = builder_->get_read_row_limit();
-    request_.byte_limit = static_cast<uint32_t>(kReadBudgetBytes / std::max<size_t>(count, 4));
+    request_.byte_limit = static_cast<uint32_t>(kReadBudgetBytes / count);
+    start_position_ = request_.resume_position;
+    has_whole_budget_ = count == 1;
     pending_count_ = count + 1;
     send_reads(0, count);
   }
@@ -178,9 +185,16 @@ class SelectExecution final : public Execution {
     finish_read();
   }
 
+  [[nodiscard]] std::string encode_request() const {
+    if (!restart_token_) return encode_read_request(request_);
+    ReadRequest request = request_;
+    request.first_token = *restart_token_;
+    return encode_read_request(request);
+  }
+
   void read_source(size_t index, ReadResult& destination) {
     if (!get_select().schema->is_virtual) {
-      return context_.database.read_rows(get_source_shard(index), get_read_level(), encode_read_request(request_),
+      return context_.database.read_rows(get_source_shard(index), get_read_level(), encode_request(),
                                          [self = share_as<SelectExecution>(), &destination](ReadResult result) {
                                            self->charge_rows(result.rows);
                                            destination = std::move(result);
@@ -224,6 +238,7 @@ class SelectExecution final : public Execution {
         current_rows_ = std::exchange(result.rows, {});
         unread_count_ = row_reader_.emplace(current_rows_).get_row_count();
         consumed_row_count_ += unread_count_;
+        incomplete_token_ = find_incomplete_token();
       }
       if (unread_count_ > 0 && (uses_worker_ || are_rows_costly())) return add_rows_on_worker();
       const size_t initial_work_bytes = task_work_bytes_;
@@ -234,6 +249,32 @@ class SelectExecution final : public Execution {
     }
     if (source_index_ == source_count_) return finish_page(false);
     continue_reading(estimates_shard_count() ? estimate_shard_count() : results_.size() * 8);
+  }
+
+  static std::optional<tidemark::Token> get_position_token(std::string_view resume_position) {
+    if (resume_position.empty()) return std::nullopt;
+    const std::optional<ResumePosition> position = decode_resume_position(resume_position);
+    return position ? std::optional(compute_token(position->partition_key)) : std::nullopt;
+  }
+
+  // Whether the read of the current result started in the partition with `token`.
+  [[nodiscard]] bool has_started_at(tidemark::Token token) const {
+    return !is_scan() || token == restart_token_ || token == get_position_token(start_position_);
+  }
+
+  // Returns the token of the partition in which the current result stops, if that has to be read again.
+  [[nodiscard]] std::optional<tidemark::Token> find_incomplete_token() const {
+    const std::optional<tidemark::Token> token = get_position_token(row_reader_->get_resume_position());
+    if (!token || get_select().schema->is_virtual || should_end_early()) return std::nullopt;
+    const bool completes_page = builder_->returns_every_row() && unread_count_ >= builder_->get_read_row_limit();
+    return completes_page || (has_whole_budget_ && has_started_at(*token)) ? std::nullopt : token;
+  }
+
+  void read_incomplete_partition() {
+    const bool has_same_start = has_started_at(*incomplete_token_);
+    request_.resume_position = has_same_start ? start_position_ : "";
+    if (!has_same_start) restart_token_ = incomplete_token_;
+    schedule_reads(1);
   }
 
   // Whether one row of the current source may exceed the work limit, or hold very many elements.
@@ -249,6 +290,7 @@ class SelectExecution final : public Execution {
     for (ResultRow row; !is_page_complete_ && evaluator_->get_status().ok(); --unread_count_) {
       if (unread_count_ > 0 && task_work_bytes_ > max_work_bytes) return false;
       if (!row_reader_->read_row(row)) break;
+      if (incomplete_token_ && compute_token(row.partition_key) == *incomplete_token_) break;
       is_page_complete_ = !builder_->add_row(row, source_index_);
       task_work_bytes_ += kWorkBytesPerRow + evaluator_->get_work_bytes();
     }
@@ -281,7 +323,10 @@ class SelectExecution final : public Execution {
       const bool is_exhausted = unread_count_ == 0 && request_.resume_position.empty() &&
                                 source_index_ + 1 == source_count_ && get_select().aggregates.empty();
       send_page(!is_exhausted);
+    } else if (incomplete_token_) {
+      read_incomplete_partition();
     } else if (!request_.resume_position.empty()) {
+      restart_token_.reset();
       continue_reading(1);
     } else {
       ++consumed_count_;
@@ -317,17 +362,25 @@ class SelectExecution final : public Execution {
     return 1 + static_cast<size_t>(builder_->get_read_row_limit() / rows_per_shard);
   }
 
-  // Lets other requests run first, which also keeps the stack shallow when reads complete inside the call.
-  void continue_reading(size_t count) {
+  [[nodiscard]] bool should_end_early() const {
     const Duration elapsed = context_.scheduler.get_time() - start_time_;
     // To the Python driver's one() and gocql's Scan, an empty first page means that no row exists.
     const bool may_be_empty = !client_paging_state_.empty();
-    if (elapsed > kTargetPageDuration && builder_->can_end_early() && (may_be_empty || builder_->has_rows())) {
+    return elapsed > kTargetPageDuration && builder_->can_end_early() && (may_be_empty || builder_->has_rows());
+  }
+
+  void continue_reading(size_t count) {
+    if (should_end_early()) {
       state_.source_index = source_index_;
       state_.resume_position = request_.resume_position;
       return finish_page(true);
     }
-    if (elapsed > kMaxPageDuration) return fail_with_timeout();
+    schedule_reads(count);
+  }
+
+  // Lets other requests run first, which also keeps the stack shallow when reads complete inside the call.
+  void schedule_reads(size_t count) {
+    if (is_overdue()) return fail_with_timeout();
     work_.schedule_step([self = share_as<SelectExecution>(), count] { self->read_sources(count); });
   }
 
@@ -358,6 +411,11 @@ class SelectExecution final : public Execution {
   std::optional<Evaluator> evaluator_;
   std::optional<PageBuilder> builder_;
   ReadRequest request_;  // Its resume position belongs to the current source.
+  // These describe the read of the current source: where it started, and whether it had the budget to itself.
+  std::string start_position_;
+  std::optional<tidemark::Token> restart_token_;
+  bool has_whole_budget_ = false;
+  std::optional<tidemark::Token> incomplete_token_;  // Rows from this token on are left to the next read.
   KeyList partition_keys_;
   size_t source_count_ = 0;
   size_t first_source_index_ = 0;

@@ -2,8 +2,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "cql/error.h"
 #include "cql/query/virtual_table.h"
+#include "model/read_result.h"
+#include "model/resume_position.h"
 #include "query_harness.h"
 
 namespace tidemark::cql {
@@ -236,6 +240,42 @@ TEST_F(QueryEngineTest, LetsOtherTasksRunBetweenExpensiveRows) {
   EXPECT_EQ(execute_prepared(statement).value().rows, expected_rows);
   EXPECT_EQ(task_count, kRowCount);
   EXPECT_EQ(read_all_rows(text, 7), expected_rows);
+}
+
+// Writes to all rows of a partition whenever a read has stopped in it.
+class InterruptedReadTest : public QueryEngineTest {
+ protected:
+  void read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
+                 Callback<replication::ReadResult> on_done) override {
+    replication::ReadResult result;
+    QueryHarness::read_rows(shard_id, level, std::move(request),
+                            [&](replication::ReadResult answer) { result = std::move(answer); });
+    if (const std::string_view position = ReadResultReader(result.rows).get_resume_position(); !position.empty()) {
+      const auto key = decode_number<int32_t>(decode_resume_position(position)->partition_key);
+      run_write(fmt::format("UPDATE wide SET n = {} WHERE k = {} AND c IN (0, 1, 2)", ++interruption_count, key));
+    }
+    on_done(std::move(result));
+  }
+
+  int interruption_count = 0;
+};
+
+TEST_F(InterruptedReadTest, ReturnsEachPartitionAsOfOneInstant) {
+  constexpr size_t kPartitionCount = 600;
+  define_table("wide", {"key k int", "asc c int", "n int", "v text"}, {1001, 1});
+  std::string keys = "-1";
+  for (size_t key = 0; key < kPartitionCount; ++key) {
+    run_write(fmt::format("UPDATE wide SET n = 0, v = '{}' WHERE k = {} AND c IN (0, 1, 2)",
+                          std::string(key % 50 == 0 ? 100'000 : 15'000, 'x'), key));
+    keys += fmt::format(", {}", key);
+  }
+  for (const std::string& condition : {std::string(), fmt::format("WHERE k IN ({})", keys)}) {
+    interruption_count = 0;
+    const std::vector<std::string> rows = read_all_rows("SELECT k, n FROM wide " + condition);
+    EXPECT_GT(interruption_count, 0);
+    EXPECT_EQ(rows.size(), 3 * kPartitionCount);
+    EXPECT_EQ(std::set(rows.begin(), rows.end()).size(), kPartitionCount);
+  }
 }
 
 TEST_F(QueryEngineTest, RefusesPagingStateOfAnotherPartitionOrGeneration) {
