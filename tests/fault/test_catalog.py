@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from typing import Any
 
 import pytest
 from cassandra import ConsistencyLevel, InvalidRequest, OperationTimedOut, Timeout, Unavailable
@@ -98,7 +99,7 @@ def test_check_fails_on_a_lost_row(cluster: LocalCluster) -> None:
 
 def test_racing_creates_survive_node_kills(new_cluster: LocalCluster) -> None:
     new_cluster.start(node_count=6, wan="reference")
-    shape = {"tenants": 40, "tables": 12, "concurrency": 40}
+    shape: dict[str, Any] = {"tenants": 40, "tables": 12, "concurrency": 40}
     with start_stage(new_cluster, "create", **shape) as process:
         begin_creating(process)
         for index in (0, 4, 3, 2):  # Nodes 0 and 3 propose for all shards.
