@@ -39,16 +39,53 @@ has east's write p99 per second in ms, as the median (worst) of each stage. The 
 | Paced, 3,000 requests/s | 230 to 420 | 176 (332) | 205 (559) | 135 (253) | 522 (failed) | 205 (277) | 24,498 |
 | The same, with two cores per node and less data | 430, falling to 250 | 199 (329) | 458 (1,233) | 346 (460) | 101 (387) | 72 (120) | 0 |
 
-**No run shows the target of 10%.** The p99 follows the load average: in the third run, shrinking is faster than the idle
-cluster was before it. In the first, the idle doubled cluster is as slow as the stages with moves, which
-points at the machine and at forwarding (the load generator keeps using the first nine nodes) more than at the moves. In
-the second, the failures (19,708 for an unsynchronized clock, 4,790 timeouts) fell into one minute in which a build and
-20 simulation processes started and some task waited for the disk 75% of the time. That is the likely cause, but it is not proven.
-One suspect in the product: a time server's ceiling is written by the same thread as each revision of the record, and
-waits behind it. The benchmark has to be repeated on a quiet machine.
+The p99 of these runs follows the load average, not the moves. In the second, the failures (19,708 for an unsynchronized clock,
+4,790 timeouts) fell into one minute in which some task waited for the disk 75% of the time.
 
-One attempt on an idle machine (`a0ed4d5`, `--repeats 1 --loops 1 --steady-seconds 10`) gave no figures: a timeout of 270 s ended
-it before its report, in an unrecorded stage. The paced moves and the steady stages alone need 220 s.
+### Why requests failed
+
+CPU starvation alone does not reproduce them: at a load average of 60 to 115, a run of release 0.2 failed no request. A slow
+disk does. `--sync-delay-ms 300` adds that much to every sync of the nine original nodes, which are also the time servers
+(`--loops 1 --rate 1000 --records 10000 --tenants 10`; both runs at once, at a load average of 100 to 150):
+
+| Server | Refused: the clock is not synchronized | Timeouts |
+| --- | --- | --- |
+| Release 0.2 | 12,673 | 8,002 |
+| With the fix | 0 | 745 |
+
+A time server grants leases only below a ceiling that it has stored, 2.5 s ahead. One thread wrote that file, every revision
+of the cluster record, and the lifecycle journal. A file replacement takes two syncs, and moves produce two revisions per
+second, so the ceiling waited for at least five syncs, and for more once revisions queued. The leases ran out from about
+190 ms per sync, whereas writes survive more than twice that. On a contended ext4 the gap is wider still: a replacement
+waits for two commits of the file system's journal, and the log's writes for none.
+
+| Option | Verdict |
+| --- | --- |
+| A ceiling further ahead | A restarted time server waits for its ceiling or jumps to it, so restarts get slower or move the cluster time. Not built. |
+| Fewer revisions | It slows rebalancing, and one slow write of the record is enough. Not built. |
+| **A thread for each state file, which writes only the latest contents; the ceiling in place** | Chosen. Its 25 bytes lie in one sector, so one sync without metadata suffices, and the format is unchanged. |
+
+The remaining timeouts are the disk's own. A write needs two syncs in series and may wait for a running one before each, so
+its p99 is 1.2 to 1.5 s against a timeout of 1.8 s, and some failed before the first move.
+`test_slow_writes_of_cluster_record_fail_no_request` delays only the record's syncs; without the fix it failed 74 requests.
+
+### The p99 is still missed
+
+The benchmark now reports the p99 of each whole stage, since the median second hides stalls.
+[The performance page](../docs/performance.md#growing-and-shrinking) has four runs with the fix. On three 8-core machines,
+growing raised the p99 by 15 to 28%, and shrinking by 9 to 16%, without a failed request. The whole distribution shifts (the p90
+by 6 to 10 ms in two of them) and no handover stands out, as when requests wait for a core: the 18 processes kept those machines 65 to
+79% busy.
+
+`perf` on an original node at 3,000 requests/s shows what the moves add. In 15 s, its CPU rose from 2.7 to 3.3 s, of which 0.55 s
+were compactions, and its written bytes from 83 to 145 MB. Each move flushes the source's memtable once and the target's twice,
+and every fourth flush rewrites the small store. That follows the number of moves, not their size, so it matters only for
+tiny replicas. Sharing flushes between moves would roughly halve it, but makes each move wait seconds. It was not built.
+
+The one run on 32 cores was meant to be the idle one, but its virtual cores waited 2,262 s for the host, against 4,042 s of CPU.
+The p99 had doubled with 18 nodes and no move. Shrinking then had 1,080 timeouts and 192 refusals for unreachable replicas, none for the
+clock, and the last stage recorded no write. No answer was wrong. Starvation is the likely cause, but it is not proven. That
+run has to be repeated.
 
 ## Simulation
 
@@ -71,5 +108,5 @@ and passed too. It catches both planted bugs: finishing a move early, and two mo
 ## Not done
 
 - Balance counts replicas, not bytes or requests.
-- A dead node's replicas are rebuilt without a rate limit.
+- A dead node's replicas are rebuilt without a rate limit, other than the transfer window and the store's write pressure.
 - Nothing checks that the remaining nodes have the disk space for a removal.

@@ -41,11 +41,4 @@ outgoing replica, and takes over its acceptor state and pending entries after th
 
 ## Rebuild rate
 
-`make bench-rebuild`, one run per row on a 32-core machine, without WAN delay. The target of 300 MB/s is missed.
-
-| Records | Cores per node | Machine | Result |
-| --- | --- | --- | --- |
-| 400 MB of 400 bytes | 4 | Overloaded | 8.9 s, 45 MB/s |
-| 1,000 MB of 1 MB | 4 | Overloaded | 6.7 s, 149 MB/s |
-| 2,000 MB of 400 bytes | 8 | Idle, `a0ed4d5` | 18.9 s, 106 MB/s |
-| 4,000 MB of 1 MB | 8 | Idle, `a0ed4d5` | None: a timeout of 50 s, loading included, expired during the rebuild |
+[snapshot-speed.md](snapshot-speed.md) explains why a rebuild now copies only one peer in full, and how the copy became fast.
