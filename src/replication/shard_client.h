@@ -16,6 +16,8 @@ enum class Outcome : uint8_t {
   kUnavailable = 2,  // Too few replicas are reachable. A write was not logged anywhere.
   kOverloaded = 3,   // A write was not logged anywhere.
   kTimeout = 4,      // A write may or may not take effect.
+  // Never sent. As kFenced, for a WriteResult with may_be_logged.
+  kFencedAfterLogging = 5,
 };
 
 struct WriteRequest {
@@ -32,6 +34,8 @@ struct WriteResult {
   Outcome outcome = Outcome::kTimeout;
   // On success: the highest version clock reading of the replicas that logged the write, taken during the request.
   ClockMicros replica_clock_micros = 0;
+  // With kFenced: a replica that the fence reached later may have applied the write and returned it to a read.
+  bool may_be_logged = false;
 };
 
 enum class ReadLevel : uint8_t {

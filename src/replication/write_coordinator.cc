@@ -124,6 +124,8 @@ void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& r
       return finish_write(reply.request_id, *write, Outcome::kSuccess);
     }
     case WriteState::kFenced:
+      // A replica that meets the fence before it logs the write replies without a sequence.
+      if (reply.sequence == 0) write->open_attempts &= ~(uint64_t{1} << reply.attempt);
       return finish_write(reply.request_id, *write, Outcome::kFenced);
     case WriteState::kLogged:
       return handle_receipt(reply.request_id, *write, reply);
@@ -176,7 +178,7 @@ void WriteCoordinator::handle_refusal(RequestId id, Write& write, const WriteRep
 void WriteCoordinator::finish_write(RequestId id, Write& write, Outcome outcome) {
   EntryShard& shard = shards_[to_underlying(write.shard_id)];
   Callback<WriteResult> on_done = std::move(write.on_done);
-  const WriteResult result{outcome, write.replica_clock_micros};
+  const WriteResult result{outcome, write.replica_clock_micros, write.open_attempts != 0};
   writes_.erase_request(id);
   if (on_done) return on_done(result);
   --shard.unplaced_write_count;

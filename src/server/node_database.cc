@@ -31,7 +31,8 @@ void NodeDatabase::write_mutation(ShardId shard_id, replication::WriteRequest re
         if (result.outcome == Outcome::kSuccess) {
           acknowledge_write(assigned, result.replica_clock_micros, std::move(on_done));
         } else {
-          on_done(result.outcome);
+          const bool is_late_fence = result.outcome == Outcome::kFenced && result.may_be_logged;
+          on_done(is_late_fence ? Outcome::kFencedAfterLogging : result.outcome);
         }
       });
 }

@@ -100,8 +100,7 @@ class WriteExecution final : public Execution {
       error =
           make_write_timeout_error(consistency_, "UNLOGGED_BATCH",
                                    fmt::format("Only some partitions were written: {}", std::string(error.message())));
-    } else if (const ErrorCode code = get_error_code(error);
-               has_met_fence_ && (code == ErrorCode::kUnavailable || code == ErrorCode::kOverloaded)) {
+    } else if (may_be_visible_) {
       // A replica that the fence reached later may have applied the write and returned it to a read.
       error = make_timeout_error("The table was dropped or truncated during the write, which could not be repeated");
     }
@@ -184,9 +183,9 @@ class WriteExecution final : public Execution {
   }
 
   void record_outcome(const StoreName& store_name, Outcome outcome) {
-    if (outcome == Outcome::kFenced) {
+    if (outcome == Outcome::kFenced || outcome == Outcome::kFencedAfterLogging) {
       fenced_stores_.insert(store_name);
-      has_met_fence_ = true;
+      may_be_visible_ |= outcome == Outcome::kFencedAfterLogging;
     } else if (outcome != Outcome::kSuccess) {
       failure_ = std::max(failure_, outcome);
     } else if (!is_single_partition_) {
@@ -215,7 +214,7 @@ class WriteExecution final : public Execution {
   const bool is_logged_;
   bool is_single_partition_ = false;
   bool has_written_part_ = false;  // Also in a store that was fenced later, where reads may have returned it.
-  bool has_met_fence_ = false;
+  bool may_be_visible_ = false;
   size_t pending_count_ = 0;
   Outcome failure_ = Outcome::kSuccess;  // kTimeout takes precedence.
   ListRows list_rows_;

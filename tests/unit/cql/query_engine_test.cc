@@ -104,8 +104,12 @@ TEST_F(QueryEngineTest, ReportsTimeoutIfBatchFailsAfterWritingPartOfFencedTable)
   EXPECT_THAT(execute_text("UPDATE t SET v = 'b' WHERE k IN (5, 6) AND c = 1"), FailsWith(ErrorCode::kWriteTimeout));
 }
 
-TEST_F(QueryEngineTest, ReportsTimeoutIfFencedWriteCannotBeRepeated) {
-  forced_outcomes = {Outcome::kFenced, Outcome::kUnavailable};
+TEST_F(QueryEngineTest, ReportsTimeoutIfLoggedAndFencedWriteCannotBeRepeated) {
+  forced_outcomes = {Outcome::kFenced, Outcome::kUnavailable, Outcome::kFencedAfterLogging, Outcome::kUnavailable};
+  EXPECT_THAT(execute_text("INSERT INTO t (k, c) VALUES (5, 5)"), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(execute_text("INSERT INTO t (k, c) VALUES (5, 5)"), FailsWith(ErrorCode::kWriteTimeout));
+  define_table("t", {"key k int", "asc other int"}, {1001, 1});
+  forced_outcomes = {Outcome::kFencedAfterLogging};
   EXPECT_THAT(execute_text("INSERT INTO t (k, c) VALUES (5, 5)"), FailsWith(ErrorCode::kWriteTimeout));
 }
 
