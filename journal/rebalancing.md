@@ -85,7 +85,8 @@ tiny replicas. Sharing flushes between moves would roughly halve it, but makes e
 The one run on 32 cores was meant to be the idle one, but its virtual cores waited 2,262 s for the host, against 4,042 s of CPU.
 The p99 had doubled with 18 nodes and no move. Shrinking then had 1,080 timeouts and 192 refusals for unreachable replicas, none for the
 clock, and the last stage recorded no write. No answer was wrong. Starvation is the likely cause, but it is not proven. That
-run has to be repeated.
+run has to be repeated. Two runs with `--loops 1` at a load average of 200 to 290 failed no request; their p99 followed the other
+load (75.5 before and 101.4 growing at 3,000 requests/s; 121.1 and 87.3 at 6,000).
 
 ## Simulation
 
