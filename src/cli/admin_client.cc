@@ -15,7 +15,7 @@
 namespace tidemark::cli {
 namespace {
 
-constexpr Duration kStatusTimeout = std::chrono::seconds(15);
+constexpr Duration kStatusTimeout = std::chrono::seconds(30);
 constexpr Duration kOperationTimeout = std::chrono::minutes(10);
 
 absl::StatusOr<std::string> read_token(const AdminOptions& options) {

@@ -4,8 +4,10 @@
 #include <fmt/format.h>
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
+#include <map>
 #include <memory>
 
 #include "server/admin/http_stream.h"
@@ -19,8 +21,10 @@ using boost::system::error_code;
 
 // Enough to ask a whole unreachable region of a large cluster within one timeout, and below the usual descriptor limit.
 constexpr size_t kMaxConcurrentCalls = 512;
-// Concurrent TLS handshakes share one thread, so each adds this to the timeout of all.
-constexpr std::chrono::milliseconds kHandshakeAllowance(20);
+// Timeouts count ticks, and a tick queues behind the work that is ready. So a caller that is short of CPU time starts
+// its calls more slowly, instead of reporting that their servers did not answer.
+constexpr Duration kTickInterval = std::chrono::milliseconds(20);
+constexpr size_t kMaxStartsPerTick = 16;
 
 // One request and its response.
 class Exchange : public std::enable_shared_from_this<Exchange> {
@@ -36,13 +40,20 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     request_.prepare_payload();
     parser_.body_limit(kMaxHttpBodyBytes);
     buffer_.reserve(kHttpReadBytes);
-    stream_.get_tcp_stream().expires_after(call.timeout);
+    remaining_time_ = call.timeout;
     stream_.get_tcp_stream().async_connect(
         asio::ip::tcp::endpoint(asio::ip::make_address(call.address.host), call.address.port),
         make_handler(&Exchange::start_handshake));
   }
 
+  void handle_tick() {
+    remaining_time_ -= kTickInterval;
+    if (has_timed_out()) stream_.get_tcp_stream().close();
+  }
+
  private:
+  [[nodiscard]] bool has_timed_out() const { return remaining_time_ < Duration::zero(); }
+
   // Calls `step` unless the operation failed.
   struct StepHandler {
     std::shared_ptr<Exchange> exchange;
@@ -50,7 +61,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
     void operator()(error_code error, size_t /*size_bytes*/ = 0) const {
       if (!error) return (*exchange.*step)();
-      const std::string reason = error == boost::beast::error::timeout ? "timed out" : error.message();
+      const std::string reason = exchange->has_timed_out() ? "timed out" : error.message();
       exchange->on_done_(absl::UnavailableError(
           fmt::format("no response from {}: {}", std::string(exchange->request_[http::field::host]), reason)));
     }
@@ -74,6 +85,7 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   HttpStream stream_;
+  Duration remaining_time_{};
   Callback<absl::StatusOr<std::string>> on_done_;
   http::request<http::string_body> request_;
   boost::beast::flat_buffer buffer_;
@@ -101,20 +113,29 @@ std::vector<absl::StatusOr<std::string>> make_http_calls(const HttpCredentials& 
     tls_context.emplace(*std::move(loaded));
   }
   asio::io_context io_context;
+  asio::steady_timer timer(io_context);
+  std::map<size_t, std::shared_ptr<Exchange>> running_exchanges;
   size_t next_index = 0;
-  std::function<void()> start_next_call = [&] {
-    if (next_index == calls.size()) return;
-    const size_t index = next_index++;
+  const auto is_finished = [&] { return next_index == calls.size() && running_exchanges.empty(); };
+  const auto start_call = [&](size_t index) {
     const auto on_done = [&, index](absl::StatusOr<std::string> result) {
       results[index] = std::move(result);
-      start_next_call();
+      running_exchanges.erase(index);
+      if (is_finished()) timer.cancel();
     };
-    HttpCall call = calls[index];
-    if (tls_context) call.timeout += kHandshakeAllowance * std::min(calls.size(), kMaxConcurrentCalls);
-    std::make_shared<Exchange>(io_context, tls_context ? &*tls_context : nullptr, on_done)
-        ->start_call(call, credentials.token);
+    running_exchanges[index] = std::make_shared<Exchange>(io_context, tls_context ? &*tls_context : nullptr, on_done);
+    running_exchanges[index]->start_call(calls[index], credentials.token);
   };
-  for (size_t count = 0; count < kMaxConcurrentCalls; ++count) start_next_call();
+  std::function<void(error_code)> run_tick = [&](error_code /*error*/) {
+    if (is_finished()) return;
+    for (const auto& [index, exchange] : running_exchanges) exchange->handle_tick();
+    const size_t start_count = std::min(kMaxStartsPerTick, kMaxConcurrentCalls - running_exchanges.size());
+    const size_t end_index = std::min(calls.size(), next_index + start_count);
+    while (next_index < end_index) start_call(next_index++);
+    timer.expires_after(kTickInterval);
+    timer.async_wait(run_tick);
+  };
+  run_tick({});
   io_context.run();
   return results;
 }

@@ -24,8 +24,8 @@ struct HttpCredentials {
 struct HttpCall {
   cluster::Address address;
   std::string path;
-  std::optional<std::string> json_body;  // POST with a body, GET without.
-  Duration timeout = std::chrono::seconds(2);
+  std::optional<std::string> json_body;        // POST with a body, GET without.
+  Duration timeout = std::chrono::seconds(2);  // Excludes the time for which the caller is busy or stalled.
 };
 
 // Makes the calls concurrently, one connection each, and blocks until all have ended. Returns the bodies in the order
