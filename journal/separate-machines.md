@@ -37,4 +37,4 @@ one-second p99 was 92 to 99 ms. Their cause was not diagnosed; Zipf keys put a l
 - **Onboarding.** Six clients each created 667 tenants. Four finished in 20 to 30 s, and two ended on a `CREATE` timeout. A node
   then held about 1,000 connections, because each node reads the descriptors of each tenant from that tenant's shard.
 
-Not run on 300 machines: power loss, a disk replacement, the rolling upgrade, the peak rate, and scaling from 3 to 300.
+[large-cluster.md](large-cluster.md) has the fixes and the second run.
