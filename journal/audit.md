@@ -87,6 +87,20 @@ first, which deletes nothing.
 - **Structure.** No include points against the module order, no file exceeds 450 lines, and only four functions in `src/` have no
   caller but tests.
 
+### Test runs
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| C++ and fuzz tests with AddressSanitizer and UBSan | 51af246 | 18 of 18 passed |
+| C++ tests with ThreadSanitizer | Earlier in 0.3 | 15 of 18 passed. `cluster_test`, `simulation_test` and `simulation_seeds` were stopped unfinished. |
+| 56 cluster tests on that binary | The same | No race in a node. One write timed out, and one test was newer than the binary. |
+| C++ and cluster tests on 2 cores | 51af246 | 18 of 18 and 321 of 321 passed; the cluster tests took 33 minutes |
+| `make run` on a new Debian 12 root file system, as an ordinary user | 4790c14 | Passed |
+| `make test` there, in parts | 0cdc485, dce0797 | 18 of 18 and 314 of 317 passed. The three failed tests pass at 4790c14. |
+
+The clean system exposed four faults, all fixed: Go code that needed more than Debian's Go 1.19 (`make lint` now checks this),
+the missing `chromium-sandbox` package, the `local kill` race, and a race in a test of `verify`.
+
 ## Open
 
 | Item | Why it remains |
