@@ -92,7 +92,7 @@ first, which deletes nothing.
 | Run | Commit | Result |
 | --- | --- | --- |
 | C++ and fuzz tests with AddressSanitizer and UBSan | 51af246 | 18 of 18 passed |
-| C++ tests with ThreadSanitizer | Earlier in 0.3 | 15 of 18 passed. `cluster_test`, `simulation_test` and `simulation_seeds` were stopped unfinished. |
+| C++ tests with ThreadSanitizer | Earlier in 0.3 | 16 of 18 passed. The single-threaded `simulation_test` and `simulation_seeds` were stopped unfinished. |
 | 56 cluster tests on that binary | The same | No race in a node. One write timed out, and one test was newer than the binary. |
 | C++ and cluster tests on 2 cores | 51af246 | 18 of 18 and 321 of 321 passed; the cluster tests took 33 minutes |
 | `make run` on a new Debian 12 root file system, as an ordinary user | 4790c14 | Passed |
