@@ -159,9 +159,10 @@ steal. So the remaining 5 to 7 ms are about the size of the hosts' scheduling no
 not instrumented; the worst seconds of a region's outage come around the heal, when catch-up starts.
 
 **A node that is cut off.** The emulator drops what is in flight, so the writes of the last 30 ms start again 4 ms after the
-cut. With three nodes in the region they are about 1% of a second's writes, which puts p99 at the edge: 83, 92 and 129 ms in
-three runs. Only hedging every write would remove them. The 129 ms exceed the 114 ms that this explains. The suspect is the
-emulator, which cut a node's links one thread after another; it now cuts them together.
+cut. With three nodes in the region they are about 1% of a second's writes, which puts p99 at the edge. Only hedging
+every write would remove them. The first three runs gave east 83, 92 and 129 ms, the last more than the 114 ms that this explains.
+The emulator had cut a node's links one thread after another. Cutting them together gave 83, 83 and 84 ms. That changed the
+harness and not the server: a node that loses its WAN links first still sends receipts, and is suspected only when they stop.
 
 **After a restart,** the other regions' p99 stays 19 ms high for at least 2 s. The node is a time server, so the guess was
 the commit wait, but the clock's uncertainty stayed at 61 / 61 / 81 ms through two such restarts at low load. It is undiagnosed.
