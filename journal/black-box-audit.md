@@ -24,6 +24,8 @@ checker. Only the fault injection is shared. `docs/testing.md` maps each promise
 | --- | --- | --- |
 | A write that met a drop fence could be answered `Unavailable`, although a replica that the fence reached later had returned it. | A read showed a write whose answer was `Invalid`, twice in 18 trials. The same path can end in `Unavailable`. | Fixed: `WriteTimeout`. |
 | The same for an unlogged batch whose written part was in the fenced table. | Reading that code after a batch showed two write times. | Fixed. |
+| The `Invalid` answer itself. I first took it for allowed, since only `Unavailable` and `Overloaded` promise no effect. | The first fault test reported it too, three times in 2,000 faults, each time through a node of release 0.2. | Fixed: the entry node tells from the reply's sequence whether the write was logged, and then answers `WriteTimeout`. |
+| One page of a scan showed part of a batch within one partition. Each of 64 parallel reads stops at 64 KiB, and the rest of the partition was read later. | Atomicity, once in about 80 trials. It needs large values, a scan and a concurrent batch. | Fixed: the partition is read again with the whole 4 MiB. Ending the page there would not help results without paging. |
 | A node that was cut off called a role's new password incorrect. | A valid login was refused, once in 18 trials. | Fixed: `Unavailable`. |
 | The upgrade runbook promised no failed request at default settings. | Java, Node.js and Rust lose a few requests too. | See below. |
 | In-region witnesses masked the planted bug "trusting an old disk" on six nodes. | Neither checker caught it in four trials. | It runs on three nodes, where both catch it in the first trial. |
@@ -31,7 +33,8 @@ checker. Only the fault injection is shared. `docs/testing.md` maps each promise
 Three reports were not faults by the documented promises. The checks were changed for them, and narrowed after a second
 reader found each exemption wider than its cause.
 
-- A write that races with `TRUNCATE` or `DROP` can be read in the old table, and is then repeated or gets `Invalid`.
+- A write that races with `TRUNCATE` or `DROP` can be read in the old table, and is then repeated in the new one.
+  The check still accepts `Invalid` for it, because release 0.2 answers so.
   Answering every logged and fenced write with `WriteTimeout` would remove this, but would fail all writes in flight during
   each truncation. Answering success needs proof that the truncation had not returned when the write began, which the entry
   node lacks. The final state is right either way, so `docs/catalog.md` now says that these statements are not isolated.
