@@ -9,8 +9,9 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
-// The rate is stable while the loops are blocked for this fraction of the time.
-constexpr double kTargetBlockedFraction = 0.005;
+// The rate is stable while the loops are blocked for this fraction of the time. A lower target holds a tenant at a
+// seventh of the capacity, for almost the same latency of the others.
+constexpr double kTargetBlockedFraction = 0.1;
 // Without blocking, the rate grows by a factor of e in this time.
 constexpr double kGrowthSeconds = 0.5;
 // Bounds the logarithm of one change, so that one preempted iteration does not end in the lowest rate.

@@ -9,7 +9,7 @@ namespace tidemark::cql {
 // Limits the rate of one tenant that by itself saturates the node while other tenants use it too.
 //
 // A saturated loop works in batches of several milliseconds, and another tenant's request waits behind one at each of
-// its steps. The pacer adjusts the rate until the loops spend almost no time in long iterations, which leaves the node
+// its steps. The pacer adjusts the rate until the loops spend little time in long iterations, which leaves the node
 // partly idle. Rates are in cost units per second. journal/fair-scheduling.md has the measurements.
 class OverloadPacer {
  public:

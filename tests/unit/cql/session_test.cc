@@ -70,12 +70,12 @@ TEST_F(SessionTest, BacklogOfOneTenantDoesNotDelayAnother) {
 class PacingTest : public SessionTest {
  protected:
   // Returns how many of the heavy tenant's requests start in the last 500 ms of `duration`.
-  size_t count_heavy_writes(Duration duration, bool has_light_requests, bool are_loops_blocked) {
+  size_t count_heavy_writes(Duration duration, bool has_light_requests, int blocked_percent) {
     size_t count = 0;
     for (Duration elapsed{}; elapsed < duration; elapsed += 4ms) {
       if (has_light_requests) light_->receive_bytes(encode_inserts("light", 1));
       if (get_session().is_accepting_input()) get_session().receive_bytes(frames_);
-      if (are_loops_blocked) node_load.blocked_time += 1ms;
+      node_load.blocked_time += 40us * blocked_percent;
       const size_t initial_count = database.write_count;
       cluster.run_for(4ms);
       if (elapsed >= duration - 500ms) count += database.write_count - initial_count;
@@ -92,30 +92,30 @@ class PacingTest : public SessionTest {
 };
 
 TEST_F(PacingTest, SlowsADominantTenantOnlyWhileAnotherIsActiveAndLoopsAreBlocked) {
-  const size_t lone_count = count_heavy_writes(3s, /*has_light_requests=*/false, /*are_loops_blocked=*/true);
+  const size_t lone_count = count_heavy_writes(3s, /*has_light_requests=*/false, /*blocked_percent=*/75);
   ASSERT_GT(lone_count, 5000);
-  const size_t paced_count = count_heavy_writes(1s, /*has_light_requests=*/true, /*are_loops_blocked=*/true);
+  const size_t paced_count = count_heavy_writes(1s, /*has_light_requests=*/true, /*blocked_percent=*/75);
   EXPECT_GT(paced_count, lone_count / (OverloadPacer::kMaxSlowdown + 1));
   EXPECT_LT(paced_count, lone_count / (OverloadPacer::kMaxSlowdown - 1));
-  EXPECT_GT(count_heavy_writes(2s, /*has_light_requests=*/true, /*are_loops_blocked=*/false), lone_count * 9 / 10);
-  EXPECT_GT(count_heavy_writes(3s, /*has_light_requests=*/false, /*are_loops_blocked=*/true), lone_count * 9 / 10);
+  EXPECT_GT(count_heavy_writes(3s, /*has_light_requests=*/true, /*blocked_percent=*/4), lone_count * 9 / 10);
+  EXPECT_GT(count_heavy_writes(3s, /*has_light_requests=*/false, /*blocked_percent=*/75), lone_count * 9 / 10);
 }
 
 TEST_F(PacingTest, ShortLagHoldsBackOnlyATenantThatDominatesAnother) {
   node_load.lag = 1ms;
   // One quantum in each 5 ms would be 6,400.
-  EXPECT_GT(count_heavy_writes(3s, /*has_light_requests=*/false, /*are_loops_blocked=*/false), 20'000);
-  EXPECT_LT(count_heavy_writes(1s, /*has_light_requests=*/true, /*are_loops_blocked=*/false), 7000);
+  EXPECT_GT(count_heavy_writes(3s, /*has_light_requests=*/false, /*blocked_percent=*/0), 20'000);
+  EXPECT_LT(count_heavy_writes(1s, /*has_light_requests=*/true, /*blocked_percent=*/0), 7000);
 }
 
 TEST_F(PacingTest, DoesNotSlowAShortBurst) {
-  EXPECT_GT(count_heavy_writes(500ms, /*has_light_requests=*/true, /*are_loops_blocked=*/true), 5000);
+  EXPECT_GT(count_heavy_writes(500ms, /*has_light_requests=*/true, /*blocked_percent=*/75), 5000);
 }
 
 TEST_F(PacingTest, ReadsOnlyAPacedTenantsConnectionInSmallPortions) {
-  count_heavy_writes(3s, /*has_light_requests=*/false, /*are_loops_blocked=*/true);
+  count_heavy_writes(3s, /*has_light_requests=*/false, /*blocked_percent=*/75);
   EXPECT_EQ(get_session().get_input_limit(), SIZE_MAX);
-  count_heavy_writes(500ms, /*has_light_requests=*/true, /*are_loops_blocked=*/true);
+  count_heavy_writes(500ms, /*has_light_requests=*/true, /*blocked_percent=*/75);
   EXPECT_LT(get_session().get_input_limit(), 20'000);
 }
 
