@@ -61,7 +61,7 @@ Observation decode_observation(std::string_view rows) {
 }
 
 std::string describe_outcome(std::string_view request_kind, Outcome outcome) {
-  constexpr std::array kNames{"success", "fenced", "unavailable", "overloaded", "timeout"};
+  constexpr std::array kNames{"success", "fenced", "unavailable", "overloaded", "timeout", "fenced after logging"};
   return fmt::format("{} {}", request_kind, kNames.at(to_underlying(outcome)));
 }
 
@@ -174,7 +174,8 @@ void RowWorkload::send_fence(Node& node, const Target& target) {
 }
 
 void RowWorkload::check_fence(const Target& target, bool must_be_fenced, Outcome outcome) {
-  if (outcome == Outcome::kFenced && !get_generation(target).is_fence_sent) {
+  if ((outcome == Outcome::kFenced || outcome == Outcome::kFencedAfterLogging) &&
+      !get_generation(target).is_fence_sent) {
     throw Violation("generation {} was reported as fenced without a fence", target.generation);
   }
   if (outcome == Outcome::kSuccess && must_be_fenced && checks_freshness_) {
