@@ -81,6 +81,25 @@ Wrong guesses:
 [performance.md](../docs/performance.md#tenant-isolation) has the figures, from `820c232` with under 1 s of steal time per run.
 They precede the 2 ms lag limit for tenants that are not dominant ([peak.md](peak.md)), which leaves a paced tenant as it was.
 
+## The target of blocked time
+
+With a target of 0.5%, the heavy tenant sat at its floor. Worse, a tenant whose normal demand was above a seventh of the capacity
+could not leave pacing after one backlog. A sweep on 8-core VMs with noisy neighbors, one 7 s run per cell, with the entry node on
+three cores. Cells have the light tenant's write p99 and read p99 in ms, then the heavy tenant's requests/s in the last seconds.
+Alone, the light tenant's p99 was 65 to 78 ms (once 99) and 0.7 to 3.5 ms (once 6.7).
+
+| Target, floor | Updates, VM 1 | Updates, VM 2 | Updates, VM 3 | Scans | Schema statements |
+| --- | --- | --- | --- | --- | --- |
+| 0.5%, an eighth | 80, 5.3, 18k | 83, 5.2, 20k | 109, 8.6, 20k | 68, 2.1, 340 | 76, 4.2, 157 |
+| 5%, an eighth | 79, 4.7, 21k | 80, 4.0, 31k | 78, 3.5, 28k | 65, 1.5, 3,900 | 84, 6.2, 182 |
+| 15%, an eighth | 79, 5.9, 43k | 74, 3.6, 69k | 75, 5.7, 134k | 64, 1.3, 3,800 | 95, 11, 243 |
+| 30%, an eighth | 77, 5.7, 56k | 72, 3.0, 72k | 76, 6.5, 152k | 82, 9.1, 4,100 | 130, 20, 325 |
+| 0.5%, a half | 76, 4.8, 47k | 69, 2.6, 64k | 69, 2.0, 86k | 115, 35, 3,000 | 93, 9.4, 236 |
+| No limit but the highest rate | 77, 5.2, 58k | 70, 2.9, 76k | 72, 4.8, 152k | 233, 148, 2,900 | 168, 17, 345 |
+
+The sweep with 1 MB writes gave no result: its first run exceeded the script's timeout. Beside updates the low targets bought
+nothing. Scans need the low floor and at most 15%; schema statements prefer less. 10% was chosen between the second and third rows.
+
 ## What is still missed
 
 - Local reads miss the 20% bound, which allows 0.1 ms. Pacing has reached its end: the heavy tenant is near its floor, yet the light

@@ -31,6 +31,16 @@ before the chunk arrives. The purge horizon now stands still during a transfer.
 A wrong guess: that random seeds would cover the unwitnessed restore. 8,000 found nothing there; the scripted case
 failed at once.
 
+## Moves that outlast the 30 s
+
+The convergence check also waits for moves. The batch scenario has the largest stores, and twice failed it while the three
+voting replicas were identical.
+
+| Found in | Cause | Result |
+| --- | --- | --- |
+| 1 of 4,000 | The target copied the shard three times, because the source's log no longer reached back to the start of each copy. My first guess, the move throttle, was wrong: that seed had 1 MiB/s. | Fixed: the source keeps a backlog from the first chunk. `SlowCopyTest` is the script. |
+| 1 of 54,000 (seed 2907146241 at `f7a81d0`) | The seed drew table files of 128 bytes and 87 ms for each. The move progressed steadily at 1.8 KB/s and finished within 38 s. | Unchanged, so a long run can report it again. Real files are 64 MiB. |
+
 ## Fuzzing the messages
 
 `replication_fuzz_test.cc` mutates real messages on arrival, and real log batches before a replay. Its first run aborted on
