@@ -24,7 +24,7 @@ checker. Only the fault injection is shared. `docs/testing.md` maps each promise
 | --- | --- | --- |
 | A write that met a drop fence could be answered `Unavailable`, although a replica that the fence reached later had returned it. | A read showed a write whose answer was `Invalid`, twice in 18 trials. The same path can end in `Unavailable`. | Fixed: `WriteTimeout`. |
 | The same for an unlogged batch whose written part was in the fenced table. | Reading that code after a batch showed two write times. | Fixed. |
-| The `Invalid` answer itself. I first took it for allowed, since only `Unavailable` and `Overloaded` promise no effect. | The first fault test reported it too, three times in 2,000 faults, each time through a node of release 0.2. | Fixed: the entry node tells from the reply's sequence whether the write was logged, and then answers `WriteTimeout`. |
+| The `Invalid` answer itself. I first took it for allowed, since only `Unavailable` and `Overloaded` promise no effect. | The first fault test reported it too, four times in 2,000 faults, each time through a node of release 0.2. | Fixed: the entry node tells from the reply's sequence whether the write was logged, and then answers `WriteTimeout`. |
 | One page of a scan showed part of a batch within one partition. Each of 64 parallel reads stops at 64 KiB, and the rest of the partition was read later. | Atomicity, once in about 80 trials. It needs large values, a scan and a concurrent batch. | Fixed: the partition is read again with the whole 4 MiB. Ending the page there would not help results without paging. |
 | A node that was cut off called a role's new password incorrect. | A valid login was refused, once in 18 trials. | Fixed: `Unavailable`. |
 | The upgrade runbook promised no failed request at default settings. | Java, Node.js and Rust lose a few requests too. | See below. |
@@ -95,3 +95,15 @@ were stepped 103 times by 200 ms or 1 h, and twice all nodes restarted with cloc
 
 264,966 recorded requests and 1.5 million of the load generator showed no wrong answer, and `verify` passed. The only reports
 were two collisions of the auditors' role names.
+
+## Final runs
+
+On `a8cb098`, the commit of the last fix, with fresh seeds and a load average of about 200:
+
+| Command | Faults | Requests | Violations |
+| --- | --- | --- | --- |
+| `make audit`, every third trial from release 0.2 | 400 | 289,718 recorded, and 3.7 million of the load generator | 0 |
+| `make fault-test`, release 0.3 only | 350 | 2,419,262 | 0 |
+| `make fault-test`, mixed with release 0.2 | 1,000 | 7,292,886 | 3 |
+
+All three are the `Invalid` answer above, and the node that gave it ran release 0.2 at that moment. The check was left as it is.
