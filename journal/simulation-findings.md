@@ -47,3 +47,9 @@ voting replicas were identical.
 84 of 600 seeds, all for one reason: replication logged a mutation without looking at it, and the store's check failed when
 it was applied. Since the entry was durable, each later boot would have failed too, on every replica that held it. Entries
 and write requests are now checked before they are logged, by a pass of the mutation decoder that encodes no record.
+
+## Release 0.3
+
+Fresh seeds on twelve 8-core machines: 216,000 of the replication scenario and 21,600 of the membership scenario at `f7a81d0`,
+and 36,000 of the catalog scenario at `ce2c314`, all without a violation. 54,000 of the batch scenario at `ce2c314` had the one
+slow move above. A first attempt at the former two ended within seconds, because the workload's table of outcome names lacked a new one.
