@@ -69,10 +69,10 @@ The remaining timeouts are the disk's own. A write needs two syncs in series and
 its p99 is 1.2 to 1.5 s against a timeout of 1.8 s, and some failed before the first move.
 `test_slow_writes_of_cluster_record_fail_no_request` delays only the record's syncs; without the fix it failed 74 requests.
 
-### The p99 is still missed
+### The p99 is missed on busy machines
 
 The benchmark now reports the p99 of each whole stage, since the median second hides stalls.
-[The performance page](../docs/performance.md#growing-and-shrinking) has four runs with the fix. On three 8-core machines,
+[The performance page](../docs/performance.md#growing-and-shrinking) has four such runs with the fix. On three 8-core machines,
 growing raised the p99 by 15 to 28%, and shrinking by 9 to 16%, without a failed request. The whole distribution shifts (the p90
 by 6 to 10 ms in two of them) and no handover stands out, as when requests wait for a core: the 18 processes kept those machines 65 to
 79% busy.
@@ -82,11 +82,27 @@ were compactions, and its written bytes from 83 to 145 MB. Each move flushes the
 and every fourth flush rewrites the small store. That follows the number of moves, not their size, so it matters only for
 tiny replicas. Sharing flushes between moves would roughly halve it, but makes each move wait seconds. It was not built.
 
-The one run on 32 cores was meant to be the idle one, but its virtual cores waited 2,262 s for the host, against 4,042 s of CPU.
+The first run on 32 cores was meant to be the idle one, but its virtual cores waited 2,262 s for the host, against 4,042 s of CPU.
 The p99 had doubled with 18 nodes and no move. Shrinking then had 1,080 timeouts and 192 refusals for unreachable replicas, none for the
-clock, and the last stage recorded no write. No answer was wrong. Starvation is the likely cause, but it is not proven. That
-run has to be repeated. Two runs with `--loops 1` at a load average of 200 to 290 failed no request; their p99 followed the other
+clock, and the last stage recorded no write. No answer was wrong. Starvation is the likely cause, but it is not proven.
+Two runs with `--loops 1` at a load average of 200 to 290 failed no request; their p99 followed the other
 load (75.5 before and 101.4 growing at 3,000 requests/s; 121.1 and 87.3 at 6,000).
+
+### One run on an idle machine
+
+`make bench-growth ARGUMENTS='--repeats 1'` at commit `ce2c314`, 20,000 requests/s, on 32 cores. In 301 s they used 4,733 s of CPU
+and waited 30.9 s for the host. No request failed. Cells are the write p99 in ms of the whole stage (of its worst second).
+
+| Stage | Seconds | East | West | Europe |
+| --- | --- | --- | --- | --- |
+| Before | 15 | 66.3 (69.6) | 66.8 (70.1) | 86.5 (90.9) |
+| Grow | 105 | 65.8 (84.5) | 65.8 (84.7) | 85.8 (109.1) |
+| Doubled | 15 | 64.3 (65.3) | 64.1 (65.3) | 84.2 (85.0) |
+| Shrink | 125 | 65.8 (76.0) | 65.8 (77.3) | 85.8 (95.7) |
+| After | 15 | 63.4 (65.8) | 63.4 (66.0) | 83.5 (84.2) |
+
+The first stage was the slowest. Against the fastest, the last, the moves add 3 to 4% to the p99. The worst second of growing is
+20 to 21% above the worst second before it. The run was not repeated.
 
 ## Simulation
 

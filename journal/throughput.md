@@ -66,3 +66,42 @@ the log's queue. They are the likely excess; no heap profile was taken. Deriving
 
 [overload.md](overload.md) continues from here, also for 1 MB writes on a saturated disk, and [peak.md](peak.md) for the latency
 near the peak.
+
+## Three rounds of release 0.3
+
+`bench/throughput_round.sh tidemark` at commit `ce2c314`, on an idle 32-core AMD EPYC virtual machine whose cores waited 0.5, 0.9 and
+1.1 s for the host in rounds of 170 s. No request failed in these closed loops.
+
+| Workload | Requests per server CPU second | Requests/s |
+| --- | --- | --- |
+| Update, Zipf | 67,242, 65,907, 66,422 | 332,891, 322,369, 332,818 |
+| Update, uniform | 59,697, 72,148, 69,143 | 288,455, 351,118, 335,477 |
+| Point read | 198,933, 172,253, 166,127 | 1,009,220, 773,181, 756,762 |
+| Point read, hottest key | 212,189, 198,691, 197,623 | 1,010,583, 918,349, 897,866 |
+| Unprepared update | 38,866, 44,638, 39,208 | 196,192, 224,192, 198,147 |
+| Append | 51,328, 51,289, 52,426 | 226,357, 214,383, 203,018 |
+| Batch | 3,758, 3,603, 3,614 | 20,342, 18,259, 18,362 |
+| Range | 31,710, 27,341, 25,515 | 153,794, 137,333, 122,216 |
+| Scan | 4,187, 3,733, 3,160 | 22,166, 18,155, 15,773 |
+| Read of 1 MB | 1,047, 1,194, 993 | 4,876, 5,690, 5,084 |
+| Write of 1 MB | 82, 85, 121 | 180, 173, 402 |
+| Steady state, Zipf | 56,042, 53,991, 54,714 | 311,631, 304,578, 302,788 |
+| Steady state, uniform | 38,633, 41,420, 40,064 | 222,745, 237,904, 230,083 |
+| go-ycsb | 27,548, 29,918, 30,534 | 60,355, 58,968, 65,318 |
+| Peak, 8 cores per node | 62,907, 61,521, 57,535 | 1,174,613, 1,147,974, 1,070,860 |
+
+Writes of 1 MB miss the target of 2x: their median is 1.5 times [Cassandra's 57](cassandra-comparison.md#a-longer-warm-up-lowered-the-ratios).
+Commit `53660a3` had made 116 (97), on another occasion. The two slow rounds kept only about two of the six server cores busy, and
+two other clusters shared the disk, so the disk may be the limit. They were not profiled, and a regression is not ruled out.
+
+The open loops ran for 6 s on the peak's configuration. Latencies are in ms for east / west / europe. A failed write counts as
+infinitely slow. The kind of the failures was not recorded.
+
+| Round | Offered writes/s | p50 | p99 | Failed writes |
+| --- | --- | --- | --- | --- |
+| 1 | 480,000 | 1.93 / 1.90 / 1.88 | 4.13 / 4.29 / 4.00 | 0 |
+| 2 | 480,000 | 2.04 / 2.06 / 2.02 | 4.51 / 4.38 / 4.34 | 0 |
+| 3 | 480,000 | 2.18 / 2.16 / 2.17 | 4.85 / 4.83 / 4.66 | 0 |
+| 1 | 939,690 | 5.78 / 4.96 / 5.44 | 387 / 154 / infinite | 16,496 / 0 / 37,703 of 5.6 million |
+| 2 | 918,379 | 7.01 / 9.25 / 6.66 | 286 / infinite / 342 | 0 / 51,129 / 4,039 of 5.5 million |
+| 3 | 856,688 | 4.35 / 4.24 / 4.74 | 58 / 26 / 299 | 0 |
