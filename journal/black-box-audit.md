@@ -107,3 +107,7 @@ On `a8cb098`, the commit of the last fix, with fresh seeds and a load average of
 | `make fault-test`, mixed with release 0.2 | 1,000 | 7,292,886 | 3 |
 
 All three are the `Invalid` answer above, and the node that gave it ran release 0.2 at that moment. The check was left as it is.
+
+On the final code of release 0.3 (`f7a81d0`), without an older release: `make fault-test FAULTS=1000` made 6,962,915 requests, and
+`make audit`, stopped for time after 12 of its 20 trials, made 300 faults and 574,405 recorded requests. Neither found a violation.
+`make run` and `make test` passed in a fresh clone on a new Debian 12 root file system.

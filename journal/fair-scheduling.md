@@ -78,7 +78,16 @@ Wrong guesses:
 - **A lower floor.** At a 40th instead of an eighth, about 3,000 writes/s, read p99 on the noisy VM was no better (3.0 to 4.6 ms).
 - **Rounds of 32 every 500 µs** instead of 16 every 200 µs gave 1.1 ms in one run, within the others' range.
 
-[performance.md](../docs/performance.md#tenant-isolation) has the figures, from `820c232` with under 1 s of steal time per run.
+These figures are from `820c232`, with under 1 s of steal time per run:
+
+| Heavy tenant | Write p99, alone | Shared | Read p99, alone | Shared | Heavy share of capacity |
+| --- | --- | --- | --- | --- | --- |
+| Updates of one row | 62.3, 62.0, 62.2 | 64.4, 65.0, 72.7 | 0.56, 0.48, 0.49 | 1.8, 2.3, 1.0 | 16%, 12%, 14% |
+| Uniform updates | 62.1, 62.0, 67.1 | 63.2, 63.4, 63.5 | 0.49, 0.45, 0.46 | 1.4, 1.1, 0.9 | 14%, 15%, 12% |
+| Scans of 100 rows | 62.1, 61.8, 62.0 | 64.0, 63.6, 62.7 | 0.49, 0.45, 0.44 | 1.6, 1.2, 1.0 | 16%, 19%, 24% |
+| 1 MB writes | 62.9, 62.0, 62.1 | 89.6, 74.5, 70.9 | 0.59, 0.46, 0.52 | 6.9, 5.7, 3.7 | 11%, 11%, 10% |
+| CREATE, INSERT, TRUNCATE, DROP | 62.6, 63.0 | 66.3, 69.6 | 0.61, 0.48 | 2.4, 4.0 | 42%, 44% |
+
 They precede the 2 ms lag limit for tenants that are not dominant ([peak.md](peak.md)), which leaves a paced tenant as it was.
 
 ## The target of blocked time
@@ -100,16 +109,21 @@ Alone, the light tenant's p99 was 65 to 78 ms (once 99) and 0.7 to 3.5 ms (once 
 The sweep with 1 MB writes gave no result: its first run exceeded the script's timeout. Beside updates the low targets bought
 nothing. Scans need the low floor and at most 15%; schema statements prefer less. 10% was chosen between the second and third rows.
 
+[performance.md](../docs/performance.md#tenant-isolation) has the result on an idle machine. A tenant that updates keeps 36 to 45% of
+the capacity instead of 12 to 16%, at about the same write p99 of the other. But schema statements are now hardly paced: the other's write
+p99 rises 21% and 28% instead of 6% and 11%, and once to 715 ms, which is undiagnosed. They need a lower target of their own. The runs
+with 1 MB writes were cut off by a timeout of 40 s.
+
 ## What is still missed
 
-- Local reads miss the 20% bound, which allows 0.1 ms. Pacing has reached its end: the heavy tenant is near its floor, yet the light
-  tenant's median is still 0.15 ms higher. An iteration of an almost idle loop that took over 100 µs spent about 100 in deferred tasks, 55 on
+- Local reads miss the 20% bound, which allows 0.1 ms. More pacing does not help: with the heavy tenant near its floor, the light
+  tenant's median was still 0.15 ms higher. An iteration of an almost idle loop that took over 100 µs spent about 100 in deferred tasks, 55 on
   socket events and 30 on flushing, and a read that arrives meanwhile waits for the rest of it and for the whole next one. The heavy client,
   which generates 500,000 requests/s or more on the light client's cores, may add to the tail; that was not separated. Meeting the bound
   needs reads that preempt the write path, or a loop that is reserved for tenants below their share.
 - A 1 MB write blocked a loop for about 2 ms on the VM, mostly in copies and page faults, and it shares the log's syncs and the peer
   connections with small writes. Even 45 of them per second raise write p99 by 14 to 43%. They would have to be logged and sent in pieces.
-- The price is high: beside any other active tenant, a dominant one with a backlog keeps an eighth to a quarter of the capacity. It cannot
+- The price is high: beside any other active tenant, a dominant one with a backlog keeps about a third of the capacity. It cannot
   leave pacing while its demand is above the paced rate, even if the node could carry that demand.
 - Two tenants that overload a node together are not paced, since neither has 80%. Only the rounds protect the others.
 - A node sees only its own loops and tenants. It neither notices a saturated replica on another node nor paces for a tenant
