@@ -21,7 +21,7 @@ history-client: packages
 	cd tests/fault/history/client && go build -buildvcs=false -o ../../../../build/linearizability ./linearizability
 
 fault-tools: build history-client python-environment
-	ninja -C build/release disk_faults plant_row wall_offset
+	ninja -C build/release disk_faults plant_row wall_offset slow_disk wan_redirect
 
 run: build loadgen python-environment
 	@scripts/run_demo.sh
@@ -102,9 +102,10 @@ package: build
 BENCHMARKS := bench-backup bench-compare bench-memory bench-latency bench-failure bench-faults bench-emulator bench-onboarding bench-tables bench-fairness
 BENCHMARKS += bench-conditional bench-link-resets bench-catch-up bench-rebuild bench-replace bench-slow-replica
 BENCHMARKS += bench-cost bench-growth bench-idle bench-capacity bench-large-node bench-write-amplification bench-formats bench-costly-statements
-BENCHMARKS += bench-large-rows bench-logins bench-overload bench-roll
+BENCHMARKS += bench-large-rows bench-logins bench-overload bench-roll bench-time-servers
 .PHONY: $(BENCHMARKS)
 bench-onboarding bench-faults: driver-clients
+bench-faults: fault-tools
 bench-link-resets: history-client
 $(BENCHMARKS): bench-%: build loadgen python-environment
 	PYTHONPATH=tests $(PYTHON) -m bench.$(subst -,_,$*) $(ARGUMENTS)

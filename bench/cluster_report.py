@@ -130,23 +130,12 @@ def plot_writes(writes: Timelines, whole_run: range, arguments: argparse.Namespa
     save_plot(figure, [latency_axes, rate_axes], arguments)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--histograms", type=Path, nargs="+", required=True, help="one file per client")
-    parser.add_argument("--monitors", type=Path, nargs="*", default=[], help="one file per node")
-    parser.add_argument(
-        "--interval",
-        type=parse_interval,
-        action="append",
-        default=[],
-        metavar="NAME:START:END",
-        help="in Unix seconds; start one at each heal or restart to get the convergence time",
-    )
+def add_plot_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--output", type=Path, default=Path("cluster.png"), help="the plot")
     parser.add_argument("--max-ms", type=int, default=500, help="the top of the plot")
-    arguments = parser.parse_args()
 
-    records = [record for path in arguments.histograms for record in read_samples(path)]
+
+def print_report(records: list[Sample], samples_by_node: list[list[Sample]], arguments: argparse.Namespace) -> None:
     seconds = [record["unix_second"] for record in records]
     # The last second is partial.
     intervals = [*arguments.interval, Interval("whole run", range(min(seconds), max(seconds)))]
@@ -163,9 +152,28 @@ def main() -> None:
                 for region, timeline in sorted(timelines.items())
             )
         )
-    if samples_by_node := [read_samples(path) for path in arguments.monitors]:
+    if samples_by_node:
         print_figures(*({"Interval": i.name, **summarize_nodes(samples_by_node, i.seconds)} for i in intervals))
     plot_writes(timelines_by_kind["writes"], intervals[-1].seconds, arguments)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--histograms", type=Path, nargs="+", required=True, help="one file per client")
+    parser.add_argument("--monitors", type=Path, nargs="*", default=[], help="one file per node")
+    parser.add_argument(
+        "--interval",
+        type=parse_interval,
+        action="append",
+        default=[],
+        metavar="NAME:START:END",
+        help="in Unix seconds; start one at each heal or restart to get the convergence time",
+    )
+    add_plot_arguments(parser)
+    arguments = parser.parse_args()
+
+    records = [record for path in arguments.histograms for record in read_samples(path)]
+    print_report(records, [read_samples(path) for path in arguments.monitors], arguments)
 
 
 if __name__ == "__main__":

@@ -74,7 +74,7 @@ def measure_fault(fault: str, arguments: argparse.Namespace) -> Run:
 
 
 def print_table(runs_by_fault: dict[str, list[Run]], failed_region: str) -> None:
-    print("| Fault | Entry region | New minimum ms | Worst second's p99, median (worst) | Ratio | Failed writes |")
+    print("| Fault | Region | New minimum ms | Worst second's p99, median (worst) | Ratio (target 1.10) | Failed |")
     print("| --- " * 6 + "|")
     for fault, runs in runs_by_fault.items():
         for region in runs[0]:

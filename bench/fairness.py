@@ -23,6 +23,9 @@ Phase = dict[str, Any]
 HEAVY_WORKLOADS = ["update:hottest", "update:uniform", "scan:uniform", "large-write:uniform", "ddl"]
 # A tenant runs at most this many schema statements at once on an event loop.
 SCHEMA_STATEMENTS_PER_LOOP = 64
+# Requests in flight that saturate the cluster, and are still answered before their timeout.
+DEFAULT_CAPACITY_CONCURRENCY = 32_768
+CAPACITY_CONCURRENCY = {"scan": 1024, "large-write": 64}
 LIGHT_CORE_COUNT = 4
 TENANT_SAMPLE = re.compile(r'^tidemark_tenant_(requests|errors)_total\{.*?tenant="([^"]*)".*\} (\S+)$', re.MULTILINE)
 
@@ -63,20 +66,27 @@ class Tenants:
                 counts[tenant] += int(float(count)) * (1 if name == "requests" else -1)
         return counts
 
+    def _measure_heavy_rate(self, seconds: float) -> float:
+        start_time, initial_counts = time.monotonic(), self._count_successes()
+        time.sleep(seconds)
+        counts = self._count_successes() - initial_counts
+        heavy_count = sum(count for tenant, count in counts.items() if "shared" not in tenant)
+        return heavy_count / (time.monotonic() - start_time)
+
     def _run_light_beside_heavy(self) -> dict[str, Any]:
         with self._open_light("shared") as load:
             load.wait_until_measuring()
-            start_time, initial_counts = time.monotonic(), self._count_successes()
-            time.sleep(self._arguments.seconds)
-            final_counts, seconds = self._count_successes(), time.monotonic() - start_time
-            report = load.wait_for_report()
-        heavy_count = sum(count for tenant, count in (final_counts - initial_counts).items() if "shared" not in tenant)
-        return {"shared": report["phases"][0], "heavy_requests_per_second": heavy_count / seconds}
+            heavy_rate = self._measure_heavy_rate(self._arguments.seconds)
+            return {"shared": load.wait_for_report()["phases"][0], "heavy_requests_per_second": heavy_rate}
 
     def run_beside_load(self, workload: str) -> dict[str, Any]:
         heavy = {"workload": workload, "connections": 8, "allow_failures": True}
-        with self._open_load(self._heavy_cpu_set, **heavy, concurrency=32_768, warmup="1s", duration="3s") as load:
-            capacity = load.wait_for_report()["phases"][0]["requests_per_second"]
+        concurrency = CAPACITY_CONCURRENCY.get(workload.partition(":")[0], DEFAULT_CAPACITY_CONCURRENCY)
+        with self._open_load(self._heavy_cpu_set, **heavy, concurrency=concurrency, warmup="1s", duration="4s") as load:
+            load.wait_until_measuring()
+            capacity = self._measure_heavy_rate(3)
+            load.wait_for_report()
+            assert capacity >= 1, f"no request of {workload} succeeded at {concurrency=}: {load.read_output()}"
         with self._open_load(self._heavy_cpu_set, **heavy, rate=int(3 * capacity), duration="10m") as load:
             load.wait_until_measuring()
             shared = self._run_light_beside_heavy()

@@ -13,7 +13,8 @@ from bench.wan import open_wan_cluster, restart_on_own_cores
 from support.cassandra_cluster import CassandraCluster, open_cassandra
 from support.cluster import BINARY, ROOT_DIRECTORY, LocalCluster
 
-FAULTS = ("none", "slow-disk", "cpu", "jitter", "wan-cut", "pause", "kill")
+FAULTS = ("none", "slow-disk", "cpu", "jitter", "wan-cut", "pause", "kill", "region")
+LINK_FAULTS = ("jitter", "wan-cut", "region")
 # In the east, which is the nearest peer of both other regions.
 FAULTY_INDEX = 3
 DISK_IOPS = 20
@@ -29,14 +30,21 @@ class TidemarkTarget:
     @contextmanager
     def inject_fault(self, fault: str) -> Iterator[None]:
         with ExitStack() as stack:
-            if fault == "jitter":
-                self.cluster.degrade_nodes(FAULTY_INDEX, jitter=JITTER_MS)
-            elif fault == "wan-cut":
-                self.cluster.cut_wan_links(FAULTY_INDEX)
+            if fault in LINK_FAULTS:
+                self._impair_links(fault)
+                stack.callback(self.cluster.heal_partitions)
             elif fault != "none":
                 self._impair_process(fault, stack)
             yield
-        self.cluster.heal_partitions()
+
+    def _impair_links(self, fault: str) -> None:
+        if fault == "jitter":
+            self.cluster.degrade_nodes(FAULTY_INDEX, jitter=JITTER_MS)
+        elif fault == "wan-cut":
+            self.cluster.cut_wan_links(FAULTY_INDEX)
+        else:
+            region = self.cluster.nodes[FAULTY_INDEX].region
+            self.cluster.partition_nodes(*(node.index for node in self.cluster.nodes if node.region == region))
 
     def wait_until_serving(self) -> None:
         self.cluster.wait_until_serving()
@@ -44,8 +52,10 @@ class TidemarkTarget:
     def _impair_process(self, fault: str, stack: ExitStack) -> None:
         if fault == "slow-disk":
             self.cluster.degrade_nodes(FAULTY_INDEX, disk_iops=DISK_IOPS)
+            stack.callback(self.cluster.heal_partitions)
         elif fault == "cpu":
             self.cluster.degrade_nodes(FAULTY_INDEX, cpu_percent=CPU_PERCENT)
+            stack.callback(self.cluster.heal_partitions)
         elif fault == "pause":
             self.cluster.pause_nodes(FAULTY_INDEX)
             stack.callback(self.cluster.resume_nodes, FAULTY_INDEX)
@@ -102,7 +112,6 @@ def open_target(
             return
         cluster.kill_nodes(*range(arguments.nodes))
         (cluster.directory / "slow_disk").write_bytes(bytes(8))
-        subprocess.run(["ninja", "-C", ROOT_DIRECTORY / "build/release", "wan_redirect", "slow_disk"], check=True)
         # The default timeouts, after which a driver retries elsewhere.
         config = {key: value for key, value in CASSANDRA_TUNING.items() if not key.endswith("timeout")}
         with open_cassandra(

@@ -53,14 +53,18 @@ def summarize_phases(phases: list[dict[str, Any]], region: str, has_delay: bool)
 
 
 def print_table(rows: list[Row]) -> None:
-    print("| Requests/s | Region | Minimum ms | Write p50 | Write p99 | Read p50 | Read p99 | Failed | Server cores |")
-    print("| --- " * 9 + "|")
+    print(
+        "| Requests/s | Region | Minimum ms | Write p50 | Write p99 | Read p50 | Read p99 | Failed | Server cores "
+        "| Write p99 / minimum (target 1.10, tuned 1.05) |"
+    )
+    print("| --- " * 10 + "|")
     for row in rows:
         names = ("write_p50_ms", "write_p99_ms", "read_p50_ms", "read_p99_ms")
         latencies = " | ".join(f"{row[name]:.2f} ({row[f'worst_{name}']:.2f})" for name in names)
+        ratio = f"{row['write_p99_ms'] / row['minimum_ms']:.2f}" if row["minimum_ms"] else "-"
         print(
             f"| {row['rate']:,} | {row['region']} | {row['minimum_ms']} | {latencies} | {row['failure_count']} "
-            f"| {row['server_cores']:.1f} |"
+            f"| {row['server_cores']:.1f} | {ratio} |"
         )
 
 

@@ -5,10 +5,11 @@ import subprocess
 import time
 from contextlib import ExitStack
 
+from bench.fault_report import format_figures
 from bench.fault_targets import TidemarkTarget
-from bench.faults import format_p99, make_client_command
+from bench.faults import make_client_command
 from bench.machine import create_parser, open_data_directory, print_figures, save_report
-from bench.wan import ROUND_TRIP_MS, add_cluster_arguments
+from bench.wan import ROUND_TRIP_MS, add_cluster_arguments, get_latency_ms
 from support.cluster import open_cluster
 from support.load_generator import start_load
 from support.releases import NEW_RELEASE, PREVIOUS_RELEASE, start_old_cluster
@@ -22,6 +23,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=1800, help="requests/s through gocql, and as many of the tenants")
     parser.add_argument("--speculation-ms", type=int, default=100, help="0 disables speculative execution")
     parser.add_argument("--duration", type=int, default=270, help="seconds of load, within which both rolls must end")
+    parser.add_argument("--upgraded-seconds", type=int, default=15, help="between the upgrade and the rollback")
     arguments = parser.parse_args()
 
     with (
@@ -43,25 +45,38 @@ def main() -> None:
                 "region": region,
                 "rate": arguments.rate / len(ROUND_TRIP_MS),
                 "duration": f"{arguments.duration}s",
+                "samples": True,
             }
             command = make_client_command(target, arguments, **flags)
             clients[region] = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
         time.sleep(arguments.warmup)
-        for release in (NEW_RELEASE, PREVIOUS_RELEASE):
-            run_roll(cluster, release)
+        run_roll(cluster, NEW_RELEASE)
+        upgrade_time = time.time()
+        time.sleep(arguments.upgraded_seconds)
+        rollback_time = time.time()
+        run_roll(cluster, PREVIOUS_RELEASE)
         if time.monotonic() > end_time:
             raise SystemExit(f"the rolls outlasted --duration {arguments.duration}")
         run = {region: json.loads(client.communicate()[0].splitlines()[-1]) for region, client in clients.items()}
         tenant_load.finish_load()
+    stale_times = [
+        sample["due_time"] for report in run.values() for sample in report.pop("samples") if sample["is_stale"]
+    ]
+    violation_count = sum(upgrade_time <= due_time < rollback_time for due_time in stale_times)
+    worst_p99s = [
+        max(get_latency_ms(second["writes"], "p99_ms") for second in report["seconds"]) for report in run.values()
+    ]
     save_report(arguments, {"run": run})
     print_figures(
         {
-            "Worst second's write p99": format_p99([run], "writes", slice(None)),
+            "Worst second's write p99": format_figures(worst_p99s),
             "Writes": sum(report["total"]["writes"]["count"] for report in run.values()),
             "Failed requests": sum(sum(report["errors"].values()) for report in run.values()),
-            "Stale reads": sum(report["stale_read_count"] for report in run.values()),
+            "Stale reads beside the previous release": len(stale_times) - violation_count,
         }
     )
+    if violation_count:
+        raise SystemExit(f"P10: {violation_count} reads were stale while all nodes ran the new release")
 
 
 if __name__ == "__main__":

@@ -17,8 +17,11 @@ Samples = list[tuple[float, Counters]]
 
 
 def read_store_counters(cluster: LocalCluster, index: int = 0) -> Counters:
+    return parse_store_counters(cluster.fetch_admin_page("/metrics", index))
+
+
+def parse_store_counters(page: str) -> Counters:
     """Returns the metrics of the row store, without their prefix."""
-    page = cluster.fetch_admin_page("/metrics", index)
     return {name: float(value) for name, value in re.findall(r"^tidemark_store_(\w+) (\S+)$", page, re.MULTILINE)}
 
 
@@ -27,12 +30,15 @@ def read_io_counters(path: Path) -> Counters:
     return {name[:-1]: float(value) for name, value in map(str.split, (path / "io").read_text().splitlines())}
 
 
+def list_table_files(directory: Path) -> list[Path]:
+    return [*directory.rglob("*.sst"), *directory.rglob("*.db")]
+
+
 def evict_table_files(directory: Path) -> None:
     """Removes the table files of Tidemark or Cassandra from the page cache."""
-    with suppress(FileNotFoundError):  # A compaction has removed it.
-        for path in [*directory.rglob("*.sst"), *directory.rglob("*.db")]:
-            with path.open("rb") as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    for path in list_table_files(directory):
+        with suppress(FileNotFoundError), path.open("rb") as file:  # A compaction may remove it.
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 @contextmanager

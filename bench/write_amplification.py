@@ -1,12 +1,13 @@
 """Loads records, then measures the bytes that a node writes outside its log under a light load of updates."""
 
 import argparse
+import itertools
 from pathlib import Path
 from typing import Any
 
 from bench.capacity import read_metric
 from bench.machine import assign_cores, create_parser, open_tidemark, print_figures, save_report
-from bench.storage_counters import Counters, compute_rates, read_io_counters, sample_counters
+from bench.storage_counters import Counters, Samples, compute_rates, read_io_counters, sample_counters
 from support.load_generator import open_load_generator
 
 # Two attributes of 33 bytes, and the key.
@@ -26,6 +27,15 @@ def read_table_bytes(pid: int | None) -> Counters:
         except (FileNotFoundError, ProcessLookupError):
             continue
     return {"table_bytes": written_bytes}
+
+
+def list_interval_megabytes(samples: Samples, phase: dict[str, Any]) -> list[float]:
+    """Shows whether the bytes belong to the end of the preceding load."""
+    totals = [
+        next(counters["table_bytes"] for second, counters in samples if second >= phase["start_unix_seconds"] + offset)
+        for offset in range(0, int(phase["duration_seconds"]) - 1, 15)
+    ]
+    return [round((later - earlier) / 1e6, 1) for earlier, later in itertools.pairwise(totals)]
 
 
 def measure_rates(arguments: argparse.Namespace, memory_mib: int) -> list[dict[str, Any]]:
@@ -53,6 +63,7 @@ def measure_rates(arguments: argparse.Namespace, memory_mib: int) -> list[dict[s
             "Data, MB": round(disk_bytes / 1e6),
             "Writes/s": phase["target_rate"],
             "Written, KB/s": round(compute_rates(samples, phase)["table_bytes"] / 1e3, 1),
+            "MB in each 15 s": list_interval_megabytes(samples, phase),
             "Target, KB/s": (MAX_AMPLIFICATION * UPDATE_BYTES * phase["target_rate"] + ALLOWANCE_BYTES_PER_SECOND)
             / 1e3,
         }

@@ -177,7 +177,7 @@ fails on a doctored history in `test_checks.py`; none was tried against a plante
 | Clusters with equal addresses in separate network namespaces shared one boot record. | Fixed. |
 | A logged batch that arrived before the node's first clock synchronization lost parts. | Fixed in `e1d07fa`, after the runs below. |
 
-Open at `f98fb08`:
+[The second audit](audit-0.4.md) continues this one. Open at `f98fb08`:
 
 - P13: at a limit of 64 MiB the audit's load reaches 91 MiB, and at 128 MiB two trials reached 130 and 136. The audit ran at
   128 MiB until then, and now runs at 256. Before finalization, at 256 MiB, deleting 4 million elements of one set took a node to 267 MiB in one run and 513 MiB in another.

@@ -28,6 +28,25 @@ on a heavily loaded 32-core machine. In two earlier runs the busiest of 300 used
 
 Traffic falls with the cluster's size, because most of it is the status of replicas, and each node has fewer of them.
 
+## Release 0.4
+
+Commit `a46afa7`, each command once on an idle virtual machine of 8 cores, which all nodes and clients share. No request failed.
+
+| Command | Result |
+| --- | --- |
+| `bench.idle`, 30 nodes | Start 1.1 s; 43 (46) MiB; 1.12% (1.60%) of a core; 19.6 (25.4) kB/s |
+| `bench.idle`, 300 nodes | Start 10.5 s; 41 (46) MiB; 0.68% (1.34%) of a core; 2.7 (11.0) kB/s |
+| `bench.rebuild --megabytes 2000 --cores-per-node 2 --steady-seconds 4` | 250, 205 and 204 MB/s, with both cores busy |
+| The same with `--shards 3 --wan reference --memory-mib 8192` | 143, 122 and 141 MB/s |
+| `bench.catch_up --rate 30000` | 1.8 million writes in 3.8 s: 158,000 per second and node |
+| `bench.growth --rate 3600 --records 100000 --repeats 1` | East's write p99: 67.8 ms before, 75.5 growing, 75.8 with 18 nodes, 75.8 shrinking, 67.6 after |
+
+**The busiest idle nodes miss 1% of a core.** On 150 nodes they were the time servers and a few others, with about 130 wake-ups per second, of which the clock
+has 55. A wake-up costs about 100 µs on these machines, half of it in `epoll_wait` and `sendto`.
+
+**Growth misses 10% by a point or two in east and west.** The moves add nothing to the p99 of the settled 18 nodes, which share the 8 cores and receive half
+of their requests forwarded.
+
 ## Rates behind the repair times
 
 | Event for a node with 400 GB | Limit for each replica | Time |

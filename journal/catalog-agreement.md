@@ -193,3 +193,20 @@ statement that races with a keyspace or type statement either sees it or is seen
 or field addition fails, the next statement on the name finishes the work, or a replica does after 3 to 12 s.
 
 Fences, and the floors of dropped tables, are removed after a few minutes, once all replicas have caught up and no restore is running.
+
+## The protocol as built
+
+### Agreement
+
+Each name is a register with numbered revisions, and each revision is one instance of single-decree Paxos.
+
+The coordinator edits the descriptor and asks the shard's replica in the first region, or else the next, to propose it. That replica
+runs prepare and accept, and publishes the result as a replicated row. A coordinator whose value lost edits the winner's and tries again.
+List the most central region first in the configuration: a change costs one round trip to it, and three from there to its nearest neighbor.
+
+### Statements with several steps
+
+`DROP TABLE` and `TRUNCATE` mark the descriptor, write a *fence* for the store to all 256 shards, and then finish the
+descriptor. Other changes of a table, type or role that requests must not miss write a *revision floor* instead. Fences
+and floors need two replicas of every shard. If the coordinator of a drop, truncation or field addition fails, the next
+statement on the name finishes [the steps](catalog-agreement.md), or a replica does after 3 to 12 s.

@@ -160,3 +160,10 @@ All three use replies of 256 KiB and one **transfer window** per source and loop
 imported from it in the last 400 ms, within the [memory for transfers](../docs/memory.md). Imports run between live requests,
 and slow down before the store would refuse writes. Bulk connections use BBR; without the kernel module `tcp_bbr` the node
 logs a warning, and packet loss limits the rate.
+
+## Scratch files
+
+A scratch file holds blocks of [backlogs](../docs/replication.md#catch-up), without framing: their offsets and checksums are only
+in memory. It belongs to one event loop, is written through the page cache with a sync after each MiB, takes no further block beyond 16 MiB, and is
+removed with its last block. No process reads the files of another. Every release removes them in step 5 of its recovery,
+because they are named like segments and are not listed.

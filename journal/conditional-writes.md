@@ -41,9 +41,9 @@ conflict. A check at the proposer would also cover its queue and a failover, but
 | Simulation, 1,500 seeds | All linearizable. In seed 1246, a replica on an old disk stayed `conflicting` and did not converge. |
 | Four planted bugs | Each caught within 9 seeds |
 | 30 seeds of 400 random statements against Cassandra 5.0.9 | Equal rows |
-| cqlengine: `iff`, `if_not_exists`, batches | Pass |
-| Spring Data 4.4.3 `@Version`, 8 threads of 25 increments | Balance and version 200, after 1,003 conflicts |
-| Liquibase | Not run: its Cassandra extension was not available. |
+| cqlengine: `iff`, `if_not_exists`, batches | Pass (`tests/differential/test_frameworks.py`) |
+| Spring Data 4.4.3 `@Version`, 8 threads of 25 increments | Balance and version 200, after 1,003 conflicts (the same file) |
+| Liquibase | Not run: the Maven repository refused its Cassandra extension. |
 
 The differential test first found one difference, which its generator now avoids: with conditions only on static columns, Cassandra's list
 operations by index do not read the updated row. Tidemark's do.
@@ -69,3 +69,17 @@ of three runs, for clients in the first region, on an idle 32-core AMD EPYC mach
 | 90 uncontended inserts/s | p50 123–124 ms, p99 145–154 ms | p50 126–128 ms, p99 149–207 ms |
 | 50 clients increment one value | 4.0–4.1 applied/s, no errors | 0.1 applied/s, 96–97% errors |
 | 50 clients add to one set, `IF EXISTS` | 194–198 applied/s, no errors | 0.7–1.8 applied/s, 94–98% errors |
+
+## The protocol as built
+
+Each partition has a [Paxos instance](../docs/formats/conditional-writes.md) on its shard's three replicas. The replica in the
+coordinator's region proposes:
+
+1. It prepares a ballot. In the same round trip, it catches up with every acknowledged write.
+2. If an earlier decision is accepted but not committed, it commits that one and starts again.
+3. It evaluates the queued statements in order, on its own copy. Their changes and outcomes form one *decision*.
+4. It accepts the decision and sends it to its peers. The nearest peer's vote is the second, so that peer commits the decision
+   at once, as an ordinary replicated write.
+
+A proposer that is preempted sends the partition's statements to the first region for 5 s. A coordinator that gets no answer
+tries another replica, which finds the outcome by the statement's random id.

@@ -48,3 +48,11 @@ AddressSanitizer and UndefinedBehaviorSanitizer found nothing.
 Keys compare bytewise, and `1.5` must equal `1.50`, so both have one encoding and the scale is lost. Keeping the written form
 in a hidden cell was considered: that cell would keep a row alive after all its columns are deleted. Reads therefore return
 the equal number in its shortest form.
+
+## Analytics tools
+
+| Check | Result |
+| --- | --- |
+| Spark 3.5.6 with its Cassandra connector 3.5.1 (`tests/differential/test_frameworks.py`) | It derives its splits from `system.size_estimates`, and copies a table of 40 MiB without a difference. |
+| Trino | Not run: the Maven repository refused `io.trino:trino-cassandra`. The Python driver's metadata lists both estimate tables, `SELECT partitions_count` gave 4,736 for 5,000 partitions, and token range scans work. Those statements were not compared with Trino's source. |
+| `count(*)` of 5,000 rows at `QUORUM`, six nodes, reference WAN | 0.31 s in each of three runs on a loaded machine. |

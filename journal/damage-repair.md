@@ -40,7 +40,35 @@ stays until its row is purged again.
   the entries of the previous boot (`damage` seed 104601224). A peer that runs release 0.3 does not wait.
 - A lost block uncovered a partition tombstone of a dropped table, and a repair that ended inside that partition kept it.
 - An entry that was damaged on all its copies vanished silently. The log now holds a summary of the committed sequences
-  about every 2 s, and the shard waits for `recover`. Within the last 2 s before a crash, that loss is still undetectable.
+  about every 2 s, and the shard waits for `recover`.
+
+## The last seconds of the log
+
+A gap in a stream shows a lost entry, but nothing follows a stream's last entry until the next summary. And the last group
+had no seal for up to 2 s, so its damage counted as a torn write.
+
+| Option | Verdict |
+| --- | --- |
+| A summary with every commit | About 35 bytes and a protobuf per entry, and a further sync when idle. Not built. |
+| Wait for `recover` whenever two logs are damaged | Detects everything, but stops a cluster whose replicas are damaged in different records. Not built. |
+| **An index of each group in the next one** | 12 bytes per entry, and no further write under load. Release 0.3 ignores it. |
+
+A replica reports the entries that the index lists in its damaged batches. One that two replicas report was committed, and
+they wait for it. If damage also covers the next group, the gap is *unindexed* until two rounds of summaries follow it, and
+two replicas with such a gap wait for `recover`. That is less available than before: in 300 `damage` seeds it stopped 7
+shards that had lost nothing. The boot record in `/dev/shm` has the synced position, so after a crash of the process an erased
+tail is an unindexed gap too.
+
+These two executions still leave the same bytes on every disk, and nothing in any memory:
+
+1. A and B sync a write, and the client is answered. All machines lose power. On both disks, damage then destroys that group
+   and every later one, seal included.
+2. The power fails while A and B write that group. Both writes are torn, and the client gets no answer.
+
+Execution 2 is an ordinary power loss and must recover by itself, so 1 cannot be refused. Sealing before the answer would only
+make the damage cover one more block, for a second sync on every write. An idle log seals after 20 ms, less than an
+acknowledgement's way between two regions of the reference WAN. Local records, such as Paxos votes, are not indexed; their decided
+values are entries.
 
 ## Known limits
 

@@ -44,6 +44,21 @@ predicted. A third of it is the context switch itself, and about 40% is in the l
 
 300 local nodes started in 3.4 s and idled at 33 MB RSS, before huge pages.
 
+## At-most-once delivery
+
+A coordinator answers `Unavailable` when every attempt was refused, which is wrong if a duplicate of an attempt is logged later. Either
+the origins remember refusals, for an unbounded time and across restarts, or the transport never duplicates. The second holds already:
+
+| Possible source | Why it does not duplicate |
+| --- | --- |
+| A reconnect, or both nodes dialling | A frame enters one connection, and is lost with it. Only frames that no connection has taken wait for the next. |
+| TCP and up to three datagrams with the same bytes | `StreamMerger` delivers each offset of a connection once. |
+| A datagram of an earlier connection or boot | Each connection has a new random key. |
+| The relay through a neighbor | It forwards once and never retries. A status takes both paths on purpose; the simulation runs that code. |
+
+`DeliversAtMostOnceDespiteResetsRestartsAndReplayedDatagrams` checks the first three on real sockets, and
+`RelayDeliversEachRequestAtMostOnceWhileLinksFailAndReturn` the last. `planted_bugs.py` has a bug for each row, and each is caught.
+
 ## Draining
 
 The first version refused every statement and closed each connection after its last response. gocql's source shows that

@@ -187,3 +187,35 @@ A tenant that is alone may saturate a node. One that has a backlog and makes 80%
 while another tenant uses the node, is paced, and the other tenants' reads preempt its work. Its rate falls until the loops'
 iterations are short, but not below an eighth of what it had. Pacing ends 2 s after the backlog or the other tenants' last
 request. So a bulk load beside live tenants runs at less than half its speed on an idle cluster.
+
+## Urgent local reads, and schema storms
+
+Two sweeps on an idle 32-core machine, with the parameters changed at run time and one run of 3 s per cell, so a p99 rests on 15 reads. The
+light tenant had 1,000 or 4,000 rows, not the benchmark's 10,000. Alone, its write p99 was 61.5 ms and its reads 0.2 / 0.4.
+
+| Beside uniform updates | Heavy share | Write p99, ms | Read p50 / p99, ms |
+| --- | --- | --- | --- |
+| With [read-ahead](overload.md#reading-ahead) only | 55% | 67.8 | 0.66 / 4.5 |
+| `SCHED_BATCH` for the store's threads; not kept | 56% | 67.8 | 0.65 / 4.1 |
+| Also time slices of 200 µs for the others; not kept | 58% | 67.3 | 0.66 / 4.7 |
+| Preemption between timers and between forwarded messages | 42% | 67.1 | 0.58 / 4.1 |
+| **Also urgent delivery of the local read**; two runs | 49%, 50% | 67.1, 67.3 | 0.33 / 4.4, 0.29 / 4.0 |
+| The same, with a target of 25% blocked time | 64% | 67.1 | 0.29 / 4.9 |
+| The same, practically unpaced | 80% | 71.2 | 0.33 / 6.1 |
+
+Preemption had missed the last step of a read: the coordinator's message to the replica on its own node waited in one batch with the heavy
+tenant's writes. Delivering it first halves the median, also beside scans (0.77 to 0.30 ms). It does not move the p99.
+
+A schema storm sat at the pacer's floor with the loops blocked half of the time. Queueing makes a `TRUNCATE` late, which adds a search of all
+256 shards; those searches and their status lookups were 28% of the node. With the lookup fixed and a floor of a 64th, not measured apart, the
+light tenant's write p99 fell from 82 to 116 ms to 71, and its read p99 from 10 to 50 ms to 4 or 5. The storm keeps 25% instead of 40%.
+The same floor for 1 MB writes was reverted. They ran faster with it, probably because the tenant no longer counted as dominant and left
+pacing, and the light write p99 rose from 65 to 68 and 121 ms. The cause is uncertain: after the revert, two runs on a loaded machine
+had 65 and 101 ms.
+
+**What remains.** The share of 80% costs the light tenant 16% on writes, which share the log's batches and the peer connections with the heavy
+tenant's on three nodes. A read p99 of about 4 ms appears in nearly every cell, even beside 24 schema statements a second, so pacing does
+not cause it. It equals the kernel's tick; that is a suspicion, and no trace has confirmed it.
+
+Beside large rows and tombstones (`make bench-large-rows`, one run of 10 s each on an idle machine), the light tenant had no failure. Its write
+p99 was 63.1 to 63.5 ms against 61.6, and its read p99 2.4 to 2.5 ms against 0.57.

@@ -40,6 +40,12 @@ Their id must stay while they can roll back. The first upgraded node adds a rand
 
 Peers on 0.3 cannot answer, so a foreign directory is detected only once another replica of its shards has been upgraded.
 
+## A foreign directory after membership changes
+
+A node refuses its directory if most members that answer belong to another cluster. The black-box test found a tie: of the two other founding
+members in the foreign record, one had been replaced. The node then ran on that directory, without a quorum. It now also asks the members of the
+other record. If no other founding member remains, the foreign record leads to nobody, and the node waits for its peers without voting.
+
 ## Parts of different ages
 
 | Option | Result |
@@ -64,3 +70,29 @@ one needs the quorum that the move is to restore. So the record is rewritten wit
 
 An empty time server waits for a majority with a ceiling. The first recovery from one survivor therefore restored every
 shard and no clock, so that is a problem kind of its own.
+
+## Recover beside release 0.3
+
+A lost disk plus a peer's power loss needs `recover`, and the command refused to run while any node had release 0.3.
+
+| Option | Result |
+| --- | --- |
+| Roll the waiting node back | It works, because 0.3 votes without evidence. But no message can explain the risk, and a node with damaged ranges cannot roll back. |
+| Upgrade every node first | `upgrade roll` refuses while shards lack a quorum, so up to 300 restarts by hand. |
+| Send the ordinary plan | A 0.3 replica cannot take the new generation, so it would be fenced and discard its disk. |
+| The operator's confirmation counts as a shutdown token | Chosen. It changes no stored or wire state. |
+
+The last covers only shards with two usable copies. For the others the command names the 0.3 nodes of those shards.
+
+## Small files
+
+| File | Before | Now |
+| --- | --- | --- |
+| `manifest.json` | Any damage stopped the node, and a flipped bit in `"active_format": 2` finalized it. | Written again from the cluster record. |
+| State files, stamps, `FLUSHED` | A checksum mismatch was tolerated, but a read error stopped the node. | Both are damage. |
+| `FLUSHED` | It has no checksum. A changed digit looked like a truncated `MANIFEST` or a partial restore, and cost the disk. | `CHECKPOINTS` has the number with a checksum. |
+| `state/disk-id` | Its loss rebuilt every replica. | A second copy. |
+
+A checksum or a second copy of the manifest would not protect directories that 0.3 wrote, and would go stale after a rollback.
+The list of features is redundant enough: no flipped bit passes the consistency check and raises the format. A node that restores
+its manifest in the middle of a finalization forgets that it was to refuse 0.3, like one named in `--down-node`.

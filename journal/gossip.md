@@ -41,3 +41,12 @@ each side's hints name the whole other side, so in the simulation a node of 300 
 Each is a TLS handshake, at the moment when catch-up needs the core. A round now probes at most 12 disputed members that it
 holds for down and 6 that it holds for live, chosen at random. The worst second has 28 new peers, and all views are exact
 after 9 s instead of 3 s. Accepting "it is up" second-hand would be faster, but needs incarnation numbers.
+
+## The protocol as built
+
+Each second, a node sends a `GossipMessage` to the members 1, 8 and 47 positions after it in the ring of members, to its
+first live successor, and to each member whose state is in doubt. The receiver replies with `is_reply` set, and adds
+`record` if the sender's `record_revision` is lower than its own. A node persists a record before it uses it.
+
+A member is down after five unanswered probes, and live after any gossip message. A receiver whose view differs from
+`silent_node_ids` probes those members itself. A `start_notice` is passed on once to each neighbor.

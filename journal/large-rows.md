@@ -27,8 +27,21 @@ Rejected without a measurement:
 - Blocks of elements: an update of one element rewrites its block.
 - Splitting on the event loop: a write would have to read.
 - Fragments in snapshots: replicas would have to split alike.
-- A maximum version per file, to skip the rows below a range tombstone: it does not help in memtables or mixed files. A
-  cache of dead ranges does, but the first read after deleting 1,000,000 rows, or after a restart, still takes 0.6–0.8 s.
+- A maximum version per file, to skip the rows below a range tombstone: it does not help in memtables or mixed files.
+
+## The first read after a large delete
+
+A row under a range tombstone may be newer than it, so a read cannot simply seek past the range.
+
+| Option | First read after deleting 1,000,000 rows |
+| --- | --- |
+| A cache of the dead ranges that reads have passed | 0.6–0.8 s |
+| Fill that cache by a scan when the tombstone arrives | The same for a read that follows at once. Not built. |
+| **Also mark the range dead if the tombstone is newer than a bound on its partition's versions** | 0.6, 1.0 and 2.5 ms on a virtual machine, where the first read before the delete took 1.7, 2.2 and 1.1 |
+
+The bound is the higher of a maximum for each of 16,384 groups of partitions, in memory, and one for each shard, from a property of
+the table files. The first option remains for a tombstone that arrives after a newer row, for a shard with a file of release
+0.3 when the node started, and after a restart that precedes the purge.
 
 ## Result
 
@@ -52,3 +65,14 @@ p99 was 254–355 ms, against 78–93 ms during 5,000 and 63 ms when idle. The s
 
 Probes of sizes that a client controls found two more: the result metadata of nested user types (2.4–7 GB), and the index
 blocks of long keys with a common prefix (1.2 GB). Both now stay near 180 MiB under a limit of 256 MiB.
+
+## When a record is split
+
+| Cells of one record | Size |
+| --- | --- |
+| Collection elements and their tombstones | 32 KiB. Tombstones have their own key range, which reads do not scan |
+| A partition's range tombstones | 2 KiB. One seek then finds the tombstone over a row |
+| Other values | 5% of the store's memory, at most 32 MiB |
+
+A record is checked after a random sample of its writes, and whenever a read finds it too large. The scrub, or
+`tidemark verify`, therefore converts the rows of earlier formats.

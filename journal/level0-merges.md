@@ -41,3 +41,23 @@ memtables, it now waits for four. Saturating appends for 20 s with 512 MiB, one 
 | Release 0.3 | 775 MB | 3.20 |
 | First version | 898 MB | 3.65 |
 | Now | 1,006 MB | 3.22 |
+
+## 1,311 KB/s at 10 writes/s
+
+With 16 GiB, five runs on virtual machines wrote 14, 16, 1,206, 1,311 and 2,170 KB/s. The last three are 543 to 590 MB in all.
+
+The cause is one rewrite of the first flushed file. It moves to the last level unchanged, and RocksDB 7.8 compacts every file there
+that still has sequence numbers as soon as any snapshot is released (`ComputeBottommostFilesMarkedForCompaction`). A load that fits
+about one memtable leaves such a file. `--records 200000 --warmup 35 --duration 150` shows it: one file of 76 MB is rewritten
+two minutes after the load, and every other 15 s write 0.1 to 0.3 MB. It happens once for each such file, and does not depend on the
+light load. It is not fixed: releasing a snapshot earlier would only move the same bytes into the load.
+
+Two earlier explanations were wrong:
+
+- The load's last compaction outlasts the warm-up. The outliers' sizes were too alike for that.
+- A merge in level 0 rewrites the load's files. That was a real fault, though. After four flushes of 56 KB beside files of 159 and
+  20 MB, "the file that is smallest relative to all newer ones" is the oldest, and all are merged. A merge now stops before a file
+  that is 64 times as large as all newer ones.
+
+Another cause of extra writes remains, from reading RocksDB 7.8: a compaction installs the trigger with which it started. If that was
+one file, a flush during the compaction starts a second one. It happens at most once for each justified compaction.

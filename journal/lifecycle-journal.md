@@ -45,3 +45,11 @@ not deleted, and are removed only after every replica was copied from peers rath
 
 A single marker file for both "set aside" and "initialize" would have moved the half-created files aside again on each
 retry on a full disk. The marker is now renamed between the two steps.
+
+## When the journal is written
+
+Writes never wait for the journal. Changes are made in memory and committed as a group once a second, and **before every
+flush of the row store**. An intent is therefore durable before its effect is.
+
+When the journal exceeds twice the size of its last snapshot by 1 MiB, it is compacted: one batch with an entry for
+every store is appended, and the segments before it are released.

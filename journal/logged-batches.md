@@ -80,3 +80,29 @@ An intent is an ordinary write, 1 µs older than its batch. While an intent is p
 keeps its [closed timestamp](../docs/replication.md) at or below the intent. That origin therefore still accepts the parts,
 and no tombstone that could cover them is purged. A part that arrives after the batch has finished is refused by the closed
 timestamp, or is a harmless duplicate.
+
+## The protocol as built
+
+### Protocol
+
+| Step of the coordinator | Round trips to another region |
+| --- | --- |
+| With several tables: confirm by a strong read that none has been dropped or truncated | 1 |
+| Write an **intent** to each shard of the batch: the list of all shards, and that shard's mutations | 1 |
+| Once all intents are durable, the batch is committed. Write the parts, then answer. | 1 |
+| Remove the intents | Not awaited |
+
+A batch within one partition of one table is a single write and needs none of this. Where the parts are independent, an
+`UNLOGGED` batch takes one round trip and a third of the writes.
+
+An intent holds its origin's [closed timestamp](../docs/replication.md#tombstones) below the batch's version. That origin
+therefore still accepts the parts, and no tombstone that could cover them is purged.
+
+### Recovery
+
+If the coordinator fails, an origin that holds an intent asks the batch's other shards for theirs, 10 to 20 s after the
+batch began. If each has its intent, the origin writes the parts, even while a region is down. It waits for a replica
+only if that replica accepted an intent which the other two did not receive for 10 s. An abort waits for all three
+replicas of one shard, but delays nothing except purging.
+
+A part whose table is dropped or truncated after the batch began is discarded, as if the batch had come first.

@@ -24,3 +24,9 @@ imports such a row again, without as many leading and trailing elements as the t
 
 One run on a loaded machine, without a rate limit and during dual writes: 300,000 small rows were copied and compared in 20 s,
 from one node of Cassandra 5.0.9 to six nodes on the reference WAN.
+
+## The hold
+
+An imported cell's version is the time of its read from the source, divided by 1,000, and so below that of every other
+write. A node imports for at most 10 seconds after it has read a hold without a TTL. Ending the import gives the hold a TTL
+of 30 seconds. `POST /v1/import/read` and `/v1/import/write` take the messages of `src/backup/import.proto` as JSON.

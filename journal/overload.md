@@ -115,3 +115,43 @@ No request timed out. In two runs the client had no free stream for under 0.5% o
 The slow refusals are probably those of the intervals in which shedding ends to test the client. In profiles on the busy machine,
 decoding and refusing took 2 to 9% of a node, and the scan threads, which P9's conflict searches for late writes use, 8 to 16%. The node with
 the slowest loop also hedged most of its writes.
+
+## The signals as built
+
+| Signal | Where | Response |
+| --- | --- | --- |
+| Writes take more than 400 ms, time out or are refused by replicas | Coordinator | The bytes of running writes shrink to what finishes in 400 ms, and to no less than one 1 MB value. They double with each faster round trip. |
+| Flushes or compactions are behind: `store_write_pressure` is above 0 | Coordinator | Each tenant's writes are paced, from 128 MiB/s for each loop down to 256 KiB/s at a pressure of 1. |
+| Commits take more than 900 ms | Home replica | Writes beyond what commits in that time are refused, and go to another replica. |
+| The write buffers or the log's queue are full, or the disk is | Any replica | It takes no writes, and catches up afterwards. |
+
+A tenant with less than 64 KiB in progress on a loop is not held back by the first rule, and the second slows only the
+tenants that write faster than its rate.
+
+## Reading ahead
+
+Once late writes were held until a conflict search had cleared them, overload became a collapse. The figures are single runs of 6 s of
+`bench/overload.py`'s load at 400,000 writes/s, on eight reserved cores of a loaded machine. The closed loop reached 124,000 to 128,000.
+
+| Build | Goodput | Refusal p50 / p99, ms | Client timeouts |
+| --- | --- | --- | --- |
+| Before, three runs | 127,000, 45,000, 28,000 | 25 to 239 / 1,570 to 1,730 | 260,000 to 1,070,000 |
+| Read-ahead | 136,000 | 14 / 38 | 0 |
+| Also with the status lookup below | 123,000 | 16 / 33 | 0 |
+| Read-ahead, one connection per node instead of six | 131,000 | 11 / 77 | 0 |
+| Read-ahead, 40 connections, each judged alone | 59,000 | 218 / 1,560 | 640,000 |
+| The same, judged with the node's total backlog; two runs | 104,000, 93,000 | 31 to 51 / about 1,000 | About 30,000 |
+
+**The wrong guess** was that refusals are expensive. Decoding all input, refusals included, takes 9% of a node. The cost was in the
+backpressure itself. A request that waits in the client's socket for 50 ms is late, and needs a search. While it waits for that it uses no
+processor time, so the scheduler started more, and then thousands of searches began together.
+
+A connection with small requests is now read until its queue holds half a second of work, so they get their versions on time. Shedding
+begins from that queue, before any request is late. Separately, each search had built the statuses of all 256 replicas twice, which was
+11% of the profile; with so few searches left, that fix shows no gain here.
+
+The client was a second limit. At 480,000 requests/s its schedule lag had a p99 of 417 ms, because it formatted each refusal three times and
+stored it in a map. After that fix the p99 was 2 to 150 ms at 400,000; the two were not compared at one rate.
+
+**What remains.** With 40 connections per node the goodput is 75 to 82%, and the client uses 4.8 of its 5 cores, so the cause is not
+separated. Requests above 2 KiB, and nodes whose memory holds under half a second of requests, still use backpressure and late writes.

@@ -103,6 +103,8 @@ measured separately, and the second binary included other changes. With real 0.5
 The sender keeps a budget of writes, where a write is the output of one loop iteration and costs one unit for each datagram
 that it needs. The budget starts at 2,000, or at 0 on a control connection. Each missing datagram, and each TCP retransmission that the receiver does not
 report as a duplicate, adds 2,000, up to 20,000. A receiver counts datagrams that its own full buffer dropped as received.
+One feedback adds at most two losses. Until the first loss, and after 100 datagrams, a write that follows a pause of 8 ms takes 15 empty
+datagrams with it, which [ends the initial budget sooner](wake-ups.md).
 
 | Budget | Path of a write |
 | --- | --- |
@@ -139,3 +141,14 @@ Timeouts are counted in ticks of 200 ms, so a node that was itself paused does n
 | No use and no input for 15 s, or 2 minutes on the connection that a live link sends on | The connection is closed |
 | 64 MiB are queued on a link | Further messages are refused |
 | A live or control link has a backlog for two ticks | Its queue limit drops to 400 ms of its rate, and at least 1 MiB |
+
+## The sender's rules
+
+A link is down if nothing arrives for 600 ms plus two round trips after a ping, and is dialled again after 3 s. Timeouts
+are counted in ticks of 200 ms, so a node that was itself paused does not blame its peers. A link queues at most 64 MiB,
+and idle connections are closed.
+
+Which path a piece takes is the [sender's choice](packet-loss.md), by the loss that it observes. It falls
+back to TCP, so a firewall that drops UDP costs latency and throughput under loss, and nothing else. A sender asks for
+feedback by repeating one byte. It probes for an MTU of 1,280 bytes with 1,176 zero bytes at offset 0, which the
+receiver has already delivered; feedback in which that datagram has the highest number confirms it.

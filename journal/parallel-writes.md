@@ -48,6 +48,28 @@ returns or is rebuilt. Probes that include it wait meanwhile.
 | After `recover` without the origin, nothing confirmed its last committed entry, and its copy was kept for ever. | 1 in 10,000 |
 | A hash table's order made seeds irreproducible. | At once |
 
+## Orphaned entries
+
+In three `damage` seeds (124300203, 124300617, 104601019), two replicas stayed in `resynchronizing`. A dump of each replica's
+vectors showed one cause. The origin had sent entries N and N + 1 to one peer and lost both in a power loss. Damage then took
+N from that peer's log, which still reported N + 1. The others waited for it, and nobody could accept it without N.
+
+| Option | Verdict |
+| --- | --- |
+| Wait for `tidemark recover` | The earlier behavior: one bad block and a power loss stopped a shard, although nothing committed was lost. |
+| Report the contiguous end beside `logged`, and let each reader of `logged` choose | Resynchronization, tail recovery, rebuilds and probes would each need the rule. Not built. |
+| Drop N + 1 during the replay | Loses an acknowledged write if N is intact on the other peer, whose copy of N + 1 is damaged. Not built. |
+| **The holder discards N + 1 once both peers are fenced, past their log repair, and lack N** | Chosen. It needs no message and no stored field. |
+
+If N was on two logs and both lost it, the [log repair](damage-repair.md) does not finish, so nothing is discarded. One
+execution stays indistinguishable: N is damaged on one disk while the other disk goes back in time unseen by its peers and neighbors.
+
+Reading the code for the same cause found two more stalls. An offer claimed that the predecessor of the first unconfirmed
+entry was committed, so the other peer applied N + 1 beyond a gap that nobody could fill. And a resynchronizing replica
+waited for everything in a peer's first status, even after damage had taken the only copy of it.
+
+None of 2,558 `damage` seeds discarded an entry. With a fault that aims at this case (`lose_unsynced_tail`), 79 of 2,010 do, and all pass.
+
 ## Each change alone
 
 | Change | Effect |

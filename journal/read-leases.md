@@ -65,7 +65,9 @@ tick apply what is due. An entry that is more than 200 ms ahead is applied, and 
 
 The first version waited for any version, however distant. A fuzzed one overflowed the delay, and the timer spun.
 
-## Lease durations in release 0.4
+## Lease durations without witnesses
+
+[failure-latency.md](failure-latency.md) adds the neighbors' leases, in format 3.
 
 | Situation | Lease on the reference WAN, and so the longest extra wait of a write when the node fails |
 | --- | --- |

@@ -146,3 +146,22 @@ The two changes were not measured separately. No write failed.
 | --- | --- | --- |
 | Live | 42.0 s | 17.4 s |
 | Dead | 138.0 s | 7.3 s |
+
+## The protocol as built
+
+### Changes of the record
+
+| Change | Fields |
+| --- | --- |
+| A node registers | A `Member` in state `SPARE` is inserted. |
+| `node add`, `node remove` | Its `state` becomes `ACTIVE` or `LEAVING`. |
+| A move starts or is redirected | `incoming_ids[region]` is set, and `move_counts[region]` is incremented. A shard has at most one move. A move that is redirected to `node_ids[region]` is a rebuild. |
+| A move finishes | `node_ids[region]` becomes the target, and `incoming_ids[region]` zero. |
+| The time servers change | `time_servers.epoch` is incremented with each of: `next_node_ids` is set; `is_joint` is set; `node_ids` takes its place. |
+| `recover --remove-absent-nodes` | Members become `DEPARTED`, and `node_ids` and `move_counts` change without a move. Without a quorum, the revision grows by 100,000. |
+| A leaving member holds nothing | Its `state` becomes `DEPARTED`. Once it is down, its id moves from `members` to `removed_node_ids`. |
+
+### Rebalance (protocol 5, shard 0)
+
+Twice a second, the target of a move whose replica votes sends a `MoveReport` to the live, active member with the lowest
+id. That member finishes the move if `move_count` equals the record's. There is no reply.

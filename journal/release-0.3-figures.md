@@ -183,7 +183,7 @@ For at least 2 s after a killed node has restarted, p99 in the other regions is 
 ### On separate machines
 
 Each node has its own 8-core AMD EPYC virtual machine, with TLS and two loops. A region's client runs on a node's machine
-(`loadgen -busy-poll -connections 1 -rate 40000`; see [runs on many machines](../docs/benchmarks.md#runs-on-many-machines)). The WAN is
+(`loadgen -busy-poll -connections 1 -rate 40000`; see [runs on many machines](../bench/README.md#runs-on-many-machines)). The WAN is
 a tunnel on the same cores, and the hosts withheld up to 0.8 cores per machine. `bench/round_trip.py` measured the network
 alone during each run. Release 0.2 had four unpinned loops. Two clusters of three nodes each ran both builds alternately,
 three times for 20 s; the table has the median (worst).
@@ -311,7 +311,7 @@ and 76.0 while shrinking, against 69.6 before. [The journal](rebalancing.md) has
 
 ## Large clusters
 
-What 300 nodes do under faults and at their peak. [Benchmarks](../docs/benchmarks.md#runs-on-many-machines) has the commands, and
+What 300 nodes do under faults and at their peak. [Benchmarks](../bench/README.md#runs-on-many-machines) has the commands, and
 [capacity](../docs/capacity.md) the idle cost and the sizing.
 
 The nodes were AMD EPYC virtual machines of one core and 4 GiB, 100 per region, on the reference WAN with TLS and

@@ -102,3 +102,31 @@ than those that are written before it.
   both the address and `/dev/shm`, and then set each other's flags. That is the likely reason why waiting replicas proceeded in one
   audit trial.
 - Random seeds reach 4 of the 11 planted bugs of these rules within 600 seeds; scripted tests catch the other 7.
+
+## The exchanges with neighbors
+
+### Disk marks (protocol 6, shard 0)
+
+A node sends a [`DiskMark`](../docs/replication.md#verifying) to the next two members of its region: each second while its
+log grows, and otherwise every ten seconds. The receiver keeps the latest in memory. If it has one of the same disk from
+another boot, it replies with that instead, until a message names that boot as `checked_boot_id`.
+
+### Shutdown tokens (protocol 7, shard 0)
+
+A node sends a `TokenMessage` (`shutdown_token.proto`) to the same two members: `DEPOSIT` after its log has stopped, and
+`REDEEM` at each start until they reply. They return the token to the first boot that asks.
+
+## A recovery after an incomplete merge
+
+Accident seed 191300827 at `b17a29e` lost three committed keys. A recovery kept nodes 2 and 3 and sealed their vectors, and node 2
+lost its disk before node 3 had fetched its records. The next recovery took node 3's sealed vector as proof that it held all
+entries of node 1. The first recovery's `kept` vector included node 2's entries, so node 1 agreed and deleted the last copy.
+
+| Option | Verdict |
+| --- | --- |
+| Spread `kept` with snapshots instead of statuses | Exact, but changes the protocol |
+| Only keep outdated copies after an incomplete merge | A copy that is absent from that recovery is still deleted |
+| **Also record a zero `kept` vector** | No new field. A returning copy is `conflicting` even if it is redundant |
+
+The planner detects an incomplete merge from the holders and fork counts. It cannot once a new disk has claimed the lost
+copy's region, which takes two other verified replicas. Both cases of `InterruptedMergeTest` lose an acknowledged write without the fix.

@@ -89,3 +89,15 @@ that, the simulated 2 MiB disk refuses writes after 944,000 bytes of values.
 
 `ninja -C build/release log_benchmark && build/release/log_benchmark --directory /tmp/log --rate 600 --batch-bytes 200`
 appends in an open loop and prints throughput, CPU time per batch and latency percentiles.
+
+## The steps of a recovery
+
+1. Load the control file, and check that every listed segment has its full size.
+2. Read the last segment from its recorded end up to the first record that is not intact. That is the end of the log.
+3. Look at every later block boundary of that segment for an intact header whose synced position is past that end.
+4. Write the last group and the loaded control file again, unchanged, because a cache may have returned data whose sync
+   failed.
+5. Record the ends and the new boot, and remove the segment files that are not listed.
+
+Start-up reads at most one segment. The checksums of the others are checked whenever they are read, and by
+`tidemark inspect --verify-log`.

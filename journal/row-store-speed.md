@@ -140,3 +140,24 @@ second for one is refused, and the coordinator tries another replica.
 
 A replica's page ends after 10,000 dead rows, so a long run of tombstones is read in steps. Each loop remembers up to 1,024
 such runs in memory, if their keys are below 512 bytes. Later reads skip a run; a write into it divides it.
+
+## The paths as built
+
+### Writes
+
+A write never reads the disk. Its event loop merges it into the shard's write buffer, where updates to one row coalesce.
+Buffers are sealed in turn, and a writer thread stores each in RocksDB as one sorted batch. The replication log holds the
+data until RocksDB has flushed it, which starts within about 30 s.
+
+Small flushed files are merged with each other before they move to the next level, so disk writes follow the write rate,
+not the size of the data. When flushes or compactions fall behind, clients' writes are [paced](../docs/memory.md#overload).
+
+### Reads
+
+A read runs on the event loop if its data is in memory. It moves to a worker thread if it would wait for the disk or
+examines more than about 300 records. On a file system without `RWF_NOWAIT`, every block cache miss does. A read that
+has waited a second for a worker is refused, and the coordinator tries another replica.
+
+Reads skip a deleted range at once if the delete was its partition's newest write. Otherwise, and after a restart, the first
+read passes the dead rows in steps of 10,000, and later reads skip them. Each loop remembers 1,024 ranges of either kind,
+with keys below 512 bytes.

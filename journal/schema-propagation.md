@@ -17,7 +17,7 @@ The rejected options were not built.
 ## What the floor alone did not cover
 
 - A quorum leaves out the third replica, which serves local reads. The statement therefore also calls all 768 replicas, waits up to 1 s,
-  and repeats the calls for 60 s. Before format 3 these calls are the only mechanism besides revalidation.
+  and repeats the calls for 60 s.
 - A write in flight met the floor on its second replica, and so got `WriteTimeout`. A change that alters mutations now waits
   250 ms between its notification and its floor.
 - Schema and role statements reach no floor. They confirm their role with a strong read that is valid for 450 ms, and a statement
@@ -41,6 +41,36 @@ the coordinator uses another origin, and asks its peers for a status. With 2 s, 
 driver's timeout; with 1 s, one lost status would end the lease.
 
 The cost was not measured: a loop whose shards are all catching up is no origin for that time.
+
+## Before `upgrade finalize`
+
+Floors and guards first required format 3, so P11 did not hold during an upgrade. Only the last option was built.
+
+| Option | Problem |
+| --- | --- |
+| A 1 s lease on each cached descriptor | Most writes of a cluster with many tables would take two round trips until finalization. |
+| A feed of recent changes on one shard, polled by every node | All requests depend on that shard, and a cache miss needs a strong read. |
+| An intermediate format that activates once all nodes run 0.4 | Logged guards would have to be removed before a rollback. |
+| **The same floors, in places that 0.3 ignores** | Chosen. Only the origin checks a write's guards. |
+
+Release 0.3 stores, copies and compares the rows of any system store without reading them, so floors survive a rollback. It ignores
+trailing fields of a write request and drops an empty clustering range of a read, which now carry the guards. It would refuse a logged
+mutation with guards, so the peers cannot check them. The origin's check suffices: a statement returns only after every replica has
+confirmed the floor or lost its floor lease. The peers' check had covered one more case, a confirmation by a replica that does not know of
+its successor. A statement now also waits for the lease if the confirmations of one shard have different epochs.
+
+A status of release 0.3 has no time, so a node between two such peers would never hold the lease. It uses their arrival time instead.
+
+### What is impossible beside a running 0.3 node
+
+- *A request through a 0.3 coordinator.* The table has a default TTL of 900. Node N is cut off, and `ALTER` sets it to 0. After the heal,
+  a client of N sends (a) `INSERT` or (b) `INSERT ... USING TTL 900`. N sends the same bytes in both executions, since its requests name no
+  revision. P11 forbids the result in (a) and requires it in (b). The other nodes could only refuse all of N's writes, or block every
+  `ALTER` while N is unreachable for the 60 s in which its cache expires. Both end the availability that a rolling upgrade promises.
+- *A statement through a 0.3 coordinator* returns without a floor, and without waiting for a node that it cannot reach.
+- *A 0.3 origin* logs a write without checking its guards, and a 0.3 replica serves such a read.
+
+So P11 holds for the statements that start once every node runs 0.4, until the first node is rolled back.
 
 ## Late statements
 
@@ -78,3 +108,8 @@ acknowledged write used a revision older than the last returned `ALTER`; 300 see
 
 Without the floor lease, `test_stale_writes.py` failed in both of two runs, but 1,000 catalog seeds found no stale row: the simulation
 rarely writes in that moment. Without their checks, 11 of the 13 tests in `test_late_statements.py` fail.
+
+## The floor lease as built
+
+A replica accepts writes only under a *floor lease*: within the last 1.25 s, a peer's status has shown that it lacks no floor.
+A statement whose floor misses a replica waits for that lease to end, so no later write takes effect with an older revision.

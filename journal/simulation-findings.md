@@ -79,3 +79,34 @@ copies of the production code, and fails unless the simulation catches each.
 
 `build/release/tests/simulation/simulation_test --gtest_filter='*Fuzz*'` feeds replication with mutated copies of its own
 messages and log batches, which must not crash a node. `make test-asan` runs it, and the other fuzz tests, under sanitizers.
+
+## A move to the node of a recovered copy
+
+Replication seeds 125901492 and 126001810 at `d0aa545` reported no convergence, with three equal, active replicas. The first
+guess, a clock that never became ready, was wrong. A recovery had kept the outgoing copy of a finished move, and a later move
+chose that same node as its target. The copy had no successor, so it went on voting under the old move count, and the move
+waited forever for a replica of the new one.
+
+| Option | Verdict |
+| --- | --- |
+| The copy adopts the new move count | No transfer, but a second way to change a holder, for a rare case |
+| The copy is outdated at once | After a recovery it may be one of only two voters |
+| **It is outdated once both peers vote, and is then rebuilt** | One condition in `find_displacement` |
+
+`RecoveryTest.MoveCompletesToNodeWhoseCopyWasKeptByRecovery` fails without it. The violation now names an unmet assignment, and
+any clock that is not ready.
+
+## A move during a recovery's merge
+
+Catalog seed 191400436 at `b17a29e` ended with a `conflicting` copy. A recovery had kept the outgoing copy of a move for a merge.
+The target's handover timeout had expired long before, so it claimed at once. That aborted the peers' snapshots of the kept copy.
+Nothing was deleted, but the merge needed a second `recover`.
+
+| Option | Verdict |
+| --- | --- |
+| The simulated operator repeats `recover` | Hides that the first one did not merge what it reported |
+| The target waits for every resynchronizing outgoing replica | Delays moves without a recovery, and a peer's status can still arrive first |
+| **The target delays its claim while a resynchronizing peer lacks the kept copy's fork** | Ends when that copy is silent for `handover_timeout` |
+
+Two cases of `MergeDuringMoveTest` fail without it. The seed's trace is unchanged up to the claim. A kept copy on a node outside the
+shard's placement may send the target no status, and then has only one `handover_timeout` for its merge.

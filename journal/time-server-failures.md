@@ -43,6 +43,31 @@ On 30 machines with the reference WAN, six servers of one region failed 11 s apa
 request failed. When four were paused at once, three were replaced after 8.7 s and the fourth after 15 s: it was found one poll
 later than the others, and the preparation went on with it. A preparation now starts again in that case.
 
+### A wider margin
+
+The audit then saw 10.7 and 12.7 s for four paused servers on an overloaded machine. The logs of 30 local nodes on the
+reference WAN (load average 30 to 50 on 32 cores) showed that even a good run left little margin:
+
+| Step | Before | After | Change |
+| --- | --- | --- | --- |
+| Failure to preparing epoch | 3.4 s | 2.0 s | A silent server fails after 1.4 s. One that answers without a lease, as after a restart, keeps its 3 s |
+| To the joint epoch | 1.6 s | 1.1 s | Servers poll and propose every 50 ms during a change, instead of every 200 |
+| To the final epoch | 3.5 s | 2.8 s | The same, and the proposer sends each record to the servers instead of leaving it to gossip |
+| To the last node | 0.3 s | 0.2 s | |
+
+A restart with more than 1 s of downtime already cost a server its role, since it grants no lease for 2 s more. So the shorter
+timeout adds replacements only for pauses of 1.4 to 3 s. It is shorter than a lease, though, so a server that is itself cut off
+would have declared all others failed. It now monitors only while a majority's leases have a second left. The 2 s in which old
+leases expire cannot be shortened without shortening the lease.
+
+`make bench-time-servers`, under 1,000 requests/s on the same machine, in seconds until every node has the final epoch:
+
+| Fault | Before | After |
+| --- | --- | --- |
+| Four paused | 8.4, 8.8, 8.2 | 5.5, 5.8, 5.3 |
+| Four killed | | 5.5, 6.3, 5.4 |
+| Six paused in turn, three clusters | | 4.9 to 5.5 |
+
 ## A thread for the clock
 
 A separate UDP protocol would have needed its own authentication and a new format. The control connections already existed, so
@@ -51,7 +76,7 @@ connection from the first loop, the peer could pick that one for its clock repli
 
 ## The protocol of a change
 
-A time server that grants no lease for 3 s, or [leaves](../docs/operations.md), is replaced by
+A time server that fails or [leaves](../docs/operations.md), is replaced by
 another member of its region. Where a region has enough members, the holder of the cluster record's shard is no time
 server, because each of the three **epochs** of a change is a change of that record.
 

@@ -12,7 +12,8 @@ An unpaced restart script failed 13,900 writes on 300 nodes. `upgrade roll` repl
 The first version counted every error response, and stopped healthy rolls at 10-22% errors on the restarted node. They were
 `Unprepared` responses, after which drivers prepare again. They are now left out.
 
-One bad node among a hundred moves its region's rate by 1%, so each node of a batch is also compared by itself. A resumed
+One bad node among a hundred moves its region's rate by 1%, so the batch is also compared by itself. Comparing each of its nodes
+stopped a healthy rollback twice in 15 nodes on [separate machines](saltmere-scenario.md). A resumed
 roll takes its baseline from the nodes that are still pending; otherwise it would accept the regression that stopped it.
 
 ## Coverage of the upgrade tests
@@ -27,3 +28,9 @@ roll takes its baseline from the nodes that are still pending; otherwise it woul
 | `test_finalization.py`, `test_*_crashes.py` | The old release's refusals; a power loss before each file operation of finalization and conversion. |
 | `test_*_releases.py` | Single features in a mixed cluster. |
 | `test_golden_data.py` | Data directories that each earlier release wrote give the same answers. |
+
+## Latency during a roll
+
+`make bench-roll` at `a46afa7`, once on an idle 8-core machine: none of 243,576 writes failed, and the worst seconds were 186 / 177 / 188 ms.
+Most restarts gave 85 ms in east and 145 ms elsewhere, against minimums of 80 and 140. The exceptions are the second in which a node of the client's own
+region stops, since [fixed](drain.md#the-second-in-which-a-node-stops) unless that node runs 0.3, and a noisy half minute that holds all three maximums.

@@ -193,3 +193,29 @@ A write can still lose to an earlier one if the stop exceeds the uncertainty by 
 within that excess of the earlier acknowledgement: the network's jitter or a tenth of the uncertainty, or the time for which
 the replica's answer was queued. With an uncertainty below 5 ms the second row does not apply, and the excess is at most one
 message delay.
+
+## What a reply proves
+
+A `ClockMessage` holds a request or a reply, which echoes the request. Let the request be sent at `t0`, the reply arrive at
+`t1`, and `t` be any time from `t1` to `t0 + lease_micros`, all by the requester's hardware clock. Then:
+
+```
+time_micros + (t - t1) * 0.9995  <=  server's clock  <  time_micros + step_micros + 1 + (t - t0) * 1.0005
+```
+
+A reply with a zero lease bounds nothing; starting servers use it to agree on a time. If the request has `is_relayed`, any
+node answers, and the inequality bounds the cluster time. A node that is no time server answers other requests without `wall_micros`.
+If the request has an earlier `epoch` than the receiver knows, the reply includes `time_servers`, which the requester
+adopts before it uses the reply. See [the version clock](../docs/clock.md).
+
+The writer id of a [version](../docs/formats/records.md) is `node_id << 42 | loop_index << 32 | boot_id`.
+
+## Relays and the reading limit
+
+Above 18 members, a node polls only its parent in a tree whose roots are its region's time servers, so no node's load
+depends on the cluster's size (`clock/relay_selector.h`). Each level adds one round trip inside the region to the
+uncertainty. The clock has its own thread and connections, so requests do not delay it.
+
+A node that reaches no majority keeps counting for its reads, and stores a **reading limit** two seconds ahead. It never
+reads a time twice, even across a restart: if it has counted past the cluster time, its reads wait until that has caught
+up. Only a node whose disk is full counts on without storing the limit.

@@ -32,3 +32,53 @@ Not built:
   figure would fall by more than the machine's load.
 - **Sleeping for a minimum time between iterations.** A request passes four loops, so 0.5 ms each would cost more latency than
   the main number has to spare.
+
+## The second attempt at half of release 0.3
+
+The target is still missed. A new cluster needs 0.63 to 0.77 of the CPU time of 0.3. Most of that gain ends after a minute, when 0.3
+has sent its initial datagrams too.
+
+Consecutive runs on two 8-core virtual machines could not rank the changes: one binary took 347 µs on one and 647 on the other, and
+the order of the variants differed between them. So the figures below come from two clusters that ran at the same time on the same
+eight cores of a loaded machine: nine nodes with two loops, 3,600 requests/s, 20,000 records, 9 s of warm-up and 7 s measured.
+
+| Change | CPU µs per request, each pair | Disk KB per write | Kept |
+| --- | --- | --- | --- |
+| Bursts of empty datagrams end a new link's initial copies after 220 writes instead of 2,000 | 536 to 536, 445 to 368 | Unchanged | Yes |
+| Delayed syncs wait in the log's writer, on a timer that loops set without waking it | 588 to 583, 554 to 557 | 9.9 to 7.9, 12.0 to 10.0 | Yes, for the disk |
+| Both, with at most two losses per feedback, and unrelated commits | 550 to 429, 571 to 442 | 11.4 to 9.0, 10.9 to 9.2 | Yes |
+| From release 0.3 to that build | 575 to 444, 704 to 444, 633 to 428, 677 to 481 | 13.9-21.5 to 7.0-10.6 | |
+| The loop makes an urgent sync itself | 464 to 451, 444 to 434 | Unchanged | No: a slow disk would block reads |
+| The far peer's entry waits up to 50 ms for another packet, and its sync 25 ms | 500 to 350, 512 to 418 | 10.3 to 8.4, 11.1 to 9.3 | No, see below |
+| The executable's code on private huge pages (one loop, shorter runs) | 401 to 436, 417 to 459 | Unchanged | No |
+
+**Wrong guesses.** The writer's timer was expected to save 4% of the CPU time. It saves a sixth of the syncs, because all loops now
+share them, but each iteration submits its own batch, and the total did not move. The bursts alone often gained nothing: some links
+reported loss on the loss-free emulator, and then stayed on datagrams for minutes. Limiting one feedback to two losses made that
+rarer and shorter. The source of those losses was not found; reordering on the loopback device is a guess.
+
+### Where the time goes
+
+| Per request | 0.3 | Now | Floor with three prompt replicas |
+| --- | --- | --- | --- |
+| Times that a loop is scheduled | 10.7-12.3 | 4.2-5.6 | 3: the request, and half of two appends and two acknowledgements |
+| Times that the log's writer is scheduled | 2.8-4.4 | 2.0-2.5 | 1.5: 0.75 syncs, each a write and a flush on a disk without FUA |
+| Times that the clock's thread is scheduled | In the loops | 0.3 | 0 |
+
+That is 6.5 to 8.4 against a floor of 4.5. A profile has 54% in the kernel: 16% in `epoll_wait`, 15% in `sendto` and 11% in `pwrite`.
+The rest has no function above 1.5%. It is several times the 25 µs of a saturated write, probably because each wake-up starts with
+cold caches; the machine has no hardware counters to confirm that. At one request per second, a node of a new cluster is scheduled about
+750 times a second in both releases, and uses 47 ms of CPU time per second against 37 in 0.3 (one run).
+
+Only the lazy far peer comes near half. Its healthy p99 is the same, but the writes in flight when the near peer fails would take up
+to 75 ms longer, against a budget of 8 ms in the worst second. Latency is the main number, so it was rejected. To repeat it, make
+`is_queued` in `Origin::send_entry` independent of the load, with those two delays.
+
+Untried: profile-guided code layout; one status packet per peer instead of one per slice of 16 replicas; one active loop at low load.
+
+### Disk bytes on a new cluster
+
+A write costs 1.5 syncs of 4 KiB. Until the first flushes release segments, after 30 to 60 s, each block is also written once with
+zeros, so a new cluster stays above 8 KB per write. Without the zeros, each sync would commit the file system's journal, which is not
+counted for the process but costs more. Zeroing at start-up only moves the bytes out of the measurement, and this disk has no
+write-zeroes command.

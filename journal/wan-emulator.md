@@ -39,3 +39,11 @@ have worked, but a node's bandwidth cap is shared state.
 
 The emulator adds about 0.1 ms each way and carries 450 MB/s per connection (`make bench-emulator`, on a busy 32-core AMD
 EPYC virtual machine). Reported latencies include it.
+
+## The model
+
+- **Delay.** Half the round trip each way. A new connection also waits one round trip for its handshake.
+- **Loss.** A lost datagram is gone. A lost TCP segment (1,448 bytes) delays itself and all later bytes until Linux would
+  have retransmitted it. The congestion window is not modelled, so bulk throughput under loss is higher than on a real path.
+- **Partition.** It is silent: no reset and no refusal. Bytes are held, the sender blocks after 4 MiB, and a connection
+  that is still open at `heal` continues where it stopped.

@@ -4,6 +4,8 @@ Release 0.3 assigned a version when a node executed a write. Any delay before th
 buffer, a queue or a read, made an old write newer than the delete that followed it. With stock drivers and speculative
 execution, deleted rows came back without any error. All figures below are from a 32-core machine at a load average of 30 to 170.
 
+The sections up to [the second design](#the-second-design) describe the first one, and its figures.
+
 ## Two executions that a node cannot tell apart
 
 A request arrives whose timestamp is X older than the connection's calibration predicts. Another client's write to the same
@@ -135,3 +137,113 @@ A second million, after the fixes above:
 | java | retries | 125000 | 94 | 8931 | 128 | 0 | 584 | 30 |
 | node | defaults | 125000 | 115 | 735 | 1906 | 0 | 290 | 0 |
 | node | retries | 125000 | 102 | 18871 | 1 | 0 | 1254 | 50 |
+
+## The second design
+
+Longer runs broke the first design in two ways. Both of the first guesses were wrong.
+
+| Failure | Guess | Cause, from traces |
+| --- | --- | --- |
+| 6 driver seeds: an acknowledged write of a stepped clock lost. Two were traced. | The burst rule | The recalibration took its offset from one request, a resend that was 550 ms old. After the next step, another resend from before that step looked timely and fresh, and confirmed the write. |
+| 3 to 6 of a million pairs undone by 110 to 122 ms, all of Python with speculation | A connection on which every request is late | After a reconnection, the first request was a speculative attempt that was older than the connection, which counted as proof of a wrong clock. A connection of 15 ms was calibrated 100.7 ms off. Replacing the recalibration alone left 7 in two million. |
+
+| Part | First design | Now |
+| --- | --- | --- |
+| Calibration | A moving window, a run of late requests, a slow mode | The minimum over 15 windows, extrapolated at a measured rate of loss |
+| After a quick recalibration | Any timely request confirms a delay | None does for 12 more windows |
+| Evidence | A flag that all late requests share | An upper bound on each request's start, which later requests lower |
+| Late write | Logged beside its search | Logged after it, so a refusal has no effect. It costs a second round trip. |
+| Conflict | Final; any other element of a collection; any higher version if the write has several cells | Searched again for a second; sets and maps commute; a write that later ones cover entirely succeeds without being logged |
+| First request older than its connection | The clock is wrong | Late, if older by at most 6.5 s. A limit on its age instead failed 1 of 2,500 seeds with reconnections. |
+| Reference of a new connection | The lower of wall clock and cluster time, plus 200 ppm of the idle time | One that agrees with the request, or else the one that makes it older; read at the request |
+
+### Three failures in 28,000 further seeds
+
+They reproduce at 4a8441b. In each, the second write was acknowledged with too early a version. The checker is unchanged.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 180007448 | A node booted with its wall clock 177 ms ahead and no cluster time. A correct client seemed behind, and the search admitted its backdated write while a resend of the first write was not yet visible. | Until a request is timely, each one is compared with both references again. |
+| 180011478 | The cluster time was 530 ms ahead, and a connection's first request was a resend. It agreed with neither reference, so the one with the greater age was kept, with the same result. | The same. While both references are possible, no search admits a write. |
+| 175000272 | After a forward step, the offset came from a resend that was 377 ms old. The clock stepped back, and another such resend confirmed a new write as delayed. | A forward step makes the offset provisional, as a quick recalibration does. |
+
+Seed 192502127 failed before and after these fixes. A node with a stepped wall clock and no cluster time took a first request's delay of
+4.2 s for the client's clock error. The cluster time now replaces that offset once it is known. The requests until then keep the error.
+
+A client that is behind every reference can still lose to an earlier write in flight until it is recalibrated. Only refusing every late
+write without a timely successor would prevent that.
+
+### Options that were not built
+
+| Option | Why not |
+| --- | --- |
+| Give a checked late write its arrival version, so that `WRITETIME` follows acknowledgements across cells | The search cannot see a delete that is still in flight, and the late write would beat it. That needs one fault. The early version needs a step and another client's delay. |
+| Translate synchronized clients by one constant | P6 needs the constant to exceed every node's upper bound plus the delay, so every acknowledgement would wait 10 ms longer on the reference WAN, and 40 ms in a partition. |
+| Never adopt an offset of under a second | Such a client would pay a search for every write and get errors for ever. |
+| Make the driver send a fresh timestamp | Python keeps the timestamp after `Unprepared` and after an error, and its heartbeats have none. |
+| No rule for bursts | In one of three traced Python bursts, the last requests of two connections were 100 and 120 ms old and those of the third 8 ms. They would all have been refused. |
+
+### What stays impossible
+
+"No refusal without a fault" conflicts with P6 and P9 in two pairs of executions with the same bytes and arrival times.
+
+1. A client stalls for X between stamping and sending, and then sends nothing; or its clock stepped back by X.
+2. A connection's first request is a resend of age X; or the client's clock is X behind.
+
+If a conflicting write lies within X, the node refuses. The second case is the price of the fix above: a client whose clock is 0.05 to
+6.5 s behind can now be refused on a connection's first three windows even if it sends at once. The driver scenario therefore counts
+such a clock as a fault, and draws it far more often.
+
+The burst rule is the one inference that is not a proof. It fails if a step equals a pause before a burst to within 10 ms, or
+30 ms between two bursts. With 10 ms for both, 3 of 21 bursts on one row had errors on a loaded machine, and the traced one had a
+gap of 16 ms. With 30 ms, none of 40 had.
+
+### Pairs that are undone within δ
+
+Nearly all are gocql's. It stamps each attempt anew, and sends further attempts to other regions. Of 23 such pairs, 4 had a version
+41 to 43 ms after the attempt's timestamp and 16 one 71 to 72 ms after it, against 31 ms for a healthy node of the client's
+region. That is the clock's uncertainty on those nodes, not the calibration.
+
+An application can give all attempts of a call one timestamp (`make write-pairs-test ARGUMENTS="--modes one_timestamp"`). Java and
+Node.js then had none of 60,000 pairs undone. gocql's connections to other regions carry only third attempts, all 200 ms old,
+so the first guess above turned out to be a real fault too:
+
+| Rule for adopting an age of up to 1.2 s | gocql's pairs undone, all outside δ |
+| --- | --- |
+| As any other | 111 of 60,000 |
+| Only after late writes, whose count restarts if the search finds a timely attempt of the same write | 87 of 60,000 |
+| Any attempt of the same write renews the calibration, if the request is among the connection's least delayed | 0 of 120,000 |
+
+The last condition lets a client that is behind and speculates be recalibrated by its first attempts.
+
+### Refusals without faults
+
+`PYTHONPATH=tests build/venv/bin/python -m fault.write_pairs.busy_clients --seconds 20 [--wan reference]`, one run each at a load
+average of 30 to 100. The clients share two cores.
+
+| Python clients | Refused, no WAN delay | Reference WAN |
+| --- | --- | --- |
+| 24 processes, 20 keys (first design: 44 of 50,503) | 0 of 35,806 | 0 of 6,831 |
+| 6 processes of 32 threads, 20 keys | 0 of 133,146 | 0 of 39,988 |
+| 3 processes, bursts of 3,000, 20 keys | 0 of 288,000 | 0 of 324,000 |
+| 24 threads, logged batches of 1 MB over 1,000 keys | 0 of 1,772 | 11 of 2,075, beside 934 `Overloaded` |
+
+### The known faults of release 0.3
+
+All 24 cases of these tests fail with `TIDEMARK_BINARY=build/releases/0.3/tidemark`, one of them only because 0.3 cannot inject its fault.
+
+| Fault | Test |
+| --- | --- |
+| Speculation past a paused node | `test_first_attempt_at_paused_node_loses_to_delete` |
+| A request waits in a cut-off node | `test_write_that_waits_for_the_clock_loses_to_delete` |
+| A request is held in the network | `test_write_held_in_the_network_loses_to_delete` |
+| A visible version lies in the future | `test_delete_after_read_wins_while_the_clock_is_uncertain` |
+| A resend after a lost connection | `test_resend_after_lost_connection_loses_to_delete` |
+| A repetition after `TRUNCATE` | `test_partly_visible_update_does_not_return_after_truncate` |
+| Pipelined writes | `test_pipelined_writes_are_ordered_as_sent` |
+| A batch races with `DROP` | `test_logged_batch_that_a_read_returned_is_not_refused_after_drop` |
+| A stale `LOCAL_QUORUM` read | `test_local_quorum_read_sees_write_that_neighbor_acknowledged` |
+| A stale list update | `test_list_update_sees_write_of_other_region` |
+| A stale schema | `test_change_reaches_a_node_whose_catalog_replica_restarted` |
+| Dropped schema events | `test_driver_learns_of_every_table_of_a_burst` |
+| Routing to an added node | `test_running_drivers_route_to_added_nodes` |

@@ -30,9 +30,8 @@ def check_file(path: Path, compile_command: str, configuration: bytes) -> bool:
     marker_path = CACHE_DIRECTORY / compute_input_digest(compile_command, configuration)
     if marker_path.exists():
         return True
-    # g++ reports compiler warnings during the build; -w silences clang's. Skipping the bodies of unused templates,
-    # which are nearly all in libraries, saves a third of the time.
-    extra_arguments = ["--extra-arg=-w", "--extra-arg=-fdelayed-template-parsing"]
+    # Skipping the bodies of unused templates, which are nearly all in libraries, saves a third of the time.
+    extra_arguments = ["--extra-arg=-fdelayed-template-parsing"]
     command = ["clang-tidy", "--quiet", *extra_arguments, "-p", str(BUILD_DIRECTORY), str(path)]
     result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if result.returncode != 0:

@@ -1,5 +1,5 @@
 // Command loadgen creates tenants in a CQL cluster, loads them, runs workloads while checking every answer, and reads
-// all data back. It exits with 1 after a wrong answer or a failed request. See docs/benchmarks.md.
+// all data back. It exits with 1 after a wrong answer or a failed request. See bench/README.md.
 package main
 
 import (
@@ -122,11 +122,11 @@ func (r *runner) measurePhases(loads []workload.Workload) error {
 }
 
 func (r *runner) setUpCluster(dataset *workload.Dataset) error {
-	nodes, entryNodes, err := discoverNodes(r.options)
+	nodes, coordinators, err := discoverNodes(r.options)
 	if err != nil {
 		return err
 	}
-	r.options.client.EntryNodes = entryNodes
+	r.options.client.Coordinators = coordinators
 	start := time.Now()
 	if err := createSchemas(r.options, dataset); err != nil {
 		return err
@@ -136,7 +136,7 @@ func (r *runner) setUpCluster(dataset *workload.Dataset) error {
 	if err := prepareStatements(r.options, dataset.Statements); err != nil {
 		return err
 	}
-	fmt.Printf("Prepared %d statements on %d nodes in %.1f s\n", len(dataset.Statements), len(entryNodes),
+	fmt.Printf("Prepared %d statements on %d nodes in %.1f s\n", len(dataset.Statements), len(coordinators),
 		time.Since(start).Seconds())
 	r.client, err = driver.ConnectClient(nodes, r.options.client)
 	return err

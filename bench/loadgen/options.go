@@ -83,6 +83,10 @@ func defineConnectionFlags(o *options) {
 	flag.BoolVar(&o.client.IsTokenAware, "token-aware", true, "send to the region's replica instead of a random node")
 	flag.BoolVar(&o.client.IsPolling, "busy-poll", false, "occupy one core per region and connection instead of sleeping")
 	definePositiveNumber(&o.client.WorkersPerRegion, "connections", 2, "the `number` of connections to each node")
+	definePositiveNumber(&o.client.MaxAttemptCount, "attempts", 1,
+		"the `number` of nodes to which an open loop may send one request")
+	flag.DurationVar(&o.client.SpeculationDelay, "speculation", 0,
+		"start the next of -attempts after this delay, and not only after a failure")
 	flag.DurationVar(&o.client.RequestTimeout, "request-timeout", 20*time.Second, "the client's timeout")
 }
 
@@ -99,6 +103,7 @@ func defineDatasetFlags(dataset *workload.Options) {
 	defineConsistency(&dataset.WriteConsistency, "write-consistency", "QUORUM")
 	flag.BoolVar(&dataset.ReadsOwnWrites, "reads-own-writes", true,
 		"require weak reads to see what the same node acknowledged, which Cassandra does not promise")
+	flag.Int64Var(&dataset.FirstID, "first-id", 0, "the lowest partition key; clients with different ones have different hot shards")
 	flag.Int64Var(&dataset.Seed, "seed", time.Now().UnixMilli(), "the seed of values, keys and arrival times")
 }
 

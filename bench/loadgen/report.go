@@ -30,6 +30,7 @@ type phaseReport struct {
 	Nodes          map[string]driver.NodeCounts     `json:"nodes"`
 	Failures       map[string]driver.Failures       `json:"failures"`
 	ViolationCount int64                            `json:"violation_count"`
+	RepeatedCount  int64                            `json:"repeated_attempt_count"`
 	LaggingCount   int64                            `json:"lagging_read_count"`
 	Violations     []string                         `json:"violations"`
 }
@@ -51,6 +52,7 @@ func summarizeResult(name string, result *driver.Result, start time.Time, durati
 		Regions: map[string]stats.TimelineSummary{}, ScheduleLag: result.ScheduleLag.ComputeSummary(),
 		Nodes: result.Nodes, Failures: result.Failures, RefusalLatency: result.RefusalLatency.ComputeSummary(),
 		LaggingCount: result.LaggingCount, ViolationCount: result.ViolationCount, Violations: result.Violations,
+		RepeatedCount: result.RepeatedCount,
 	}
 	var total stats.Timeline
 	for region, timeline := range result.Timelines {

@@ -27,7 +27,7 @@ func containsString(list []string, value string) bool {
 }
 
 // discoverNodes returns all members of the cluster, and those that the options select.
-func discoverNodes(o *options) (nodes, entryNodes []*cql.Node, err error) {
+func discoverNodes(o *options) (nodes, coordinators []*cql.Node, err error) {
 	connection, err := cql.Dial(o.host, o.client.Dial)
 	if err != nil {
 		return nil, nil, err
@@ -38,13 +38,13 @@ func discoverNodes(o *options) (nodes, entryNodes []*cql.Node, err error) {
 	}
 	for _, node := range nodes {
 		if (o.regions == nil || containsString(o.regions, node.Region)) && !containsString(o.excludedHosts, node.Host) {
-			entryNodes = append(entryNodes, node)
+			coordinators = append(coordinators, node)
 		}
 	}
-	if len(entryNodes) == 0 {
+	if len(coordinators) == 0 {
 		return nil, nil, fmt.Errorf("-regions and -exclude select none of the %d nodes", len(nodes))
 	}
-	return nodes, entryNodes, nil
+	return nodes, coordinators, nil
 }
 
 // runOnNode calls task for each index below taskCount, over at most concurrency new connections to host.
@@ -108,8 +108,8 @@ func createSchemas(o *options, dataset *workload.Dataset) error {
 	if err != nil {
 		return err
 	}
-	return driver.RunInParallel(len(o.client.EntryNodes), func(index int) error {
-		host := o.client.EntryNodes[index].Host
+	return driver.RunInParallel(len(o.client.Coordinators), func(index int) error {
+		host := o.client.Coordinators[index].Host
 		return runOnNode(o, host, 1, 1, func(connection *cql.Connection, _ int) error {
 			for start := time.Now(); time.Since(start) < schemaAgreementTimeout; time.Sleep(100 * time.Millisecond) {
 				if version, err := readSchemaVersion(connection); err != nil || version == expectedVersion {
@@ -155,9 +155,9 @@ func prepareStatements(o *options, statements []*cql.Statement) error {
 			return nil
 		})
 	}
-	if err := prepareOnNode(o.client.EntryNodes[0]); err != nil {
+	if err := prepareOnNode(o.client.Coordinators[0]); err != nil {
 		return err
 	}
-	otherNodes := o.client.EntryNodes[1:]
+	otherNodes := o.client.Coordinators[1:]
 	return driver.RunInParallel(len(otherNodes), func(index int) error { return prepareOnNode(otherNodes[index]) })
 }

@@ -38,9 +38,10 @@ class LoadGenerator {
 
   void append_due_batches() {
     for (; appended_count_ < batch_count_ && next_arrival_ <= scheduler_.get_time(); ++appended_count_) {
-      log_.append_batch(std::string(options_.batch_bytes, 'x'), [this, arrival = next_arrival_](LogPosition position) {
-        handle_completion(arrival, position);
-      });
+      log_.append_batch(std::string(options_.batch_bytes, 'x'), {}, {},
+                        [this, arrival = next_arrival_](LogPosition position, const std::string& /*data*/) {
+                          handle_completion(arrival, position);
+                        });
       next_arrival_ += std::chrono::duration_cast<Duration>(std::chrono::duration<double>(gap_seconds_(random_)));
     }
     if (appended_count_ == batch_count_) return;

@@ -20,7 +20,7 @@ void IntentRecorder::handle_system_mutation(ShardId shard_id, std::string_view m
 }
 
 void IntentRecorder::handle_bulk_change(ShardId shard_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   recording_.incomplete_shards.set(to_underlying(shard_id));
 }
 
@@ -39,7 +39,7 @@ absl::Status IntentRecorder::add_stored_intents(ShardId shard_id, storage::Pinne
 }
 
 void IntentRecorder::add_intent(ShardId shard_id, batch::Intent intent) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   size_bytes_ += kIntentOverheadBytes + intent.shard_ids.size() * sizeof(ShardId);
   for (const batch::Part& part : intent.parts) size_bytes_ += sizeof(part) + part.mutation.size();
   if (size_bytes_ > max_bytes_) return recording_.intents.clear();
@@ -48,7 +48,7 @@ void IntentRecorder::add_intent(ShardId shard_id, batch::Intent intent) {
 }
 
 absl::StatusOr<IntentRecorder::Recording> IntentRecorder::take_recording() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (size_bytes_ <= max_bytes_) return std::exchange(recording_, {});
   return absl::ResourceExhaustedError(
       fmt::format("the logged batches during the snapshot exceed {} bytes; raise memory_limit_mib", max_bytes_));

@@ -4,9 +4,9 @@
 
 #include <bitset>
 #include <map>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "batch/intent.h"
 #include "lifecycle/store_observer.h"
 #include "storage/store_handle.h"
@@ -40,9 +40,9 @@ class IntentRecorder final : public lifecycle::StoreObserver {
   void add_intent(ShardId shard_id, batch::Intent intent);
 
   const size_t max_bytes_;
-  std::mutex mutex_;  // Guards the members below.
-  Recording recording_;
-  size_t size_bytes_ = 0;
+  Mutex mutex_;
+  Recording recording_ ABSL_GUARDED_BY(mutex_);
+  size_t size_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace tidemark::backup

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -12,13 +13,18 @@ static_assert(std::endian::native == std::endian::little, "fixed-width integers 
 
 inline constexpr size_t kMaxVarintBytes = 10;
 
+// Stores `value` as LEB128 at `position`, which has room for kMaxVarintBytes. Returns the end.
+inline char* store_varint(char* position, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *position++ = static_cast<char>(value | 0x80);
+  *position++ = static_cast<char>(value);
+  return position;
+}
+
 // Appends `value` as LEB128.
 inline void append_varint(std::string& output, uint64_t value) {
-  while (value >= 0x80) {
-    output.push_back(static_cast<char>(value | 0x80));
-    value >>= 7;
-  }
-  output.push_back(static_cast<char>(value));
+  if (value < 0x80) return output.push_back(static_cast<char>(value));
+  std::array<char, kMaxVarintBytes> bytes{};
+  output.append(bytes.data(), store_varint(bytes.data(), value) - bytes.data());
 }
 
 // Appends `value` little-endian.

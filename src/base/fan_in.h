@@ -9,6 +9,7 @@ namespace tidemark {
 class FanIn {
  public:
   void add_operation() { ++pending_count_; }
+  void add_operations(size_t operation_count) { pending_count_ += operation_count; }
 
   // Returns true for the last operation, after which the object is ready for the next group.
   [[nodiscard]] bool finish_operation() {

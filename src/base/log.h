@@ -25,22 +25,37 @@ struct LogBatch {
   std::string data;
 };
 
+// A run of damaged records.
+struct LogGap {
+  LogPosition start_position = 0;
+  LogPosition end_position = 0;
+  LogPosition boot_end_position = 0;  // Of the boot that wrote the records.
+  std::string index;                  // The concatenated indexes of the lost batches, as far as they survive.
+  bool is_index_complete = false;
+};
+
 struct LogChunk {
   std::vector<LogBatch> batches;
   LogPosition next_position = 0;
   bool is_end = false;  // No durable batch lay at or after next_position when the read ran.
   absl::Status damage;  // DataLoss if the read has skipped damaged batches.
+  std::vector<LogGap> gaps;
 };
 
 // One event loop's handle on the node's group-committed log, which all loops share. Callbacks run on that loop, never
 // inside the call. A failed write or sync ends the process.
 class Log {
  public:
+  // Receives the batch's position, which is nonzero, and its data back.
+  using AppendCallback = Callback<LogPosition, std::string>;
+
   virtual ~Log() = default;
 
-  // Appends `data` atomically. `on_durable` receives the batch's position, which is nonzero, once it survives power
-  // loss; callbacks run in call order. On a full disk the batch waits until space returns.
-  virtual void append_batch(std::string data, Callback<LogPosition> on_durable) = 0;
+  // Appends `data` atomically. `on_durable` runs once the batch survives power
+  // loss; callbacks run in call order. On a full disk the batch waits until space returns. `index`, a short
+  // description of the data, is stored with the next write, and is returned in the LogGap if the batch is damaged.
+  // The batch waits up to `max_delay` to share the sync of a later one, of any loop.
+  virtual void append_batch(std::string data, std::string index, Duration max_delay, AppendCallback on_durable) = 0;
 
   // Reads the durable batches of all loops from `start`, which is the position of a batch, a next_position, or at
   // most get_begin_position() for the oldest batch. Stops after about `max_bytes`. An error is an I/O
@@ -63,6 +78,9 @@ class Log {
 
   // True from well before the disk is nearly full; the caller then retains no batch for the sake of other nodes.
   [[nodiscard]] virtual bool is_space_low() const = 0;
+
+  // Whether a read has found damage in a part of the log that is still retained.
+  [[nodiscard]] virtual bool has_damage() const = 0;
 
   // Random and nonzero, chosen when the log was created.
   [[nodiscard]] virtual uint64_t get_disk_id() const = 0;

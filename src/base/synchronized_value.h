@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
-
-#include <mutex>
 #include <utility>
+
+#include "base/mutex.h"
 
 namespace tidemark {
 
@@ -14,17 +13,17 @@ class SynchronizedValue {
   explicit SynchronizedValue(Value value = {}) : value_(std::move(value)) {}
 
   [[nodiscard]] Value get_value() const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return value_;
   }
 
   void set_value(Value value) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     std::swap(value_, value);
   }
 
  private:
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   Value value_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -29,6 +29,7 @@ struct Route {
   Protocol protocol{};
   ShardId shard_id{};  // The message is handled on the receiver's loop that owns this shard.
   Channel channel = Channel::kLive;
+  bool may_overtake = false;  // A message to the node itself may then arrive before earlier ones.
 };
 
 enum class LinkState : uint8_t {

@@ -10,7 +10,7 @@ namespace tidemark {
 
 void WorkerPool::post_task(Task task) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (is_stopping_) return;
     tasks_.push_back(std::move(task));
     if (tasks_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
@@ -21,7 +21,7 @@ void WorkerPool::post_task(Task task) {
 }
 
 void WorkerPool::stop_threads() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   is_stopping_ = true;
   std::vector<std::thread> threads = std::exchange(threads_, {});
   const std::deque<Task> tasks = std::exchange(tasks_, {});
@@ -34,9 +34,10 @@ void WorkerPool::run_tasks() {
   ::pthread_setname_np(::pthread_self(), thread_name_.c_str());
   adopt_unreserved_cores();
   while (true) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     ++idle_thread_count_;
-    task_available_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
+    task_available_.wait(lock,
+                         [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return is_stopping_ || !tasks_.empty(); });
     --idle_thread_count_;
     if (is_stopping_) return;
     Task task = std::move(tasks_.front());

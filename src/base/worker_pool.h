@@ -2,11 +2,11 @@
 
 #include <condition_variable>
 #include <deque>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/scheduler.h"
 
 namespace tidemark {
@@ -29,12 +29,12 @@ class WorkerPool {
 
   const std::string thread_name_;
   const size_t max_thread_count_;
-  std::mutex mutex_;  // Guards the members below.
+  Mutex mutex_;
   std::condition_variable task_available_;
-  std::deque<Task> tasks_;
-  std::vector<std::thread> threads_;
-  size_t idle_thread_count_ = 0;
-  bool is_stopping_ = false;
+  std::deque<Task> tasks_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::thread> threads_ ABSL_GUARDED_BY(mutex_);
+  size_t idle_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace tidemark

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "base/concurrent_steps.h"
 #include "model/mutation.h"
 #include "model/mutation_extensions.h"
 #include "model/revision_floor.h"
@@ -17,35 +18,37 @@ using replication::Effect;
 using replication::Outcome;
 using replication::WriteResult;
 
-// Collects the results of concurrent requests, and calls `on_done` after the last.
-class ResultSet {
- public:
-  ResultSet(size_t request_count, Callback<const ResultSet&> on_done)
-      : request_count_(request_count), on_done_(std::move(on_done)) {
-    TIDEMARK_CHECK(request_count > 0, "a batch has no parts");
-  }
-
-  void add_result(const WriteResult& result) {
-    TIDEMARK_CHECK(results_.size() < request_count_, "more results than request_count={}", request_count_);
-    results_.push_back(result);
-    if (results_.size() == request_count_) on_done_(*this);
-  }
+// The results of concurrent requests, in the order of their arrival.
+struct ResultSet {
+  std::vector<WriteResult> results;
 
   [[nodiscard]] bool has_any(Outcome outcome) const {
-    return std::ranges::count(results_, outcome, &WriteResult::outcome) > 0;
+    return std::ranges::count(results, outcome, &WriteResult::outcome) > 0;
   }
   [[nodiscard]] bool has_any(Effect effect) const {
-    return std::ranges::count(results_, effect, &WriteResult::effect) > 0;
+    return std::ranges::count(results, effect, &WriteResult::effect) > 0;
   }
   [[nodiscard]] WriteResult get_combined() const {
-    return std::accumulate(results_.begin(), results_.end(), results_.front(), replication::combine_results);
+    return std::accumulate(results.begin(), results.end(), results.front(), replication::combine_results);
   }
-
- private:
-  size_t request_count_;
-  std::vector<WriteResult> results_;
-  Callback<const ResultSet&> on_done_;
 };
+
+// Calls `send_request(element, on_result)` for each of `elements` before it returns, and `on_done` after the last
+// result.
+template <typename Elements, typename Sender>
+void send_requests(Elements& elements, Sender send_request, Callback<const ResultSet&> on_done) {
+  TIDEMARK_CHECK(!elements.empty(), "a batch has no parts");
+  const auto result_set = std::make_shared<ResultSet>();
+  auto next = elements.begin();
+  const auto send_next = [&](size_t /*index*/, StatusCallback on_sent) {
+    send_request(*next++, [result_set, on_sent = std::move(on_sent)](const WriteResult& result) mutable {
+      result_set->results.push_back(result);
+      on_sent(absl::OkStatus());
+    });
+  };
+  run_steps(elements.size(), elements.size(), send_next,
+            [result_set, on_done = std::move(on_done)](const absl::Status&) mutable { on_done(*result_set); });
+}
 
 std::vector<ShardId> list_shards(const std::vector<Part>& parts) {
   std::vector<ShardId> shard_ids;
@@ -61,13 +64,13 @@ void send_intents(replication::ShardClient& shard_client, const Version& version
   const std::vector<ShardId> shard_ids = list_shards(parts);
   std::map<ShardId, std::vector<Part>> shard_parts;
   for (Part& part : parts) shard_parts[part.shard_id].push_back(std::move(part));
-  const auto results = std::make_shared<ResultSet>(shard_ids.size(), std::move(on_done));
-  for (auto& [shard_id, own_parts] : shard_parts) {
+  const auto send_intent = [&](auto& element, Callback<WriteResult> on_written) {
+    auto& [shard_id, own_parts] = element;
     replication::WriteRequest request = make_intent_write({version, shard_ids, std::move(own_parts)});
     add_revision_guards(request.mutation, revision_guards);
-    shard_client.write_mutation(shard_id, std::move(request),
-                                [results](const WriteResult& result) { results->add_result(result); });
-  }
+    shard_client.write_mutation(shard_id, std::move(request), std::move(on_written));
+  };
+  send_requests(shard_parts, send_intent, std::move(on_done));
 }
 
 }  // namespace
@@ -86,23 +89,25 @@ void BatchWriter::write_batch(const Version& version, std::vector<Part> parts, C
     return write_intents(version, std::move(parts),
                          convert_revision_guards(part.revision_guards, store_name, kIntentStore), std::move(on_done));
   }
-  const auto results = std::make_shared<ResultSet>(
-      stores.size(),
-      [this, version, parts = std::move(parts), on_done = std::move(on_done)](const ResultSet& reads) mutable {
-        if (reads.get_combined().outcome == Outcome::kSuccess)
-          return write_intents(version, std::move(parts), {}, std::move(on_done));
-        on_done({reads.has_any(Outcome::kFenced) ? Outcome::kFenced : Outcome::kUnavailable});
-      });
-  for (const auto& [store_name, part] : stores) {
+  const auto check_store = [this](const auto& element, Callback<WriteResult> on_checked) {
+    const auto& [store_name, part] = element;
     // No user table has the empty partition key, so the read returns no data.
     const ReadRequest request{.store_name = store_name,
                               .partition_key = "",
                               .ranges = {make_row_range("")},
                               .revision_guards = part.revision_guards};
-    shard_client_.read_rows(
-        part.shard_id, replication::ReadLevel::kStrong, encode_read_request(request),
-        [results](const replication::ReadResult& result) { results->add_result({result.outcome}); });
-  }
+    shard_client_.read_rows(part.shard_id, replication::ReadLevel::kStrong, encode_read_request(request),
+                            [on_checked = std::move(on_checked)](const replication::ReadResult& result) mutable {
+                              on_checked({result.outcome});
+                            });
+  };
+  send_requests(
+      stores, check_store,
+      [this, version, parts = std::move(parts), on_done = std::move(on_done)](const ResultSet& reads) mutable {
+        if (reads.get_combined().outcome == Outcome::kSuccess)
+          return write_intents(version, std::move(parts), {}, std::move(on_done));
+        on_done({reads.has_any(Outcome::kFenced) ? Outcome::kFenced : Outcome::kUnavailable});
+      });
 }
 
 void BatchWriter::write_intents(const Version& version, std::vector<Part> parts, std::string_view revision_guards,
@@ -137,8 +142,12 @@ void BatchWriter::finish_stale_batch(const Version& version, std::vector<Part> p
 }
 
 void BatchWriter::commit_batch(const Version& version, std::vector<Part> parts, Callback<WriteResult> on_done) {
-  const auto results = std::make_shared<ResultSet>(
-      parts.size(),
+  const auto write_part = [&](Part& part, Callback<WriteResult> on_written) {
+    shard_client_.write_mutation(part.shard_id, {std::move(part.mutation), version.clock_micros, true},
+                                 std::move(on_written));
+  };
+  send_requests(
+      parts, write_part,
       [this, version, shard_ids = list_shards(parts), on_done = std::move(on_done)](const ResultSet& writes) mutable {
         const WriteResult combined = writes.get_combined();
         const bool is_finished = combined.outcome == Outcome::kSuccess || combined.outcome == Outcome::kFenced;
@@ -148,10 +157,6 @@ void BatchWriter::commit_batch(const Version& version, std::vector<Part> parts, 
         if (!writes.has_any(Outcome::kSuccess)) return on_done({Outcome::kFenced, Effect::kUnknown});
         on_done({Outcome::kSuccess, Effect::kCommitted, combined.replica_clock_micros});
       });
-  for (Part& part : parts) {
-    shard_client_.write_mutation(part.shard_id, {std::move(part.mutation), version.clock_micros, true},
-                                 [results](const WriteResult& result) { results->add_result(result); });
-  }
 }
 
 void BatchWriter::remove_intents(const Version& version, const std::vector<ShardId>& shard_ids) {

@@ -69,9 +69,6 @@ class TableLookup {
   virtual const TablePointer* find_table(std::string_view keyspace_name, std::string_view table_name) = 0;
   virtual void load_table(std::string_view keyspace_name, std::string_view table_name, Freshness freshness,
                           ResultCallback<TablePointer> on_done) = 0;
-
-  // Whether the active format lets requests carry revision guards (model/revision_floor.h).
-  [[nodiscard]] virtual bool has_revision_floors() const { return false; }
 };
 
 // One event loop's interface to keyspaces, tables and roles. Not thread-safe. Each callback runs exactly once, on that

@@ -1,6 +1,6 @@
 #include "catalog/change_notifier.h"
 
-#include "catalog/concurrent_steps.h"
+#include "base/concurrent_steps.h"
 #include "catalog/timeouts.h"
 
 namespace tidemark::catalog {

@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "base/concurrent_steps.h"
 #include "catalog/catalog.h"
-#include "catalog/concurrent_steps.h"
 #include "catalog/environment.h"
 #include "catalog/node_cache.h"
 #include "catalog/notifications.pb.h"

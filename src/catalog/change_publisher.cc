@@ -1,6 +1,7 @@
 #include "catalog/change_publisher.h"
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <utility>
 
@@ -42,7 +43,7 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
         [self = shared_from_this(), previous_count,
          on_done = std::move(on_done)](const absl::Status& /*status*/) mutable {
           self->schedule_retry(/*has_progress=*/self->replicas_.size() < previous_count);
-          on_done(self->replicas_.empty());
+          on_done(self->replicas_.empty() && self->are_epochs_equal_);
         });
   }
 
@@ -52,7 +53,11 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
     environment_.shard_client.call_replica(
         replica.first, {replica.second, replication::ServiceId::kCatalog, payload_, kNotifyTimeout},
         [this, replica, on_done = std::move(on_done)](const absl::StatusOr<replication::CallReply>& reply) mutable {
-          if (!reply.ok()) replicas_.push_back(replica);
+          if (reply.ok()) {
+            are_epochs_equal_ &= epochs_.try_emplace(replica.first, reply->epoch).first->second == reply->epoch;
+          } else {
+            replicas_.push_back(replica);
+          }
           on_done(reply.status());
         });
   }
@@ -69,6 +74,9 @@ class Delivery : public std::enable_shared_from_this<Delivery> {
   const std::string payload_;
   const MonotonicTime deadline_;
   std::deque<std::pair<ShardId, RegionIndex>> replicas_;  // Those that are neither being called nor have confirmed.
+  // A replica that does not know of its successor confirms with an older epoch than its peers.
+  std::map<ShardId, uint64_t> epochs_;
+  bool are_epochs_equal_ = true;
 };
 
 void notify_all_replicas(const Environment& environment, const CatalogRequest& request, Callback<bool> on_done) {
@@ -93,7 +101,7 @@ void ChangePublisher::publish_change(const Notification& notification, const Enf
   notify_subscribers(notification);
 
   const ObjectRevision floor{enforcement.object_id, notification.revision()};
-  const bool has_floor = floor.object_id != 0 && environment_.format_gate.is_active(format::kFormat3);
+  const bool has_floor = floor.object_id != 0;
   CatalogRequest request;
   *request.mutable_notify() = notification;
   request.mutable_notify()->clear_event();

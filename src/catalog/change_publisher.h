@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "catalog/concurrent_steps.h"
+#include "base/concurrent_steps.h"
 #include "catalog/environment.h"
 #include "catalog/notifications.pb.h"
 #include "model/revision_floor.h"
@@ -25,8 +25,8 @@ class ChangePublisher {
   // Tells the subscribers of the register's shard, in the background.
   void notify_subscribers(const Notification& notification);
 
-  // Also raises the floor of `enforcement` in every shard, if the format has floors, and then waits until every
-  // reachable node with a replica has invalidated its cache. Fails if a shard has no quorum for the floor.
+  // Also raises the floor of `enforcement` in every shard, and then waits until every reachable node with a replica has
+  // invalidated its cache. Fails if a shard has no quorum for the floor.
   void publish_change(const Notification& notification, const Enforcement& enforcement, StatusCallback on_done);
 
   // Whether publish_change has recently succeeded for `floor` on this loop.

@@ -1,7 +1,7 @@
 #include "catalog/descriptor_listing.h"
 
+#include "base/concurrent_steps.h"
 #include "base/status_macros.h"
-#include "catalog/concurrent_steps.h"
 #include "catalog/descriptor_records.h"
 #include "model/resume_position.h"
 
@@ -14,6 +14,8 @@ constexpr Duration kStrongReadTimeout = std::chrono::seconds(1);
 
 // The first page reads all shards at once. If one has more than a page, the later pages read this many.
 constexpr size_t kShardsPerLaterPage = 16;
+// The shards of one page share this size. Each may return up to twice its share.
+constexpr uint32_t kListingPageBytes = uint32_t{3} << 20;
 
 // Reads strongly, or from the nearest replica if that fails or takes longer than kStrongReadTimeout.
 void scan_available_replicas(const RegisterClient& client, RegisterScan scan, PageCallback on_done) {
@@ -59,6 +61,7 @@ absl::StatusOr<Page<Descriptor>> join_shard_pages(const std::vector<absl::Status
                                                   size_t shard_index) {
   Page<Descriptor> page;
   for (const absl::StatusOr<RegisterPage>& rows : shard_pages) {
+    if (absl::IsOutOfRange(rows.status())) break;  // The next page starts with this shard, without a row size limit.
     TIDEMARK_RETURN_IF_ERROR(append_rows(rows, page));
     if (!page.next_cursor.empty()) break;
     ++shard_index;
@@ -78,6 +81,8 @@ void list_across_shards(const RegisterClient& client, DescriptorKind kind, const
       [=](size_t index, StatusCallback on_read) {
         RegisterScan scan{.shard_id = static_cast<ShardId>(first_index + index), .names = make_kind_range(kind)};
         if (index == 0 && !cursor.empty()) scan.cursor = cursor.substr(1);
+        scan.page_bytes = kListingPageBytes / shard_count;
+        if (index > 0) scan.max_row_bytes = scan.page_bytes;
         scan_available_replicas(client, std::move(scan),
                                 [=, on_read = std::move(on_read)](absl::StatusOr<RegisterPage> rows) mutable {
                                   (*shard_pages)[index] = std::move(rows);

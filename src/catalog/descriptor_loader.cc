@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/fan_in.h"
 #include "catalog/table_operations.h"
 
 namespace tidemark::catalog {
@@ -26,7 +27,7 @@ struct DescriptorLoader::TableRead {
   ReadLevel level{};
   ResultCallback<TablePointer> on_done;
   uint32_t poll_count = 0;
-  size_t remaining_count = 0;
+  FanIn reads;
   MonotonicTime read_time;
   absl::StatusOr<RegisterRecord> record;
   absl::StatusOr<KeyspacePointer> keyspace;
@@ -118,7 +119,7 @@ void DescriptorLoader::read_table(const RegisterKey& key, ReadLevel level, Resul
 }
 
 void DescriptorLoader::start_table_read(const std::shared_ptr<TableRead>& read) {
-  read->remaining_count = 2;
+  read->reads.add_operation();  // With the initial one, the keyspace and the table.
   load_keyspace(read->key.partition, read->level, [this, read](absl::StatusOr<KeyspacePointer> keyspace) {
     read->keyspace = std::move(keyspace);
     finish_table_read(read);
@@ -132,7 +133,7 @@ void DescriptorLoader::start_table_read(const std::shared_ptr<TableRead>& read) 
 }
 
 void DescriptorLoader::finish_table_read(const std::shared_ptr<TableRead>& read) {
-  if (--read->remaining_count > 0) return;
+  if (!read->reads.finish_operation()) return;
   if (!read->keyspace.ok()) return read->on_done(read->keyspace.status());
   if (!read->record.ok()) return read->on_done(read->record.status());
   const KeyspacePointer keyspace = *read->keyspace;

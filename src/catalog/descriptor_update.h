@@ -10,6 +10,7 @@
 #include "catalog/change_publisher.h"
 #include "catalog/descriptor_records.h"
 #include "catalog/environment.h"
+#include "catalog/fence_queue.h"
 #include "catalog/node_cache.h"
 #include "catalog/paxos/register_client.h"
 
@@ -22,6 +23,7 @@ struct Context {
   NodeCache& cache;
   ChangeNotifier& notifier;
   ChangePublisher& publisher;
+  FenceQueue fence_queue{environment};
 };
 
 // What an edit did to its descriptor. The default value is "nothing".
@@ -73,8 +75,7 @@ void update_descriptor(Context& context, RegisterKey key, DescriptorEditor<Descr
                                                             RegisterChange& change) -> absl::StatusOr<Edit> {
     TIDEMARK_ASSIGN_OR_RETURN(Descriptor descriptor, parse_descriptor<Descriptor>(current));
     TIDEMARK_ASSIGN_OR_RETURN(Edit edit, editor(descriptor, parent));
-    if (context.environment.format_gate.is_active(format::kFormat3))
-      descriptor.set_change_micros(context.environment.read_clock().value_or(descriptor.change_micros()));
+    descriptor.set_change_micros(context.environment.read_clock().value_or(descriptor.change_micros()));
     change.value = descriptor.SerializeAsString();
     change.is_counted = std::is_same_v<Descriptor, TableDescriptor> && is_visible(descriptor);
     // A value that cannot be parsed again would make the name unusable.

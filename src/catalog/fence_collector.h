@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/concurrent_steps.h"
 #include "base/timer.h"
-#include "catalog/concurrent_steps.h"
 #include "catalog/environment.h"
 #include "catalog/paxos/register_client.h"
 #include "model/store_name.h"

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "catalog/concurrent_steps.h"
+#include "base/concurrent_steps.h"
 #include "catalog/descriptor_update.h"
 
 namespace tidemark::catalog {

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "catalog/concurrent_steps.h"
+#include "base/concurrent_steps.h"
 #include "catalog/descriptor_update.h"
 
 // The keyspace statements of Catalog, which states their contracts.

@@ -25,7 +25,7 @@ std::string make_cache_key(const RegisterKey& key) {
 }
 
 DescriptorPointer NodeCache::find_descriptor(std::string_view cache_key) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto iterator = index_.find(cache_key);
   return iterator == index_.end() ? nullptr : iterator->second->descriptor;
 }
@@ -35,7 +35,7 @@ void NodeCache::store_descriptor(const DescriptorPointer& descriptor, size_t siz
 }
 
 void NodeCache::renew_descriptor(std::string_view cache_key) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto iterator = index_.find(cache_key);
   if (iterator != index_.end()) entries_.splice(entries_.end(), entries_, iterator->second);
 }
@@ -49,7 +49,7 @@ void NodeCache::invalidate_descriptor(std::string cache_key, uint64_t revision) 
 }
 
 void NodeCache::replace_entry(const DescriptorPointer& descriptor, size_t size_bytes, bool replaces_equal_revision) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto iterator = index_.find(descriptor->cache_key); iterator != index_.end()) {
     const uint64_t known_revision = iterator->second->descriptor->revision;
     if (known_revision > descriptor->revision || (known_revision == descriptor->revision && !replaces_equal_revision)) {

@@ -4,10 +4,10 @@
 
 #include <list>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <string_view>
 
+#include "base/mutex.h"
 #include "catalog/cached_descriptors.h"
 #include "catalog/descriptor_records.h"
 
@@ -47,13 +47,14 @@ class NodeCache {
   using Entries = std::list<Entry>;
 
   void replace_entry(const DescriptorPointer& descriptor, size_t size_bytes, bool replaces_equal_revision);
-  void erase_entry(Entries::iterator entry);
+  void erase_entry(Entries::iterator entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const size_t max_bytes_;
-  mutable std::mutex mutex_;
-  size_t size_bytes_ = 0;
-  Entries entries_;  // In eviction order.
-  absl::flat_hash_map<std::string_view, Entries::iterator, std::hash<std::string_view>, std::equal_to<>> index_;
+  mutable Mutex mutex_;
+  size_t size_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  Entries entries_ ABSL_GUARDED_BY(mutex_);  // In eviction order.
+  absl::flat_hash_map<std::string_view, Entries::iterator, std::hash<std::string_view>, std::equal_to<>> index_
+      ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace tidemark::catalog

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "catalog/concurrent_steps.h"
+#include "base/concurrent_steps.h"
 #include "catalog/environment.h"
 
 namespace tidemark::catalog {

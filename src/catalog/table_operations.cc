@@ -4,9 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
-#include "catalog/shard_broadcast.h"
 #include "catalog/type_usage.h"
-#include "model/mutation.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -166,7 +164,7 @@ void run_fenced_operation(Context& context, const TableReference& reference, Obj
       },
       [&context, outcome, on_done = std::move(on_done)](const UpdatedTable& result) mutable {
         if (!result.ok()) return on_done(result.status());
-        // A rival's drop is finished too, so that "does not exist" implies that no write is acknowledged any more.
+        // A concurrent drop is finished too, so that "does not exist" implies that no write is acknowledged any more.
         finish_table_operation(context, result->descriptor,
                                report_completion(result->is_changed ? true : *outcome, std::move(on_done)));
       });
@@ -259,13 +257,13 @@ void finish_table_operation(Context& context, const TableDescriptor& table, Stat
     edit.is_awaited = parse_keyspace(parent, current.keyspace_name(), current.keyspace_id()).ok();
     return edit;
   };
-  write_to_all_shards(context.environment, make_fence_mutation(get_store_name(table)),
-                      [&context, key = make_table_key(table), edit_fenced_table,
-                       on_done = std::move(on_done)](const absl::Status& status) mutable {
-                        if (!status.ok()) return on_done(status);
-                        change_descriptor<TableDescriptor>(context, key, edit_fenced_table,
-                                                           discard_value(std::move(on_done)));
-                      });
+  context.fence_queue.write_fence(table.keyspace_id(), get_store_name(table),
+                                  [&context, key = make_table_key(table), edit_fenced_table,
+                                   on_done = std::move(on_done)](const absl::Status& status) mutable {
+                                    if (!status.ok()) return on_done(status);
+                                    change_descriptor<TableDescriptor>(context, key, edit_fenced_table,
+                                                                       discard_value(std::move(on_done)));
+                                  });
 }
 
 }  // namespace tidemark::catalog

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "catalog/concurrent_steps.h"
+#include "base/concurrent_steps.h"
 #include "catalog/descriptor_update.h"
 
 // The table statements of Catalog, which states their contracts.

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "catalog/concurrent_steps.h"
+#include "base/concurrent_steps.h"
 #include "catalog/descriptor_update.h"
 
 // The statements of Catalog for user-defined types, which are part of their keyspace's descriptor.

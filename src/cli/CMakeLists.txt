@@ -18,5 +18,6 @@ target_link_libraries(tidemark PRIVATE tidemark_cli)
 set_target_properties(tidemark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 # The sanitizers replace the allocator themselves.
 if(NOT TIDEMARK_SANITIZER)
+  target_sources(tidemark PRIVATE ../allocator/operators.cc)
   target_link_libraries(tidemark PRIVATE jemalloc)
 endif()

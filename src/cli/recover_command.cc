@@ -45,8 +45,8 @@ absl::Status diagnose_cluster(const AdminClient& client, const Options& options,
 
 void print_diagnosis(const Diagnosis& diagnosis) {
   const ClusterSurvey& survey = diagnosis.survey;
-  fmt::print("Cluster {:?}: {} of {} nodes answer.\n", survey.record.cluster_name(), survey.identities.size(),
-             survey.record.members_size());
+  fmt::print("Cluster {:?}: {} of {} nodes answer.\n", survey.record.cluster_name(),
+             survey.identities.size() + survey.old_release_reports.size(), survey.record.members_size());
   if (!survey.absent_node_ids.empty()) fmt::print("Absent nodes: {}.\n", fmt::join(survey.absent_node_ids, ", "));
   if (diagnosis.problems.empty()) fmt::print("Nothing needs recovery.\n");
   for (const Problem& problem : diagnosis.problems) {

@@ -1,6 +1,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
+#include <limits>
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -12,6 +13,7 @@
 #include "cli/roll/traffic_monitor.h"
 #include "format/release.h"
 #include "server/admin/cluster_status.h"
+#include "server/admin/json.h"
 
 namespace tidemark::cli {
 namespace {
@@ -19,6 +21,7 @@ namespace {
 using server::NodeStatus;
 
 constexpr size_t kMaxStatusAttemptCount = 3;
+constexpr Duration kProbeTimeout = std::chrono::seconds(15);
 
 struct Options {
   AdminOptions admin;
@@ -30,7 +33,7 @@ struct Options {
   RegressionLimits limits;
 };
 
-// A release that predates a format cannot start once finalization of that format has begun.
+// A release that predates a format cannot start once finalization of that format has begun, or on damaged files.
 absl::Status check_release_can_run(const server::ClusterStatus& status, const std::string& release) {
   format::FormatVersion required_format = status.active_format();
   for (const NodeStatus& node : status.nodes()) {
@@ -38,9 +41,27 @@ absl::Status check_release_can_run(const server::ClusterStatus& status, const st
   }
   const bool is_known = format::is_format_supported(required_format);
   const std::string bound(is_known ? format::get_first_release(required_format) : format::kReleaseName);
-  if (::strverscmp(release.c_str(), bound.c_str()) >= (is_known ? 0 : 1)) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      fmt::format("release {} cannot read format {}, which has been finalized", release, required_format));
+  if (::strverscmp(release.c_str(), bound.c_str()) < (is_known ? 0 : 1)) {
+    return absl::FailedPreconditionError(
+        fmt::format("release {} cannot read format {}, which has been finalized", release, required_format));
+  }
+  const std::string blocker = server::summarize_upgrade(status, {}).rollback_blocker();
+  const bool is_rollback = absl::c_any_of(status.nodes(), [&](const NodeStatus& node) {
+    return ::strverscmp(release.c_str(), node.release().c_str()) < 0;
+  });
+  if (!is_rollback || blocker.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format("cannot roll back to release {}: {}", release, blocker));
+}
+
+bool is_rollback(const std::string& release) {
+  return ::strverscmp(release.c_str(), std::string(format::kReleaseName).c_str()) < 0;
+}
+
+// The previous release may well be slower, and a rollback has nothing to return to.
+RegressionLimits select_limits(const Options& options) {
+  RegressionLimits limits = options.limits;
+  if (is_rollback(options.release)) limits.max_latency_factor = std::numeric_limits<double>::infinity();
+  return limits;
 }
 
 class Roll {
@@ -49,7 +70,7 @@ class Roll {
       : options_(options),
         timeout_(std::chrono::seconds(options.timeout_seconds)),
         client_(client),
-        monitor_(client, std::chrono::seconds(options.observation_seconds), options.limits) {}
+        monitor_(client, std::chrono::seconds(options.observation_seconds), select_limits(options)) {}
 
   absl::Status restart_pending_nodes() {
     TIDEMARK_ASSIGN_OR_RETURN(status_, client_.fetch_status());
@@ -62,6 +83,7 @@ class Roll {
     while (true) {
       TIDEMARK_ASSIGN_OR_RETURN(const std::vector<NodeStatus> batch, wait_for_batch());
       if (batch.empty()) return absl::OkStatus();
+      TIDEMARK_RETURN_IF_ERROR(check_release_can_run(status_, options_.release));
       TIDEMARK_RETURN_IF_ERROR(restart_batch(batch));
     }
   }
@@ -90,13 +112,31 @@ class Roll {
   absl::StatusOr<std::vector<NodeStatus>> wait_for_batch() {
     // The first batch is one node, which tests the command and the release.
     const BatchLimits limits{.max_node_count = batches_.empty() ? 1 : SIZE_MAX,
-                             .max_region_percent = options_.max_region_percent};
+                             .max_region_percent = options_.max_region_percent,
+                             // The release that is rolled back may be their cause.
+                             .ignores_client_failures = is_rollback(options_.release)};
     absl::StatusOr<std::vector<NodeStatus>> batch;
     TIDEMARK_RETURN_IF_ERROR(retry_with_progress(timeout_, [&] {
       TIDEMARK_RETURN_IF_ERROR(check_restarted_nodes());
-      return (batch = plan_batch(status_, options_.release, limits)).status();
+      batch = plan_batch(status_, options_.release, limits);
+      return batch.ok() ? confirm_down_nodes(*batch) : batch.status();
     }));
     return batch;
+  }
+
+  // A node is restarted without any check if it is down. An overloaded one that missed the status request still votes.
+  [[nodiscard]] absl::Status confirm_down_nodes(const std::vector<NodeStatus>& batch) const {
+    std::vector<std::string> addresses;
+    for (const NodeStatus& node : batch) {
+      if (node.state() == server::kDownState) addresses.push_back(node.admin_address());
+    }
+    for (const auto& body : client_.fetch_from_nodes(addresses, "/v1/node", kProbeTimeout)) {
+      if (const auto report = server::decode_json<server::NodeReport>(body); report.ok()) {
+        return absl::UnavailableError(fmt::format("node {} runs, but did not answer the status request of node {}",
+                                                  report->node_id(), status_.reporting_node_id()));
+      }
+    }
+    return absl::OkStatus();
   }
 
   // Returns Unavailable unless the nodes of all batches serve on the release, so no node is restarted twice.
@@ -178,7 +218,8 @@ void add_roll_command(CLI::App& app) {
   command.add_option("--max-error-percent", options->limits.max_error_percent, "Stop if errors rise by more")
       ->check(CLI::Range(0.0, 100.0));
   command
-      .add_option("--max-latency-factor", options->limits.max_latency_factor, "Stop if the p99 latency rises by more")
+      .add_option("--max-latency-factor", options->limits.max_latency_factor,
+                  "Stop an upgrade if the p99 latency rises by more")
       ->check(CLI::Range(1.0, 1e6));
   command.add_option("--timeout", options->timeout_seconds, "Seconds to wait for a command, and for the cluster");
   set_command_action(command, [options] { return roll_cluster(*options); });

@@ -29,7 +29,8 @@ void print_upgrade(const server::UpgradeStatus& upgrade) {
     fmt::print("No upgrade is pending. Releases without format {} cannot run.\n", upgrade.active_format());
     return;
   }
-  fmt::print("Rollback: {}\n", upgrade.is_rollback_possible() ? "possible" : "not possible: finalization has begun");
+  fmt::print("Rollback: {}\n",
+             upgrade.is_rollback_possible() ? "possible" : "not possible: " + upgrade.rollback_blocker());
   fmt::print("Finalization of format {}: {}\n", upgrade.newest_format(),
              upgrade.can_finalize() ? "possible" : "not possible: " + upgrade.finalize_blocker());
 }

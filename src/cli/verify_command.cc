@@ -65,6 +65,7 @@ class Verifier {
       if (is_settled(request, reply)) {
         add_reply(reply);
       } else {
+        unsettled_reason_ = reply.findings(0).message();
         unsettled.emplace_back(std::move(request), reply);
       }
     }
@@ -100,11 +101,13 @@ class Verifier {
     if (now < last_progress_time_ + kProgressInterval) return;
     last_progress_time_ = now;
     fmt::print(stderr, "{:.0f} rows compared, {} checks remain\n", report_.row_count(), remaining_count);
+    if (!unsettled_reason_.empty()) fmt::print(stderr, "  to be repeated: {}\n", std::exchange(unsettled_reason_, {}));
   }
 
   const AdminClient client_;
   const Duration retry_period_;
   VerifyReport report_;
+  std::string unsettled_reason_;  // Of the latest check since print_progress that could not decide.
   MonotonicTime last_progress_time_ = std::chrono::steady_clock::now();
 };
 

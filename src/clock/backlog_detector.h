@@ -1,43 +1,34 @@
 #pragma once
 
-#include <optional>
-
-#include "base/scheduler.h"
+#include "clock/timestamp_sample.h"
 
 namespace tidemark::clock {
 
-// One request's driver timestamp, and its arrival on this node's hardware clock.
-struct TimestampSample {
-  MonotonicTime arrival_time;
-  Duration timestamp{};
-
-  [[nodiscard]] Duration get_offset() const { return arrival_time.time_since_epoch() - timestamp; }
-};
-
-// Recognizes a long burst of requests that waited in a queue: their timestamps continue those of a timely request, and
-// they arrive faster than they were stamped. A step of the client's clock breaks the sequence.
+// Bounds a client's clock offset during a burst whose requests queue in the client. The end of such a burst is late,
+// and no timely request follows it. But a backward step shows in dense timestamps: they decrease, stand still or have a
+// gap. An offset that jumps between two dense timestamps is therefore a stall of the sender.
 class BacklogDetector {
  public:
-  void record_timely_sample(const TimestampSample& sample);
+  explicit BacklogDetector(const TimestampSample& first_sample)
+      : previous_(first_sample), segment_start_(first_sample), max_start_offset_(first_sample.get_offset()) {}
 
-  // Returns the offset of the last timely request if a queue explains the age of `sample`.
-  std::optional<Duration> explain_late_sample(const TimestampSample& sample);
+  // Call in the order of arrival. Returns true if the client's clock has been seen running since the last stall, so
+  // that get_max_clock_offset holds for all samples so far.
+  bool add_sample(const TimestampSample& sample);
+
+  [[nodiscard]] Duration get_max_clock_offset() const;
+  [[nodiscard]] const TimestampSample& get_last_sample() const { return previous_; }
 
  private:
-  bool continues_sequence(const TimestampSample& sample);
-  void advance_burst(const TimestampSample& sample);
+  void start_segment(Duration max_clock_offset);
 
-  TimestampSample newest_;  // By timestamp.
-  int burst_length_ = 0;    // The samples since the last long gap between timestamps, up to a limit.
-
-  // The members below describe the samples since timely_, which is absent once the sequence is broken.
-  std::optional<TimestampSample> timely_;
-  Duration max_offset_{};  // The highest that the queue has explained.
-  // Set after a long gap, which could hide a step. The offsets must then fall by kMaxTimelyAge, which proves a queue.
-  std::optional<Duration> unproven_offset_;
-  Duration frozen_growth_{};
-  int unexplained_count_ = 0;  // Of the most recent samples that did not arrive together with their predecessors.
-  bool is_draining_ = false;   // newest_ is explained, and arrived together with its predecessor.
+  TimestampSample previous_;
+  TimestampSample segment_start_;  // A segment is a series of dense timestamps without a stall.
+  int segment_length_ = 0;
+  Duration burst_timestamp_{};     // The last timestamp of the last complete segment.
+  int stall_count_ = 0;            // Since the last complete segment.
+  bool is_clock_running_ = false;  // The current segment continues a complete one.
+  Duration max_start_offset_;      // The bound on the clock offset at segment_start_.
 };
 
 }  // namespace tidemark::clock

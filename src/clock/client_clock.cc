@@ -1,21 +1,25 @@
 #include "clock/client_clock.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace tidemark::clock {
 namespace {
 
+using namespace std::chrono_literals;
 using std::chrono::microseconds;
-using std::chrono::milliseconds;
 
 constexpr int64_t kMinTimestampMicros = 1'000'000'000'000'000;
 constexpr int64_t kMaxTimestampMicros = 4'000'000'000'000'000;
-// A client's clock may lose 200 ppm between two requests without making the second look older.
-constexpr int64_t kDriftDivisor = 5000;
-constexpr Duration kWindowLength = std::chrono::seconds(1);
-// Added to the recent ages of timely requests, to give the calibration error that a late request allows for.
-constexpr Duration kLateMargin = milliseconds(2);
+// The usual variation of the shortest delay. Node.js has timestamps of this resolution.
+constexpr Duration kJitter = 1ms;
+// After this long, the allowance for drift is less accurate than the assumption that a correct clock is still correct.
+constexpr Duration kMaxExtrapolationTime = 30s;
+// Below kMaxWriteAge, so that a new connection whose clock is this far behind can still write.
+constexpr Duration kMaxResendAge = kMaxWriteAge - kRecalibrationInterval;
+// A clock this near to a reference counts as correct.
+constexpr Duration kMaxSynchronizationError = 10ms;
+// Limits how often a draining queue updates each late request.
+constexpr Duration kMinBoundImprovement = 100us;
 
 }  // namespace
 
@@ -23,107 +27,149 @@ bool is_clock_reading(int64_t timestamp_micros) {
   return timestamp_micros >= kMinTimestampMicros && timestamp_micros <= kMaxTimestampMicros;
 }
 
-ClientClock::ClientClock(MonotonicTime open_time, ClockMicros open_wall_micros)
-    : open_time_(open_time), offset_(open_time.time_since_epoch() - microseconds(open_wall_micros)) {}
-
 RequestStart ClientClock::estimate_start(int64_t timestamp_micros, MonotonicTime arrival_time,
                                          int64_t successor_micros) {
   if (!is_clock_reading(timestamp_micros)) return {arrival_time};
-  const Sample sample{arrival_time, microseconds(timestamp_micros)};
-  if (!previous_) start_calibration(sample, successor_micros);
-  const Sample previous = std::exchange(previous_, sample).value_or(sample);
-  const Duration elapsed = std::max(arrival_time - previous.arrival_time, Duration{});
-  offset_ += elapsed / kDriftDivisor;
-  advance_window(sample);
-  is_constant_ = is_constant_ && sample.timestamp == previous.timestamp;
-  // A slow clock loses at most the time that has passed.
-  if (is_slow_) offset_ += elapsed;
-  offset_ = is_constant_ ? sample.get_offset() : std::min(offset_, sample.get_offset());
+  const TimestampSample sample{arrival_time, microseconds(timestamp_micros)};
+  const bool has_successor = is_clock_reading(successor_micros) && successor_micros > timestamp_micros;
+  const TimestampSample successor{arrival_time, has_successor ? microseconds(successor_micros) : sample.timestamp};
+  backlog_ ? update_calibration(sample) : start_calibration(sample, successor);
+  const bool is_ambiguous = min_unconfirmed_offset_ && recheck_references(sample);
+  const Duration offset = calibration_.get_offset(arrival_time);
+  const MonotonicTime stamp_time(sample.timestamp + offset);
 
-  if (sample.get_offset() - offset_ > kMaxTimelyAge) count_late_request(sample);
-  if (sample.get_offset() - offset_ <= kMaxTimelyAge) {
-    record_timely_request(sample);
-    return {bound_timely_start(sample, successor_micros)};
+  while (!late_requests_.empty() && late_requests_.front().latest_time.use_count() == 1) late_requests_.pop_front();
+  const bool is_late = arrival_time - stamp_time > kMaxTimelyAge;
+  is_probably_behind_ = is_probably_behind_ && is_late;
+  if (is_late) late_requests_.push_back({sample, std::make_shared<MonotonicTime>(arrival_time)});
+  const bool is_in_burst = backlog_->add_sample(sample);
+  if (const Duration error = backlog_->get_max_clock_offset() - offset; error <= kMaxTimelyAge - kJitter) {
+    calibration_error_ = std::max(error, Duration::zero());
+    if (is_in_burst) bound_late_requests(offset + error, arrival_time);
   }
-  if (const std::optional<Duration> timely_offset = backlog_.explain_late_sample(sample)) {
-    test_hypothesis(*timely_offset);
-    return {std::min(arrival_time, MonotonicTime(sample.timestamp + *timely_offset))};
+  if (is_late) {
+    const bool has_lowest_age = sample.get_offset() - calibration_.get_recent_min_offset() <= kMaxTimelyAge;
+    return {stamp_time + calibration_error_ + kJitter, late_requests_.back().latest_time,
+            has_lowest_age ? late_writes_ : nullptr, is_ambiguous};
   }
-  if (!hypothesis_ || hypothesis_->offset < offset_) {
-    const Duration margin = std::max(window_.max_timely_age, previous_max_timely_age_) + kLateMargin;
-    hypothesis_ =
-        DelayHypothesis{offset_ + std::min(margin, kMaxTimelyAge), arrival_time, std::make_shared<bool>(false)};
+
+  min_unconfirmed_offset_.reset();
+  *late_writes_ = {};
+  // A request that was stamped before a late one arrived may have been stamped before a step, too.
+  if (calibration_.is_reliable()) bound_late_requests(sample.get_offset(), stamp_time);
+  // The kernel reports one arrival time for all requests that waited in a socket. Their timestamps tell them apart,
+  // unless the clock stepped forward.
+  if (successor.get_offset() + kJitter < offset) return {arrival_time};
+  return {std::min(arrival_time, MonotonicTime(sample.timestamp + successor.get_offset() + kJitter))};
+}
+
+// The first request on a connection may be delayed too, or be a resend that is older than the connection. A reference
+// shows that, unless the request seems to precede the connection by more than kMaxResendAge. Then the client's clock is
+// taken to be wrong, and only a successor can.
+void ClientClock::start_calibration(const TimestampSample& sample, const TimestampSample& successor) {
+  backlog_.emplace(sample);
+  References references = read_references_();
+  if (references[0].get_offset() == references[1].get_offset() &&
+      std::chrono::abs(sample.get_offset() - references[0].get_offset()) > kMaxTimelyAge) {
+    unreferenced_timestamp_ = sample.timestamp;
   }
-  return {std::min(arrival_time, MonotonicTime(sample.timestamp + hypothesis_->offset)), hypothesis_->is_confirmed};
-}
-
-// The first request on a connection may be delayed or resent too. The wall clock shows that, but is evidently not the
-// client's if the request seems to precede the connection. Then only a successor can.
-void ClientClock::start_calibration(const Sample& sample, int64_t successor_micros) {
-  window_ = {sample, sample.get_offset()};
-  offset_ += (sample.arrival_time - open_time_) / kDriftDivisor;
-  if (MonotonicTime(sample.timestamp + offset_) >= open_time_) return;
-  const Duration age =
-      is_clock_reading(successor_micros) ? microseconds(successor_micros) - sample.timestamp : Duration{};
-  is_constant_ = age <= Duration::zero() || age > kMinStepAge;
-  offset_ = sample.get_offset() - (is_constant_ ? Duration{} : age);
-}
-
-// Follows a clock that loses less than kMaxTimelyAge per window.
-void ClientClock::advance_window(const Sample& sample) {
-  if (sample.arrival_time - window_.first.arrival_time < kWindowLength) {
-    window_.min_offset = std::min(window_.min_offset, sample.get_offset());
-    return;
+  // A reference that agrees with the request comes first. Otherwise the greater age does, because it is checked.
+  std::ranges::sort(references, {}, [&](const TimestampSample& reference) {
+    const Duration age = sample.get_offset() - reference.get_offset();
+    return std::pair(std::chrono::abs(age) > kMaxTimelyAge, -age);
+  });
+  is_constant_ = true;
+  for (const TimestampSample& reference : references) {
+    const MonotonicTime stamp_time(sample.timestamp + reference.get_offset());
+    if (stamp_time < open_time_ - kMaxResendAge) continue;
+    calibration_.assume_offset(reference);
+    is_probably_behind_ = stamp_time < open_time_;
+    is_constant_ = false;
+    break;
   }
-  if (window_.min_offset - offset_ <= kMaxTimelyAge) offset_ = std::max(offset_, window_.min_offset);
-  is_slow_ = is_slow_ && sample.get_offset() - window_.first.get_offset() > kMaxTimelyAge / 4;
-  previous_max_timely_age_ = window_.max_timely_age;
-  window_ = {sample, sample.get_offset()};
+  calibration_.add_sample(successor.timestamp - sample.timestamp > kMinStepAge ? sample : successor);
 }
 
-// Requests that were held together arrive with falling ages, and those of a clock that is behind do not.
-void ClientClock::count_late_request(const Sample& sample) {
-  if (!late_run_ || sample.get_offset() < late_run_->first.get_offset() - kMaxTimelyAge) {
-    late_run_ = LateRun{sample, sample, 1};
-    return;
-  }
-  if (sample.arrival_time - late_run_->last_counted.arrival_time < kRecalibrationInterval) return;
-  // `sample` may have a further delay of its own, so its predecessor sets the calibration.
-  const Sample previous = std::exchange(late_run_->last_counted, sample);
-  const bool is_quick = !is_calibrated_ || late_run_->first.get_offset() - offset_ > kMinStepAge;
-  if (++late_run_->count < (is_quick ? kQuickRecalibrationCount : kRecalibrationCount)) return;
-  is_slow_ = previous.get_offset() - late_run_->first.get_offset() > kMaxTimelyAge;
-  const Duration max_loss = is_slow_ ? sample.arrival_time - previous.arrival_time : Duration{};
-  offset_ = std::min(previous.get_offset() + max_loss, sample.get_offset());
-  window_ = {sample, offset_};
-  late_run_.reset();
-  hypothesis_.reset();
+void ClientClock::redate_first_request() {
+  const auto [wall_reference, cluster_reference] = read_references_();
+  const Duration offset = cluster_reference.get_offset();
+  if (offset == wall_reference.get_offset()) return;
+  const MonotonicTime stamp_time(*std::exchange(unreferenced_timestamp_, std::nullopt) + offset);
+  const Duration calibrated_offset = calibration_.get_best_sample().get_offset();
+  if (stamp_time < open_time_ - kMaxResendAge || offset >= calibrated_offset - kMaxTimelyAge) return;
+  calibration_.assume_offset(cluster_reference);
+  if (!min_unconfirmed_offset_) min_unconfirmed_offset_ = calibrated_offset;
+  is_constant_ = false;
 }
 
-void ClientClock::record_timely_request(const Sample& sample) {
-  is_calibrated_ = true;
-  late_run_.reset();
-  window_.max_timely_age = std::max(window_.max_timely_age, sample.get_offset() - offset_);
-  backlog_.record_timely_sample(sample);
-  // A request that was stamped before the first late one arrived may have been stamped before a step, too.
-  const MonotonicTime stamp_time(sample.timestamp + offset_ + kLateMargin);
-  if (hypothesis_ && stamp_time >= hypothesis_->first_arrival_time) test_hypothesis(sample.get_offset());
-}
-
-// The kernel reports one arrival time for all requests that waited in a socket. Their timestamps tell them apart.
-MonotonicTime ClientClock::bound_timely_start(const Sample& sample, int64_t successor_micros) const {
-  const Sample successor{sample.arrival_time,
-                         microseconds(std::clamp(successor_micros, kMinTimestampMicros, kMaxTimestampMicros))};
-  const bool has_stepped_forward = successor.get_offset() + kLateMargin < offset_;
-  if (has_stepped_forward) return sample.arrival_time;
-  return std::min(sample.arrival_time, MonotonicTime(sample.timestamp + successor.get_offset() + kLateMargin));
-}
-
-void ClientClock::test_hypothesis(Duration proven_offset) {
-  if (!hypothesis_ || proven_offset > hypothesis_->offset) return;
+void ClientClock::update_calibration(const TimestampSample& sample) {
+  if (unreferenced_timestamp_) redate_first_request();
+  const TimestampSample& previous = backlog_->get_last_sample();
+  const Duration offset = calibration_.get_offset(sample.arrival_time);
   // After a forward step, a request says nothing about the clock before it.
-  *hypothesis_->is_confirmed = hypothesis_->offset - proven_offset <= 2 * kMaxTimelyAge;
-  hypothesis_.reset();
+  if (sample.get_offset() < offset - kMaxTimelyAge) late_requests_.clear();
+  // Without the allowance for drift, which exceeds kMaxTimelyAge on an idle connection.
+  if (sample.get_offset() < calibration_.get_best_sample().get_offset() - kMaxTimelyAge) {
+    calibration_.record_forward_step();
+  }
+  is_constant_ = is_constant_ && sample.timestamp == previous.timestamp;
+  if (is_constant_) calibration_ = {};
+  const TimestampSample& best = calibration_.get_best_sample();
+  // A resend explains the ages, so it renews the calibration as a timely request does.
+  if (late_writes_->has_resend) {
+    const Duration reference_offset = read_nearest_reference(best.get_offset()).get_offset();
+    const bool is_correct = std::chrono::abs(reference_offset - best.get_offset()) <= kMaxSynchronizationError;
+    const Duration clock_offset = is_correct ? reference_offset : best.get_offset();
+    calibration_.add_sample({sample.arrival_time, sample.arrival_time.time_since_epoch() - clock_offset});
+    *late_writes_ = {};
+  }
+  calibration_.advance_window(sample, *late_writes_);
+  if (!is_constant_ && sample.arrival_time - best.arrival_time > kMaxExtrapolationTime && calibration_.is_reliable()) {
+    const TimestampSample reference = read_nearest_reference(best.get_offset());
+    const Duration allowance = calibration_.get_offset(sample.arrival_time) - best.get_offset();
+    if (std::chrono::abs(reference.get_offset() - best.get_offset()) < allowance) calibration_.assume_offset(reference);
+  }
+  calibration_.add_sample(sample);
+}
+
+bool ClientClock::recheck_references(const TimestampSample& sample) {
+  const Duration min_offset = std::min(*min_unconfirmed_offset_, sample.get_offset());
+  min_unconfirmed_offset_ = min_offset;
+  const Duration max_timely_offset = calibration_.get_offset(sample.arrival_time) + kMaxTimelyAge;
+  if (sample.get_offset() <= max_timely_offset) return false;
+  bool is_ambiguous = false;
+  for (const TimestampSample& reference : read_references_()) {
+    const Duration offset = reference.get_offset();
+    if (offset >= sample.get_offset() - kMaxSynchronizationError && offset <= min_offset + kMaxSynchronizationError) {
+      calibration_.assume_offset(reference);
+      calibration_.add_sample(sample);
+      return false;
+    }
+    is_ambiguous = is_ambiguous || (offset > max_timely_offset && offset <= min_offset + kMaxTimelyAge);
+  }
+  return is_ambiguous;
+}
+
+TimestampSample ClientClock::read_nearest_reference(Duration offset) const {
+  return std::ranges::min(read_references_(), {}, [offset](const TimestampSample& reference) {
+    return std::chrono::abs(reference.get_offset() - offset);
+  });
+}
+
+void ClientClock::bound_late_requests(Duration max_offset, MonotonicTime arrival_time) {
+  if (late_requests_.empty()) return;
+  auto request = std::ranges::partition_point(
+      late_requests_, [&](const LateRequest& late) { return late.sample.arrival_time <= arrival_time; });
+  // An earlier request has had every bound that a later one has.
+  while (request != late_requests_.begin()) {
+    --request;
+    const MonotonicTime latest_time(request->sample.timestamp + max_offset);
+    if (latest_time + kMinBoundImprovement > *request->latest_time &&
+        *request->latest_time < request->sample.arrival_time) {
+      break;
+    }
+    *request->latest_time = std::min(latest_time, *request->latest_time);
+  }
 }
 
 }  // namespace tidemark::clock

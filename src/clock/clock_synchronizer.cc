@@ -1,13 +1,12 @@
 #include "clock/clock_synchronizer.h"
 
 #include <absl/algorithm/container.h>
-#include <absl/base/thread_annotations.h>
 #include <spdlog/spdlog.h>
 
 #include <map>
-#include <mutex>
 #include <span>
 
+#include "base/mutex.h"
 #include "clock/clock_samples.h"
 #include "clock/relay_selector.h"
 #include "clock/server_change_tracker.h"
@@ -49,13 +48,14 @@ class Synchronizer final : public ClockSynchronizer {
   void accept_lost_ceilings() override { time_server_.accept_lost_ceilings(); }
 
   [[nodiscard]] ClockStatus get_status() const override {
-    const std::lock_guard lock(status_mutex_);
+    const MutexLock lock(status_mutex_);
     return status_;
   }
 
   void poll_servers() {
     const MonotonicTime now = environment_.clock.get_hardware_time();
-    environment_.scheduler.schedule_task(get_poll_delay(now), [this] { poll_servers(); });
+    const Duration poll_delay = get_poll_delay(now);
+    environment_.scheduler.schedule_task(poll_delay, [this] { poll_servers(); });
     if (environment_.clock.is_contradicted()) {
       for (auto& [node_id, samples] : samples_) samples.clear_samples();
       relayed_samples_.clear_samples();
@@ -73,7 +73,9 @@ class Synchronizer final : public ClockSynchronizer {
       ServerObservations peers = observe_servers(now);
       peers.erase(environment_.node_id);
       time_server_.update_clock(servers_, peers, now);
-      if (is_ready()) server_monitor_.record_poll(list_time_servers(servers_));
+      if (is_ready() && compute_direct_bounds(now, kMinLeases.front())) {
+        server_monitor_.record_poll(list_time_servers(servers_), poll_delay);
+      }
       add_direct_reply(environment_.node_id, make_reply(request, now), now);
     }
     publish_bounds(now);
@@ -125,13 +127,13 @@ class Synchronizer final : public ClockSynchronizer {
                        .failed_server_ids = server_monitor_.list_failed_servers(),
                        .time_jump = time_server_.get_time_jump(),
                        .has_ceiling = time_server_.has_ceiling()};
-    const std::lock_guard lock(status_mutex_);
+    const MutexLock lock(status_mutex_);
     status_ = std::move(status);
   }
 
   void add_direct_reply(NodeId server_id, const ClockReply& reply, MonotonicTime now) {
     samples_.at(server_id).add_reply(reply, now);
-    if (get_lease_end(reply) > now) server_monitor_.reset_timeout(server_id);
+    server_monitor_.record_reply(server_id, /*has_lease=*/get_lease_end(reply) > now);
   }
 
   void send_message(NodeId node_id, const ClockMessage& message) {
@@ -141,7 +143,10 @@ class Synchronizer final : public ClockSynchronizer {
 
   [[nodiscard]] Duration get_poll_delay(MonotonicTime now) const {
     if (!is_small_cluster_ && !is_time_server()) return kPollInterval;
-    if (now < boot_time_ + kStartupPeriod && !is_ready()) return kStartupPollInterval;
+    const bool is_starting = !is_ready() && now < boot_time_ + kFastPollPeriod;
+    const bool awaits_epoch = environment_.clock.get_uncertainty() && is_time_server() &&
+                              !servers_.next_node_ids().empty() && now < epoch_start_time_ + kFastPollPeriod;
+    if (is_starting || awaits_epoch) return kFastPollInterval;
     if (is_small_cluster_) return kPollInterval;
     // The servers poll at the same moments, so that one wake-up handles several of their messages.
     const Duration reading = std::chrono::microseconds(environment_.clock.get_raw_reading());
@@ -178,13 +183,17 @@ class Synchronizer final : public ClockSynchronizer {
     if (!samples_.empty() && servers.next_node_ids().empty()) {
       spdlog::info("the time servers are settled: epoch={} node_ids={}", servers.epoch(),
                    fmt::join(servers.node_ids(), ","));
+    } else if (!samples_.empty()) {
+      spdlog::info("the time servers change: epoch={} is_joint={} next_node_ids={}", servers.epoch(),
+                   servers.is_joint(), fmt::join(servers.next_node_ids(), ","));
     }
     servers_ = servers;
+    epoch_start_time_ = environment_.clock.get_hardware_time();
     voting_groups_ = list_voting_groups(servers);
     std::map<NodeId, ClockSamples> previous_samples = std::exchange(samples_, {});
     for (const NodeId node_id : list_time_servers(servers)) samples_[node_id] = std::move(previous_samples[node_id]);
     for (const uint32_t node_id : servers.next_node_ids()) {
-      if (!absl::c_linear_search(servers.node_ids(), node_id)) server_monitor_.reset_timeout(NodeId{node_id});
+      if (!absl::c_linear_search(servers.node_ids(), node_id)) server_monitor_.reset_timeouts(NodeId{node_id});
     }
     if (is_time_server()) return;
     time_server_.stop_clock(environment_.clock.get_hardware_time());
@@ -267,6 +276,7 @@ class Synchronizer final : public ClockSynchronizer {
   const MonotonicTime boot_time_;
   cluster::TimeServerSet servers_;
   std::vector<std::vector<NodeId>> voting_groups_;  // Of servers_.
+  MonotonicTime epoch_start_time_;                  // When this node adopted servers_.
   uint64_t durable_epoch_ = 0;
   std::map<NodeId, ClockSamples> samples_;  // One element for each current or next time server.
   RelaySelector relay_selector_;
@@ -281,7 +291,7 @@ class Synchronizer final : public ClockSynchronizer {
   ServerChangeTracker change_tracker_;
   ServerMonitor server_monitor_;
 
-  mutable std::mutex status_mutex_;
+  mutable Mutex status_mutex_;
   ClockStatus status_ ABSL_GUARDED_BY(status_mutex_);
 };
 

@@ -5,28 +5,33 @@
 #include "clock/timeouts.h"
 
 namespace tidemark::clock {
-namespace {
 
-constexpr int64_t kFailurePollCount = kServerFailureTimeout / kPollInterval;
-constexpr int64_t kExclusionEndPollCount = kFailurePollCount + kServerExclusionPeriod / kPollInterval;
-
-}  // namespace
-
-void ServerMonitor::record_poll(const std::vector<NodeId>& server_ids) {
-  for (const NodeId server_id : server_ids) failed_poll_counts_.try_emplace(server_id, 0);
-  for (auto entry = failed_poll_counts_.begin(); entry != failed_poll_counts_.end();) {
-    auto& [node_id, poll_count] = *entry;
-    const bool is_server = std::binary_search(server_ids.begin(), server_ids.end(), node_id);
-    const bool is_excluded = poll_count >= kFailurePollCount && poll_count < kExclusionEndPollCount;
-    poll_count = is_server ? std::min(poll_count + 1, kFailurePollCount) : poll_count + 1;
-    entry = is_server || is_excluded ? std::next(entry) : failed_poll_counts_.erase(entry);
+void ServerMonitor::record_poll(const std::vector<NodeId>& server_ids, Duration interval) {
+  for (const NodeId server_id : server_ids) {
+    Outage& outage = outages_[server_id];
+    outage.time_without_reply += interval;
+    outage.time_without_lease += interval;
+    outage.has_failed |=
+        outage.time_without_reply >= kServerReplyTimeout || outage.time_without_lease >= kServerLeaseTimeout;
   }
+  for (auto entry = outages_.begin(); entry != outages_.end();) {
+    auto& [node_id, outage] = *entry;
+    const bool is_server = std::ranges::binary_search(server_ids, node_id);
+    if (!is_server) outage.time_since_replacement += interval;
+    const bool is_excluded = outage.has_failed && outage.time_since_replacement < kServerExclusionPeriod;
+    entry = is_server || is_excluded ? std::next(entry) : outages_.erase(entry);
+  }
+}
+
+void ServerMonitor::record_reply(NodeId server_id, bool has_lease) {
+  if (has_lease) return reset_timeouts(server_id);
+  if (const auto found = outages_.find(server_id); found != outages_.end()) found->second.time_without_reply = {};
 }
 
 std::set<NodeId> ServerMonitor::list_failed_servers() const {
   std::set<NodeId> server_ids;
-  for (const auto& [node_id, poll_count] : failed_poll_counts_) {
-    if (poll_count >= kFailurePollCount) server_ids.insert(node_id);
+  for (const auto& [node_id, outage] : outages_) {
+    if (outage.has_failed) server_ids.insert(node_id);
   }
   return server_ids;
 }

@@ -5,24 +5,35 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/scheduler.h"
 
 namespace tidemark::clock {
 
-// Finds the time servers that have stopped granting leases. Counts polls instead of time, so a local stall fails none.
+// Finds the time servers that have stopped answering or granting leases. Adds up the planned intervals of the polls
+// instead of reading a clock, so a local stall fails no server.
 class ServerMonitor {
  public:
-  // Call for each poll during which this node has bounds; without them, the fault may be its own. `server_ids` are the
-  // current and the next servers, in ascending order.
-  void record_poll(const std::vector<NodeId>& server_ids);
+  // Call for each poll while a majority grants leases to this node; otherwise the fault may be its own. `server_ids`
+  // are the current and the next servers, in ascending order.
+  void record_poll(const std::vector<NodeId>& server_ids, Duration interval);
 
-  // Call when the server has granted a lease, or has just been selected.
-  void reset_timeout(NodeId server_id) { failed_poll_counts_.erase(server_id); }
+  void record_reply(NodeId server_id, bool has_lease);
+
+  // Call when the server has just been selected.
+  void reset_timeouts(NodeId server_id) { outages_.erase(server_id); }
 
   // Includes those that were replaced less than kServerExclusionPeriod ago.
   [[nodiscard]] std::set<NodeId> list_failed_servers() const;
 
  private:
-  std::map<NodeId, int64_t> failed_poll_counts_;
+  struct Outage {
+    Duration time_without_reply{};
+    Duration time_without_lease{};
+    Duration time_since_replacement{};
+    bool has_failed = false;  // Only a lease ends a failure.
+  };
+
+  std::map<NodeId, Outage> outages_;
 };
 
 }  // namespace tidemark::clock

@@ -10,13 +10,22 @@
 namespace tidemark::clock {
 
 void ServerReplacer::start_rounds() {
-  const bool is_time_server = absl::c_linear_search(environment_.membership.get_record().time_servers().node_ids(),
-                                                    to_underlying(environment_.node_id));
-  const bool may_propose =
-      is_time_server || cluster::find_rebalance_coordinator(environment_.membership) == environment_.node_id;
-  environment_.scheduler.schedule_task(may_propose ? kReplacementInterval : kServerFailureTimeout,
-                                       [this] { start_rounds(); });
+  const cluster::TimeServerSet& servers = environment_.membership.get_record().time_servers();
+  const bool may_propose = absl::c_linear_search(servers.node_ids(), to_underlying(environment_.node_id)) ||
+                           cluster::find_rebalance_coordinator(environment_.membership) == environment_.node_id;
+  const Duration interval = servers.next_node_ids().empty() ? kReplacementInterval : kFastPollInterval;
+  environment_.scheduler.schedule_task(may_propose ? interval : kIdleReplacementInterval, [this] { start_rounds(); });
+  announce_decided_epoch();
   if (may_propose && !is_proposing_) propose_due_step();
+}
+
+void ServerReplacer::announce_decided_epoch() {
+  const cluster::TimeServerSet& servers = environment_.membership.get_record().time_servers();
+  if (!proposed_epoch_ || servers.epoch() < *proposed_epoch_) return;
+  proposed_epoch_.reset();
+  for (const NodeId server_id : cluster::list_time_servers(servers)) {
+    if (server_id != environment_.node_id) environment_.membership.send_record(server_id);
+  }
 }
 
 void ServerReplacer::propose_due_step() {
@@ -28,13 +37,14 @@ void ServerReplacer::propose_due_step() {
   const std::optional<cluster::TimeServerSet> next =
       cluster::plan_time_servers(known_record, is_live, status.completed_epoch);
   const MonotonicTime now = environment_.scheduler.get_time();
-  if (const uint64_t epoch = next ? next->epoch() : 0; std::exchange(due_epoch_, epoch) != epoch) due_time_ = now;
+  const MonotonicTime due_time = step_delay_.track_step(known_record.time_servers(), next, now);
   const std::vector<NodeId> server_ids = cluster::make_node_ids(known_record.time_servers().node_ids());
   const auto predecessor_count =
       std::count_if(server_ids.begin(), absl::c_find(server_ids, environment_.node_id), is_live);
-  if (!next || now < due_time_ + predecessor_count * kReplacementTakeoverDelay) return;
+  if (!next || now < due_time + predecessor_count * kReplacementTakeoverDelay) return;
 
   is_proposing_ = true;
+  proposed_epoch_ = next->epoch();
   const auto editor = [is_live, status, epoch = known_record.time_servers().epoch()](cluster::ClusterRecord& record) {
     // The view of a node that has missed an epoch is outdated.
     if (record.time_servers().epoch() != epoch) return absl::OkStatus();

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "catalog/paxos/register_client.h"
 #include "clock/clock_synchronizer.h"
+#include "clock/step_delay.h"
 #include "cluster/membership.h"
 
 namespace tidemark::clock {
@@ -30,11 +32,13 @@ class ServerReplacer {
 
  private:
   void propose_due_step();
+  // Sends the record of the epoch that this node proposed to all time servers, since the next epoch waits for them.
+  void announce_decided_epoch();
 
   ServerReplacerEnvironment environment_;
-  uint64_t due_epoch_ = 0;  // The epoch after the step that has been due since due_time_, or zero.
-  MonotonicTime due_time_;
+  StepDelay step_delay_;
   bool is_proposing_ = false;
+  std::optional<uint64_t> proposed_epoch_;  // Until it is announced.
 };
 
 }  // namespace tidemark::clock

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/backoff.h"
 #include "base/scheduler.h"
 
 // The timeouts of the version clock, and the relations on which its availability rests.
@@ -15,8 +16,9 @@ inline constexpr Duration kClockLease = 2000ms;
 inline constexpr Duration kLeaseExpiryDelay = kClockLease + 5ms;
 
 inline constexpr Duration kPollInterval = 200ms;
-inline constexpr Duration kStartupPollInterval = 50ms;
-inline constexpr Duration kStartupPeriod = 5000ms;
+// While a node's clock starts, or a time server waits for the next epoch of a change, but for kFastPollPeriod at most.
+inline constexpr Duration kFastPollInterval = 50ms;
+inline constexpr Duration kFastPollPeriod = 5000ms;
 // In a small cluster, a node polls the time servers themselves for this long after it last assigned a version or lacked
 // relayed bounds, which saves a local round trip of uncertainty.
 inline constexpr Duration kDirectPollPeriod = 10'000ms;
@@ -29,19 +31,27 @@ inline constexpr std::array<Duration, 3> kMinLeases = {1000ms, 400ms, 0ms};
 // Each level of the relay tree uses up to one poll interval of the lease, so relayed bounds start from newer samples.
 inline constexpr std::array<Duration, 4> kRelayedMinLeases = {1500ms, 1300ms, 1100ms, 900ms};
 
-// A time server that has granted no lease for this long is replaced.
-inline constexpr Duration kServerFailureTimeout = 3000ms;
+// A time server is replaced if it has not answered for the first duration, or has granted no lease for the second.
+inline constexpr Duration kServerReplyTimeout = 1400ms;
+inline constexpr Duration kServerLeaseTimeout = 3000ms;
 // For how long it is not selected again.
 inline constexpr Duration kServerExclusionPeriod = 15'000ms;
 // How often a time server checks whether the set of servers must change.
 inline constexpr Duration kReplacementInterval = 200ms;
+// How often any other node checks whether it has become a time server or the rebalance coordinator.
+inline constexpr Duration kIdleReplacementInterval = 1000ms;
 // A time server leaves a due step to each working server with a lower id for this long.
 inline constexpr Duration kReplacementTakeoverDelay = 1000ms;
+// Before a cancelled preparation is proposed again.
+inline constexpr Backoff kPreparationBackoff{.first_delay = 1000ms, .max_delay = 60'000ms};
 
 static_assert(kMinLeases.front() + 2 * kPollInterval < kClockLease, "one lost poll must not shorten the bounds");
 static_assert(kFallbackPollInterval < kRelayedMinLeases.back(), "the fallback must act before relayed bounds expire");
-static_assert(kServerFailureTimeout > kLeaseExpiryDelay, "a server that restarts at once must not be replaced");
-static_assert(kServerFailureTimeout + kLeaseExpiryDelay + 3 * (kReplacementInterval + kReplacementTakeoverDelay) <
+static_assert(kServerLeaseTimeout > kLeaseExpiryDelay, "a server that restarts at once must not be replaced");
+static_assert(kServerReplyTimeout > kClockLease - kMinLeases.front() + kPollInterval,
+              "a server that is cut off must stop monitoring the others before they time out");
+static_assert(kIdleReplacementInterval <= kServerReplyTimeout, "a new server must act on the next failure in time");
+static_assert(kServerLeaseTimeout + kLeaseExpiryDelay + 3 * (kReplacementInterval + kReplacementTakeoverDelay) <
                   10'000ms,
               "P14: the three epochs of a replacement end within 10 s of the failure");
 

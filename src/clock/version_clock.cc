@@ -99,9 +99,10 @@ void VersionClock::store_bounds(const ClockBounds& bounds) {
   sequence_.fetch_add(1, std::memory_order_release);
 }
 
-ClockMicros VersionClock::extrapolate_across_gap(MonotonicTime time) const {
+std::optional<ClockMicros> VersionClock::extrapolate_across_gap(MonotonicTime time) const {
   const int64_t offset_micros = offset_before_gap_micros_.load();
-  return offset_micros == 0 ? 1 : offset_micros + get_max_advance_micros(time.time_since_epoch());
+  if (offset_micros == 0) return std::nullopt;
+  return offset_micros + get_max_advance_micros(time.time_since_epoch());
 }
 
 void VersionClock::publish_bounds(const ClockBounds& bounds) {
@@ -156,6 +157,12 @@ VersionAssigner::VersionAssigner(VersionClock& clock, NodeId node_id, uint32_t b
   last_version_.writer_id = (uint64_t{to_underlying(node_id)} << kLoopIndexBits | loop_index) << 32 | boot_id;
 }
 
+ClockMicros AssignedVersion::get_latest_start_micros() const {
+  if (*start.latest_time > start.time + kMaxWriteAge) return arrival_micros;
+  return std::min<ClockMicros>(arrival_micros,
+                               version.clock_micros + get_max_advance_micros(*start.latest_time - start.time));
+}
+
 void AssignedVersion::prepare_repetition() {
   TIDEMARK_CHECK(version.logical_counter <= UINT32_MAX - kRepetitionCounterStep, "version {} was repeated too often",
                  version.clock_micros);
@@ -179,11 +186,14 @@ std::optional<AssignedVersion> VersionAssigner::assign_version(RequestStart star
   const ClockMicros latest = bounds.get_latest(now);
   const ClockMicros age_micros = std::min<ClockMicros>(get_min_advance_micros(now - start.time), latest - 1);
   ClockMicros start_micros = latest - age_micros;
-  if (start.time < clock_.get_continuity_start()) [[unlikely]] {
+  // The version of an older request is never written.
+  if (start.time < clock_.get_continuity_start() && now - start.time <= kMaxWriteAge) [[unlikely]] {
+    const std::optional<ClockMicros> extrapolated_micros = clock_.extrapolate_across_gap(start.time);
+    if (!extrapolated_micros) return AssignedVersion{.is_dated = false};
     // During the gap, the cluster time may have jumped, so the lower estimate counts (P9). It may also have stood
     // still, so only the absence of conflicts can vouch for the version (P6).
-    start_micros = std::min(start_micros, clock_.extrapolate_across_gap(start.time));
-    start.is_delay_confirmed = std::make_shared<bool>(false);
+    start_micros = std::min(start_micros, *extrapolated_micros);
+    start.latest_time = std::make_shared<MonotonicTime>(MonotonicTime::max());
   }
   const ClockMicros version_micros = std::max(start_micros, min_micros);
   if (start.time < now) {

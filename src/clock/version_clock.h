@@ -61,9 +61,8 @@ class VersionClock {
 
   // The hardware time since which there have been bounds without a gap.
   [[nodiscard]] MonotonicTime get_continuity_start() const { return continuity_start_.load(); }
-  // Extends the upper bound from before that gap to the hardware time `time`. If there was none, returns a reading
-  // so low that the write is refused.
-  [[nodiscard]] ClockMicros extrapolate_across_gap(MonotonicTime time) const;
+  // Extends the upper bound from before that gap to the hardware time `time`. Returns nullopt if there was none.
+  [[nodiscard]] std::optional<ClockMicros> extrapolate_across_gap(MonotonicTime time) const;
 
   // Reports that the bounds were contradicted. No version is assigned until the synchronizer has new samples.
   void report_contradiction() { is_contradicted_.store(true, std::memory_order_relaxed); }
@@ -116,8 +115,12 @@ struct AssignedVersion {
   ClockMicros arrival_micros = 0;  // An upper bound on the cluster time at the request's arrival.
   // The hardware clock may have stopped before the assignment. Set by get_acknowledgement_delay.
   bool is_suspect = false;
+  // False if the request started before the first synchronization. The cluster time may have jumped since, so the
+  // request has no version, and the other members are empty.
+  bool is_dated = true;
 
-  [[nodiscard]] bool is_start_certain() const { return !start.is_delay_confirmed || *start.is_delay_confirmed; }
+  // An upper bound on the cluster time at *start.latest_time. Requires a start that is not certain.
+  [[nodiscard]] ClockMicros get_latest_start_micros() const;
 
   // Changes to the next unique version with the same clock reading, for a write that a fence makes the coordinator
   // repeat.

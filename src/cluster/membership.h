@@ -55,6 +55,9 @@ class Membership {
   // Adopts a record that the cluster has decided, unless this node has that revision or a later one.
   void adopt_record(ClusterRecord record);
 
+  // Sends get_record() to a member that needs it sooner than gossip would deliver it.
+  void send_record(NodeId node_id) { send_gossip(node_id, /*is_reply=*/true, /*includes_record=*/true); }
+
   // The reference is valid until the next on_change.
   [[nodiscard]] const ClusterRecord& get_record() const { return record_; }
 

@@ -102,7 +102,7 @@ std::vector<PlannedMove> plan_moves(const ClusterRecord& record, const LivenessV
   return moves;
 }
 
-void start_moves(ClusterRecord& record, const LivenessView& is_live, int max_moves_per_node) {
+void start_moves(ClusterRecord& record, const LivenessView& is_live, const MoveLimits& limits) {
   for (RegionIndex region = 0; region < kReplicaCount; ++region) redirect_moves(record, region, is_live);
   std::vector<ShardAssignment> assignments = list_assignments(record);
   CountsByNode move_counts;
@@ -116,6 +116,10 @@ void start_moves(ClusterRecord& record, const LivenessView& is_live, int max_mov
   std::vector<PlannedMove> moves = plan_moves(record, is_live);
   // The shards of a dead source have only two replicas, so they come first.
   absl::c_stable_partition(moves, [&](const PlannedMove& move) { return !is_live(move.source_id); });
+  const bool is_one_removal = absl::c_all_of(moves, [&](const PlannedMove& move) {
+    return move.source_id == moves.front().source_id && find_member(record, move.source_id)->state() == Member::LEAVING;
+  });
+  const int max_moves_per_node = is_one_removal ? limits.max_removal_moves_per_node : limits.max_moves_per_node;
   int remaining_start_count = (max_moves_per_node + 1) / 2;
   for (const PlannedMove& move : moves) {
     if (remaining_start_count == 0) return;

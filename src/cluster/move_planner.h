@@ -17,17 +17,25 @@ struct PlannedMove {
   NodeId target_id{};
 };
 
+// The number of moves in which one node may take part at a time.
+struct MoveLimits {
+  int max_moves_per_node = 0;
+  // Applies instead while all planned moves leave one leaving member. The many handovers of a larger change would reach
+  // the p99 of writes at that pace.
+  int max_removal_moves_per_node = max_moves_per_node;
+};
+
 // Returns the fewest moves, beyond the running ones, after which no leaving member has a replica and the replica counts
 // of each region's live, active members differ by at most one. Starting any of them leaves a plan that is one shorter.
 std::vector<PlannedMove> plan_moves(const ClusterRecord& record, const LivenessView& is_live);
 
 // Redirects the moves whose target is leaving and down, and starts planned moves while their live source and their
-// target each take part in fewer than `max_moves_per_node`. A shard has at most one move, which starts only while the
+// target are each below the limit. A shard has at most one move, which starts only while the
 // shard's other two replicas are live.
 //
 // A handover slows its shard's writes for about 0.2 s. To keep them below the p99, one call, of at most two per second,
-// starts no more than half of `max_moves_per_node` moves from live sources.
-void start_moves(ClusterRecord& record, const LivenessView& is_live, int max_moves_per_node);
+// starts no more than half of the limit from live sources.
+void start_moves(ClusterRecord& record, const LivenessView& is_live, const MoveLimits& limits);
 
 // Makes `target_id` the replica's node, if the shard's running move has that target and `move_count`.
 void finish_move(ClusterRecord& record, ShardId shard_id, NodeId target_id, uint32_t move_count);

@@ -49,7 +49,7 @@ void remove_departed_members(ClusterRecord& record, const LivenessView& is_live)
 
 }  // namespace
 
-void apply_rebalance_step(ClusterRecord& record, const ClusterObservation& observation, int max_moves_per_node) {
+void apply_rebalance_step(ClusterRecord& record, const ClusterObservation& observation, const MoveLimits& limits) {
   const LivenessView is_live = [&observation](NodeId node_id) { return !observation.down_ids.contains(node_id); };
   for (const auto& [move, move_count] : observation.ready_moves) {
     finish_move(record, move.first, move.second, move_count);
@@ -57,7 +57,7 @@ void apply_rebalance_step(ClusterRecord& record, const ClusterObservation& obser
   for (RegionIndex region = 0; region < kReplicaCount; ++region) {
     replace_expired_members(record, region, observation.expired_ids, is_live);
   }
-  start_moves(record, is_live, max_moves_per_node);
+  start_moves(record, is_live, limits);
   remove_departed_members(record, is_live);
 }
 

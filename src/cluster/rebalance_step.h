@@ -21,6 +21,6 @@ struct ClusterObservation {
 // - Ready moves finish, and further ones start.
 // - A leaving member without replicas or time service departs when its region has no running move. It is deleted once
 // it is down.
-void apply_rebalance_step(ClusterRecord& record, const ClusterObservation& observation, int max_moves_per_node);
+void apply_rebalance_step(ClusterRecord& record, const ClusterObservation& observation, const MoveLimits& limits);
 
 }  // namespace tidemark::cluster

@@ -92,27 +92,17 @@ ClusterObservation Rebalancer::observe_cluster() {
   return observation;
 }
 
-// A larger change keeps its pace, because its many handovers would otherwise reach the p99 of writes.
-int Rebalancer::get_move_limit() const {
-  const ClusterRecord& record = environment_.membership.get_record();
-  if (small_move_count_ < kMinSmallMoveCount) return environment_.options.max_moves_per_node;
-  const std::vector<PlannedMove> moves =
-      plan_moves(record, [this](NodeId node_id) { return environment_.membership.is_live(node_id); });
-  const bool is_one_removal = absl::c_all_of(moves, [&](const PlannedMove& move) {
-    return move.source_id == moves.front().source_id && find_member(record, move.source_id)->state() == Member::LEAVING;
-  });
-  return is_one_removal ? environment_.options.max_small_moves_per_node : environment_.options.max_moves_per_node;
-}
-
 void Rebalancer::propose_step() {
   if (is_proposing_) return;
   const ClusterRecord& known_record = environment_.membership.get_record();
   if (count_running_moves(known_record) == 0) small_move_count_ = 0;
-  const RecordEditor editor = [this, move_limit = get_move_limit(),
-                               observation = observe_cluster()](ClusterRecord& record) {
+  MoveLimits limits{environment_.options.max_moves_per_node};
+  if (small_move_count_ >= kMinSmallMoveCount)
+    limits.max_removal_moves_per_node = environment_.options.max_small_moves_per_node;
+  const RecordEditor editor = [this, limits, observation = observe_cluster()](ClusterRecord& record) {
     // The observation of a node that has been removed meanwhile is worthless.
     if (check_not_removed(record, environment_.node_id).ok()) {
-      apply_rebalance_step(record, observation, move_limit);
+      apply_rebalance_step(record, observation, limits);
     }
     return absl::OkStatus();
   };

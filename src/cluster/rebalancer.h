@@ -48,7 +48,6 @@ class Rebalancer {
   [[nodiscard]] NodeId find_coordinator() const;
   void report_ready_moves(const std::vector<replication::ReplicaStatus>& statuses);
   ClusterObservation observe_cluster();
-  [[nodiscard]] int get_move_limit() const;
   void propose_step();
 
   RebalancerEnvironment environment_;

@@ -5,7 +5,7 @@
 
 #include "cluster/move_planner.h"
 
-// How the set of time servers changes; docs/clock.md explains why this keeps the order of writes.
+// How the set of time servers changes; journal/version-clock.md explains why this keeps the order of writes.
 namespace tidemark::cluster {
 
 // Returns the groups that must each supply a majority for bounds on the cluster time: two in a joint epoch, else one.

@@ -59,6 +59,21 @@ absl::StatusOr<Manifest> decode_manifest(std::string_view text) {
   }
 }
 
+bool is_manifest_consistent(const Manifest& manifest) {
+  FormatVersion listed_format = 0;
+  for (const FeatureDefinition& definition : get_known_features()) {
+    if (contains_feature(manifest.features, definition.name))
+      listed_format = std::max(listed_format, definition.first_format);
+  }
+  const auto is_missing = [&](const FeatureDefinition& definition) {
+    return definition.first_format <= listed_format && !contains_feature(manifest.features, definition.name);
+  };
+  const auto is_unknown = [](const Feature& feature) { return !contains_feature(get_known_features(), feature.name); };
+  if (manifest.active_format == 0 || std::ranges::any_of(get_known_features(), is_missing)) return false;
+  if (manifest.active_format > kNewestFormat) return std::ranges::any_of(manifest.features, is_unknown);
+  return manifest.active_format <= listed_format;
+}
+
 absl::Status check_manifest(const Manifest& manifest) {
   std::vector<std::string> problems;
   for (const Feature& feature : manifest.features) {

@@ -35,6 +35,10 @@ std::string encode_manifest(const Manifest& manifest);
 // Ignores unknown keys. Returns InvalidArgument if `text` is not a manifest.
 absl::StatusOr<Manifest> decode_manifest(std::string_view text);
 
+// Whether some release can have written `manifest`. The file has no checksum, but a changed digit or letter leaves the
+// features of a format incomplete, or names a format without its features.
+bool is_manifest_consistent(const Manifest& manifest);
+
 // Returns FailedPrecondition unless this binary can read and write what `manifest` describes. The message names each
 // unknown required feature and a release that reads it.
 absl::Status check_manifest(const Manifest& manifest);

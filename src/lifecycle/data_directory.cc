@@ -6,11 +6,11 @@
 #include <filesystem>
 #include <future>
 #include <map>
-#include <mutex>
 #include <thread>
 #include <utility>
 
 #include "base/loop_assignment.h"
+#include "base/mutex.h"
 #include "base/random_id.h"
 #include "base/status_macros.h"
 #include "lifecycle/directory_layout.h"
@@ -98,14 +98,14 @@ class DataDirectoryImpl final : public DataDirectory {
   [[nodiscard]] const format::FormatGate& get_format_gate() const override { return gate_; }
 
   [[nodiscard]] format::Manifest get_manifest() const override {
-    const std::lock_guard lock(manifest_mutex_);
+    const MutexLock lock(manifest_mutex_);
     return manifest_;
   }
 
   absl::Status activate_format(format::FormatVersion format) override {
     if (gate_.is_active(format)) return absl::OkStatus();
     TIDEMARK_RETURN_IF_ERROR(format::check_manifest({.active_format = format}));
-    const std::lock_guard lock(write_mutex_);
+    const MutexLock lock(write_mutex_);
     if (gate_.is_active(format)) return absl::OkStatus();
     const format::Manifest manifest = format::upgrade_manifest(get_manifest(), format);
     TIDEMARK_RETURN_IF_ERROR(layout_.write_manifest(manifest));
@@ -115,7 +115,7 @@ class DataDirectoryImpl final : public DataDirectory {
 
   absl::Status require_format(format::FormatVersion format) override {
     TIDEMARK_RETURN_IF_ERROR(format::check_manifest({.active_format = format}));
-    const std::lock_guard lock(write_mutex_);
+    const MutexLock lock(write_mutex_);
     format::Manifest manifest = get_manifest();
     manifest.features = format::upgrade_manifest(manifest, format).features;
     TIDEMARK_RETURN_IF_ERROR(layout_.write_manifest(manifest));
@@ -132,12 +132,12 @@ class DataDirectoryImpl final : public DataDirectory {
   }
 
   absl::Status write_state_file(const std::string& name, std::string_view contents) override {
-    const std::lock_guard lock(write_mutex_);
+    const MutexLock lock(write_mutex_);
     return storage::replace_file(file_system_, layout_.get_state_path(), name, storage::add_checksum(contents));
   }
 
   void write_state_file_async(std::string name, std::string contents, Task on_durable) override {
-    const std::lock_guard lock(state_writer_mutex_);
+    const MutexLock lock(state_writer_mutex_);
     StateFileWriter& writer =
         state_writers_.try_emplace(name, file_system_, layout_.get_state_path(), name).first->second;
     writer.write_contents(std::move(contents), std::move(on_durable));
@@ -180,6 +180,10 @@ class DataDirectoryImpl final : public DataDirectory {
     log_->stop_writer();
     storage::check_disk_write(journal_->sync_changes());
     storage::check_disk_write(stamp_writer_->write_stamps());
+    // Release 0.3, which may start next, cannot repair the manifest.
+    const MutexLock lock(write_mutex_);
+    if (absl::IsDataLoss(layout_.read_manifest().status()))
+      storage::check_disk_write(layout_.write_manifest(get_manifest()));
   }
 
  private:
@@ -201,7 +205,7 @@ class DataDirectoryImpl final : public DataDirectory {
   }
 
   void publish_manifest(const format::Manifest& manifest) {
-    const std::lock_guard lock(manifest_mutex_);
+    const MutexLock lock(manifest_mutex_);
     manifest_ = manifest;
     gate_.advance_format(manifest.active_format);
   }
@@ -260,9 +264,9 @@ class DataDirectoryImpl final : public DataDirectory {
   DirectoryLayout layout_{file_system_, options_.path};
   std::atomic<bool> is_closing_ = false;
 
-  std::mutex write_mutex_;  // Serializes the replacement of the manifest and of state files.
-  mutable std::mutex manifest_mutex_;
-  format::Manifest manifest_;
+  Mutex write_mutex_;  // Serializes the replacement of the manifest and of state files.
+  mutable Mutex manifest_mutex_;
+  format::Manifest manifest_ ABSL_GUARDED_BY(manifest_mutex_);
   format::FormatGate gate_{format::kOldestFormat};
 
   std::unique_ptr<LifecycleJournal> journal_;
@@ -273,8 +277,8 @@ class DataDirectoryImpl final : public DataDirectory {
   std::vector<std::unique_ptr<storage::StoreHandle>> row_handles_;
   std::vector<std::unique_ptr<JournaledStore>> stores_;
   std::unique_ptr<storage::BackgroundThread> journal_thread_;
-  std::mutex state_writer_mutex_;
-  std::map<std::string, StateFileWriter> state_writers_;  // By file name.
+  Mutex state_writer_mutex_;
+  std::map<std::string, StateFileWriter> state_writers_ ABSL_GUARDED_BY(state_writer_mutex_);  // By file name.
   std::future<void> lost_data_removal_;
 };
 

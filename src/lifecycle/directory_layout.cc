@@ -43,19 +43,22 @@ std::string DirectoryLayout::get_state_path() const { return get_entry_path("sta
 std::string DirectoryLayout::get_lost_path() const { return get_entry_path(kLostName); }
 
 absl::StatusOr<std::optional<format::Manifest>> DirectoryLayout::read_manifest() const {
-  const absl::StatusOr<std::string> text = storage::read_file(file_system_, get_entry_path(kManifestName));
+  const std::string path = get_entry_path(kManifestName);
+  const auto text = storage::convert_read_error(file_system_, path, storage::read_file(file_system_, path));
   if (absl::IsNotFound(text.status())) {
     TIDEMARK_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(path_));
     const auto other = std::find_if_not(names.begin(), names.end(), is_allowed_without_manifest);
     if (other == names.end()) return std::nullopt;
+    const auto is_present = [&](const char* name) { return std::ranges::binary_search(names, std::string(name)); };
+    if (std::ranges::all_of(kContentNames, is_present)) return absl::DataLossError(path + " is missing");
     return absl::FailedPreconditionError(
         fmt::format("{} is not a data directory: it contains {:?} but no {}", path_, *other, kManifestName));
   }
   TIDEMARK_RETURN_IF_ERROR(text.status());
   const absl::StatusOr<format::Manifest> manifest = format::decode_manifest(*text);
-  if (manifest.ok()) return *manifest;
-  return absl::FailedPreconditionError(
-      fmt::format("{}: {}", get_entry_path(kManifestName), std::string(manifest.status().message())));
+  if (!manifest.ok()) return absl::DataLossError(fmt::format("{}: {}", path, std::string(manifest.status().message())));
+  if (!is_manifest_consistent(*manifest)) return absl::DataLossError(path + ": the features do not match the format");
+  return *manifest;
 }
 
 absl::StatusOr<std::optional<format::Manifest>> DirectoryLayout::read_supported_manifest() const {

@@ -24,8 +24,9 @@ class DirectoryLayout {
   [[nodiscard]] std::string get_state_path() const;
   [[nodiscard]] std::string get_lost_path() const;
 
-  // Changes nothing. Returns nullopt if the directory is unused, and FailedPrecondition if the manifest is malformed,
-  // or is missing beside other files. Does not call format::check_manifest.
+  // Changes nothing. Returns nullopt if the directory is unused, DataLoss if the manifest is damaged, unreadable or
+  // missing, and FailedPrecondition if the directory holds other files than a node's. Does not call
+  // format::check_manifest.
   [[nodiscard]] absl::StatusOr<std::optional<format::Manifest>> read_manifest() const;
 
   // As read_manifest, but also returns FailedPrecondition if the manifest needs another release.

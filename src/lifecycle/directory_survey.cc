@@ -9,6 +9,7 @@
 
 #include "base/status_macros.h"
 #include "lifecycle/directory_layout.h"
+#include "storage/engine/flush_marks.h"
 #include "storage/log/log_recovery.h"
 
 namespace tidemark::lifecycle {
@@ -44,7 +45,7 @@ absl::StatusOr<PartProgress> read_progress(storage::FileSystem& file_system, con
   TIDEMARK_ASSIGN_OR_RETURN(progress.log, ignore_damage(read_log_control(file_system, layout.get_log_path())));
   TIDEMARK_ASSIGN_OR_RETURN(progress.journal, ignore_damage(read_log_control(file_system, layout.get_journal_path())));
   TIDEMARK_ASSIGN_OR_RETURN(progress.rows_sequence,
-                            ignore_damage(read_flushed_sequence(file_system, layout.get_rows_path())));
+                            ignore_damage(storage::read_flushed_sequence(file_system, layout.get_rows_path())));
   return progress;
 }
 
@@ -129,9 +130,14 @@ absl::StatusOr<DirectorySurvey> survey_directory(storage::FileSystem& file_syste
   if (absl::IsNotFound(names.status())) return survey;
   TIDEMARK_RETURN_IF_ERROR(names.status());
   const DirectoryLayout layout(file_system, path);
-  TIDEMARK_ASSIGN_OR_RETURN(const std::optional<format::Manifest> manifest, layout.read_supported_manifest());
-  if (!manifest) return survey;
-  survey.active_format = manifest->active_format;
+  const absl::StatusOr<std::optional<format::Manifest>> manifest = layout.read_supported_manifest();
+  if (absl::IsDataLoss(manifest.status())) {
+    survey.manifest_damage = std::string(manifest.status().message());
+  } else {
+    TIDEMARK_RETURN_IF_ERROR(manifest.status());
+    if (!*manifest) return survey;
+    survey.active_format = (*manifest)->active_format;
+  }
   TIDEMARK_ASSIGN_OR_RETURN(const Stamps stamps, read_stamps(file_system, path));
   TIDEMARK_ASSIGN_OR_RETURN(survey.owner, merge_owners(path, stamps));
   TIDEMARK_ASSIGN_OR_RETURN(survey.has_data, layout.has_lost_contents());

@@ -12,10 +12,11 @@ namespace tidemark::lifecycle {
 
 // What a data directory holds before it is opened.
 struct DirectorySurvey {
-  format::FormatVersion active_format = 0;  // Zero if the directory is missing or unused.
+  format::FormatVersion active_format = 0;  // Zero if the directory is missing or unused, or with manifest_damage.
   uint64_t disk_id = 0;                     // Zero if it has no readable log.
   bool has_data = false;                    // Also if the data is damaged or has been set aside.
   std::optional<DirectoryOwner> owner;      // Absent without stamps, which release 0.3 does not write.
+  std::string manifest_damage;              // Not empty if the manifest must be written again.
   // Not empty if a part is missing, or the parts are not of one point in time. Such a directory must not be used.
   std::string inconsistency;
 };

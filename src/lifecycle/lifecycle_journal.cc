@@ -23,7 +23,11 @@ absl::StatusOr<std::unique_ptr<LifecycleJournal>> LifecycleJournal::open_journal
   TIDEMARK_ASSIGN_OR_RETURN(auto log,
                             storage::SegmentedLog::open_log(file_system, directory, kJournalBootId, options.log));
   std::unique_ptr<LifecycleJournal> journal(new LifecycleJournal(std::move(log), options.compaction_slack_bytes));
-  TIDEMARK_ASSIGN_OR_RETURN(journal->states_, read_closed_journal(file_system, directory, &journal->damage_));
+  const MutexLock write_lock(journal->write_mutex_);
+  {
+    const MutexLock state_lock(journal->state_mutex_);
+    TIDEMARK_ASSIGN_OR_RETURN(journal->states_, read_closed_journal(file_system, directory, &journal->damage_));
+  }
   if (journal->has_lost_entries()) {
     spdlog::error("the lifecycle journal is damaged, and is restored from the row store: {}",
                   std::string(journal->damage_.message()));
@@ -47,7 +51,7 @@ LifecycleJournal::LifecycleJournal(std::unique_ptr<storage::SegmentedLog> log, u
     : log_(std::move(log)), compaction_slack_bytes_(compaction_slack_bytes) {}
 
 bool LifecycleJournal::record_create_intent(const StoreName& store_name) {
-  const std::lock_guard lock(state_mutex_);
+  const MutexLock lock(state_mutex_);
   const auto found = states_.find(store_name);
   if (found != states_.end() && found->second.creation != CreationState::kAbsent) return false;
   change_state(store_name).creation = CreationState::kCreateIntent;
@@ -55,7 +59,7 @@ bool LifecycleJournal::record_create_intent(const StoreName& store_name) {
 }
 
 void LifecycleJournal::record_created(const StoreName& store_name) {
-  const std::lock_guard lock(state_mutex_);
+  const MutexLock lock(state_mutex_);
   StoreState& state = change_state(store_name);
   TIDEMARK_CHECK(state.creation != CreationState::kAbsent, "store {} has no create_intent",
                  format_store_name(store_name));
@@ -63,7 +67,7 @@ void LifecycleJournal::record_created(const StoreName& store_name) {
 }
 
 bool LifecycleJournal::record_drop_intent(const StoreName& store_name, ShardId shard_id) {
-  const std::lock_guard lock(state_mutex_);
+  const MutexLock lock(state_mutex_);
   if (!states_.contains(store_name)) return false;
   StoreState& state = change_state(store_name);
   state.drop_intent_shards.set(to_underlying(shard_id));
@@ -72,7 +76,7 @@ bool LifecycleJournal::record_drop_intent(const StoreName& store_name, ShardId s
 }
 
 void LifecycleJournal::record_reclaimed(const StoreName& store_name, ShardId shard_id) {
-  const std::lock_guard lock(state_mutex_);
+  const MutexLock lock(state_mutex_);
   StoreState& state = change_state(store_name);
   TIDEMARK_CHECK((state.drop_intent_shards | state.reclaimed_shards)[to_underlying(shard_id)],
                  "store {} has no drop_intent in shard {}", format_store_name(store_name), to_underlying(shard_id));
@@ -81,18 +85,18 @@ void LifecycleJournal::record_reclaimed(const StoreName& store_name, ShardId sha
 }
 
 void LifecycleJournal::record_quarantine(const StoreName& store_name) {
-  const std::lock_guard lock(state_mutex_);
+  const MutexLock lock(state_mutex_);
   change_state(store_name).is_quarantined = true;
 }
 
 StoreState LifecycleJournal::get_state(const StoreName& store_name) const {
-  const std::lock_guard lock(state_mutex_);
+  const MutexLock lock(state_mutex_);
   const auto found = states_.find(store_name);
   return found == states_.end() ? StoreState{} : found->second;
 }
 
 StoreStates LifecycleJournal::list_unfinished_stores() const {
-  const std::lock_guard lock(state_mutex_);
+  const MutexLock lock(state_mutex_);
   StoreStates unfinished;
   for (const auto& [store_name, state] : states_) {
     if (state.creation == CreationState::kCreateIntent || state.drop_intent_shards.any())
@@ -107,7 +111,7 @@ StoreState& LifecycleJournal::change_state(const StoreName& store_name) {
 }
 
 absl::Status LifecycleJournal::sync_changes() {
-  const std::lock_guard lock(write_mutex_);
+  const MutexLock lock(write_mutex_);
   TIDEMARK_RETURN_IF_ERROR(write_changes());
   if (log_->get_end_position() - log_->get_begin_position() > 2 * snapshot_bytes_ + compaction_slack_bytes_) {
     // The changes are durable, so a full disk only postpones the compaction.
@@ -121,7 +125,7 @@ absl::Status LifecycleJournal::sync_changes() {
 absl::Status LifecycleJournal::write_changes() {
   absl::btree_set<StoreName> store_names;
   {
-    const std::lock_guard lock(state_mutex_);
+    const MutexLock lock(state_mutex_);
     store_names.swap(changed_stores_);
   }
   std::string batch;
@@ -146,7 +150,7 @@ absl::Status LifecycleJournal::compact_journal() {
 std::string LifecycleJournal::encode_snapshot() const {
   std::string snapshot;
   for (StoreName next_name{.format = 0};;) {
-    const std::lock_guard lock(state_mutex_);
+    const MutexLock lock(state_mutex_);
     auto entry = states_.lower_bound(next_name);
     for (size_t count = 0; count < kEntriesPerLock && entry != states_.end(); ++count, ++entry) {
       append_journal_entry(snapshot, entry->first, entry->second);

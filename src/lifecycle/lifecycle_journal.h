@@ -6,12 +6,12 @@
 
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "base/mutex.h"
 #include "lifecycle/store_state.h"
 #include "storage/log/segmented_log.h"
 
@@ -70,12 +70,10 @@ class LifecycleJournal {
  private:
   LifecycleJournal(std::unique_ptr<storage::SegmentedLog> log, uint64_t compaction_slack_bytes);
 
-  // Requires state_mutex_.
-  StoreState& change_state(const StoreName& store_name);
+  StoreState& change_state(const StoreName& store_name) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_mutex_);
 
-  // These require write_mutex_.
-  absl::Status write_changes();
-  absl::Status compact_journal();
+  absl::Status write_changes() ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_);
+  absl::Status compact_journal() ABSL_EXCLUSIVE_LOCKS_REQUIRED(write_mutex_);
   std::string encode_snapshot() const;
 
   const std::unique_ptr<storage::SegmentedLog> log_;
@@ -83,13 +81,13 @@ class LifecycleJournal {
   absl::Status damage_;
 
   // Event loops take it, so it is never held during I/O or for O(stores) work after start-up.
-  mutable std::mutex state_mutex_;
-  StoreStates states_;
-  absl::btree_set<StoreName> changed_stores_;
+  mutable Mutex state_mutex_;
+  StoreStates states_ ABSL_GUARDED_BY(state_mutex_);
+  absl::btree_set<StoreName> changed_stores_ ABSL_GUARDED_BY(state_mutex_);
 
-  std::mutex write_mutex_;  // Precedes state_mutex_.
-  std::vector<std::string> unwritten_batches_;
-  uint64_t snapshot_bytes_ = 0;
+  Mutex write_mutex_;  // Precedes state_mutex_.
+  std::vector<std::string> unwritten_batches_ ABSL_GUARDED_BY(write_mutex_);
+  uint64_t snapshot_bytes_ ABSL_GUARDED_BY(write_mutex_) = 0;
 };
 
 }  // namespace tidemark::lifecycle

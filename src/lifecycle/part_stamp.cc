@@ -1,7 +1,5 @@
 #include "lifecycle/part_stamp.h"
 
-#include <absl/strings/numbers.h>
-
 #include "base/bytes.h"
 #include "base/status_macros.h"
 
@@ -22,7 +20,9 @@ std::string encode_stamp(const PartStamp& stamp) {
 
 absl::StatusOr<PartStamp> read_stamp(storage::FileSystem& file_system, const std::string& part_path) {
   const std::string path = part_path + "/" + kStampFileName;
-  TIDEMARK_ASSIGN_OR_RETURN(const std::string bytes, storage::read_checksummed_file(file_system, path));
+  TIDEMARK_ASSIGN_OR_RETURN(
+      const std::string bytes,
+      storage::convert_read_error(file_system, path, storage::read_checksummed_file(file_system, path)));
   ByteReader reader(bytes);
   const PartStamp stamp{
       .owner = {.node_id = NodeId{reader.read_fixed<uint32_t>()},
@@ -34,15 +34,6 @@ absl::StatusOr<PartStamp> read_stamp(storage::FileSystem& file_system, const std
       .rows_sequence = reader.read_fixed<uint64_t>()};
   if (!reader.is_ok()) return absl::DataLossError(path + " is truncated");
   return stamp;
-}
-
-absl::StatusOr<uint64_t> read_flushed_sequence(storage::FileSystem& file_system, const std::string& rows_path) {
-  const std::string path = rows_path + "/FLUSHED";
-  const absl::StatusOr<std::string> text = storage::read_file(file_system, path);
-  if (absl::IsNotFound(text.status())) return 0;
-  TIDEMARK_RETURN_IF_ERROR(text.status());
-  if (uint64_t sequence = 0; absl::SimpleAtoi(*text, &sequence)) return sequence;
-  return absl::DataLossError(path + " is malformed");
 }
 
 }  // namespace tidemark::lifecycle

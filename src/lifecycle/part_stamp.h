@@ -45,7 +45,4 @@ std::string encode_stamp(const PartStamp& stamp);
 // Returns NotFound if the directory `part_path` has no stamp, and DataLoss if it is damaged.
 absl::StatusOr<PartStamp> read_stamp(storage::FileSystem& file_system, const std::string& part_path);
 
-// Returns the sequence of the row store's latest flush, zero before the first, or DataLoss.
-absl::StatusOr<uint64_t> read_flushed_sequence(storage::FileSystem& file_system, const std::string& rows_path);
-
 }  // namespace tidemark::lifecycle

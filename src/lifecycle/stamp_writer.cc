@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/status_macros.h"
 #include "lifecycle/directory_layout.h"
+#include "storage/engine/flush_marks.h"
 
 namespace tidemark::lifecycle {
 
@@ -21,26 +22,26 @@ StampWriter::StampWriter(storage::FileSystem& file_system, const std::string& di
 }
 
 absl::Status StampWriter::write_stamps() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return store_progress();
 }
 
 absl::Status StampWriter::prepare_flush() {
   static_assert(kStampedPartNames.front() == "rows");
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   update_positions();
   return files_.front().store_contents(encode_stamp(stamp_));
 }
 
 absl::Status StampWriter::record_flush() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const bool is_current =
-      is_stamp_durable_ && read_flushed_sequence(file_system_, rows_path_).value_or(0) <= stamp_.rows_sequence;
+      is_stamp_durable_ && storage::read_flushed_sequence(file_system_, rows_path_).value_or(0) <= stamp_.rows_sequence;
   return is_current ? absl::OkStatus() : store_progress();
 }
 
 absl::Status StampWriter::record_founding_id(uint64_t founding_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   uint64_t& stamped_id = stamp_.owner.founding_id;
   if (stamped_id == founding_id && is_stamp_durable_) return absl::OkStatus();
   if (stamped_id != founding_id && stamped_id != 0) {
@@ -54,7 +55,8 @@ absl::Status StampWriter::record_founding_id(uint64_t founding_id) {
 absl::Status StampWriter::store_progress() {
   is_stamp_durable_ = false;
   // The previous sequence is still a lower bound, so a failed read does not stop the node.
-  stamp_.rows_sequence = std::max(stamp_.rows_sequence, read_flushed_sequence(file_system_, rows_path_).value_or(0));
+  stamp_.rows_sequence =
+      std::max(stamp_.rows_sequence, storage::read_flushed_sequence(file_system_, rows_path_).value_or(0));
   // The row store does not sync the rename of the file that was just read.
   TIDEMARK_RETURN_IF_ERROR(file_system_.sync_directory(rows_path_));
   update_positions();

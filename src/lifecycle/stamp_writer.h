@@ -1,9 +1,9 @@
 #pragma once
 
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "lifecycle/lifecycle_journal.h"
 #include "lifecycle/part_stamp.h"
 #include "lifecycle/small_file.h"
@@ -32,18 +32,18 @@ class StampWriter {
 
  private:
   // These require mutex_.
-  void update_positions();
-  absl::Status store_progress();
+  void update_positions() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status store_progress() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   storage::FileSystem& file_system_;
   const std::string rows_path_;
   const storage::SegmentedLog& log_;
   const LifecycleJournal& journal_;
 
-  std::mutex mutex_;  // Guards the members below.
-  PartStamp stamp_;
-  std::vector<SmallFile> files_;
-  bool is_stamp_durable_ = false;
+  Mutex mutex_;
+  PartStamp stamp_ ABSL_GUARDED_BY(mutex_);
+  std::vector<SmallFile> files_ ABSL_GUARDED_BY(mutex_);
+  bool is_stamp_durable_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace tidemark::lifecycle

@@ -11,14 +11,14 @@ StateFileWriter::StateFileWriter(storage::FileSystem& file_system, std::string d
       thread_("state-writer", std::chrono::hours(1), [] {}) {}
 
 void StateFileWriter::write_contents(std::string contents, Task on_durable) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   latest_contents_ = std::move(contents);
   completions_.push_back(std::move(on_durable));
   if (completions_.size() == 1) thread_.post_task([this] { write_latest_contents(); });
 }
 
 void StateFileWriter::write_latest_contents() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::string contents = latest_contents_;
   std::vector<Task> completions = std::exchange(completions_, {});
   lock.unlock();

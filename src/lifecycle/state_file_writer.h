@@ -1,9 +1,9 @@
 #pragma once
 
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "lifecycle/small_file.h"
 #include "storage/background_thread.h"
 
@@ -24,9 +24,9 @@ class StateFileWriter {
 
   SmallFile file_;  // Used on thread_.
 
-  std::mutex mutex_;  // Guards the next two members.
-  std::string latest_contents_;
-  std::vector<Task> completions_;  // Not empty while write_latest_contents is queued.
+  Mutex mutex_;
+  std::string latest_contents_ ABSL_GUARDED_BY(mutex_);
+  std::vector<Task> completions_ ABSL_GUARDED_BY(mutex_);  // Not empty while write_latest_contents is queued.
 
   storage::BackgroundThread thread_;
 };

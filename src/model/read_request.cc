@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "model/big_endian.h"
+
 namespace tidemark {
 namespace {
 
@@ -11,14 +13,13 @@ constexpr uint8_t kHasPartitionKey = 0x01;
 constexpr uint8_t kIsReversed = 0x02;
 constexpr uint8_t kReadsStaticCells = 0x04;
 constexpr uint8_t kReturnsStaticOnlyRows = 0x08;
-constexpr uint8_t kHasRevisionGuards = 0x40;
 constexpr uint8_t kKeepsRowMarkers = 0x80;
-constexpr uint8_t kKnownFlags = 0xcf;
+constexpr uint8_t kKnownFlags = 0x8f;
 
 constexpr size_t kInitialCapacityBytes = 127;
 
-// The cell selection is sent as the start of a first clustering range with this end. The range is empty, so release 0.3
-// drops it and returns whole rows, which is a valid result. Large rows are thus readable in parts before format 3 too.
+// The cell selection and the revision guards are sent as the start of a first clustering range with this end. The range
+// is empty, so release 0.3 drops it and returns whole rows, which is a valid result. Neither thus needs format 3.
 constexpr std::string_view kSelectionEnd = "cells";
 constexpr char kSelectionTag = '\xff';
 
@@ -28,16 +29,29 @@ bool is_selection(std::string_view start, std::string_view end) {
   return end == kSelectionEnd && start.starts_with(kSelectionTag);
 }
 
+void append_cell_ranges(std::string& output, const std::vector<CellRange>& ranges) {
+  append_varint(output, ranges.size());
+  for (const CellRange& range : ranges) {
+    append_sized(output, range.start);
+    append_sized(output, range.end);
+  }
+}
+
+// Fails `reader` if the ranges overlap or descend.
+void read_cell_ranges(ByteReader& reader, std::vector<CellRange>& ranges) {
+  for (uint64_t count = reader.read_varint(); count > 0; --count) {
+    CellRange range{.start = std::string(reader.read_sized()), .end = std::string(reader.read_sized())};
+    if (range.start >= range.end || (!ranges.empty() && ranges.back().end > range.start)) return reader.set_failed();
+    ranges.push_back(std::move(range));
+  }
+}
+
 void append_selection(std::string& output, const ReadRequest& request) {
   std::string selection(1, kSelectionTag);
+  append_sized(selection, request.revision_guards);
   append_varint(selection, request.row_cost_limit);
-  if (request.cell_ranges) {
-    append_varint(selection, request.cell_ranges->size());
-    for (const CellRange& range : *request.cell_ranges) {
-      append_sized(selection, range.start);
-      append_sized(selection, range.end);
-    }
-  }
+  if (request.cell_ranges) append_cell_ranges(selection, *request.cell_ranges);
+  if (request.cell_ranges && !request.list_ranges.empty()) append_cell_ranges(selection, request.list_ranges);
   append_sized(output, selection);
   append_sized(output, kSelectionEnd);
 }
@@ -45,20 +59,16 @@ void append_selection(std::string& output, const ReadRequest& request) {
 // Returns false if `selection` is malformed, or its ranges overlap or descend.
 bool read_selection(std::string_view selection, ReadRequest& request) {
   ByteReader reader(selection.substr(1));
+  request.revision_guards = reader.read_sized();
   request.row_cost_limit = static_cast<uint32_t>(std::min<uint64_t>(reader.read_varint(), kMaxRowCostBytes));
-  if (reader.is_at_end()) return reader.is_ok();
-  std::vector<CellRange>& ranges = request.cell_ranges.emplace();
-  for (uint64_t count = reader.read_varint(); count > 0; --count) {
-    CellRange range{.start = std::string(reader.read_sized()), .end = std::string(reader.read_sized())};
-    if (range.start >= range.end || (!ranges.empty() && ranges.back().end > range.start)) return false;
-    ranges.push_back(std::move(range));
-  }
+  if (!reader.is_at_end()) read_cell_ranges(reader, request.cell_ranges.emplace());
+  if (!reader.is_at_end()) read_cell_ranges(reader, request.list_ranges);
   return reader.is_ok() && reader.is_at_end();
 }
 
 void append_ranges(std::string& output, const ReadRequest& request) {
   const bool has_selection =
-      request.row_cost_limit != 0 || request.cell_ranges ||
+      request.row_cost_limit != 0 || request.cell_ranges || !request.revision_guards.empty() ||
       (!request.ranges.empty() && is_selection(request.ranges.front().start, request.ranges.front().end));
   const bool needs_unbounded_range = has_selection && request.ranges.empty();
   append_varint(output, request.ranges.size() + (has_selection ? 1 : 0) + (needs_unbounded_range ? 1 : 0));
@@ -92,16 +102,26 @@ bool read_ranges(ByteReader& reader, ReadRequest& request) {
 
 }  // namespace
 
+std::string encode_list_index(uint32_t index) {
+  std::string key;
+  append_big_endian(key, index);
+  return key;
+}
+
+uint32_t get_list_index(const Cell& cell, size_t offset) {
+  ByteReader reader(cell.element_key);
+  return cell.element_key.size() == sizeof(uint32_t) ? read_big_endian<uint32_t>(reader) : offset;
+}
+
 std::string encode_read_request(const ReadRequest& request) {
   std::string bytes;
   bytes.reserve(kInitialCapacityBytes);
-  bytes.push_back(static_cast<char>(
-      (request.partition_key ? kHasPartitionKey : 0) | (request.is_reversed ? kIsReversed : 0) |
-      (request.reads_static_cells ? kReadsStaticCells : 0) |
-      (request.returns_static_only_rows ? kReturnsStaticOnlyRows : 0) |
-      (request.revision_guards.empty() ? 0 : kHasRevisionGuards) | (request.keeps_row_markers ? kKeepsRowMarkers : 0)));
+  bytes.push_back(static_cast<char>((request.partition_key ? kHasPartitionKey : 0) |
+                                    (request.is_reversed ? kIsReversed : 0) |
+                                    (request.reads_static_cells ? kReadsStaticCells : 0) |
+                                    (request.returns_static_only_rows ? kReturnsStaticOnlyRows : 0) |
+                                    (request.keeps_row_markers ? kKeepsRowMarkers : 0)));
   append_store_name(bytes, request.store_name);
-  if (!request.revision_guards.empty()) append_sized(bytes, request.revision_guards);
   if (request.partition_key) {
     append_sized(bytes, *request.partition_key);
   } else {
@@ -128,7 +148,6 @@ absl::StatusOr<ReadRequest> decode_read_request(std::string_view bytes) {
   request.returns_static_only_rows = (flags & kReturnsStaticOnlyRows) != 0;
   request.keeps_row_markers = (flags & kKeepsRowMarkers) != 0;
   request.store_name = read_store_name(reader);
-  if ((flags & kHasRevisionGuards) != 0) request.revision_guards = reader.read_sized();
   if ((flags & kHasPartitionKey) != 0) {
     request.partition_key.emplace(reader.read_sized());
   } else {

@@ -54,6 +54,11 @@ struct ReadRequest {
   // result may hold further cells, and has every live row, also one without a selected cell.
   std::optional<std::vector<CellRange>> cell_ranges;
 
+  // Narrows `cell_ranges` for the lists that it selects whole: ascending, disjoint ranges whose element keys are
+  // encode_list_index of an index among the live elements. A result has either just those elements of a list, with
+  // such keys, or all of them with their stored keys, which are longer.
+  std::vector<CellRange> list_ranges;
+
   // If the cells read of one row and its static row cost more, the result is kOversizedResult. Zero stands for
   // kMaxRowCostBytes, and makes the read fail instead.
   uint32_t row_cost_limit = 0;
@@ -76,6 +81,11 @@ struct ReadRequest {
 
   bool operator==(const ReadRequest&) const = default;
 };
+
+std::string encode_list_index(uint32_t index);
+
+// Returns the index of the list element that is at `offset` among its list's cells in a result.
+uint32_t get_list_index(const Cell& cell, size_t offset);
 
 std::string encode_read_request(const ReadRequest& request);
 

@@ -43,12 +43,6 @@ char* store_fixed(char* position, Integer value) {
   return position + sizeof(value);
 }
 
-char* store_varint(char* position, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) *position++ = static_cast<char>(value | 0x80);
-  *position++ = static_cast<char>(value);
-  return position;
-}
-
 char* store_sized(char* position, std::string_view bytes) {
   return std::copy(bytes.begin(), bytes.end(), store_varint(position, bytes.size()));
 }
@@ -56,6 +50,21 @@ char* store_sized(char* position, std::string_view bytes) {
 // Maps a difference modulo 2^64 to a number that is small if the difference is near zero.
 uint64_t encode_zigzag(uint64_t difference) { return difference << 1 ^ (0 - (difference >> 63)); }
 uint64_t decode_zigzag(uint64_t number) { return number >> 1 ^ (0 - (number & 1)); }
+
+// Copies field by field. The wider loads of an assignment would stall until the preceding stores have retired.
+void copy_version(const Version& source, Version& target) {
+  target.clock_micros = source.clock_micros;
+  target.logical_counter = source.logical_counter;
+  target.writer_id = source.writer_id;
+}
+
+// Makes `version` the current one, and the current one the alternate. `version` may be the alternate.
+void select_version(const Version& version, CellContext& context) {
+  Version selected;
+  copy_version(version, selected);
+  copy_version(context.current_version, context.alternate_version);
+  copy_version(selected, context.current_version);
+}
 
 // Stores `version` relative to the current one, which it replaces.
 char* store_new_version(char* position, const Version& version, bool has_writer, CellContext& context) {
@@ -67,19 +76,18 @@ char* store_new_version(char* position, const Version& version, bool has_writer,
   if (has_writer) {
     position = store_varint(store_fixed(position, static_cast<uint32_t>(version.writer_id)), version.writer_id >> 32);
   }
-  context.alternate_version = std::exchange(context.current_version, version);
+  select_version(version, context);
   return position;
 }
 
 void read_new_version(ByteReader& reader, bool has_writer, CellContext& context) {
-  Version& version = context.current_version;
-  context.alternate_version = version;
-  version.clock_micros = version.clock_micros == 0 ? reader.read_fixed<ClockMicros>()
-                                                   : version.clock_micros + decode_zigzag(reader.read_varint());
-  version.logical_counter = static_cast<uint32_t>(reader.read_varint());
-  if (!has_writer) return;
-  version.writer_id = reader.read_fixed<uint32_t>();
-  version.writer_id |= reader.read_varint() << 32;
+  const ClockMicros base_micros = context.current_version.clock_micros;
+  Version version{.clock_micros = base_micros == 0 ? reader.read_fixed<ClockMicros>()
+                                                   : base_micros + decode_zigzag(reader.read_varint()),
+                  .logical_counter = static_cast<uint32_t>(reader.read_varint()),
+                  .writer_id = has_writer ? reader.read_fixed<uint32_t>() : context.current_version.writer_id};
+  if (has_writer) version.writer_id |= reader.read_varint() << 32;
+  select_version(version, context);
 }
 
 // A cell's prefix is its flags, attribute id, version and expiry.
@@ -112,7 +120,7 @@ char* store_compact_prefix(char* position, uint8_t flags, const Cell& cell, Cell
   if (cell.version != context.current_version) {
     if (cell.version == context.alternate_version) {
       selector = kAlternateVersion;
-      std::swap(context.current_version, context.alternate_version);
+      select_version(context.alternate_version, context);
     } else {
       selector = cell.version.writer_id == context.current_version.writer_id ? kNewVersionOfSameWriter : kNewVersion;
       position = store_new_version(position, cell.version, selector == kNewVersion, context);
@@ -131,12 +139,12 @@ void read_compact_prefix(ByteReader& reader, uint8_t flags, Cell& cell, CellCont
         attribute_code == kLongDistanceCode ? static_cast<uint32_t>(reader.read_varint()) : attribute_code;
   }
   if (const uint8_t selector = flags & kVersionMask; selector == kAlternateVersion) {
-    std::swap(context.current_version, context.alternate_version);
+    select_version(context.alternate_version, context);
   } else if (selector != kCurrentVersion) {
     read_new_version(reader, selector == kNewVersion, context);
   }
   cell.attribute_id = context.attribute_id;
-  cell.version = context.current_version;
+  copy_version(context.current_version, cell.version);
   cell.expiry_micros = (flags & kHasExpiry) != 0 ? cell.version.clock_micros + reader.read_varint() : 0;
 }
 
@@ -165,9 +173,9 @@ RecordReader::RecordReader(std::string_view record) : reader_(record), format_(g
   }
 }
 
-bool RecordReader::read_cell(Cell& cell) {
+[[gnu::flatten]] bool RecordReader::read_cell(Cell& cell) {
   if (reader_.is_at_end()) return false;
-  ByteReader reader = reader_;  // A local copy stays in registers.
+  ByteReader reader(reader_.get_remaining());  // A local copy stays in registers.
   const auto flags = reader.read_fixed<uint8_t>();
   if (format_ == kPlainStoreFormat) {
     read_plain_prefix(reader, flags, cell);
@@ -203,7 +211,7 @@ RecordWriter::RecordWriter(std::string& output, StoreFormat format, const Versio
   end_offset_ = position - output_.data();
 }
 
-void RecordWriter::append_cell(const Cell& cell) {
+[[gnu::flatten]] void RecordWriter::append_cell(const Cell& cell) {
   const bool is_large = cell.value.size() > kMaxZeroFillBytes && !cell.is_tombstone;
   const size_t max_end_offset =
       end_offset_ + kMaxCellOverheadBytes + cell.element_key.size() + (is_large ? 0 : cell.value.size());
@@ -222,7 +230,7 @@ void RecordWriter::append_cell(const Cell& cell) {
     if (!cell.is_tombstone) position = store_sized(position, cell.value);
     end_offset_ = position - begin;
   }
-  stamp_ = std::max(stamp_, cell.version);
+  if (cell.version > stamp_) copy_version(cell.version, stamp_);
 }
 
 void RecordWriter::mark_split() { output_[start_offset_] |= kIsSplit; }

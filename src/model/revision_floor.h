@@ -1,5 +1,5 @@
 // A request names the catalog revisions that it was planned with, and a replica refuses it if it stores a floor above
-// one of them (docs/formats/catalog.md). Requires format 3.
+// one of them (docs/formats/catalog.md).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

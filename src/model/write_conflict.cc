@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 
 #include "base/check.h"
+#include "model/big_endian.h"
 #include "model/logical_counter.h"
 #include "model/mutation.h"
 #include "model/partition_tombstones.h"
@@ -17,30 +19,26 @@ void merge_into(std::string& target, std::string_view record) {
                  "cannot merge a mutation's records");
 }
 
-bool has_value(std::string_view record) {
-  RecordReader reader(record);
-  for (Cell cell; reader.read_cell(cell);) {
-    if (!cell.is_tombstone) return true;
-  }
-  return false;
-}
+bool has_lower_key(const Cell& left, const Cell& right) { return std::is_lt(compare_cell_keys(left, right)); }
 
-// A row tombstone counts as two cells, and the row marker as none.
-size_t count_cells(std::string_view record) {
-  RecordReader reader(record);
-  size_t cell_count = reader.get_delete_version() == Version{} ? 0 : 2;
-  for (Cell cell; reader.read_cell(cell);) cell_count += cell.attribute_id == kRowMarkerId ? 0 : 1;
-  return cell_count;
-}
-
-// Different elements of a collection do not commute, because their versions order a list.
 bool is_same_change(const Cell& left, const Cell& right) {
   if (left.is_tombstone || right.is_tombstone) return left.is_tombstone == right.is_tombstone;
   const auto get_ttl_micros = [](const Cell& cell) {
     return cell.expiry_micros == 0 ? 0 : cell.expiry_micros - cell.version.clock_micros;
   };
+  // The TTL of a late write includes its age, so equal TTLs can end seconds apart.
+  constexpr int64_t kTtlResolutionMicros = 1'000'000;
   return left.element_key == right.element_key && left.value == right.value &&
-         get_ttl_micros(left) == get_ttl_micros(right);
+         get_ttl_micros(left) == get_ttl_micros(right) &&
+         std::abs(static_cast<int64_t>(left.expiry_micros - right.expiry_micros)) < kTtlResolutionMicros;
+}
+
+// The key of an appended or prepended list element derives from its version (docs/formats/records.md).
+bool is_added_list_element(const Cell& cell) {
+  if (cell.element_key.empty()) return false;
+  std::string prefix(1, cell.element_key.front());
+  append_big_endian(prefix, prefix.front() == 0 ? ~cell.version.clock_micros : cell.version.clock_micros);
+  return cell.element_key.starts_with(prefix);
 }
 
 }  // namespace
@@ -48,88 +46,151 @@ bool is_same_change(const Cell& left, const Cell& right) {
 ConflictDetector::ConflictDetector(std::string_view mutation, ClockMicros max_micros)
     : version_(read_mutation_header(mutation).value_or(MutationHeader{}).version), max_micros_(max_micros) {
   std::string tombstone_record;
-  size_t cell_count = 0;
   const auto add_record = [&](RecordKind kind, std::string_view clustering_key, std::string_view record) {
-    cell_count += count_cells(record);
-    if (kind == RecordKind::kRow) return merge_into(row_records_[std::string(clustering_key)], record);
-    merge_into(kind == RecordKind::kStaticRow ? static_record_ : tombstone_record, record);
+    if (kind == RecordKind::kRow) return merge_into(rows_[std::string(clustering_key)].record, record);
+    merge_into(kind == RecordKind::kStaticRow ? static_row_.record : tombstone_record, record);
   };
   PartitionTombstones tombstones;
   TIDEMARK_CHECK(expand_mutation(mutation, add_record) && tombstones.load_record(tombstone_record),
                  "a mutation of {} bytes is malformed", mutation.size());
-  changes_one_cell_ = cell_count <= 1 && tombstone_record.empty();
   deletes_partition_ = tombstones.get_partition_version() != Version{};
   if (deletes_partition_) deleted_ranges_.emplace_back();
   for (const RangeTombstone& range : tombstones.get_ranges()) {
     deleted_ranges_.push_back({std::string(range.start), std::string(range.end)});
   }
-}
 
-bool ConflictDetector::has_conflict(RecordKind kind, std::string_view clustering_key, std::string_view record) const {
-  if (kind == RecordKind::kPartitionTombstones) return has_tombstone_conflict(record);
-  if (kind == RecordKind::kStaticRow) return has_row_conflict(static_record_, deletes_partition_, record);
-  const bool is_deleted = std::ranges::any_of(deleted_ranges_, [&](const ClusteringRange& range) {
-    return range.start <= clustering_key && (range.end.empty() || clustering_key < range.end);
-  });
-  const auto written = row_records_.find(clustering_key);
-  return has_row_conflict(written == row_records_.end() ? std::string_view() : written->second, is_deleted, record);
+  size_t cell_count = 0;
+  bool deletes_rows = !deleted_ranges_.empty();
+  const auto decode_row = [&](WrittenRow& row) {
+    RecordReader reader(row.record);
+    row.is_deleted = reader.get_delete_version() != Version{};
+    deletes_rows |= row.is_deleted;
+    for (Cell cell; reader.read_cell(cell);) {
+      row.cells.push_back({cell});
+      if (cell.attribute_id != kRowMarkerId) ++cell_count;
+    }
+  };
+  decode_row(static_row_);
+  for (auto& [clustering_key, row] : rows_) decode_row(row);
+  changes_one_cell_ = cell_count <= 1 && !deletes_rows;
 }
 
 std::vector<ClusteringRange> ConflictDetector::list_row_ranges() const {
   std::vector<ClusteringRange> ranges = deleted_ranges_;
-  for (const auto& [clustering_key, record] : row_records_) ranges.push_back(make_row_range(clustering_key));
+  for (const auto& [clustering_key, row] : rows_) ranges.push_back(make_row_range(clustering_key));
   std::ranges::sort(ranges, {}, &ClusteringRange::start);
   return ranges;
 }
 
-bool ConflictDetector::is_rival(const Version& version) const {
-  if (is_conditional_) return version > version_;
-  const bool is_successor =
-      version.writer_id == version_.writer_id &&
-      version.logical_counter % kRepetitionCounterStep > version_.logical_counter % kRepetitionCounterStep;
-  return version > version_ && (!changes_one_cell_ || (version.clock_micros <= max_micros_ && !is_successor));
-}
-
-bool ConflictDetector::writes_value(std::string_view start, std::string_view end) const {
-  for (auto row = row_records_.lower_bound(start); row != row_records_.end() && (end.empty() || row->first < end);
-       ++row) {
-    if (has_value(row->second)) return true;
-  }
-  return false;
-}
-
-bool ConflictDetector::has_tombstone_conflict(std::string_view tombstone_record) const {
-  PartitionTombstones tombstones;
-  if (!tombstones.load_record(tombstone_record)) return true;
-  if (is_rival(tombstones.get_partition_version()) && (has_value(static_record_) || writes_value("", ""))) return true;
-  return std::ranges::any_of(tombstones.get_ranges(), [this](const RangeTombstone& range) {
-    return is_rival(range.version) && writes_value(range.start, range.end);
+void ConflictDetector::add_stored_record(RecordKind kind, std::string_view clustering_key, std::string_view record) {
+  if (kind == RecordKind::kPartitionTombstones) return add_stored_tombstones(record);
+  if (kind == RecordKind::kStaticRow) return add_stored_row(static_row_, deletes_partition_, record);
+  const bool is_in_deleted_range = std::ranges::any_of(deleted_ranges_, [&](const ClusteringRange& range) {
+    return range.start <= clustering_key && (range.end.empty() || clustering_key < range.end);
   });
+  const auto written = rows_.find(clustering_key);
+  WrittenRow unwritten_row;
+  add_stored_row(written == rows_.end() ? unwritten_row : written->second, is_in_deleted_range, record);
 }
 
-bool ConflictDetector::has_row_conflict(std::string_view written, bool is_deleted, std::string_view stored) const {
-  RecordReader written_reader(written);
-  RecordReader stored_reader(stored);
-  if (is_rival(stored_reader.get_delete_version()) && has_value(written)) return true;
-  is_deleted |= written_reader.get_delete_version() != Version{};
-  std::vector<Cell> written_cells;
-  for (Cell cell; written_reader.read_cell(cell);) {
-    const bool repeats_tombstone = cell.is_tombstone && !written_cells.empty() && written_cells.back().is_tombstone &&
-                                   written_cells.back().attribute_id == cell.attribute_id;
-    if (!repeats_tombstone) written_cells.push_back(cell);
+bool ConflictDetector::has_conflict() const {
+  return has_concurrent_write_ || (may_hide_concurrent_write_ && !changes_one_cell_ && !is_superseded());
+}
+
+bool ConflictDetector::is_superseded() const {
+  if (has_concurrent_write_ || !may_hide_concurrent_write_) return false;
+  const auto is_row_covered = [](const WrittenRow& row) {
+    return row.is_covered || (!row.is_deleted && std::ranges::all_of(row.cells, &WrittenCell::is_covered));
+  };
+  return is_partition_covered_ ||
+         (deleted_ranges_.empty() && is_row_covered(static_row_) &&
+          std::ranges::all_of(rows_, [&](const auto& entry) { return is_row_covered(entry.second); }));
+}
+
+void ConflictDetector::add_stored_tombstones(std::string_view record) {
+  PartitionTombstones tombstones;
+  if (!tombstones.load_record(record)) {
+    has_concurrent_write_ = true;
+    return;
   }
-  for (Cell cell; stored_reader.read_cell(cell);) {
-    if (!is_rival(cell.version)) continue;
-    if (is_deleted && !cell.is_tombstone) return true;
-    const auto first = std::ranges::lower_bound(written_cells, cell.attribute_id, {}, &Cell::attribute_id);
-    const auto last = std::ranges::upper_bound(written_cells, cell.attribute_id, {}, &Cell::attribute_id);
-    const auto is_compatible = [this, &cell](const Cell& own) {
-      const bool is_other_element = cell.is_element && own.is_element && cell.element_key != own.element_key;
-      return (is_conditional_ && is_other_element) || is_same_change(cell, own);
-    };
-    if (!std::all_of(first, last, is_compatible)) return true;
+  has_other_attempt_ |= deletes_partition_ && may_be_other_attempt(tombstones.get_partition_version());
+  if (const Version& version = tombstones.get_partition_version(); version > version_) {
+    is_partition_covered_ = true;
+    cover_row(static_row_, version);
+    add_stored_range("", "", version);
   }
-  return !stored_reader.is_ok();
+  for (const RangeTombstone& range : tombstones.get_ranges()) {
+    if (range.version > version_) add_stored_range(range.start, range.end, range.version);
+  }
+}
+
+void ConflictDetector::add_stored_range(std::string_view start, std::string_view end, const Version& version) {
+  for (auto row = rows_.lower_bound(start); row != rows_.end() && (end.empty() || row->first < end); ++row) {
+    cover_row(row->second, version);
+  }
+}
+
+void ConflictDetector::add_stored_row(WrittenRow& row, bool is_in_deleted_range, std::string_view record) {
+  RecordReader reader(record);
+  has_other_attempt_ |= row.is_deleted && may_be_other_attempt(reader.get_delete_version());
+  if (reader.get_delete_version() > version_) cover_row(row, reader.get_delete_version());
+  for (Cell stored; reader.read_cell(stored);) {
+    if (may_be_other_attempt(stored.version) && stored.attribute_id != kRowMarkerId) {
+      const auto written = std::lower_bound(row.cells.begin(), row.cells.end(), stored, has_lower_key);
+      has_other_attempt_ |=
+          written != row.cells.end() && !has_lower_key(stored, *written) && is_same_change(stored, *written);
+    }
+    if (stored.version <= version_) continue;
+    if ((row.is_deleted || is_in_deleted_range) && !stored.is_tombstone) record_override(stored.version);
+    add_stored_cell(row, stored);
+  }
+  has_concurrent_write_ |= !reader.is_ok();
+}
+
+void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
+  const auto find_equal_cells = [&stored](std::span<WrittenCell> sorted_cells, auto is_before) {
+    const auto [first, last] = std::equal_range(sorted_cells.begin(), sorted_cells.end(), stored, is_before);
+    return std::span(first, last);
+  };
+  std::span<WrittenCell> cells = find_equal_cells(
+      row.cells, [](const Cell& left, const Cell& right) { return left.attribute_id < right.attribute_id; });
+  if (cells.empty()) return;
+  if (stored.is_element) {
+    if (!cells.front().is_element && !stored.is_tombstone) record_override(stored.version);
+    const bool affects_list_order =
+        !is_conditional_ && is_added_list_element(stored) && std::ranges::any_of(cells, is_added_list_element);
+    has_concurrent_write_ |= affects_list_order && !is_successor(stored.version);
+    cells = find_equal_cells(cells, has_lower_key);
+  }
+  for (WrittenCell& written : cells) {
+    written.is_covered = true;
+    if (is_same_change(stored, written)) continue;
+    // The tombstone of an overwritten collection has the previous version, whose writer_id is another loop's.
+    const bool is_collection_tombstone = written.is_element && !stored.is_element;
+    record_override(is_collection_tombstone ? Version{stored.version.clock_micros} : stored.version);
+  }
+}
+
+void ConflictDetector::cover_row(WrittenRow& row, const Version& version) {
+  row.is_covered = true;
+  if (!std::ranges::all_of(row.cells, &Cell::is_tombstone)) record_override(version);
+}
+
+void ConflictDetector::record_override(const Version& version) {
+  has_concurrent_write_ |= !is_successor(version);
+  // Replicas apply the writes of one coordinator in the order of logging, so none lacks such a successor.
+  may_hide_concurrent_write_ |= version.writer_id != version_.writer_id;
+}
+
+bool ConflictDetector::may_be_other_attempt(const Version& version) const {
+  constexpr int64_t kMaxDistanceMicros = 50'000;  // Between the upper bounds of two nodes.
+  return std::abs(static_cast<int64_t>(version.clock_micros - version_.clock_micros)) < kMaxDistanceMicros;
+}
+
+bool ConflictDetector::is_successor(const Version& version) const {
+  if (is_conditional_) return false;
+  return version.clock_micros > max_micros_ || (version.writer_id == version_.writer_id &&
+                                                is_backdated_later(version.logical_counter, version_.logical_counter));
 }
 
 }  // namespace tidemark

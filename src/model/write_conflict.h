@@ -5,36 +5,67 @@
 #include <string_view>
 #include <vector>
 
+#include "model/record.h"
 #include "model/row_key.h"
 #include "model/version.h"
 
 namespace tidemark {
 
-// Decides whether a mutation would give the same data with a higher version, up to a limit.
+// Decides from the stored records of a partition whether a mutation would give the same data with any higher version up
+// to a limit.
 class ConflictDetector {
  public:
-  // `mutation` is well-formed and stamped. A **rival** is a write with a higher version. If the mutation changes one
-  // cell only, that excludes writes that arrived after it: those above `max_micros`, and those that its own event loop
-  // assigned later. With more cells they count, because they may hide an earlier rival that a read has seen beside the
-  // other cells.
+  // `mutation` is well-formed and stamped. Of the writes with higher versions, a **successor** was not visible when the
+  // mutation started: it is above `max_micros`, or the same event loop assigned it later. Any other is a **concurrent
+  // write**.
   ConflictDetector(std::string_view mutation, ClockMicros max_micros);
 
   // For a conditional write, which is stored with a later version than that of `mutation`. Every higher version is a
-  // rival, and changes of different collection elements do not conflict.
+  // concurrent write, and the order of list elements does not count.
   explicit ConflictDetector(std::string_view mutation) : ConflictDetector(mutation, 0) { is_conditional_ = true; }
 
-  // Whether a stored record of the mutation's partition holds a rival's change that overrides a different change of the
-  // mutation. True for a malformed record.
-  [[nodiscard]] bool has_conflict(RecordKind kind, std::string_view clustering_key, std::string_view record) const;
+  ConflictDetector(const ConflictDetector&) = delete;
+  ConflictDetector& operator=(const ConflictDetector&) = delete;
 
   // The rows that the mutation writes or deletes, ordered by their starts. They may overlap.
   [[nodiscard]] std::vector<ClusteringRange> list_row_ranges() const;
 
+  // Takes a record of the mutation's partition, or a piece of one. A malformed record counts as a concurrent write.
+  void add_stored_record(RecordKind kind, std::string_view clustering_key, std::string_view record);
+
+  // Whether a concurrent write overrides a different change of the mutation. Further records cannot reset this.
+  [[nodiscard]] bool has_concurrent_write() const { return has_concurrent_write_; }
+
+  // Also true if successors override only a part of the mutation. They may hide a concurrent write, which a replica
+  // that lacks them would show beside the other part.
+  [[nodiscard]] bool has_conflict() const;
+
+  // Whether successors override all of the mutation, so that it has taken effect without being logged.
+  [[nodiscard]] bool is_superseded() const;
+
+  // Whether one of its changes is stored with about the same version, as by another attempt of the same call.
+  [[nodiscard]] bool has_other_attempt() const { return has_other_attempt_; }
+
  private:
-  [[nodiscard]] bool is_rival(const Version& version) const;
-  [[nodiscard]] bool has_tombstone_conflict(std::string_view tombstone_record) const;
-  [[nodiscard]] bool has_row_conflict(std::string_view written, bool is_deleted, std::string_view stored) const;
-  [[nodiscard]] bool writes_value(std::string_view start, std::string_view end) const;
+  struct WrittenCell : Cell {
+    bool is_covered = false;  // By a higher version.
+  };
+  struct WrittenRow {
+    std::string record;
+    std::vector<WrittenCell> cells;  // Of `record`.
+    bool is_deleted = false;
+    bool is_covered = false;  // By a higher tombstone.
+  };
+
+  void add_stored_tombstones(std::string_view record);
+  void add_stored_range(std::string_view start, std::string_view end, const Version& version);
+  void add_stored_row(WrittenRow& row, bool is_in_deleted_range, std::string_view record);
+  void add_stored_cell(WrittenRow& row, const Cell& stored);
+  void cover_row(WrittenRow& row, const Version& version);
+  // Records that the write with `version` overrides a different change of the mutation.
+  void record_override(const Version& version);
+  [[nodiscard]] bool may_be_other_attempt(const Version& version) const;
+  [[nodiscard]] bool is_successor(const Version& version) const;
 
   Version version_;
   ClockMicros max_micros_;
@@ -42,8 +73,13 @@ class ConflictDetector {
   bool deletes_partition_ = false;
   bool changes_one_cell_ = false;
   std::vector<ClusteringRange> deleted_ranges_;
-  std::string static_record_;
-  std::map<std::string, std::string, std::less<>> row_records_;
+  WrittenRow static_row_;
+  std::map<std::string, WrittenRow, std::less<>> rows_;
+
+  bool has_concurrent_write_ = false;
+  bool may_hide_concurrent_write_ = false;
+  bool is_partition_covered_ = false;
+  bool has_other_attempt_ = false;
 };
 
 }  // namespace tidemark

@@ -10,16 +10,15 @@
 namespace tidemark::net {
 namespace {
 
-constexpr size_t kMaxRetainedBufferBytes = size_t{512} << 10;
 // A backlog of this size may have closed the receive window, so that more stale bytes follow from the sender's buffers.
 constexpr size_t kFullWindowBytes = size_t{32} << 10;
 constexpr Duration kSenderBacklogGrace = std::chrono::milliseconds(500);
 
 }  // namespace
 
-void reset_buffer(std::string& buffer) {
+void reset_buffer(std::string& buffer, size_t max_capacity_bytes) {
   buffer.clear();
-  if (buffer.capacity() > kMaxRetainedBufferBytes) buffer.shrink_to_fit();
+  if (buffer.capacity() > max_capacity_bytes) buffer.shrink_to_fit();
 }
 
 Connection::Connection(FileDescriptor socket, std::unique_ptr<TlsSession> tls)
@@ -100,7 +99,7 @@ void Connection::deliver_input(std::string_view bytes) {
   const bool was_established = tls_->is_established();
   absl::Status status = tls_->decrypt_bytes(bytes, plaintext_);
   if (!plaintext_.empty()) handler_->handle_input(plaintext_);
-  reset_buffer(plaintext_);
+  reset_tls_buffers();
   if (!status.ok()) close_connection(std::move(status));
   if (!was_established || tls_->has_pending_output()) request_flush();
 }
@@ -130,7 +129,12 @@ void Connection::refill_output() {
   }
   if (tls_->is_established()) handler_->take_output(plaintext_);
   close_reason_.Update(tls_->encrypt_bytes(plaintext_, output_));
-  reset_buffer(plaintext_);
+  reset_tls_buffers();
+}
+
+void Connection::reset_tls_buffers() {
+  reset_buffer(plaintext_, handler_->get_retention_limit());
+  tls_->shrink_buffers(handler_->get_retention_limit());
 }
 
 void Connection::write_output() {
@@ -142,7 +146,7 @@ void Connection::write_output() {
   }
   sent_bytes_ += static_cast<size_t>(size_bytes);
   if (get_unsent_bytes() > 0) return;
-  reset_buffer(output_);
+  reset_buffer(output_, handler_->get_retention_limit());
   sent_bytes_ = 0;
 }
 

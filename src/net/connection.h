@@ -14,6 +14,8 @@
 
 namespace tidemark::net {
 
+inline constexpr size_t kMaxRetainedBufferBytes = size_t{512} << 10;
+
 // The protocol above a Connection. Only handle_close may destroy the connection.
 class ConnectionHandler {
  public:
@@ -24,6 +26,9 @@ class ConnectionHandler {
 
   // The most bytes to take from the socket in the next read. Nonzero.
   [[nodiscard]] virtual size_t get_input_limit() const { return SIZE_MAX; }
+
+  // The largest capacity that each empty buffer of the connection keeps.
+  [[nodiscard]] virtual size_t get_retention_limit() const { return kMaxRetainedBufferBytes; }
 
   // See EventLoop::enable_preemption.
   [[nodiscard]] virtual bool is_urgent() const { return false; }
@@ -85,6 +90,7 @@ class Connection final : private EventHandler, private Flushable {
   void read_input();
   void deliver_input(std::string_view bytes);
   void refill_output();
+  void reset_tls_buffers();
   void write_output();
   void update_events();
 
@@ -107,6 +113,6 @@ class Connection final : private EventHandler, private Flushable {
 };
 
 // Clears `buffer`, and frees its memory if a large message made it grow.
-void reset_buffer(std::string& buffer);
+void reset_buffer(std::string& buffer, size_t max_capacity_bytes = kMaxRetainedBufferBytes);
 
 }  // namespace tidemark::net

@@ -101,7 +101,7 @@ void EventLoop::run_task_and_wait(Task task) {
 
 void EventLoop::post_tasks(std::span<Task> tasks) {
   {
-    const std::lock_guard lock(posted_mutex_);
+    const MutexLock lock(posted_mutex_);
     if (posted_tasks_.empty()) first_post_time_.store(get_time(), std::memory_order_relaxed);
     std::move(tasks.begin(), tasks.end(), std::back_inserter(posted_tasks_));
     has_posted_tasks_.store(true);
@@ -181,8 +181,7 @@ void EventLoop::run_iteration() {
 
 void EventLoop::finish_iteration() {
   run_posted_tasks();
-  allow_preemption();
-  timers_.run_due_timers(iteration_time_);
+  timers_.run_due_timers(iteration_time_, [this] { allow_preemption(); });
   run_deferred_tasks();
   flush_outputs();
   if (const Duration excess = get_time() - iteration_time_ - kShortIteration; excess > Duration::zero()) {
@@ -252,7 +251,7 @@ bool EventLoop::arm_timer() {
 void EventLoop::run_posted_tasks() {
   if (!has_posted_tasks_.load()) return;
   {
-    const std::lock_guard lock(posted_mutex_);
+    const MutexLock lock(posted_mutex_);
     running_tasks_.swap(posted_tasks_);
     first_post_time_.store(MonotonicTime::max(), std::memory_order_relaxed);
     has_posted_tasks_.store(false, std::memory_order_relaxed);

@@ -13,6 +13,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/scheduler.h"
 #include "base/thread_options.h"
 #include "net/file_descriptor.h"
@@ -104,6 +105,14 @@ class EventLoop final : public Scheduler {
   void enable_preemption(MonotonicTime end_time) { preemption_end_time_.store(end_time, std::memory_order_relaxed); }
 
   [[nodiscard]] bool is_preemptive() const { return is_preemptive_; }
+  [[nodiscard]] bool is_in_urgent_work() const { return is_in_urgent_work_; }
+
+  // Runs urgent work, if the loop is preemptive. A task may call it between the independent items of a batch; an event
+  // handler may not, because urgent handlers use the read buffer.
+  void allow_preemption() {
+    if (is_preemptive_) [[unlikely]]
+      run_urgent_work();
+  }
 
   // As send_task, but if urgent work calls it, the task is urgent too and may overtake others.
   void send_task_with_priority(EventLoop& target, Task task);
@@ -154,10 +163,6 @@ class EventLoop final : public Scheduler {
   void poll_descriptors();
   int wait_for_events(std::span<epoll_event> events);
   bool arm_timer();
-  void allow_preemption() {
-    if (is_preemptive_) [[unlikely]]
-      run_urgent_work();
-  }
   void run_urgent_work();
   void run_urgent_handlers();
   void run_urgent_tasks();
@@ -193,9 +198,9 @@ class EventLoop final : public Scheduler {
       read_buffer_;  // NOLINT(modernize-avoid-c-arrays): uninitialized, so untouched pages are free.
 
   // Shared with other threads, on a separate cache line.
-  alignas(64) std::mutex posted_mutex_;
-  std::vector<Task> posted_tasks_;  // Guarded by posted_mutex_.
-  std::vector<Task> urgent_tasks_;  // Guarded by posted_mutex_.
+  alignas(64) Mutex posted_mutex_;
+  std::vector<Task> posted_tasks_ ABSL_GUARDED_BY(posted_mutex_);
+  std::vector<Task> urgent_tasks_ ABSL_GUARDED_BY(posted_mutex_);
   std::atomic<bool> has_posted_tasks_ = false;
   std::atomic<bool> has_urgent_tasks_ = false;
   std::atomic<MonotonicTime> preemption_end_time_{};

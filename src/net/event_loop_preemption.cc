@@ -17,7 +17,7 @@ constexpr int kMaxEventsPerUrgentPoll = 64;
 
 void EventLoop::send_task_with_priority(EventLoop& target, Task task) {
   if (!is_in_urgent_work_) return send_task(target, std::move(task));
-  std::unique_lock lock(target.posted_mutex_);
+  MutexLock lock(target.posted_mutex_);
   target.urgent_tasks_.push_back(std::move(task));
   if (target.has_urgent_tasks_.exchange(true)) return;
   lock.unlock();
@@ -59,7 +59,7 @@ void EventLoop::run_urgent_handlers() {
 
 void EventLoop::run_urgent_tasks() {
   if (!has_urgent_tasks_.load()) return;
-  std::unique_lock lock(posted_mutex_);
+  MutexLock lock(posted_mutex_);
   std::vector<Task> tasks = std::exchange(urgent_tasks_, {});
   has_urgent_tasks_.store(false);
   lock.unlock();

@@ -10,15 +10,15 @@
 namespace tidemark::net {
 namespace {
 
-constexpr int kMaxAcceptsPerEvent = 16;
 constexpr Duration kExhaustionPause = std::chrono::milliseconds(500);
 
 }  // namespace
 
-Listener::Listener(EventLoop& loop, FileDescriptor socket, Callback<FileDescriptor> on_accept)
+Listener::Listener(EventLoop& loop, FileDescriptor socket, Callback<FileDescriptor> on_accept, size_t batch_size)
     : loop_(loop),
       socket_(std::move(socket)),
       on_accept_(std::move(on_accept)),
+      batch_size_(batch_size),
       resume_timer_(loop, [this] { loop_.modify_descriptor(socket_.get_value(), EPOLLIN, *this); }) {
   loop_.add_descriptor(socket_.get_value(), EPOLLIN, *this);
 }
@@ -26,7 +26,7 @@ Listener::Listener(EventLoop& loop, FileDescriptor socket, Callback<FileDescript
 Listener::~Listener() { loop_.remove_descriptor(socket_.get_value(), *this); }
 
 void Listener::handle_events(uint32_t /*events*/) {
-  for (int attempt = 0; attempt < kMaxAcceptsPerEvent; ++attempt) {
+  for (size_t attempt = 0; attempt < batch_size_; ++attempt) {
     FileDescriptor socket(::accept4(socket_.get_value(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket.is_valid()) {
       if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) pause_accepting(errno);

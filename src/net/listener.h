@@ -9,8 +9,11 @@ namespace tidemark::net {
 // Accepts the connections of a listening socket on one event loop. Destroying it closes the socket.
 class Listener final : private EventHandler {
  public:
-  // `on_accept` must not destroy the listener.
-  Listener(EventLoop& loop, FileDescriptor socket, Callback<FileDescriptor> on_accept);
+  static constexpr size_t kDefaultBatchSize = 16;
+
+  // `on_accept` must not destroy the listener. One loop iteration accepts at most `batch_size` connections.
+  Listener(EventLoop& loop, FileDescriptor socket, Callback<FileDescriptor> on_accept,
+           size_t batch_size = kDefaultBatchSize);
   ~Listener() override;
 
  private:
@@ -20,6 +23,7 @@ class Listener final : private EventHandler {
   EventLoop& loop_;
   FileDescriptor socket_;
   Callback<FileDescriptor> on_accept_;
+  const size_t batch_size_;
   Timer resume_timer_;
 };
 

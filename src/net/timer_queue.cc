@@ -13,13 +13,14 @@ void TimerQueue::add_timer(MonotonicTime deadline, Task task) {
   heap_.push({.deadline = deadline, .sequence = next_sequence_++, .task_index = task_index});
 }
 
-void TimerQueue::run_due_timers(MonotonicTime now) {
+void TimerQueue::run_due_timers(MonotonicTime now, absl::FunctionRef<void()> before_task) {
   const uint64_t sequence_limit = next_sequence_;
   while (!heap_.empty() && heap_.top().deadline <= now && heap_.top().sequence < sequence_limit) {
     const size_t task_index = heap_.top().task_index;
     heap_.pop();
     Task task = std::move(tasks_[task_index]);
     free_task_indexes_.push_back(task_index);
+    before_task();
     task();
   }
 }

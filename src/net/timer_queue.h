@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <queue>
 #include <vector>
@@ -14,7 +16,8 @@ class TimerQueue {
   void add_timer(MonotonicTime deadline, Task task);
 
   // Runs the tasks whose deadline is at most `now`, except those that are added during the call.
-  void run_due_timers(MonotonicTime now);
+  void run_due_timers(
+      MonotonicTime now, absl::FunctionRef<void()> before_task = [] {});
 
   // MonotonicTime::max() if the queue is empty.
   [[nodiscard]] MonotonicTime get_next_deadline() const {

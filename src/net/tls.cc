@@ -1,5 +1,6 @@
 #include "net/tls.h"
 
+#include <openssl/buffer.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
@@ -157,7 +158,7 @@ absl::Status TlsSession::decrypt_bytes(std::string_view ciphertext, std::string&
 
 absl::Status TlsSession::encrypt_bytes(std::string_view plaintext, std::string& ciphertext) {
   BIO* output = SSL_get_wbio(ssl_.get());
-  // One record at a time, so that the memory BIO, which never shrinks, stays small.
+  // One record at a time, so that the memory BIO stays small.
   do {
     const std::string_view record = plaintext.substr(0, SSL3_RT_MAX_PLAIN_LENGTH);
     plaintext.remove_prefix(record.size());
@@ -170,6 +171,18 @@ absl::Status TlsSession::encrypt_bytes(std::string_view plaintext, std::string& 
     if (size_bytes > 0) BIO_read(output, &ciphertext[offset], static_cast<int>(size_bytes));
   } while (!plaintext.empty());
   return absl::OkStatus();
+}
+
+void TlsSession::shrink_buffers(size_t max_capacity_bytes) {
+  const auto is_oversized = [max_capacity_bytes](BIO* bio) {
+    if (BIO_ctrl_pending(bio) > 0) return false;
+    BUF_MEM* memory = nullptr;
+    BIO_ctrl(bio, BIO_C_GET_BUF_MEM_PTR, 0, static_cast<void*>(&memory));
+    return memory->max > max_capacity_bytes;
+  };
+  if (!is_established()) return;
+  if (is_oversized(SSL_get_rbio(ssl_.get()))) SSL_set0_rbio(ssl_.get(), BIO_new(BIO_s_mem()));
+  if (is_oversized(SSL_get_wbio(ssl_.get()))) SSL_set0_wbio(ssl_.get(), BIO_new(BIO_s_mem()));
 }
 
 bool TlsSession::is_established() const { return SSL_is_init_finished(ssl_.get()) == 1; }

@@ -44,6 +44,9 @@ class TlsSession {
   // Whether encrypt_bytes has output even without plaintext.
   [[nodiscard]] bool has_pending_output() const;
 
+  // Frees the empty ciphertext buffers that have grown beyond `max_capacity_bytes`.
+  void shrink_buffers(size_t max_capacity_bytes);
+
  private:
   friend class TlsContext;
   TlsSession(ssl_ctx_st* context, TlsRole role);

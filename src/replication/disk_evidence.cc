@@ -8,9 +8,11 @@ namespace tidemark::replication {
 
 DiskEvidence::DiskEvidence(BootRecord& record, uint64_t directory_id, uint64_t disk_id, const Log& log)
     : record_(record), disk_id_(disk_id) {
-  const bool is_same_disk = record.directory_id == directory_id && record.disk_id == disk_id &&
-                            log.contains_mark({record.boot_id, record.position});
-  if (!is_same_disk) std::fill(record.is_current.begin(), record.is_current.end(), false);
+  const bool is_same_disk = record.directory_id == directory_id && record.disk_id == disk_id;
+  if (!is_same_disk || !log.contains_mark({record.boot_id, record.position})) {
+    std::fill(record.is_current.begin(), record.is_current.end(), false);
+    record.lost_tail_position = is_same_disk ? log.get_end_position() : 0;
+  }
   record.directory_id = directory_id;
   record.disk_id = disk_id;
   record.position = log.get_end_position();
@@ -20,6 +22,10 @@ DiskEvidence::DiskEvidence(BootRecord& record, uint64_t directory_id, uint64_t d
 bool DiskEvidence::is_current(ShardId shard_id) const {
   const size_t index = to_underlying(shard_id);
   return has_token_[index] || (record_.is_current[index] && record_.token_holder_ids[0] == NodeId{});
+}
+
+std::optional<LogPosition> DiskEvidence::get_lost_tail_position() const {
+  return record_.lost_tail_position != 0 ? std::optional(record_.lost_tail_position) : std::nullopt;
 }
 
 void DiskEvidence::set_current(ShardId shard_id, bool is_current) {

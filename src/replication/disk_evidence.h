@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -22,6 +23,8 @@ struct BootRecord {
   std::array<std::atomic<NodeId>, kMaxTokenHolderCount> token_holder_ids{};
   // The replica has forgotten none of its votes.
   std::array<std::atomic<bool>, kShardCount> is_current{};
+  // Nonzero if a process found that the log, which ended here, lacked records that its predecessor had synced.
+  LogPosition lost_tail_position = 0;
 };
 
 // A node's own proof that its disk is not an old copy (P7): the BootRecord of its previous process, or a shutdown
@@ -34,6 +37,8 @@ class DiskEvidence {
 
   [[nodiscard]] uint64_t get_disk_id() const { return disk_id_; }
   [[nodiscard]] bool is_current(ShardId shard_id) const;
+  // See BootRecord::lost_tail_position.
+  [[nodiscard]] std::optional<LogPosition> get_lost_tail_position() const;
 
   void set_current(ShardId shard_id, bool is_current);
   // Call before anything depends on the log's batches up to `position`.

@@ -37,7 +37,9 @@ struct HostContext : Environment {
     encode_body(message_buffer, body);
     if (channel == Channel::kBulk && format_gate.is_active(format::kCompactFormat)) compress_message(message_buffer);
     if (channel == Channel::kLive) lazy_outbox.flush_messages(recipient_id);
-    return relay_transport.send_message({recipient_id, Protocol::kReplication, shard_id, channel}, message_buffer);
+    return relay_transport.send_message(
+        {recipient_id, Protocol::kReplication, shard_id, channel, /*may_overtake=*/type == MessageType::kReadRequest},
+        message_buffer);
   }
 
   // Sends a live message together with the next one to that node, or after `max_delay`.
@@ -114,6 +116,7 @@ struct HostContext : Environment {
   DelayWindow pending_window{options.request_timeout / 2, options.max_pending_bytes, options.max_pending_bytes};
   MonotonicTime last_append_time;
   LatencyEstimate append_interval;
+  MonotonicTime far_commit_time;  // When an entry last needed the farther peer for its commit.
   size_t waiting_read_bytes = 0;
   size_t snapshot_count = 0;  // That this loop receives.
   size_t served_snapshot_count = 0;

@@ -98,7 +98,9 @@ struct WriteRequestMessage {
   ClockMicros version_micros = 0;
   std::string_view mutation;
   std::optional<RegionIndex> coordinator_region;
-  TIDEMARK_FIELDS(request_id, attempt, reply_mode, version_micros, mutation, coordinator_region)
+  // Before format 3, whose mutations contain them. Only the origin checks these, and does not log them.
+  std::optional<std::string_view> revision_guards;
+  TIDEMARK_FIELDS(request_id, attempt, reply_mode, version_micros, mutation, coordinator_region, revision_guards)
 };
 
 enum class WriteState : uint8_t {

@@ -67,6 +67,8 @@ class Planner {
       assign_holders();
       plan_streams();
       plan_.mutable_recovery()->set_may_lack_writes(plan_.may_lack_writes());
+      // With a zero `kept` vector, every other copy that has entries becomes conflicting instead of being deleted.
+      if (has_incomplete_merge()) store_vector(Vector{}, plan_.mutable_recovery()->mutable_kept());
     }
     return std::move(plan_);
   }
@@ -115,7 +117,29 @@ class Planner {
     return found == kept_.end() ? nullptr : *found;
   }
 
+  // Whether the recovery that last kept `copy` also kept one in `region`, whose records no copy in kept_ holds.
+  [[nodiscard]] bool is_merge_source_lost(const Copy& copy, RegionIndex region) const {
+    const Holder& source = copy.holders[region];
+    if (source.is_vacant() || source.generation != copy.holder.generation ||
+        !history_.contains_generation(source.generation)) {
+      return false;
+    }
+    return absl::c_none_of(kept_, [&](const Copy* kept) {
+      return kept->holder.get_replica_id() == source.get_replica_id() ||
+             make_vector(kept->report->fork_counts())[region] >= make_vector(copy.report->fork_counts())[copy.region];
+    });
+  }
+
+  // Whether a kept copy's sealed vector may cover entries that the history counts as kept, but that it never received.
+  [[nodiscard]] bool has_incomplete_merge() const {
+    return absl::c_any_of(kept_, [this](const Copy* copy) {
+      return absl::c_any_of(get_other_regions(copy->region),
+                            [&](RegionIndex region) { return is_merge_source_lost(*copy, region); });
+    });
+  }
+
   [[nodiscard]] bool is_covered(const Copy& copy) const {
+    if (has_incomplete_merge()) return false;
     return absl::c_any_of(kept_, [&](const Copy* kept) {
       return covers_vector(kept->applied, copy.logged) && !have_different_founders(kept->holders, copy.holders) &&
              covers_vector(make_vector(kept->report->fork_counts()), make_vector(copy.report->fork_counts()));
@@ -219,13 +243,16 @@ class Planner {
     }
     if (!needs_merge && !has_lost_entries) return;
     if (has_lost_entries && kept_.size() == kReplicaCount) plan_.set_may_lack_writes(true);
-    // A node's read floor may include lost entries, whose sequences lie below that of the present.
+    // An applied sequence confirms the earlier entries of its run, which an absent copy may hold uncommitted. So the
+    // sealed sequence lies beyond the last run, also if no copy reports a clock reading.
     Vector sealed = missing;
+    for (const Copy& copy : copies_) raise_vector(sealed, copy.logged);
+    for (Sequence& sequence : sealed) sequence += kRunDistance + kRunDistance / 2;
+    // A node's read floor may include lost entries, whose sequences lie below that of the present.
     uint64_t fork_count = 0;
     for (const Copy& copy : copies_) {
       const Sequence present = copy.report->clock_micros() * kSequencesPerMicrosecond;
       raise_vector(sealed, {present, present, present});
-      raise_vector(sealed, copy.logged);
       for (const uint64_t count : copy.report->fork_counts()) fork_count = std::max(fork_count, count);
     }
     store_vector(sealed, plan_.mutable_sealed());

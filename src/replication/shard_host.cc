@@ -10,6 +10,7 @@
 #include "replication/lease/lease_keeper.h"
 #include "replication/repair/backlog_keeper.h"
 #include "replication/repair/backlog_server.h"
+#include "replication/repair/gap_survey.h"
 #include "replication/repair/log_scan_server.h"
 #include "replication/repair/repair_scheduler.h"
 #include "replication/replica/checkpointer.h"
@@ -100,6 +101,11 @@ class LoopShardHost final : public ShardHost {
     return statuses;
   }
 
+  [[nodiscard]] std::optional<ReplicaStatus> find_replica_status(ShardId shard_id) const override {
+    const auto& slot = slots_[to_underlying(shard_id)];
+    return slot ? slot->get_replica().get_status() : std::nullopt;
+  }
+
   [[nodiscard]] std::vector<proto::CopyReport> get_copy_reports() const override {
     std::vector<proto::CopyReport> reports;
     for (const auto& slot : slots_) {
@@ -183,17 +189,6 @@ class LoopShardHost final : public ShardHost {
     });
   }
 
-  // The lost records may have belonged to any shard.
-  void handle_log_damage(const absl::Status& damage) {
-    spdlog::error("the log is damaged; its lost entries are fetched from the other replicas: {}",
-                  std::string(damage.message()));
-    for (ReplicaState* replica : context_.replicas) {
-      if (replica == nullptr) continue;
-      replica->streams.set_log_damaged(true);
-      context_.disk_evidence.set_current(replica->shard_id, false);
-    }
-  }
-
   void replay_log(LogPosition position, Task on_recovered) {
     if (context_.store.is_overloaded()) return replay_later(kReplayPause, position, std::move(on_recovered));
     context_.log.read_batches(
@@ -204,7 +199,7 @@ class LoopShardHost final : public ShardHost {
             spdlog::warn("the replay waits for an I/O error to end: {}", std::string(chunk.status().message()));
             return replay_later(context_.options.status_interval, position, std::move(on_recovered));
           }
-          if (!chunk->damage.ok()) handle_log_damage(chunk->damage);
+          gap_survey_.add_chunk(*chunk);
           for (const LogBatch& batch : chunk->batches) {
             if (!visit_records(batch.data,
                                [&](const ShardRecord& record) { return replay_record(record, batch.position); })) {
@@ -213,6 +208,7 @@ class LoopShardHost final : public ShardHost {
             }
           }
           if (!chunk->is_end) return replay_log(chunk->next_position, std::move(on_recovered));
+          gap_survey_.finish_survey();
           is_recovered_ = true;
           on_recovered();
           for (const auto& slot : slots_) {
@@ -299,6 +295,7 @@ class LoopShardHost final : public ShardHost {
   Checkpointer checkpointer_{context_};
   std::array<std::unique_ptr<ReplicaSlot>, kShardCount> slots_;
   size_t tick_count_ = 0;
+  GapSurvey gap_survey_{context_};
   bool is_recovered_ = false;
 };
 

@@ -69,6 +69,7 @@ class ShardHost : public ShardClient {
   [[nodiscard]] virtual bool holds_read_lease() const = 0;
 
   [[nodiscard]] virtual std::vector<ReplicaStatus> get_replica_statuses() const = 0;
+  [[nodiscard]] virtual std::optional<ReplicaStatus> find_replica_status(ShardId shard_id) const = 0;
 
   // The input of plan_recovery. Empty until the log is replayed.
   [[nodiscard]] virtual std::vector<proto::CopyReport> get_copy_reports() const = 0;

@@ -5,23 +5,27 @@
 #include "base/timer.h"
 #include "net/connection.h"
 #include "net/socket_address.h"
+#include "server/timeouts.h"
 
 namespace tidemark::server {
 namespace {
 
-// Frees the slots of clients that connect and never log in.
-constexpr Duration kLoginTimeout = std::chrono::seconds(30);
-// After its FIN the server keeps reading for this long, because closing a socket with unread input sends a reset, which
-// can discard the last responses.
-constexpr Duration kLingerTimeout = std::chrono::seconds(1);
-// A request that crosses the FIN fails in most drivers. A client often sends one just after a response, so a draining
-// node closes a connection only after this long without traffic.
-constexpr Duration kQuietInterval = std::chrono::milliseconds(2);
-// Afterwards, every driver's statements are refused, and a connection need not be quiet.
-constexpr Duration kDrainTimeout = std::chrono::seconds(2);
-
 // While a loop keeps its iterations short for the sake of light tenants, the others' responses share system calls.
 constexpr Duration kBatchingDelay = std::chrono::milliseconds(2);
+
+// The state of a connection without its buffers.
+constexpr size_t kConnectionBytes = size_t{4} << 10;
+constexpr size_t kTlsConnectionBytes = size_t{16} << 10;
+// A connection has up to five buffers. The empty ones together take at most half as much as the budget.
+constexpr size_t kRetentionDivisor = 10;
+
+// Selects the answer that the driver, at its default settings, hides from the application. See journal/drain.md.
+cql::Admission select_drain_admission(std::string_view driver_name) {
+  const auto contains_text = [&](std::string_view text) { return driver_name.find(text) != std::string_view::npos; };
+  if (driver_name.empty() || contains_text("gocql")) return cql::Admission::kAccept;
+  const bool tries_all_nodes = contains_text("Python") || contains_text("Java ") || contains_text("Rust");
+  return tries_all_nodes ? cql::Admission::kRedirect : cql::Admission::kRefuse;
+}
 
 }  // namespace
 
@@ -59,13 +63,15 @@ class ClientConnections::Client final : private net::ConnectionHandler {
   void handle_input(std::string_view bytes) override {
     if (is_closing_) return;
     has_recent_traffic_ = true;
-    const bool is_refused = connection_.is_input_stale() || is_refused_by_drain();
-    session_.receive_bytes(bytes, is_refused ? cql::Admission::kRefuse : cql::Admission::kAccept,
-                           connection_.get_receive_time());
+    session_.receive_bytes(bytes, select_admission(), connection_.get_receive_time());
     if (!session_.is_accepting_input()) connection_.set_reading_paused(true);
   }
 
   [[nodiscard]] size_t get_input_limit() const override { return session_.get_input_limit(); }
+
+  [[nodiscard]] size_t get_retention_limit() const override {
+    return std::min(net::kMaxRetainedBufferBytes, owner_.budget_bytes_ / kRetentionDivisor / owner_.clients_.size());
+  }
 
   [[nodiscard]] bool is_urgent() const override { return session_.is_within_share(); }
 
@@ -79,11 +85,12 @@ class ClientConnections::Client final : private net::ConnectionHandler {
 
   void handle_close(const absl::Status& /*reason*/) override { owner_.clients_.erase(uint64_t{client_id_}); }
 
-  [[nodiscard]] bool is_refused_by_drain() const {
-    if (!owner_.drain_deadline_) return false;
-    const std::string_view name = session_.get_driver_name();
-    const bool does_driver_retry = !name.empty() && name.find("gocql") == std::string_view::npos;
-    return does_driver_retry || owner_.loop_.get_iteration_time() >= *owner_.drain_deadline_;
+  [[nodiscard]] cql::Admission select_admission() const {
+    using enum cql::Admission;
+    const cql::Admission admission =
+        owner_.drain_deadline_ ? select_drain_admission(session_.get_driver_name()) : kAccept;
+    const bool is_overdue = owner_.drain_deadline_ && owner_.loop_.get_iteration_time() >= *owner_.drain_deadline_;
+    return admission == kAccept && (is_overdue || connection_.is_input_stale()) ? kRefuse : admission;
   }
 
   void start_closing() {
@@ -104,11 +111,14 @@ class ClientConnections::Client final : private net::ConnectionHandler {
 };
 
 ClientConnections::ClientConnections(net::EventLoop& loop, cql::SessionHost& session_host,
-                                     const net::TlsContext* tls_context, size_t max_connection_count)
+                                     const net::TlsContext* tls_context, size_t max_connection_count,
+                                     size_t budget_bytes)
     : loop_(loop),
       session_host_(session_host),
       tls_context_(tls_context),
-      max_connection_count_(max_connection_count) {}
+      max_connection_count_(std::min(max_connection_count,
+                                     budget_bytes / (tls_context != nullptr ? kTlsConnectionBytes : kConnectionBytes))),
+      budget_bytes_(budget_bytes) {}
 
 ClientConnections::~ClientConnections() = default;
 
@@ -121,8 +131,10 @@ void ClientConnections::add_connection(net::FileDescriptor socket) {
     if (entry != clients_.end() && !entry->second->is_logged_in()) clients_.erase(entry);
   });
   if (clients_.size() == max_connection_count_) {
-    spdlog::warn("further client connections are refused; raise the open file limit: loop_connection_count={}",
-                 clients_.size());
+    spdlog::warn(
+        "further client connections are refused; raise the open file limit or memory_limit_mib: "
+        "loop_connection_count={}",
+        clients_.size());
   }
 }
 

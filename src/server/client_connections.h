@@ -15,9 +15,10 @@ namespace tidemark::server {
 // must outlive its last task.
 class ClientConnections {
  public:
-  // `tls_context` is null for plaintext. Sockets beyond `max_connection_count` are closed at once.
+  // `tls_context` is null for plaintext. Sockets beyond `max_connection_count`, or beyond those whose state fits
+  // into `budget_bytes`, are closed at once.
   ClientConnections(net::EventLoop& loop, cql::SessionHost& session_host, const net::TlsContext* tls_context,
-                    size_t max_connection_count);
+                    size_t max_connection_count, size_t budget_bytes);
   ~ClientConnections();
 
   void add_connection(net::FileDescriptor socket);
@@ -37,6 +38,7 @@ class ClientConnections {
   cql::SessionHost& session_host_;
   const net::TlsContext* tls_context_;
   const size_t max_connection_count_;
+  const size_t budget_bytes_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Client>> clients_;
   uint64_t next_client_id_ = 0;
   std::optional<MonotonicTime> drain_deadline_;  // Set while draining.

@@ -12,7 +12,12 @@ namespace {
 // Returns the members that are still receiving their first replicas, in regions where another node can serve clients.
 std::set<NodeId> list_joining_members(const cluster::ClusterRecord& record, const cluster::LivenessView& is_up,
                                       const cql::Topology* previous) {
-  std::vector<cluster::PlannedMove> moves = cluster::plan_moves(record, is_up);
+  const auto was_hidden = [previous](NodeId node_id) {
+    return previous != nullptr && std::ranges::count(previous->nodes, node_id, &cql::TopologyNode::node_id) == 0;
+  };
+  // The moves to a joining node continue after it was down, and drivers would keep its incomplete tokens.
+  std::vector<cluster::PlannedMove> moves =
+      cluster::plan_moves(record, [&](NodeId node_id) { return is_up(node_id) || was_hidden(node_id); });
   for (size_t shard_index = 0; shard_index < kShardCount; ++shard_index) {
     const replication::ShardAssignment assignment = cluster::get_assignment(record, static_cast<ShardId>(shard_index));
     for (RegionIndex region = 0; region < kReplicaCount; ++region) {
@@ -23,7 +28,7 @@ std::set<NodeId> list_joining_members(const cluster::ClusterRecord& record, cons
   std::set<NodeId> node_ids;
   for (const cluster::PlannedMove& move : moves) {
     const bool is_new = previous != nullptr
-                            ? std::ranges::count(previous->nodes, move.target_id, &cql::TopologyNode::node_id) == 0
+                            ? was_hidden(move.target_id)
                             : cluster::find_member(record, move.source_id)->state() == cluster::Member::ACTIVE;
     if (is_new) node_ids.insert(move.target_id);
   }

@@ -4,7 +4,7 @@
 #include <deque>
 #include <functional>
 
-#include "catalog/concurrent_steps.h"
+#include "base/concurrent_steps.h"
 #include "cluster/scrub/scrub_call.h"
 #include "model/mutation.h"
 #include "model/record.h"
@@ -29,6 +29,7 @@ struct SearchRequest {
   std::deque<storage::KeyRange> key_ranges;  // Those that remain, ordered by their starts.
   std::function<bool(const storage::ChunkRecord&)> has_conflict;
   std::function<bool()> is_unnecessary = [] { return false; };
+  std::function<void(size_t)> record_surplus_bytes = [](size_t /*size_bytes*/) {};
   size_t chunk_bytes = 64;  // Of the next chunk.
   size_t max_chunk_bytes = kMaxChunkBytes;
   size_t max_chunk_count = SIZE_MAX;
@@ -37,17 +38,17 @@ struct SearchRequest {
 // Searches the stored records of one shard. Reads return no tombstones, so it fetches the records as the scrub does.
 class RecordSearch : public std::enable_shared_from_this<RecordSearch> {
  public:
-  RecordSearch(replication::ShardClient& shard_client, SearchRequest request, catalog::StatusCallback on_done)
+  RecordSearch(replication::ShardClient& shard_client, SearchRequest request, StatusCallback on_done)
       : shard_client_(shard_client), search_(std::move(request)), on_done_(std::move(on_done)) {}
 
   void start_search() {
-    end_cursor_ = storage::encode_record_cursor(
-        {.key = std::ranges::max_element(search_.key_ranges, {}, &storage::KeyRange::end)->end});
+    end_key_ = std::ranges::max_element(search_.key_ranges, {}, &storage::KeyRange::end)->end;
     // The replica that answers an empty strong read has applied every acknowledged write.
     shard_client_.read_rows(search_.shard_id, replication::ReadLevel::kStrong, {},
                             [self = shared_from_this()](const replication::ReadResult& result) {
-                              if (result.outcome != replication::Outcome::kSuccess)
+                              if (result.outcome != replication::Outcome::kSuccess) {
                                 return self->on_done_(absl::UnavailableError("no quorum"));
+                              }
                               self->region_ = result.replica_region;
                               self->fetch_chunk("");
                             });
@@ -65,7 +66,7 @@ class RecordSearch : public std::enable_shared_from_this<RecordSearch> {
     const std::string& start_key = search_.key_ranges.front().start;
     request.mutable_range()->set_start_cursor(next_key < start_key ? storage::encode_record_cursor({.key = start_key})
                                                                    : cursor);
-    request.mutable_range()->set_end_cursor(end_cursor_);
+    request.mutable_range()->set_end_cursor(storage::encode_record_cursor({.key = end_key_}));
     request.set_max_bytes(search_.chunk_bytes);
     search_.chunk_bytes = std::min(search_.chunk_bytes * kChunkGrowthFactor, search_.max_chunk_bytes);
     cluster::call_scrub_service(shard_client_, search_.shard_id, region_, request,
@@ -77,6 +78,9 @@ class RecordSearch : public std::enable_shared_from_this<RecordSearch> {
   void search_chunk(const cluster::ScrubReply& reply) {
     const auto records = storage::decode_chunk(search_.shard_id, reply.chunk());
     if (!records.ok()) return on_done_(records.status());
+    for (const storage::ChunkRecord& stored : *records) {
+      if (stored.parsed_key.partition_prefix >= end_key_) search_.record_surplus_bytes(stored.record.size());
+    }
     if (std::ranges::any_of(*records, std::cref(search_.has_conflict)))
       return on_done_(absl::AbortedError("a later write conflicts"));
     reply.next_cursor().empty() ? on_done_(absl::OkStatus()) : fetch_chunk(reply.next_cursor());
@@ -84,25 +88,26 @@ class RecordSearch : public std::enable_shared_from_this<RecordSearch> {
 
   replication::ShardClient& shard_client_;
   SearchRequest search_;
-  catalog::StatusCallback on_done_;
-  std::string end_cursor_;
+  StatusCallback on_done_;
+  std::string end_key_;
   RegionIndex region_ = 0;
   size_t chunk_count_ = 0;
 };
 
-SearchRequest make_partition_search(const batch::Part& part, ConflictDetector detector) {
+SearchRequest make_partition_search(const batch::Part& part, const std::shared_ptr<ConflictDetector>& detector) {
   const MutationHeader header = read_mutation_header(part.mutation).value_or(MutationHeader{});
   std::string prefix;
   storage::append_partition_prefix(prefix, part.shard_id, header.store_name, header.partition_key);
   SearchRequest search{part.shard_id};
   search.key_ranges.push_back({storage::make_record_key(prefix, RecordKind::kPartitionTombstones),
                                storage::make_record_key(prefix, RecordKind::kRow)});
-  for (const ClusteringRange& range : detector.list_row_ranges()) {
+  for (const ClusteringRange& range : detector->list_row_ranges()) {
     search.key_ranges.push_back(storage::get_row_range(prefix, range.start, range.end));
   }
-  search.has_conflict = [prefix, detector = std::move(detector)](const storage::ChunkRecord& stored) {
+  search.has_conflict = [prefix, detector](const storage::ChunkRecord& stored) {
     const storage::RecordKey& key = stored.parsed_key;
-    return key.partition_prefix == prefix && detector.has_conflict(key.kind, key.clustering_key, stored.record);
+    if (key.partition_prefix == prefix) detector->add_stored_record(key.kind, key.clustering_key, stored.record);
+    return detector->has_concurrent_write();
   };
   return search;
 }
@@ -116,34 +121,48 @@ bool has_later_value(const storage::ChunkRecord& stored, ClockMicros start_micro
   return !reader.is_ok();
 }
 
-void run_searches(replication::ShardClient& shard_client, size_t search_count, size_t max_concurrency,
-                  std::function<SearchRequest(size_t index)> make_search, Callback<bool> on_done) {
-  catalog::run_steps(
-      search_count, max_concurrency,
-      [&shard_client, make_search = std::move(make_search)](size_t index, catalog::StatusCallback on_searched) {
-        std::make_shared<RecordSearch>(shard_client, make_search(index), std::move(on_searched))->start_search();
-      },
-      [on_done = std::move(on_done)](const absl::Status& status) mutable { on_done(status.ok()); });
+void run_search(replication::ShardClient& shard_client, SearchRequest search, StatusCallback on_done) {
+  std::make_shared<RecordSearch>(shard_client, std::move(search), std::move(on_done))->start_search();
+}
+
+StatusCallback report_success(Callback<bool> on_done) {
+  return [on_done = std::move(on_done)](const absl::Status& status) mutable { on_done(status.ok()); };
 }
 
 }  // namespace
 
-void rule_out_conflicts(replication::ShardClient& shard_client, const clock::AssignedVersion& assigned,
-                        std::vector<batch::Part> parts, Callback<bool> on_done) {
-  const size_t part_count = parts.size();
-  auto make_search = [assigned, parts = std::move(parts)](size_t index) {
-    SearchRequest search = make_partition_search(parts[index], {parts[index].mutation, assigned.arrival_micros});
-    search.is_unnecessary = [assigned] { return assigned.is_start_certain(); };
-    return search;
+void search_conflicts(replication::ShardClient& shard_client,
+                      const std::shared_ptr<const std::vector<batch::Part>>& parts, ClockMicros max_micros,
+                      Callback<ConflictReport> on_done) {
+  const auto report = std::make_shared<ConflictReport>();
+  report->superseded_parts.resize(parts->size());
+  auto search_part = [&shard_client, weak_parts = std::weak_ptr(parts), max_micros, report](
+                         size_t index, StatusCallback on_searched) {
+    const auto live_parts = weak_parts.lock();
+    if (!live_parts) return on_searched(absl::CancelledError("the write no longer needs the search"));
+    const batch::Part& part = (*live_parts)[index];
+    const auto detector = std::make_shared<ConflictDetector>(part.mutation, max_micros);
+    SearchRequest search = make_partition_search(part, detector);
+    search.is_unnecessary = [weak_parts] { return weak_parts.expired(); };
+    search.record_surplus_bytes = [report](size_t size_bytes) { report->surplus_bytes += size_bytes; };
+    run_search(shard_client, std::move(search),
+               [detector, report, index, on_searched = std::move(on_searched)](const absl::Status& status) mutable {
+                 report->has_conflict |= detector->has_conflict();
+                 report->has_other_attempt |= detector->has_other_attempt();
+                 report->superseded_parts[index] = detector->is_superseded();
+                 on_searched(status);
+               });
   };
-  run_searches(shard_client, part_count, kMaxConcurrentPartCount, std::move(make_search), std::move(on_done));
+  run_steps(parts->size(), kMaxConcurrentPartCount, std::move(search_part),
+            [report, on_done = std::move(on_done)](const absl::Status& status) mutable {
+              if (!status.ok() && !report->has_conflict) report->outcome = replication::Outcome::kUnavailable;
+              on_done(std::move(*report));
+            });
 }
 
 void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part part, Callback<bool> on_done) {
-  auto make_search = [part = std::move(part)](size_t /*index*/) {
-    return make_partition_search(part, ConflictDetector(part.mutation));
-  };
-  run_searches(shard_client, 1, 1, std::move(make_search), std::move(on_done));
+  run_search(shard_client, make_partition_search(part, std::make_shared<ConflictDetector>(part.mutation)),
+             report_success(std::move(on_done)));
 }
 
 void rule_out_store_writes(replication::ShardClient& shard_client, const StoreName& store_name,
@@ -161,7 +180,12 @@ void rule_out_store_writes(replication::ShardClient& shard_client, const StoreNa
                          .max_chunk_bytes = kStoreChunkBytes,
                          .max_chunk_count = kMaxStoreChunkCount};
   };
-  run_searches(shard_client, kShardCount, kMaxConcurrentShardCount, make_search, std::move(on_done));
+  run_steps(
+      kShardCount, kMaxConcurrentShardCount,
+      [&shard_client, make_search](size_t index, StatusCallback on_searched) {
+        run_search(shard_client, make_search(index), std::move(on_searched));
+      },
+      report_success(std::move(on_done)));
 }
 
 }  // namespace tidemark::server

@@ -1,18 +1,29 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "batch/intent.h"
-#include "clock/version_clock.h"
+#include "replication/shard_client.h"
 
 namespace tidemark::server {
 
-// Searches for a write that may have been acknowledged before a late request arrived, and that overrides one of its
-// `parts` (docs/write-order.md). Reports true if there is none, so that the request has the same effect whenever it
-// started, or if its delay is confirmed meanwhile. Reports false also if a replica cannot be read. `on_done` runs
-// exactly once, possibly inside the call.
-void rule_out_conflicts(replication::ShardClient& shard_client, const clock::AssignedVersion& assigned,
-                        std::vector<batch::Part> parts, Callback<bool> on_done);
+struct ConflictReport {
+  // Not kSuccess if the replicas could not be read.
+  replication::Outcome outcome = replication::Outcome::kSuccess;
+  bool has_conflict = false;
+  bool has_other_attempt = false;
+  std::vector<bool> superseded_parts;  // By index; see ConflictDetector::is_superseded.
+  // The records beyond the requested range. Release 0.3 ignores its end, and always sends a chunk of 256 KiB.
+  size_t surplus_bytes = 0;
+};
+
+// Applies a ConflictDetector with `max_micros` to every acknowledged write of the partitions of `parts`. The search
+// ends early, with a meaningless report, once `parts` has expired. `on_done` runs exactly once, possibly inside the
+// call.
+void search_conflicts(replication::ShardClient& shard_client,
+                      const std::shared_ptr<const std::vector<batch::Part>>& parts, ClockMicros max_micros,
+                      Callback<ConflictReport> on_done);
 
 // As the functions of cql::Database.
 void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part part, Callback<bool> on_done);

@@ -23,6 +23,7 @@ namespace {
 using replication::BootRecord;
 
 constexpr const char* kDiskIdFileName = "disk-id";
+constexpr const char* kDiskIdCopyFileName = "disk-id-copy";
 constexpr size_t kMaxRecordCount = 2048;
 constexpr int kLockAttemptCount = 50;
 constexpr Duration kLockRetryInterval = std::chrono::milliseconds(20);
@@ -90,9 +91,19 @@ uint64_t compute_directory_id(const std::string& path) {
                                   status.stx_btime.tv_nsec));
 }
 
+// Without the file, the node would rebuild every replica, so it has a second copy. Restores whichever is not current.
+absl::StatusOr<std::string> read_disk_id_file(lifecycle::DataDirectory& directory) {
+  absl::StatusOr<std::string> contents = directory.read_state_file(kDiskIdFileName);
+  absl::StatusOr<std::string> copy = directory.read_state_file(kDiskIdCopyFileName);
+  if (contents.ok() && contents != copy) directory.write_state_file(kDiskIdCopyFileName, *contents).IgnoreError();
+  if (contents.ok() || !copy.ok()) return contents;
+  directory.write_state_file(kDiskIdFileName, *copy).IgnoreError();
+  return copy;
+}
+
 uint64_t load_disk_id(lifecycle::DataDirectory& directory) {
   const uint64_t log_disk_id = directory.get_log(0).get_disk_id();
-  const absl::StatusOr<std::string> contents = directory.read_state_file(kDiskIdFileName);
+  const absl::StatusOr<std::string> contents = read_disk_id_file(directory);
   if (!contents.ok()) return log_disk_id;
   ByteReader reader(*contents);
   const bool is_for_this_log = reader.read_varint() == log_disk_id;

@@ -88,7 +88,7 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
           {.scheduler = loop,
            .shard_client = router,
            .store = shared.data_directory.get_replica_store(loop_index),
-           .get_replica_statuses = [this] { return shard_host->get_replica_statuses(); },
+           .find_replica_status = [this](ShardId shard_id) { return shard_host->find_replica_status(shard_id); },
            .read_clock = [&clock = shared.clock] { return clock.read_clock(); },
            .is_store_explained = [&directory = shared.data_directory](
                                      const StoreName& store_name) { return directory.is_store_explained(store_name); }},
@@ -129,7 +129,8 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
                           for (const ShardOwner& owner : owners) owner.loop->enable_preemption(end_time);
                         }},
                    make_topology(record, shared.config.node_id, [](NodeId) { return true; })),
-      clients(loop, session_host, shared.client_tls_context, shared.max_client_count) {
+      clients(loop, session_host, shared.client_tls_context, shared.max_client_count,
+              shared.memory_plan.connection_bytes) {
   shard_host->register_service(replication::ServiceId::kPaxos, catalog_host->get_paxos_service());
   shard_host->register_service(replication::ServiceId::kCatalog, catalog_host->get_catalog_service());
   shard_host->register_service(replication::ServiceId::kScrub, scrubber.get_service());

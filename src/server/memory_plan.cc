@@ -7,26 +7,27 @@
 namespace tidemark::server {
 namespace {
 
-// Machine code, thread stacks, the state of 256 replicas, and socket buffers in the process.
-constexpr size_t kFixedBytes = size_t{32} << 20;
-constexpr size_t kFixedBytesPerLoop = size_t{2} << 20;
-// Below these, the smallest useful buffers exceed their shares.
-constexpr size_t kMinSharedBytes = size_t{24} << 20;
-constexpr size_t kMinSharedBytesPerLoop = size_t{2} << 20;
+// Machine code, thread stacks, the allocator's own data, the state of 256 replicas, and the smallest useful buffers.
+constexpr size_t kFixedBytes = size_t{56} << 20;
+constexpr size_t kFixedBytesPerLoop = size_t{4} << 20;
+constexpr size_t kMinSharedBytes = size_t{56} << 20;
 // A full queue drops messages, so it must hold a few pages of rows.
 constexpr size_t kMinMessageQueueBytes = size_t{4} << 20;
 
 }  // namespace
 
 size_t get_min_memory_limit_bytes(size_t loop_count) {
-  return kFixedBytes + kMinSharedBytes + (kFixedBytesPerLoop + kMinSharedBytesPerLoop) * loop_count;
+  return kFixedBytes + kFixedBytesPerLoop * loop_count + kMinSharedBytes;
 }
 
 MemoryPlan::MemoryPlan(size_t limit_bytes, size_t loop_count) {
-  const size_t percent_bytes = (limit_bytes - kFixedBytes - kFixedBytesPerLoop * loop_count) / 100;
-  row_store_bytes = 45 * percent_bytes;
-  catalog_cache_bytes = 10 * percent_bytes;
-  prepared_statement_bytes = 6 * percent_bytes;
+  const size_t fixed_bytes = kFixedBytes + kFixedBytesPerLoop * loop_count;
+  const size_t cache_percent_bytes = (limit_bytes - fixed_bytes) / 100;
+  row_store_bytes = 45 * cache_percent_bytes;
+  catalog_cache_bytes = 10 * cache_percent_bytes;
+  prepared_statement_bytes = 6 * cache_percent_bytes;
+  // The buffers of requests can spill, so they are overcommitted by half of the fixed part.
+  const size_t percent_bytes = (limit_bytes - fixed_bytes / 2) / 100;
   // A running write has up to eight copies on a node, those for the other replicas included. The bounds of the queues
   // that hold the copies are therefore reached only when other nodes send more than this one admits.
   admission = {.max_request_bytes = std::min(cql::kMaxRequestBytes, 4 * percent_bytes),
@@ -44,6 +45,7 @@ MemoryPlan::MemoryPlan(size_t limit_bytes, size_t loop_count) {
   pending_entry_bytes = std::max(3 * admission.max_running_bytes / loop_count, admission.max_running_bytes / 2);
   waiting_read_bytes = pending_entry_bytes;
   message_queue_bytes = std::max(pending_entry_bytes, kMinMessageQueueBytes);
+  connection_bytes = 12 * percent_bytes / loop_count;
   transfer_bytes = 6 * percent_bytes / loop_count;
 }
 

@@ -25,6 +25,7 @@ struct MemoryPlan {
   size_t pending_entry_bytes;
   size_t waiting_read_bytes;
   size_t transfer_bytes;
+  size_t connection_bytes;     // For the state of client connections.
   size_t message_queue_bytes;  // Of one peer link, or of the messages from other loops.
 };
 

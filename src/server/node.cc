@@ -11,6 +11,7 @@
 #include "server/logging.h"
 #include "server/node_runtime.h"
 #include "server/startup/lineage.h"
+#include "server/timeouts.h"
 
 namespace tidemark::server {
 namespace {
@@ -18,13 +19,9 @@ namespace {
 using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
 
-// How long a node with a replayed log delays its clients for the clock and its replicas. Afterwards it serves what it
-// can, through other nodes' replicas.
-constexpr Duration kReadinessTimeout = 4s;
 constexpr Duration kReadinessPollInterval = 20ms;
 constexpr Duration kLineagePollInterval = 200ms;
 constexpr Duration kRebuildPollInterval = 1s;
-constexpr Duration kDrainStepTimeout = 4s;
 constexpr Duration kDrainPollInterval = 10ms;
 constexpr Duration kNoTimeout = std::chrono::hours(24 * 365 * 100);
 

@@ -3,6 +3,7 @@
 #include "clock/version_clock.h"
 #include "cql/query/database.h"
 #include "format/format_gate.h"
+#include "server/late_write_gate.h"
 
 namespace tidemark::server {
 
@@ -16,8 +17,9 @@ struct DatabaseEnvironment {
   RegionIndex region = 0;
 };
 
-// Gives one event loop's statements their versions and orders their acknowledgements (P6, P9). Performs no I/O except
-// through the environment, so it also runs in the simulation.
+// Gives one event loop's statements their versions, passes late writes through the LateWriteGate, and orders the
+// acknowledgements (P6 and P9 in docs/guarantees.md). Performs no I/O except through the environment, so it also runs
+// in the simulation.
 class NodeDatabase final : public cql::Database {
  public:
   explicit NodeDatabase(DatabaseEnvironment environment) : environment_(std::move(environment)) {}
@@ -47,8 +49,6 @@ class NodeDatabase final : public cql::Database {
   batch::BatchWriter& get_batch_writer() { return batch_writer_; }
 
  private:
-  struct LateWrite;
-
   std::optional<Version> assign_removal_version();
   [[nodiscard]] Duration get_age(const clock::AssignedVersion& assigned) const {
     return get_hardware_time() - assigned.start.time;
@@ -58,21 +58,16 @@ class NodeDatabase final : public cql::Database {
   // Returns true, and consumes `on_done`, if the request or its version is too old to be written.
   bool refuse_old_version(const clock::AssignedVersion& assigned, Callback<replication::WriteResult>& on_done);
   void refuse_old_write(Callback<replication::WriteResult> on_done);
-  // Starts the search beside the write of `parts`, and returns the callback for that write's result.
-  Callback<replication::WriteResult> search_conflicts(const clock::AssignedVersion& assigned,
-                                                      std::vector<batch::Part> parts,
-                                                      Callback<replication::WriteResult> on_done);
-  void start_search(const std::shared_ptr<LateWrite>& write, Duration max_delay);
-  void finish_late_write(LateWrite& write);
-  void wait_for_confirmation(const clock::AssignedVersion& assigned, Duration timeout,
-                             Callback<replication::WriteResult> on_done);
+  // Writes `parts` once their order is certain: as a logged batch, or else as one mutation.
+  void write_late_parts(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts, bool is_batch,
+                        Callback<replication::WriteResult> on_done);
   Callback<replication::WriteResult> acknowledge_on_success(const clock::AssignedVersion& assigned,
                                                             Callback<replication::WriteResult> on_done);
   void acknowledge_write(clock::AssignedVersion assigned, ClockMicros replica_clock_micros,
                          Callback<replication::WriteResult> on_done);
 
   DatabaseEnvironment environment_;
-  size_t search_count_ = 0;
+  LateWriteGate late_write_gate_{environment_.scheduler, environment_.shard_client};
   batch::BatchWriter batch_writer_{environment_.shard_client, [this] { return assign_removal_version(); }};
 };
 

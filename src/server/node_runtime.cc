@@ -9,6 +9,7 @@
 #include "server/cluster_view.h"
 #include "server/startup/stored_record.h"
 #include "server/startup/waiting_endpoint.h"
+#include "storage/process_memory.h"
 
 namespace tidemark::server {
 namespace {
@@ -36,7 +37,7 @@ NodeRuntime::NodeRuntime(const Config& config, StopSignal& stop_signal)
       memory_plan_(config.memory_limit_bytes, config.loop_count),
       stop_signal_(stop_signal),
       session_service_(make_session_options(config.session, memory_plan_)),
-      memory_monitor_(config.memory_limit_bytes,
+      memory_monitor_(config.memory_limit_bytes, config.data_directory,
                       [this](bool is_scarce) { session_service_.set_memory_scarce(is_scarce); }) {}
 
 NodeRuntime::~NodeRuntime() {
@@ -49,7 +50,7 @@ absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::open_runtime(const Con
   if (const absl::Status status = reserve_cores(config.dedicated_cores); !status.ok()) {
     return absl::InvalidArgumentError(fmt::format("cannot use dedicated_cores: {}", std::string(status.message())));
   }
-  if (!config.dedicated_cores.empty()) retain_free_pages();
+  if (!config.dedicated_cores.empty()) storage::retain_free_pages();
   std::unique_ptr<NodeRuntime> node(new NodeRuntime(config, stop_signal));
   TIDEMARK_ASSIGN_OR_RETURN(node->security_, NodeSecurity::load_security(config));
   while (node->loops_.size() < config.loop_count) {

@@ -29,13 +29,13 @@ StopSignal::StopSignal() {
 }
 
 void StopSignal::report_failure(const absl::Status& failure) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   failure_.Update(failure);
   ::kill(::getpid(), kFailureSignal);
 }
 
 absl::Status StopSignal::get_failure() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return failure_;
 }
 

@@ -3,9 +3,9 @@
 #include <absl/status/status.h>
 
 #include <csignal>
-#include <mutex>
 #include <optional>
 
+#include "base/mutex.h"
 #include "base/scheduler.h"
 
 namespace tidemark::server {
@@ -26,8 +26,8 @@ class StopSignal {
   absl::Status get_failure();
 
   sigset_t signals_{};
-  std::mutex mutex_;
-  absl::Status failure_;  // Guarded by mutex_.
+  Mutex mutex_;
+  absl::Status failure_ ABSL_GUARDED_BY(mutex_);
 };
 
 // Raises the limit on open files to the hard limit, and returns it.

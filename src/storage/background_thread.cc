@@ -13,7 +13,7 @@ BackgroundThread::BackgroundThread(const std::string& name, Duration interval, T
 
 BackgroundThread::~BackgroundThread() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_stopping_ = true;
   }
   changed_.notify_one();
@@ -22,15 +22,15 @@ BackgroundThread::~BackgroundThread() {
 
 void BackgroundThread::post_task(Task task) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     tasks_.push_back(std::move(task));
   }
   changed_.notify_one();
 }
 
 bool BackgroundThread::sleep_for(Duration delay) {
-  std::unique_lock lock(mutex_);
-  return !changed_.wait_for(lock, delay, [this] { return is_stopping_; });
+  MutexLock lock(mutex_);
+  return !changed_.wait_for(lock, delay, [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return is_stopping_; });
 }
 
 void BackgroundThread::run_tasks() {
@@ -38,8 +38,9 @@ void BackgroundThread::run_tasks() {
   while (true) {
     Task task;
     {
-      std::unique_lock lock(mutex_);
-      changed_.wait_until(lock, deadline, [this] { return is_stopping_ || !tasks_.empty(); });
+      MutexLock lock(mutex_);
+      changed_.wait_until(lock, deadline,
+                          [this]() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return is_stopping_ || !tasks_.empty(); });
       if (is_stopping_) return;
       if (!tasks_.empty()) {
         task = std::move(tasks_.front());

@@ -2,10 +2,10 @@
 
 #include <condition_variable>
 #include <deque>
-#include <mutex>
 #include <string>
 #include <thread>
 
+#include "base/mutex.h"
 #include "base/scheduler.h"
 
 namespace tidemark::storage {
@@ -31,10 +31,10 @@ class BackgroundThread {
 
   const Duration interval_;
   Task periodic_task_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable changed_;
-  std::deque<Task> tasks_;
-  bool is_stopping_ = false;
+  std::deque<Task> tasks_ ABSL_GUARDED_BY(mutex_);
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::thread thread_;
 };
 

@@ -54,4 +54,10 @@ absl::StatusOr<std::string> read_checksummed_file(FileSystem& file_system, const
   return std::string(payload);
 }
 
+absl::StatusOr<std::string> convert_read_error(FileSystem& file_system, const std::string& path,
+                                               absl::StatusOr<std::string> contents) {
+  if (!absl::IsInternal(contents.status()) || !file_system.open_file(path, OpenMode::kRead).ok()) return contents;
+  return absl::DataLossError(contents.status().message());
+}
+
 }  // namespace tidemark::storage

@@ -95,4 +95,9 @@ std::string add_checksum(std::string_view payload);
 // Returns the payload of add_checksum's result, ignoring trailing bytes, or DataLoss naming `path`.
 absl::StatusOr<std::string> read_checksummed_file(FileSystem& file_system, const std::string& path);
 
+// Returns `contents`, the result of reading `path`, with DataLoss in place of a read error. For a file that can be
+// written again. A file that cannot be opened is not damaged, so that error is kept.
+absl::StatusOr<std::string> convert_read_error(FileSystem& file_system, const std::string& path,
+                                               absl::StatusOr<std::string> contents);
+
 }  // namespace tidemark::storage

@@ -47,7 +47,7 @@ class EngineRowStore final : public RowStore {
     using Properties = rocksdb::DB::Properties;
     const std::shared_ptr<const KeyRangeSet> damaged_ranges = engine_->get_damage_registry().get_ranges();
     return {.disk_bytes = get_property(Properties::kTotalSstFilesSize),
-            .memory_bytes = get_property(Properties::kSizeAllMemTables) + get_property(Properties::kBlockCacheUsage),
+            .memory_bytes = get_property(Properties::kBlockCacheUsage),  // Includes the memtables.
             .pending_compaction_bytes = get_property(Properties::kEstimatePendingCompactionBytes),
             .purged_key_count = engine_->get_purged_key_count(),
             .written_bytes = engine_->get_file_system().get_written_bytes(),

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from audit.faults import ADDED_FAULT_KINDS, DROP_PACKETS
 from audit.report import Report
-from audit.trial import MEMORY_MIB, run_trial
+from audit.trial import run_trial
 from fault.history.accidents import ACCIDENT_KINDS, mount_foreign_directory
 from fault.history.faults import FAULT_KINDS
 from fault.history.trial import Trial
@@ -35,7 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--first-seed", type=int, default=random.randrange(1 << 30), help="trials count up from it")
     parser.add_argument("--kinds", nargs="+", choices=names, default=names, metavar="KIND", help="of fault")
     parser.add_argument("--background-rate", type=int, default=2000, help="requests/s of the load generator")
-    parser.add_argument("--memory-mib", type=int, default=MEMORY_MIB, help="each node's limit")
+    parser.add_argument("--memory-mib", type=int, default=Trial.memory_mib, help="each node's limit")
     parser.add_argument("--binary", type=Path, default=BINARY, help="what the nodes run")
     parser.add_argument("--previous-binary", type=Path, help="every third trial starts on this release")
     parser.add_argument("--directory", type=Path, default=ROOT_DIRECTORY / "build/audit", help="for failed trials")

@@ -24,12 +24,24 @@ TENANT_COUNT = 2
 # For each node and tenant.
 ROW_THREAD_COUNT = 4
 Round = Callable[[random.Random], object]
-# The workloads that start once format 3 is active. By table: its definition, and the round of each thread.
-FORMAT_3_WORKLOADS = {
-    "delays": (delays.DEFINITION, [delays.delay_writes] * 6),
-    "conditional": (conditional.DEFINITION, [conditional.append_conditionally] * 4),
-    "defaults": (defaults.DEFINITION, [defaults.change_default_ttl, *[defaults.insert_with_default_ttl] * 2]),
-    "large_rows": (large_rows.DEFINITION, [large_rows.access_large_row] * 2),
+# By table of the superuser's keyspace: the round of each thread.
+Workloads = dict[str, list[Callable[[schema.ChooseClient, str, random.Random], None]]]
+TABLE_DEFINITIONS = {
+    "delays": delays.DEFINITION,
+    "conditional": conditional.DEFINITION,
+    "defaults": defaults.DEFINITION,
+    "large_rows": large_rows.DEFINITION,
+}
+# They start once no node runs release 0.3.
+UPGRADED_WORKLOADS: Workloads = {
+    "delays": [partial(delays.delay_writes, delays.PAIRS)] * 5,
+    "defaults": [defaults.change_default_ttl, *[defaults.insert_with_default_ttl] * 2],
+}
+FORMAT_3_WORKLOADS: Workloads = {
+    "delays": [partial(delays.delay_writes, delays.FORMAT_3_PAIRS)] * 2,
+    "conditional": [conditional.append_conditionally] * 4,
+    "defaults": [partial(defaults.insert_with_default_ttl, condition="IF NOT EXISTS")],
+    "large_rows": [large_rows.access_large_row] * 2,
 }
 
 
@@ -63,14 +75,21 @@ class Auditor:
             self._start_thread(partial(grants.read_as_visitor, partial(self._choose_client, self._visitor.credentials)))
         self._start_thread(lambda _: access.change_password(choose_superuser, self._open_client, self._visitor.name))
         if self._visitor.has_format_3:
-            self._start_format_3_workloads()
+            self._start_table_workloads(UPGRADED_WORKLOADS)
+            self._start_table_workloads(FORMAT_3_WORKLOADS)
+
+    def record_upgrade_of_all_nodes(self) -> None:
+        if not self._visitor.is_cluster_upgraded:
+            self._start_table_workloads(UPGRADED_WORKLOADS)
+        for tenant in [*self.tenants, self._visitor]:
+            tenant.are_all_nodes_upgraded = True
 
     def set_active_format(self, active_format: int) -> None:
         had_format_3 = self._visitor.has_format_3
         for tenant in [*self.tenants, self._visitor]:
             tenant.active_format = active_format
         if self._visitor.has_format_3 and not had_format_3:
-            self._start_format_3_workloads()
+            self._start_table_workloads(FORMAT_3_WORKLOADS)
 
     def start_backups(self, run_admin: backups.RunAdmin, directory: Path) -> None:
         def run_round(generator: random.Random) -> None:
@@ -125,7 +144,7 @@ class Auditor:
 
     def _create_tenants(self) -> None:
         texts = [f"CREATE KEYSPACE IF NOT EXISTS {self._superuser_keyspace} WITH replication = {REPLICATION}"]
-        for name, (definition, _) in FORMAT_3_WORKLOADS.items():
+        for name, definition in TABLE_DEFINITIONS.items():
             texts.append(f"CREATE TABLE IF NOT EXISTS {self._superuser_keyspace}.{name} {definition}")
         for role in [*self.tenants, self._visitor]:
             texts.append(
@@ -147,8 +166,8 @@ class Auditor:
                 partial(rows.run_row_operation, self._get_client(host, tenant.credentials), tenant), host
             )
 
-    def _start_format_3_workloads(self) -> None:
-        for name, (_, rounds) in FORMAT_3_WORKLOADS.items():
+    def _start_table_workloads(self, workloads: Workloads) -> None:
+        for name, rounds in workloads.items():
             for run_round in rounds:
                 self._start_thread(partial(run_round, self._choose_superuser, f"{self._superuser_keyspace}.{name}"))
 

@@ -14,7 +14,7 @@ from typing import Any
 import cassandra
 from cassandra.cluster import Cluster, NoHostAvailable, ResultSet, Session
 from cassandra.connection import ConnectionException
-from cassandra.protocol import OverloadedErrorMessage
+from cassandra.protocol import IsBootstrappingErrorMessage, OverloadedErrorMessage
 from cassandra.query import BatchStatement, BatchType, PreparedStatement, SimpleStatement, dict_factory
 
 from audit.history import Operation, Outcome
@@ -26,9 +26,11 @@ RECONNECTION_DELAY_SECONDS = 0.1
 HOUR_MICROS = 3_600_000_000
 # A write whose timestamp looks older than this has no effect.
 MAX_WRITE_AGE_SECONDS = 7
-# Until a connection is calibrated, a node dates its requests by the wall clock, which step_wall_clock sets ahead.
+# Until a connection is calibrated, a node dates its requests by its own clocks, which step_wall_clock sets ahead.
 MAX_WALL_CLOCK_LEAD_SECONDS = 0.2
-CALIBRATION_SECONDS = 10
+# A node counts windows with requests, so the time of a pause or an outage does not calibrate a connection.
+CALIBRATION_WINDOW_SECONDS = 0.5
+CALIBRATION_WINDOW_COUNT = 17
 WALL_CLOCK_OFFSET_SECONDS = time.time() - time.monotonic()
 Credentials = tuple[str, str]
 # A statement's text and its bound values.
@@ -50,7 +52,7 @@ class NotSentError(Exception):
 
 def classify_error(error: Exception) -> Outcome:
     match error:
-        case cassandra.Unavailable() | OverloadedErrorMessage():
+        case cassandra.Unavailable() | OverloadedErrorMessage() | IsBootstrappingErrorMessage():
             return Outcome.REFUSED
         case cassandra.WriteTimeout() if error.write_type == cassandra.WriteType.BATCH:
             return Outcome.COMMITTED
@@ -99,7 +101,7 @@ class Client:
         self._stamp_times_by_thread: dict[int, float] = {}
         self.host = endpoint.host
         self._region = ""
-        self._connect_time = 0.0
+        self._window_end_times: list[float] = []  # Of the connection's first windows with an acknowledged write.
         self._endpoint = endpoint
         self._credentials = credentials
         self._history = history
@@ -125,8 +127,9 @@ class Client:
         operation.end, operation.region = time.monotonic(), self._region
         if self._has_erratic_clock:
             operation.max_age_error_seconds = MAX_WRITE_AGE_SECONDS
-        elif operation.start < self._connect_time + CALIBRATION_SECONDS:
+        elif not self._is_calibrated(operation.start):
             operation.max_age_error_seconds = MAX_WALL_CLOCK_LEAD_SECONDS
+            self._count_window(operation)
         self._history.append(operation)
         if not operation.is_success:
             time.sleep(0.05)
@@ -166,6 +169,13 @@ class Client:
             if self._session:
                 self._session.cluster.shutdown()
 
+    def _is_calibrated(self, request_time: float) -> bool:
+        return sum(end_time < request_time for end_time in self._window_end_times) >= CALIBRATION_WINDOW_COUNT
+
+    def _count_window(self, operation: Operation) -> None:
+        if operation.changes and operation.is_success and operation.start > max(self._window_end_times, default=0):
+            self._window_end_times.append(operation.start + CALIBRATION_WINDOW_SECONDS)
+
     def _make_timestamp(self) -> int:
         if self._has_erratic_clock:
             if time.monotonic() > self._next_step_time:
@@ -201,6 +211,6 @@ class Client:
                     driver.shutdown()
                     time.sleep(RECONNECTION_DELAY_SECONDS)
                     raise NotSentError from error
-                self._connect_time = time.monotonic()
+                self._window_end_times = []
                 [self._region] = {host.datacenter for host in driver.metadata.all_hosts() if host.address == self.host}
             return self._session

@@ -14,6 +14,9 @@ from support.cluster import run_tidemark
 from support.releases import NEW_FORMAT, inspect_directory, read_tree
 from support.waiting import wait_until
 
+REQUEST_TIMEOUT_SECONDS = 2
+MAX_LEASE_SECONDS = 1
+
 
 def pause_two_regions(target: FaultyCluster, generator: random.Random) -> Fault:
     assert isinstance(target.clients, Auditor)
@@ -86,17 +89,25 @@ def drop_packets(target: FaultyCluster, generator: random.Random) -> Fault:
     subprocess.run(["nft", f"delete table ip {table}"], check=True)
 
 
-def finalize_upgrade(target: FaultyCluster, generator: random.Random) -> Fault:
-    """Upgrades the remaining nodes and finalizes. Then the old release must refuse a node's disk, unchanged."""
+def upgrade_all_nodes(target: FaultyCluster, _generator: random.Random) -> Fault:
+    """Upgrades the remaining nodes without finalizing. No later fault rolls one back."""
     assert isinstance(target.clients, Auditor)
-    if len(target.binaries) == 1:
-        return
-    old_binary, new_binary = target.binaries
+    new_binary = target.binaries[-1]
     target.binaries = [new_binary]
     for index in target.member_indexes:
         if target.binary_by_index[index] != new_binary:
             target.binary_by_index[index] = new_binary
             target.start_nodes(index)
+    target.wait_until_recovered()
+    time.sleep(REQUEST_TIMEOUT_SECONDS + MAX_LEASE_SECONDS)
+    target.clients.record_upgrade_of_all_nodes()
+    yield "all nodes"
+
+
+def finalize_upgrade(target: FaultyCluster, generator: random.Random) -> Fault:
+    """Follows upgrade_all_nodes. Afterwards the old release must refuse a node's disk, unchanged."""
+    assert isinstance(target.clients, Auditor)
+    old_binary = target.initial_binary
     wait_until(
         lambda: target.cluster.run_admin("upgrade", "finalize", index=target.member_indexes[0]),
         "finalization succeeds",
@@ -124,4 +135,5 @@ ADDED_FAULT_KINDS = [
 ]
 # Needs a network namespace.
 DROP_PACKETS = FaultKind(drop_packets, 4)
+UPGRADE_ALL_NODES = FaultKind(upgrade_all_nodes, 1, needs_recovered_cluster=True)
 FINALIZE_UPGRADE = FaultKind(finalize_upgrade, 1, needs_recovered_cluster=True)

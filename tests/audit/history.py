@@ -127,9 +127,7 @@ class Operation:
         return self.start - self.max_age_error_seconds
 
     def is_before(self, other: "Operation") -> bool:
-        """A write that is not acknowledged may take effect as of its apparent start."""
-        is_unacknowledged_write = other.changes and not other.is_success
-        return self.effect_deadline < (other.apparent_start if is_unacknowledged_write else other.start)
+        return self.effect_deadline < other.start
 
     def overlaps(self, other: "Operation") -> bool:
         return not self.is_before(other) and not other.is_before(self)

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from audit.trial import MEMORY_MIB, run_trial
+from audit.trial import run_trial
 from audit.workloads.rows import PARTITION_WRITE_WEIGHTS, ROW_WRITE_WEIGHTS
 from fault.history.faults import FAULT_KINDS
 from fault.history.trial import Trial
@@ -14,7 +14,7 @@ EXPECTED_KINDS += ["conditional_write", "serial_read", "later_write", "use_defau
 
 def test_every_promise_holds_under_faults(tmp_path: Path) -> None:
     kinds = [kind for kind in FAULT_KINDS if kind.name in FAULT_NAMES]
-    trial = Trial(seed=1, fault_count=len(kinds), memory_mib=MEMORY_MIB, fault_kinds=kinds)
+    trial = Trial(seed=1, fault_count=len(kinds), fault_kinds=kinds)
     report = run_trial(trial, 200, tmp_path / "trial")
     assert not report.failures, "\n".join(report.failures)
     assert [kind for kind in EXPECTED_KINDS if not report.operation_counts[f"{kind} success"]] == []

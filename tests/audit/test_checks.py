@@ -294,6 +294,29 @@ CASES: dict[str, tuple[str, list[Operation], list[Operation], list[Operation]]] 
         [replace(SECOND, max_age_error_seconds=7)],
         [replace(UNKNOWN_SECOND, max_age_error_seconds=7)],
     ),
+    "write that timed out is visible and loses after its clock stepped back": (
+        "P5 local read",
+        [FIRST, replace(UNKNOWN_SECOND, max_age_error_seconds=7), make_read(2, {STATUS: 2}, "b")],
+        [make_read(3, {STATUS: 1}, "b")],
+        [make_read(3, {STATUS: 2}, "b")],
+    ),
+    "backdated write of a deleted cell is ordered before the cell's first write": (
+        "P6 one order",
+        [
+            make_write(1, 0, STATUS, WEIGHT),
+            make_delete(0.2, span=Span(0, 0, "status")),
+            make_operation(
+                "delete", 0, end=3, changes=[Change(TABLE, 0, [], [Span(0, 0, "weight"), Span(0, 0, "lease")])]
+            ),
+            make_read(4, {WEIGHT: 1}, columns=("weight", "lease")),
+        ],
+        [make_write(2, 2, STATUS, LEASE, max_age_error_seconds=7)],
+        [
+            make_operation(
+                "update", 2, changes=[Change(TABLE, 0, [LEASE], [Span(0, 0, "status")])], max_age_error_seconds=7
+            )
+        ],
+    ),
     "delayed write wins": (
         "P9 delayed write",
         [

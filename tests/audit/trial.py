@@ -11,7 +11,7 @@ from pathlib import Path
 from audit.auditor import Auditor
 from audit.checks.all_checks import check_history
 from audit.client import Endpoint
-from audit.faults import FINALIZE_UPGRADE
+from audit.faults import FINALIZE_UPGRADE, UPGRADE_ALL_NODES
 from audit.history import Operation, Violation
 from audit.report import CONVERGENCE_SECONDS, Report, check_final_state, save_history
 from fault.history.accidents import ACCIDENT_KINDS
@@ -22,19 +22,19 @@ from support.cluster import LocalCluster, open_cluster
 from support.load_generator import start_load
 from support.releases import read_active_format
 
-# The smallest limit that docs/memory.md vouches for. The workloads can take a node past 128 MiB.
-MEMORY_MIB = 256
-
 
 def inject_faults(trial: Trial, target: FaultyCluster, report: Report) -> None:
-    """With a previous release, nodes switch between the two during two thirds of the faults, and then finalize."""
+    """With a previous release, half of the faults strike a mixed cluster, and a quarter one that awaits finalize."""
     phases = [trial]
     if trial.previous_binary:
-        mixed_count = trial.fault_count * 2 // 3
+        mixed_count = trial.fault_count // 2
+        unfinalized_count = mixed_count + 1 + trial.fault_count // 4
         mixed_kinds = [kind for kind in trial.fault_kinds if kind not in ACCIDENT_KINDS]
         phases = [
             replace(trial, fault_count=mixed_count, fault_kinds=[*mixed_kinds, *[SWITCH_RELEASE] * 2]),
-            replace(trial, fault_count=mixed_count + 1, fault_kinds=[FINALIZE_UPGRADE]),
+            replace(trial, fault_count=mixed_count + 1, fault_kinds=[UPGRADE_ALL_NODES]),
+            replace(trial, seed=trial.seed + (1 << 41), fault_count=unfinalized_count, fault_kinds=mixed_kinds),
+            replace(trial, fault_count=unfinalized_count + 1, fault_kinds=[FINALIZE_UPGRADE]),
             replace(trial, seed=trial.seed + (1 << 40)),
         ]
     for phase in phases:

@@ -14,8 +14,8 @@ from cassandra.query import SimpleStatement
 
 from differential.condition_generator import ConditionGenerator
 from differential.statement_generator import USER_TYPE, StatementGenerator
-from integration.test_cql_types import LIST_STATEMENTS
 from support.cassandra_cluster import open_cassandra
+from support.cql_samples import LIST_STATEMENTS
 
 SEEDS = range(*map(int, os.environ.get("TIDEMARK_DIFFERENTIAL_SEEDS", "0:30").split(":")))
 STATEMENT_COUNT = 400

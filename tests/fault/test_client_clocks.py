@@ -8,7 +8,7 @@ from cassandra import WriteTimeout
 from cassandra.cluster import Session
 
 from support.cluster import LocalCluster
-from support.order_table import OrderTable
+from support.order_table import OrderTable, execute_until_success
 
 HOUR = 3600
 # See docs/write-order.md.
@@ -30,6 +30,13 @@ class ClientClock:
         micros = int((self._start_time + (time.time() - self._start_time) * self._rate + self.offset_seconds) * 1e6)
         self._last_micros = max(micros, self._last_micros + 1) if self._is_monotonic else micros
         return self._last_micros
+
+
+@pytest.fixture(scope="module", autouse=True)
+def wait_for_uptime(shared_cluster: LocalCluster) -> None:
+    """A node answers Unavailable to a write that seems to precede its first clock synchronization."""
+    shared_cluster.verify_replicas()
+    time.sleep(3)
 
 
 @pytest.fixture
@@ -86,6 +93,14 @@ def test_clock_that_is_slightly_behind_is_calibrated_quickly(shared_cluster: Loc
     assert overwrite_rows(table, session, range(40)) <= QUICK_RECALIBRATION_COUNT
 
 
+def test_new_client_that_is_seconds_behind_creates_and_fills_a_table(shared_cluster: LocalCluster) -> None:
+    table = OrderTable(shared_cluster.connect_node(0, timestamp_generator=ClientClock(-3)))
+    table.session.execute(f"ALTER TABLE {table.name} ADD note text")
+    for value in range(20):
+        table.session.execute(table.format_insert(1, value))
+        assert table.read_values() == {1: value}
+
+
 def test_single_ancient_timestamp_is_refused(shared_cluster: LocalCluster, table: OrderTable) -> None:
     clock = ClientClock()
     session = shared_cluster.connect_node(0, timestamp_generator=clock)
@@ -97,6 +112,37 @@ def test_single_ancient_timestamp_is_refused(shared_cluster: LocalCluster, table
     with pytest.raises(WriteTimeout, match="clock stepped back"):
         insert.result()
     assert table.read_values() == {1: 1, 3: 1}
+
+
+def test_refused_write_of_stepped_clock_has_no_effect(shared_cluster: LocalCluster, table: OrderTable) -> None:
+    clock = ClientClock()
+    session = shared_cluster.connect_node(0, timestamp_generator=clock)
+    session.execute(table.format_delete(-1))
+    time.sleep(2)  # So that the table is older than the step.
+    table.session.execute(table.format_insert(1, 1))
+    clock.offset_seconds = -1.9
+    with pytest.raises(WriteTimeout):
+        session.execute(f"BEGIN BATCH {table.format_insert(1, 2)}; {table.format_insert(2, 2)} APPLY BATCH")
+    assert table.read_values() == {1: 1}
+
+
+def test_resend_from_before_a_step_does_not_vouch_for_the_clock(
+    shared_cluster: LocalCluster, table: OrderTable
+) -> None:
+    clock = ClientClock()
+    session = shared_cluster.connect_node(0, timestamp_generator=clock)
+    session.execute(table.format_delete(-1))
+    # After the first step, the connection carries only resends, whose delay the recalibration adopts.
+    clock.offset_seconds = resend_offset_seconds = -HOUR - 0.55
+    execute_until_success(session, table.format_delete(-1))
+    table.session.execute(table.format_insert(1, 1))
+    clock.offset_seconds = -HOUR - 2
+    overwrite = session.execute_async(table.format_insert(1, 2))
+    time.sleep(0.3)
+    clock.offset_seconds = resend_offset_seconds + 0.02
+    session.execute(table.format_delete(-1))
+    with pytest.raises(WriteTimeout):
+        overwrite.result()
 
 
 def test_ttl_counts_from_the_arrival(shared_cluster: LocalCluster, table: OrderTable) -> None:

@@ -62,6 +62,20 @@ def test_node_refuses_foreign_directories_and_parts_and_changes_no_byte(
     check_all_nodes(cluster, writer)
 
 
+def test_foreign_directory_is_refused_after_a_founding_member_was_replaced(
+    new_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    cluster = new_cluster
+    found_twice(cluster, tmp_path / "foreign")
+    _, spare_id = cluster.start_spare_nodes(2)
+    cluster.run_admin("node", "replace", cluster.nodes[1].node_id, "--with", spare_id)
+    wait_until(lambda: cluster.read_status()[1].state == "stopped", "the replaced node exits")
+    cluster.restore_disk(0, tmp_path / "foreign")
+    tree = read_tree(cluster.nodes[0].data_directory)
+    assert "belongs to another cluster" in read_refusal(cluster, 0)
+    assert read_tree(cluster.nodes[0].data_directory) == tree
+
+
 def test_foreign_node_that_starts_first_exits_when_the_cluster_starts(
     new_cluster: LocalCluster, tmp_path: Path
 ) -> None:

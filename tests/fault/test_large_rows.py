@@ -14,6 +14,7 @@ from support.backups import run_transfer
 from support.cluster import BINARY, LocalCluster
 from support.large_rows import MIB, check_peak_memory, create_keyspace, execute_with_retries
 from support.releases import check_logs, finalize_upgrade, start_old_cluster, start_unfinalized_cluster
+from support.row_writer import SMALL_MEMORY_MIB
 
 MAP_TABLE = "CREATE TABLE large.maps (k int PRIMARY KEY, n int, m map<int, blob>)"
 
@@ -54,7 +55,7 @@ def replace_by_backup(cluster: LocalCluster, session: Session, directory: Path) 
 
 
 def test_row_of_66_mib_from_the_previous_release_stays_usable(new_cluster: LocalCluster, tmp_path: Path) -> None:
-    start_old_cluster(new_cluster, node_count=6, memory_mib=1024)
+    start_old_cluster(new_cluster, node_count=6, memory_mib=SMALL_MEMORY_MIB)
     grow_map(new_cluster.connect_node(0), 66)
     new_cluster.close_sessions()
     new_cluster.restart_nodes(*range(6), binary=BINARY)
@@ -62,6 +63,7 @@ def test_row_of_66_mib_from_the_previous_release_stays_usable(new_cluster: Local
     # One of a region's two nodes is a replica of the row.
     for index in (0, 3):
         check_reads_in_parts(new_cluster.connect_node(index), 66)
+    check_peak_memory(new_cluster, SMALL_MEMORY_MIB)
     for index in (1, 4):
         rebuild_node(new_cluster, index)
     session = new_cluster.connect_node(1)
@@ -76,6 +78,7 @@ def test_row_of_66_mib_from_the_previous_release_stays_usable(new_cluster: Local
     session.execute("DROP KEYSPACE large")
     run_transfer(new_cluster, "restore", tmp_path / "backup")
     check_reads_in_parts(new_cluster.connect_node(0), 66)
+    check_peak_memory(new_cluster, SMALL_MEMORY_MIB)
     check_logs(new_cluster)
 
 

@@ -133,6 +133,31 @@ def test_resend_after_lost_connection_loses_to_delete(
     assert table.read_values() == {}
 
 
+def test_resend_that_is_older_than_its_connection_loses_to_delete(
+    shared_cluster: LocalCluster, table: OrderTable
+) -> None:
+    stamp_micros = int(time.time() * 1e6)
+    delete_keys(table)
+    session = shared_cluster.connect_node(0, timestamp_generator=lambda: stamp_micros)
+    wait_for_responses([session.execute_async(table.format_insert(key, 1)) for key in KEYS])
+    assert table.read_values() == {}
+
+
+def test_connection_with_only_speculative_attempts_undoes_no_delete(
+    shared_cluster: LocalCluster, table: OrderTable
+) -> None:
+    delay_seconds = 0.5
+    session = shared_cluster.connect_node(0, timestamp_generator=lambda: int((time.time() - delay_seconds) * 1e6))
+    for key in KEYS:
+        resend_time = time.time() + delay_seconds
+        table.session.execute(table.format_insert(key, 1))
+        time.sleep(max(0, resend_time - time.time()))
+        if key == KEYS[-1]:
+            table.session.execute(table.format_delete(key))
+        wait_for_responses([session.execute_async(table.format_insert(key, 1))])
+    assert table.read_values() == dict.fromkeys(KEYS[:-1], 1)
+
+
 @pytest.mark.parametrize("removal", ["TRUNCATE", "DROP TABLE"])
 def test_held_write_stays_out_of_the_next_generation(relay: ClientRelay, table: OrderTable, removal: str) -> None:
     session = relay.connect_node(0)

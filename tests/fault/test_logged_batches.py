@@ -15,7 +15,7 @@ from support.cluster import LocalCluster
 from support.waiting import wait_until
 
 
-def kill_entry_node(cluster: LocalCluster, observer: Session, numbers: Iterator[int]) -> bool:
+def kill_coordinator(cluster: LocalCluster, observer: Session, numbers: Iterator[int]) -> bool:
     """Kills node 0 under load. Returns whether the other nodes then committed a batch of which no part was written."""
     load = BatchLoad(cluster.connect_node(0), numbers)
     wait_until(lambda: len(load.acknowledged_numbers) > 3 * CONCURRENCY, "batches are acknowledged")
@@ -31,13 +31,13 @@ def kill_entry_node(cluster: LocalCluster, observer: Session, numbers: Iterator[
         cluster.restart_nodes(0)
 
 
-def test_replicas_finish_the_batches_of_a_killed_entry_node(new_cluster: LocalCluster) -> None:
+def test_replicas_finish_the_batches_of_a_killed_coordinator(new_cluster: LocalCluster) -> None:
     new_cluster.start(wan="reference")
     session = new_cluster.connect_node(1)
     create_tables(session)
     numbers = itertools.count()
     # A kill can miss the interval between the last intent and the first part of every batch in flight.
-    assert any(kill_entry_node(new_cluster, session, numbers) for _ in range(3))
+    assert any(kill_coordinator(new_cluster, session, numbers) for _ in range(3))
     wait_until(lambda: set(count_parts(session).values()) == {PART_COUNT}, "all batches are complete")
     new_cluster.verify_replicas()
 

@@ -58,7 +58,9 @@ def test_intact_directories_return_after_two_nodes_ran_on_empty_ones(new_cluster
         writer.check_rows(cluster, node.index)
 
 
-def test_old_disk_does_not_vote_while_its_only_witness_is_down(cluster: LocalCluster, tmp_path: Path) -> None:
+def test_old_disk_does_not_vote_while_the_only_peer_with_its_mark_is_down(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
     cluster.pause_nodes(0)
     cluster.copy_disk(0, tmp_path / "copy")
     cluster.resume_nodes(0)

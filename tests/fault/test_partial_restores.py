@@ -5,9 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from fault.test_tombstone_purge import DELETED_ROW_COUNT, execute_for_all_rows
 from support.cluster import LocalCluster
-from support.purging import count_purged_rows
+from support.purging import DELETED_ROW_COUNT, count_purged_rows, execute_for_all_rows
 from support.recovery import check_all_nodes, replace_directory, wait_for_reason, write_sample_rows
 from support.releases import inspect_directory, read_tree
 from support.row_writer import KEYSPACE, SMALL_MEMORY_MIB, RowWriter, execute_until_success

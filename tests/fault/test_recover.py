@@ -33,7 +33,7 @@ def test_one_surviving_copy_continues_only_after_confirmation(cluster: LocalClus
 
     cluster.restart_nodes(1, 2, wait=False)
     result = answer_prompt(cluster, "no\n")
-    assert result.returncode == 1 and "256 keep fewer than two current copies" in result.stdout
+    assert result.returncode == 1 and "256 keep fewer than two current, intact copies" in result.stdout
     for shard in list_shards(run_recover(cluster, "--dry-run")):
         assert shard["may_lack_writes"]
         assert [copy["action"] for copy in shard["copies"]] == ["keep", "rebuild", "rebuild"]

@@ -13,17 +13,17 @@ from cassandra.murmur3 import murmur3
 from cassandra.query import SimpleStatement
 
 from support.cluster import BINARY, REPLICATION, LocalCluster, open_cluster
-from support.releases import get_old_binary
+from support.releases import get_old_binary, start_unfinalized_cluster
 from support.tenants import create_tenant
 from support.waiting import wait_until
 
 TRANSIENT_ERRORS = (NoHostAvailable, ReadTimeout, Unavailable, WriteTimeout)
 
 
-@pytest.fixture(scope="module")
-def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+@pytest.fixture(scope="module", params=[LocalCluster.start, start_unfinalized_cluster])
+def shared_cluster(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
     with open_cluster(tmp_path_factory.mktemp("propagation") / "cluster") as cluster:
-        cluster.start(auth=True)
+        request.param(cluster, auth=True)
         yield cluster
 
 

@@ -1,14 +1,21 @@
 """P11: a write with a stale schema takes no effect, even if its answer is an error."""
 
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from support.cluster import LocalCluster
 from support.order_table import OrderTable, execute_until_success, wait_for_responses
+from support.releases import start_unfinalized_cluster
 
 
-def test_replica_without_the_floor_logs_no_stale_write(new_cluster: LocalCluster) -> None:
-    new_cluster.start(wan="reference")
+@pytest.mark.parametrize("start_cluster", [LocalCluster.start, start_unfinalized_cluster])
+def test_replica_without_the_floor_logs_no_stale_write(
+    new_cluster: LocalCluster, start_cluster: Callable[..., None]
+) -> None:
+    start_cluster(new_cluster, wan="reference")
     table = OrderTable(new_cluster.connect_node(0, schema_metadata_enabled=False))
     writer = new_cluster.connect_node(2, schema_metadata_enabled=False)
     execute_until_success(writer, table.format_delete(-1))

@@ -136,6 +136,18 @@ def test_reads_that_hold_more_than_they_return_keep_the_limit(session: Session) 
     assert set(execute_burst(session, "SELECT count(v) FROM large.t WHERE k = 0", 300)) == {1}
 
 
+def test_writes_that_in_multiplies_keep_the_limit(session: Session) -> None:
+    create_keyspace(session, "CREATE TABLE large.t (k int, c int, v blob, PRIMARY KEY (k, c))")
+    for partition_count, row_count, value_bytes in [(4000, 1, 2700), (1, 40_000, 1), (200, 200, 200)]:
+        partitions, rows = (",".join(map(str, range(count))) for count in (partition_count, row_count))
+        value = random.randbytes(value_bytes).hex()
+        update = f"UPDATE large.t SET v = 0x{value} WHERE k IN ({partitions}) AND c IN ({rows})"
+        for future in [session.execute_async(update, timeout=90) for _ in range(60)]:
+            with suppress(*TRANSIENT_ERRORS, NoHostAvailable):
+                future.result()
+    assert execute_with_retries(session, "SELECT v FROM large.t WHERE k = 0 AND c = 0").one()
+
+
 def test_concurrent_schema_listings_keep_the_limit(session: Session) -> None:
     table_count, column_count = 30, 4000
     columns = ", ".join(f"column{index} int" for index in range(1, column_count))

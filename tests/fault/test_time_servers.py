@@ -8,17 +8,11 @@ from cassandra import ReadTimeout, Unavailable, WriteTimeout
 from cassandra.cluster import NoHostAvailable, ResultSet, Session
 
 from support.cluster import REPLICATION, LocalCluster
+from support.time_servers import list_time_servers
 from support.waiting import wait_until
 from support.wall_clock import WallClock
 
 DAY = 24 * 3600
-
-
-def list_time_servers(cluster: LocalCluster, index: int) -> set[int]:
-    """Returns node indexes, as node `index` knows them."""
-    status = json.loads(cluster.run_admin("status", "--json", index=index, check=False).stdout)
-    node_ids = {node["node_id"] for node in status["nodes"] if node["is_time_server"]}
-    return {node.index for node in cluster.nodes if node.node_id in node_ids}
 
 
 def execute_when_available(session: Session, query: str) -> ResultSet:

@@ -1,13 +1,11 @@
 """Deleted rows return neither from a retained log nor from a replica that missed the deletes (P2)."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cassandra.cluster import Session
 
 from support.cluster import LocalCluster
-from support.purging import count_purged_rows
+from support.purging import DELETED_ROW_COUNT, count_purged_rows, execute_for_all_rows
 from support.row_writer import (
     KEYSPACE,
     SMALL_MEMORY_MIB,
@@ -17,14 +15,7 @@ from support.row_writer import (
 from support.rows import read_rows
 from support.waiting import wait_until
 
-DELETED_ROW_COUNT = 1000
 FILLER_BYTES = 100_000
-
-
-def execute_for_all_rows(session: Session, statement: str) -> None:
-    statements = [statement.format(*divmod(key, 10)) for key in range(DELETED_ROW_COUNT)]
-    with ThreadPoolExecutor(16) as executor:
-        list(executor.map(lambda text: execute_until_success(session, text), statements))
 
 
 @pytest.mark.parametrize("misses_deletes", [False, True])

@@ -6,6 +6,7 @@ import pytest
 
 from support.cluster import LocalCluster
 from support.load_generator import run_load, start_load
+from support.waiting import wait_until
 
 
 @pytest.mark.parametrize(
@@ -34,3 +35,14 @@ def test_polling_client_completes_open_and_closed_loops(shared_cluster: LocalClu
     """Loading 1 MB values overfills the socket, and reading them takes many polls."""
     report = run_load(shared_cluster, "1s", workload=workload, rate=rate, regions="east", busy_poll=True)
     assert report["phases"][0]["reads"]["count"] > 0
+
+
+def test_repeated_attempts_pass_a_paused_and_a_killed_node(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    cluster.start(node_count=9, loop_count=1)
+    with start_load(cluster, regions="east", rate=200, attempts=3, speculation="100ms") as load:
+        cluster.pause_nodes(3)
+        wait_until(lambda: "down" in cluster.run_admin("status", check=False).stdout, "node 3 is reported as down")
+        cluster.kill_nodes(3)
+        report = load.finish_load()
+    assert report["phases"][0]["repeated_attempt_count"] > 0

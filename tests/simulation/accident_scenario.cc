@@ -41,7 +41,7 @@ class AccidentScenario {
     check_digests(cluster_);
     check_availability();
     check_forks_are_merged();
-    ledger_.audit_copies([] {});
+    ledger_.check_keys_are_visible();
   }
 
  private:

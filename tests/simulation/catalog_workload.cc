@@ -168,7 +168,7 @@ void CatalogWorkload::create_table(const Reference& reference) {
       if (is_permanent && !table) throw Violation("P3: {} is missing after its CREATE", reference.table_name);
     });
   };
-  for (size_t rival_count = 1 + simulator_.draw_index(3); rival_count > 0; --rival_count) {
+  for (size_t creator_count = 1 + simulator_.draw_index(3); creator_count > 0; --creator_count) {
     run_on_random_node([&](CatalogNode& node) {
       node.get_catalog().create_table(
           history_.propose_table(reference.keyspace_name, reference.table_name, 1 + simulator_.draw_index(5)),
@@ -182,13 +182,9 @@ void CatalogWorkload::add_attribute(const Reference& reference) {
   attribute.set_name(fmt::format("a{}", attribute_count_++));
   load_table(reference, Freshness::kStrong, [this, reference, attribute](const Table& before) {
     if (!before) return;
-    const bool has_floors = std::all_of(cluster_.nodes.begin(), cluster_.nodes.end(),
-                                        [](const auto& node) { return node->format_gate.is_active(format::kFormat3); });
-    const auto check_addition = [this, reference, has_floors, name = attribute.name(),
-                                 table_id = before->table_id()](bool) {
+    const auto check_addition = [this, reference, name = attribute.name(), table_id = before->table_id()](bool) {
       if (reference.keyspace_name == kPermanentKeyspace) permanent_attributes_[reference.table_name].insert(name);
-      for (size_t count = 0; has_floors && count < cluster_.nodes.size(); ++count)
-        require_attribute(reference, table_id, name);
+      for (size_t count = 0; count < cluster_.nodes.size(); ++count) require_attribute(reference, table_id, name);
       load_table(reference, Freshness::kStrong, [name, table_id](const Table& after) {
         if (after && after->table_id() == table_id && !has_attribute(*after, name)) {
           throw Violation("P3: the acknowledged attribute {} is missing", name);

@@ -8,6 +8,24 @@ using std::chrono::microseconds;
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
+namespace {
+
+// Returns one line for each assignee that has no active replica of the assignment's move count.
+std::string describe_unmet_assignment(const Cluster& cluster, ShardId shard_id) {
+  const replication::ShardAssignment& assignment = cluster.assignments.at(shard_id);
+  std::string description;
+  for (RegionIndex region = 0; region < kReplicaCount; ++region) {
+    const NodeId assignee_id = assignment.get_assignee(region);
+    if (cluster.is_replica_active(shard_id, assignee_id)) continue;
+    description += fmt::format("\n  shard {} waits for an active replica on node {} with move_count={}: is_moving={}",
+                               to_underlying(shard_id), to_underlying(assignee_id), assignment.move_counts[region],
+                               assignment.is_moving(region));
+  }
+  return description;
+}
+
+}  // namespace
+
 ClusterOptions draw_cluster_options(Simulator& simulator) {
   ClusterOptions options{.node_count = kReplicaCount + simulator.draw_index(5),
                          .shard_count = 1 + simulator.draw_index(2),
@@ -28,6 +46,11 @@ ClusterOptions draw_cluster_options(Simulator& simulator) {
       simulator.draw_duration(microseconds(100), simulator.draw_chance(0.3) ? milliseconds(30) : milliseconds(2));
   options.node.store.lazy_flush_delay = simulator.draw_duration(milliseconds(10), seconds(2));
   options.node.store.immediate_flush_delay = simulator.draw_duration(milliseconds(1), milliseconds(100));
+  // P2 assumes that a rebuild fits through the disk in 30 s. A loop commits one staged file per snapshot at a time, so
+  // 128-byte files with 100 ms per commit would limit it to 38 KB.
+  constexpr size_t kMinCommitBytesPerSecond = 4096;
+  options.node.store.max_commit_delay =
+      Duration(std::nano::den * replication.max_staged_bytes / kMinCommitBytesPerSecond);
   options.node.store.max_read_delay = simulator.draw_chance(0.5) ? milliseconds(20) : milliseconds(0);
   if (simulator.draw_chance(0.5)) options.node.neighbor_node_count = options.node_count;
   if (simulator.draw_chance(0.7)) options.max_finalization_time = simulator.draw_chance(0.5) ? seconds(20) : seconds(0);
@@ -115,6 +138,7 @@ std::string Cluster::find_divergence() const {
                       status->move_count, status->applied, status->pending_entry_count, status->is_receiving_snapshot);
     }
     has_converged &= statuses.size() == kReplicaCount;
+    description += describe_unmet_assignment(*this, shard_id);
   }
   return has_converged ? "" : description;
 }

@@ -34,6 +34,9 @@ class Cluster {
   // Whether no replica is moving and every assigned replica votes.
   [[nodiscard]] bool is_fully_replicated() const;
 
+  // Whether the node has an active replica of the assignment's move count.
+  [[nodiscard]] bool is_replica_active(ShardId shard_id, NodeId node_id) const;
+
   // Describes why the replicas have not converged, or returns an empty string.
   [[nodiscard]] std::string find_divergence() const;
 
@@ -49,7 +52,6 @@ class Cluster {
 
  private:
   void spread_record();
-  [[nodiscard]] bool is_replica_active(ShardId shard_id, NodeId node_id) const;
 };
 
 }  // namespace tidemark::simulation

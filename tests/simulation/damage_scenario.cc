@@ -7,7 +7,10 @@
 #include "replication/messages.h"
 #include "replication/replica/log_writer.h"
 #include "simulation/fault_injector.h"
+#include "simulation/log_damage.h"
+#include "simulation/recovery_operator.h"
 #include "simulation/scenario.h"
+#include "simulation/slow_faults.h"
 #include "simulation/workload.h"
 #include "storage/log/log_recovery.h"
 
@@ -23,7 +26,7 @@ struct RepairService {
       : environment{boot.process,
                     *boot.host,
                     boot.lifecycle->get_store(),
-                    [&boot] { return boot.host->get_replica_statuses(); },
+                    [&boot](ShardId shard_id) { return boot.host->find_replica_status(shard_id); },
                     [&boot] { return boot.clock.read_clock(); },
                     [](const StoreName&) { return true; }},
         repairer(environment, region) {
@@ -44,6 +47,18 @@ struct RepairService {
 std::shared_ptr<const storage::KeyRangeSet> get_damaged_ranges(Node& node) {
   storage::MemoryStore& store = node.get_boot() != nullptr ? *node.get_boot()->store : *node.get_disk().store;
   return store.get_damage_repair().get_damage().ranges;
+}
+
+bool has_unindexed_gap(storage::FileSystem& files, const std::string& directory) {
+  storage::LogControlFile control_file(files, directory);
+  const storage::LogControl control = storage::scan_log(files, directory, control_file).value().control;
+  LogChunk chunk;
+  for (const storage::Segment& segment : control.segments) {
+    storage::read_segment(files, directory, control.disk_id, segment, SIZE_MAX, chunk).IgnoreError();
+  }
+  return std::ranges::any_of(chunk.gaps, [&](LogGap& gap) {
+    return storage::read_gap_index(files, directory, control, gap).ok() && !gap.is_index_complete;
+  });
 }
 
 class DamageInjector {
@@ -99,8 +114,43 @@ class DamageInjector {
         return try_counting_entries(node.get_id(), batches, max_copy_count);
       });
     }
+    has_made_unindexed_gap_ |= has_unindexed_gap(node.get_files(), cluster_.options.node.log.directory);
     if (simulator_.draw_chance(0.3)) damage_record(node, "/journal", [](const std::vector<LogBatch>&) { return true; });
   }
+
+  // Crashes all nodes and damages every copy of a recent entry, unless one lies in the last group of its log.
+  // Returns whether it damaged any.
+  bool try_damaging_all_copies() {
+    std::map<EntryId, std::set<std::pair<size_t, LogPosition>>> copies;  // Node indexes and batch positions.
+    std::set<EntryId> unsealed_ids;
+    for (size_t index = 0; index < cluster_.nodes.size(); ++index) {
+      Node& node = *cluster_.nodes[index];
+      node.crash_node(simulator_.draw_chance(0.5));
+      bool is_sealed = false;
+      const std::vector<LogBatch> batches = read_intact_batches(node, cluster_.options.node.log.directory);
+      for (auto batch = batches.rbegin(); batch != batches.rend(); ++batch) {
+        std::ignore = replication::visit_records(batch->data, [&](const replication::ShardRecord& record) {
+          replication::EntryId entry;
+          if (!is_entry_record(record.type) || !decode_body(record.body, entry)) return true;
+          const EntryId entry_id{record.shard_id, entry.stream, entry.sequence};
+          copies[entry_id].emplace(index, batch->position);
+          if (!is_sealed) unsealed_ids.insert(entry_id);
+          return true;
+        });
+        is_sealed |= batch->position % storage::kBlockBytes == 0;
+      }
+    }
+    auto copy = copies.upper_bound({cluster_.draw_shard(), simulator_.draw_index(kReplicaCount), UINT64_MAX});
+    for (size_t age = 1 + simulator_.draw_index(3); age > 0 && copy != copies.begin(); --age) --copy;
+    if (copy == copies.end() || unsealed_ids.contains(copy->first)) return false;
+    for (const auto& [index, position] : copy->second) {
+      damage_batch(*cluster_.nodes[index], cluster_.options.node.log.directory, position, DamageKind::kFlippedByte);
+    }
+    simulator_.record_event("damaged every copy of an entry");
+    return true;
+  }
+
+  [[nodiscard]] bool has_made_unindexed_gap() const { return has_made_unindexed_gap_; }
 
  private:
   using EntryId = std::tuple<ShardId, RegionIndex, replication::Sequence>;
@@ -124,14 +174,7 @@ class DamageInjector {
   // `is_permitted` receives the batches that would be lost.
   void damage_record(Node& node, const std::string& directory,
                      const std::function<bool(const std::vector<LogBatch>&)>& is_permitted) {
-    storage::MemoryFileSystem& files = node.get_files();
-    std::vector<LogBatch> batches;
-    absl::Status damage;
-    const auto add_batch = [&](const LogBatch& batch) {
-      batches.push_back(batch);
-      return absl::OkStatus();
-    };
-    storage::read_closed_log(files, directory, add_batch, &damage).IgnoreError();
+    std::vector<LogBatch> batches = read_intact_batches(node, directory);
     // Damage to the last groups looks like a torn write, which makes the disk an old copy.
     for (int group_count = 0; !batches.empty() && group_count < 2; batches.pop_back()) {
       group_count += static_cast<int>(batches.back().position % storage::kBlockBytes == 0);
@@ -144,19 +187,45 @@ class DamageInjector {
       return batch.position < position || batch.position > position + (is_unreadable ? storage::kBlockBytes - 1 : 0);
     });
     if (!is_permitted(batches)) return;
-    const auto segments = storage::LogControlFile(files, directory).load_control().value().segments;
-    const auto segment = std::find_if(segments.rbegin(), segments.rend(),
-                                      [&](const storage::Segment& other) { return other.base_position <= position; });
-    const std::string path = directory + "/" + storage::get_segment_name(segment->base_position);
-    const uint64_t offset = position - segment->base_position;
-    is_unreadable ? files.add_bad_block(path, offset) : files.flip_byte(path, offset);
+    damage_batch(node, directory, position, is_unreadable ? DamageKind::kUnreadableBlock : DamageKind::kFlippedByte);
     simulator_.record_event("damaged record in " + directory, fmt::format("node {}", to_underlying(node.get_id())));
   }
 
   Cluster& cluster_;
   Simulator& simulator_;
   std::map<EntryId, std::set<NodeId>> damaged_node_ids_;
+  bool has_made_unindexed_gap_ = false;
 };
+
+// The plans for the shards that wait because damaged logs may have held their only copies of a write.
+std::vector<replication::proto::RecoveryPlan> list_loss_plans(const Cluster& cluster) {
+  std::vector<replication::proto::RecoveryPlan> plans;
+  for (const auto& [shard_id, assignment] : cluster.assignments) {
+    const auto plan = plan_recovery(cluster, shard_id);
+    if (plan && plan->may_lack_writes()) plans.push_back(*plan);
+  }
+  return plans;
+}
+
+// An origin loses entries that it has sent to only one peer. Returns that peer, or null if the origin does not run.
+Node* lose_unsynced_tail(Cluster& cluster) {
+  Simulator& simulator = cluster.simulator;
+  replication::Placement node_ids = cluster.assignments.at(cluster.draw_shard()).placement;
+  std::rotate(node_ids.begin(), node_ids.begin() + simulator.draw_index(kReplicaCount), node_ids.end());
+  const auto [origin_id, recipient_id, other_id] = node_ids;
+  if (cluster.get_node(origin_id).get_boot() == nullptr) return nullptr;
+  simulator.run_for(simulator.draw_duration({}, seconds(1)));
+  slow_down_disk(cluster, origin_id, seconds(10));
+  for (const auto& node : cluster.nodes) {
+    if (node->get_id() != other_id) cluster.network.set_blocked(node->get_id(), other_id, true);
+  }
+  simulator.run_for(simulator.draw_duration(milliseconds(100), seconds(1)));
+  cluster.get_node(origin_id).crash_node(simulator.draw_chance(0.7));
+  if (simulator.draw_chance(0.5)) cluster.get_node(other_id).crash_node(/*loses_power=*/true);
+  cluster.network.unblock_all();
+  simulator.record_event("lost tail", fmt::format("node {}", to_underlying(origin_id)));
+  return &cluster.get_node(recipient_id);
+}
 
 void check_repair(Cluster& cluster) {
   const auto is_repaired = [&] {
@@ -189,7 +258,7 @@ void run_damage_scenario(Simulator& simulator) {
     const Duration max_gap = simulator.draw_duration(milliseconds(300), seconds(3));
     workload.set_running(true);
     // Other faults leave a write with two copies, so two copies are damaged only without them.
-    switch (simulator.draw_index(4)) {
+    switch (simulator.draw_index(5)) {
       case 0:
         for (const auto& node : cluster.nodes) damage_injector.damage_logs(*node, 2);
         for (const auto& node : cluster.nodes) node->start_node();
@@ -204,6 +273,10 @@ void run_damage_scenario(Simulator& simulator) {
         damage_injector.damage_stores(simulator.get_time() + duration, max_gap, retains_log);
         simulator.run_for(duration);
         break;
+      case 3:
+        if (Node* recipient = lose_unsynced_tail(cluster)) damage_injector.damage_logs(*recipient, 1);
+        fault_injector.inject_faults(duration);
+        break;
       default:
         damage_injector.damage_stores(simulator.get_time() + duration, max_gap, false);
         fault_injector.inject_faults(duration);
@@ -213,7 +286,23 @@ void run_damage_scenario(Simulator& simulator) {
     workload.set_running(false);
     // Messages that were delayed before the heal are still arriving.
     simulator.run_for(seconds(11));
+    // Only an unindexed gap makes replicas wait although every entry has an intact copy. They must still lose nothing.
+    if (damage_injector.has_made_unindexed_gap()) {
+      for (const auto& plan : list_loss_plans(cluster)) apply_plan(cluster, plan);
+    }
     check_repair(cluster);
+    check_convergence(cluster);
+  }
+  if (simulator.draw_chance(0.3)) {
+    workload.check_final_state();
+    workload.set_running(true);
+    simulator.run_for(simulator.draw_duration(milliseconds(100), seconds(3)));
+    workload.set_running(false);
+    const bool is_entry_lost = damage_injector.try_damaging_all_copies();
+    cluster.start_nodes();
+    simulator.run_for(seconds(20));
+    // Either the loss is reported, or no acknowledged write is lost.
+    if (is_entry_lost && !list_loss_plans(cluster).empty()) return simulator.record_event("loss reported");
     check_convergence(cluster);
   }
   check_digests(cluster);

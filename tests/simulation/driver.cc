@@ -58,11 +58,15 @@ Driver::Driver(Cluster& cluster, const DriverOptions& options)
 
 // The first request, such as a read of the topology, is not delayed.
 void Driver::open_connection(Node& node) {
-  Boot& boot = *node.get_boot();
-  const auto stamper = std::make_shared<cql::RequestStamper>(
-      *boot.database, kStartTimestampMicros + (simulator_.get_time() + node.wall_clock_error) / 1us);
-  const cql::RequestStamp first_stamp(*stamper, read_timestamp(), boot.process.get_time());
-  connections_[node.get_id()] = {stamper};
+  reconnect_node(node);
+  const cql::RequestStamp first_stamp(*connections_[node.get_id()].stamper, read_timestamp(),
+                                      node.get_boot()->process.get_time());
+}
+
+void Driver::reconnect_node(Node& node) {
+  connections_[node.get_id()] = {std::make_shared<cql::RequestStamper>(*node.get_boot()->database, [this, &node] {
+    return kStartTimestampMicros + (simulator_.get_time() + node.wall_clock_error) / 1us;
+  })};
 }
 
 Duration Driver::get_clock_error() const {

@@ -45,14 +45,16 @@ class Driver {
 
   // The requests that are sent to `node` during `duration` arrive together at its end.
   void hold_requests(const Node& node, Duration duration);
+  // Replaces the connection to the running `node`. The first request on the new one may be a resend.
+  void reconnect_node(Node& node);
   // The clock steps, and from now on loses `drift_ppm`.
   void disturb_clock(Duration step, int64_t drift_ppm);
 
   [[nodiscard]] bool has_steady_clock() const { return has_steady_clock_; }
+  [[nodiscard]] Duration get_clock_error() const;
 
  private:
   int64_t read_timestamp();
-  [[nodiscard]] Duration get_clock_error() const;
   void open_connection(Node& node);
   void send_attempt(Call& call, Node& node, int64_t timestamp_micros);
   void send_further_attempt(Call& call, int64_t timestamp_micros);

@@ -17,8 +17,8 @@ using replication::ReadLevel;
 constexpr StoreName kStore{.table_id = kFirstUserTableId};
 constexpr size_t kDriverCount = 4;
 constexpr std::string_view kFirstValue = "first";
-// The calibration may have followed a delay that was just short enough to be timely.
-constexpr Duration kMaxCalibrationError = 2 * clock::kMaxTimelyAge + 10ms;
+// The delay that goes unnoticed, plus the shortest delay and the allowance for drift.
+constexpr Duration kMaxCalibrationError = clock::kMaxTimelyAge + 10ms;
 
 // What the application waits for before it starts the second write.
 enum class Trigger : uint8_t { kAnswer, kRead, kNothing };
@@ -54,19 +54,6 @@ Call make_call(ShardId shard_id, const std::string& key, std::optional<std::stri
   return {shard_id, builder.finish_mutation()};
 }
 
-void attach_scrub_service(Node& node) {
-  Boot& boot = *node.get_boot();
-  const auto service = std::make_shared<cluster::ScrubService>(
-      cluster::ScrubEnvironment{.scheduler = boot.process,
-                                .shard_client = *boot.host,
-                                .store = *boot.store,
-                                .get_replica_statuses = [&boot] { return boot.host->get_replica_statuses(); },
-                                .read_clock = [&boot] { return boot.clock.read_clock(); },
-                                .is_store_explained = [](const StoreName&) { return true; }});
-  boot.host->register_service(replication::ServiceId::kScrub, *service);
-  boot.attachments.push_back(service);
-}
-
 // Returns the promise under which the acknowledged second write must beat `attempt` of the first, or an empty string.
 std::string_view find_promise(const Pair& pair, const Attempt& attempt) {
   if (pair.first.attempts.size() == 1) {
@@ -86,8 +73,20 @@ class PairWorkload {
   PairWorkload(Cluster& cluster, bool has_faults)
       : cluster_(cluster), simulator_(cluster.simulator), has_faults_(has_faults) {
     for (const auto& node : cluster.nodes) node->boot_listeners.emplace_back(attach_scrub_service);
-    for (size_t index = 0; index < kDriverCount; ++index)
-      drivers_.emplace_back(cluster, draw_driver_options(simulator_));
+    for (size_t index = 0; index < kDriverCount; ++index) {
+      DriverOptions options = draw_driver_options(simulator_);
+      // A clock that is only seconds behind is a fault: its first requests look like resends.
+      if (!has_faults && options.clock_error < 0s && options.clock_error > -clock::kMaxWriteAge) {
+        simulator_.record_event("client clock error increased");
+        options.clock_error -= clock::kMaxWriteAge;
+      }
+      if (has_faults && index == 0 && simulator_.draw_chance(0.3)) {
+        options.clock_error = {};
+        drivers_.emplace_back(cluster, options).disturb_clock(-simulator_.draw_duration({}, clock::kMaxWriteAge), 0);
+      } else {
+        drivers_.emplace_back(cluster, options);
+      }
+    }
     run_step();
   }
 
@@ -127,9 +126,10 @@ class PairWorkload {
       draw_driver().hold_requests(cluster_.draw_node(),
                                   simulator_.draw_duration(10ms, simulator_.draw_chance(0.8) ? 1s : 12s));
     }
+    if (simulator_.draw_chance(0.2)) reconnect_driver(draw_driver());
     // Forward steps are long: one that just undoes a backward step looks like the end of a delay
     // (journal/write-order.md).
-    if (simulator_.draw_chance(0.01)) {
+    if (simulator_.draw_chance(clock_fault_probability_)) {
       simulator_.record_event("client clock fault");
       const Duration max_step = std::array<Duration, 4>{0s, 200ms, 5s, 1h}.at(simulator_.draw_index(4));
       const Duration step =
@@ -137,6 +137,14 @@ class PairWorkload {
       drivers_.front().disturb_clock(
           step, simulator_.draw_chance(0.3) ? static_cast<int64_t>(simulator_.draw_index(100'000)) : 0);
     }
+  }
+
+  // A node can date the first request of a connection only by a clock that agrees with the client's.
+  void reconnect_driver(Driver& driver) {
+    Node& node = cluster_.draw_node();
+    if (!node.is_responsive() || driver.get_clock_error() != 0s || node.wall_clock_error != 0s) return;
+    simulator_.record_event("client reconnection");
+    driver.reconnect_node(node);
   }
 
   void start_pair() {
@@ -205,12 +213,26 @@ class PairWorkload {
   Cluster& cluster_;
   Simulator& simulator_;
   const bool has_faults_;
+  const double clock_fault_probability_ = simulator_.draw_chance(0.5) ? 0.01 : 0.05;
   bool is_running_ = false;
   std::deque<Driver> drivers_;
   std::deque<Pair> pairs_;
 };
 
 }  // namespace
+
+void attach_scrub_service(Node& node) {
+  Boot& boot = *node.get_boot();
+  const auto service = std::make_shared<cluster::ScrubService>(cluster::ScrubEnvironment{
+      .scheduler = boot.process,
+      .shard_client = *boot.host,
+      .store = *boot.store,
+      .find_replica_status = [&boot](ShardId shard_id) { return boot.host->find_replica_status(shard_id); },
+      .read_clock = [&boot] { return boot.clock.read_clock(); },
+      .is_store_explained = [](const StoreName&) { return true; }});
+  boot.host->register_service(replication::ServiceId::kScrub, *service);
+  boot.attachments.push_back(service);
+}
 
 void run_driver_scenario(Simulator& simulator) {
   const bool has_faults = simulator.draw_chance(0.9);

@@ -7,27 +7,38 @@
 
 namespace tidemark::simulation {
 
-// Inserts keys that are never overwritten or deleted, and checks that only the operator removes the last copy of one
-// (P12).
+// Inserts keys that are never overwritten or deleted, and checks that only the operator removes the last copy of a
+// committed one (P12). A key is known to be committed once it is acknowledged or visible in a store.
 class KeyLedger {
  public:
+  using Keys = std::set<std::string>;
+  struct Inventory {
+    Keys visible_keys;
+    // Adds those in logs: after a restart, a committed entry may be pending or unconfirmed again.
+    Keys held_keys;
+    size_t open_read_count = 0;
+  };
+
   explicit KeyLedger(Cluster& cluster) : cluster_(cluster) { insert_next_key(); }
 
   void set_running(bool is_running) { is_running_ = is_running; }
 
-  // Runs `change_disks` while the nodes are cut off. Throws Violation if, before that, no complete copy holds a key
-  // that one held after the previous call.
+  // Runs `change_disks` while the nodes are cut off. Throws Violation if, before that, no complete copy holds a
+  // committed key that the earlier calls' `change_disks` have left.
   void audit_copies(const std::function<void()>& change_disks);
 
- private:
-  using Keys = std::set<std::string>;
+  // Throws Violation if such a key is in no store. Call once the replicas have converged.
+  void check_keys_are_visible();
 
+ private:
   void insert_next_key();
-  Keys read_all_copies();
+  // Reads the complete copies, and adds their visible keys to required_keys_.
+  Inventory read_all_copies();
 
   Cluster& cluster_;
   Keys required_keys_;
   uint64_t key_count_ = 0;
+  uint64_t change_count_ = 0;  // Of the calls of `change_disks`.
   bool is_running_ = false;
 };
 

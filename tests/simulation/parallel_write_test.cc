@@ -135,6 +135,29 @@ TEST_F(ParallelWriteTest, NodeWithoutWanLinksForwardsThroughNeighborUntilTheyRet
   EXPECT_LT(write_value(4, "key", "value").latency, 80ms * 1.1);  // The clock now depends on Europe.
 }
 
+TEST_F(ParallelWriteTest, RelayDeliversEachRequestAtMostOnceWhileLinksFailAndReturn) {
+  cluster_.start_move(kShardId, NodeId{4});
+  check_convergence(cluster_);
+  struct CountingService : replication::ShardService {
+    void handle_call(replication::LocalReplica& /*replica*/, NodeId /*caller_id*/, std::string_view payload,
+                     Callback<std::string> reply) override {
+      EXPECT_TRUE(payloads.emplace(payload).second) << "duplicate of request " << payload;
+      reply({});
+    }
+    std::set<std::string> payloads;
+  } service;
+  get_node(2).get_boot()->host->register_service(replication::ServiceId::kCatalog, service);
+  constexpr int kRequestCount = 2400;
+  for (int index = 0; index < kRequestCount; ++index) {
+    set_isolated(4, index % 600 >= 300);
+    start_write(4, "key", "value", [](const Answer&) {});
+    get_node(4).get_boot()->host->call_replica(
+        kShardId, {1, replication::ServiceId::kCatalog, std::to_string(index), 1s}, [](const auto&) {});
+    simulator_.run_for(5ms);
+  }
+  EXPECT_GT(service.payloads.size(), kRequestCount * 3 / 4) << "half of the requests need the relay";
+}
+
 TEST_F(ParallelWriteTest, RestartedCoordinatorReadsWithoutProbingOtherRegions) {
   ASSERT_EQ(write_value(2, "key", "new").outcome, Outcome::kSuccess);
   ASSERT_EQ(read_value(4, "key", ReadLevel::kStrong).value, "new");

@@ -17,8 +17,19 @@ from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 MAX_SEED_COUNT = 5000
-# Instead of a scenario: bugs that random seeds rarely reach, and that disk_evidence_test.cc must catch.
-SCRIPTED = "DiskEvidenceTest.*:ForgottenVoteTest.*:ShutdownTokenTest.*"
+
+
+@dataclass(frozen=True)
+class ScriptedTests:
+    """The tests that must catch a bug which random seeds rarely or never reach."""
+
+    test_filter: str
+    target: str = "tests/simulation/simulation_test"
+
+
+SCRIPTED = ScriptedTests("DiskEvidenceTest.*:ForgottenVoteTest.*:ShutdownTokenTest.*")
+ORPHANED_ENTRIES = ScriptedTests("OrphanedEntryTest.*")
+TRANSPORT = ScriptedTests("*.DeliversAtMostOnce*", "tests/unit/net_test")
 
 
 @dataclass(frozen=True)
@@ -29,10 +40,52 @@ class PlantedBug:
     path: str
     original: str
     replacement: str
-    scenario: str = "replication"
+    scenario: str | ScriptedTests = "replication"
 
 
 PLANTED_BUGS = [
+    PlantedBug(
+        "ignoring an entry that two damaged logs have lost",
+        "src/replication/replica/log_losses.cc",
+        " || lost_entries_.contains(entry_id)",
+        "",
+        "damage",
+    ),
+    PlantedBug(
+        "sending queued messages on every new connection",
+        "src/net/peer/peer_link.cc",
+        "std::exchange(pending_frames_, {})",
+        "pending_frames_",
+        TRANSPORT,
+    ),
+    PlantedBug(
+        "delivering both copies of a datagram",
+        "src/net/peer/stream_merger.cc",
+        "delivered_offset_ - piece_offset) return;",
+        "delivered_offset_ - piece_offset) return deliver_bytes(piece);",
+        TRANSPORT,
+    ),
+    PlantedBug(
+        "accepting the datagrams of an earlier boot",
+        "src/net/peer/datagram_codec.cc",
+        "::getentropy(key.data(), key.size())",
+        "0",
+        TRANSPORT,
+    ),
+    PlantedBug(
+        "sending a request both directly and through a relay",
+        "src/replication/relay_transport.cc",
+        "if (type == MessageType::kStatus) {",
+        "if (true) {",
+        ScriptedTests("*.RelayDeliversEachRequestAtMostOnce*"),
+    ),
+    PlantedBug(
+        "ignoring the guards of a write before format 3",
+        "src/replication/coordinator/write_coordinator.cc",
+        "message.revision_guards = write.revision_guards;",
+        ";",
+        "catalog",
+    ),
     PlantedBug(
         "finishing a move before its target votes",
         "src/cluster/rebalancer.cc",
@@ -88,6 +141,27 @@ PLANTED_BUGS = [
         "src/replication/replica/tail_recovery.cc",
         "logged == 0 ||",
         "true ||",
+    ),
+    PlantedBug(
+        "keeping orphaned entries",
+        "src/replication/replica/tail_recovery.cc",
+        "if (reachable_end >= last_sequence) return;",
+        "return;",
+        ORPHANED_ENTRIES,
+    ),
+    PlantedBug(
+        "offering an entry as if its predecessor were committed",
+        "src/replication/replica/tail_recovery.cc",
+        "std::clamp(confirmed,",
+        "std::clamp(entry.sequence,",
+        ORPHANED_ENTRIES,
+    ),
+    PlantedBug(
+        "resynchronizing with entries that the peer has lost",
+        "src/replication/replica/verifier.cc",
+        "else if (status.is_active())",
+        "else if (false)",
+        ORPHANED_ENTRIES,
     ),
     PlantedBug(
         "ignoring the tail fence",
@@ -188,8 +262,9 @@ PLANTED_BUGS = [
     PlantedBug(
         "trusting a restarted process that was never confirmed",
         "src/replication/disk_evidence.cc",
-        "record.is_current.end(), false);",
-        "record.is_current.end(), false);\n  else std::fill(record.is_current.begin(), record.is_current.end(), true);",
+        "record.directory_id = directory_id;",
+        "else std::fill(record.is_current.begin(), record.is_current.end(), true);\n"
+        "  record.directory_id = directory_id;",
         SCRIPTED,
     ),
     PlantedBug(
@@ -219,6 +294,13 @@ PLANTED_BUGS = [
         "!covers_vector(recovery.kept, recovery.may_lack_writes ? logged : committed)",
         "false",
         "accident",
+    ),
+    PlantedBug(
+        "recovering without the survivor's unconfirmed entries",
+        "src/replication/replica/phase_controller.cc",
+        "merges_copies || holders[stream].is_vacant()",
+        "false",
+        ScriptedTests("KeyLedgerTest.*"),
     ),
     PlantedBug(
         "founding a shard on empty disks",
@@ -270,7 +352,7 @@ PLANTED_BUGS = [
     PlantedBug(
         "a table quota that ignores other replicas' proposals",
         "src/catalog/paxos/count_validator.cc",
-        "partition.is_listed && waiter.seen_epoch <= partition.epoch && count <= waiter.max_count",
+        "partition.is_listed && waiter.seen_ballot <= partition.ballot && count <= waiter.max_count",
         "count > 0",
         "catalog",
     ),
@@ -390,22 +472,22 @@ PLANTED_BUGS = [
     PlantedBug(
         "taking a clock step for a delay",
         "src/clock/client_clock.cc",
-        "std::make_shared<bool>(false)",
-        "std::make_shared<bool>(true)",
+        "std::make_shared<MonotonicTime>(arrival_time)",
+        "std::make_shared<MonotonicTime>(stamp_time)",
         "driver",
     ),
     PlantedBug(
         "overlooking a conflict with a late delete",
         "src/model/write_conflict.cc",
-        "is_deleted && !cell.is_tombstone",
+        "(row.is_deleted || is_in_deleted_range) && !stored.is_tombstone",
         "false",
         "driver",
     ),
     PlantedBug(
         "recalibrating on a burst of held requests",
-        "src/clock/client_clock.cc",
-        "if (sample.get_offset() - offset_ > kMaxTimelyAge) count_late_request(sample);",
-        "if (hypothesis_) offset_ = sample.get_offset();",
+        "src/clock/calibration.cc",
+        "if (age <= Duration::zero()) best_ = sample;",
+        "if (age <= Duration::zero() || *window_start_time_ == now) best_ = sample;",
         "driver",
     ),
     PlantedBug(
@@ -569,19 +651,19 @@ def build_mutant(bug: PlantedBug, build_directory: Path, output_directory: Path,
     return executable_path
 
 
-def find_failed_test(bug: PlantedBug, build_directory: Path) -> str | None:
+def find_failed_test(bug: PlantedBug, tests: ScriptedTests, build_directory: Path) -> str | None:
     with tempfile.TemporaryDirectory() as output_directory:
-        executable_path = build_mutant(bug, build_directory, Path(output_directory), "tests/simulation/simulation_test")
+        executable_path = build_mutant(bug, build_directory, Path(output_directory), tests.target)
         result = subprocess.run(
-            [executable_path, f"--gtest_filter={SCRIPTED}"], capture_output=True, text=True, check=False
+            [executable_path, f"--gtest_filter={tests.test_filter}"], capture_output=True, text=True, check=False
         )
     return next((line for line in result.stdout.splitlines() if line.startswith("[  FAILED  ]")), None)
 
 
 def find_violation(bug: PlantedBug, build_directory: Path) -> str | None:
     """Returns the first violation that the simulation reports with `bug` planted."""
-    if bug.scenario == SCRIPTED:
-        return find_failed_test(bug, build_directory)
+    if isinstance(bug.scenario, ScriptedTests):
+        return find_failed_test(bug, bug.scenario, build_directory)
     with tempfile.TemporaryDirectory() as output_directory:
         executable_path = build_mutant(bug, build_directory, Path(output_directory), "tests/simulation/simulate")
         options = f"--scenario {bug.scenario} --first-seed 1 --seed-count {MAX_SEED_COUNT} --max-failures 1"

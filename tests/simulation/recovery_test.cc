@@ -1,5 +1,6 @@
 // Scripted recoveries, among them one for each fault that a random seed has found.
 #include "simulation/acceptor_workload.h"
+#include "simulation/recovery_operator.h"
 #include "simulation/scripted_cluster.h"
 
 namespace tidemark::simulation {
@@ -248,6 +249,90 @@ TEST_F(RecoveryTest, MoveCompletesWithPeerThatMissedThePreviousMove) {
   simulator_.run_for(10s);
   get_node(2).start_node();
   expect_value_everywhere("key", "value");
+}
+
+TEST_F(RecoveryTest, MoveCompletesToNodeWhoseCopyWasKeptByRecovery) {
+  ASSERT_EQ(write_value(1, "key", "value").outcome, Outcome::kSuccess);
+  // Node 1 misses the end of the move, so the recovery keeps its copy although the shard is assigned to node 4.
+  cluster_.start_move(kShardId, NodeId{4});
+  wait_for_phase(1, ReplicaPhase::kSuperseded);
+  get_node(1).is_record_frozen = true;
+  ASSERT_TRUE(simulator_.run_until([this] { return cluster_.is_fully_replicated(); }, 30s));
+  get_node(4).crash_node(true);
+  get_node(2).crash_node(true);
+  get_node(2).start_node();
+  simulator_.run_for(1s);
+  const auto plan = plan_recovery(cluster_, kShardId, replication::ConflictPolicy::kMerge);
+  ASSERT_EQ(plan.value().holders(0).node_id(), 1);
+  apply_plan(cluster_, plan.value(), /*loss_probability=*/0);
+  wait_for_phase(1, ReplicaPhase::kActive);
+  get_node(1).is_record_frozen = false;
+
+  // The kept copy votes for as long as the shard needs it.
+  wait_for_phase(2, ReplicaPhase::kActive);
+  get_node(3).crash_node(false);
+  simulator_.run_for(3s);
+  cluster_.start_move(kShardId, NodeId{1});
+  simulator_.run_for(5s);
+  EXPECT_EQ(write_value(1, "key", "later").outcome, Outcome::kSuccess);
+
+  get_node(3).start_node();
+  EXPECT_TRUE(simulator_.run_until([this] { return cluster_.is_fully_replicated(); }, 30s));
+  cluster_.start_nodes();
+  expect_value_everywhere("key", "later");
+}
+
+// A recovery merges the copies of nodes 1, 2 and 3, while node 4 waits to replace node 1.
+class MergeDuringMoveTest : public RecoveryTest {
+ protected:
+  void SetUp() override {
+    RecoveryTest::SetUp();
+    get_node(3).crash_node(true);
+    for (int index = 0; index < 50; ++index) write_value(1, fmt::format("filler{}", index), std::string(1000, 'x'));
+    ASSERT_EQ(write_value(1, "key", "value").outcome, Outcome::kSuccess);
+    simulator_.run_for(1s);
+    // The first recovery excludes node 1, and node 2 misses its plan. Node 3 lacks entries of node 1, so the second
+    // recovery merges that copy.
+    get_node(1).crash_node(true);
+    cluster_.network.blocks_bulk_channel_to = NodeId{3};
+    get_node(3).start_node();
+    simulator_.run_for(1s);
+    const auto first_plan = plan_recovery(cluster_, kShardId);
+    get_node(2).crash_node(true);
+    apply_plan(cluster_, first_plan.value());
+    simulator_.run_for(1s);
+    cluster_.network.blocks_bulk_channel_to = NodeId{};
+    cluster_.start_nodes();
+    wait_for_phase(1, ReplicaPhase::kOutdated);
+    cluster_.start_move(kShardId, NodeId{4});
+    simulator_.run_for(10s);  // Exceeds handover_timeout.
+    const auto merge_plan = plan_recovery(cluster_, kShardId);
+    ASSERT_EQ(merge_plan.value().kept_node_ids_size(), 3);
+    ASSERT_NE(merge_plan.value().fork_count(), 0);
+    apply_plan(cluster_, merge_plan.value());
+  }
+};
+
+TEST_F(MergeDuringMoveTest, KeptCopyDoesNotBecomeConflicting) { expect_value_everywhere("key", "value"); }
+
+TEST_F(MergeDuringMoveTest, TargetWaitsForMergeThatExceedsHandoverTimeout) {
+  cluster_.network.blocks_bulk_channel_to = NodeId{2};
+  cut_link(1, 3);
+  simulator_.run_for(12s);
+  for (const auto& report : collect_reports(cluster_, kShardId)) {
+    if (!report.is_joined()) continue;
+    EXPECT_EQ(report.holders(0).node_id(), 1);
+  }
+  cluster_.network.blocks_bulk_channel_to = NodeId{};
+  cluster_.network.unblock_all();
+  expect_value_everywhere("key", "value");
+}
+
+TEST_F(MergeDuringMoveTest, TargetRebuildsIfKeptCopyStops) {
+  get_node(1).crash_node(true);
+  EXPECT_TRUE(simulator_.run_until([this] { return get_phase(4) == ReplicaPhase::kActive; }, 30s));
+  simulator_.run_for(2s);
+  EXPECT_EQ(read_value(4, "key", ReadLevel::kStrong).value, "value");
 }
 
 TEST_F(RecoveryTest, HandoverIsNotDurableWithoutPendingEntries) {

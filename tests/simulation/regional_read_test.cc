@@ -28,11 +28,6 @@ class RegionalReadTest : public ScriptedCluster {
     simulator_.run_for(4s);
     return read;
   }
-
-  void cut_link(uint32_t first_id, uint32_t second_id) {
-    cluster_.network.set_blocked(NodeId{first_id}, NodeId{second_id}, true);
-    cluster_.network.set_blocked(NodeId{second_id}, NodeId{first_id}, true);
-  }
 };
 
 TEST_F(RegionalReadTest, SeesWriteOfNeighborWithoutLeavingRegion) {

@@ -114,7 +114,7 @@ TEST_P(ReplicationFuzzTest, SurvivesMutatedLogBatches) {
   do {
     mutate_bytes(batch);
   } while (draw_index(2) == 0);
-  log.append_batch(batch, [](LogPosition /*position*/) {});
+  log.append_batch(batch, {}, {}, [](LogPosition /*position*/, const std::string& /*data*/) {});
   simulator_.run_for(milliseconds(50));
   node.crash_node(false);
   node.start_node();

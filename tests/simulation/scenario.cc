@@ -52,6 +52,15 @@ bool have_voters_converged(const Cluster& cluster) {
   });
 }
 
+std::string describe_unready_clocks(const Cluster& cluster) {
+  std::string description;
+  for (const auto& node : cluster.nodes) {
+    if (node->get_boot()->synchronizer->get_status().is_ready) continue;
+    description += fmt::format("\n  the clock of node {} is not ready", to_underlying(node->get_id()));
+  }
+  return description;
+}
+
 // Shows in the coverage report that intact replicas took snapshots.
 void record_snapshots(Cluster& cluster) {
   for (const auto& node : cluster.nodes) {
@@ -78,9 +87,7 @@ void check_purging(Cluster& cluster) {
 
 void check_convergence(Cluster& cluster) {
   const auto has_converged = [&cluster] {
-    return cluster.find_divergence().empty() &&
-           std::all_of(cluster.nodes.begin(), cluster.nodes.end(),
-                       [](const auto& node) { return node->get_boot()->synchronizer->get_status().is_ready; });
+    return cluster.find_divergence().empty() && describe_unready_clocks(cluster).empty();
   };
   // P2 does not limit the duration of a move, which some seeds throttle to 2 KB/s.
   const auto wait_for_moves = [&] {
@@ -88,7 +95,7 @@ void check_convergence(Cluster& cluster) {
            cluster.simulator.run_until(has_converged, seconds(90));
   };
   if (!cluster.simulator.run_until(has_converged, seconds(30)) && !wait_for_moves()) {
-    throw Violation("P2: no convergence within 30 s:{}", cluster.find_divergence());
+    throw Violation("P2: no convergence within 30 s:{}{}", cluster.find_divergence(), describe_unready_clocks(cluster));
   }
 }
 

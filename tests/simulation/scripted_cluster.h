@@ -24,8 +24,11 @@ class ScriptedCluster : public testing::Test {
     std::optional<std::string> value;
   };
 
-  explicit ScriptedCluster(const NodeOptions& node_options = {.log = {.max_delay = std::chrono::microseconds(200)}})
-      : cluster_(simulator_, {.node_count = 6, .has_fixed_placement = true, .node = node_options}) {
+  explicit ScriptedCluster(const NodeOptions& node_options = {.log = {.max_delay = std::chrono::microseconds(200)}},
+                           size_t node_count = 6, size_t shard_count = 1)
+      : cluster_(
+            simulator_,
+            {.node_count = node_count, .shard_count = shard_count, .has_fixed_placement = true, .node = node_options}) {
     for (const auto& node : cluster_.nodes)
       node->on_old_disk = node->on_lost_disk = [this](const std::string&) { ++lost_disk_count_; };
   }
@@ -89,6 +92,11 @@ class ScriptedCluster : public testing::Test {
       cluster_.network.set_blocked(NodeId{node_id}, peer->get_id(), is_isolated);
       cluster_.network.set_blocked(peer->get_id(), NodeId{node_id}, is_isolated);
     }
+  }
+
+  void cut_link(uint32_t first_id, uint32_t second_id) {
+    cluster_.network.set_blocked(NodeId{first_id}, NodeId{second_id}, true);
+    cluster_.network.set_blocked(NodeId{second_id}, NodeId{first_id}, true);
   }
 
   Simulator simulator_{1};

@@ -20,15 +20,19 @@ void Simulator::schedule_event(Duration delay, Task task) {
   std::push_heap(events_.begin(), events_.end(), is_later);
 }
 
+bool Simulator::run_next_event() {
+  if (events_.empty()) return false;
+  std::pop_heap(events_.begin(), events_.end(), is_later);
+  Event event = std::move(events_.back());
+  events_.pop_back();
+  now_ = event.time;
+  event.task();
+  return true;
+}
+
 void Simulator::run_for(Duration duration) {
   const Duration end_time = now_ + duration;
-  while (!events_.empty() && events_.front().time <= end_time) {
-    std::pop_heap(events_.begin(), events_.end(), is_later);
-    Event event = std::move(events_.back());
-    events_.pop_back();
-    now_ = event.time;
-    event.task();
-  }
+  while (!events_.empty() && events_.front().time <= end_time) run_next_event();
   now_ = end_time;
 }
 
@@ -56,9 +60,8 @@ MonotonicTime Process::get_time() const {
 void Process::schedule_task(Duration delay, Task task) {
   // On a slow clock the delay takes longer, and a timer must not fire early.
   if (delay > Duration{}) delay += delay * (std::max<int64_t>(-drift_ppm_, 0) + 1) / kMillion + Duration(2);
-  simulator_.schedule_event(delay, [this, lifetime = std::weak_ptr(lifetime_), task = std::move(task)]() mutable {
-    if (!lifetime.expired()) run_task(std::move(task));
-  });
+  simulator_.schedule_event(
+      delay, lifetime_.guard_callback([this, task = std::move(task)]() mutable { run_task(std::move(task)); }));
 }
 
 void Process::run_task(Task task) {
@@ -66,9 +69,7 @@ void Process::run_task(Task task) {
   const Duration phase = starvation_period_ == Duration{} ? Duration{} : simulator_.get_time() % starvation_period_;
   if (phase < std::chrono::milliseconds(1)) return task();
   held_tasks_.push_back(std::move(task));
-  simulator_.schedule_event(starvation_period_ - phase, [this, lifetime = std::weak_ptr(lifetime_)] {
-    if (!lifetime.expired()) run_held_tasks();
-  });
+  simulator_.schedule_event(starvation_period_ - phase, lifetime_.guard_callback([this] { run_held_tasks(); }));
 }
 
 void Process::set_paused(bool is_paused) {

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/lifetime.h"
 #include "base/scheduler.h"
 
 namespace tidemark::simulation {
@@ -31,6 +32,8 @@ class Simulator {
   [[nodiscard]] Duration get_time() const { return now_; }
 
   void schedule_event(Duration delay, Task task);
+  // Returns false if there is no event.
+  bool run_next_event();
   void run_for(Duration duration);
 
   // Returns false if `condition`, which is checked every 50 ms, is still false after `timeout`.
@@ -91,7 +94,7 @@ class Process final : public Scheduler {
   bool is_paused_ = false;
   Duration starvation_period_{};
   std::vector<Task> held_tasks_;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::simulation

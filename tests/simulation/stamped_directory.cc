@@ -3,6 +3,7 @@
 #include "base/status_macros.h"
 #include "cluster/membership.h"
 #include "server/startup/stored_record.h"
+#include "storage/engine/flush_marks.h"
 #include "storage/log/log_recovery.h"
 
 namespace tidemark::simulation {
@@ -73,8 +74,9 @@ absl::Status StampedDirectory::flush_rows() {
   TIDEMARK_RETURN_IF_ERROR(stamp_writer_->prepare_flush());
   flushed_id_ = get_last_id();
   TIDEMARK_RETURN_IF_ERROR(storage::replace_file(file_system_, rows_path, kTableFileName, std::to_string(flushed_id_)));
-  TIDEMARK_ASSIGN_OR_RETURN(const uint64_t sequence, lifecycle::read_flushed_sequence(file_system_, rows_path));
-  TIDEMARK_RETURN_IF_ERROR(storage::replace_file(file_system_, rows_path, "FLUSHED", std::to_string(sequence + 1)));
+  TIDEMARK_ASSIGN_OR_RETURN(const uint64_t sequence, storage::read_flushed_sequence(file_system_, rows_path));
+  TIDEMARK_RETURN_IF_ERROR(
+      storage::replace_file(file_system_, rows_path, "FLUSHED", std::to_string(sequence + 1) + "\n"));
   TIDEMARK_RETURN_IF_ERROR(stamp_writer_->record_flush());
   TIDEMARK_RETURN_IF_ERROR(log_->release_before(log_->get_end_position()));
   return log_->remove_spare_segments(0);

@@ -206,7 +206,9 @@ void RowWorkload::check_final_state() {
       throw Violation("{} requests were never answered", open_request_count);
     }
   };
-  for (const auto& [shard_id, assignment] : cluster_.assignments) {
+  // A change of the cluster record during wait_for_answers replaces cluster_.assignments and invalidates its iterators.
+  const auto assignments = cluster_.assignments;
+  for (const auto& [shard_id, assignment] : assignments) {
     for (const auto& node : cluster_.nodes) {
       for (size_t partition = 0; partition < kPartitionCount; ++partition) {
         send_read(*node, {shard_id, current_generations_[shard_id], partition}, ReadLevel::kStrong,

@@ -55,12 +55,22 @@ def install_cassandra() -> Path:
             pom_path = ROOT_DIRECTORY / "bench/cassandra/pom.xml"
             subprocess.run(["mvn", "--file", pom_path, *options, "dependency:copy-dependencies"], check=True)
             partial_directory.rename(LIBRARY_DIRECTORY)
+    return find_java()
+
+
+def find_java() -> Path:
     return next(Path("/usr/lib/jvm").glob("java-17-openjdk-*/bin/java"))
 
 
-def write_node_files(directory: Path, index: int, cql_port: int, config: Mapping[str, object]) -> None:
-    host, storage_port = f"127.0.0.{index + 1}", cql_port + 1
-    seeds = ",".join(f"127.0.0.{seed + 1}:{storage_port}" for seed in range(index + 1))
+def list_loopback_hosts(host_count: int) -> list[str]:
+    return [f"127.0.0.{index + 1}" for index in range(host_count)]
+
+
+def write_node_files(
+    directory: Path, hosts: Sequence[str], index: int, cql_port: int, config: Mapping[str, object]
+) -> None:
+    host, storage_port = hosts[index], cql_port + 1
+    seeds = ",".join(f"{seed}:{storage_port}" for seed in hosts[: index + 1])
     settings = {
         "partitioner": "org.apache.cassandra.dht.Murmur3Partitioner",
         "endpoint_snitch": "GossipingPropertyFileSnitch",
@@ -128,7 +138,7 @@ def wait_for_peer_rows(hosts: list[str], cql_port: int) -> None:
 
 class CassandraCluster:
     def __init__(self, directory: Path, cql_port: int, commands: Sequence[list[str]]) -> None:
-        self.hosts = [f"127.0.0.{index + 1}" for index in range(len(commands))]
+        self.hosts = list_loopback_hosts(len(commands))
         self.cql_port = cql_port
         self._directory = directory
         self._commands = commands
@@ -178,7 +188,7 @@ def open_cassandra(
         commands = []
         for index in range(node_count):
             node_directory = directory / f"node{index}"
-            write_node_files(node_directory, index, cql_port, config or {})
+            write_node_files(node_directory, list_loopback_hosts(node_count), index, cql_port, config or {})
             cpu_list = ",".join(map(str, cpu_sets[index] if cpu_sets else os.sched_getaffinity(0)))
             variables = [f"{name}={value}" for name, value in (environments[index] if environments else {}).items()]
             commands.append(

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 import time
 import urllib.request
@@ -151,6 +152,12 @@ class LocalCluster:
     def kill_nodes(self, *indexes: int) -> None:
         self.run_local("kill", "--node", join_indexes(indexes))
 
+    def drain_nodes(self, *indexes: int) -> None:
+        """Sends the running ones SIGTERM, without waiting for their exit."""
+        for node in self.read_status():
+            if node.index in indexes and node.pid:
+                os.kill(node.pid, signal.SIGTERM)
+
     def pause_nodes(self, *indexes: int) -> None:
         self.run_local("pause", "--node", join_indexes(indexes))
 
@@ -208,6 +215,10 @@ class LocalCluster:
         return run_tidemark(
             *arguments, "--admin", self.nodes[index].admin_url, check=check, admin_token=self.admin_token
         )
+
+    def read_cluster_status(self, index: int = 0) -> dict[str, Any]:
+        """Returns `tidemark status --json` of that node, also if the cluster is unhealthy."""
+        return json.loads(self.run_admin("status", "--json", index=index, check=False).stdout)
 
     def fetch_admin_page(self, path: str, index: int = 0) -> str:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

@@ -59,3 +59,5 @@ def wait_until_repaired(cluster: LocalCluster, *indexes: int) -> None:
 
 def assert_disks_kept(cluster: LocalCluster) -> None:
     assert [node.index for node in cluster.nodes if (node.data_directory / "lost").exists()] == []
+    # A completed rebuild deletes lost/, so only the log then shows that the disk was discarded.
+    assert [node.index for node in cluster.nodes if "will be moved to" in node.log_file.read_text()] == []

@@ -30,7 +30,7 @@ TEST_OPTIONS = {
 
 
 class LoadGenerator:
-    """A running load generator. docs/benchmarks.md describes its options and its report."""
+    """A running load generator. bench/README.md describes its options and its report."""
 
     def __init__(self, process: subprocess.Popen[bytes], directory: Path) -> None:
         self.process = process

@@ -203,7 +203,8 @@ void MemoryStore::write_chunk(ShardId shard_id, ImportId import_id, std::string 
 }
 
 void MemoryStore::seal_import(ImportId import_id, Callback<absl::Status> on_done) {
-  run_later(options_.immediate_flush_delay, [this, import_id, on_done = std::move(on_done)]() mutable {
+  const Duration delay = std::min(options_.immediate_flush_delay, options_.max_commit_delay);
+  run_later(delay, [this, import_id, on_done = std::move(on_done)]() mutable {
     if (!before_flush_()) return seal_import(import_id, std::move(on_done));
     on_done(absl::OkStatus());
   });

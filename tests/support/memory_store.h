@@ -26,6 +26,8 @@ inline constexpr SplitLimits kTinySplitLimits{.max_element_bytes = 48,
 struct MemoryStoreOptions {
   Duration immediate_flush_delay = std::chrono::milliseconds(1);
   Duration lazy_flush_delay = std::chrono::milliseconds(200);
+  // commit_chunks takes immediate_flush_delay, up to this limit.
+  Duration max_commit_delay = Duration::max();
 
   // Zero answers read_rows inside the call. Otherwise half of the answers take a random time up to this long.
   Duration max_read_delay{};

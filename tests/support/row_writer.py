@@ -18,8 +18,8 @@ from support.waiting import wait_until
 
 REQUEST_ERRORS = (DriverException, NoHostAvailable, ConnectionException, ErrorMessage)
 KEYSPACE = "disk_test"
-# With this memory limit, a few megabytes of rows cause a flush.
-SMALL_MEMORY_MIB = 64
+# The smallest memory limit for two loops. With it, a few megabytes of rows cause a flush.
+SMALL_MEMORY_MIB = 120
 
 
 def make_value(key: int, size_bytes: int) -> bytes:

@@ -35,9 +35,11 @@ SimulatedLog::SimulatedLog(Scheduler& scheduler, std::unique_ptr<SegmentedLog> l
           log_->get_scratch_directory(), [](Task task) { task(); },
           [this](Task task) { schedule_disk_task(std::move(task)); }) {}
 
-void SimulatedLog::append_batch(std::string data, Callback<LogPosition> on_durable) {
+void SimulatedLog::append_batch(std::string data, std::string index, Duration max_delay, AppendCallback on_durable) {
   batches_.push_back(std::move(data));
+  indexes_.push_back(std::move(index));
   callbacks_.push_back(std::move(on_durable));
+  commit_deadline_ = std::min(commit_deadline_, scheduler_.get_time() + max_delay);
   if (!is_committing_) continue_commits();
 }
 
@@ -64,7 +66,7 @@ bool SimulatedLog::is_overloaded() const {
 bool SimulatedLog::is_space_low() const { return log_->measure_free_space().value() != FreeSpace::kSufficient; }
 
 void SimulatedLog::write_queued_batches() {
-  if (failure_.ok() && !batches_.empty()) log_->write_group(batches_).IgnoreError();
+  if (failure_.ok() && commit_deadline_ <= scheduler_.get_time()) log_->write_group(batches_, indexes_).IgnoreError();
   failure_.Update(absl::AbortedError("the process has crashed"));
 }
 
@@ -76,7 +78,7 @@ void SimulatedLog::schedule_disk_task(Task task) {
 }
 
 void SimulatedLog::commit_group() {
-  absl::StatusOr<std::vector<LogPosition>> positions = log_->write_group(batches_);
+  absl::StatusOr<std::vector<LogPosition>> positions = log_->write_group(batches_, indexes_);
   is_disk_full_ = !check_status(positions.status());
   if (is_disk_full_) {
     scheduler_.schedule_task(kFullDiskRetryInterval, [this, lifetime = std::weak_ptr(lifetime_)] {
@@ -84,15 +86,19 @@ void SimulatedLog::commit_group() {
     });
     return;
   }
-  batches_.clear();
-  schedule_disk_task([this, positions = *std::move(positions), callbacks = std::exchange(callbacks_, {})]() mutable {
+  indexes_.clear();
+  commit_deadline_ = MonotonicTime::max();
+  schedule_disk_task([this, positions = *std::move(positions), batches = std::exchange(batches_, {}),
+                      callbacks = std::exchange(callbacks_, {})]() mutable {
     continue_commits();
-    for (size_t index = 0; index < positions.size(); ++index) callbacks[index](positions[index]);
+    for (size_t index = 0; index < positions.size(); ++index)
+      callbacks[index](positions[index], std::move(batches[index]));
   });
 }
 
 void SimulatedLog::continue_commits() {
-  is_committing_ = !batches_.empty();
+  is_committing_ = commit_deadline_ <= scheduler_.get_time();
+  commit_timer_.set_deadline(is_committing_ ? MonotonicTime::max() : commit_deadline_);
   if (is_committing_) schedule_disk_task([this] { commit_group(); });
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/scheduler.h"
+#include "base/timer.h"
 #include "storage/log/log_handle.h"
 
 namespace tidemark::storage {
@@ -35,15 +36,15 @@ class SimulatedLog final : public LogHandle {
 
   SimulatedLog(Scheduler& scheduler, std::unique_ptr<SegmentedLog> log, Duration max_delay);
 
-  void append_batch(std::string data, Callback<LogPosition> on_durable) override;
+  void append_batch(std::string data, std::string index, Duration max_delay, AppendCallback on_durable) override;
   void read_batches(LogPosition start, size_t max_bytes, Callback<absl::StatusOr<LogChunk>> on_done) override;
   void release_before(LogPosition position) override;
   ScratchSpace& get_scratch_space() override { return scratch_files_; }
   [[nodiscard]] bool is_overloaded() const override;
   [[nodiscard]] bool is_space_low() const override;
 
-  // Writes the queued batches now, without calling back, and stops. After MemoryFileSystem::crash_after(0) this leaves
-  // an unsynced write for a power loss to tear.
+  // Writes the queued batches now if they are due, without calling back, and stops. After
+  // MemoryFileSystem::crash_after(0) this leaves an unsynced write for a power loss to tear.
   void write_queued_batches();
 
   // Returns status.ok(), and stops on an error other than a full disk.
@@ -62,7 +63,10 @@ class SimulatedLog final : public LogHandle {
   Duration max_delay_;
   ScratchFiles scratch_files_;
   std::vector<std::string> batches_;
-  std::vector<Callback<LogPosition>> callbacks_;
+  std::vector<std::string> indexes_;
+  std::vector<AppendCallback> callbacks_;
+  MonotonicTime commit_deadline_ = MonotonicTime::max();  // Of batches_.
+  Timer commit_timer_{scheduler_, [this] { continue_commits(); }};
   bool is_committing_ = false;
   bool is_disk_full_ = false;
   absl::Status failure_;

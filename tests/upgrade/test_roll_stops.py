@@ -51,13 +51,17 @@ def test_roll_stops_when_errors_rise(cluster: LocalCluster, tmp_path: Path) -> N
     assert report["batches"] == [] and "has been finalized" in report["stop_reason"]
 
 
-def test_roll_stops_when_latency_rises(cluster: LocalCluster) -> None:
+def test_rising_latency_stops_an_upgrade_but_not_a_rollback(cluster: LocalCluster) -> None:
     delay_links = f"{BINARY} local degrade --dir {cluster.directory} --node 0 --delay 300"
     with start_load(cluster, allow_failures=True):
         command = f"{make_restart_command(cluster, NEW_RELEASE)} && {delay_links}"
         flags = ["--observe-seconds=4", "--max-latency-factor=1", "--max-error-percent=100"]
         report = run_roll(cluster, NEW_RELEASE, *flags, command=command)
-    assert report["batches"] == [[1]] and "latency rose" in report["stop_reason"]
+        assert report["batches"] == [[1]] and "latency rose" in report["stop_reason"]
+
+        cluster.heal_partitions()
+        command = f"{make_restart_command(cluster, PREVIOUS_RELEASE)} && {delay_links}"
+        assert run_roll(cluster, PREVIOUS_RELEASE, *flags, command=command)["is_complete"]
 
 
 def test_roll_stops_at_a_node_that_does_not_return_and_rolls_that_node_back(cluster: LocalCluster) -> None:

@@ -13,35 +13,40 @@ import (
 // Options configure a Client.
 type Options struct {
 	Dial cql.DialOptions
-	// EntryNodes are the nodes that receive requests. Each of their regions gets an equal share.
-	EntryNodes       []*cql.Node
+	// Coordinators are the nodes that receive requests. Each of their regions gets an equal share.
+	Coordinators     []*cql.Node
 	WorkersPerRegion int
 	IsTokenAware     bool
 	// IsPolling makes each worker occupy a core instead of sleeping.
 	IsPolling      bool
 	RequestTimeout time.Duration
-	Seed           int64
+	// MaxAttemptCount limits the nodes to which an open loop sends one operation: after each failure, and after each
+	// SpeculationDelay without an answer, unless that is zero.
+	MaxAttemptCount  int
+	SpeculationDelay time.Duration
+	Seed             int64
 }
 
 // Client is a set of workers with their connections, which it reopens after a failure.
 type Client struct {
-	workers        []*worker
-	requestTimeout time.Duration
+	workers []*worker
 }
 
 // ConnectClient returns once every connection is open. nodes lists all members of the cluster.
 func ConnectClient(nodes []*cql.Node, options Options) (*Client, error) {
-	client := &Client{requestTimeout: options.RequestTimeout}
+	client := &Client{}
 	nodesByRegion := map[string][]*cql.Node{}
-	for _, node := range options.EntryNodes {
+	for _, node := range options.Coordinators {
 		nodesByRegion[node.Region] = append(nodesByRegion[node.Region], node)
 	}
-	dialResults := make(chan error, len(options.EntryNodes)*options.WorkersPerRegion)
+	dialResults := make(chan error, len(options.Coordinators)*options.WorkersPerRegion)
 	for region, regionNodes := range nodesByRegion {
 		for index := 0; index < options.WorkersPerRegion; index++ {
 			seed := cql.MixBits(uint64(options.Seed)<<32 + uint64(index*len(nodes)+regionNodes[0].Index))
 			w := &worker{region: region, pipelineByNode: make([]*pipeline, len(nodes)), result: newResult(),
-				isPolling: options.IsPolling, random: rand.New(rand.NewSource(int64(seed)))}
+				isPolling: options.IsPolling, random: rand.New(rand.NewSource(int64(seed))),
+				requestTimeout: options.RequestTimeout, maxAttemptCount: options.MaxAttemptCount,
+				speculationDelay: options.SpeculationDelay}
 			if options.IsTokenAware {
 				w.ring = cql.NewRing(nodes, region)
 			}
@@ -93,7 +98,7 @@ func (c *Client) ExecuteRun(run Run, stopped <-chan struct{}) *Result {
 		group.Add(1)
 		go func(w *worker) {
 			defer group.Done()
-			w.executeRun(&run, len(c.workers), c.requestTimeout)
+			w.executeRun(&run, len(c.workers))
 		}(w)
 	}
 	group.Wait()

@@ -29,5 +29,12 @@ type Operation interface {
 	HandleFailure(isRefused bool)
 }
 
+// RepeatableOperation is an idempotent Operation, whose attempt may be sent to several nodes.
+type RepeatableOperation interface {
+	Operation
+	// SetAnsweringNode replaces the nodeIndex of BeginAttempt.
+	SetAnsweringNode(nodeIndex int)
+}
+
 // Source returns the next operation, or nil after the last. It is called concurrently, with one random per caller.
 type Source func(random *rand.Rand) Operation

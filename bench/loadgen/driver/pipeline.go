@@ -22,6 +22,7 @@ type request struct {
 	operation   Operation
 	dueTime     time.Time
 	isPreparing bool
+	execution   *execution // Nil if the operation is sent once.
 }
 
 // pipeline is one worker's connection to one node. The worker's mutex guards its fields.
@@ -43,18 +44,18 @@ func (p *pipeline) canSend() bool {
 	return p != nil && p.connection != nil && (len(p.freeStreams) > 0 || len(p.requests) < math.MaxInt16)
 }
 
-func (p *pipeline) sendRequest(operation Operation, dueTime time.Time) {
+func (p *pipeline) sendRequest(pending request) {
+	p.worker.inFlight++
 	if last := len(p.freeStreams) - 1; last >= 0 {
 		p.output.StreamID, p.freeStreams = p.freeStreams[last], p.freeStreams[:last]
 	} else {
 		p.output.StreamID, p.requests = uint16(len(p.requests)), append(p.requests, request{})
 	}
-	p.requests[p.output.StreamID] = request{operation: operation, dueTime: dueTime}
-	operation.BeginAttempt(p.node.Index)
+	p.requests[p.output.StreamID] = pending
 	if p.worker.run.Rate == 0 && len(p.output.Bytes) == 0 { // An open loop calls flushOutput.
 		p.wakeWriter()
 	}
-	operation.EncodeRequest(&p.output)
+	pending.operation.EncodeRequest(&p.output)
 }
 
 // wakeWriter makes the writer take the output once the worker's mutex is released.

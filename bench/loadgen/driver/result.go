@@ -47,11 +47,16 @@ type Result struct {
 	ScheduleLag    stats.Histogram
 	Nodes          map[string]NodeCounts // By host.
 	Failures       map[string]Failures   // By CQL error code or client-side cause.
+	RepeatedCount  int64                 // Retries and speculative attempts.
 	LaggingCount   int64
 	ViolationCount int64
 	Violations     []string // The first few.
 	// WasStopped is false if every operation of a finite source has succeeded or failed for good.
 	WasStopped bool
+
+	// The latest run of equal errors, which Failures does not hold yet.
+	lastFailure      error
+	lastFailureCount int64
 }
 
 func newResult() *Result {
@@ -64,12 +69,27 @@ func (r *Result) recordViolation(err error) {
 	}
 }
 
+// recordFailure formats a run of equal errors once, because most requests of an overloaded cluster are refused.
 func (r *Result) recordFailure(err error) {
-	kind := err.Error()
-	if serverError, ok := err.(*cql.ServerError); ok {
+	serverError, isServerError := err.(*cql.ServerError)
+	lastError, wasServerError := r.lastFailure.(*cql.ServerError)
+	if err != r.lastFailure && !(isServerError && wasServerError && *serverError == *lastError) {
+		r.flushFailures()
+		r.lastFailure = err
+	}
+	r.lastFailureCount++
+}
+
+func (r *Result) flushFailures() {
+	if r.lastFailureCount == 0 {
+		return
+	}
+	kind := r.lastFailure.Error()
+	if serverError, ok := r.lastFailure.(*cql.ServerError); ok {
 		kind = fmt.Sprintf("0x%04x", serverError.Code)
 	}
-	r.addFailures(kind, err.Error(), 1)
+	r.addFailures(kind, r.lastFailure.Error(), r.lastFailureCount)
+	r.lastFailureCount = 0
 }
 
 // addWorker adds the outcome of a worker that has finished.
@@ -83,12 +103,14 @@ func (r *Result) addWorker(w *worker) {
 		sum, counts := r.Nodes[pipeline.node.Host], w.nodeCounts[pipeline.node.Index]
 		r.Nodes[pipeline.node.Host] = NodeCounts{sum.Count + counts.Count, sum.FailureCount + counts.FailureCount}
 	}
+	w.result.flushFailures()
 	for kind, failures := range w.result.Failures {
 		for message, count := range failures.CountsByMessage {
 			r.addFailures(kind, message, count)
 		}
 	}
 	r.WasStopped = r.WasStopped || w.result.WasStopped
+	r.RepeatedCount += w.result.RepeatedCount
 	r.LaggingCount += w.result.LaggingCount
 	r.ViolationCount += w.result.ViolationCount
 	if len(r.Violations) < maxExampleCount {

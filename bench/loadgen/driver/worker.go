@@ -31,18 +31,23 @@ type worker struct {
 	pipelineByNode []*pipeline // By node index; nil for nodes that this worker does not use.
 	isPolling      bool
 
-	mutex      sync.Mutex
-	random     *rand.Rand
-	run        *Run // Nil between runs.
-	isIssuing  bool
-	rate       float64   // This worker's share of an open loop.
-	dueTime    time.Time // Of the open loop's next operation.
-	inFlight   int
-	retries    []Operation // Failed since the last tick.
-	dueRetries []Operation
-	timeline   stats.Timeline
-	nodeCounts []NodeCounts
-	result     *Result
+	requestTimeout   time.Duration
+	maxAttemptCount  int
+	speculationDelay time.Duration
+
+	mutex        sync.Mutex
+	random       *rand.Rand
+	run          *Run // Nil between runs.
+	isIssuing    bool
+	rate         float64   // This worker's share of an open loop.
+	dueTime      time.Time // Of the open loop's next operation.
+	inFlight     int
+	retries      []Operation // Failed since the last tick.
+	dueRetries   []Operation
+	speculations []speculation // By start time.
+	timeline     stats.Timeline
+	nodeCounts   []NodeCounts
+	result       *Result
 }
 
 // selectPipeline returns the replica's pipeline if possible, otherwise a random one that can send, otherwise nil.
@@ -53,9 +58,14 @@ func (w *worker) selectPipeline(operation Operation) *pipeline {
 			return pipeline
 		}
 	}
+	return w.selectRandomPipeline(&execution{})
+}
+
+// selectRandomPipeline returns one that can send and that e has not used, or nil.
+func (w *worker) selectRandomPipeline(e *execution) *pipeline {
 	offset := w.random.Intn(len(w.pipelines))
 	for index := range w.pipelines {
-		if pipeline := w.pipelines[(offset+index)%len(w.pipelines)]; pipeline.canSend() {
+		if pipeline := w.pipelines[(offset+index)%len(w.pipelines)]; pipeline.canSend() && !e.hasUsed(pipeline) {
 			return pipeline
 		}
 	}
@@ -76,8 +86,12 @@ func (w *worker) issueOperation(dueTime time.Time) bool {
 		w.recordOutcome(request{operation: operation, dueTime: dueTime}, errNoConnection, dueTime)
 		return false
 	}
-	w.inFlight++
-	pipeline.sendRequest(operation, dueTime)
+	operation.BeginAttempt(pipeline.node.Index)
+	if repeatable, ok := operation.(RepeatableOperation); ok && w.maxAttemptCount > 1 && w.run.Rate > 0 {
+		w.startAttempt(&execution{operation: repeatable, dueTime: dueTime}, pipeline, time.Now())
+	} else {
+		pipeline.sendRequest(request{operation: operation, dueTime: dueTime})
+	}
 	return true
 }
 
@@ -87,21 +101,32 @@ func (w *worker) fillClosedLoop(now time.Time) {
 	}
 }
 
+func (w *worker) checkResult(operation Operation, node *cql.Node, rows cql.Rows) {
+	if violation := operation.CheckResult(rows); errors.Is(violation, ErrLagging) {
+		w.result.LaggingCount++
+	} else if violation != nil {
+		w.result.recordViolation(fmt.Errorf("at %s through %s: %w", time.Now().UTC().Format("15:04:05.000"), node.Host, violation))
+	}
+}
+
 func (w *worker) completeRequest(pending request, node *cql.Node, rows cql.Rows, err error, now time.Time) {
 	w.inFlight--
 	if err == nil {
 		w.nodeCounts[node.Index].Count++
-		if violation := pending.operation.CheckResult(rows); errors.Is(violation, ErrLagging) {
-			w.result.LaggingCount++
-		} else if violation != nil {
-			w.result.recordViolation(fmt.Errorf("through %s: %w", node.Host, violation))
-		}
 	} else {
 		w.nodeCounts[node.Index].FailureCount++
-		pending.operation.HandleFailure(cql.IsRefusal(err))
 	}
 	if err == cql.ErrMalformed {
 		w.result.recordViolation(fmt.Errorf("through %s: %w", node.Host, err))
+	}
+	if pending.execution != nil {
+		w.completeAttempt(pending, node, rows, err, now)
+		return
+	}
+	if err == nil {
+		w.checkResult(pending.operation, node, rows)
+	} else {
+		pending.operation.HandleFailure(cql.IsRefusal(err))
 	}
 	w.recordOutcome(pending, err, now)
 }
@@ -135,6 +160,7 @@ func (w *worker) recordOutcome(pending request, err error, now time.Time) {
 // issueDueOperations issues an open loop's operations at Poisson arrival times, whatever the responses do.
 func (w *worker) issueDueOperations() {
 	now := time.Now()
+	w.startDueSpeculations(now)
 	for count := 0; count < maxBurstSize && !w.dueTime.After(now); count++ {
 		w.issueOperation(w.dueTime)
 		w.result.ScheduleLag.RecordLatency(now.Sub(w.dueTime))
@@ -169,11 +195,11 @@ func (w *worker) paceOpenLoop(run *Run) {
 }
 
 // executeRun returns when the source is exhausted or the run is stopped, and nothing is in flight.
-func (w *worker) executeRun(run *Run, workerCount int, requestTimeout time.Duration) {
+func (w *worker) executeRun(run *Run, workerCount int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.run, w.isIssuing, w.result = run, true, newResult()
-	w.timeline, w.retries, w.dueRetries = nil, nil, nil
+	w.timeline, w.retries, w.dueRetries, w.speculations = nil, nil, nil, nil
 	w.nodeCounts = make([]NodeCounts, len(w.pipelineByNode))
 	w.rate, w.dueTime = run.Rate/float64(workerCount), time.Now()
 	if run.Rate > 0 && !w.isPolling {
@@ -182,7 +208,7 @@ func (w *worker) executeRun(run *Run, workerCount int, requestTimeout time.Durat
 	for stopped := run.stopped; w.isIssuing || w.inFlight > 0; {
 		now := time.Now()
 		for _, pipeline := range w.pipelines {
-			pipeline.expireRequests(now.Add(-requestTimeout))
+			pipeline.expireRequests(now.Add(-w.requestTimeout))
 		}
 		if run.RetriesFailures {
 			w.dueRetries = append(w.dueRetries, w.retries...)

@@ -1,5 +1,5 @@
 // Command tenantgen creates, fills and checks the tables of many tenants over CQL, and prints a JSON report.
-// bench/tenants.py runs it; docs/catalog.md describes the measurements.
+// bench/tenants.py runs it.
 package main
 
 import (

@@ -63,7 +63,7 @@ func (a *acknowledgedRows) takeRead(*rand.Rand) driver.Operation {
 
 // writeTables inserts into uniformly chosen tables in an open loop, which is the worst case for the descriptor cache.
 func writeTables(o *options) (any, error) {
-	client, err := driver.ConnectClient(o.nodes, driver.Options{Dial: o.dial, EntryNodes: o.nodes, WorkersPerRegion: 2,
+	client, err := driver.ConnectClient(o.nodes, driver.Options{Dial: o.dial, Coordinators: o.nodes, WorkersPerRegion: 2,
 		IsTokenAware: true, RequestTimeout: 10 * time.Second, Seed: time.Now().Unix()})
 	if err != nil {
 		return nil, err

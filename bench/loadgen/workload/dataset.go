@@ -18,6 +18,7 @@ type Options struct {
 	// ReadsOwnWrites requires a read at any level to see the writes that the same node acknowledged.
 	ReadsOwnWrites bool
 	Seed           int64
+	FirstID        int64
 }
 
 // Dataset is the tables that the selected workloads use, and what has been written to them.

@@ -34,8 +34,22 @@ type historyStripe struct {
 	inFlight []writeRef // In the order in which they started.
 	// Elements of inFlight that finished while they were too far from its start to be searched for.
 	finished map[writeRef]bool
-	// True if the write was refused. Otherwise its outcome is unknown, so it may take effect at any later time.
-	failures map[writeRef]bool
+	failures map[writeRef]failureBits // By locateFailure.
+}
+
+// failureBits describes 64 consecutive writes to a key. A failed write that was not refused may take effect at any time.
+type failureBits struct {
+	failed, refused uint64
+}
+
+func locateFailure(write writeRef) (block writeRef, bit uint64) {
+	return writeRef{write.key, write.id / 64}, 1 << (write.id % 64)
+}
+
+func (s *historyStripe) findFailure(write writeRef) (isRefused, hasFailed bool) {
+	block, bit := locateFailure(write)
+	bits := s.failures[block]
+	return bits.refused&bit != 0, bits.failed&bit != 0
 }
 
 // history tracks the writes to a table and decides which values a read may return. It needs constant memory per key
@@ -121,10 +135,16 @@ func (h *history) failWrite(write writeRef, idCount uint32, isRefused bool) {
 	defer stripe.Unlock()
 	stripe.removeInFlight(write)
 	if stripe.failures == nil {
-		stripe.failures = map[writeRef]bool{}
+		stripe.failures = map[writeRef]failureBits{}
 	}
 	for offset := uint32(0); offset < idCount; offset++ {
-		stripe.failures[writeRef{write.key, write.id + offset}] = isRefused
+		block, bit := locateFailure(writeRef{write.key, write.id + offset})
+		bits := stripe.failures[block]
+		bits.failed |= bit
+		if isRefused {
+			bits.refused |= bit
+		}
+		stripe.failures[block] = bits
 	}
 }
 
@@ -145,7 +165,7 @@ func (k *keyHistory) getOldestVisibleID(group, readerNode int) uint32 {
 func (h *history) hasFailed(write writeRef) bool {
 	stripe := h.lockStripe(write.key)
 	defer stripe.Unlock()
-	_, hasFailed := stripe.failures[write]
+	_, hasFailed := stripe.findFailure(write)
 	return hasFailed
 }
 
@@ -153,7 +173,7 @@ func (h *history) hasFailed(write writeRef) bool {
 func (h *history) checkVisibleWrite(write writeRef, oldestVisibleID uint32) error {
 	stripe := h.lockStripe(write.key)
 	defer stripe.Unlock()
-	isRefused, hasFailed := stripe.failures[write]
+	isRefused, hasFailed := stripe.findFailure(write)
 	switch {
 	case write.id == 0 || write.id > h.keys[write.key].lastID:
 		return fmt.Errorf("returned write %d, which was never sent", write.id)

@@ -31,8 +31,8 @@ func (t *table) initialize(dataset *Dataset, keyCount int, name, columnDefinitio
 	t.dataset, t.tableName = dataset, name
 	t.keySpace = newKeySpace(dataset.options.TenantCount, keyCount)
 	t.history.keys = make([]keyHistory, t.getKeyCount())
-	if dataset.options.ShardCount < MaxShardCount {
-		t.ids = listIDs(t.getKeyCount(), dataset.options.ShardCount)
+	if dataset.options.ShardCount < MaxShardCount || dataset.options.FirstID != 0 {
+		t.ids = listIDs(dataset.options.FirstID, t.getKeyCount(), dataset.options.ShardCount)
 	}
 	for tenant := range dataset.Schemas {
 		dataset.Schemas[tenant] = append(dataset.Schemas[tenant], fmt.Sprintf("CREATE TABLE %s (%s) %s",
@@ -40,10 +40,10 @@ func (t *table) initialize(dataset *Dataset, keyCount int, name, columnDefinitio
 	}
 }
 
-// listIDs returns the lowest idCount partition keys in shardCount evenly spaced shards.
-func listIDs(idCount, shardCount int) []int64 {
+// listIDs returns the lowest idCount partition keys from firstID on in shardCount evenly spaced shards.
+func listIDs(firstID int64, idCount, shardCount int) []int64 {
 	ids := make([]int64, 0, idCount)
-	for id := int64(0); len(ids) < idCount; id++ {
+	for id := firstID; len(ids) < idCount; id++ {
 		if shard := int(uint64(cql.ComputeToken(id)) >> 56); shard*shardCount%MaxShardCount < shardCount {
 			ids = append(ids, id)
 		}
@@ -91,6 +91,8 @@ func (w *writeAttempt) BeginAttempt(nodeIndex int) {
 	w.nodeIndex, w.timestampMicros = nodeIndex, w.table.dataset.readClockMicros()
 }
 
+func (w *writeAttempt) SetAnsweringNode(nodeIndex int) { w.nodeIndex = nodeIndex }
+
 func (w *writeAttempt) CheckResult(rows cql.Rows) error {
 	w.table.history.acknowledgeWrite(w.write, w.oldestConcurrentID, w.firstGroup, w.endGroup, w.nodeIndex)
 	if w.isInsert {
@@ -121,6 +123,11 @@ func (r *readAttempt) GetPartitionKey() int64 { return r.table.getID(r.key) }
 func (r *readAttempt) HandleFailure(bool)     {}
 
 func (r *readAttempt) BeginAttempt(nodeIndex int) {
+	r.SetAnsweringNode(nodeIndex)
+	r.snapshot = r.table.history.getKey(r.key)
+}
+
+func (r *readAttempt) SetAnsweringNode(nodeIndex int) {
 	switch {
 	case r.consistency.IsStrong():
 		r.readerNode = anyNode
@@ -129,7 +136,6 @@ func (r *readAttempt) BeginAttempt(nodeIndex int) {
 	default:
 		r.readerNode = noNode
 	}
-	r.snapshot = r.table.history.getKey(r.key)
 }
 
 // describeMissingRows returns a violation, unless the read may lag behind the rows' creation.

@@ -26,7 +26,7 @@ std::string encode_acceptor_reply(AcceptorPage page, const std::string& name, ui
     const uint64_t accepted_revision = get_ballot_revision(row.accepted_ballot);
     if (row.key.name != name) {
       reply.set_parent_revision(std::max(accepted_revision, get_ballot_revision(row.promised_ballot) - 1));
-      reply.set_count_epoch(row.count_epoch);
+      reply.set_count_ballot(row.count_ballot);
       continue;
     }
     *reply.mutable_promised_ballot() = convert_to_ballot(row.promised_ballot);
@@ -59,8 +59,8 @@ void handle_list_children(replication::LocalReplica& replica, const RegisterKey&
   Ballot barrier;
   barrier.set_revision(request.parent_revision() + 1);
   const RegisterScan scan{.partition = parent_key.partition, .names = {.start = request.first_name()}};
-  std::string mutation = request.count_epoch() == 0 ? make_promise_mutation(parent_key, barrier)
-                                                    : make_count_epoch_mutation(parent_key, request.count_epoch());
+  std::string mutation = request.count_ballot() == 0 ? make_promise_mutation(parent_key, barrier)
+                                                     : make_count_ballot_mutation(parent_key, request.count_ballot());
   write_then_read(replica, std::move(mutation), make_scan_request(kAcceptorStore, scan),
                   [reply = std::move(reply)](AcceptorPage page) mutable {
                     ListChildrenReply children;

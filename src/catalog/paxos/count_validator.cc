@@ -8,8 +8,8 @@ namespace tidemark::catalog {
 namespace {
 
 constexpr Duration kListingLifetime = std::chrono::seconds(10);
-// An epoch is a counter above these random bits, which keep two validators from sharing it.
-constexpr int kEpochRandomBits = 32;
+// A ballot is a counter above these random bits, which keep two validators from sharing it.
+constexpr int kBallotRandomBits = 32;
 
 }  // namespace
 
@@ -20,10 +20,10 @@ void CountValidator::prefetch_names(replication::LocalReplica& replica, const Re
 }
 
 void CountValidator::validate_name(replication::LocalReplica& replica, const RegisterKey& parent_key, std::string name,
-                                   uint32_t max_count, uint64_t seen_epoch, Callback<bool> on_done) {
+                                   uint32_t max_count, uint64_t seen_ballot, Callback<bool> on_done) {
   prefetch_names(replica, parent_key);
   Partition& partition = partitions_.at(parent_key);
-  partition.waiters.push_back({std::move(name), max_count, seen_epoch, std::move(on_done)});
+  partition.waiters.push_back({std::move(name), max_count, seen_ballot, std::move(on_done)});
   if (!partition.is_listing) answer_waiters(replica, parent_key);
 }
 
@@ -33,17 +33,17 @@ void CountValidator::start_listing(replication::LocalReplica& replica, const Reg
   partition.names.clear();
   for (Waiter& waiter : partition.waiters) {
     waiter.precedes_listing = true;
-    partition.epoch = std::max(partition.epoch, waiter.seen_epoch);
+    partition.ballot = std::max(partition.ballot, waiter.seen_ballot);
   }
-  // The local acceptor normally knows the latest epoch.
+  // The local acceptor normally knows the latest ballot.
   replica.read_local(make_point_request(kAcceptorStore, parent_key), [this, &replica, parent_key, &partition](
                                                                          const absl::StatusOr<std::string>& rows) {
     const absl::StatusOr<AcceptorPage> page = decode_acceptor_page(rows);
     if (!page.ok()) return finish_listing(replica, parent_key, /*is_listed=*/false);
-    for (const AcceptorRow& row : page->rows) partition.epoch = std::max(partition.epoch, row.count_epoch);
-    partition.epoch = ((partition.epoch >> kEpochRandomBits) + 1) << kEpochRandomBits |
-                      client_.get_scheduler().generate_random() >> (64 - kEpochRandomBits);
-    client_.list_proposals(parent_key, partition.epoch,
+    for (const AcceptorRow& row : page->rows) partition.ballot = std::max(partition.ballot, row.count_ballot);
+    partition.ballot = ((partition.ballot >> kBallotRandomBits) + 1) << kBallotRandomBits |
+                       client_.get_scheduler().generate_random() >> (64 - kBallotRandomBits);
+    client_.list_proposals(parent_key, partition.ballot,
                            [this, &replica, parent_key, &partition](absl::StatusOr<ProposedRevisions> revisions) {
                              if (!revisions.ok()) return finish_listing(replica, parent_key, /*is_listed=*/false);
                              partition.unpublished_revisions = *std::move(revisions);
@@ -89,7 +89,7 @@ void CountValidator::answer_waiters(replication::LocalReplica& replica, const Re
   ProposedRevisions unsettled_revisions;
   for (Waiter& waiter : std::exchange(partition.waiters, {})) {
     const size_t count = partition.names.size() + (partition.names.contains(waiter.name) ? 0 : 1);
-    const bool is_valid = partition.is_listed && waiter.seen_epoch <= partition.epoch && count <= waiter.max_count;
+    const bool is_valid = partition.is_listed && waiter.seen_ballot <= partition.ballot && count <= waiter.max_count;
     if (!is_valid && !waiter.precedes_listing) {
       partition.waiters.push_back(std::move(waiter));
       continue;

@@ -12,10 +12,10 @@ namespace tidemark::catalog {
 
 // Makes ProposeRequest.max_counted_records exact while several replicas propose for one partition, as in a failover.
 //
-// The validator records a new count epoch on a quorum of acceptors, which answer with every name that they have heard
-// of. A proposal is valid if its prepare met no later epoch, and if the names that may be counted, together with those
-// validated since, are within the limit. So each valid proposal is seen by the validator of every later epoch. The
-// listing runs beside the first prepare, and adds a round trip only after another replica has taken an epoch.
+// The validator records a new count ballot on a quorum of acceptors, which answer with every name that they have heard
+// of. A proposal is valid if its prepare met no later ballot, and if the names that may be counted, together with those
+// validated since, are within the limit. So each valid proposal is seen by the validator of every later ballot. The
+// listing runs beside the first prepare, and adds a round trip only after another replica has taken a ballot.
 class CountValidator {
  public:
   // Returns whether this replica is running a proposal for a key and revision.
@@ -27,23 +27,23 @@ class CountValidator {
   // Starts to list the partition of `parent_key`, unless it was listed recently.
   void prefetch_names(replication::LocalReplica& replica, const RegisterKey& parent_key);
 
-  // Called between prepare and accept; `seen_epoch` is the highest in the prepare's replies. Yields whether `name` may
+  // Called between prepare and accept; `seen_ballot` is the highest in the prepare's replies. Yields whether `name` may
   // become a counted record. Before it yields false at the limit, it starts to settle other replicas' proposals.
   void validate_name(replication::LocalReplica& replica, const RegisterKey& parent_key, std::string name,
-                     uint32_t max_count, uint64_t seen_epoch, Callback<bool> on_done);
+                     uint32_t max_count, uint64_t seen_ballot, Callback<bool> on_done);
 
  private:
   struct Waiter {
     std::string name;
     uint32_t max_count = 0;
-    uint64_t seen_epoch = 0;
+    uint64_t seen_ballot = 0;
     Callback<bool> on_done;
     bool precedes_listing = false;  // The current listing began after this validation.
   };
 
   struct Partition {
-    uint64_t epoch = 0;
-    bool is_listed = false;  // `names` is complete for `epoch`.
+    uint64_t ballot = 0;
+    bool is_listed = false;  // `names` is complete for `ballot`.
     bool is_listing = false;
     std::set<std::string> names;  // Those that are counted, or may become counted.
     ProposedRevisions unpublished_revisions;

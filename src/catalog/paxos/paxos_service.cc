@@ -65,8 +65,8 @@ void PaxosService::start_proposal(replication::LocalReplica& replica, const Inst
                           const RegisterKey parent_key{instance.first.partition, request.parent_name()};
                           validator_.prefetch_names(replica, parent_key);
                           auto validate_record = [this, &replica, parent_key, name = instance.first.name, max_count](
-                                                     uint64_t count_epoch, Callback<bool> on_done) {
-                            validator_.validate_name(replica, parent_key, name, max_count, count_epoch,
+                                                     uint64_t count_ballot, Callback<bool> on_done) {
+                            validator_.validate_name(replica, parent_key, name, max_count, count_ballot,
                                                      std::move(on_done));
                           };
                           run_proposal(client_, instance.first, std::move(request), std::move(validate_record),

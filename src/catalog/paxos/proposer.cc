@@ -4,13 +4,12 @@
 #include <memory>
 
 #include "base/check.h"
+#include "catalog/paxos/paxos_timeouts.h"
 #include "catalog/paxos/quorum_call.h"
 #include "catalog/paxos/register_rows.h"
 
 namespace tidemark::catalog {
 namespace {
-
-constexpr Duration kProposalTimeout = std::chrono::seconds(3);
 
 class Proposer : public std::enable_shared_from_this<Proposer> {
  public:
@@ -76,7 +75,7 @@ class Proposer : public std::enable_shared_from_this<Proposer> {
       return on_done_(std::move(conflict));
     }
     if (!validate_record_) return send_accept(request_.record().SerializeAsString());
-    validate_record_(std::max(replies[0].count_epoch(), replies[1].count_epoch()),
+    validate_record_(std::max(replies[0].count_ballot(), replies[1].count_ballot()),
                      [self = shared_from_this()](bool is_valid) {
                        is_valid ? self->send_accept(self->request_.record().SerializeAsString()) : self->on_done_({});
                      });

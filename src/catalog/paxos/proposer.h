@@ -6,12 +6,13 @@
 
 namespace tidemark::catalog {
 
-// Decides, given the highest count epoch in the replies to a prepare, whether the request's own record may be accepted.
-using RecordValidator = std::function<void(uint64_t count_epoch, Callback<bool> on_done)>;
+// Decides, given the highest count ballot in the replies to a prepare, whether the request's own record may be
+// accepted.
+using RecordValidator = std::function<void(uint64_t count_ballot, Callback<bool> on_done)>;
 
-// Runs Paxos for request.record().revision() and publishes the decided record, which may be a rival's. Retries after
-// a preemption, with randomized backoff, for a bounded time. `validate_record`, which may be null,
-// enforces request.max_counted_records().
+// Runs Paxos for request.record().revision() and publishes the decided record, which may be another proposer's. Retries
+// after a preemption, with randomized backoff, for a bounded time. `validate_record`, which may be null, enforces
+// request.max_counted_records().
 void run_proposal(const RegisterClient& client, RegisterKey key, ProposeRequest request,
                   RecordValidator validate_record, Callback<ProposeReply> on_done);
 

@@ -4,11 +4,10 @@
 #include <vector>
 
 #include "base/backoff.h"
+#include "catalog/paxos/paxos_timeouts.h"
 
 namespace tidemark::catalog {
 namespace {
-
-constexpr Duration kAcceptorTimeout = std::chrono::milliseconds(1500);
 
 struct QuorumCall {
   Callback<absl::StatusOr<Quorum<std::string>>> on_done;  // Empty once called.

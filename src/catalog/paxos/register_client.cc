@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "catalog/concurrent_steps.h"
+#include "base/concurrent_steps.h"
 #include "catalog/paxos/quorum_call.h"
 #include "catalog/paxos/register_rows.h"
 
@@ -32,9 +32,12 @@ void list_children_from(const RegisterClient& client, PaxosRequest request, Prop
         // The union is complete only up to the end of the shorter page.
         std::optional<std::string> last_name;
         for (const ListChildrenReply& reply : *replies) {
+          if (reply.promised_revisions_size() != reply.names_size()) {
+            return on_done(absl::InternalError("an acceptor listed unequal numbers of names and revisions"));
+          }
           for (int index = 0; index < reply.names_size(); ++index) {
             uint64_t& revision = names[reply.names(index)];
-            if (index < reply.promised_revisions_size()) revision = std::max(revision, reply.promised_revisions(index));
+            revision = std::max(revision, reply.promised_revisions(index));
           }
           if (!reply.has_more() || reply.names().empty()) continue;
           const std::string& page_end = *reply.names().rbegin();
@@ -137,10 +140,10 @@ void RegisterClient::settle_children(const RegisterKey& parent_key, uint64_t par
       });
 }
 
-void RegisterClient::list_proposals(const RegisterKey& parent_key, uint64_t count_epoch,
+void RegisterClient::list_proposals(const RegisterKey& parent_key, uint64_t count_ballot,
                                     RevisionsCallback on_done) const {
   PaxosRequest request = make_paxos_request(parent_key);
-  request.mutable_list_children()->set_count_epoch(count_epoch);
+  request.mutable_list_children()->set_count_ballot(count_ballot);
   list_children_from(*this, std::move(request), {}, std::move(on_done));
 }
 

@@ -51,7 +51,9 @@ struct RegisterScan {
   ShardId shard_id{};
   std::optional<std::string> partition;  // Absent: all partitions of the shard.
   ClusteringRange names;
-  std::string cursor;  // Empty for the first page.
+  std::string cursor;                       // Empty for the first page.
+  uint32_t page_bytes = uint32_t{1} << 20;  // A page ends with the row that exceeds this size.
+  uint32_t max_row_bytes = 0;               // If nonzero, a larger row fails the scan with OutOfRange.
 };
 
 struct RegisterPage {
@@ -103,9 +105,9 @@ class RegisterClient {
   void settle_children(const RegisterKey& parent_key, uint64_t parent_revision,
                        Callback<absl::StatusOr<RegisterRecords>> on_done) const;
 
-  // Records `count_epoch` for the parent, and lists the other registers of its partition that were ever proposed. A
-  // prepare that names the parent either is listed, or reports at least that epoch.
-  void list_proposals(const RegisterKey& parent_key, uint64_t count_epoch,
+  // Records `count_ballot` for the parent, and lists the other registers of its partition that were ever proposed. A
+  // prepare that names the parent either is listed, or reports at least that ballot.
+  void list_proposals(const RegisterKey& parent_key, uint64_t count_ballot,
                       Callback<absl::StatusOr<ProposedRevisions>> on_done) const;
 
   [[nodiscard]] Scheduler& get_scheduler() const { return *scheduler_; }

@@ -12,7 +12,7 @@ namespace {
 
 constexpr AttributeId kRecordAttribute = 1;
 constexpr AttributeId kPromiseAttribute = 2;
-constexpr AttributeId kCountEpochAttribute = 3;
+constexpr AttributeId kCountBallotAttribute = 3;
 constexpr uint32_t kScanRowLimit = 1000;
 
 std::string make_cell_mutation(const StoreName& store_name, const RegisterKey& key, AttributeId attribute_id,
@@ -47,9 +47,9 @@ std::string make_promise_mutation(const RegisterKey& key, const Ballot& ballot) 
 }
 
 // As a promise, which is how releases before 0.3 read every cell, the version only states that revision 0 is published.
-std::string make_count_epoch_mutation(const RegisterKey& key, uint64_t count_epoch) {
-  return make_cell_mutation(kAcceptorStore, key, kCountEpochAttribute, {},
-                            {.clock_micros = 1, .writer_id = count_epoch});
+std::string make_count_ballot_mutation(const RegisterKey& key, uint64_t count_ballot) {
+  return make_cell_mutation(kAcceptorStore, key, kCountBallotAttribute, {},
+                            {.clock_micros = 1, .writer_id = count_ballot});
 }
 
 std::string make_accept_mutation(const RegisterKey& key, const AcceptRequest& request) {
@@ -71,12 +71,15 @@ std::string make_scan_request(const StoreName& store_name, const RegisterScan& s
   return encode_read_request({.store_name = store_name,
                               .partition_key = scan.partition,
                               .ranges = {scan.names},
+                              .row_cost_limit = scan.max_row_bytes,
                               .resume_position = scan.cursor,
-                              .row_limit = kScanRowLimit});
+                              .row_limit = kScanRowLimit,
+                              .byte_limit = scan.page_bytes});
 }
 
 absl::StatusOr<AcceptorPage> decode_acceptor_page(const absl::StatusOr<std::string>& result) {
   if (!result.ok()) return result.status();
+  if (*result == kOversizedResult) return absl::OutOfRangeError("a catalog row exceeds max_row_bytes");
   ReadResultReader reader(*result);
   AcceptorPage page;
   for (ResultRow row; reader.read_row(row);) {
@@ -85,7 +88,7 @@ absl::StatusOr<AcceptorPage> decode_acceptor_page(const absl::StatusOr<std::stri
     RecordReader cells(row.cells);
     for (Cell cell; cells.read_cell(cell);) {
       decoded.promised_ballot = std::max(decoded.promised_ballot, cell.version);
-      if (cell.attribute_id == kCountEpochAttribute) decoded.count_epoch = cell.version.writer_id;
+      if (cell.attribute_id == kCountBallotAttribute) decoded.count_ballot = cell.version.writer_id;
       if (cell.attribute_id != kRecordAttribute) continue;
       decoded.accepted_ballot = cell.version;
       decoded.accepted_record = cell.value;

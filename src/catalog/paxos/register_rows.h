@@ -23,7 +23,7 @@ struct AcceptorRow {
   Version promised_ballot;  // At least accepted_ballot.
   Version accepted_ballot;
   std::string accepted_record;
-  uint64_t count_epoch = 0;  // See CountValidator.
+  uint64_t count_ballot = 0;  // See CountValidator.
 };
 
 struct AcceptorPage {
@@ -33,7 +33,7 @@ struct AcceptorPage {
 
 std::string make_publish_mutation(const RegisterKey& key, const RegisterRecord& record);
 std::string make_promise_mutation(const RegisterKey& key, const Ballot& ballot);
-std::string make_count_epoch_mutation(const RegisterKey& key, uint64_t count_epoch);
+std::string make_count_ballot_mutation(const RegisterKey& key, uint64_t count_ballot);
 std::string make_accept_mutation(const RegisterKey& key, const AcceptRequest& request);
 
 // Selects the row of `key` and, unless it is empty, that of `other_name` in the same partition.

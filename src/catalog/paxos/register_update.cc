@@ -9,6 +9,8 @@
 #include <memory>
 
 #include "base/check.h"
+#include "base/concurrent_steps.h"
+#include "catalog/paxos/paxos_timeouts.h"
 #include "catalog/paxos/quorum_call.h"
 #include "catalog/paxos/register_client.h"
 
@@ -17,8 +19,6 @@ namespace {
 
 using replication::ReadLevel;
 
-constexpr Duration kUpdateTimeout = std::chrono::seconds(8);
-constexpr Duration kProposeTimeoutStep = std::chrono::milliseconds(600);
 constexpr int kMaxUpdateIdCount = 64;
 constexpr size_t kMaxValueBytes = size_t{1} << 20;
 
@@ -48,23 +48,17 @@ class UpdateOperation : public std::enable_shared_from_this<UpdateOperation> {
 
   // Merges the register into record_ and its parent into parent_.
   void read_records(ReadLevel level, Callback<absl::Status> on_done) {
-    struct Reads {
-      size_t remaining_count;
-      Callback<absl::Status> on_done;
-      absl::Status status;
+    const auto read_record = [self = shared_from_this(), level](size_t index, StatusCallback on_read) {
+      const bool is_parent = index == 1;
+      self->client_.read_register(
+          is_parent ? self->get_parent_key() : self->update_.key, level,
+          [self, is_parent, on_read = std::move(on_read)](const absl::StatusOr<RegisterRecord>& record) mutable {
+            if (record.ok()) keep_later_record(is_parent ? self->parent_ : self->record_, *record);
+            on_read(record.status());
+          });
     };
-    const bool has_parent = !update_.parent_name.empty();
-    const auto reads = std::make_shared<Reads>(Reads{has_parent ? 2U : 1U, std::move(on_done)});
-    const auto read_into = [&](const RegisterKey& key, RegisterRecord& known) {
-      client_.read_register(key, level,
-                            [self = shared_from_this(), reads, &known](absl::StatusOr<RegisterRecord> record) {
-                              reads->status.Update(record.status());
-                              if (record.ok()) keep_later_record(known, *std::move(record));
-                              if (--reads->remaining_count == 0) reads->on_done(reads->status);
-                            });
-    };
-    read_into(update_.key, record_);
-    if (has_parent) read_into(get_parent_key(), parent_);
+    const size_t read_count = update_.parent_name.empty() ? 1 : 2;
+    run_steps(read_count, read_count, read_record, std::move(on_done));
   }
 
   void read_current_records() {
@@ -184,7 +178,7 @@ class UpdateOperation : public std::enable_shared_from_this<UpdateOperation> {
   }
 
   void refresh_parent(uint64_t revision) {
-    // The reply may concern a rival's request, whose proposal this one shared.
+    // The reply may concern a concurrent request, whose proposal this one shared.
     if (update_.parent_name.empty() || parent_.revision() >= revision) return resume_update();
     client_.settle_revision(get_parent_key(), revision,
                             [self = shared_from_this()](absl::StatusOr<UpdateResult> result) {

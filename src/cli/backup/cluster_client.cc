@@ -7,6 +7,7 @@
 #include <thread>
 #include <tuple>
 
+#include "backup/timeouts.h"
 #include "server/admin/cluster_status.h"
 
 namespace tidemark::cli {
@@ -14,9 +15,6 @@ namespace {
 
 using std::chrono::steady_clock;
 
-// The deadline precedes the timeout, so a node that does not answer can no longer apply the request.
-constexpr Duration kRequestDeadline = std::chrono::seconds(25);
-constexpr Duration kRequestTimeout = std::chrono::seconds(30);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
 constexpr Duration kRefreshInterval = std::chrono::seconds(5);
 
@@ -54,15 +52,17 @@ ClockMicros ClusterClient::estimate_cluster_time() const {
   return clock_offset_micros_ + count_micros(steady_clock::now().time_since_epoch());
 }
 
-ClockMicros ClusterClient::compute_deadline() const { return estimate_cluster_time() + count_micros(kRequestDeadline); }
+ClockMicros ClusterClient::compute_deadline() const {
+  return estimate_cluster_time() + count_micros(backup::kRequestDeadline);
+}
 
 std::string ClusterClient::get_cluster_name() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return status_.cluster_name();
 }
 
 std::vector<std::string> ClusterClient::list_live_addresses() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<std::string> addresses;
   for (const server::NodeStatus& node : status_.nodes()) {
     if (node.state() != server::kDownState) addresses.push_back(node.admin_address());
@@ -78,7 +78,7 @@ absl::StatusOr<std::string> ClusterClient::post_request(const RequestTarget& tar
     TIDEMARK_ASSIGN_OR_RETURN(const cluster::Address address, cluster::parse_address(address_text));
     const AdminClient node = client_.select_node(address);
     if (attempt_count > kReplicaCount) refresh_status(node);
-    absl::StatusOr<std::string> body = node.post_request(path, make_body(), kRequestTimeout);
+    absl::StatusOr<std::string> body = node.post_request(path, make_body(), backup::kRequestTimeout);
     if (body.ok()) return body;
 
     const MonotonicTime now = steady_clock::now();
@@ -92,13 +92,13 @@ absl::StatusOr<std::string> ClusterClient::post_request(const RequestTarget& tar
                  std::string(body.status().message()));
     }
     if (attempt_count >= kReplicaCount) std::this_thread::sleep_for(kRetryDelay);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     failure_times_[address_text] = now;
   }
 }
 
 std::string ClusterClient::select_replica(const RequestTarget& target) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::string first_region;
   for (const server::NodeStatus& node : status_.nodes()) {
     if (node.node_id() == first_node_id_) first_region = node.region();
@@ -121,7 +121,7 @@ std::string ClusterClient::select_replica(const RequestTarget& target) {
 }
 
 void ClusterClient::refresh_status(const AdminClient& node) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (steady_clock::now() < refresh_time_ + kRefreshInterval) return;
   refresh_time_ = steady_clock::now();
   lock.unlock();

@@ -4,11 +4,11 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <string>
 
 #include "base/ids.h"
+#include "base/mutex.h"
 #include "cli/admin_client.h"
 #include "server/admin/json.h"
 
@@ -76,11 +76,11 @@ class ClusterClient {
   std::atomic<ClockMicros> clock_offset_micros_ = 0;  // The cluster time minus the steady clock, modulo 2^64.
   std::atomic<bool> has_reported_retry_ = false;
 
-  std::mutex mutex_;  // Guards the members below.
-  server::ClusterStatus status_;
+  Mutex mutex_;
+  server::ClusterStatus status_ ABSL_GUARDED_BY(mutex_);
   const uint32_t first_node_id_ = status_.reporting_node_id();
-  MonotonicTime refresh_time_;
-  std::map<std::string, MonotonicTime> failure_times_;  // By admin address.
+  MonotonicTime refresh_time_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, MonotonicTime> failure_times_ ABSL_GUARDED_BY(mutex_);  // By admin address.
 };
 
 }  // namespace tidemark::cli

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/mutex.h"
 #include "cli/backup/parallel_steps.h"
 #include "cli/backup/schema_reader.h"
 #include "cql/syntax/lexer.h"
@@ -104,9 +105,9 @@ absl::Status KeyspaceImport::copy_tables() {
 }
 
 absl::Status KeyspaceImport::compare_tables(ComparisonMode mode) {
-  std::mutex report_mutex;
+  Mutex report_mutex;
   const auto report_row = [&](std::string description) {
-    const std::lock_guard lock(report_mutex);
+    const MutexLock lock(report_mutex);
     report_.set_differing_row_count(report_.differing_row_count() + 1);
     if (report_.differences_size() < kMaxListedDifferenceCount) report_.add_differences(std::move(description));
   };

@@ -195,7 +195,7 @@ absl::StatusOr<std::vector<SourcePage::Row>> SourceClient::read_rows(const std::
 
 absl::StatusOr<SourcePage> SourceClient::try_query(const std::string& body) {
   std::unique_ptr<Connection> connection;
-  if (const std::lock_guard lock(mutex_); !idle_connections_.empty()) {
+  if (const MutexLock lock(mutex_); !idle_connections_.empty()) {
     connection = std::move(idle_connections_.back());
     idle_connections_.pop_back();
   }
@@ -205,14 +205,14 @@ absl::StatusOr<SourcePage> SourceClient::try_query(const std::string& body) {
   }
   TIDEMARK_ASSIGN_OR_RETURN(const std::string result, connection->exchange_frames(Opcode::kQuery, body));
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     idle_connections_.push_back(std::move(connection));
   }
   return decode_page(result);
 }
 
 void SourceClient::throttle_rows(size_t row_count) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const MonotonicTime resume_time = std::max(throttle_time_, std::chrono::steady_clock::now());
   throttle_time_ = resume_time + Duration(std::chrono::seconds(row_count)) / options_.max_rows_per_second;
   lock.unlock();

@@ -4,11 +4,11 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/scheduler.h"
 #include "cql/query/statement.h"
 
@@ -58,9 +58,9 @@ class SourceClient {
   const Duration retry_period_;
   std::atomic<size_t> connection_count_ = 0;
 
-  std::mutex mutex_;  // Guards the members below.
-  std::vector<std::unique_ptr<Connection>> idle_connections_;
-  MonotonicTime throttle_time_;  // When the rows so far are within the rate.
+  Mutex mutex_;
+  std::vector<std::unique_ptr<Connection>> idle_connections_ ABSL_GUARDED_BY(mutex_);
+  MonotonicTime throttle_time_ ABSL_GUARDED_BY(mutex_);  // When the rows so far are within the rate.
 };
 
 }  // namespace tidemark::cli

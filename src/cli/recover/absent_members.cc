@@ -48,10 +48,14 @@ absl::Status check_record_has_spread(const ClusterSurvey& planned) {
 }  // namespace
 
 std::vector<Problem> plan_eviction(ClusterSurvey& survey) {
+  if (!survey.old_release_reports.empty()) {
+    return {
+        make_upgrade_problem("Release 0.3 does not support --remove-absent-nodes.", survey.list_old_release_nodes())};
+  }
   const std::vector<uint32_t> running_ids = survey.list_running_nodes();
   if (running_ids.empty()) return {};
   const std::vector<uint32_t> added_ids = add_applicants(survey);
-  const auto is_present = [&](NodeId node_id) { return survey.identities.contains(to_underlying(node_id)); };
+  const auto is_present = [&](NodeId node_id) { return survey.is_node_present(node_id); };
   std::vector<uint32_t> evicted_ids;
   for (const NodeId node_id : evict_members(survey.record, is_present)) evicted_ids.push_back(to_underlying(node_id));
   if (evicted_ids.empty() && added_ids.empty()) return {};

@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "cli/recover/shard_copies.h"
 #include "cli/recover/shard_report.h"
 #include "replication/recovery_planner.h"
 #include "replication/replica_phase.h"
@@ -13,30 +14,21 @@
 namespace tidemark::cli {
 namespace {
 
-// Replicas that can get a quorum by themselves change their states within this time.
-constexpr Duration kSettlingDelay = std::chrono::seconds(2);
-
 struct ShardSurvey {
   std::vector<BlockedShard> blocked_shards;
   std::vector<uint32_t> lost_data_node_ids;
 };
 
 absl::StatusOr<ShardSurvey> survey_shards(const ClusterSurvey& survey, const RecoveryOptions& options) {
-  const std::vector<uint32_t> node_ids = survey.list_running_nodes();
-  TIDEMARK_ASSIGN_OR_RETURN(const auto replies, survey.post_to_members(node_ids, "/v1/node/copies", "{}"));
-  ShardSurvey shards;
-  std::map<uint32_t, std::vector<replication::proto::CopyReport>> copies;
-  for (size_t index = 0; index < node_ids.size(); ++index) {
-    TIDEMARK_ASSIGN_OR_RETURN(const auto reports, server::decode_json<server::CopyReports>(replies[index]));
-    for (const auto& copy : reports.copies()) copies[copy.shard_id()].push_back(copy);
-    if (reports.has_lost_data()) shards.lost_data_node_ids.push_back(node_ids[index]);
-  }
+  TIDEMARK_ASSIGN_OR_RETURN(ShardCopies copies, fetch_shard_copies(survey));
+  ShardSurvey shards{.lost_data_node_ids = std::move(copies.lost_data_node_ids)};
   using replication::ConflictPolicy;
   const ConflictPolicy policy = options.discards_conflicting_copies ? ConflictPolicy::kDiscard : ConflictPolicy::kMerge;
   for (uint32_t index = 0; index < kShardCount; ++index) {
     const auto shard_id = static_cast<ShardId>(index);
-    if (auto plan = plan_recovery(shard_id, get_assignment(survey.record, shard_id), copies[index], policy)) {
-      shards.blocked_shards.push_back({std::move(copies[index]), *std::move(plan)});
+    if (!survey.list_old_release_replicas(shard_id).empty()) continue;
+    if (auto plan = plan_recovery(shard_id, get_assignment(survey.record, shard_id), copies.by_shard[index], policy)) {
+      shards.blocked_shards.push_back({std::move(copies.by_shard[index]), *std::move(plan)});
     }
   }
   return shards;

@@ -53,8 +53,12 @@ absl::StatusOr<std::vector<Problem>> find_time_jump(const ClusterSurvey& survey,
 absl::StatusOr<std::vector<Problem>> find_lost_time_servers(const ClusterSurvey& survey,
                                                             const RecoveryOptions& /*options*/) {
   const cluster::TimeServerSet& servers = survey.record.time_servers();
-  const auto is_present = [&](NodeId node_id) { return survey.identities.contains(to_underlying(node_id)); };
+  const auto is_present = [&](NodeId node_id) { return survey.is_node_present(node_id); };
   if (has_time_server_majority(servers, is_present)) return std::vector<Problem>();
+  if (!survey.old_release_reports.empty()) {
+    return std::vector{make_upgrade_problem("The time servers have no majority, and release 0.3 cannot replace them.",
+                                            survey.list_old_release_nodes())};
+  }
   std::vector<uint32_t> lost_ids;
   for (const NodeId node_id : list_time_servers(servers)) {
     if (!is_present(node_id)) lost_ids.push_back(to_underlying(node_id));

@@ -12,12 +12,32 @@ constexpr Duration kSurveyTimeout = std::chrono::seconds(5);
 constexpr Duration kRequestTimeout = std::chrono::seconds(60);
 
 absl::Status add_node_id(uint32_t node_id, const absl::Status& status) {
-  const std::string message(absl::IsUnimplemented(status) ? "`recover` needs release 0.4 or later" : status.message());
-  return {status.code(), fmt::format("node {}: {}", node_id, message)};
+  return {status.code(), fmt::format("node {}: {}", node_id, std::string(status.message()))};
+}
+
+std::vector<std::string> list_admin_addresses(const cluster::ClusterRecord& record,
+                                              const std::vector<uint32_t>& node_ids) {
+  std::vector<std::string> addresses;
+  addresses.reserve(node_ids.size());
+  for (const uint32_t node_id : node_ids) addresses.push_back(find_member(record, NodeId{node_id})->admin_address());
+  return addresses;
 }
 
 bool is_lineage_unconfirmed(const server::NodeIdentity& identity) {
   return !identity.is_connected() && !identity.holder_disks().empty();
+}
+
+void survey_old_release_members(const std::vector<uint32_t>& node_ids, ClusterSurvey& survey) {
+  const auto bodies =
+      survey.client.fetch_from_nodes(list_admin_addresses(survey.record, node_ids), "/v1/node", kSurveyTimeout);
+  for (size_t index = 0; index < node_ids.size(); ++index) {
+    auto report = server::decode_json<server::NodeReport>(bodies[index]);
+    if (report.ok() && report->node_id() == node_ids[index] && report->cluster_id() == survey.record.cluster_id()) {
+      survey.old_release_reports.emplace(node_ids[index], *std::move(report));
+    } else {
+      survey.absent_node_ids.push_back(node_ids[index]);
+    }
+  }
 }
 
 absl::StatusOr<ClusterSurvey> survey_members(const AdminClient& client, const cluster::ClusterRecord& record) {
@@ -25,9 +45,14 @@ absl::StatusOr<ClusterSurvey> survey_members(const AdminClient& client, const cl
   std::vector<std::string> addresses;
   for (const cluster::Member& member : record.members()) addresses.push_back(member.admin_address());
   const auto bodies = client.fetch_from_nodes(addresses, "/v1/identity", kSurveyTimeout);
+  std::vector<uint32_t> old_release_ids;
   for (int index = 0; index < record.members_size(); ++index) {
     const uint32_t node_id = record.members(index).node_id();
     const auto identity = server::decode_json<server::NodeIdentity>(bodies[index]);
+    if (absl::IsUnimplemented(identity.status())) {
+      old_release_ids.push_back(node_id);
+      continue;
+    }
     if (!identity.ok() && !absl::IsUnavailable(identity.status())) return add_node_id(node_id, identity.status());
     const auto other = cluster::decode_record(identity.ok() ? identity->record() : "");
     if (!other.ok() || identity->node_id() != node_id || is_lineage_unconfirmed(*identity) ||
@@ -38,10 +63,32 @@ absl::StatusOr<ClusterSurvey> survey_members(const AdminClient& client, const cl
     if (other->revision() > record.revision()) return survey_members(client, *other);
     survey.identities.emplace(node_id, *identity);
   }
+  survey_old_release_members(old_release_ids, survey);
   return survey;
 }
 
 }  // namespace
+
+bool ClusterSurvey::is_node_present(NodeId node_id) const {
+  return identities.contains(to_underlying(node_id)) || old_release_reports.contains(to_underlying(node_id));
+}
+
+std::set<uint32_t> ClusterSurvey::list_old_release_nodes() const {
+  std::set<uint32_t> node_ids;
+  for (const auto& [node_id, report] : old_release_reports) node_ids.insert(node_id);
+  return node_ids;
+}
+
+std::set<uint32_t> ClusterSurvey::list_old_release_replicas(ShardId shard_id) const {
+  const auto assignment = get_assignment(record, shard_id);
+  std::set<uint32_t> node_ids;
+  for (RegionIndex region = 0; region < kReplicaCount; ++region) {
+    for (const NodeId node_id : {assignment.placement[region], assignment.incoming[region]}) {
+      if (old_release_reports.contains(to_underlying(node_id))) node_ids.insert(to_underlying(node_id));
+    }
+  }
+  return node_ids;
+}
 
 absl::Status ClusterSurvey::check_nodes_have_started() const {
   for (const auto& [node_id, identity] : identities) {
@@ -62,9 +109,7 @@ std::vector<uint32_t> ClusterSurvey::list_running_nodes() const {
 absl::StatusOr<std::vector<std::string>> ClusterSurvey::post_to_members(const std::vector<uint32_t>& node_ids,
                                                                         const std::string& path,
                                                                         const std::string& body) const {
-  std::vector<std::string> addresses;
-  addresses.reserve(node_ids.size());
-  for (const uint32_t node_id : node_ids) addresses.push_back(find_member(record, NodeId{node_id})->admin_address());
+  const std::vector<std::string> addresses = list_admin_addresses(record, node_ids);
   std::vector<std::string> replies;
   for (absl::StatusOr<std::string>& reply : client.post_to_nodes(addresses, path, body, kRequestTimeout)) {
     if (!reply.ok()) return add_node_id(node_ids[replies.size()], reply.status());

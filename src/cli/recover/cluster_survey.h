@@ -1,12 +1,14 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "cli/admin_client.h"
 #include "cluster/cluster_record.h"
 #include "server/startup/startup.pb.h"
+#include "server/status/status.pb.h"
 
 namespace tidemark::cli {
 
@@ -16,11 +18,17 @@ struct ClusterSurvey {
   cluster::ClusterRecord record;                        // The newest that one of them has.
   std::map<uint32_t, server::NodeIdentity> identities;  // By node id. Includes the nodes that wait to start.
   std::vector<uint32_t> absent_node_ids;                // They do not answer, or may belong to another cluster.
+  // By node id: the nodes of release 0.3, which have no identity and take no recovery request.
+  std::map<uint32_t, server::NodeReport> old_release_reports;
+
+  [[nodiscard]] bool is_node_present(NodeId node_id) const;
+  [[nodiscard]] std::set<uint32_t> list_old_release_nodes() const;
+  [[nodiscard]] std::set<uint32_t> list_old_release_replicas(ShardId shard_id) const;
 
   // Returns Unavailable while a node opens its data directory or replays its log.
   [[nodiscard]] absl::Status check_nodes_have_started() const;
 
-  // The nodes that have replayed their logs.
+  // The nodes of `identities` that have replayed their logs.
   [[nodiscard]] std::vector<uint32_t> list_running_nodes() const;
 
   // Posts `body` to members, concurrently. Returns the replies in the same order, or the first error with its node.
@@ -29,7 +37,7 @@ struct ClusterSurvey {
                                                                          const std::string& body) const;
 };
 
-// Fails if the node of `client` has no cluster record, or if a member refuses the request or runs release 0.3.
+// Fails if the node of `client` has no cluster record, or if a member refuses the request.
 absl::StatusOr<ClusterSurvey> survey_cluster(const AdminClient& client);
 
 }  // namespace tidemark::cli

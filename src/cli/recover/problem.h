@@ -35,10 +35,14 @@ using ProblemFinder = absl::StatusOr<std::vector<Problem>>(const ClusterSurvey&,
 
 // Each is defined in a file of this directory.
 ProblemFinder find_inconsistent_directories;
-ProblemFinder find_blocked_shards;
+ProblemFinder find_blocked_shards;        // Without a replica on a running node of release 0.3.
+ProblemFinder find_blocked_mixed_shards;  // With one.
 ProblemFinder find_time_jump;
 ProblemFinder find_lost_ceilings;
 ProblemFinder find_lost_time_servers;  // Its remedy needs a quorum of the cluster record's shard.
+
+// A problem without a remedy: `node_ids` must leave release 0.3 first. `reason` is a sentence.
+Problem make_upgrade_problem(std::string_view reason, const std::set<uint32_t>& node_ids);
 
 // Lets the time servers start at up to `wall_micros`.
 absl::Status confirm_time(const ClusterSurvey& survey, ClockMicros wall_micros);
@@ -48,7 +52,8 @@ absl::Status confirm_time(const ClusterSurvey& survey, ClockMicros wall_micros);
 std::vector<Problem> plan_eviction(ClusterSurvey& survey);
 
 // In the order in which the remedies are applied.
-inline constexpr std::array kProblemFinders{&find_time_jump, &find_inconsistent_directories, &find_lost_ceilings,
+inline constexpr std::array kProblemFinders{&find_time_jump,      &find_inconsistent_directories,
+                                            &find_lost_ceilings,  &find_blocked_mixed_shards,
                                             &find_blocked_shards, &find_lost_time_servers};
 
 }  // namespace tidemark::cli

@@ -104,7 +104,7 @@ std::string make_summary(const std::vector<BlockedShard>& shards) {
   for (const auto& [count, consequence] :
        {std::pair{shards.size() - empty_count - incomplete_count,
                   "keep two current copies, and lose no write unless one of those disks is an old copy"},
-        {incomplete_count, "keep fewer than two current copies, and MAY LACK WRITES after the time below"},
+        {incomplete_count, "keep fewer than two current, intact copies, and MAY LACK WRITES after the time below"},
         {merged_count, "merge an outdated or conflicting copy, so DELETED ROWS MAY RETURN"},
         {discarding_count, "delete a copy"},
         {empty_count, "have no copy, and LOSE ALL THEIR DATA"}}) {

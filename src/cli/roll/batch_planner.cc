@@ -40,7 +40,10 @@ absl::StatusOr<std::vector<NodeStatus>> plan_batch(const server::ClusterStatus& 
   absl::c_copy_if(pending_nodes, std::back_inserter(batch), is_out_of_service);
   if (!batch.empty() || pending_nodes.empty()) return batch;
 
-  const auto first = std::ranges::find(pending_nodes, true, &NodeStatus::can_stop);
+  const auto can_stop = [&](const NodeStatus& node) {
+    return node.can_stop() || (limits.ignores_client_failures && node.can_stop_despite_failures());
+  };
+  const auto first = std::ranges::find_if(pending_nodes, can_stop);
   if (first == pending_nodes.end()) {
     const NodeStatus& node = pending_nodes.front();
     return absl::UnavailableError(fmt::format("node {} cannot be stopped: {}", node.node_id(), node.stop_blocker()));
@@ -53,7 +56,7 @@ absl::StatusOr<std::vector<NodeStatus>> plan_batch(const server::ClusterStatus& 
   int64_t dispensable_count = count_dispensable_time_servers(status);
   // The nodes of one region share no shard.
   for (const NodeStatus& node : pending_nodes) {
-    if (batch.size() == max_count || node.region() != first->region() || !node.can_stop()) continue;
+    if (batch.size() == max_count || node.region() != first->region() || !can_stop(node)) continue;
     if (serves_time(node) && dispensable_count-- <= 0 && !batch.empty()) continue;
     batch.push_back(node);
   }

@@ -14,8 +14,9 @@ std::vector<server::NodeStatus> list_pending_nodes(const server::ClusterStatus& 
 
 struct BatchLimits {
   size_t max_node_count = SIZE_MAX;
-  uint32_t max_region_percent =
-      0;  // Of a region's nodes, whose clients move to the others. One node is always allowed.
+  // Of a region's nodes, whose clients move to the others. One node is always allowed.
+  uint32_t max_region_percent = 0;
+  bool ignores_client_failures = false;
 };
 
 // Returns pending nodes that may restart together: those that are down or hold no vote while unready, or else nodes of

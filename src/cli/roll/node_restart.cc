@@ -16,7 +16,7 @@
 namespace tidemark::cli {
 namespace {
 
-// Drivers retry a draining node's Unavailable only once, so two nodes should not begin to drain together.
+// Some drivers retry a draining node's refusal only once, so two nodes should not begin to drain together.
 constexpr Duration kCommandInterval = std::chrono::milliseconds(250);
 
 absl::StatusOr<pid_t> spawn_command(const std::string& command, const server::NodeStatus& node,

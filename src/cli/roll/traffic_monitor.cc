@@ -67,12 +67,11 @@ TrafficMonitor::CountsByNode TrafficMonitor::measure_window(const server::Cluste
 
 std::string TrafficMonitor::measure_regression(const server::ClusterStatus& status,
                                                const std::vector<server::NodeStatus>& batch) const {
-  CountsByNode counts = measure_window(status);
-  for (const server::NodeStatus& node : batch) {
-    const std::string regression = find_regression(baselines_.at(node.region()), counts[node.node_id()], limits_);
-    if (!regression.empty()) return fmt::format("on node {}, {}", node.node_id(), regression);
-  }
+  const CountsByNode counts = measure_window(status);
   for (const auto& [region, baseline] : baselines_) {
+    // A batch is judged as a whole, because one of many nodes is always slow for another reason.
+    const std::string batch_regression = find_regression(baseline, sum_region(counts, batch, region), limits_);
+    if (!batch_regression.empty()) return "on the restarted nodes, " + batch_regression;
     const std::string regression = find_regression(baseline, sum_region(counts, status.nodes(), region), limits_);
     if (!regression.empty()) return fmt::format("in region {:?}, {}", region, regression);
   }

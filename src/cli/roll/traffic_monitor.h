@@ -19,7 +19,7 @@ class TrafficMonitor {
   // what the restarted nodes already do worse.
   void measure_baseline(const server::ClusterStatus& status, const std::vector<server::NodeStatus>& pending_nodes);
 
-  // Returns Aborted if a region or a node of `batch` is worse than the baseline in two consecutive windows.
+  // Returns Aborted if a region or `batch` as a whole is worse than the baseline in two consecutive windows.
   absl::Status check_traffic(const server::ClusterStatus& status, const std::vector<server::NodeStatus>& batch) const;
 
  private:

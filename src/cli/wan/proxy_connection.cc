@@ -131,15 +131,7 @@ void ProxyConnection::relay_bytes() {
     }
   }
   if (source_.has_delivered_end && target_.has_delivered_end) return on_finished_(*this);
-  if (deadline >= timer_deadline_) return;
-
-  timer_deadline_ = deadline;
-  loop_.schedule_task(deadline - loop_.get_time(), [weak_self = weak_from_this(), deadline] {
-    const auto self = weak_self.lock();
-    if (self == nullptr || self->timer_deadline_ != deadline) return;
-    self->timer_deadline_ = kNever;
-    self->relay_bytes();
-  });
+  if (deadline < timer_.get_deadline()) timer_.set_deadline(deadline);
 }
 
 MonotonicTime ProxyConnection::read_bytes(Side& sender, const Side& receiver) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "base/timer.h"
 #include "cli/wan/delay_queue.h"
 #include "cli/wan/topology.h"
 #include "net/event_loop.h"
@@ -68,7 +69,7 @@ class ProxyConnection : public std::enable_shared_from_this<ProxyConnection> {
   Side source_;
   Side target_;
   std::function<void(ProxyConnection&)> on_finished_;
-  MonotonicTime timer_deadline_ = MonotonicTime::max();
+  Timer timer_{loop_, [this] { shared_from_this()->relay_bytes(); }};
   bool has_dialed_ = false;
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/concurrent_steps.h"
+
 namespace tidemark::cluster {
 namespace {
 
@@ -56,12 +58,12 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
   }
 
   void request_digests(RegionIndex first_replica) {
-    pending_count_ = kReplicaCount - first_replica;
-    for (RegionIndex replica = first_replica; replica < kReplicaCount; ++replica) {
-      request_digest(replica, 0, [this] {
-        if (--pending_count_ == 0) evaluate_round();
-      });
-    }
+    const auto request_one = [this, first_replica](size_t index, StatusCallback on_reply) {
+      request_digest(static_cast<RegionIndex>(first_replica + index), 0,
+                     std::bind_front(std::move(on_reply), absl::OkStatus()));
+    };
+    run_steps(kReplicaCount - first_replica, kReplicaCount, request_one,
+              [this](const absl::Status&) { evaluate_round(); });
   }
 
   void evaluate_round() {
@@ -105,7 +107,6 @@ class Comparison : public std::enable_shared_from_this<Comparison> {
   Callback<RangeComparison> on_done_;
   RangeComparison result_;
   ClockMicros now_micros_ = 0;
-  size_t pending_count_ = 0;
   int round_count_ = 0;
   int confirmation_count_ = 0;
   std::array<uint64_t, kReplicaCount> previous_digests_{};

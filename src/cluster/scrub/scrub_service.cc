@@ -83,17 +83,10 @@ void ScrubService::handle_request(ShardId shard_id, ScrubRequest request, Callba
   add_vectors(absl::InvalidArgumentError("unsupported scrub request"));
 }
 
-std::optional<replication::ReplicaStatus> find_replica_status(const ScrubEnvironment& environment, ShardId shard_id) {
-  for (const replication::ReplicaStatus& status : environment.get_replica_statuses()) {
-    if (status.shard_id == shard_id) return status;
-  }
-  return std::nullopt;
-}
-
 absl::StatusOr<replication::ReplicaStatus> get_replicating_status(const ScrubEnvironment& environment,
                                                                   ShardId shard_id) {
   using enum replication::ReplicaPhase;
-  const std::optional<replication::ReplicaStatus> status = find_replica_status(environment, shard_id);
+  const std::optional<replication::ReplicaStatus> status = environment.find_replica_status(shard_id);
   if (status && (status->phase == kActive || status->phase == kResynchronizing)) return *status;
   return absl::UnavailableError("the replica does not vote");
 }

@@ -14,15 +14,13 @@ struct ScrubEnvironment {
   Scheduler& scheduler;
   replication::ShardClient& shard_client;
   storage::StoreHandle& store;
-  // ShardHost::get_replica_statuses.
-  std::function<std::vector<replication::ReplicaStatus>()> get_replica_statuses;
+  // ShardHost::find_replica_status.
+  std::function<std::optional<replication::ReplicaStatus>(ShardId)> find_replica_status;
   // VersionClock::read_clock.
   std::function<std::optional<ClockMicros>()> read_clock;
   // DataDirectory::is_store_explained. No other store is copied to another replica.
   std::function<bool(const StoreName&)> is_store_explained;
 };
-
-std::optional<replication::ReplicaStatus> find_replica_status(const ScrubEnvironment& environment, ShardId shard_id);
 
 // Fails unless the shard has a complete replica here that receives live entries.
 absl::StatusOr<replication::ReplicaStatus> get_replicating_status(const ScrubEnvironment& environment,

@@ -20,8 +20,9 @@ Scrubber::Scrubber(ScrubEnvironment environment, RegionIndex region, ScrubOption
 
 void Scrubber::schedule_shard() {
   std::vector<ShardId> shard_ids;
-  for (const replication::ReplicaStatus& status : environment_.get_replica_statuses()) {
-    if (to_underlying(status.shard_id) % kReplicaCount == region_) shard_ids.push_back(status.shard_id);
+  for (size_t index = region_; index < kShardCount; index += kReplicaCount) {
+    const auto shard_id = static_cast<ShardId>(index);
+    if (environment_.find_replica_status(shard_id)) shard_ids.push_back(shard_id);
   }
   if (shard_ids.empty())
     return environment_.scheduler.schedule_task(options_.pass_interval, [this] { schedule_shard(); });

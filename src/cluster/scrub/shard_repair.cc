@@ -64,7 +64,7 @@ class ShardRepair : public std::enable_shared_from_this<ShardRepair> {
       return parts;
     };
     result_.repaired_ranges = take_ranges(storage::get_local_range(shard_id_));
-    if (!find_replica_status(environment_, shard_id_)) return remove_ranges(ranges.list_ranges());
+    if (!environment_.find_replica_status(shard_id_)) return remove_ranges(ranges.list_ranges());
     for (const StoreName& store_name : {kAcceptorStore, kSerialStore}) {
       for (storage::KeyRange& range : take_ranges(storage::get_store_range(shard_id_, store_name))) {
         if (request.includes_acceptor_state) steps_.push_back({std::move(range), FetchMode::kMergeRemnants});

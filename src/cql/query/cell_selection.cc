@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cql/query/generic_functions.h"
 #include "cql/query/plan.h"
 #include "cql/types/ordered_encoding.h"
 
@@ -46,6 +47,13 @@ CellRange evaluate_element_range(const Expression& expression, Evaluator& evalua
   return make_element_range(column.attribute_id, first_key, last_key.empty() ? last_key : last_key + '\0');
 }
 
+CellRange evaluate_list_range(const Expression& expression, Evaluator& evaluator) {
+  const IndexRange indexes = decode_index_range(evaluator.evaluate_expression(expression.arguments[1]),
+                                                evaluator.evaluate_expression(expression.arguments.back()), evaluator);
+  return make_element_range(expression.arguments.front().column->attribute_id, encode_list_index(indexes.start),
+                            encode_list_index(indexes.end));
+}
+
 }  // namespace
 
 CellRange make_column_range(const Column& column) {
@@ -76,18 +84,24 @@ CellSelection plan_cell_selection(const SelectPlan& plan) {
   return selection.selects_all_cells || selection.column_ranges.size() == column_count ? CellSelection{} : selection;
 }
 
-std::optional<std::vector<CellRange>> evaluate_cell_ranges(const CellSelection& selection, Evaluator& evaluator) {
-  if (selection.selects_all_cells) return std::nullopt;
-  std::vector<CellRange> ranges = selection.column_ranges;
+void evaluate_cell_selection(const CellSelection& selection, Evaluator& evaluator, ReadRequest& request) {
+  if (selection.selects_all_cells) return;
+  std::vector<CellRange>& ranges = request.cell_ranges.emplace(selection.column_ranges);
+  if (selection.element_selections.empty()) return;
   size_t key_bytes = 0;
   for (const Expression& expression : selection.element_selections) {
-    CellRange range = evaluate_element_range(expression, evaluator);
-    key_bytes += range.start.size() + range.end.size();
-    ranges.push_back(key_bytes <= kMaxElementKeyBytes ? std::move(range)
-                                                      : make_column_range(*expression.arguments.front().column));
+    const Column& column = *expression.arguments.front().column;
+    CellRange& range = ranges.emplace_back(make_column_range(column));
+    if (column.type->kind != TypeKind::kList) {
+      CellRange element_range = evaluate_element_range(expression, evaluator);
+      key_bytes += element_range.start.size() + element_range.end.size();
+      if (key_bytes <= kMaxElementKeyBytes) range = std::move(element_range);
+    } else if (!std::ranges::binary_search(selection.column_ranges, range)) {
+      request.list_ranges.push_back(evaluate_list_range(expression, evaluator));
+    }
   }
-  if (!selection.element_selections.empty()) normalize_cell_ranges(ranges);
-  return ranges;
+  normalize_cell_ranges(ranges);
+  normalize_cell_ranges(request.list_ranges);
 }
 
 }  // namespace tidemark::cql

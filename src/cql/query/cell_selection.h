@@ -1,10 +1,9 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "cql/query/expression.h"
-#include "model/cell_position.h"
+#include "model/read_request.h"
 
 namespace tidemark::cql {
 
@@ -26,7 +25,7 @@ void append_list_ranges(const WritePlan& write, std::vector<CellRange>& ranges);
 
 CellSelection plan_cell_selection(const SelectPlan& plan);
 
-// Returns the value of ReadRequest::cell_ranges. Errors go to the evaluator.
-std::optional<std::vector<CellRange>> evaluate_cell_ranges(const CellSelection& selection, Evaluator& evaluator);
+// Sets `cell_ranges` and `list_ranges` of `request`. Errors go to the evaluator.
+void evaluate_cell_selection(const CellSelection& selection, Evaluator& evaluator, ReadRequest& request);
 
 }  // namespace tidemark::cql

@@ -24,11 +24,11 @@ class Database {
   // As VersionAssigner::assign_version.
   virtual std::optional<clock::AssignedVersion> assign_version(const clock::RequestStart& start,
                                                                ClockMicros min_micros) = 0;
-  std::optional<clock::AssignedVersion> assign_current_version() { return assign_version({get_hardware_time()}, 0); }
+  std::optional<clock::AssignedVersion> assign_current_version() { return assign_version({MonotonicTime::max()}, 0); }
 
   // Writes a mutation that carries assigned.version. Reports kSuccess only once the write is durable and its order is
-  // certain (P6). Reports kTimeout with Effect::kCommitted if the order is not, and with Effect::kNone if the request
-  // is older than clock::kMaxWriteAge.
+  // certain (P6). Reports kTimeout with Effect::kNone if the request is older than clock::kMaxWriteAge, or is late and
+  // conflicts with another write, and with Effect::kCommitted if this node's clock failed during the write.
   virtual void write_mutation(const clock::AssignedVersion& assigned, ShardId shard_id, std::string mutation,
                               Callback<replication::WriteResult> on_done) = 0;
 

@@ -51,12 +51,11 @@ void Execution::start_execution(absl::Span<const BatchEntry> entries) {
 }
 
 void Execution::update_plans(bool is_strong) {
-  pending_update_count_ = 1;
   absl::flat_hash_set<const Statement*> updated_statements;
   for (size_t index = 0; index < statements_.size(); ++index) {
     const std::shared_ptr<Statement>& statement = statements_[index].statement;
     if (!updated_statements.insert(statement.get()).second) continue;
-    ++pending_update_count_;
+    plan_updates_.add_operation();
     StatementPlanner::update_plan(
         context_, work_, statement, is_strong, [self = shared_from_this(), index](absl::Status status) {
           if (!status.ok() && get_error_code(status) == ErrorCode::kUnprepared) {
@@ -70,7 +69,7 @@ void Execution::update_plans(bool is_strong) {
 }
 
 void Execution::finish_update() {
-  if (--pending_update_count_ > 0) return;
+  if (!plan_updates_.finish_operation()) return;
   update_status_.ok() ? begin_attempt() : fail_execution(update_status_);
 }
 
@@ -123,7 +122,6 @@ void Execution::refresh_plans() {
 
 std::string Execution::make_revision_guards(const StoreName& store_name) const {
   std::string guards;
-  if (!context_.catalog.has_revision_floors()) return guards;
   if (const ObjectRevision role = work_.get_role_revision(); role.object_id != 0)
     append_revision_guard(guards, store_name, role);
   for (const catalog::CachedTable* table : planned_tables_) {

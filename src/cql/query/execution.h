@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "base/fan_in.h"
 #include "cql/query/plan.h"
 #include "cql/query/query_context.h"
 #include "cql/query/query_engine.h"
@@ -80,7 +81,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   ResultCallback on_done_;
   absl::InlinedVector<const catalog::CachedTable*, 2> planned_tables_;  // Those of the current plans, each once.
   std::unique_ptr<char[]> value_bytes_;
-  size_t pending_update_count_ = 0;
+  FanIn plan_updates_;
   absl::Status update_status_;
   int refresh_count_ = 0;
   int clock_wait_count_ = 0;

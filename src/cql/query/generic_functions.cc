@@ -11,6 +11,7 @@
 #include "cql/types/json.h"
 #include "cql/types/ordered_encoding.h"
 #include "cql/types/value.h"
+#include "model/read_request.h"
 #include "model/token.h"
 
 namespace tidemark::cql {
@@ -96,7 +97,29 @@ absl::StatusOr<Expression> make_collection_aggregate(AggregateKind kind, Express
                    }));
 }
 
-Value select_elements(const Type& type, Arguments arguments, Evaluator& evaluator) {
+ValueList select_by_key(const Type& type, const ValueList& components, const Value& lower, const Value& upper) {
+  const size_t stride = type.parameters.size();
+  ValueList selected;
+  for (size_t index = 0; index < components.size(); index += stride) {
+    if (lower.is_present() && compare_values(*type.parameters[0], components[index].bytes, lower.bytes) < 0) continue;
+    if (upper.is_present() && compare_values(*type.parameters[0], components[index].bytes, upper.bytes) > 0) break;
+    selected.insert(selected.end(), components.begin() + index, components.begin() + index + stride);
+  }
+  return selected;
+}
+
+// `column` is null unless `elements` are the cells of that column, of which the replica may have omitted some.
+ValueList select_by_index(const Column* column, const ValueList& elements, IndexRange indexes,
+                          const Evaluator& evaluator) {
+  ValueList selected;
+  for (size_t offset = 0; offset < elements.size(); ++offset) {
+    const size_t index = column == nullptr ? offset : get_list_index(evaluator.row->get_cells(*column)[offset], offset);
+    if (index >= indexes.start && index < indexes.end) selected.push_back(elements[offset]);
+  }
+  return selected;
+}
+
+Value select_elements(const Type& type, const Column* column, Arguments arguments, Evaluator& evaluator) {
   const bool is_slice = arguments.size() == 3;
   const Value& lower = arguments[1];
   const Value& upper = arguments.back();
@@ -106,13 +129,10 @@ Value select_elements(const Type& type, Arguments arguments, Evaluator& evaluato
   }
   if (!arguments[0].is_present()) return Value::make_null();
   const ValueList components = split_value(type, arguments[0].bytes);
-  const size_t stride = type.parameters.size();
-  ValueList selected;
-  for (size_t index = 0; index < components.size(); index += stride) {
-    if (lower.is_present() && compare_values(*type.parameters[0], components[index].bytes, lower.bytes) < 0) continue;
-    if (upper.is_present() && compare_values(*type.parameters[0], components[index].bytes, upper.bytes) > 0) break;
-    selected.insert(selected.end(), components.begin() + index, components.begin() + index + stride);
-  }
+  const ValueList selected =
+      type.kind == TypeKind::kList
+          ? select_by_index(column, components, decode_index_range(lower, upper, evaluator), evaluator)
+          : select_by_key(type, components, lower, upper);
   if (selected.empty() && (!is_slice || type.is_multi_cell())) return Value::make_null();
   return is_slice ? evaluator.store_value(join_value(type, selected)) : selected.back();
 }
@@ -174,12 +194,26 @@ absl::StatusOr<Expression> make_field_selection(Expression value, std::string_vi
                    }));
 }
 
+IndexRange decode_index_range(const Value& first_index, const Value& last_index, Evaluator& evaluator) {
+  const auto decode_index = [&](const Value& index, uint32_t open_index) -> uint32_t {
+    if (!index.is_present()) return open_index;
+    if (index.bytes.size() == sizeof(int32_t) && decode_number<int32_t>(index.bytes) >= 0) {
+      return decode_number<int32_t>(index.bytes);
+    }
+    evaluator.record_error(make_invalid_error("A list index must be an int of at least 0"));
+    return 0;
+  };
+  return {.start = decode_index(first_index, 0), .end = decode_index(last_index, INT32_MAX) + 1};
+}
+
 Expression make_element_selection(Expression collection, std::vector<Expression> keys) {
   const TypePtr type = collection.type;
   const TypePtr result_type = keys.size() == 2 ? type : type->parameters.back();
+  const Column* column =
+      collection.kind == Expression::Kind::kColumn && type->is_multi_cell() ? collection.column : nullptr;
   keys.insert(keys.begin(), std::move(collection));
-  Expression call = make_call(result_type, std::move(keys), [type](Arguments arguments, Evaluator& evaluator) {
-    return select_elements(*type, arguments, evaluator);
+  Expression call = make_call(result_type, std::move(keys), [type, column](Arguments arguments, Evaluator& evaluator) {
+    return select_elements(*type, column, arguments, evaluator);
   });
   call.selects_elements = true;
   return call;

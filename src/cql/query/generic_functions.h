@@ -22,8 +22,16 @@ Expression make_normalization(Expression marker);
 
 absl::StatusOr<Expression> make_field_selection(Expression value, std::string_view field_name);
 
-// `collection` is a set or map. With one key, selects that element; with two, the inclusive slice, where a null key
-// is no bound.
+struct IndexRange {
+  uint32_t start = 0;
+  uint32_t end = 0;  // Exclusive.
+};
+
+// Decodes the inclusive bounds of a list slice. An absent bound is open, and a negative one is an error.
+IndexRange decode_index_range(const Value& first_index, const Value& last_index, Evaluator& evaluator);
+
+// With one key, selects that element; with two, the inclusive slice, where a null key is no bound. The keys of a list
+// are its indexes.
 Expression make_element_selection(Expression collection, std::vector<Expression> keys);
 
 Expression make_from_json(const TypePtr& type, Expression text);

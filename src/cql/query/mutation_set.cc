@@ -111,9 +111,10 @@ PartitionWrite& MutationSet::find_partition(const StoreName& store_name, std::st
 bool MutationSet::update_size(PartitionWrite& partition) {
   const size_t partition_bytes = partition.builder.get_size_bytes();
   size_bytes_ += partition_bytes - std::exchange(partition.counted_bytes, partition_bytes);
-  if (size_bytes_ > kMaxWriteBytes) {
+  if (const size_t max_bytes = std::min(kMaxWriteBytes, evaluator_.get_limits().max_row_bytes);
+      size_bytes_ > max_bytes) {
     evaluator_.record_error(
-        make_invalid_error("Write or batch too large: it exceeds the limit of {} bytes", kMaxWriteBytes));
+        make_invalid_error("Write or batch too large: it exceeds the limit of {} bytes", max_bytes));
   }
   return evaluator_.get_status().ok();
 }

@@ -24,6 +24,8 @@ class MutationSet {
   void add_write(const WritePlan& plan);
 
   absl::InlinedVector<PartitionWrite, 1>& get_partitions() { return partitions_; }
+  [[nodiscard]] size_t get_size_bytes() const { return size_bytes_; }
+  [[nodiscard]] size_t get_row_count() const { return row_count_; }
 
   // Returns the values of an INSERT JSON by column index, to which the plan's markers refer. Uses evaluator.values.
   ValueList evaluate_json_columns(const WritePlan& plan);

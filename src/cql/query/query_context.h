@@ -4,10 +4,10 @@
 
 #include <cstdint>
 #include <memory>
-#include <mutex>
 #include <random>
 #include <string>
 
+#include "base/mutex.h"
 #include "base/scheduler.h"
 #include "cql/query/database.h"
 #include "cql/query/statement_memory.h"
@@ -21,10 +21,10 @@ namespace tidemark::cql {
 
 // The state of uuid() and now(). now() returns increasing times, and low bits that differ between loops.
 struct UuidSource {
-  std::mutex mutex;  // Guards the members below.
-  std::mt19937_64 random{uint64_t{std::random_device()()} << 32 | std::random_device()()};
-  uint64_t timeuuid_low_bits = random();
-  int64_t last_timeuuid_ticks = 0;
+  Mutex mutex;
+  std::mt19937_64 random ABSL_GUARDED_BY(mutex){uint64_t{std::random_device()()} << 32 | std::random_device()()};
+  uint64_t timeuuid_low_bits ABSL_GUARDED_BY(mutex) = random();
+  int64_t last_timeuuid_ticks ABSL_GUARDED_BY(mutex) = 0;
 };
 
 // The state that the statements of one event loop share.

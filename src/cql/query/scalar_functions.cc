@@ -76,7 +76,7 @@ Function make_clock_function(TypeKind kind) {
     }
     if (kind != TypeKind::kTimeuuid) return evaluator.store_value(encode_millis(kind, micros / 1000));
     UuidSource& source = evaluator.context.uuid_source;
-    const std::scoped_lock lock(source.mutex);
+    const MutexLock lock(source.mutex);
     source.last_timeuuid_ticks = std::max(source.last_timeuuid_ticks + 1, micros * 10);
     return evaluator.store_value(make_timeuuid(source.last_timeuuid_ticks, set_uuid_variant(source.timeuuid_low_bits)));
   };
@@ -84,7 +84,7 @@ Function make_clock_function(TypeKind kind) {
 
 Value generate_uuid(Arguments /*arguments*/, Evaluator& evaluator) {
   UuidSource& source = evaluator.context.uuid_source;
-  const std::scoped_lock lock(source.mutex);
+  const MutexLock lock(source.mutex);
   std::string uuid = encode_number((source.random() & ~uint64_t{0xf000}) | 0x4000);
   append_big_endian(uuid, set_uuid_variant(source.random()));
   return evaluator.store_value(std::move(uuid));

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/fan_in.h"
 #include "base/status_macros.h"
 #include "cql/error.h"
 #include "cql/query/execution.h"
@@ -152,7 +153,7 @@ class SelectExecution final : public Execution {
     if (has_large_rows_ && !try_reserving(request_.row_cost_limit)) return wait_for_memory();
     start_position_ = request_.resume_position;
     has_whole_budget_ = count == 1;
-    pending_count_ = count + 1;
+    reads_.add_operations(count);
     send_reads(0, count);
   }
 
@@ -226,7 +227,7 @@ class SelectExecution final : public Execution {
   }
 
   void finish_read() {
-    if (--pending_count_ > 0) return;
+    if (!reads_.finish_operation()) return;
     if (lacks_memory_) return wait_for_memory();
     evaluator_->get_status().ok() ? consume_results() : handle_row_error();
   }
@@ -477,7 +478,7 @@ class SelectExecution final : public Execution {
   uint32_t unread_count_ = 0;
   size_t consumed_row_count_ = 0;
   tidemark::Token page_start_token_ = 0;  // Only its offset within a shard is used.
-  size_t pending_count_ = 0;
+  FanIn reads_;
   size_t task_work_bytes_ = 0;  // Since the loop last ran other tasks.
   bool is_page_complete_ = false;
   bool is_source_done_ = false;  // The result of add_rows on a worker.

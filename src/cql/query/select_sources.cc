@@ -11,7 +11,7 @@ SelectSources::SelectSources(const SelectPlan& select, Evaluator& evaluator, Rea
   const Restrictions& restrictions = select.restrictions;
   request.first_token = tokens_.first;
   request.last_token = tokens_.last;
-  request.cell_ranges = evaluate_cell_ranges(select.cell_selection, evaluator);
+  evaluate_cell_selection(select.cell_selection, evaluator, request);
   if (is_scan_) {
     const size_t shard_count =
         to_underlying(get_token_shard(tokens_.last)) - to_underlying(get_token_shard(tokens_.first)) + 1;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/fan_in.h"
 #include "base/status_macros.h"
 #include "catalog/catalog.h"
 #include "cql/error.h"
@@ -14,12 +15,12 @@ namespace {
 // The descriptor loads of one update_plan call.
 struct TableLoads : std::enable_shared_from_this<TableLoads> {
   std::shared_ptr<StatementPlan> plan = std::make_shared<StatementPlan>();
-  size_t pending_count = 1;
+  FanIn fan_in;
   absl::Status status;
   Callback<const std::shared_ptr<TableLoads>&> on_done;
 
   void finish_load() {
-    if (--pending_count == 0) on_done(shared_from_this());
+    if (fan_in.finish_operation()) on_done(shared_from_this());
   }
 };
 
@@ -43,7 +44,7 @@ void load_table(QueryContext& context, const QualifiedName& name, size_t index, 
     }
     return;
   }
-  ++loads->pending_count;
+  loads->fan_in.add_operation();
   context.catalog.load_table(name.keyspace, name.name,
                              is_strong ? catalog::Freshness::kStrong : catalog::Freshness::kCached,
                              [loads, index](absl::StatusOr<catalog::TablePointer> table) {

@@ -271,14 +271,15 @@ TermCompiler::Result TermCompiler::compile_element(const Term& term, std::string
   TIDEMARK_ASSIGN_OR_RETURN(Expression collection, compile_term(term.children[0], nullptr, receiver));
   const Type& type = *collection.type;
   const std::string name = format_term(term.children[0]);
-  if (type.kind != TypeKind::kSet && type.kind != TypeKind::kMap) {
-    return make_invalid_error("{} selection is only allowed on sets and maps, but {} is a {}",
+  if (!type.is_collection()) {
+    return make_invalid_error("{} selection is only allowed on collections, but {} is a {}",
                               term.kind == TermKind::kSlice ? "Slice" : "Element", name, get_type_name(type.kind));
   }
+  const TypePtr& key_type = type.kind == TypeKind::kList ? get_scalar_type(TypeKind::kInt) : type.parameters[0];
   std::vector<Expression> keys;
   for (size_t index = 1; index < term.children.size(); ++index) {
     TIDEMARK_ASSIGN_OR_RETURN(keys.emplace_back(),
-                              compile_term(term.children[index], type.parameters[0], fmt::format("key({})", name)));
+                              compile_term(term.children[index], key_type, fmt::format("key({})", name)));
   }
   return make_element_selection(std::move(collection), std::move(keys));
 }

@@ -20,6 +20,20 @@ using replication::WriteResult;
 
 constexpr int32_t kVoidResultKind = 1;
 
+// While other statements hold the node's memory.
+constexpr auto kMemoryPollInterval = std::chrono::milliseconds(10);
+constexpr int kMaxMemoryPollCount = 100;
+
+// Admission knows only the size of the request, which IN multiplies. Returns zero for one row or a small write.
+size_t estimate_held_bytes(MutationSet& mutations) {
+  constexpr size_t kBytesPerPartition = 512;
+  constexpr size_t kBytesPerRow = 128;  // In the write buffers of a replica.
+  constexpr size_t kMinHeldBytes = size_t{128} << 10;
+  const size_t size_bytes = mutations.get_size_bytes() + kBytesPerRow * mutations.get_row_count() +
+                            kBytesPerPartition * mutations.get_partitions().size();
+  return mutations.get_row_count() > 1 && size_bytes >= kMinHeldBytes ? size_bytes : 0;
+}
+
 absl::Status make_expiry_error() {
   return make_error(ErrorCode::kOverloaded,
                     "The write waited too long for other costly statements, and was not executed");
@@ -140,6 +154,8 @@ class WriteExecution final : public Execution {
     if (std::any_of(list_rows_.begin(), list_rows_.end(), [](const auto& row) { return !row.second; })) {
       return read_list_rows(attempt.assigned.arrival_micros);
     }
+    mutation_bytes_ = estimate_held_bytes(mutations);
+    if (!reservation_.try_resize(list_bytes_ + mutation_bytes_)) return wait_for_memory();
     if (const size_t count = mutations.get_partitions().size(); count > 1)
       work_.charge_cost(static_cast<int64_t>(count));
     is_single_partition_ = mutations.get_partitions().size() <= 1;
@@ -148,6 +164,15 @@ class WriteExecution final : public Execution {
       context_.database.discard_write(attempt.assigned, await_write(std::nullopt));
     if (!is_batch_committed_) needs_intents ? write_logged_batch(attempt) : write_mutations(attempt);
     finish_write();
+  }
+
+  // The mutations are built again once their memory is reserved.
+  void wait_for_memory(int poll_count = 0) {
+    if (poll_count == kMaxMemoryPollCount) return fail_execution(make_expiry_error());
+    context_.scheduler.schedule_task(kMemoryPollInterval, [self = share_as<WriteExecution>(), poll_count] {
+      self->reservation_.try_resize(self->list_bytes_ + self->mutation_bytes_) ? self->run_attempt()
+                                                                               : self->wait_for_memory(poll_count + 1);
+    });
   }
 
   // An error that lets a driver retry would be wrong once a part has been written.
@@ -269,7 +294,8 @@ class WriteExecution final : public Execution {
     if (!operations_.finish_operation()) return;
     const WriteResult result = std::exchange(result_, std::nullopt).value_or(WriteResult{Outcome::kSuccess});
     if (result.outcome == Outcome::kSuccess)
-      return finish_execution(QueryResult{.body = encode_number(kVoidResultKind), .held_bytes = list_bytes_});
+      return finish_execution(
+          QueryResult{.body = encode_number(kVoidResultKind), .held_bytes = list_bytes_ + mutation_bytes_});
     if (result.outcome == Outcome::kTimeout) return finish_execution(describe_timeout(result.effect));
     if (result.outcome != Outcome::kFenced) return fail_execution(make_outcome_error(consistency_, result.outcome));
     record_written_tables();
@@ -293,10 +319,10 @@ class WriteExecution final : public Execution {
       return make_timeout_error("Two replicas did not confirm the write in time; it may still take effect");
     }
     if (effect == Effect::kNone) {
-      return make_timeout_error(
-          fmt::format("The request is more than {} s old, or the client's clock stepped back; an earlier attempt may "
-                      "have taken effect",
-                      clock::kMaxWriteAge / std::chrono::seconds(1)));
+      return make_timeout_error(fmt::format(
+          "The request was delayed, or the client's clock stepped back: it conflicts with a newer write, or is more "
+          "than {} s old. It was not executed, but an earlier attempt may have been",
+          clock::kMaxWriteAge / std::chrono::seconds(1)));
     }
     const std::string message = "The write is committed, but it may be ordered before writes that preceded its arrival";
     return has_intents_ ? make_write_timeout_error(consistency_, "BATCH", message) : make_timeout_error(message);
@@ -315,6 +341,7 @@ class WriteExecution final : public Execution {
   std::map<std::pair<std::string, std::string>, StoreName> written_tables_;  // By keyspace and name; set at a fence.
   ListRows list_rows_;
   size_t list_bytes_ = 0;
+  size_t mutation_bytes_ = 0;
   bool has_oversized_list_ = false;
   MemoryReservation reservation_{context_.memory};
   std::vector<BoundStatement> fenced_statements_;  // With the plans of a fenced attempt that may have taken effect.

@@ -20,6 +20,8 @@ constexpr size_t kInitialWindowBytes = size_t{4} << 20;
 
 // A tenant or frame that holds no more than this is not held back for the sake of larger ones.
 constexpr size_t kSmallShareBytes = size_t{64} << 10;
+// The connection limit bounds the incomplete frames up to this size.
+constexpr size_t kUncountedFrameBytes = size_t{4} << 10;
 
 // The rate of one tenant on one loop falls exponentially with the pressure, so some pressure matches any disk.
 constexpr double kMaxWriteBytesPerSecond = 128 << 20;
@@ -136,8 +138,10 @@ bool AdmissionControl::may_grow_queue(size_t own_bytes) const {
   return input_.get_node_bytes() < node_.limits.max_input_bytes + slack_bytes;
 }
 
-bool AdmissionControl::may_grow_frame(size_t own_bytes) const {
-  return own_bytes <= kSmallShareBytes || input_.get_node_bytes() < node_.limits.max_input_bytes + own_bytes;
+bool AdmissionControl::may_grow_frame(size_t own_bytes, size_t added_bytes) const {
+  const size_t frame_bytes = own_bytes + added_bytes;
+  if (frame_bytes <= kSmallShareBytes) return frame_bytes <= kUncountedFrameBytes || may_grow_queue(frame_bytes);
+  return input_.get_node_bytes() < node_.limits.max_input_bytes + own_bytes;
 }
 
 }  // namespace tidemark::cql

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "base/delay_window.h"
+#include "cql/scheduling/connection_backlog.h"
 #include "cql/scheduling/limits.h"
 #include "cql/scheduling/scheduled_request.h"
 
@@ -71,9 +72,11 @@ class AdmissionControl {
   void add_input(size_t size_bytes) { input_.add_bytes(size_bytes); }
   void remove_input(size_t size_bytes) { input_.remove_bytes(size_bytes); }
 
+  [[nodiscard]] InputUsage get_input_usage() const { return {input_.get_node_bytes(), node_.limits.max_input_bytes}; }
+
   // Whether a tenant's queue or a frame that already holds `own_bytes` of the input may grow.
   [[nodiscard]] bool may_grow_queue(size_t own_bytes) const;
-  [[nodiscard]] bool may_grow_frame(size_t own_bytes) const;
+  [[nodiscard]] bool may_grow_frame(size_t own_bytes, size_t added_bytes) const;
 
  private:
   void update_write_rate(MonotonicTime now);

@@ -21,6 +21,8 @@ constexpr double kMinSaturatedRate = 10'000;
 // A backlog vanishes for a moment whenever its requests expire.
 constexpr Duration kBacklogTimeout = 2s;
 constexpr Duration kActivityTimeout = 2s;
+// A backlog in which this many schema statements have started is paced as one of schema statements.
+constexpr size_t kMinSchemaBacklogCount = 32;
 
 }  // namespace
 
@@ -50,7 +52,10 @@ void DominanceDetector::update_window(const std::vector<std::shared_ptr<Tenant>>
   if (!accounts_.has_other_active_tenant(candidate_->name, now - kActivityTimeout)) {
     pacer_.reset();
   } else if (!pacer_) {
-    pacer_.emplace(candidate_rate, now, blocked_time);
+    const int max_slowdown = candidate_schema_statement_count_ >= kMinSchemaBacklogCount
+                                 ? OverloadPacer::kMaxSchemaSlowdown
+                                 : OverloadPacer::kMaxSlowdown;
+    pacer_.emplace(candidate_rate / max_slowdown, now, blocked_time);
   }
   total_cost_ -= total_cost_ / kDecayDivisor;
   candidate_cost_ -= candidate_cost_ / kDecayDivisor;
@@ -65,6 +70,7 @@ void DominanceDetector::select_candidate(const std::vector<std::shared_ptr<Tenan
   pacer_.reset();
   backlog_time_ = measured_time_ = {};
   total_cost_ = candidate_cost_ = 0;
+  candidate_schema_statement_count_ = 0;
 }
 
 }  // namespace tidemark::cql

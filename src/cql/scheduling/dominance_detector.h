@@ -23,6 +23,9 @@ class DominanceDetector {
     total_cost_ += cost;
     if (&tenant == candidate_.get()) candidate_cost_ += cost;
   }
+  void record_schema_statement(const Tenant& tenant) {
+    if (&tenant == candidate_.get()) ++candidate_schema_statement_count_;
+  }
   void record_waiting(const Tenant& tenant, Duration duration) {
     if (&tenant == candidate_.get()) candidate_waiting_time_ += duration;
   }
@@ -56,6 +59,7 @@ class DominanceDetector {
   int64_t total_cost_ = 0;
   int64_t candidate_cost_ = 0;
   Duration measured_time_{};
+  size_t candidate_schema_statement_count_ = 0;
 };
 
 }  // namespace tidemark::cql

@@ -23,11 +23,8 @@ constexpr double kMaxRate = 200'000;
 
 }  // namespace
 
-OverloadPacer::OverloadPacer(double saturated_rate, MonotonicTime now, Duration blocked_time)
-    : min_rate_(std::max(saturated_rate / kMaxSlowdown, kMinRate)),
-      rate_(kInitialRate),
-      update_time_(now),
-      blocked_time_(blocked_time) {}
+OverloadPacer::OverloadPacer(double min_rate, MonotonicTime now, Duration blocked_time)
+    : min_rate_(std::max(min_rate, kMinRate)), rate_(kInitialRate), update_time_(now), blocked_time_(blocked_time) {}
 
 int64_t OverloadPacer::take_credit(MonotonicTime now, Duration blocked_time) {
   const double elapsed_seconds = Seconds(now - std::exchange(update_time_, now)).count();

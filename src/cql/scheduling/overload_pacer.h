@@ -13,11 +13,13 @@ namespace tidemark::cql {
 // partly idle. Rates are in cost units per second. journal/fair-scheduling.md has the measurements.
 class OverloadPacer {
  public:
-  // The tenant keeps at least `saturated_rate` divided by this, whatever else delays the loops.
+  // The tenant keeps at least its unpaced rate divided by this, whatever else delays the loops.
   static constexpr int kMaxSlowdown = 8;
+  // The same for schema changes, each of which blocks the loops by itself.
+  static constexpr int kMaxSchemaSlowdown = 64;
 
-  // `saturated_rate` is what the tenant reached without pacing. `blocked_time` is NodeLoad::blocked_time.
-  OverloadPacer(double saturated_rate, MonotonicTime now, Duration blocked_time);
+  // `blocked_time` is NodeLoad::blocked_time.
+  OverloadPacer(double min_rate, MonotonicTime now, Duration blocked_time);
 
   // Adjusts the rate, and returns the credit that has accrued since the previous call.
   int64_t take_credit(MonotonicTime now, Duration blocked_time);

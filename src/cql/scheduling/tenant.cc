@@ -16,19 +16,19 @@ bool TenantAccount::take_request_token(MonotonicTime now, uint32_t max_requests_
 }
 
 std::shared_ptr<TenantAccount> TenantAccounts::get_account(const std::string& tenant_name) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::shared_ptr<TenantAccount>& account = accounts_[tenant_name];
   if (account == nullptr) account = std::make_shared<TenantAccount>();
   return account;
 }
 
 void TenantAccounts::remove_unused_accounts() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   absl::erase_if(accounts_, [](const auto& entry) { return entry.second.use_count() == 1; });
 }
 
 bool TenantAccounts::has_other_active_tenant(const std::string& tenant_name, MonotonicTime start_time) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::any_of(accounts_.begin(), accounts_.end(), [&](const auto& entry) {
     return entry.second->last_request_time.load(std::memory_order_relaxed) > start_time && entry.first != tenant_name &&
            entry.first != kSystemTenantName;

@@ -6,10 +6,10 @@
 #include <cstdint>
 #include <list>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 
+#include "base/mutex.h"
 #include "base/scheduler.h"
 #include "catalog/descriptors.pb.h"
 #include "cql/scheduling/limits.h"
@@ -44,8 +44,8 @@ class TenantAccounts {
   bool has_other_active_tenant(const std::string& tenant_name, MonotonicTime start_time);
 
  private:
-  std::mutex mutex_;
-  absl::flat_hash_map<std::string, std::shared_ptr<TenantAccount>> accounts_;
+  Mutex mutex_;
+  absl::flat_hash_map<std::string, std::shared_ptr<TenantAccount>> accounts_ ABSL_GUARDED_BY(mutex_);
 };
 
 // A tenant's state on one event loop.

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/fan_in.h"
 #include "catalog/descriptor_listing.h"
 #include "cql/error.h"
 #include "cql/schema/authorization.h"
@@ -17,24 +18,25 @@ using catalog::ResultCallback;
 using catalog::TableDescriptor;
 
 constexpr size_t kParallelKeyspaceCount = 64;
-// Of serialized table descriptors. A page ends past the first size, except inside a keyspace that it may not divide.
+// Of serialized descriptors. A page ends past the first size, except inside a keyspace that it may not divide.
 constexpr size_t kTargetPageBytes = size_t{512} << 10;
 constexpr size_t kMaxUndividedBytes = size_t{6} << 20;
+// Of serialized keyspace descriptors, which hold the user types. Above the size of any one.
+constexpr size_t kMaxListedBytes = size_t{1280} << 10;
 
 template <typename Descriptor>
 using PageReader = std::function<void(std::string cursor, ResultCallback<Page<Descriptor>>)>;
 
 template <typename Descriptor>
-void read_all_pages(PageReader<Descriptor> read_page, ResultCallback<std::vector<Descriptor>> on_done,
-                    Page<Descriptor> previous = {}) {
-  read_page(previous.next_cursor,
-            [read_page, on_done = std::move(on_done),
-             descriptors = std::move(previous.descriptors)](absl::StatusOr<Page<Descriptor>> page) mutable {
-              if (!page.ok()) return on_done(page.status());
-              std::move(page->descriptors.begin(), page->descriptors.end(), std::back_inserter(descriptors));
-              if (page->next_cursor.empty()) return on_done(std::move(descriptors));
-              read_all_pages<Descriptor>(read_page, std::move(on_done), {std::move(descriptors), page->next_cursor});
-            });
+void visit_descriptors(const PageReader<Descriptor>& read_page, std::function<void(Descriptor)> visit_descriptor,
+                       Callback<absl::Status> on_done, std::string cursor = {}) {
+  read_page(std::move(cursor), [read_page, visit_descriptor = std::move(visit_descriptor),
+                                on_done = std::move(on_done)](absl::StatusOr<Page<Descriptor>> page) mutable {
+    if (!page.ok()) return on_done(page.status());
+    for (Descriptor& descriptor : std::exchange(page->descriptors, {})) visit_descriptor(std::move(descriptor));
+    if (page->next_cursor.empty()) return on_done(absl::OkStatus());
+    visit_descriptors<Descriptor>(read_page, std::move(visit_descriptor), std::move(on_done), page->next_cursor);
+  });
 }
 
 // Finds the candidate keyspaces, then reads them in groups of kParallelKeyspaceCount.
@@ -61,7 +63,7 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
   struct Candidate {
     KeyspaceContents contents;
     bool has_keyspace = false;
-    size_t table_bytes = 0;
+    size_t size_bytes = 0;  // Of the descriptors that its group has read.
   };
 
   [[nodiscard]] bool is_visible(uint64_t keyspace_id) const {
@@ -79,21 +81,31 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
   }
 
   void list_keyspaces() {
-    read_all_pages<KeyspaceDescriptor>(
+    visit_descriptors<KeyspaceDescriptor>(
         [&catalog = catalog_](std::string cursor, auto on_page) {
           catalog.list_keyspaces(std::move(cursor), std::move(on_page));
         },
-        [this, self = shared_from_this()](absl::StatusOr<std::vector<KeyspaceDescriptor>> keyspaces) {
-          if (!keyspaces.ok()) return on_done_(keyspaces.status());
-          for (KeyspaceDescriptor& keyspace : *keyspaces) {
-            if (Candidate* candidate = add_candidate(keyspace.name())) *candidate = {{std::move(keyspace)}, true};
-          }
-          read_next_group();
+        [this](KeyspaceDescriptor keyspace) { add_listed_keyspace(std::move(keyspace)); },
+        [this, self = shared_from_this()](const absl::Status& status) {
+          status.ok() ? read_next_group() : on_done_(status);
         });
   }
 
+  // Keyspaces arrive in token order. Keeps the first ones, in name order, that fit into kMaxListedBytes.
+  void add_listed_keyspace(KeyspaceDescriptor keyspace) {
+    if (first_omitted_name_ && keyspace.name() >= *first_omitted_name_) return;
+    Candidate* candidate = add_candidate(keyspace.name());
+    if (candidate == nullptr) return;
+    listed_bytes_ += keyspace.ByteSizeLong();
+    *candidate = {{std::move(keyspace)}, true};
+    while (listed_bytes_ > kMaxListedBytes) {
+      const auto last = candidates_.extract(std::prev(candidates_.end()));
+      if (last.mapped().has_keyspace) listed_bytes_ -= last.mapped().contents.keyspace.ByteSizeLong();
+      first_omitted_name_ = last.key();
+    }
+  }
+
   void read_next_group() {
-    pending_count_ = 1;
     while (!candidates_.empty() && group_.size() < kParallelKeyspaceCount) {
       group_.insert(candidates_.extract(candidates_.begin()));
     }
@@ -115,19 +127,21 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
       for (const TableDescriptor& table : contents.tables) {
         if (table.name() != request_.table_name.value_or(table.name())) continue;
         candidate.contents.tables.push_back(table);
-        candidate.table_bytes += table.ByteSizeLong();
+        candidate.size_bytes += table.ByteSizeLong();
       }
     }
   }
 
   void read_keyspace(Candidate& candidate, catalog::Freshness freshness) {
-    ++pending_count_;
+    reads_.add_operation();
     catalog_.load_keyspace(std::string(candidate.contents.keyspace.name()), freshness,
                            [this, self = shared_from_this(), &candidate,
                             freshness](const absl::StatusOr<catalog::KeyspacePointer>& keyspace) {
                              if (keyspace.ok() && is_visible((*keyspace)->descriptor.keyspace_id())) {
                                candidate.contents.keyspace = (*keyspace)->descriptor;
                                candidate.has_keyspace = true;
+                               candidate.size_bytes += candidate.contents.keyspace.ByteSizeLong();
+                               limit_page();
                              }
                              const bool is_unreachable =
                                  absl::IsUnavailable(keyspace.status()) || absl::IsDeadlineExceeded(keyspace.status());
@@ -140,7 +154,7 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
   }
 
   void read_tables(const std::string& keyspace_name, Candidate& candidate) {
-    ++pending_count_;
+    reads_.add_operation();
     if (!request_.table_name) {
       const std::string first_name =
           keyspace_name == request_.first_keyspace_name ? request_.first_table_name.value_or("") : "";
@@ -163,7 +177,7 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
                            Candidate& candidate = group_.at(keyspace_name);
                            for (TableDescriptor& table : page->descriptors) add_table(candidate, std::move(table));
                            limit_page();
-                           if (candidate.table_bytes > kMaxUndividedBytes) {
+                           if (candidate.size_bytes > kMaxUndividedBytes) {
                              return finish_read(
                                  make_invalid_error("The table definitions of keyspace {} exceed {} bytes; select "
                                                     "single tables, or page through system_schema in ascending order",
@@ -178,7 +192,7 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
 
   void add_table(Candidate& candidate, TableDescriptor table) const {
     if (!is_visible(table.keyspace_id())) return;
-    candidate.table_bytes += table.ByteSizeLong();
+    candidate.size_bytes += table.ByteSizeLong();
     candidate.contents.tables.push_back(std::move(table));
   }
 
@@ -187,7 +201,7 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
     return next_name && (keyspace_name > *next_name || (keyspace_name == *next_name && page_.next_table_name.empty()));
   }
 
-  // Ends the page where the tables read so far exceed kTargetPageBytes, and frees the later ones.
+  // Ends the page where the descriptors read so far exceed kTargetPageBytes, and frees the later ones.
   void limit_page() {
     size_t size_bytes = page_bytes_;
     for (auto& [name, candidate] : group_) {
@@ -198,26 +212,28 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
       }
       if (is_after_page(name)) {
         tables = {};
-        candidate.table_bytes = 0;
+        KeyspaceDescriptor().Swap(&candidate.contents.keyspace);
+        candidate.contents.keyspace.set_name(name);
+        candidate.size_bytes = 0;
       }
       for (; request_.first_table_name && !tables.empty(); tables.pop_back()) {
-        const size_t remaining_bytes = candidate.table_bytes - tables.back().ByteSizeLong();
+        const size_t remaining_bytes = candidate.size_bytes - tables.back().ByteSizeLong();
         if (size_bytes + remaining_bytes <= kTargetPageBytes) break;
-        candidate.table_bytes = remaining_bytes;
+        candidate.size_bytes = remaining_bytes;
         page_.next_keyspace_name = name;
         page_.next_table_name = tables.back().name();
       }
-      size_bytes += candidate.table_bytes;
+      size_bytes += candidate.size_bytes;
     }
   }
 
   void finish_read(const absl::Status& status) {
     if (!absl::IsNotFound(status)) status_.Update(status);
-    if (--pending_count_ > 0) return;
+    if (!reads_.finish_operation()) return;
     if (!status_.ok()) return on_done_(status_);
     for (auto& [name, candidate] : std::exchange(group_, {})) {
       if (is_after_page(name)) break;
-      page_bytes_ += candidate.table_bytes;
+      page_bytes_ += candidate.size_bytes;
       if (request_.needs_keyspace && !candidate.has_keyspace) continue;
       table_count_ += candidate.contents.tables.size();
       page_.keyspaces.push_back(std::move(candidate.contents));
@@ -228,6 +244,7 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
         return read_next_group();
       page_.next_keyspace_name = candidates_.begin()->first;
     }
+    if (!page_.next_keyspace_name) page_.next_keyspace_name = first_omitted_name_;
     on_done_(std::move(page_));
   }
 
@@ -236,8 +253,10 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
   SchemaRequest request_;
   ResultCallback<SchemaPage> on_done_;
   std::map<std::string, Candidate> candidates_;
-  std::map<std::string, Candidate> group_;  // Being read.
-  size_t pending_count_ = 0;
+  size_t listed_bytes_ = 0;                        // Of the descriptors that the listing has put into candidates_.
+  std::optional<std::string> first_omitted_name_;  // It and the later listed keyspaces are left to the next page.
+  std::map<std::string, Candidate> group_;         // Being read.
+  FanIn reads_;
   size_t table_count_ = 0;
   size_t page_bytes_ = 0;  // Without group_.
   absl::Status status_;
@@ -252,10 +271,11 @@ void read_schema(catalog::Catalog& catalog, catalog::RolePointer role, SchemaReq
   std::make_shared<SchemaReader>(catalog, std::move(role), std::move(request), std::move(on_done))->find_candidates();
 }
 
-void read_all_roles(catalog::Catalog& catalog, ResultCallback<std::vector<catalog::RoleDescriptor>> on_done) {
-  read_all_pages<catalog::RoleDescriptor>(
+void visit_roles(catalog::Catalog& catalog, std::function<void(catalog::RoleDescriptor)> visit_role,
+                 Callback<absl::Status> on_done) {
+  visit_descriptors<catalog::RoleDescriptor>(
       [&catalog](std::string cursor, auto on_page) { catalog.list_roles(std::move(cursor), std::move(on_page)); },
-      std::move(on_done));
+      std::move(visit_role), std::move(on_done));
 }
 
 }  // namespace tidemark::cql

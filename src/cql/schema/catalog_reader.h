@@ -1,6 +1,6 @@
 #pragma once
 
-#include <algorithm>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -38,12 +38,8 @@ struct SchemaPage {
 void read_schema(catalog::Catalog& catalog, catalog::RolePointer role, SchemaRequest request,
                  catalog::ResultCallback<SchemaPage> on_done);
 
-void read_all_roles(catalog::Catalog& catalog, catalog::ResultCallback<std::vector<catalog::RoleDescriptor>> on_done);
-
-template <typename Descriptor>
-void sort_by_name(std::vector<Descriptor>& descriptors) {
-  std::sort(descriptors.begin(), descriptors.end(),
-            [](const Descriptor& left, const Descriptor& right) { return left.name() < right.name(); });
-}
+// Visits the stored roles in no particular order, holding one catalog page at a time.
+void visit_roles(catalog::Catalog& catalog, std::function<void(catalog::RoleDescriptor)> visit_role,
+                 Callback<absl::Status> on_done);
 
 }  // namespace tidemark::cql

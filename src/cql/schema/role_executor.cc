@@ -1,12 +1,9 @@
 #include "cql/schema/role_executor.h"
 
-#include <set>
-
 #include "base/status_macros.h"
 #include "cql/error.h"
 #include "cql/protocol/response.h"
 #include "cql/schema/authorization.h"
-#include "cql/schema/catalog_reader.h"
 #include "cql/schema/options.h"
 #include "cql/schema/password.h"
 #include "cql/schema/statement_order.h"
@@ -15,14 +12,8 @@ namespace tidemark::cql {
 namespace {
 
 using catalog::RoleDescriptor;
-using Row = std::vector<std::string>;
 
 absl::Status make_unauthorized_error(std::string_view message) { return make_error(ErrorCode::kUnauthorized, message); }
-
-absl::Status check_authentication_enabled(const SchemaOperation& operation) {
-  if (!operation.superuser_name.empty()) return absl::OkStatus();
-  return make_unauthorized_error("Roles and permissions require authentication, which is disabled on this node");
-}
 
 absl::Status check_role_editable(const SchemaOperation& operation, const std::string& role_name) {
   TIDEMARK_RETURN_IF_ERROR(check_authentication_enabled(operation));
@@ -94,94 +85,6 @@ void store_role(const OperationPointer& operation, const DefineRole& statement,
   operation->catalog.alter_role(statement.role_name, edit_role, finish_with_void(operation, statement.conditional));
 }
 
-// Calls `on_listed` with the roles that the caller may see, in name order, or fails the operation.
-void list_visible_roles(const OperationPointer& operation, const std::optional<std::string>& role_name,
-                        const std::function<void(std::vector<RoleDescriptor>)>& on_listed) {
-  const RoleDescriptor& caller = operation->role->descriptor;
-  absl::Status status = check_authentication_enabled(*operation);
-  if (!caller.is_superuser() && role_name && *role_name != caller.name()) {
-    status.Update(make_unauthorized_error("Only superusers may list other roles"));
-  }
-  if (!status.ok()) return operation->on_done(status);
-
-  RoleDescriptor superuser;
-  superuser.set_name(operation->superuser_name);
-  superuser.set_is_superuser(true);
-  superuser.set_can_login(true);
-  if (role_name == superuser.name()) return on_listed({superuser});
-  if (role_name || !caller.is_superuser()) {
-    return operation->catalog.load_role(role_name.value_or(caller.name()), catalog::Freshness::kStrong,
-                                        [operation, on_listed](const absl::StatusOr<catalog::RolePointer>& role) {
-                                          if (!role.ok()) return operation->finish_with_error(role.status());
-                                          on_listed({(*role)->descriptor});
-                                        });
-  }
-  read_all_roles(operation->catalog,
-                 [operation, on_listed, superuser](absl::StatusOr<std::vector<RoleDescriptor>> roles) {
-                   if (!roles.ok()) return operation->finish_with_error(roles.status());
-                   roles->push_back(superuser);
-                   sort_by_name(*roles);
-                   on_listed(*std::move(roles));
-                 });
-}
-
-ColumnSpecification make_column(const char* table_name, const char* column_name, TypePtr type) {
-  return {"system_auth", table_name, column_name, std::move(type)};
-}
-
-std::string encode_flag(bool flag) { return encode_number<uint8_t>(flag ? 1 : 0); }
-
-std::string encode_role_list(const std::vector<RoleDescriptor>& roles) {
-  const TypePtr& text = get_scalar_type(TypeKind::kText);
-  const TypePtr& boolean = get_scalar_type(TypeKind::kBoolean);
-  std::vector<Row> rows;
-  rows.reserve(roles.size());
-  for (const RoleDescriptor& role : roles) {
-    rows.push_back({role.name(), encode_flag(role.is_superuser()), encode_flag(role.can_login()),
-                    encode_map(format_role_quotas(role.quotas())), "ALL"});
-  }
-  return encode_rows_result({make_column("roles", "role", text), make_column("roles", "super", boolean),
-                             make_column("roles", "login", boolean),
-                             make_column("roles", "options", make_composite_type(TypeKind::kMap, {text, text})),
-                             make_column("roles", "datacenters", text)},
-                            rows);
-}
-
-std::string encode_user_list(const std::vector<RoleDescriptor>& roles) {
-  const TypePtr& text = get_scalar_type(TypeKind::kText);
-  std::vector<Row> rows;
-  for (const RoleDescriptor& role : roles) {
-    if (role.can_login()) rows.push_back({role.name(), encode_flag(role.is_superuser()), "ALL"});
-  }
-  return encode_rows_result(
-      {make_column("users", "name", text), make_column("users", "super", get_scalar_type(TypeKind::kBoolean)),
-       make_column("users", "datacenters", text)},
-      rows);
-}
-
-std::string encode_permission_list(const ListPermissions& statement, const std::vector<RoleDescriptor>& roles,
-                                   const SchemaPage& schema) {
-  std::set<uint64_t> keyspace_ids = {0};
-  for (const KeyspaceContents& contents : schema.keyspaces) keyspace_ids.insert(contents.keyspace.keyspace_id());
-  std::vector<Row> rows;
-  for (const RoleDescriptor& role : roles) {
-    for (const catalog::Grant& grant : role.grants()) {
-      if (!keyspace_ids.contains(grant.keyspace_id())) continue;  // The keyspace was dropped.
-      const bool is_inherited = statement.is_recursive && grant.keyspace_name().empty();
-      if (statement.keyspace && *statement.keyspace != grant.keyspace_name() && !is_inherited) continue;
-      for (const auto& [bit, name] : kPermissionNames) {
-        if ((grant.permissions() & statement.permissions & bit) == 0) continue;
-        rows.push_back({role.name(), role.name(), format_resource(grant.keyspace_name()), name});
-      }
-    }
-  }
-  std::vector<ColumnSpecification> columns;
-  for (const char* name : {"role", "username", "resource", "permission"}) {
-    columns.push_back(make_column("permissions", name, get_scalar_type(TypeKind::kText)));
-  }
-  return encode_rows_result(columns, rows);
-}
-
 void store_grant(const OperationPointer& operation, const ChangePermissions& statement, uint64_t keyspace_id) {
   catalog::Grant grant;
   grant.set_keyspace_name(statement.keyspace);
@@ -228,6 +131,11 @@ void authorize_grant(const OperationPointer& operation, const ChangePermissions&
 
 }  // namespace
 
+absl::Status check_authentication_enabled(const SchemaOperation& operation) {
+  if (!operation.superuser_name.empty()) return absl::OkStatus();
+  return make_unauthorized_error("Roles and permissions require authentication, which is disabled on this node");
+}
+
 void execute_statement(const OperationPointer& operation, const DefineRole& statement) {
   const absl::Status status = check_definition(*operation, statement);
   if (!status.ok()) return operation->on_done(status);
@@ -260,27 +168,6 @@ void execute_statement(const OperationPointer& operation, const ChangePermission
                                   : absl::OkStatus();
   if (!status.ok()) return operation->on_done(status);
   authorize_grant(operation, statement, statement.permissions | catalog::PERMISSION_AUTHORIZE);
-}
-
-void execute_statement(const OperationPointer& operation, const ListRoles& statement) {
-  list_visible_roles(operation, statement.role_name, [operation, &statement](const std::vector<RoleDescriptor>& roles) {
-    operation->finish_with_body(statement.is_user_list ? encode_user_list(roles) : encode_role_list(roles));
-  });
-}
-
-void execute_statement(const OperationPointer& operation, const ListPermissions& statement) {
-  list_visible_roles(operation, statement.role_name, [operation, &statement](std::vector<RoleDescriptor> roles) {
-    SchemaRequest request;
-    if (roles.size() == 1) {
-      request.keyspace_names.emplace();
-      for (const catalog::Grant& grant : roles[0].grants()) request.keyspace_names->push_back(grant.keyspace_name());
-    }
-    read_schema(operation->catalog, operation->role, std::move(request),
-                [operation, &statement, roles = std::move(roles)](const absl::StatusOr<SchemaPage>& schema) {
-                  if (!schema.ok()) return operation->finish_with_error(schema.status());
-                  operation->finish_with_body(encode_permission_list(statement, roles, *schema));
-                });
-  });
 }
 
 }  // namespace tidemark::cql

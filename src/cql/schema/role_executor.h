@@ -8,7 +8,8 @@ namespace tidemark::cql {
 void execute_statement(const OperationPointer& operation, const DefineRole& statement);
 void execute_statement(const OperationPointer& operation, const DropRole& statement);
 void execute_statement(const OperationPointer& operation, const ChangePermissions& statement);
-void execute_statement(const OperationPointer& operation, const ListRoles& statement);
-void execute_statement(const OperationPointer& operation, const ListPermissions& statement);
+
+// Returns an Unauthorized error on a node without authentication.
+absl::Status check_authentication_enabled(const SchemaOperation& operation);
 
 }  // namespace tidemark::cql

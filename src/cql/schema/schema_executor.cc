@@ -8,6 +8,7 @@
 #include "cql/schema/descriptor_builder.h"
 #include "cql/schema/options.h"
 #include "cql/schema/role_executor.h"
+#include "cql/schema/role_listing.h"
 #include "cql/schema/statement_order.h"
 #include "cql/system/system_tables.h"
 

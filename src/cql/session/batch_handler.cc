@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/check.h"
+#include "base/fan_in.h"
 #include "cql/error.h"
 #include "cql/protocol/request.h"
 #include "cql/session/statement_store.h"
@@ -28,7 +29,6 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
 
   void compile_entries() {
     entries_.resize(message_.entries.size());
-    pending_count_ = 1;
     prepared_text_bytes_ = 0;
     prepared_term_count_ = 0;
     compile_entries_from(0);
@@ -52,7 +52,7 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
         load_prepared_entry(index);
         continue;
       }
-      ++pending_count_;
+      compilations_.add_operation();
       compile_for_client(*request_, entry.statement, client.default_keyspace,
                          [self = shared_from_this(), index](const absl::StatusOr<CompiledPointer>& statement) {
                            self->finish_compilation({index}, statement);
@@ -67,7 +67,7 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
     std::vector<size_t>& indexes = loading_indexes_[id_bytes];
     indexes.push_back(index);
     if (indexes.size() > 1) return;
-    ++pending_count_;
+    compilations_.add_operation();
     load_prepared_statement(*request_, id_bytes,
                             [self = shared_from_this(), id_bytes](const absl::StatusOr<CompiledPointer>& statement) {
                               self->finish_compilation(self->loading_indexes_.extract(id_bytes).mapped(), statement);
@@ -105,7 +105,7 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
   }
 
   void finish_entry() {
-    if (--pending_count_ > 0) return;
+    if (!compilations_.finish_operation()) return;
     if (!status_.ok()) return request_->send_error(status_);
     request_->client->loop.engine.execute_batch(
         *request_, message_.kind, std::exchange(entries_, {}), message_.consistency,
@@ -134,7 +134,7 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
   BatchMessage message_;
   std::vector<BatchEntry> entries_;
   std::map<std::string_view, std::vector<size_t>> loading_indexes_;  // By prepared id.
-  size_t pending_count_ = 0;
+  FanIn compilations_;
   size_t prepared_text_bytes_ = 0;
   size_t prepared_term_count_ = 0;
   absl::Status status_;

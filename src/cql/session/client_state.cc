@@ -98,7 +98,7 @@ bool ClientState::reserve_connection() {
 }
 
 void ClientState::add_queued_request(size_t size_bytes) {
-  backlog.add_request(size_bytes, loop.scheduler.get_time());
+  backlog.add_request(size_bytes, loop.scheduler.get_time(), loop.admission.get_input_usage());
   loop.admission.add_input(size_bytes);
 }
 

@@ -72,7 +72,7 @@ class ClientState : public std::enable_shared_from_this<ClientState> {
   [[nodiscard]] bool has_output_capacity(size_t size_bytes) const;
 
   LoopState& loop;
-  RequestStamper stamper{loop.hot_key_sampler, clock::read_wall_clock()};
+  RequestStamper stamper{loop.hot_key_sampler, clock::read_wall_clock};
   MonotonicTime arrival_time;  // Of the bytes that are being handled, on the hardware clock.
   HandshakeState handshake_state = HandshakeState::kAwaitingStartup;
   std::string address;

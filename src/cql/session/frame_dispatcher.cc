@@ -32,7 +32,10 @@ void send_error(ClientState& client, const FrameHeader& header, const absl::Stat
 
 absl::Status make_protocol_error(std::string_view message) { return make_error(ErrorCode::kProtocolError, message); }
 
-absl::Status make_refusal_error() {
+absl::Status make_refusal_error(Admission admission) {
+  if (admission == Admission::kRedirect) {
+    return make_error(ErrorCode::kIsBootstrapping, "The node is shutting down; the request was not executed");
+  }
   return make_unavailable_error(Consistency::kQuorum,
                                 "The node was stalled or is shutting down; the request was not executed");
 }
@@ -145,7 +148,7 @@ void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std:
         client->backlog.record_age(request->stamp.get_age(), request->arrival_time);
       if (admission == Admission::kAccept) return submit_statement_request(request);
       request->tenant = client->select_tenant(nullptr);
-      request->send_error(make_refusal_error());
+      request->send_error(make_refusal_error(admission));
   }
 }
 
@@ -166,9 +169,9 @@ size_t consume_frame(const ClientPointer& client, std::string_view bytes, Admiss
       return frame_bytes;
     }
     // A backlog of large statements is refused without being buffered. Only a statement is that large.
-    if (admission == Admission::kRefuse && header.body_bytes > kMaxHandshakeRequestBytes) {
+    if (admission != Admission::kAccept && header.body_bytes > kMaxHandshakeRequestBytes) {
       client->discarded_bytes = frame_bytes - bytes.size();
-      send_error(*client, header, make_refusal_error());
+      send_error(*client, header, make_refusal_error(admission));
       return bytes.size();
     }
   }
@@ -176,14 +179,24 @@ size_t consume_frame(const ClientPointer& client, std::string_view bytes, Admiss
   return 0;
 }
 
+// Refuses the frame that starts with `frame_start`, and discards its next `missing_bytes`.
+void refuse_partial_frame(ClientState& client, std::string_view frame_start, size_t missing_bytes) {
+  client.discarded_bytes = missing_bytes;
+  send_error(client, decode_frame_header(frame_start),
+             make_error(ErrorCode::kOverloaded,
+                        "The node has no memory for a further large request; the request was not executed"));
+}
+
+void begin_partial_frame(ClientState& client, std::string_view bytes) {
+  if (!client.loop.admission.may_grow_frame(0, bytes.size()))
+    return refuse_partial_frame(client, bytes, client.missing_bytes);
+  client.extend_partial_frame(bytes);
+}
+
 // Adds `bytes` to the client's incomplete frame, and handles the frame if they complete it.
 void continue_frame(const ClientPointer& client, std::string_view bytes, Admission admission) {
-  const std::string& partial_frame = client->partial_frame;
-  if (!client->loop.admission.may_grow_frame(partial_frame.size())) {
-    client->discarded_bytes = client->missing_bytes - bytes.size();
-    return send_error(*client, decode_frame_header(client->take_partial_frame()),
-                      make_error(ErrorCode::kOverloaded,
-                                 "The node has no memory for a further large request; the request was not executed"));
+  if (!client->loop.admission.may_grow_frame(client->partial_frame.size(), bytes.size())) {
+    return refuse_partial_frame(*client, client->take_partial_frame(), client->missing_bytes - bytes.size());
   }
   client->extend_partial_frame(bytes);
   client->missing_bytes -= bytes.size();
@@ -225,7 +238,7 @@ void dispatch_bytes(const ClientPointer& client, std::string_view bytes, Admissi
       continue_frame(client, bytes.substr(0, consumed_bytes), admission);
     } else {
       consumed_bytes = consume_frame(client, bytes, admission, missing_bytes);
-      if (consumed_bytes == 0) client->extend_partial_frame(std::exchange(bytes, {}));
+      if (consumed_bytes == 0) begin_partial_frame(*client, std::exchange(bytes, {}));
     }
     bytes.remove_prefix(consumed_bytes);
   }

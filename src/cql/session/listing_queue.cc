@@ -32,14 +32,10 @@ ListingQueue::Reservation ListingQueue::try_reserving(size_t size_bytes) {
 }
 
 void ListingQueue::schedule_poll() {
-  if (queues_.empty() || std::exchange(is_poll_scheduled_, true)) return;
-  scheduler_.schedule_task(kListingPollInterval, [weak_self = weak_from_this()] {
-    if (const auto self = weak_self.lock()) self->resume_waiters();
-  });
+  if (!queues_.empty() && !poll_timer_.is_running()) poll_timer_.start_timer(kListingPollInterval);
 }
 
 void ListingQueue::resume_waiters() {
-  is_poll_scheduled_ = false;
   // The callbacks run last, because they may call reserve_memory.
   std::vector<std::pair<Callback<Reservation>, Reservation>> completions;
   while (!queues_.empty()) {

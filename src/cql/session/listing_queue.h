@@ -4,14 +4,14 @@
 #include <list>
 #include <memory>
 
-#include "base/scheduler.h"
+#include "base/timer.h"
 #include "cql/query/statement_memory.h"
 
 namespace tidemark::cql {
 
 // Delays the schema listings of one event loop until the node has memory for them. Drivers do not retry a listing, so
-// it waits much longer than other reads. Roles are served round-robin. Must be owned by a shared_ptr.
-class ListingQueue : public std::enable_shared_from_this<ListingQueue> {
+// it waits much longer than other reads. Roles are served round-robin.
+class ListingQueue {
  public:
   using Reservation = std::shared_ptr<MemoryReservation>;
 
@@ -38,7 +38,7 @@ class ListingQueue : public std::enable_shared_from_this<ListingQueue> {
   Scheduler& scheduler_;
   StatementMemory& memory_;
   std::list<RoleQueue> queues_;  // None is empty. The first is served next.
-  bool is_poll_scheduled_ = false;
+  Timer poll_timer_{scheduler_, [this] { resume_waiters(); }};
 };
 
 }  // namespace tidemark::cql

@@ -4,8 +4,8 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "cql/query/query_engine.h"
 #include "cql/scheduling/admission_control.h"
 #include "cql/scheduling/tenant_scheduler.h"
@@ -32,9 +32,9 @@ struct NodeState {
       {.max_reserved_bytes = std::max(admission.statement_memory.limits.max_reserved_bytes, size_t{8} << 20)}};
   std::atomic<size_t> loop_count = 0;
   TenantAccounts tenant_accounts;
-  // Lets every loop execute a statement that was prepared on one. Guarded by sources_mutex.
-  std::mutex sources_mutex;
-  PreparedCache<std::shared_ptr<const StatementSource>> statement_sources;
+  // Lets every loop execute a statement that was prepared on one.
+  Mutex sources_mutex;
+  PreparedCache<std::shared_ptr<const StatementSource>> statement_sources ABSL_GUARDED_BY(sources_mutex);
   PasswordService password_service;
 };
 
@@ -44,17 +44,17 @@ class Mailbox {
   explicit Mailbox(std::function<void(Task)> post_task) : post_task_(std::move(post_task)) {}
 
   void post_task(Task task) {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (post_task_) post_task_(std::move(task));
   }
   void close_mailbox() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     post_task_ = nullptr;
   }
 
  private:
-  std::mutex mutex_;
-  std::function<void(Task)> post_task_;
+  Mutex mutex_;
+  std::function<void(Task)> post_task_ ABSL_GUARDED_BY(mutex_);
 };
 
 // The contents of a SessionHost.
@@ -85,7 +85,7 @@ struct LoopState {
   TrafficSampler traffic_sampler;
   SessionStatistics statistics;  // Without the parts that the members above keep.
   size_t output_bytes = 0;       // Of all sessions together.
-  std::shared_ptr<ListingQueue> listing_queue = std::make_shared<ListingQueue>(scheduler, node.listing_memory);
+  std::unique_ptr<ListingQueue> listing_queue = std::make_unique<ListingQueue>(scheduler, node.listing_memory);
 };
 
 }  // namespace tidemark::cql

@@ -38,14 +38,14 @@ PasswordService::PasswordService()
 
 void PasswordService::start_hashing(const std::string& requester, std::string password,
                                     catalog::ResultCallback<std::string> on_done) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const bool is_reserved = reserve_slot(requester);
   lock.unlock();
   if (!is_reserved) return on_done(make_queue_full_error());
   workers_.post_task([this, requester, password = std::move(password), on_done = std::move(on_done)]() mutable {
     std::string password_hash = hash_password(password);
     {
-      const std::scoped_lock worker_lock(mutex_);
+      const MutexLock worker_lock(mutex_);
       release_slot(requester);
       remember_digest(compute_digest(password_hash, password));
     }
@@ -57,7 +57,7 @@ void PasswordService::start_verification(std::string password, std::string passw
                                          catalog::ResultCallback<bool> on_done) {
   const Digest digest = compute_digest(password_hash, password);
   const std::string requester = "hash " + password_hash;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (const auto waiters = waiters_by_digest_.find(digest); waiters != waiters_by_digest_.end()) {
     waiters->second.push_back(std::move(on_done));
     return;
@@ -74,7 +74,7 @@ void PasswordService::start_verification(std::string password, std::string passw
       [this, digest, requester, password = std::move(password), password_hash = std::move(password_hash)] {
         kSlowVerifications.add_count();
         const bool is_match = verify_password(password, password_hash);
-        std::unique_lock worker_lock(mutex_);
+        MutexLock worker_lock(mutex_);
         release_slot(requester);
         if (is_match) remember_digest(digest);
         const auto waiters = waiters_by_digest_.extract(digest);
@@ -89,14 +89,14 @@ bool PasswordService::is_same_password(const std::string& left, const std::strin
 }
 
 std::string PasswordService::export_digests() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   std::string digests;
   for (const Digest& digest : digests_by_age_) append_fixed(digests, digest);
   return digests;
 }
 
 void PasswordService::import_digests(std::string_view digests) {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   ByteReader reader(digests);
   for (size_t count = digests.size() / sizeof(Digest); count > 0; --count) remember_digest(reader.read_fixed<Digest>());
 }

@@ -1,17 +1,16 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <array>
 #include <deque>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/worker_pool.h"
 #include "catalog/catalog.h"
 
@@ -47,7 +46,7 @@ class PasswordService {
   void release_slot(const std::string& requester) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::string comparison_salt_;
-  std::mutex mutex_;
+  Mutex mutex_;
   absl::flat_hash_set<Digest> verified_digests_ ABSL_GUARDED_BY(mutex_);
   std::deque<Digest> digests_by_age_ ABSL_GUARDED_BY(mutex_);
   std::map<Digest, std::vector<catalog::ResultCallback<bool>>> waiters_by_digest_ ABSL_GUARDED_BY(mutex_);

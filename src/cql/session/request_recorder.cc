@@ -18,6 +18,7 @@ RequestKind get_request_kind(const ClientRequest& request) {
 const char* get_error_name(ErrorCode code) {
   switch (code) {
     case ErrorCode::kUnavailable:
+    case ErrorCode::kIsBootstrapping:
       return "unavailable";
     case ErrorCode::kOverloaded:
       return "overloaded";

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <optional>
 
@@ -20,10 +21,12 @@ class RequestStamp {
   RequestStamp(const RequestStamp&) = delete;
   RequestStamp& operator=(const RequestStamp&) = delete;
 
-  // Returns nullopt until the version clock is synchronized, and then always the same version.
-  const std::optional<clock::AssignedVersion>& get_version();
+  // Returns nullopt until the version clock is synchronized, and then always the same version. A request that started
+  // before the first synchronization never has one.
+  std::optional<clock::AssignedVersion> get_version();
 
-  // The time since the client started the request.
+  // The probable time since the client started the request. Unlike the version, it does not take the first requests of
+  // a clock that is behind for resends.
   [[nodiscard]] Duration get_age() const;
 
  private:
@@ -31,6 +34,7 @@ class RequestStamp {
 
   RequestStamper& stamper_;
   clock::RequestStart start_;
+  MonotonicTime probable_start_time_ = start_.time;
   bool has_timestamp_ = false;
   bool is_first_attempt_ = true;
   std::optional<clock::AssignedVersion> version_;
@@ -41,8 +45,8 @@ class RequestStamp {
 // so it also runs in the simulation.
 class RequestStamper {
  public:
-  // `wall_micros` is this node's wall clock now. `database` must outlive the stamper.
-  RequestStamper(Database& database, ClockMicros wall_micros);
+  // `read_wall_clock` reads this node's wall clock. `database` must outlive the stamper.
+  RequestStamper(Database& database, std::function<ClockMicros()> read_wall_clock);
 
   // Announces the timestamp of the last of the requests that arrive together next, or zero.
   void set_successor(int64_t timestamp_micros) { successor_micros_ = timestamp_micros; }

@@ -82,6 +82,8 @@ enum class Admission : uint8_t {
   // Statements get an Unavailable error and are not executed, while handshakes and heartbeats still work. For bytes
   // that waited in the socket while the node was stalled, and for a node that is draining.
   kRefuse,
+  // The same with an IsBootstrapping error, after which some drivers try every other node instead of one.
+  kRedirect,
 };
 
 // The CQL native protocol for one client connection, without I/O. Used on its host's event loop only. It may be

@@ -4,6 +4,7 @@
 #include "cql/protocol/request.h"
 #include "cql/query/outcome_error.h"
 #include "cql/schema/catalog_error.h"
+#include "cql/schema/role_listing.h"
 #include "cql/schema/schema_executor.h"
 #include "cql/schema/statement_log.h"
 #include "cql/session/batch_handler.h"
@@ -22,10 +23,16 @@ constexpr size_t kDescribeListingBytes = size_t{6} << 20;
 
 void compile_query(const RequestPointer& request, std::string_view text);
 
+bool lists_roles(const SchemaStatement& statement) {
+  return std::holds_alternative<ListRoles>(statement) || std::holds_alternative<ListPermissions>(statement);
+}
+
 // Returns zero if `statement` does not list the catalog.
 size_t estimate_listing_bytes(const CompiledStatement& statement) {
-  if (statement.dml == nullptr)
+  if (statement.dml == nullptr) {
+    if (lists_roles(*statement.schema_statement)) return kMaxRoleListingBytes;
     return std::holds_alternative<Describe>(*statement.schema_statement) ? kDescribeListingBytes : 0;
+  }
   if (!statement.is_system_read) return 0;
   const std::string& name = statement.dml->get_accesses().front().table.name;
   const bool is_listing =
@@ -35,7 +42,7 @@ size_t estimate_listing_bytes(const CompiledStatement& statement) {
 
 bool is_read_only(const SchemaStatement& statement) {
   return std::holds_alternative<UseKeyspace>(statement) || std::holds_alternative<Describe>(statement) ||
-         std::holds_alternative<ListRoles>(statement) || std::holds_alternative<ListPermissions>(statement);
+         lists_roles(statement);
 }
 
 void execute_schema_statement(const RequestPointer& request, const QueryOptions& options,

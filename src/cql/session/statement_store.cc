@@ -47,7 +47,7 @@ absl::StatusOr<std::string> store_statement(ClientState& client, const SourcePoi
   store_on_loop(client, id, statement);
   NodeState& node = client.loop.node;
   {
-    const std::scoped_lock lock(node.sources_mutex);
+    const MutexLock lock(node.sources_mutex);
     node.statement_sources.insert_entry(get_cache_key(client, id), source, kSourceOverheadBytes + source->text.size(),
                                         owner, node.options.max_prepared_bytes / kSourceBudgetDivisor);
   }
@@ -55,7 +55,7 @@ absl::StatusOr<std::string> store_statement(ClientState& client, const SourcePoi
 }
 
 SourcePointer find_source(NodeState& node, const PreparedKey& key) {
-  const std::scoped_lock lock(node.sources_mutex);
+  const MutexLock lock(node.sources_mutex);
   const SourcePointer* source = node.statement_sources.find_entry(key);
   return source == nullptr ? nullptr : *source;
 }

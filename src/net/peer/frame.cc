@@ -7,11 +7,15 @@
 #include <cstddef>
 
 #include "base/bytes.h"
+#include "base/checksum.h"
 #include "base/status_macros.h"
 #include "net/connection.h"
 
 namespace tidemark::net {
 namespace {
+
+// A frame is allocated whole, which saves copies, once it is at most this many times what has arrived.
+constexpr size_t kMaxReserveFactor = 16;
 
 struct Header {
   uint32_t payload_bytes = 0;
@@ -27,9 +31,7 @@ uint16_t compute_header_checksum(const Header& header) {
   return static_cast<uint16_t>(XXH3_64bits(&header, offsetof(Header, header_checksum)));
 }
 
-uint32_t compute_payload_checksum(std::string_view payload) {
-  return static_cast<uint32_t>(XXH3_64bits(payload.data(), payload.size()));
-}
+uint32_t compute_payload_checksum(std::string_view payload) { return static_cast<uint32_t>(compute_checksum(payload)); }
 
 Header read_header(std::string_view bytes) { return ByteReader(bytes).read_fixed<Header>(); }
 
@@ -82,6 +84,7 @@ absl::Status FrameParser::parse_frames(std::string_view bytes, absl::FunctionRef
   if (has_partial_frame()) {
     if (!fill_buffer(partial_frame_, kFrameHeaderBytes, bytes)) return absl::OkStatus();
     TIDEMARK_RETURN_IF_ERROR(read_frame_size(partial_frame_, frame_bytes));
+    if (frame_bytes <= kMaxReserveFactor * (partial_frame_.size() + bytes.size())) partial_frame_.reserve(frame_bytes);
     if (!fill_buffer(partial_frame_, frame_bytes, bytes)) return absl::OkStatus();
     TIDEMARK_RETURN_IF_ERROR(deliver_frame(partial_frame_, on_frame));
     reset_buffer(partial_frame_);

@@ -3,16 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "net/peer/peer_timeouts.h"
+
 namespace tidemark::net {
 namespace {
 
 using std::chrono_literals::operator""ms;
 using std::chrono_literals::operator""s;
 
-// Added to two round trips. Covers a retransmission of the ping and one of the pong.
-constexpr Duration kSilenceMargin = 600ms;
-// A new connection recovers sooner than one whose retransmission timer has backed off.
-constexpr Duration kSilenceTimeout = 3s;
 // Counted in ticks with use, so that a ping does not follow each message of a rarely used connection.
 constexpr int kUsesPerRoundTripSample = 5s / Heartbeat::kTickInterval;
 // Periodic messages such as gossip are normally answered before their next round, and then cost no ping.

@@ -1,5 +1,6 @@
 #include "net/peer/peer_acceptor.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include "net/peer/hello.pb.h"
@@ -7,8 +8,13 @@
 namespace tidemark::net {
 namespace {
 
-constexpr size_t kMaxHandshakeCount = 1024;
+constexpr size_t kMaxSocketCount = 1024;  // Queued, or in a handshake.
 constexpr Duration kWarningInterval = std::chrono::seconds(10);
+
+bool is_closed_by_peer(const FileDescriptor& socket) {
+  pollfd request{.fd = socket.get_value(), .events = POLLRDHUP, .revents = 0};
+  return ::poll(&request, 1, 0) > 0;
+}
 
 }  // namespace
 
@@ -17,11 +23,26 @@ PeerAcceptor::PeerAcceptor(EventLoop& loop, const PeerDirectory& directory, File
     : loop_(loop),
       directory_(directory),
       on_accept_(std::move(on_accept)),
-      listener_(loop, std::move(listening_socket),
-                [this](FileDescriptor socket) { start_handshake(std::move(socket)); }) {}
+      batch_timer_(loop, [this] { start_batch(); }),
+      listener_(
+          loop, std::move(listening_socket), [this](FileDescriptor socket) { enqueue_socket(std::move(socket)); },
+          /*batch_size=*/kMaxSocketCount) {}
+
+void PeerAcceptor::enqueue_socket(FileDescriptor socket) {
+  queued_sockets_.push_back(std::move(socket));
+  if (queued_sockets_.size() + handshakes_.size() > kMaxSocketCount) queued_sockets_.pop_front();
+  if (!batch_timer_.is_running()) batch_timer_.start_timer(Duration::zero());
+}
+
+void PeerAcceptor::start_batch() {
+  const size_t handshake_limit = handshakes_.size() + kHandshakeBatchSize;
+  for (; !queued_sockets_.empty() && handshakes_.size() < handshake_limit; queued_sockets_.pop_back()) {
+    if (!is_closed_by_peer(queued_sockets_.back())) start_handshake(std::move(queued_sockets_.back()));
+  }
+  if (!queued_sockets_.empty()) batch_timer_.start_timer(Duration::zero());
+}
 
 void PeerAcceptor::start_handshake(FileDescriptor socket) {
-  if (handshakes_.size() >= kMaxHandshakeCount) return;
   const TlsContext* tls_context = directory_.get_identity().tls_context;
   auto connection = std::make_unique<PeerConnection>(
       std::move(socket), tls_context != nullptr ? tls_context->create_session(TlsRole::kServer) : nullptr);

@@ -2,8 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <memory>
 
+#include "base/timer.h"
 #include "net/listener.h"
 #include "net/peer/peer_connection.h"
 #include "net/peer/peer_directory.h"
@@ -19,8 +21,14 @@ struct AcceptedConnection {
 };
 
 // Accepts peer connections on one event loop and checks their hellos. Must outlive the loop's last task.
+//
+// All nodes dial a restarted one at once. If its loop is saturated, every handshake would outlast its dialler's
+// timeout, whether they ran concurrently or in the order of arrival, and the redials would sustain that state. Each
+// iteration therefore starts only a batch of handshakes, newest connection first.
 class PeerAcceptor final : private PeerConnectionObserver {
  public:
+  static constexpr size_t kHandshakeBatchSize = 16;
+
   PeerAcceptor(EventLoop& loop, const PeerDirectory& directory, FileDescriptor listening_socket,
                Callback<AcceptedConnection> on_accept);
 
@@ -30,6 +38,8 @@ class PeerAcceptor final : private PeerConnectionObserver {
   void handle_message(const Frame& /*frame*/) override {}
   void handle_close(PeerConnection& connection, const absl::Status& reason) override;
 
+  void enqueue_socket(FileDescriptor socket);
+  void start_batch();
   void start_handshake(FileDescriptor socket);
   void schedule_tick();
 
@@ -37,6 +47,8 @@ class PeerAcceptor final : private PeerConnectionObserver {
   const PeerDirectory& directory_;
   Callback<AcceptedConnection> on_accept_;
   absl::flat_hash_map<const PeerConnection*, std::unique_ptr<PeerConnection>> handshakes_;
+  std::deque<FileDescriptor> queued_sockets_;  // Oldest first.
+  Timer batch_timer_;
   MonotonicTime next_warning_time_;
   bool is_tick_scheduled_ = false;
   Listener listener_;

@@ -8,12 +8,12 @@
 namespace tidemark::net {
 
 void PeerDirectory::set_addresses(absl::flat_hash_map<NodeId, SocketAddress> addresses) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   addresses_.swap(addresses);
 }
 
 std::optional<SocketAddress> PeerDirectory::find_address(NodeId node_id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto entry = addresses_.find(node_id);
   if (entry == addresses_.end()) return std::nullopt;
   return entry->second;

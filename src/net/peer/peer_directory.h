@@ -4,11 +4,11 @@
 #include <absl/status/status.h>
 
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <string>
 
 #include "base/ids.h"
+#include "base/mutex.h"
 #include "base/scheduler.h"
 #include "format/format_gate.h"
 #include "format/manifest.h"
@@ -57,8 +57,8 @@ class PeerDirectory {
 
  private:
   const PeerIdentity identity_;
-  mutable std::mutex mutex_;
-  absl::flat_hash_map<NodeId, SocketAddress> addresses_;  // Guarded by mutex_.
+  mutable Mutex mutex_;
+  absl::flat_hash_map<NodeId, SocketAddress> addresses_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace tidemark::net

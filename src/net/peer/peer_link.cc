@@ -8,6 +8,7 @@
 #include "base/counter.h"
 #include "base/status_macros.h"
 #include "net/peer/hello.pb.h"
+#include "net/peer/peer_timeouts.h"
 #include "net/socket.h"
 
 namespace tidemark::net {
@@ -17,9 +18,6 @@ using std::chrono_literals::operator""ms;
 
 constexpr int kInUseTickCount = 1200ms / Heartbeat::kTickInterval;
 constexpr int kExpiryTickCount = 15'000ms / Heartbeat::kTickInterval;
-constexpr Duration kIdleTimeout = std::chrono::seconds(15);
-// Outlasts the catalog's revalidation interval and cache lifetime, or each revalidation would cost a TLS handshake.
-constexpr Duration kLiveIdleTimeout = std::chrono::minutes(2);
 constexpr Backoff kRedialBackoff{.first_delay = 10ms, .max_delay = 400ms};
 
 const Counter kSentTransferBytes("transfer_sent_bytes_total", "Sent for catch-up, rebuilds and moves.");

@@ -62,7 +62,11 @@ class PeerNetwork::LoopTransport final : public Transport {
                                              : network_.directory_.get_identity().format_gate->get_active_format();
     const Frame frame{
         .type = make_message_type(route.protocol, format), .shard_id = route.shard_id, .payload = message};
-    if (is_local_node(route.node_id)) return forward_message(route.node_id, frame);
+    if (is_local_node(route.node_id)) {
+      if (!route.may_overtake || !get_loop().is_in_urgent_work()) return forward_message(route.node_id, frame);
+      forward_urgent_message(route.node_id, frame);
+      return true;
+    }
     const LinkChannel channel = select_channel(route);
     LoopTransport& control = *network_.transports_.back();
     if (channel != LinkChannel::kControl || &control == this) return get_link(route.node_id, channel).send_frame(frame);
@@ -140,6 +144,15 @@ class PeerNetwork::LoopTransport final : public Transport {
     return true;
   }
 
+  // Keeps a light tenant's read out of the batch of a heavy tenant's messages.
+  void forward_urgent_message(NodeId sender_id, const Frame& frame) {
+    LoopTransport& owner = get_owner(frame);
+    get_loop().send_task_with_priority(
+        owner.get_loop(), [&owner, sender_id, frame, payload = std::string(frame.payload)] {
+          owner.deliver_message(sender_id, {.type = frame.type, .shard_id = frame.shard_id, .payload = payload});
+        });
+  }
+
   void send_batch(LoopTransport& owner) {
     std::string& batch = forwarded_batches_[owner.loop_index_];
     if (&owner == this) {
@@ -157,6 +170,7 @@ class PeerNetwork::LoopTransport final : public Transport {
 
   void deliver_batch(std::string_view batch) const {
     for (ByteReader reader(batch); !reader.is_at_end();) {
+      environment_.loop.allow_preemption();
       const auto header = reader.read_fixed<ForwardedHeader>();
       deliver_message(
           header.sender_id,

@@ -15,6 +15,13 @@ using std::chrono_literals::operator""ms;
 // to TCP, which opens its congestion window again. A new stream starts there, to find loss that a TCP proxy hides.
 constexpr uint64_t kProtectedWritesPerLoss = 2000;
 constexpr uint64_t kMaxProtectedWriteCount = 10 * kProtectedWritesPerLoss;
+// A datagram of its own costs a wake-up, and one in a burst only a system call. So once a new stream proves to be in
+// regular use, empty datagrams accompany its infrequent writes, which ends the search for loss sooner.
+constexpr uint64_t kDatagramsBeforeLossProbes = 100;
+constexpr uint64_t kLossProbesPerWrite = 15;
+constexpr Duration kMinLossProbeInterval = 8ms;
+// One overflow of a queue drops many datagrams, but says little about the later loss rate.
+constexpr uint32_t kMaxLossCountPerFeedback = 2;
 // The second copy travels with the next write, or alone after this interval. It is also the interval between bursts.
 constexpr Duration kPacingInterval = 2ms;
 // Both copies fit the default receive buffer of a UDP socket.
@@ -72,9 +79,20 @@ void RedundantSender::write_bytes(std::string_view bytes, bool is_tcp_idle) {
   }
   // Packets are lost, not writes, so a large write counts as several.
   protected_write_count_ -= std::min<uint64_t>(protected_write_count_, 1 + bytes.size() / kMaxDatagramPieceBytes);
+  send_loss_probes();
   buffer_.append(bytes);
   transmit_new_bytes();
   if (is_tcp_idle && get_end_offset() - sent_offset_ >= kLargeBacklogBytes) copy_buffer_to_tcp();
+}
+
+void RedundantSender::send_loss_probes() {
+  if (has_seen_loss_ || last_datagram_number_ < kDatagramsBeforeLossProbes ||
+      scheduler_.get_time() - transmission_time_ < kMinLossProbeInterval) {
+    return;
+  }
+  const uint64_t probe_count = std::min(protected_write_count_, kLossProbesPerWrite);
+  protected_write_count_ -= probe_count;
+  for (uint64_t index = 0; index < probe_count; ++index) transmit_piece(0, {});
 }
 
 void RedundantSender::copy_buffer_to_tcp() {
@@ -87,7 +105,7 @@ void RedundantSender::secure_buffer() {
   copy_buffer_to_tcp();
   secured_offset_ = sent_offset_ = repeated_offset_ = get_end_offset();
   transmissions_.clear();
-  witnessed_count_ = 0;
+  probed_count_ = 0;
 }
 
 void RedundantSender::handle_feedback(const StreamFeedback& feedback) {
@@ -99,7 +117,7 @@ void RedundantSender::handle_feedback(const StreamFeedback& feedback) {
   }
   const uint32_t loss_count = get_increase(feedback_.missing_datagram_count, feedback.missing_datagram_count);
   feedback_.missing_datagram_count += loss_count;
-  record_losses(loss_count);
+  record_losses(std::min(loss_count, kMaxLossCountPerFeedback));
   stall_estimate_.record_counts(scheduler_.get_time(), feedback_.received_datagram_count,
                                 feedback_.missing_datagram_count, round_trip_ + kReorderingMargin);
 
@@ -112,7 +130,7 @@ void RedundantSender::handle_feedback(const StreamFeedback& feedback) {
   sent_offset_ = std::max(sent_offset_, offset);
   repeated_offset_ = std::max(repeated_offset_, offset);
   for (; !transmissions_.empty() && transmissions_.front().end_offset <= offset; transmissions_.pop_front()) {
-    witnessed_count_ -= witnessed_count_ > 0 ? 1 : 0;
+    probed_count_ -= probed_count_ > 0 ? 1 : 0;
   }
   retransmit_if_lost(feedback.received_datagram_count + feedback.missing_datagram_count);
   transmit_new_bytes();
@@ -121,14 +139,14 @@ void RedundantSender::handle_feedback(const StreamFeedback& feedback) {
 // No timeout implies a loss, because a busy receiver would then shrink the window until the link collapses.
 void RedundantSender::retransmit_if_lost(uint32_t highest_received_number) {
   // While the receiver waits for bytes that TCP carries, it cannot acknowledge later ones.
-  if (witnessed_count_ == 0 || feedback_.delivered_offset < secured_offset_ ||
-      get_increase(highest_received_number, static_cast<uint32_t>(transmissions_.front().witness_number)) > 0) {
+  if (probed_count_ == 0 || feedback_.delivered_offset < secured_offset_ ||
+      get_increase(highest_received_number, static_cast<uint32_t>(transmissions_.front().loss_probe_number)) > 0) {
     return;
   }
   window_bytes_ = std::max(window_bytes_ / 2, kMinWindowBytes);
   sent_offset_ = repeated_offset_ = secured_offset_;
   transmissions_.clear();
-  witnessed_count_ = 0;
+  probed_count_ = 0;
 }
 
 // Sends what the window and the burst limit allow, together with the second copy of the previous transmission.
@@ -200,16 +218,16 @@ void RedundantSender::schedule_timer() {
 void RedundantSender::handle_timer() {
   const MonotonicTime now = scheduler_.get_time();
   if (!can_rely_on_datagrams()) secure_buffer();
-  for (; witnessed_count_ < transmissions_.size(); ++witnessed_count_) {
-    Transmission& transmission = transmissions_[witnessed_count_];
+  for (; probed_count_ < transmissions_.size(); ++probed_count_) {
+    Transmission& transmission = transmissions_[probed_count_];
     if (now - transmission.time < kReorderingMargin || transmission.end_offset > repeated_offset_) break;
-    transmission.witness_number = last_datagram_number_ + 1;
+    transmission.loss_probe_number = last_datagram_number_ + 1;
   }
   transmit_new_bytes();
   if (repeated_offset_ < sent_offset_ && now - transmission_time_ >= kPacingInterval) {
     transmit_with_copies(sent_offset_);
   } else if (get_buffered_bytes() > 0 && now - transmission_time_ >= round_trip_ + kReorderingMargin) {
-    transmit_range(secured_offset_, secured_offset_ + 1);  // Asks for feedback, and is a witness.
+    transmit_range(secured_offset_, secured_offset_ + 1);  // Asks for feedback, and is a loss probe.
   }
 }
 

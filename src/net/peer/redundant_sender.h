@@ -53,13 +53,14 @@ class RedundantSender {
     uint64_t end_offset = 0;
     MonotonicTime time;
     // The first datagram that left well after both copies. Unless it overtook them, its arrival proves their loss.
-    uint64_t witness_number = 0;
+    uint64_t loss_probe_number = 0;
   };
 
   [[nodiscard]] uint64_t get_end_offset() const { return buffer_offset_ + buffer_.size(); }
   [[nodiscard]] std::string_view get_bytes(uint64_t start_offset, uint64_t end_offset) const;
   [[nodiscard]] Duration get_confirmation_lifetime() const;
   [[nodiscard]] bool can_rely_on_datagrams() const;
+  void send_loss_probes();
   void copy_buffer_to_tcp();
   void secure_buffer();
   void trim_buffer();
@@ -87,7 +88,7 @@ class RedundantSender {
   uint64_t repeated_offset_ = 0;  // need no second datagram.
   uint64_t tripled_offset_ = 0;   // get no third datagram.
   std::deque<Transmission> transmissions_;
-  size_t witnessed_count_ = 0;  // The leading transmissions that have a witness_number.
+  size_t probed_count_ = 0;  // The leading transmissions that have a loss_probe_number.
   uint64_t last_datagram_number_ = 0;
 
   StreamFeedback feedback_;

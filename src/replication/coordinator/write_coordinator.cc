@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "model/mutation_extensions.h"
 
 namespace tidemark::replication {
 namespace {
@@ -30,6 +31,9 @@ void WriteCoordinator::start_write(ShardId shard_id, WriteRequest request, Callb
   const RequestId id = context_.allocate_request_id();
   Write& write =
       writes_.insert_request(id, {shard_id, std::move(request), std::move(on_done), context_.scheduler.get_time()});
+  if (!context_.format_gate.is_active(format::kFormat3)) {
+    write.revision_guards = take_revision_guards(write.request.mutation);
+  }
   const bool is_sent = send_attempt(id, write, context_.region);
   const CoordinatedShard& shard = shards_[to_underlying(shard_id)];
   const std::optional<Duration> hedge_delay = find_hedge_delay(shard);
@@ -72,12 +76,13 @@ bool WriteCoordinator::send_attempt(RequestId id, Write& write, RegionIndex regi
   const bool is_local = replica_id == context_.node_id;
   write.is_tried[region] = true;
   if (write.attempt_count == kMaxAttemptCount || (is_local && write.is_local_attempt_open)) return false;
-  const WriteRequestMessage message{id,
-                                    write.attempt_count,
-                                    select_reply_mode(write, replica_id, region),
-                                    write.request.version_micros,
-                                    write.request.mutation,
-                                    context_.region};
+  WriteRequestMessage message{id,
+                              write.attempt_count,
+                              select_reply_mode(write, replica_id, region),
+                              write.request.version_micros,
+                              write.request.mutation,
+                              context_.region};
+  if (!write.revision_guards.empty()) message.revision_guards = write.revision_guards;
   const MessageType type = write.request.is_batch_part ? MessageType::kBatchPartRequest : MessageType::kWriteRequest;
   if (!context_.send_message(replica_id, write.shard_id, type, message)) return false;
   write.open_attempts |= uint64_t{1} << write.attempt_count++;

@@ -69,11 +69,11 @@ void Checkpointer::store_checkpoints() {
 
 void Checkpointer::log_summaries() {
   for (ReplicaState* replica : context_.replicas) {
-    const std::optional<Vector> summary =
-        replica != nullptr && replica->lifecycle.is_active() ? replica->streams.take_log_summary() : std::nullopt;
-    if (!summary) continue;
+    if (replica == nullptr || !replica->lifecycle.is_active()) continue;
+    const Vector committed = replica->streams.get_committed();
+    if (committed == replica->streams.get_flushed_applied()) continue;
     proto::ShardState record;
-    store_vector(*summary, record.mutable_visible());
+    store_vector(committed, record.mutable_visible());
     context_.log_writer.append_record(RecordType::kState, replica->shard_id, record,
                                       [](LogPosition, std::string_view) {});
   }

@@ -15,7 +15,8 @@ class Checkpointer {
 
  private:
   void store_checkpoints();
-  // Repeats how far each stream has come, so that the replay notices the loss of its last entries.
+  // Repeats how far each stream has come until that is flushed, so that the replay notices the loss of its last
+  // entries.
   void log_summaries();
   void release_log();
 

@@ -17,6 +17,10 @@ proto::CopyReport make_copy_report(const ReplicaState& state, const std::vector<
   store_vector(streams.get_committed(), report.mutable_committed());
   store_vector(logged, report.mutable_logged());
   for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) {
+    if (state.log_losses.may_lack_unknown_entries()) {  // Any later entry of the stream's last run may have existed.
+      report.add_missing(logged[stream] + kRunDistance / 2);
+      continue;
+    }
     const SequenceSet& applied = streams[stream].get_applied();
     const Sequence visible = std::max(streams[stream].get_visible(), streams.get_past_commits()[stream]);
     report.add_missing(

@@ -1,6 +1,24 @@
 #include "replication/replica/displacement.h"
 
+#include <absl/algorithm/container.h>
+
 namespace tidemark::replication {
+namespace {
+
+bool is_peer_active(const ReplicaState& state, RegionIndex region) {
+  return state.peers[region].phase == ReplicaPhase::kActive && state.can_reach_peer(region);
+}
+
+bool are_both_peers_active(const ReplicaState& state) {
+  return absl::c_all_of(get_other_regions(state.context.region),
+                        [&state](RegionIndex region) { return is_peer_active(state, region); });
+}
+
+bool is_voting(const ReplicaState& outdated, RegionIndex region) {
+  return is_peer_active(outdated, region) && outdated.peers[region].has_checked_mark;
+}
+
+}  // namespace
 
 std::optional<std::string_view> find_displacement(const ReplicaState& state) {
   const HostContext& context = state.context;
@@ -20,20 +38,14 @@ std::optional<std::string_view> find_displacement(const ReplicaState& state) {
     // A move that was redirected to its own source is a rebuild, because the lost target may have claimed the replica.
     const bool is_own_source = assignment.is_moving(region) && assignment.placement[region] == context.node_id;
     if (is_assignee ? has_successor || is_own_source : !assignment.is_moving(region)) return "the replica has moved";
+    // A recovery can keep a copy on a node other than the assigned one. A move to that node ends only with a new copy,
+    // for which the kept one yields once the shard has a quorum without it.
+    if (is_assignee && are_both_peers_active(state)) return "a move targets the node of a copy that a recovery kept";
   } else if (has_successor && holder.move_count == move_count && (is_assignee || !assignment.is_moving(region))) {
     return "a recovery kept a copy on a node other than the assigned one";
   }
   return std::nullopt;
 }
-
-namespace {
-
-bool is_voting(const ReplicaState& outdated, RegionIndex region) {
-  const Peer& peer = outdated.peers[region];
-  return peer.phase == ReplicaPhase::kActive && peer.has_checked_mark && outdated.can_reach_peer(region);
-}
-
-}  // namespace
 
 bool is_covered_by(const ReplicaState& outdated, RegionIndex region) {
   return is_voting(outdated, region) && covers_vector(outdated.peers[region].applied, outdated.streams.get_committed());

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "base/vector_queue.h"
 #include "replication/replica/replica_state.h"
 
 namespace tidemark::replication {
@@ -42,7 +41,7 @@ class Follower {
   Sequence durable_through_ = 0;
   List<Sequence> fenced_sequences_;  // Ascending.
   // Durable writes of this region's coordinators. The reply to one says that this replica's reads show it.
-  std::deque<std::pair<Sequence, Requester>> home_writes_;
+  VectorQueue<std::pair<Sequence, Requester>> home_writes_;
   bool has_gap_ = false;
   bool is_acknowledgement_deferred_ = false;
 };

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
 
+#include "base/vector_queue.h"
 #include "replication/replica/owned_entry.h"
 
 namespace tidemark::replication {
@@ -33,7 +33,7 @@ class HeldEntries {
   }
 
  private:
-  std::deque<Element> elements_;
+  VectorQueue<Element> elements_;
 };
 
 }  // namespace tidemark::replication

@@ -28,6 +28,7 @@ void Join::handle_status(const proto::Status& status) {
   const Report& report =
       reports_[status.region()].emplace(Report{status, make_holder(status.sender()), make_holders(status.holders()),
                                                recoveries.is_only_copy(status.sender().generation())});
+  record_kept_copy(report, recoveries);
   if (status.region() != own_region_) {
     Vector fork_counts{};
     fork_counts[own_region_] = make_vector(status.fork_counts())[own_region_];
@@ -39,6 +40,31 @@ void Join::handle_status(const proto::Status& status) {
   if (!is_source(own_region_)) return;
   outgoing_contact_time_ = context_.scheduler.get_time();
   if (std::exchange(outgoing_boot_id_, status.boot_id()) != status.boot_id()) invalidate_handover_snapshot();
+}
+
+void Join::record_kept_copy(const Report& report, const RecoveryHistory& recoveries) {
+  const Holder& holder = report.holders[own_region_];
+  if (!recoveries.contains_generation(holder.generation) || holder.is_vacant() || holder.node_id == context_.node_id)
+    return;
+  // A peer's status can precede the kept copy's. A merge gives all kept copies the same fork count.
+  const bool is_new_recovery = !kept_copy_ || holder.generation > kept_copy_->holder.generation;
+  if (!is_new_recovery && (report.sender != kept_copy_->holder || !report.status.is_active())) return;
+  kept_copy_ = KeptCopy{.holder = holder,
+                        .fork_count = make_vector(report.status.fork_counts())[report.status.region()],
+                        .contact_time = context_.scheduler.get_time()};
+}
+
+// A claim would abort the peers' snapshots of the kept copy, which would then be conflicting.
+bool Join::is_kept_copy_being_merged() const {
+  if (!kept_copy_ || context_.scheduler.get_time() - kept_copy_->contact_time >= context_.options.handover_timeout)
+    return false;
+  return std::ranges::any_of(get_other_regions(own_region_), [this](RegionIndex region) {
+    if (!is_source(region)) return false;
+    const Report& report = *reports_[region];
+    return report.status.phase() == to_underlying(ReplicaPhase::kResynchronizing) &&
+           report.holders[own_region_] == kept_copy_->holder &&
+           make_vector(report.status.fork_counts())[own_region_] < kept_copy_->fork_count;
+  });
 }
 
 // Confirmations are not durable. After a restart, the outgoing replica may hold an entry as unconfirmed that its
@@ -147,7 +173,7 @@ Join::Step Join::advance_claim() {
     }
   }
   const auto [first, second] = get_rebuild_sources();
-  if ((source_count < 2 && first != second) || !is_contested) return Step::kWait;
+  if ((source_count < 2 && first != second) || !is_contested || is_kept_copy_being_merged()) return Step::kWait;
   state_.peers.claim_generation(std::max(highest_generation, claim.generation) + 1);
   fenced_snapshots_ = {};
   rebuild_target_.reset();

@@ -18,7 +18,7 @@ namespace tidemark::replication {
 // - a rebuild: both peers have fenced, and it holds everything that they had logged by then. One peer is never enough,
 //   because an acknowledged write may survive on either. It copies the store of one, and takes from the other only
 //   the local records and the entries that the copy lacks. Only the single copy that `tidemark recover` kept suffices
-//   alone.
+//   alone. A rebuild also waits until the previous holder's read lease has expired.
 class Join {
  public:
   Join(ReplicaState& state, Origin& origin);
@@ -46,6 +46,15 @@ class Join {
     bool is_only_copy = false;
   };
 
+  // Another node's copy that `tidemark recover` made the holder of this region.
+  struct KeptCopy {
+    Holder holder;
+    uint64_t fork_count = 0;
+    MonotonicTime contact_time;  // Of its latest status, or of the first status that named it.
+  };
+
+  void record_kept_copy(const Report& report, const RecoveryHistory& recoveries);
+  [[nodiscard]] bool is_kept_copy_being_merged() const;
   void invalidate_handover_snapshot();
   [[nodiscard]] bool try_founding();
   [[nodiscard]] bool is_precopy_running();
@@ -68,6 +77,7 @@ class Join {
   const RegionIndex own_region_;
   // By region; the own region's report is the outgoing replica's.
   std::array<std::optional<Report>, kReplicaCount> reports_;
+  std::optional<KeptCopy> kept_copy_;
   MonotonicTime outgoing_contact_time_;
   uint32_t outgoing_boot_id_ = 0;
   // The running snapshot of the outgoing replica may have started before the boot `outgoing_boot_id_`.

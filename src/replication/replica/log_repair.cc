@@ -8,6 +8,7 @@ namespace tidemark::replication {
 bool LogRepair::advance_repair() {
   const RegionIndex own_region = state_.context.region;
   StreamSet& streams = state_.streams;
+  streams.record_past_commits(state_.log_losses.get_possible_commits());
   Vector target = streams.get_past_commits();
   Sequence replicated = target[own_region];
   bool has_both_peers = true;
@@ -30,12 +31,15 @@ bool LogRepair::advance_repair() {
   spdlog::debug("log repair: shard={} region={} applied={} target={} committed={}", to_underlying(state_.shard_id),
                 own_region, streams.get_applied(), target, streams.get_committed());
   streams.mark_overdue(target);
-  return covers_vector(streams.get_applied(), target);
+  return covers_vector(streams.get_applied(), target) && !state_.log_losses.may_lack_unknown_entries();
 }
 
 void LogRepair::finish_repair() {
   state_.streams.set_log_damaged(false);
   origin_.close_gaps();
+  const bool had_unindexed_gap = state_.log_losses.has_unindexed_gap();
+  state_.log_losses.mark_repaired();
+  if (had_unindexed_gap) state_.log_state([] {});
 }
 
 }  // namespace tidemark::replication

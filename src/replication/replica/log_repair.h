@@ -14,7 +14,8 @@ class LogRepair {
  public:
   LogRepair(ReplicaState& state, Origin& origin) : state_(state), origin_(origin) {}
 
-  // Requests what the replica lacks. Returns true once it has everything that the peers' first statuses cover.
+  // Requests what the replica lacks. Returns true once it has everything that the peers' first statuses cover, and
+  // every lost entry that may have been committed.
   [[nodiscard]] bool advance_repair();
 
   // Continues the own stream without the pending entries that no peer has received.

@@ -1,15 +1,17 @@
 #include "replication/replica/log_writer.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
-#include "replication/write_timeouts.h"
 
 namespace tidemark::replication {
 namespace {
 
 // A batch is submitted early at this size, which bounds it by this plus one record.
-constexpr size_t kMaxBatchBytes = size_t{1} << 20;
+constexpr size_t kMaxBatchBytes = size_t{512} << 10;
+// For a record's header and the disk marks, which must not make a large batch move.
+constexpr size_t kSpareBytes = 128;
 
 }  // namespace
 
@@ -20,16 +22,39 @@ Entry decode_logged_entry(std::string_view body, LogPosition position) {
 }
 
 void LogWriter::append_record(const ShardRecord& record, Completion on_durable, Duration max_delay) {
-  if (!is_submission_deferred_ && max_delay > Duration{}) {
-    submit_timer_.set_deadline(
-        std::min(submit_timer_.get_deadline(), get_shared_deadline(scheduler_.get_time(), max_delay)));
-  } else if (!std::exchange(is_submission_deferred_, true)) {
+  append_pieces(record, {}, std::move(on_durable), max_delay);
+}
+
+void LogWriter::append_record(RecordType type, ShardId shard_id, const Entry& entry, Completion on_durable,
+                              Duration max_delay) {
+  Entry header = entry;
+  header.mutation = {};
+  body_buffer_.clear();
+  encode_body(body_buffer_, header);
+  body_buffer_.pop_back();  // The size of the mutation, which is the last field.
+  append_varint(body_buffer_, entry.mutation.size());
+  append_pieces({type, shard_id, body_buffer_}, entry.mutation, std::move(on_durable), max_delay);
+}
+
+void LogWriter::append_pieces(const ShardRecord& record, std::string_view body_suffix, Completion on_durable,
+                              Duration max_delay) {
+  open_batch_.max_delay = std::min(open_batch_.max_delay, max_delay);
+  if (!std::exchange(is_submission_deferred_, true)) {
     scheduler_.defer_task([this] {
       is_submission_deferred_ = false;
       submit_batch();
     });
   }
-  encode_value(open_batch_.data, record);
+  std::string& data = open_batch_.data;
+  const size_t body_bytes = record.body.size() + body_suffix.size();
+  data.reserve(data.size() + body_bytes + kSpareBytes);
+  encode_value(data, record.type);
+  encode_value(data, record.shard_id);
+  append_varint(data, body_bytes);
+  data.append(record.body).append(body_suffix);
+  if (EntryId entry_id; is_entry_record(record.type) && decode_body(record.body, entry_id)) {
+    encode_value(open_batch_.index, IndexedEntry{record.shard_id, entry_id});
+  }
   open_batch_.completions.push_back(std::move(on_durable));
   if (open_batch_.data.size() >= kMaxBatchBytes && !is_atomic_) submit_batch();
 }
@@ -42,7 +67,6 @@ void LogWriter::append_atomically(absl::FunctionRef<void()> append_records) {
 
 void LogWriter::submit_batch() {
   if (open_batch_.completions.empty()) return;
-  submit_timer_.cancel_timer();
   for (const uint64_t disk_id : unlogged_disk_ids_) {
     PeerDisk& disk = disk_marks_[disk_id];
     disk.is_logged = true;
@@ -52,16 +76,18 @@ void LogWriter::submit_batch() {
   }
   unlogged_disk_ids_.clear();
   open_batch_.min_position = log_.get_end_position();
-  const Batch& batch = submitted_batches_.emplace_back(std::exchange(open_batch_, {}));
-  open_batch_.data.reserve(std::min(batch.data.size(), kMaxBatchBytes));
+  Batch& batch = submitted_batches_.emplace_back(std::exchange(open_batch_, {}));
+  open_batch_.data.reserve(std::min(batch.data.size(), kMaxBatchBytes) + kSpareBytes);
   open_batch_.completions.reserve(batch.completions.size());
-  log_.append_batch(batch.data, [this](LogPosition position) { complete_batch(position); });
+  open_batch_.index.reserve(batch.index.size());
+  log_.append_batch(std::move(batch.data), std::move(batch.index), batch.max_delay,
+                    [this](LogPosition position, const std::string& data) { complete_batch(position, data); });
 }
 
-void LogWriter::complete_batch(LogPosition position) {
+void LogWriter::complete_batch(LogPosition position, std::string_view data) {
   disk_evidence_.record_position(position + 1);
   Batch& batch = submitted_batches_.front();
-  ByteReader reader(batch.data);
+  ByteReader reader(data);
   for (Completion& completion : batch.completions) {
     ShardRecord record;
     decode_value(reader, record);

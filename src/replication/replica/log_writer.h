@@ -48,6 +48,21 @@ struct DiskMarkRecord {
   TIDEMARK_FIELDS(disk_id, mark.boot_id, mark.position)
 };
 
+// The first fields of an Entry.
+struct EntryId {
+  RegionIndex stream = 0;
+  Sequence sequence = 0;
+  TIDEMARK_FIELDS(stream, sequence)
+  auto operator<=>(const EntryId&) const = default;
+};
+
+// A batch's index has one of these for each of its entries.
+struct IndexedEntry {
+  ShardId shard_id{};
+  EntryId entry_id;
+  TIDEMARK_FIELDS(shard_id, entry_id)
+};
+
 // Calls `visit` for each record of `batch`. Returns false if the batch is malformed or `visit` returns false.
 template <typename Visitor>
 [[nodiscard]] bool visit_records(std::string_view batch, Visitor&& visit) {
@@ -63,7 +78,7 @@ template <typename Visitor>
 // For the completion of an entry's record. Views in the result point into `body`.
 Entry decode_logged_entry(std::string_view body, LogPosition position);
 
-// Collects records into log batches: those of one loop iteration, and earlier ones that may wait. Each batch also
+// Collects the records of one loop iteration into a log batch. Each batch also
 // records what this loop has newly seen of its peers' disks.
 class LogWriter {
  public:
@@ -71,13 +86,14 @@ class LogWriter {
   using Completion = Callback<LogPosition, std::string_view>;
 
   LogWriter(Scheduler& scheduler, Log& log, DiskEvidence& disk_evidence)
-      : scheduler_(scheduler),
-        log_(log),
-        disk_evidence_(disk_evidence),
-        submit_timer_(scheduler, [this] { submit_batch(); }) {}
+      : scheduler_(scheduler), log_(log), disk_evidence_(disk_evidence) {}
 
   // Completions run in call order, once the record is durable. It waits up to `max_delay` to share a sync.
   void append_record(const ShardRecord& record, Completion on_durable, Duration max_delay = {});
+
+  // Copies the mutation only once.
+  void append_record(RecordType type, ShardId shard_id, const Entry& entry, Completion on_durable,
+                     Duration max_delay = {});
 
   template <typename Body>
   void append_record(RecordType type, ShardId shard_id, const Body& body, Completion on_durable,
@@ -105,22 +121,25 @@ class LogWriter {
  private:
   struct Batch {
     std::string data;
+    std::string index;
     std::vector<Completion> completions;
     std::vector<Task> final_tasks;
     LogPosition min_position = 0;
+    Duration max_delay = Duration::max();
   };
   struct PeerDisk {
     DurableMark mark;
     bool is_logged = true;
   };
 
+  void append_pieces(const ShardRecord& record, std::string_view body_suffix, Completion on_durable,
+                     Duration max_delay);
   void submit_batch();
-  void complete_batch(LogPosition position);
+  void complete_batch(LogPosition position, std::string_view data);
 
   Scheduler& scheduler_;
   Log& log_;
   DiskEvidence& disk_evidence_;
-  Timer submit_timer_;
   bool is_submission_deferred_ = false;
   Batch open_batch_;
   bool is_atomic_ = false;

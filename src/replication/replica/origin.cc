@@ -26,7 +26,7 @@ void Origin::handle_write(NodeId sender_id, const WriteRequestMessage& request, 
       !is_version_acceptable(request.version_micros, *now_micros, is_batch_part)) {
     return send_reply(pending, WriteState::kUnavailable, 0);
   }
-  if (context_.store.is_fenced(state_.shard_id, request.mutation)) return send_reply(pending, WriteState::kFenced, 0);
+  if (is_write_fenced(request, state_.shard_id, context_.store)) return send_reply(pending, WriteState::kFenced, 0);
   if (exceeds_floor_lease(request, context_.floor_sync_micros)) return send_reply(pending, WriteState::kUnavailable, 0);
   if (!is_batch_part && context_.store.grows_oversized_row(state_.shard_id, request.mutation)) {
     return send_reply(pending, WriteState::kOverloaded, 0);
@@ -37,7 +37,9 @@ void Origin::handle_write(NodeId sender_id, const WriteRequestMessage& request, 
 }
 
 std::optional<WriteState> Origin::find_refusal(std::optional<ClockMicros> now_micros) const {
-  if (!state_.lifecycle.is_active() || !now_micros || state_.streams.is_own_tail_open() ||
+  // A coordinator replaces an unavailable origin by both others, which saves a round trip, and an overloaded one by
+  // one.
+  if (!state_.lifecycle.is_active() || context_.is_draining || !now_micros || state_.streams.is_own_tail_open() ||
       context_.store.may_lack_fences(state_.shard_id))
     return WriteState::kUnavailable;
   WriteState refusal = WriteState::kUnavailable;
@@ -45,8 +47,8 @@ std::optional<WriteState> Origin::find_refusal(std::optional<ClockMicros> now_mi
     if (!state_.peers[region].is_active || !state_.can_reach_peer(region)) continue;
     refusal = WriteState::kOverloaded;
     if (state_.peers[region].is_overloaded) continue;
-    const bool is_overloaded = context_.is_draining || context_.is_disk_overloaded() ||
-                               context_.is_pending_window_full() || pending_bytes_ >= kMaxShardPendingBytes;
+    const bool is_overloaded =
+        context_.is_disk_overloaded() || context_.is_pending_window_full() || pending_bytes_ >= kMaxShardPendingBytes;
     if (!is_overloaded) return std::nullopt;
   }
   return refusal;
@@ -79,7 +81,7 @@ void Origin::log_entry(PendingEntry pending) {
   measure_peers();
   if (pending.is_awaited) prompt_through_ = pending.sequence;
   const bool may_wait = !pending.is_awaited && sent_count_ == pending_.size() && can_send_early(pending);
-  const PendingEntry& queued = pending_.emplace_back(std::move(pending));
+  const PendingEntry& queued = pending_.push_back(std::move(pending));
   state_.streams.record_arrival(make_entry(queued), queued.requester.region);
   context_.log_writer.append_record(
       RecordType::kEntry, state_.shard_id, make_entry(queued),
@@ -124,7 +126,10 @@ void Origin::commit_entries() {
     if (pending.requester.node_id != NodeId{}) {
       answer_write(pending, is_fenced ? WriteState::kFenced : WriteState::kCommitted, pending.peer_clock_micros);
       const MonotonicTime now = context_.scheduler.get_time();
-      context_.commit_latency.add_sample(std::min(now - pending.send_time, kMaxResendTimeout));
+      // A longer time measures an outage, after which lost entries must be resent quickly.
+      if (const Duration latency = now - pending.send_time; latency < context_.options.request_timeout) {
+        context_.commit_latency.add_sample(std::min(latency, kMaxResendTimeout));
+      }
       context_.pending_window.record_latency(pending.append_pending_bytes, now - pending.append_time);
     }
     context_.pending_bytes -= pending.mutation.size() + kPendingOverheadBytes;

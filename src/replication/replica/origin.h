@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <string>
 
+#include "base/vector_queue.h"
 #include "replication/replica/pending_entry.h"
 #include "replication/replica/replica_state.h"
 
@@ -11,6 +11,8 @@ namespace tidemark::replication {
 // A replica's own stream. It logs each accepted write and sends it to both peers, and applies and answers it once any
 // two of the three have synced it. Until then the entry is pending and invisible. Before format 3, and for a few kinds
 // of entry, the sync precedes the sending.
+//
+// origin.cc accepts and commits writes; origin_sending.cc, origin_closure.cc and origin_recovery.cc have the rest.
 class Origin {
  public:
   explicit Origin(ReplicaState& state) : state_(state), context_(state.context) {}
@@ -80,7 +82,7 @@ class Origin {
 
   ReplicaState& state_;
   HostContext& context_;
-  std::deque<PendingEntry> pending_;
+  VectorQueue<PendingEntry> pending_;
   size_t sent_count_ = 0;        // The length of the prefix of pending_ that may be sent.
   Sequence synced_through_ = 0;  // Of this boot's entries.
   size_t unsynced_bytes_ = 0;

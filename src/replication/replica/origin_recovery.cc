@@ -60,7 +60,7 @@ Sequence Origin::get_contiguous_end() const {
 void Origin::close_gaps() {
   commit_through(get_committed());
   if (pending_.empty() || get_contiguous_end() == pending_.back().sequence) return;
-  std::deque<PendingEntry> entries = pending_;
+  VectorQueue<PendingEntry> entries = pending_;
   discard_pending();
   for (PendingEntry& entry : entries) {
     entry.previous = pending_.empty() ? get_committed() : pending_.back().sequence;

@@ -1,6 +1,7 @@
 // How an Origin sends, resends and confirms its entries.
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "replication/replica/origin.h"
 #include "replication/write_timeouts.h"
 
@@ -14,7 +15,12 @@ static_assert(kMaxUnsyncedBytes / kPendingOverheadBytes < kRunDistance / 2);
 // A larger entry fills a packet by itself.
 constexpr size_t kMaxQueuedEntryBytes = 1024;
 
-constexpr int kMaxBackoffShift = 5;
+// For this long after the farther peer has completed a quorum, it syncs at once too.
+constexpr Duration kFarUrgencyDuration = std::chrono::milliseconds(250);
+
+bool is_farther_peer(const std::array<Duration, kReplicaCount>& round_trips, RegionIndex region) {
+  return round_trips[region] >= std::ranges::min(round_trips) + kFarPeerSyncDelay;
+}
 
 }  // namespace
 
@@ -66,7 +72,11 @@ void Origin::defer_confirmation() {
 void Origin::handle_acknowledgement(const AcknowledgementMessage& acknowledgement) {
   if (!state_.accept_header(acknowledgement.header)) return;
   record_acknowledgement(acknowledgement);
+  const size_t pending_count = pending_.size();
   commit_entries();
+  if (pending_.size() < pending_count && is_farther_peer(round_trips_, acknowledgement.header.region)) {
+    context_.far_commit_time = context_.scheduler.get_time();
+  }
   if (!acknowledgement.has_gap) return;
   // The entries that were in flight behind the gap are refused too; one resend per round trip serves them all.
   const RegionIndex region = acknowledgement.header.region;
@@ -93,8 +103,8 @@ bool Origin::send_entry(const PendingEntry& pending, RegionIndex peer_region) {
   const AppendMessage append{state_.make_header(peer_region), may_answer ? pending.requester : Requester{},
                              make_entry(pending)};
   if (is_synced(pending)) return context_.send_message(peer_id, state_.shard_id, MessageType::kAppend, append);
-  const bool is_urgent =
-      pending.is_awaited || round_trips_[peer_region] < std::ranges::min(round_trips_) + kFarPeerSyncDelay;
+  const bool is_urgent = pending.is_awaited || !is_farther_peer(round_trips_, peer_region) ||
+                         pending.send_time < context_.far_commit_time + kFarUrgencyDuration;
   const bool is_queued = !is_urgent && context_.append_interval.get_average() < kBusyAppendInterval &&
                          pending.mutation.size() <= kMaxQueuedEntryBytes;
   const Duration sync_delay = is_urgent ? Duration{} : kFarPeerSyncDelay - (is_queued ? kFarPeerSendDelay : Duration{});
@@ -128,7 +138,7 @@ void Origin::check_resend() {
 Duration Origin::get_resend_timeout() const {
   const Duration timeout =
       kMinResendTimeout + 2 * context_.commit_latency.get_average() + get_transfer_allowance(context_.pending_bytes);
-  return std::min(timeout * (1 << std::min(resend_count_, kMaxBackoffShift)), kMaxResendTimeout);
+  return Backoff{timeout, kMaxResendTimeout}.get_delay(resend_count_);
 }
 
 }  // namespace tidemark::replication

@@ -11,13 +11,6 @@ namespace {
 
 constexpr uint64_t kEpochMultiplier = (uint64_t{1} << 21) + 1;
 
-// Release 0.3 sends no phase.
-ReplicaPhase get_phase(const proto::Status& status) {
-  if (status.phase() != 0) return static_cast<ReplicaPhase>(status.phase());
-  if (!status.is_joined()) return ReplicaPhase::kJoining;
-  return status.is_active() ? ReplicaPhase::kActive : ReplicaPhase::kVerifying;
-}
-
 }  // namespace
 
 void PeerSet::create_own_holder(const Holder& holder) {
@@ -74,7 +67,7 @@ void PeerSet::record_status(const proto::Status& status) {
   for (const proto::EntryRange& run : status.backlog_runs()) {
     if (run.stream() < kReplicaCount) peer.backlog_runs[run.stream()] = {run.after(), run.through()};
   }
-  peer.phase = get_phase(status);
+  peer.phase = static_cast<ReplicaPhase>(status.phase());
   peer.is_verified = (peer.is_verified || status.is_joined()) && !is_displaced(peer.phase);
   peer.has_skipped_own_entries = status.has_skipped_recipient_entries();
   peer.is_active = status.is_active();

@@ -9,9 +9,19 @@ namespace {
 
 constexpr Duration kMinRenewalInterval = std::chrono::milliseconds(100);
 
+// Release 0.3 sends neither a phase nor a time. P11 does not hold beside it, so the arrival time suffices.
+proto::Status upgrade_status(proto::Status status, ClockMicros arrival_micros) {
+  using enum ReplicaPhase;
+  const ReplicaPhase joined_phase = status.is_active() ? kActive : kVerifying;
+  status.set_phase(to_underlying(status.is_joined() ? joined_phase : kJoining));
+  if (status.is_active()) status.set_clock_micros(arrival_micros);
+  return status;
+}
+
 }  // namespace
 
 bool PeerTracker::handle_status(NodeId sender_id, const proto::Status& status) {
+  if (status.phase() == 0) return handle_status(sender_id, upgrade_status(status, context_.read_clock().value_or(0)));
   if (status.region() >= kReplicaCount || !check_own_disk(status)) return false;
   is_foreign_[status.region()] = state_.lifecycle.is_joined() &&
                                  have_different_founders(state_.peers.get_holders(), make_holders(status.holders()));
@@ -36,6 +46,7 @@ bool PeerTracker::handle_status(NodeId sender_id, const proto::Status& status) {
   state_.streams.confirm_entries(contact.applied);
   if (state_.streams.raise_tail_fences(make_vector(status.tail_fences())))
     state_.log_state([this] { broadcast_status(); });
+  if (state_.streams.is_log_damaged()) state_.log_losses.record_peer_status(status);
   state_.snapshot_readers.record_status(sender_id, contact.applied, status.is_joined(), context_.scheduler.get_time());
   if (status.region() != context_.region || !state_.peers.is_own_holder_current()) update_peer(sender_id, status);
   return true;
@@ -201,6 +212,7 @@ void PeerTracker::send_status(NodeId recipient_id, bool is_reply_requested) {
   if (const Vector& fences = state_.streams.get_durable_tail_fences(); fences != Vector{}) {
     store_vector(fences, status.mutable_tail_fences());
   }
+  state_.log_losses.store_status(status);
   status.set_flushed_closed_micros(state_.lifecycle.is_joined() ? state_.streams.get_flushed_closed_micros() : 0);
   store_vector(state_.streams.get_fork_counts(), status.mutable_fork_counts());
   for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) {

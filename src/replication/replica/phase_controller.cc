@@ -118,6 +118,11 @@ void PhaseController::advance_displacement() {
 
 absl::Status PhaseController::apply_plan(const proto::RecoveryPlan& plan) {
   Lifecycle& lifecycle = state_.lifecycle;
+  if (absl::c_linear_search(plan.confirmed_node_ids(), to_underlying(context_.node_id))) {
+    context_.disk_evidence.record_token(state_.shard_id);  // The confirmation has the effect of a shutdown token.
+    if (lifecycle.is_running()) advance_phase();
+    return absl::OkStatus();
+  }
   const Holder holder = make_holders(plan.holders())[context_.region];
   if (absl::c_linear_search(plan.discarded_node_ids(), to_underlying(context_.node_id))) {
     if (lifecycle.is_running() && !lifecycle.is_verified() && !join_) remove_replica_("recover discards the copy");
@@ -159,7 +164,8 @@ void PhaseController::promote_copy(const proto::RecoveryPlan& plan) {
   state_.log_state([] {});  // Lets a replay apply those entries before the sealed vector covers them.
   if (merges_copies) origin_.apply_pending();
   proto::Recovery recovery = plan.recovery();
-  if (!join_)
+  // The plan sets `kept` only if this copy's vectors may cover entries that it lacks.
+  if (!join_ && recovery.kept().empty())
     store_vector(plan.may_lack_writes() ? streams.get_applied() : streams.get_logged(), recovery.mutable_kept());
   if (!merges_copies) state_.recoveries.add_kept_copy(state_.peers.get_own_holder().generation, streams.get_logged());
   state_.recoveries.merge_recovery(recovery);
@@ -177,8 +183,14 @@ void PhaseController::promote_copy(const proto::RecoveryPlan& plan) {
   peer_tracker_.forget_conflicts();
   if (join_) state_.lifecycle.mark_joined();
   state_.log_state([this] {
-    state_.lifecycle.end_holder_change();
-    start_verifying(Verifier::Cause::kRecovery, "recover keeps the copy");
+    const auto finish_promotion = [this] {
+      state_.lifecycle.end_holder_change();
+      start_verifying(Verifier::Cause::kRecovery, "recover keeps the copy");
+    };
+    if (!state_.streams.is_log_damaged() || state_.lifecycle.is_removing()) return finish_promotion();
+    // A replay trusts no logged vector after the damage, and would wait for the lost entries again.
+    context_.store.put_checkpoint(state_.shard_id, state_.capture_state().SerializeAsString());
+    context_.store.wait_for_flush(FlushUrgency::kImmediate, state_.lifetime.guard_callback(finish_promotion));
   });
 }
 

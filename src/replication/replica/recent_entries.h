@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "model/mutation_extensions.h"
 #include "replication/messages.h"
 #include "replication/partition_hash.h"
 
@@ -30,6 +31,8 @@ class RecentEntries {
       if (entry.span > 1) return;
     }
     const std::optional<MutationHeader> header = read_mutation_header(entry.mutation);
+    // Any region can acknowledge a conditional write, whose commit has an attachment.
+    if (header && !read_mutation_extensions(entry.mutation).attachment.empty()) coordinator_region.reset();
     summaries_.push_back({header ? hash_written_partition(*header) : kAnyPartition, coordinator_region, !header});
     for (; summaries_.size() > kMaxCount; ++start_) summaries_.pop_front();
   }
@@ -48,10 +51,10 @@ class RecentEntries {
     return sequence;
   }
 
+  [[nodiscard]] Sequence get_end() const { return start_ + summaries_.size(); }
+
  private:
   static constexpr size_t kMaxCount = 1024;
-
-  [[nodiscard]] Sequence get_end() const { return start_ + summaries_.size(); }
 
   Sequence start_ = 0;  // The sequence before the first summary.
   std::deque<Summary> summaries_;

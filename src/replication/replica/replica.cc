@@ -15,7 +15,7 @@ constexpr Duration kRemovalPollInterval = std::chrono::milliseconds(100);
 
 Replica::Replica(HostContext& context, ShardId shard_id, const ShardAssignment& assignment,
                  std::function<void()> request_transfers, Callback<std::string> on_removed)
-    : state_(context, shard_id, assignment, [this] { handle_progress(); }),
+    : state_(context, shard_id, assignment, [this] { handle_stream_progress(); }),
       context_(context),
       request_transfers_(std::move(request_transfers)),
       on_removed_(std::move(on_removed)) {
@@ -164,6 +164,14 @@ void Replica::handle_message(NodeId sender_id, MessageType type, std::string_vie
     default:
       return;
   }
+}
+
+// Runs after most writes. The phase of an active replica changes only with a status or its assignment.
+void Replica::handle_stream_progress() {
+  if (!state_.lifecycle.is_active() || state_.streams.is_own_tail_open() || state_.streams.update_lag()) {
+    return handle_progress();
+  }
+  read_server_.serve_waiting_reads();
 }
 
 void Replica::handle_progress() {

@@ -49,6 +49,7 @@ class Replica {
   void write_local(std::string_view mutation, Task on_done);
 
  private:
+  void handle_stream_progress();
   void handle_progress();
   void start_removal(std::string_view reason);
   void delete_data();

@@ -16,6 +16,7 @@ void ReplicaState::load_state(const proto::ShardState& state) {
   streams.merge_state(state);
   streams.mark_tail_fences_durable(make_vector(state.tail_fences()));
   peers.load_state(state);
+  log_losses.load_state(state);
   recoveries.merge_recoveries(state.recoveries());
   for (const proto::DiskMark& disk : state.disk_marks()) {
     context.log_writer.record_mark(disk.disk_id(), {disk.boot_id(), disk.position()});
@@ -27,6 +28,7 @@ proto::ShardState ReplicaState::capture_state() const {
   lifecycle.store_state(state);
   streams.store_state(state);
   peers.store_state(state);
+  log_losses.store_state(state);
   recoveries.store_recoveries(*state.mutable_recoveries());
   for (const RegionIndex region : get_other_regions(context.region)) {
     context.log_writer.store_mark(peers.get_holder(region).disk_id, *state.add_disk_marks());

@@ -8,6 +8,7 @@
 #include "replication/repair/snapshot_demand.h"
 #include "replication/repair/snapshot_readers.h"
 #include "replication/replica/lifecycle.h"
+#include "replication/replica/log_losses.h"
 #include "replication/replica/peer_set.h"
 #include "replication/replica/stream_set.h"
 
@@ -62,6 +63,7 @@ class ReplicaState {
   StreamSet streams;
   PeerSet peers;
   RecoveryHistory recoveries;
+  LogLosses log_losses;
   SnapshotDemand snapshot_demand;
   SnapshotReaders snapshot_readers;
   ReadLease read_lease;

@@ -217,11 +217,6 @@ Vector StreamSet::get_past_commits() const {
   return commits;
 }
 
-std::optional<Vector> StreamSet::take_log_summary() {
-  const Vector summary = get_committed();
-  return std::exchange(log_summary_, summary) == summary ? std::nullopt : std::optional(summary);
-}
-
 Vector StreamSet::get_logged() const {
   Vector logged = get_confirmed();
   for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) {

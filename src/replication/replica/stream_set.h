@@ -43,6 +43,8 @@ class StreamSet {
   // Another replica holds these entries, so they and their predecessors are committed once they are durable here.
   void confirm_entries(RegionIndex stream, Sequence sequence);
   void confirm_entries(const Vector& vector);
+  // Forgets the unconfirmed entries above `sequence`, which must be known to be uncommitted.
+  void discard_unconfirmed_entries(RegionIndex stream, Sequence sequence);
   // For an entry that is not applied: whether a later one of its run is.
   [[nodiscard]] bool is_known_committed(const Entry& entry) const;
   [[nodiscard]] const UnconfirmedEntries& get_unconfirmed_entries(RegionIndex stream) const {
@@ -101,8 +103,6 @@ class StreamSet {
   void record_past_commits(const Vector& vector) { raise_vector(past_commits_, vector); }
   // As get_committed, but includes the entries that are known to be lost with damaged log records.
   [[nodiscard]] Vector get_past_commits() const;
-  // Returns the highest committed sequences in the log if they have changed since the last call.
-  [[nodiscard]] std::optional<Vector> take_log_summary();
 
   [[nodiscard]] const Stream& operator[](RegionIndex stream) const { return streams_[stream]; }
   [[nodiscard]] EntryArchive& get_archive(RegionIndex stream) { return archives_[stream]; }
@@ -169,7 +169,6 @@ class StreamSet {
   ClockMicros flushed_closed_micros_ = 0;
   Vector overdue_{};
   std::optional<MonotonicTime> lag_start_;
-  Vector log_summary_{};
   Vector past_commits_{};
   bool is_origin_ = false;
   bool is_log_damaged_ = false;

@@ -20,6 +20,10 @@ void StreamSet::confirm_entries(const Vector& vector) {
   for (const RegionIndex stream : get_other_regions(environment_.region)) confirm_entries(stream, vector[stream]);
 }
 
+void StreamSet::discard_unconfirmed_entries(RegionIndex stream, Sequence sequence) {
+  unconfirmed_entries_[stream].remove_after(sequence);
+}
+
 bool StreamSet::is_known_committed(const Entry& entry) const {
   return streams_[entry.stream].get_applied().overlaps_range(entry.sequence, entry.sequence + kRunDistance);
 }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "replication/write_timeouts.h"
 
 namespace tidemark::replication {
@@ -25,6 +27,7 @@ void TailRecovery::fence_own_tail() {
 void TailRecovery::advance_recovery() {
   StreamSet& streams = state_.streams;
   if (!state_.lifecycle.is_replicating()) return;
+  for (const RegionIndex stream : get_other_regions(context_.region)) discard_orphaned_entries(stream);
   if (!streams.is_own_tail_open()) return origin_.start_run();
   const RegionIndex own_region = context_.region;
   const Sequence end = origin_.get_contiguous_end();
@@ -46,6 +49,29 @@ void TailRecovery::advance_recovery() {
   }
 }
 
+// A second copy of an orphaned entry would have come with its predecessors. Both peers have reported all that they can
+// ever accept below the tail fence, and neither has lost such a copy: its LogRepair would not have finished.
+void TailRecovery::discard_orphaned_entries(RegionIndex stream) {
+  const UnconfirmedEntries& unconfirmed = state_.streams.get_unconfirmed_entries(stream);
+  const Sequence last_sequence = unconfirmed.get_last_sequence();
+  if (last_sequence == 0) return;
+  Sequence reachable_end = state_.streams.get_confirmed()[stream];
+  for (const RegionIndex region : get_other_regions(context_.region)) {
+    const Peer& peer = state_.peers[region];
+    if (!peer.is_verified || !peer.is_active || peer.tail_fences[stream] < last_sequence) return;
+    reachable_end = std::max(reachable_end, peer.logged[stream]);
+  }
+  for (const OwnedEntry& element : unconfirmed.get_elements()) {
+    const Entry entry = element.get_entry();
+    if (entry.get_committed() > reachable_end) return;  // A committed entry is lost, which needs `tidemark recover`.
+    if (entry.get_previous() == reachable_end) reachable_end = entry.sequence;
+  }
+  if (reachable_end >= last_sequence) return;
+  spdlog::warn("discarding uncommitted entries after a damaged log record: shard={} stream={} after_sequence={}",
+               to_underlying(state_.shard_id), stream, reachable_end);
+  state_.streams.discard_unconfirmed_entries(stream, reachable_end);
+}
+
 void TailRecovery::send_offers() {
   if (!state_.lifecycle.is_joined() || is_displaced(state_.lifecycle.get_phase())) return;
   for (const RegionIndex stream : get_other_regions(context_.region)) {
@@ -55,13 +81,12 @@ void TailRecovery::send_offers() {
 
 void TailRecovery::send_offers(RegionIndex stream, RegionIndex recipient) {
   size_t size_bytes = 0;
-  Sequence last_sequence = 0;
-  uint64_t uncommitted_span = 0;
+  const Sequence confirmed = state_.streams.get_confirmed()[stream];
   for (const UnconfirmedEntries::Element& element : state_.streams.get_unconfirmed_entries(stream).get_elements()) {
     if (size_bytes >= kMaxOfferBytes || context_.scheduler.get_time() - element.log_time < kOfferDelay) return;
     Entry entry = element.get_entry();
-    uncommitted_span = entry.get_previous() == std::exchange(last_sequence, entry.sequence) ? uncommitted_span + 1 : 0;
-    entry.uncommitted_span = uncommitted_span;
+    // Raises the entry's commit index to what this replica has confirmed since.
+    entry.uncommitted_span = entry.get_previous() - std::clamp(confirmed, entry.get_committed(), entry.get_previous());
     if (entry.sequence <= state_.peers[recipient].applied[stream]) continue;
     size_bytes += entry.mutation.size();
     context_.send_message(state_.peers.get_holder(recipient).node_id, state_.shard_id, MessageType::kOffer,

@@ -10,6 +10,9 @@ namespace tidemark::replication {
 // While it is away, a peer offers them to the other, whose copy commits them. A restarted origin first raises its
 // stream's tail fence, which ends that. Then it takes every entry that one fenced peer holds: those include all that
 // are committed, because they are on both peers. Its next entry jumps over whatever only the other peer holds.
+//
+// Log damage can take an unconfirmed entry from its only copy. The entries after it are then orphaned: no replica can
+// accept them, so their holder discards them.
 class TailRecovery {
  public:
   TailRecovery(ReplicaState& state, Origin& origin) : state_(state), context_(state.context), origin_(origin) {}
@@ -24,6 +27,7 @@ class TailRecovery {
   void handle_offer(NodeId sender_id, const OfferMessage& offer);
 
  private:
+  void discard_orphaned_entries(RegionIndex stream);
   void send_offers(RegionIndex stream, RegionIndex recipient);
   void handle_own_entry(const Entry& entry);
   void commit_entry(const Entry& entry);

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <deque>
 
+#include "base/vector_queue.h"
 #include "replication/replica/owned_entry.h"
 
 namespace tidemark::replication {
@@ -45,21 +45,22 @@ class UnconfirmedEntries {
   }
 
   void remove_first() { elements_.pop_front(); }
+  void remove_after(Sequence sequence) { elements_.erase(find_first_from(sequence + 1), elements_.end()); }
 
   // Whether a confirmation has preceded the entry.
   [[nodiscard]] bool is_confirmed(Sequence sequence) const { return is_followed_in_run(sequence, confirmed_through_); }
   [[nodiscard]] bool contains_entry(Sequence sequence) const {
     return std::ranges::binary_search(elements_, sequence, {}, &Element::get_sequence);
   }
-  [[nodiscard]] const std::deque<Element>& get_elements() const { return elements_; }
+  [[nodiscard]] const VectorQueue<Element>& get_elements() const { return elements_; }
   [[nodiscard]] Sequence get_last_sequence() const { return elements_.empty() ? 0 : elements_.back().get_sequence(); }
 
  private:
-  std::deque<Element>::iterator find_first_from(Sequence sequence) {
+  VectorQueue<Element>::Iterator find_first_from(Sequence sequence) {
     return std::ranges::lower_bound(elements_, sequence, {}, &Element::get_sequence);
   }
 
-  std::deque<Element> elements_;
+  VectorQueue<Element> elements_;
   Sequence confirmed_through_ = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "replication/replica/verifier.h"
 
+#include <algorithm>
+
 #include "replication/lease/lease_timeouts.h"
 
 namespace tidemark::replication {
@@ -14,10 +16,15 @@ void Verifier::handle_status(const proto::Status& status) {
   progress.has_stored_holder_reported |= status.is_joined() ? sender == stored_holders_[region] : is_stored_replica;
   if (!status.is_joined()) progress.joining_replica_id = sender.get_replica_id();
   if (status.is_joined() && progress.joining_replica_id == sender.get_replica_id()) progress.joining_replica_id = 0;
-  if (!status.is_joined() || sender != state_.peers.get_holder(region) || sender == progress.holder) return;
-  progress.holder = sender;
-  progress.logged = make_vector(status.logged());
-  progress.has_local_records = false;
+  if (!status.is_joined() || sender != state_.peers.get_holder(region)) return;
+  const Vector logged = make_vector(status.logged());
+  if (std::exchange(progress.holder, sender) != sender) {
+    progress.logged = logged;
+    progress.has_local_records = false;
+  } else if (status.is_active()) {
+    // Log damage may have taken uncommitted entries from the peer since its first status.
+    std::ranges::transform(progress.logged, logged, progress.logged.begin(), std::ranges::min);
+  }
 }
 
 void Verifier::handle_snapshot(RegionIndex source, const CompletedSnapshot& snapshot) {

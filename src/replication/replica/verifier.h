@@ -38,7 +38,7 @@ class Verifier {
     bool has_stored_holder_reported = false;
     uint64_t joining_replica_id = 0;  // Of the last replica of the region that reported that it has not joined.
     Holder holder;                    // To which the other fields refer.
-    Vector logged{};                  // In its first status.
+    Vector logged{};                  // In its first status, as far as it still holds those entries.
     bool has_local_records = false;
   };
 

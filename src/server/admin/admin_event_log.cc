@@ -28,7 +28,7 @@ void AdminEventLog::log_repeated_request(const HttpRequest& request, const HttpR
   const std::string host = request.client_address.substr(0, request.client_address.rfind(':'));
   const std::string key = fmt::format("{} {} {}", request.path, host, response.status_code);
   const MonotonicTime now = std::chrono::steady_clock::now();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::erase_if(next_log_times_, [now](const auto& entry) { return entry.second <= now; });
   if (next_log_times_.try_emplace(key, now + kRepeatInterval).second) write_line(request, response, {});
 }

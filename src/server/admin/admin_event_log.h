@@ -1,11 +1,9 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
-
 #include <map>
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "server/admin/http_server.h"
 
 namespace tidemark::server {
@@ -21,7 +19,7 @@ class AdminEventLog {
   void log_repeated_request(const HttpRequest& request, const HttpResponse& response);
 
  private:
-  std::mutex mutex_;
+  Mutex mutex_;
   std::map<std::string, MonotonicTime> next_log_times_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -5,6 +5,7 @@
 #include "backup/backup_files.h"
 #include "backup/row_block.h"
 #include "backup/store.h"
+#include "backup/timeouts.h"
 #include "base/loop_assignment.h"
 #include "base/status_macros.h"
 #include "catalog/descriptor_records.h"
@@ -18,10 +19,8 @@ namespace {
 using catalog::DescriptorKind;
 using replication::ReadLevel;
 
-// A reply ends after the page that reaches either limit.
+// A reply ends after the page that reaches this size or backup::kBlockDuration.
 constexpr size_t kBlockBytes = size_t{2} << 20;
-constexpr Duration kBlockDuration = std::chrono::seconds(2);
-constexpr Duration kFileRequestDuration = std::chrono::seconds(1);
 
 template <typename Request>
 absl::StatusOr<std::shared_ptr<const backup::ShardView>> find_view(const NodeHandles& node, const Request& request) {
@@ -126,7 +125,7 @@ absl::StatusOr<backup::RowsReply> read_row_block(const NodeHandles& node, const 
   start_position.set_first_token(get_first_token(static_cast<ShardId>(request.shard())));
   backup::ScanPosition position = request.has_position() ? request.position() : start_position;
   backup::RowBlockWriter writer;
-  const MonotonicTime end_time = std::chrono::steady_clock::now() + kBlockDuration;
+  const MonotonicTime end_time = std::chrono::steady_clock::now() + backup::kBlockDuration;
   backup::RowsReply reply;
   size_t preceding_bytes = 0;
   const auto finish_block = [&](backup::RowBlock& block) -> absl::Status {
@@ -157,7 +156,7 @@ absl::StatusOr<backup::FileReply> write_shard_files(const NodeHandles& node, con
   TIDEMARK_ASSIGN_OR_RETURN(const ShardId shard_id, parse_shard_id(request.shard()));
   TIDEMARK_ASSIGN_OR_RETURN(const auto snapshot, node.backup_snapshots->renew_snapshot(request.snapshot_id()));
   NodeSnapshot::FileJob& job = snapshot->get_file_job(shard_id);
-  const std::lock_guard lock(job.mutex);
+  const MutexLock lock(job.mutex);
   // An error discards the copier, because its file may have lost unsynced blocks.
   std::unique_ptr<backup::ShardCopier> copier = std::move(job.copier);
   if (std::exchange(job.directory, request.directory()) != request.directory()) {
@@ -170,7 +169,7 @@ absl::StatusOr<backup::FileReply> write_shard_files(const NodeHandles& node, con
     if (copier == nullptr) {
       TIDEMARK_ASSIGN_OR_RETURN(copier, create_copier(node, request));
     }
-    const MonotonicTime end_time = std::chrono::steady_clock::now() + kFileRequestDuration;
+    const MonotonicTime end_time = std::chrono::steady_clock::now() + backup::kFileRequestDuration;
     while (!copier->is_exhausted() && std::chrono::steady_clock::now() < end_time) {
       TIDEMARK_ASSIGN_OR_RETURN(const backup::RowsReply rows, read_row_block(node, copier->make_request()));
       TIDEMARK_RETURN_IF_ERROR(copier->append_reply(rows));

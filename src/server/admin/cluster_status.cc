@@ -34,6 +34,7 @@ void copy_report(const NodeReport& report, bool is_node_isolated, NodeStatus& no
   if (report.has_certificate_expiry_time()) node.set_certificate_expiry_time(report.certificate_expiry_time());
   node.set_damaged_range_count(report.damaged_range_count());
   node.set_is_log_overloaded(report.is_log_overloaded());
+  node.set_is_log_damaged(report.is_log_damaged());
 }
 
 void add_nodes(const cluster::ClusterRecord& record, const std::vector<absl::StatusOr<NodeReport>>& reports,
@@ -140,6 +141,23 @@ int count_spare_time_servers(const cluster::ClusterRecord& record, const Cluster
          (record.time_servers().node_ids_size() / 2 + 1);
 }
 
+// A node that is down reports nothing. It blocks no rollback, which may be what lets it start.
+std::string get_rollback_blocker(const UpgradeStatus& upgrade) {
+  std::vector<std::string> blockers;
+  for (const NodeStatus& node : upgrade.nodes()) {
+    if (node.newest_format() < upgrade.newest_format()) continue;
+    if (!node.is_rollback_possible()) return "finalization has begun";
+    if (node.damaged_range_count() > 0) {
+      blockers.push_back(fmt::format("node {} must first repair {} damaged ranges (see `tidemark repair`)",
+                                     node.node_id(), node.damaged_range_count()));
+    }
+    if (node.is_log_damaged()) {
+      blockers.push_back(fmt::format("node {} still retains damaged log records", node.node_id()));
+    }
+  }
+  return fmt::format("{}", fmt::join(blockers, "; "));
+}
+
 std::string get_finalize_blocker(const UpgradeStatus& upgrade, const std::vector<uint32_t>& down_node_ids) {
   std::vector<std::string> blockers;
   for (const NodeStatus& node : upgrade.nodes()) {
@@ -192,11 +210,10 @@ UpgradeStatus summarize_upgrade(const ClusterStatus& status, const std::vector<u
   for (const NodeStatus& node : status.nodes()) {
     upgrade.set_newest_format(std::max(upgrade.newest_format(), node.newest_format()));
   }
-  upgrade.set_is_rollback_possible(upgrade.newest_format() > upgrade.active_format() &&
-                                   absl::c_all_of(status.nodes(), [&upgrade](const NodeStatus& node) {
-                                     return node.newest_format() < upgrade.newest_format() ||
-                                            node.is_rollback_possible();
-                                   }));
+  if (upgrade.newest_format() > upgrade.active_format()) {
+    upgrade.set_rollback_blocker(get_rollback_blocker(upgrade));
+    upgrade.set_is_rollback_possible(upgrade.rollback_blocker().empty());
+  }
   upgrade.set_finalize_blocker(get_finalize_blocker(upgrade, down_node_ids));
   upgrade.set_can_finalize(upgrade.newest_format() > upgrade.active_format() && upgrade.finalize_blocker().empty());
   return upgrade;

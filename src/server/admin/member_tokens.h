@@ -1,14 +1,12 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
-
 #include <condition_variable>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/transport.h"
 #include "net/event_loop.h"
 
@@ -36,7 +34,7 @@ class MemberTokens {
   net::EventLoop& loop_;
   Transport& transport_;
   const std::string own_token_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::condition_variable token_received_;
   std::map<NodeId, std::string> tokens_ ABSL_GUARDED_BY(mutex_);
 };

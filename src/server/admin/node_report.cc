@@ -94,6 +94,7 @@ NodeReport collect_node_report(const NodeHandles& node) {
   const bool is_clock_ready = call_on_loop(node.loops.front().loop, [&] {
     report.set_cluster_id(node.membership.get_record().cluster_id());
     report.set_is_log_overloaded(node.data_directory.get_log(0).is_overloaded());
+    report.set_is_log_damaged(node.data_directory.get_log(0).has_damage());
     for (const cluster::Member& member : node.membership.get_record().members()) {
       if (!node.membership.is_live(NodeId{member.node_id()})) report.add_silent_node_ids(member.node_id());
     }

@@ -78,7 +78,7 @@ absl::Status make_stale_error(const NodeHandles& node) {
 }  // namespace
 
 absl::StatusOr<backup::SnapshotReply> NodeSnapshot::run_step(const NodeHandles& node, const SnapshotRequest& request) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (request.step() != finished_step_ + 1) {
     return absl::FailedPreconditionError(
         fmt::format("step={} does not follow step {}", static_cast<int>(request.step()), finished_step_));
@@ -104,7 +104,7 @@ absl::StatusOr<backup::SnapshotReply> NodeSnapshot::run_step(const NodeHandles& 
 }
 
 absl::StatusOr<std::shared_ptr<const ShardView>> NodeSnapshot::get_view(ShardId shard_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (finished_step_ == SnapshotRequest::MERGE_BATCHES && views_.contains(shard_id)) return views_.at(shard_id);
   return absl::UnavailableError(fmt::format("the node's snapshot lacks shard {}", to_underlying(shard_id)));
 }
@@ -113,7 +113,7 @@ absl::Status NodeSnapshot::record_intents(const NodeHandles& node) {
   recorder_ = std::make_shared<backup::IntentRecorder>(node.config.memory_limit_bytes / kIntentMemoryDivisor);
   for (size_t index = 0; index < node.loops.size(); ++index) {
     node.loops[index].loop.run_task_and_wait(
-        [&] { node.data_directory.get_replica_store(index).add_observer(recorder_); });
+        [&, recorder = recorder_] { node.data_directory.get_replica_store(index).add_observer(recorder); });
   }
   for (PinningReplica& replica : pin_replicas(node, [](ShardId /*shard_id*/) { return true; })) {
     TIDEMARK_RETURN_IF_ERROR(recorder_->add_stored_intents(replica.status.shard_id, *replica.shard.get()));
@@ -124,7 +124,9 @@ absl::Status NodeSnapshot::record_intents(const NodeHandles& node) {
 
 void NodeSnapshot::pin_shards(const NodeHandles& node) {
   remove_stale_replicas(node);
-  for (PinningReplica& replica : pin_replicas(node, [this](ShardId shard_id) { return views_.contains(shard_id); })) {
+  for (PinningReplica& replica : pin_replicas(node, [this](ShardId shard_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+         return views_.contains(shard_id);
+       })) {
     views_[replica.status.shard_id] = make_view(replica);
   }
   std::erase_if(views_, [](const auto& entry) { return entry.second == nullptr; });
@@ -138,9 +140,8 @@ absl::Status NodeSnapshot::list_batches(const NodeHandles& node, backup::Snapsho
   intents_ = std::move(recording.intents);
   for (const auto& [version, shard_intents] : intents_) {
     const std::vector<ShardId>& shard_ids = shard_intents.begin()->second.shard_ids;
-    const auto lacks_intent = [this, &recorded = shard_intents](ShardId shard_id) {
-      return views_.contains(shard_id) && !recorded.contains(shard_id);
-    };
+    const auto lacks_intent = [this, &recorded = shard_intents](ShardId shard_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(
+                                  mutex_) { return views_.contains(shard_id) && !recorded.contains(shard_id); };
     if (absl::c_any_of(shard_ids, lacks_intent)) continue;
     backup::Batch& batch = *reply.add_batches();
     append_version(*batch.mutable_version(), version);

@@ -3,11 +3,11 @@
 #include <array>
 #include <map>
 #include <memory>
-#include <mutex>
 
 #include "backup/intent_recorder.h"
 #include "backup/shard_copier.h"
 #include "backup/shard_view.h"
+#include "base/mutex.h"
 #include "server/admin/node_handles.h"
 
 namespace tidemark::server {
@@ -18,10 +18,11 @@ class NodeSnapshot {
  public:
   // The writing of one shard's files by this node. It outlasts the command, which can therefore be resumed.
   struct FileJob {
-    std::mutex mutex;  // Guards the other members.
-    std::string directory;
-    std::unique_ptr<backup::ShardCopier> copier;  // Null before the start, after an error and once `file` is set.
-    std::optional<backup::ShardFile> file;
+    Mutex mutex;
+    std::string directory ABSL_GUARDED_BY(mutex);
+    std::unique_ptr<backup::ShardCopier> copier
+        ABSL_GUARDED_BY(mutex);  // Null before the start, after an error and once `file` is set.
+    std::optional<backup::ShardFile> file ABSL_GUARDED_BY(mutex);
   };
 
   // Returns FailedPrecondition unless the request's step is the next one, and Unavailable once no replica is left.
@@ -33,18 +34,19 @@ class NodeSnapshot {
   FileJob& get_file_job(ShardId shard_id) { return file_jobs_[to_underlying(shard_id)]; }
 
  private:
-  absl::Status record_intents(const NodeHandles& node);
-  void pin_shards(const NodeHandles& node);
-  absl::Status list_batches(const NodeHandles& node, backup::SnapshotReply& reply);
-  absl::Status merge_batches(const backup::SnapshotRequest& request);
-  void remove_stale_replicas(const NodeHandles& node);
+  absl::Status record_intents(const NodeHandles& node) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void pin_shards(const NodeHandles& node) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status list_batches(const NodeHandles& node, backup::SnapshotReply& reply)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status merge_batches(const backup::SnapshotRequest& request) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void remove_stale_replicas(const NodeHandles& node) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::array<FileJob, kShardCount> file_jobs_;
-  std::mutex mutex_;  // Guards the members below.
-  int finished_step_ = backup::SnapshotRequest::RENEW;
-  std::map<ShardId, std::shared_ptr<backup::ShardView>> views_;  // Null before PIN_SHARDS.
-  std::shared_ptr<backup::IntentRecorder> recorder_;
-  backup::RecordedIntents intents_;
+  Mutex mutex_;
+  int finished_step_ ABSL_GUARDED_BY(mutex_) = backup::SnapshotRequest::RENEW;
+  std::map<ShardId, std::shared_ptr<backup::ShardView>> views_ ABSL_GUARDED_BY(mutex_);  // Null before PIN_SHARDS.
+  std::shared_ptr<backup::IntentRecorder> recorder_ ABSL_GUARDED_BY(mutex_);
+  backup::RecordedIntents intents_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace tidemark::server

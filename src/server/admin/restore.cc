@@ -6,9 +6,9 @@
 #include <thread>
 
 #include "backup/row_block.h"
+#include "base/concurrent_steps.h"
 #include "base/loop_assignment.h"
 #include "base/status_macros.h"
-#include "catalog/concurrent_steps.h"
 #include "model/mutation.h"
 #include "model/token.h"
 #include "server/admin/backup.h"
@@ -19,7 +19,6 @@ namespace {
 
 using backup::SchemaChange;
 using catalog::Conditional;
-using catalog::StatusCallback;
 using replication::Outcome;
 
 constexpr size_t kConcurrentChangeCount = 16;
@@ -35,9 +34,9 @@ absl::Status check_deadline(const NodeHandles& node, ClockMicros deadline_micros
 }
 
 absl::Status run_steps_on_loop(net::EventLoop& loop, size_t step_count, size_t max_concurrency,
-                               const catalog::IndexedStep& step) {
+                               const IndexedStep& step) {
   return wait_for_callback<absl::Status>(
-      loop, [&](StatusCallback on_done) { catalog::run_steps(step_count, max_concurrency, step, std::move(on_done)); });
+      loop, [&](StatusCallback on_done) { run_steps(step_count, max_concurrency, step, std::move(on_done)); });
 }
 
 void apply_change(catalog::Catalog& catalog, const SchemaChange& change, catalog::ChangeCallback on_done) {
@@ -108,8 +107,7 @@ absl::StatusOr<backup::WriteReply> apply_schema_changes(const NodeHandles& node,
   TIDEMARK_RETURN_IF_ERROR(run_steps_on_loop(
       handles.loop, request.changes_size(), kConcurrentChangeCount, [&](size_t index, StatusCallback on_done) {
         if (absl::Status status = check_deadline(node, request.deadline_micros()); !status.ok()) return on_done(status);
-        apply_change(handles.catalog, request.changes(static_cast<int>(index)),
-                     catalog::discard_value(std::move(on_done)));
+        apply_change(handles.catalog, request.changes(static_cast<int>(index)), discard_value(std::move(on_done)));
       }));
   return backup::WriteReply();
 }

@@ -12,14 +12,14 @@ constexpr int kMaxIdleCheckCount = 3600;
 
 void SnapshotLeases::add_snapshot(uint64_t snapshot_id, std::shared_ptr<NodeSnapshot> snapshot, Scheduler& scheduler,
                                   const Log& log) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (leases_.emplace(snapshot_id, Lease{std::move(snapshot), log.is_space_low()}).second) {
     schedule_check(snapshot_id, scheduler, log);
   }
 }
 
 absl::StatusOr<std::shared_ptr<NodeSnapshot>> SnapshotLeases::renew_snapshot(uint64_t snapshot_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = leases_.find(snapshot_id);
   if (found == leases_.end()) {
     return absl::UnavailableError("the node has restarted or released the backup's snapshot; start a new backup");
@@ -29,10 +29,11 @@ absl::StatusOr<std::shared_ptr<NodeSnapshot>> SnapshotLeases::renew_snapshot(uin
 }
 
 void SnapshotLeases::release_snapshot(uint64_t snapshot_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   leases_.erase(snapshot_id);
 }
 
+// Another thread destroys this object while the loop runs, so a Lifetime would not suffice.
 void SnapshotLeases::schedule_check(uint64_t snapshot_id, Scheduler& scheduler, const Log& log) {
   scheduler.schedule_task(kCheckInterval, [lifetime = weak_from_this(), snapshot_id, &scheduler, &log] {
     const std::shared_ptr<SnapshotLeases> leases = lifetime.lock();
@@ -43,7 +44,7 @@ void SnapshotLeases::schedule_check(uint64_t snapshot_id, Scheduler& scheduler, 
 }
 
 bool SnapshotLeases::check_lease(uint64_t snapshot_id, bool is_space_low) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = leases_.find(snapshot_id);
   if (found == leases_.end()) return false;
   const bool is_expired = ++found->second.idle_check_count > kMaxIdleCheckCount;

@@ -4,9 +4,9 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 
 #include "base/log.h"
+#include "base/mutex.h"
 
 namespace tidemark::server {
 
@@ -35,8 +35,8 @@ class SnapshotLeases : public std::enable_shared_from_this<SnapshotLeases> {
   // Returns whether the snapshot remains.
   bool check_lease(uint64_t snapshot_id, bool is_space_low);
 
-  std::mutex mutex_;
-  std::map<uint64_t, Lease> leases_;
+  Mutex mutex_;
+  std::map<uint64_t, Lease> leases_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace tidemark::server

@@ -99,7 +99,17 @@ absl::StatusOr<ClusterRecord> fetch_record(const Config& config, const HttpCalle
 }
 
 absl::Status check_not_foreign(const Config& config, const HttpCaller& make_calls, const ClusterRecord& record) {
-  const auto records = fetch_records(make_calls, sample_members(config, record, 0), kForeignCheckTimeout).records;
+  const std::vector<Address> addresses = sample_members(config, record, 0);
+  std::vector<ClusterRecord> records = fetch_records(make_calls, addresses, kForeignCheckTimeout).records;
+  // The other cluster may have replaced the founding members that `record` lists, so its own members count too.
+  const auto other = absl::c_find_if(records, [&](const ClusterRecord& fetched) {
+    return !is_same_cluster(record, fetched) && validate_record(fetched).ok();
+  });
+  if (other != records.end()) {
+    std::vector<Address> further_addresses = sample_members(config, *other, 0);
+    std::erase_if(further_addresses, [&](const Address& address) { return absl::c_linear_search(addresses, address); });
+    absl::c_move(fetch_records(make_calls, further_addresses, kForeignCheckTimeout).records, back_inserter(records));
+  }
   const bool is_outnumbered = 2 * (count_same_cluster(records, record) + 1) < records.size() + 1;
   return is_outnumbered ? make_foreign_directory_error(config) : absl::OkStatus();
 }

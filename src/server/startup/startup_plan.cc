@@ -84,6 +84,10 @@ bool can_peers_rebuild(const Config& config, const HttpCaller& make_calls, const
   return true;
 }
 
+absl::Status wait_if_disk_is_full(const absl::Status& status) {
+  return absl::IsResourceExhausted(status) ? absl::UnavailableError(status.message()) : status;
+}
+
 absl::StatusOr<StartupPlan> try_planning_with_lock(const Config& config, StartupPlanner& planner,
                                                    const StartupInput& input, size_t retry_count) {
   std::unique_ptr<lifecycle::DirectoryLock> lock;
@@ -113,6 +117,7 @@ absl::StatusOr<StartupPlan> StartupPlanner::try_planning(const StartupInput& inp
   }
   if (survey_.has_data) plan.owner.founding_id = survey_.owner ? survey_.owner->founding_id : 0;
   plan.is_lineage_known = !survey_.has_data || plan.owner.founding_id != 0;
+  if (!survey_.manifest_damage.empty()) TIDEMARK_RETURN_IF_ERROR(restore_manifest(plan.record));
   if (!survey_.inconsistency.empty()) TIDEMARK_RETURN_IF_ERROR(reset_contents(plan.record, input));
   return plan;
 }
@@ -140,6 +145,10 @@ absl::StatusOr<ClusterRecord> StartupPlanner::find_record(const StartupInput& in
     record = fetch_record(config_, make_calls_, {*input.offered_seed});
   if (record.ok()) return register_node(config_, *std::move(record));
   if (!absl::IsUnavailable(record.status()) || !config_.seeds.empty()) return record;
+  if (!survey_.manifest_damage.empty()) {
+    return absl::UnavailableError(
+        fmt::format("the manifest and the cluster record are damaged, and {}", std::string(record.status().message())));
+  }
   if (survey_.has_data) return reconstruct_record(config_, survey_);
   return absl::UnavailableError(
       fmt::format("the data directory is empty, and {}; mount the volume, or run `tidemark init` for a new cluster",
@@ -153,6 +162,15 @@ absl::Status StartupPlanner::check_membership(const ClusterRecord& record) const
       fmt::format("node {} is not a member of cluster {:?}", to_underlying(config_.node_id), record.cluster_name()));
 }
 
+// The record may lag behind a finalization. This release reads the later format anyway, and gossip activates it again.
+absl::Status StartupPlanner::restore_manifest(const ClusterRecord& record) {
+  TIDEMARK_RETURN_IF_ERROR(format::check_manifest({.active_format = record.active_format()}));
+  spdlog::error("the manifest is damaged, and is restored from the cluster record: format={} damage={:?}",
+                record.active_format(), survey_.manifest_damage);
+  return wait_if_disk_is_full(lifecycle::DirectoryLayout(file_system_, config_.data_directory)
+                                  .write_manifest(format::make_manifest(record.active_format())));
+}
+
 absl::Status StartupPlanner::reset_contents(const ClusterRecord& record, const StartupInput& input) {
   lifecycle::DirectoryLayout layout(file_system_, config_.data_directory);
   if (input.is_reset_confirmed) {
@@ -163,8 +181,7 @@ absl::Status StartupPlanner::reset_contents(const ClusterRecord& record, const S
                     "parts back, start the other nodes, or run `tidemark recover`",
                     survey_.inconsistency));
   }
-  const absl::Status status = layout.mark_lost(survey_.inconsistency);
-  return absl::IsResourceExhausted(status) ? absl::UnavailableError(status.message()) : status;
+  return wait_if_disk_is_full(layout.mark_lost(survey_.inconsistency));
 }
 
 absl::StatusOr<StartupPlan> plan_startup(const Config& config, WaitingEndpoint& endpoint, StopSignal& stop_signal) {

@@ -36,6 +36,7 @@ class StartupPlanner {
  private:
   [[nodiscard]] absl::StatusOr<cluster::ClusterRecord> find_record(const StartupInput& input, size_t retry_count) const;
   absl::Status check_membership(const cluster::ClusterRecord& record) const;
+  absl::Status restore_manifest(const cluster::ClusterRecord& record);
   absl::Status reset_contents(const cluster::ClusterRecord& record, const StartupInput& input);
 
   const Config& config_;
@@ -50,7 +51,8 @@ class StartupPlanner {
 // Finds the cluster that the node belongs to. Blocks, explaining why through `endpoint`,
 //  - while the directory is empty, until a member sends the record or `tidemark init` founds the cluster;
 //  - while its parts are inconsistent, until the other replicas can rebuild it or `tidemark recover` confirms. Then it
-//    marks the contents as lost, which is the only change that it ever makes to the directory.
+//    marks the contents as lost.
+// Its only other change to the directory is to replace a damaged manifest.
 // A new node registers as a spare. Returns Cancelled if `stop_signal` fires, and FailedPrecondition if the directory is
 // locked, belongs to another node or cluster or needs another release, or if the node was removed.
 absl::StatusOr<StartupPlan> plan_startup(const Config& config, WaitingEndpoint& endpoint, StopSignal& stop_signal);

@@ -15,8 +15,8 @@ using cluster::ClusterRecord;
 // Returns an empty string if the file is missing or damaged.
 absl::StatusOr<std::string> read_state_file(storage::FileSystem& file_system, const Config& config,
                                             const std::string& name) {
-  const std::string state_path = lifecycle::DirectoryLayout(file_system, config.data_directory).get_state_path();
-  absl::StatusOr<std::string> contents = storage::read_checksummed_file(file_system, state_path + "/" + name);
+  const std::string path = lifecycle::DirectoryLayout(file_system, config.data_directory).get_state_path() + "/" + name;
+  auto contents = storage::convert_read_error(file_system, path, storage::read_checksummed_file(file_system, path));
   if (absl::IsNotFound(contents.status()) || absl::IsDataLoss(contents.status())) return "";
   return contents;
 }

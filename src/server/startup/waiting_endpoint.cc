@@ -33,7 +33,7 @@ WaitingEndpoint::~WaitingEndpoint() {
 
 absl::Status WaitingEndpoint::publish_identity(NodeIdentity identity) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     identity_ = std::move(identity);
   }
   if (http_server_ != nullptr) return absl::OkStatus();
@@ -55,12 +55,12 @@ absl::Status WaitingEndpoint::publish_identity(NodeIdentity identity) {
 }
 
 StartupInput WaitingEndpoint::get_input() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return input_;
 }
 
 NodeIdentity WaitingEndpoint::get_identity() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   NodeIdentity identity = identity_;
   if (input_.founded_record) identity.set_record(input_.founded_record->SerializeAsString());
   return identity;
@@ -86,20 +86,20 @@ HttpResponse WaitingEndpoint::handle_request(const HttpRequest& request) {
 absl::Status WaitingEndpoint::adopt_founded_record(const cluster::ClusterRecord& record) {
   TIDEMARK_RETURN_IF_ERROR(check_node_is_unused(get_identity()));
   spdlog::info("founding the cluster: cluster_id={:016x} format={}", record.cluster_id(), record.active_format());
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   input_.founded_record = record;
   return absl::OkStatus();
 }
 
 absl::StatusOr<SeedOffer> WaitingEndpoint::accept_seed(const std::string& body) {
   TIDEMARK_ASSIGN_OR_RETURN(const SeedOffer offer, decode_json<SeedOffer>(body));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   TIDEMARK_ASSIGN_OR_RETURN(input_.offered_seed, cluster::parse_address(offer.admin_address()));
   return offer;
 }
 
 NodeIdentity WaitingEndpoint::confirm_reset() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   input_.is_reset_confirmed = !identity_.inconsistency().empty();
   return identity_;
 }

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 
+#include "base/mutex.h"
 #include "base/worker_pool.h"
 #include "server/admin/http_server.h"
 #include "server/node_security.h"
@@ -40,9 +40,9 @@ class WaitingEndpoint {
 
   const Config& config_;
   const NodeSecurity& security_;
-  mutable std::mutex mutex_;  // Guards the next two members.
-  NodeIdentity identity_;
-  StartupInput input_;
+  mutable Mutex mutex_;
+  NodeIdentity identity_ ABSL_GUARDED_BY(mutex_);
+  StartupInput input_ ABSL_GUARDED_BY(mutex_);
   std::unique_ptr<HttpServer> http_server_;
   // An init waits for the members' endpoints, this one included. Destroyed first, because its tasks hold connections.
   WorkerPool init_worker_{"admin-init", 1};

@@ -77,6 +77,7 @@ void check_client_failures(const Traffic& total, NodeStatus& node) {
   others.set_failure_percent(100 * others.failures_per_second() /
                              std::max(1.0, total.requests_per_second() - node.traffic().requests_per_second()));
   if (has_frequent_failures(others)) {
+    node.set_can_stop_despite_failures(node.stop_blocker().empty());
     block_stop(node, fmt::format("{:.0f}% of the requests through other nodes fail", others.failure_percent()));
   }
 }

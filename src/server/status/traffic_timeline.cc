@@ -19,7 +19,7 @@ void TrafficTimeline::add_sample(MonotonicTime now, TrafficCounts counts) {
     add_traffic(counts, samples[second]);
     samples.erase(samples.begin(), samples.lower_bound(second - retained_seconds));
   };
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   add_to(recent_samples_, kWindowSeconds);
   counts.clear_tenants();
   add_to(samples_without_tenants_, kWindowCount * kWindowSeconds);
@@ -34,7 +34,7 @@ TrafficCounts TrafficTimeline::sum_window(const Samples& samples, int64_t last_s
 }
 
 TrafficCounts TrafficTimeline::get_latest_window(MonotonicTime now) const {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   TrafficCounts counts = sum_window(recent_samples_, get_second(now - kSampleMargin));
   lock.unlock();
   const std::vector<TenantTraffic> tenants = list_busiest_tenants(counts, SIZE_MAX);
@@ -48,7 +48,7 @@ TrafficHistory TrafficTimeline::get_history(MonotonicTime now) const {
   TrafficHistory history;
   for (int64_t second = get_second(now - kSampleMargin); history.windows_size() < kWindowCount;
        second -= kWindowSeconds) {
-    const std::lock_guard lock(mutex_);  // For one window at a time, because event loops wait for it.
+    const MutexLock lock(mutex_);  // For one window at a time, because event loops wait for it.
     if (samples_without_tenants_.empty() || second < samples_without_tenants_.begin()->first) break;
     *history.add_windows() = sum_window(samples_without_tenants_, second);
   }

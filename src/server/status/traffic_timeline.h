@@ -1,10 +1,8 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
-
 #include <map>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/scheduler.h"
 #include "server/status/status.pb.h"
 
@@ -29,7 +27,7 @@ class TrafficTimeline {
 
   static TrafficCounts sum_window(const Samples& samples, int64_t last_second);
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   Samples recent_samples_ ABSL_GUARDED_BY(mutex_);
   Samples samples_without_tenants_ ABSL_GUARDED_BY(mutex_);
 };

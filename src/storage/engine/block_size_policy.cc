@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 #include <vector>
 
 namespace tidemark::storage {
@@ -9,6 +10,8 @@ namespace {
 
 constexpr size_t kMinKeysPerBlock = 32;
 constexpr size_t kMaxBlockBytes = size_t{1} << 20;
+// A value of this size starts a block, so that a seek to the keys before it does not read it.
+constexpr size_t kLargeValueBytes = size_t{32} << 10;
 
 class BlockSizePolicy final : public rocksdb::FlushBlockPolicy {
  public:
@@ -21,12 +24,15 @@ class BlockSizePolicy final : public rocksdb::FlushBlockPolicy {
   }
 
   bool Update(const rocksdb::Slice& key, const rocksdb::Slice& value) override {
+    if (std::exchange(has_keys_, true) && value.size() >= std::max(kLargeValueBytes, kMinKeysPerBlock * key.size()))
+      return true;
     const size_t index = std::bit_width(kMinKeysPerBlock * key.size() / (2 * min_block_bytes_));
     return policies_[std::min(index, policies_.size() - 1)]->Update(key, value);
   }
 
  private:
   size_t min_block_bytes_;
+  bool has_keys_ = false;
   std::vector<std::unique_ptr<rocksdb::FlushBlockPolicy>> policies_;  // Each for twice the size of the one before.
 };
 

@@ -46,20 +46,20 @@ std::optional<CheckpointCopy> decode_checkpoint_copy(std::string_view payload) {
 }
 
 void CheckpointTracker::reset_checkpoints(const CheckpointCopy& copy) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   checkpoints_ = copy.checkpoints;
   sequences_.fill(copy.sequence);
 }
 
 void CheckpointTracker::record_checkpoint(ShardId shard_id, uint64_t sequence, std::string_view checkpoint) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (sequence <= sequences_[to_underlying(shard_id)]) return;  // A compaction rewrites it.
   sequences_[to_underlying(shard_id)] = sequence;
   checkpoints_[to_underlying(shard_id)] = checkpoint;
 }
 
 Checkpoints CheckpointTracker::get_checkpoints() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return checkpoints_;
 }
 

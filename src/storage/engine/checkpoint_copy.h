@@ -1,14 +1,13 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
 #include <rocksdb/table_properties.h>
 
 #include <array>
-#include <mutex>
 #include <optional>
 #include <string>
 
 #include "base/ids.h"
+#include "base/mutex.h"
 
 namespace tidemark::storage {
 
@@ -36,7 +35,7 @@ class CheckpointTracker final : public rocksdb::TablePropertiesCollectorFactory 
   rocksdb::TablePropertiesCollector* CreateTablePropertiesCollector(Context context) override;
 
  private:
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   Checkpoints checkpoints_ ABSL_GUARDED_BY(mutex_);
   std::array<uint64_t, kShardCount> sequences_ ABSL_GUARDED_BY(mutex_){};
 };

@@ -12,7 +12,8 @@ constexpr const char* kRangeFileName = "ranges";
 }  // namespace
 
 absl::Status DamageRegistry::load_ranges() {
-  const absl::StatusOr<std::string> payload = read_checksummed_file(file_system_, directory_ / kRangeFileName);
+  const std::string path = directory_ / kRangeFileName;
+  const auto payload = convert_read_error(file_system_, path, read_checksummed_file(file_system_, path));
   if (absl::IsNotFound(payload.status())) return file_system_.remove_entry(directory_);
   if (absl::IsDataLoss(payload.status())) {
     add_ranges({{.start = "", .end = get_shard_range(static_cast<ShardId>(kShardCount - 1)).end}});
@@ -28,7 +29,7 @@ absl::Status DamageRegistry::load_ranges() {
 }
 
 void DamageRegistry::add_ranges(const std::vector<KeyRange>& ranges) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (std::shared_ptr<const KeyRangeSet>* set : {&ranges_, &past_ranges_}) {
     auto copy = std::make_shared<KeyRangeSet>(**set);
     for (const KeyRange& range : ranges) add_shard_ranges(*copy, range);
@@ -38,7 +39,7 @@ void DamageRegistry::add_ranges(const std::vector<KeyRange>& ranges) {
 }
 
 void DamageRegistry::remove_range(const KeyRange& range, uint64_t addition_count, uint64_t sequence) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (addition_count != addition_count_) return;
   auto copy = std::make_shared<KeyRangeSet>(*ranges_);
   copy->remove_range(range);
@@ -60,7 +61,7 @@ absl::Status DamageRegistry::store_ranges() {
 }
 
 std::shared_ptr<const KeyRangeSet> DamageRegistry::get_locked_ranges(uint64_t sequence) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const std::shared_ptr<const KeyRangeSet>& ranges = sequence < last_repair_sequence_ ? past_ranges_ : ranges_;
   return ranges->is_empty() ? nullptr : ranges;
 }

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
-
 #include <atomic>
 #include <filesystem>
 #include <memory>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "storage/file_system.h"
 #include "storage/rows/key_range_set.h"
 
@@ -51,7 +49,7 @@ class DamageRegistry {
   const std::filesystem::path directory_;
   std::atomic<uint64_t> addition_count_ = 0;
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::shared_ptr<const KeyRangeSet> ranges_ ABSL_GUARDED_BY(mutex_) = std::make_shared<KeyRangeSet>();
   // Includes the ranges that were repaired since the store was opened.
   std::shared_ptr<const KeyRangeSet> past_ranges_ ABSL_GUARDED_BY(mutex_) = ranges_;

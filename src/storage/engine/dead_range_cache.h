@@ -30,6 +30,11 @@ class DeadRangeCache {
     if (!shard.ranges.empty() || !shard.watches.empty()) exclude_key(shard_id, key);
   }
 
+  // Adds a range in which no row is live now.
+  void add_range(ShardId shard_id, KeyRange keys) {
+    insert_range(shards_[to_underlying(shard_id)], std::move(keys), 0);
+  }
+
   // Must follow writes that bypass record_write.
   void invalidate_shard(ShardId shard_id);
 

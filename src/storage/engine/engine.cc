@@ -17,11 +17,18 @@ namespace tidemark::storage {
 namespace {
 
 constexpr std::chrono::milliseconds kStallRetryInterval{2};
+// RocksDB 7.8 can stop writes with no compaction scheduled; see journal/rocksdb-version.md.
+constexpr int kStallRetriesPerScheduling = std::chrono::seconds(1) / kStallRetryInterval;
 
 // How often start-up is repeated after a failure that no damaged table file explains.
 constexpr int kMaxOpenRetryCount = 2;
 
 constexpr std::string_view kStagedFilePrefix = "STAGED-";
+
+// Whether a compaction that has failed with `status` may succeed later.
+bool is_repeatable(const rocksdb::Status& status) {
+  return status.IsCorruption() || is_table_read_error(status) || is_compaction_out_of_space(status);
+}
 
 }  // namespace
 
@@ -46,6 +53,10 @@ class Engine::Listener final : public rocksdb::EventListener {
     engine_.request_level0_update();
   }
 
+  void OnTableFileCreationStarted(const rocksdb::TableFileCreationBriefInfo& file) override {
+    announce_table_file(file.reason == rocksdb::TableFileCreationReason::kCompaction);
+  }
+
   void OnCompactionCompleted(rocksdb::DB* database, const rocksdb::CompactionJobInfo& compaction) override {
     engine_.update_pressure(*database);
     engine_.request_level0_update();
@@ -55,10 +66,9 @@ class Engine::Listener final : public rocksdb::EventListener {
     }
   }
 
-  // RocksDB repeats a failed compaction after a second. It succeeds once its damaged input has been salvaged.
+  // RocksDB repeats a failed compaction after a second, and removes its output.
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
-    const bool is_read_failure = status->IsCorruption() || is_table_read_error(*status);
-    if (reason == rocksdb::BackgroundErrorReason::kCompaction && is_read_failure) {
+    if (reason == rocksdb::BackgroundErrorReason::kCompaction && is_repeatable(*status)) {
       *status = rocksdb::Status::OK();
     } else {
       engine_.fail_engine(convert_engine_status(*status));
@@ -137,6 +147,7 @@ absl::Status Engine::open_database() {
   if (!status.ok()) return convert_engine_status(status);
   durable_sequence_ = database_->GetLatestSequenceNumber();
   TIDEMARK_RETURN_IF_ERROR(flush_marks_.load_marks(durable_sequence_));
+  TIDEMARK_RETURN_IF_ERROR(convert_engine_status(stored_versions_->load_files(*database_)));
   return remove_staged_files();
 }
 
@@ -148,6 +159,7 @@ rocksdb::Options Engine::make_options() {
   options.level0_file_num_compaction_trigger = Level0Compactor::kSuspendedFileCount;
   options.sst_partitioner_factory = import_partitioner_;
   options.table_properties_collector_factories.push_back(flush_marks_.get_tracker());
+  options.table_properties_collector_factories.push_back(stored_versions_);
   options.env = environment_.get();
   options.listeners.push_back(std::make_shared<Listener>(*this));
   options.disable_auto_compactions = true;  // Until the state is known to be complete.
@@ -188,18 +200,22 @@ bool Engine::write_batch(rocksdb::WriteBatch& batch, const std::atomic<bool>& is
   rocksdb::WriteOptions options;
   options.disableWAL = true;
   options.no_slowdown = true;  // A write that RocksDB blocks could not be cancelled.
-  while (!is_cancelled && !has_failed_) {
+  for (int64_t retry_count = 1; !is_cancelled && !has_failed_; ++retry_count) {
     const rocksdb::Status status = database_->Write(options, &batch);
     update_pressure(*database_);
     if (status.ok()) return true;
     if (!status.IsIncomplete()) fail_engine(convert_engine_status(status));
+    if (retry_count % kStallRetriesPerScheduling == 0 && !file_system_->is_disk_full()) {
+      level0_compactor_.request_scheduling();
+      request_level0_update();
+    }
     std::this_thread::sleep_for(kStallRetryInterval);
   }
   return false;
 }
 
 void Engine::update_pressure(rocksdb::DB& database) {
-  const std::lock_guard lock(pressure_mutex_);
+  const MutexLock lock(pressure_mutex_);
   database_pressure_.set_value(measure_database_pressure(database, budget_));
 }
 
@@ -208,7 +224,7 @@ void Engine::request_level0_update() {
     std::vector<std::string> paths;
     const rocksdb::Status status = level0_compactor_.update_level0(*database_, durable_sequence_, paths);
     update_pressure(*database_);
-    if (status.IsIOError() && !is_table_read_error(status)) fail_engine(convert_engine_status(status));
+    if (status.IsIOError() && !is_repeatable(status)) fail_engine(convert_engine_status(status));
     if (!status.IsCorruption()) return;
     for (const std::string& path : paths) salvage_thread_.report_read_failure(path, status);
   });
@@ -269,19 +285,19 @@ absl::Status Engine::compact_range(rocksdb::Slice start, rocksdb::Slice end) {
 }
 
 void Engine::advance_durable_sequence(Sequence sequence) {
-  const std::lock_guard lock(listener_mutex_);
+  const MutexLock lock(listener_mutex_);
   if (sequence <= durable_sequence_ || has_failed_) return;
   durable_sequence_ = sequence;
   for (const auto& [owner, on_flush] : flush_listeners_) on_flush();
 }
 
 void Engine::add_flush_listener(const void* owner, std::function<void()> on_flush) {
-  const std::lock_guard lock(listener_mutex_);
+  const MutexLock lock(listener_mutex_);
   flush_listeners_.emplace(owner, std::move(on_flush));
 }
 
 void Engine::remove_flush_listener(const void* owner) {
-  const std::lock_guard lock(listener_mutex_);
+  const MutexLock lock(listener_mutex_);
   flush_listeners_.erase(owner);
 }
 

@@ -6,8 +6,8 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/worker_pool.h"
 #include "storage/engine/engine_file_system.h"
 #include "storage/engine/flush_marks.h"
@@ -16,6 +16,7 @@
 #include "storage/engine/level0_compactor.h"
 #include "storage/engine/memory_budget.h"
 #include "storage/engine/salvage_thread.h"
+#include "storage/engine/stored_versions.h"
 #include "storage/engine/write_pressure.h"
 #include "storage/row_store.h"
 
@@ -51,6 +52,8 @@ class Engine {
   [[nodiscard]] uint64_t get_read_failure_count() const { return salvage_thread_.get_read_failure_count(); }
 
   [[nodiscard]] const EngineFileSystem& get_file_system() const { return *file_system_; }
+
+  [[nodiscard]] const StoredVersions& get_stored_versions() const { return *stored_versions_; }
 
   // Voids the repairs in progress.
   void restart_repairs() { damage_registry_.add_ranges({}); }
@@ -126,6 +129,7 @@ class Engine {
   DamageRegistry damage_registry_{get_posix_file_system(), options_.directory};
   TableSalvager salvager_{options_.salvage, *file_system_, damage_registry_};
   SalvageThread salvage_thread_{salvager_, damage_registry_};
+  const std::shared_ptr<StoredVersions> stored_versions_ = std::make_shared<StoredVersions>();
   const std::shared_ptr<ImportPartitionerFactory> import_partitioner_ = std::make_shared<ImportPartitionerFactory>();
 
   std::atomic<uint64_t> staged_file_count_ = 0;
@@ -139,11 +143,11 @@ class Engine {
 
   LargeReadPermits large_read_permits_{.free_count = budget_.large_read_count};
   WritePressure write_pressure_;
-  std::mutex pressure_mutex_;
-  WritePressure::Contribution database_pressure_{write_pressure_};
+  Mutex pressure_mutex_;
+  WritePressure::Contribution database_pressure_ ABSL_GUARDED_BY(pressure_mutex_){write_pressure_};
 
-  std::mutex listener_mutex_;
-  absl::flat_hash_map<const void*, std::function<void()>> flush_listeners_;
+  Mutex listener_mutex_;
+  absl::flat_hash_map<const void*, std::function<void()>> flush_listeners_ ABSL_GUARDED_BY(listener_mutex_);
 
   Level0Compactor level0_compactor_;
   WorkerPool level0_thread_{"store-level0", 1};

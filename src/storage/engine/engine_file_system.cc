@@ -12,6 +12,7 @@
 #include "storage/engine/engine_errors.h"
 #include "storage/engine/manifest_mirror.h"
 #include "storage/engine/table_file_reader.h"
+#include "storage/spill_region.h"
 
 namespace tidemark::storage {
 namespace {
@@ -19,6 +20,10 @@ namespace {
 using rocksdb::IODebugContext;
 using rocksdb::IOOptions;
 using rocksdb::IOStatus;
+
+constexpr std::string_view kCompactionOutOfSpace = "the disk has no space for a compaction's output";
+
+thread_local bool is_next_file_compaction_output = false;
 
 // RocksDB reports EDQUOT as a general I/O error.
 bool is_out_of_space(const IOStatus& status) {
@@ -33,9 +38,15 @@ class RetryingFile final : public rocksdb::FSWritableFileOwnerWrapper {
       : FSWritableFileOwnerWrapper(std::move(file)), file_system_(file_system) {}
 
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options, IODebugContext* context) override {
-    IOStatus status =
-        file_system_.retry_while_full([&] { return PositionedAppend(data, size_bytes_, options, context); });
-    if (status.ok()) size_bytes_ += data.size();
+    IOStatus status;
+    for (size_t offset = 0; offset < data.size() && status.ok(); offset += kMaxTransferBytes) {
+      const std::string_view part = data.ToStringView().substr(offset, kMaxTransferBytes);
+      status = file_system_.retry_while_full([&] {
+        const IOStatus result = PositionedAppend(part, size_bytes_, options, context);
+        return is_compaction_output_ && is_out_of_space(result) ? IOStatus::IOError(kCompactionOutOfSpace) : result;
+      });
+      if (status.ok()) size_bytes_ += part.size();
+    }
     file_system_.count_written_bytes(data.size());
     return status;
   }
@@ -47,25 +58,32 @@ class RetryingFile final : public rocksdb::FSWritableFileOwnerWrapper {
 
  private:
   EngineFileSystem& file_system_;
+  const bool is_compaction_output_ = std::exchange(is_next_file_compaction_output, false);
   uint64_t size_bytes_ = 0;
 };
 
 }  // namespace
 
+void announce_table_file(bool is_compaction_output) { is_next_file_compaction_output = is_compaction_output; }
+
+bool is_compaction_out_of_space(const rocksdb::Status& status) {
+  return status.IsIOError() && status.ToString().find(kCompactionOutOfSpace) != std::string::npos;
+}
+
 void EngineFileSystem::add_reader(const TableFileReader& reader) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   readers_.insert(&reader);
 }
 
 void EngineFileSystem::remove_reader(const TableFileReader& reader) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   readers_.erase(&reader);
 }
 
 absl::Status EngineFileSystem::redirect_reads(const std::string& path, const std::string& copy_path) {
   const net::FileDescriptor copy(::open(copy_path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!copy.is_valid()) return convert_engine_status(make_io_error(copy_path, errno));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const TableFileReader* reader : readers_) {
     if (std::filesystem::path(reader->get_path()).filename() != std::filesystem::path(path).filename()) continue;
     if (::dup3(copy.get_value(), reader->get_descriptor(), O_CLOEXEC) < 0) {
@@ -111,14 +129,14 @@ IOStatus EngineFileSystem::NewWritableFile(const std::string& path, const rocksd
 }
 
 void EngineFileSystem::finish_start_up() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_started_ = true;
   for (const std::string& path : std::exchange(obsolete_paths_, {}))
     target()->DeleteFile(path, {}, nullptr).PermitUncheckedError();
 }
 
 IOStatus EngineFileSystem::DeleteFile(const std::string& path, const IOOptions& options, IODebugContext* context) {
-  if (const std::lock_guard lock(mutex_); !is_started_ && path.ends_with(".sst")) {
+  if (const MutexLock lock(mutex_); !is_started_ && path.ends_with(".sst")) {
     obsolete_paths_.push_back(path);
     return IOStatus::OK();
   }

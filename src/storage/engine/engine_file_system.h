@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 #include <absl/status/status.h>
@@ -9,19 +8,24 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <mutex>
+
+#include "base/mutex.h"
 
 namespace tidemark::storage {
 
 class TableFileReader;
 
-// While it exists, the calling thread's reads of table files fail unless the page cache holds the bytes.
+// While it exists, the calling thread's reads of table files fail unless the page cache holds the bytes. So do
+// reads and merges of several megabytes.
 class NonblockingReadScope {
  public:
   NonblockingReadScope();
   NonblockingReadScope(const NonblockingReadScope&) = delete;
   NonblockingReadScope& operator=(const NonblockingReadScope&) = delete;
   ~NonblockingReadScope();
+
+  // Called before a block or record is read or merged. Always false outside a scope.
+  [[nodiscard]] static bool refuses_size(size_t size_bytes);
 
   // True once a read was refused. The results obtained in this scope are then void, whatever their status.
   [[nodiscard]] bool has_refused_read() const { return has_refused_read_; }
@@ -30,6 +34,11 @@ class NonblockingReadScope {
   friend class TableFileReader;
   bool has_refused_read_ = false;
 };
+
+// Tells whether the table file that the calling thread creates next is the output of a compaction. A full disk fails
+// its writes instead of delaying them, since a waiting compaction would keep its output, and the disk full, for good.
+void announce_table_file(bool is_compaction_output);
+[[nodiscard]] bool is_compaction_out_of_space(const rocksdb::Status& status);
 
 // The file system that RocksDB sees. It reads through TableFileReader, mirrors the MANIFEST, and retries writes that
 // find the disk or the quota full, so RocksDB never enters its error state for them. A failed sync is never retried.
@@ -85,7 +94,7 @@ class EngineFileSystem final : public rocksdb::FileSystemWrapper {
   [[nodiscard]] bool retries_background_reads() const { return is_started_ && !is_stopping_; }
 
   const ReadFailureHandler on_read_failure_;
-  std::mutex mutex_;
+  Mutex mutex_;
   absl::flat_hash_set<const TableFileReader*> readers_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::string> obsolete_paths_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> is_started_ = false;

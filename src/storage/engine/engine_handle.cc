@@ -76,6 +76,7 @@ void EngineHandle::merge_record(ShardId shard_id, std::string_view key, std::str
   growth_limiter_.sample_write(shard_id, key, record);
   row_cache_.merge_record(key, record);
   dead_ranges_.record_write(shard_id, key);
+  deleted_ranges_.record_write(shard_id, key, record, engine_.get_stored_versions().get_bound(shard_id));
 }
 
 void EngineHandle::handle_partition_tombstones(ShardId shard_id, const StoreName& store_name, std::string_view key) {
@@ -196,10 +197,18 @@ void EngineHandle::read_page_on_worker(ShardId shard_id, ReadRequest request,
 }
 
 std::vector<KeyRange> EngineHandle::find_dead_ranges(ShardId shard_id, const ReadRequest& request) const {
-  if (!dead_ranges_.has_ranges(shard_id) || is_point_read(request)) return {};
-  return dead_ranges_.find_ranges(shard_id, get_request_range(shard_id, request),
-                                  request.is_reversed ? ScanDirection::kDescending : ScanDirection::kAscending,
-                                  request.now_micros);
+  const DeadRangeCache& deleted = deleted_ranges_.get_cache();
+  if (!(dead_ranges_.has_ranges(shard_id) || deleted.has_ranges(shard_id)) || is_point_read(request)) return {};
+  const KeyRange keys = get_request_range(shard_id, request);
+  const ScanDirection direction = request.is_reversed ? ScanDirection::kDescending : ScanDirection::kAscending;
+  KeyRangeSet ranges;
+  for (const DeadRangeCache* cache : {&dead_ranges_, &deleted}) {
+    // A lost table file may have held rows above the bound of the stored versions.
+    if (cache == &deleted && is_shard_damaged(shard_id)) continue;
+    for (const KeyRange& range : cache->find_ranges(shard_id, keys, direction, request.now_micros))
+      ranges.add_range(range);
+  }
+  return ranges.list_ranges();
 }
 
 void EngineHandle::export_chunk(ShardId shard_id, ChunkRequest request,
@@ -218,6 +227,7 @@ void EngineHandle::commit_chunks(ShardId shard_id, ImportId import_id, Callback<
                               [this, shard_id, on_done = std::move(on_done)](absl::Status status) mutable {
                                 row_cache_.invalidate_shard(shard_id);
                                 dead_ranges_.invalidate_shard(shard_id);
+                                deleted_ranges_.invalidate_shard(shard_id);
                                 on_done(std::move(status));
                               });
 }

@@ -5,6 +5,7 @@
 #include "model/read_request.h"
 #include "storage/engine/chunk_ingester.h"
 #include "storage/engine/dead_range_cache.h"
+#include "storage/engine/deleted_ranges.h"
 #include "storage/engine/fence_set.h"
 #include "storage/engine/growth_limiter.h"
 #include "storage/engine/purge_scheduler.h"
@@ -89,6 +90,7 @@ class EngineHandle final : public MergingStore {
   Checkpoints latest_checkpoints_ = state_.checkpoints;
   RowCache row_cache_;
   DeadRangeCache dead_ranges_;
+  DeletedRanges deleted_ranges_;
   LoopChannel channel_;
   WorkerPool read_threads_;
   WorkerPool scan_threads_;  // Separate, so that scans do not delay partition reads.

@@ -13,6 +13,7 @@ DamageReport EngineHandle::get_damage() const {
 void EngineHandle::remove_records(ShardId shard_id, const KeyRange& range) {
   row_cache_.invalidate_shard(shard_id);
   dead_ranges_.invalidate_shard(shard_id);
+  deleted_ranges_.invalidate_shard(shard_id);
   pipeline_.submit_removal(shard_id, get_shard_range(shard_id), [this, shard_id, range](rocksdb::WriteBatch& batch) {
     EngineSource source(engine_, nullptr);
     source.permit_damage(shard_id, PermittedDamage::kAll);

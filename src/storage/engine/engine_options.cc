@@ -6,26 +6,39 @@
 #include <rocksdb/merge_operator.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
+#include <rocksdb/write_buffer_manager.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdio>
 
 #include "model/record.h"
+#include "storage/engine/block_allocator.h"
 #include "storage/engine/block_size_policy.h"
+#include "storage/engine/engine_file_system.h"
 #include "storage/engine/large_read_scope.h"
 #include "storage/engine/write_pressure.h"
 
 namespace tidemark::storage {
 namespace {
 
+// Indexes and filters, and data blocks that were read twice, may keep this much of the block cache.
+constexpr double kMetadataCacheFraction = 0.9;
+// Memtables are charged in pieces of 256 KiB, which must spread evenly over the cache's shards.
+constexpr size_t kMinCacheShardBytes = size_t{4} << 20;
+constexpr int kMaxCacheShardBits = 6;
+
 template <typename Operands>
 bool merge_operands(const rocksdb::Slice* base, const Operands& operands, std::string& output) {
   absl::InlinedVector<std::string_view, 8> records;
   if (base != nullptr) records.push_back(base->ToStringView());
   for (const rocksdb::Slice& operand : operands) records.push_back(operand.ToStringView());
-  for (const std::string_view record : records) LargeReadScope::reserve_bytes(record.size());
+  for (const std::string_view record : records) {
+    if (NonblockingReadScope::refuses_size(record.size())) return false;
+    LargeReadScope::reserve_bytes(record.size());
+  }
   return merge_records(records, output);
 }
 
@@ -98,7 +111,7 @@ class EngineLogger final : public rocksdb::Logger {
   void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
-rocksdb::BlockBasedTableOptions make_table_options(const MemoryBudget& budget) {
+rocksdb::BlockBasedTableOptions make_table_options(std::shared_ptr<rocksdb::Cache> block_cache) {
   rocksdb::BlockBasedTableOptions table;
   table.format_version = 5;
   table.checksum = rocksdb::kXXH3;  // Debian's RocksDB computes CRC32C in software.
@@ -112,10 +125,7 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryBudget& budget) {
   table.cache_index_and_filter_blocks = true;
   table.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
   table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kFlushedAndSimilar;
-  rocksdb::LRUCacheOptions cache;
-  cache.capacity = budget.block_cache_bytes;
-  cache.memory_allocator = LargeReadScope::make_block_allocator();
-  table.block_cache = rocksdb::NewLRUCache(cache);
+  table.block_cache = std::move(block_cache);
   return table;
 }
 
@@ -124,7 +134,17 @@ rocksdb::BlockBasedTableOptions make_table_options(const MemoryBudget& budget) {
 rocksdb::Options make_engine_options(const MemoryBudget& budget, size_t loop_count) {
   rocksdb::Options options;
   options.merge_operator = std::make_shared<RecordMergeOperator>();
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(budget)));
+  rocksdb::LRUCacheOptions cache_options;
+  // Memtables are charged to the cache, so under a light load their share holds indexes and filters.
+  cache_options.capacity = budget.block_cache_bytes + MemoryBudget::kMaxMemtableCount * budget.memtable_bytes;
+  cache_options.high_pri_pool_ratio = kMetadataCacheFraction;
+  cache_options.num_shard_bits = std::min(
+      static_cast<int>(std::bit_width(cache_options.capacity / (2 * kMinCacheShardBytes))), kMaxCacheShardBits);
+  cache_options.memory_allocator = make_block_allocator();
+  const std::shared_ptr<rocksdb::Cache> block_cache = rocksdb::NewLRUCache(cache_options);
+  options.write_buffer_manager = std::make_shared<rocksdb::WriteBufferManager>(/*_buffer_size=*/0, block_cache);
+  options.listeners.push_back(make_oversized_block_evictor(block_cache));
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(block_cache)));
   options.table_properties_collector_factories.push_back(std::make_shared<DeletionCollectorFactory>());
   options.info_log = std::make_shared<EngineLogger>();
   options.stats_dump_period_sec = 0;

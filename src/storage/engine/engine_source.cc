@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
+#include "storage/engine/block_allocator.h"
 #include "storage/engine/block_check_scope.h"
 #include "storage/engine/engine.h"
 
@@ -19,6 +20,8 @@ EngineSource::EngineSource(rocksdb::DB& database, const DamageRegistry& registry
       addition_count_(addition_count) {
   options_.snapshot = snapshot;
 }
+
+void EngineSource::bypass_cache() { options_.fill_cache = has_oversized_blocks(); }
 
 absl::Status EngineSource::check_read(const rocksdb::Status& status, std::string_view key) const {
   if (registry_.get_addition_count() != addition_count_) return make_damaged_range_error(key);

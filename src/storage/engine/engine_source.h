@@ -21,8 +21,8 @@ class EngineSource final : public GuardedSource {
   // Makes a scan return ResourceExhausted instead of passing more than this many consecutive removed keys.
   void limit_skipped_keys(uint64_t max_key_count) { options_.max_skippable_internal_keys = max_key_count; }
 
-  // Keeps bulk reads from evicting the block cache.
-  void bypass_cache() { options_.fill_cache = false; }
+  // Keeps bulk reads from evicting the block cache, except while has_oversized_blocks.
+  void bypass_cache();
 
  private:
   EngineSource(rocksdb::DB& database, const DamageRegistry& registry, const rocksdb::Snapshot* snapshot,

@@ -12,20 +12,45 @@ namespace {
 
 constexpr const char* kCheckpointFileName = "CHECKPOINTS";
 
+// Starts a FLUSHED that was written after CHECKPOINTS, and so cannot exceed the checksummed sequence there. Release 0.3
+// parses it as a sign, and writes neither it nor CHECKPOINTS.
+constexpr char kCopiedMarkPrefix = '+';
+
+std::optional<CheckpointCopy> read_checkpoint_copy(FileSystem& file_system, const std::filesystem::path& directory) {
+  return decode_checkpoint_copy(read_checksummed_file(file_system, directory / kCheckpointFileName).value_or(""));
+}
+
+// Returns the sequence in FLUSHED, or zero if the file is missing.
+absl::StatusOr<uint64_t> decode_flush_mark(const absl::StatusOr<std::string>& text,
+                                           const std::optional<CheckpointCopy>& copy) {
+  if (absl::IsNotFound(text.status())) return 0;
+  TIDEMARK_RETURN_IF_ERROR(text.status());
+  uint64_t sequence = 0;
+  if (!absl::SimpleAtoi(*text, &sequence) || !text->ends_with('\n') ||
+      (copy && text->starts_with(kCopiedMarkPrefix) && sequence > copy->sequence)) {
+    return absl::DataLossError("row store: FLUSHED is damaged");
+  }
+  return sequence;
+}
+
 }  // namespace
+
+absl::StatusOr<uint64_t> read_flushed_sequence(FileSystem& file_system, const std::filesystem::path& directory) {
+  const std::string path = directory / FlushMarks::kFlushMarkFileName;
+  const absl::StatusOr<std::string> text = convert_read_error(file_system, path, read_file(file_system, path));
+  const std::optional<CheckpointCopy> copy = read_checkpoint_copy(file_system, directory);
+  absl::StatusOr<uint64_t> mark = decode_flush_mark(text, copy);
+  if (copy) return std::max(copy->sequence, mark.value_or(0));
+  return mark;
+}
 
 absl::Status FlushMarks::load_marks(uint64_t durable_sequence) {
   FileSystem& file_system = get_posix_file_system();
-  loaded_copy_ =
-      decode_checkpoint_copy(read_checksummed_file(file_system, directory_ / kCheckpointFileName).value_or(""));
-  const absl::StatusOr<std::string> text = read_file(file_system, directory_ / kFlushMarkFileName);
-  uint64_t flushed_sequence = 0;
-  is_flush_mark_intact_ = absl::IsNotFound(text.status()) ||
-                          (text.ok() && absl::SimpleAtoi(*text, &flushed_sequence) && text->ends_with('\n'));
-  if (!is_flush_mark_intact_) {
-    if (!loaded_copy_) return text.ok() ? absl::DataLossError("row store: FLUSHED is damaged") : text.status();
-    flushed_sequence = durable_sequence;
-  }
+  loaded_copy_ = read_checkpoint_copy(file_system, directory_);
+  const auto mark = decode_flush_mark(read_file(file_system, directory_ / kFlushMarkFileName), loaded_copy_);
+  if (!mark.ok() && !loaded_copy_) return mark.status();
+  is_flush_mark_intact_ = mark.ok();
+  const uint64_t flushed_sequence = mark.value_or(durable_sequence);
   const uint64_t recorded_sequence = std::max(flushed_sequence, loaded_copy_ ? loaded_copy_->sequence : 0);
   if (recorded_sequence > durable_sequence) {
     return absl::DataLossError(fmt::format("row store {}: the MANIFEST ends at sequence {}, before the flush of {}",
@@ -52,7 +77,8 @@ absl::Status FlushMarks::store_marks(uint64_t sequence) {
   const CheckpointCopy copy{.sequence = sequence, .checkpoints = tracker_->get_checkpoints()};
   TIDEMARK_RETURN_IF_ERROR(write_file(kCheckpointFileName, add_checksum(encode_checkpoint_copy(copy))));
   TIDEMARK_RETURN_IF_ERROR(get_posix_file_system().sync_directory(directory_));
-  return write_file(kFlushMarkFileName, fmt::format("{}\n", sequence));  // An older mark is safe after a crash.
+  // An older mark is safe after a crash.
+  return write_file(kFlushMarkFileName, fmt::format("{}{}\n", kCopiedMarkPrefix, sequence));
 }
 
 absl::Status FlushMarks::write_file(const char* name, std::string_view contents) {

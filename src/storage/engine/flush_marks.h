@@ -7,8 +7,13 @@
 #include <memory>
 
 #include "storage/engine/checkpoint_copy.h"
+#include "storage/file_system.h"
 
 namespace tidemark::storage {
+
+// Returns the sequence of the latest flush of the store in `directory`, zero before the first, or DataLoss if neither
+// file is intact.
+absl::StatusOr<uint64_t> read_flushed_sequence(FileSystem& file_system, const std::filesystem::path& directory);
 
 // The files FLUSHED and CHECKPOINTS, which describe the last flush (docs/formats/store.md). All methods block, and one
 // thread at a time calls them.

@@ -15,6 +15,22 @@ constexpr size_t kRowsPerMemoryBudget = 10;
 constexpr size_t kChecksPerRow = 8;
 constexpr Duration kRecheckInterval = std::chrono::seconds(2);
 
+enum class Growth : uint8_t { kBounded, kTombstones, kData };
+
+// The cells that are neither elements nor large values are bounded by the schema.
+Growth classify_growth(std::string_view record) {
+  Growth growth = Growth::kBounded;
+  RecordReader reader(record);
+  for (Cell cell; reader.read_cell(cell);) {
+    if (cell.is_element && (cell.is_tombstone || cell.attribute_id == kRangeTombstoneId)) {
+      growth = Growth::kTombstones;
+    } else if (cell.is_element || cell.value.size() >= SplitLimits().min_moved_value_bytes) {
+      return Growth::kData;
+    }
+  }
+  return growth;
+}
+
 }  // namespace
 
 GrowthLimiter::GrowthLimiter(Engine& engine, WritePipeline& pipeline, const LoopChannel& channel)
@@ -32,21 +48,20 @@ void GrowthLimiter::check_written_row(ShardId shard_id, std::string_view key) {
 }
 
 bool GrowthLimiter::grows_oversized_row(ShardId shard_id, std::string_view mutation) {
-  if (check_times_.empty() || !is_enabled()) return false;
+  if (oversized_rows_.empty() || !is_enabled()) return false;
   const MutationHeader header = read_mutation_header(mutation).value_or(MutationHeader{});
   std::string prefix;
   append_partition_prefix(prefix, shard_id, header.store_name, header.partition_key);
   bool grows_row = false;
   const auto check_record = [&](RecordKind kind, std::string_view clustering_key, std::string_view record) {
-    const auto row = check_times_.find(make_record_key(prefix, kind, clustering_key));
-    if (row == check_times_.end()) return;
-    const RecordSizes sizes = measure_record(record);
-    if (sizes.live_element_bytes == 0 && sizes.value_bytes < sizes.cell_count * SplitLimits().min_moved_value_bytes)
-      return;
+    const auto row = oversized_rows_.find(make_record_key(prefix, kind, clustering_key));
+    if (row == oversized_rows_.end()) return;
+    const Growth growth = classify_growth(record);
+    if (growth == Growth::kBounded || (growth == Growth::kTombstones && row->second.accepts_tombstones)) return;
     grows_row = true;
-    // Deletions may have made room.
-    if (const MonotonicTime now = std::chrono::steady_clock::now(); now - row->second > kRecheckInterval) {
-      row->second = now;
+    // Deletions or purging may have made room.
+    if (const MonotonicTime now = std::chrono::steady_clock::now(); now - row->second.check_time > kRecheckInterval) {
+      row->second.check_time = MonotonicTime::max();  // Until the result arrives.
       pipeline_.seal_shard(shard_id);
       pipeline_.submit_task(make_check_task(row->first));
     }
@@ -65,8 +80,15 @@ Task GrowthLimiter::make_check_task(std::string_view key) {
 
 void GrowthLimiter::record_size(const std::string& key, size_t size_bytes) {
   if (size_bytes <= max_row_bytes_) {
-    check_times_.erase(key);
-  } else if (check_times_.try_emplace(key, std::chrono::steady_clock::now()).second) {
+    oversized_rows_.erase(key);
+    return;
+  }
+  const auto [entry, is_new] = oversized_rows_.try_emplace(key);
+  OversizedRow& row = entry->second;
+  row.check_time = std::chrono::steady_clock::now();
+  row.min_size_bytes = std::min(row.min_size_bytes, size_bytes);
+  row.accepts_tombstones = size_bytes <= row.min_size_bytes + max_row_bytes_ / 2;
+  if (is_new) {
     spdlog::warn(
         "shard {}, store {}: a row has {} bytes, above the limit of {} before format 3; writes that enlarge it are "
         "refused until 'tidemark upgrade finalize'",

@@ -28,6 +28,13 @@ class GrowthLimiter {
   [[nodiscard]] bool grows_oversized_row(ShardId shard_id, std::string_view mutation);
 
  private:
+  struct OversizedRow {
+    MonotonicTime check_time;
+    size_t min_size_bytes = SIZE_MAX;  // Of all checks.
+    // A tombstone may replace a larger element, so tombstones are refused only after they have enlarged the row.
+    bool accepts_tombstones = true;
+  };
+
   [[nodiscard]] bool is_enabled() const { return !engine_.get_options().format_gate->is_active(format::kFormat3); }
   void check_written_row(ShardId shard_id, std::string_view key);
   Task make_check_task(std::string_view key);
@@ -39,7 +46,7 @@ class GrowthLimiter {
   const size_t max_row_bytes_;
   std::minstd_rand random_{std::random_device()()};
   int64_t unsampled_bytes_ = 0;
-  absl::flat_hash_map<std::string, MonotonicTime> check_times_;  // Of the oversized rows, by key.
+  absl::flat_hash_map<std::string, OversizedRow> oversized_rows_;  // By key.
 };
 
 }  // namespace tidemark::storage

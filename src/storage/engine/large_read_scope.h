@@ -1,18 +1,16 @@
 #pragma once
 
-#include <rocksdb/memory_allocator.h>
-
 #include <condition_variable>
 #include <cstddef>
-#include <memory>
-#include <mutex>
+
+#include "base/mutex.h"
 
 namespace tidemark::storage {
 
 // A semaphore. That of libstdc++ 12 can lose wake-ups.
 struct LargeReadPermits {
   size_t free_count = 0;
-  std::mutex mutex;
+  Mutex mutex;
   std::condition_variable released;
 };
 
@@ -28,9 +26,6 @@ class LargeReadScope {
 
   // Called before `size_bytes` are allocated. May block. Does nothing outside a scope.
   static void reserve_bytes(size_t size_bytes);
-
-  // Returns an allocator for RocksDB's blocks that calls reserve_bytes.
-  static std::shared_ptr<rocksdb::MemoryAllocator> make_block_allocator();
 
  private:
   LargeReadPermits& permits_;

@@ -25,7 +25,7 @@ rocksdb::Status Level0Compactor::update_level0(rocksdb::DB& database, uint64_t d
   size_t file_count = plan.compacts_into_base ? kLevel0CompactionFileCount : kSuspendedFileCount;
   // More large files follow only while the load fills the memtables.
   if (plan.compacts_into_base && !was_memtable_full_) file_count = std::min(file_count, file_bytes.size());
-  if (std::exchange(trigger_file_count_, file_count) != file_count) {
+  if (trigger_file_count_.exchange(file_count) != file_count) {
     rocksdb::Status status = database.SetOptions({{"level0_file_num_compaction_trigger", std::to_string(file_count)}});
     if (!status.ok()) return status;
   }

@@ -6,6 +6,10 @@
 namespace tidemark::storage {
 namespace {
 
+// A merge never includes a file that is this much larger than all newer ones. Otherwise two large files of similar
+// sizes, which a heavy load left, would be rewritten for a few small flushes.
+constexpr double kMaxMergeRatio = 64;
+
 // Under a heavy load, a few large files have a quarter of the base level's size. Small files that follow them do not
 // count, so that a light load never starts a compaction that its own bytes do not justify.
 bool is_worth_compacting(std::span<const uint64_t> file_bytes, uint64_t base_level_bytes) {
@@ -27,6 +31,7 @@ Level0Plan plan_level0(std::span<const uint64_t> file_bytes, uint64_t base_level
   uint64_t newer_bytes = file_bytes.front();
   for (size_t index = 1; index < file_bytes.size(); newer_bytes += file_bytes[index++]) {
     const double ratio = static_cast<double>(file_bytes[index]) / static_cast<double>(newer_bytes);
+    if (ratio > kMaxMergeRatio) break;
     if (index > 1 && ratio > lowest_ratio) continue;
     lowest_ratio = ratio;
     plan.merged_file_count = index + 1;

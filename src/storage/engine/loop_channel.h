@@ -1,8 +1,8 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 
+#include "base/lifetime.h"
 #include "base/scheduler.h"
 
 namespace tidemark::storage {
@@ -14,22 +14,18 @@ class LoopChannel {
       : scheduler_(scheduler), post_task_(std::move(post_task)) {}
 
   // Thread-safe. The tasks of one thread run in call order.
-  void post_task(Task task) const { post_task_(guard_task(std::move(task))); }
+  void post_task(Task task) const { post_task_(lifetime_.guard_callback(std::move(task))); }
 
   // These are called on the loop.
   [[nodiscard]] MonotonicTime get_time() const { return scheduler_.get_time(); }
-  void schedule_task(Duration delay, Task task) const { scheduler_.schedule_task(delay, guard_task(std::move(task))); }
-
- private:
-  [[nodiscard]] Task guard_task(Task task) const {
-    return [lifetime = std::weak_ptr(lifetime_), task = std::move(task)]() mutable {
-      if (!lifetime.expired()) task();
-    };
+  void schedule_task(Duration delay, Task task) const {
+    scheduler_.schedule_task(delay, lifetime_.guard_callback(std::move(task)));
   }
 
+ private:
   Scheduler& scheduler_;
   const std::function<void(Task)> post_task_;
-  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::storage

@@ -24,8 +24,8 @@ struct MemoryBudget {
   size_t sealed_buffer_bytes;  // Sealed buffers may also use what the open ones leave of their share.
   size_t row_cache_bytes;
 
-  size_t memtable_bytes;  // Each of kMaxMemtableCount.
-  size_t block_cache_bytes;
+  size_t memtable_bytes;     // Each of kMaxMemtableCount.
+  size_t block_cache_bytes;  // Plus what the memtables leave unused.
   // How many reads of large rows run at once, and how many threads share a compaction of level 0.
   size_t large_read_count;
 };

@@ -1,6 +1,7 @@
 #include "storage/engine/row_cache.h"
 
 #include "model/record.h"
+#include "storage/engine/prefetch.h"
 #include "storage/rows/record_key.h"
 
 namespace tidemark::storage {
@@ -15,22 +16,27 @@ constexpr uint16_t kMaxUnreadWriteCount = 64;
 // The hash table's slot at its lowest load factor, the clock's element and the allocator's rounding.
 constexpr size_t kEntryOverheadBytes = 192;
 
+constexpr size_t kMaxPrefetchBytes = 1024;
+
 size_t hash_key(std::string_view key) { return absl::Hash<std::string_view>()(key); }
 
 }  // namespace
 
-uint64_t& RowCache::get_partition_epoch(std::string_view key) {
+uint64_t& RowCache::get_partition_invalidation_count(std::string_view key) {
   ByteReader token_suffix(key.substr(kTokenPrefixBytes - sizeof(uint16_t)));
-  return partition_epochs_[token_suffix.read_fixed<uint16_t>() % kPartitionGroupCount];
+  return partition_invalidation_counts_[token_suffix.read_fixed<uint16_t>() % kPartitionGroupCount];
 }
 
 RowCache::Entry* RowCache::find_entry(std::string_view key) {
   const auto slot = entries_.find(hash_key(key));
   if (slot == entries_.end()) return nullptr;
   Entry& entry = slot->second;
-  const bool is_valid = entry.epoch != 0 && entry.key_bytes == key.size() && entry.bytes.starts_with(key) &&
-                        entry.epoch >= shard_epochs_[static_cast<uint8_t>(key.front())] &&
-                        entry.epoch >= get_partition_epoch(key);
+  // Decoding the cells would miss the cache once per line, in series.
+  prefetch_bytes(entry.bytes.data(), std::min(entry.bytes.size() + kCacheLineBytes - 1, kMaxPrefetchBytes));
+  const bool is_valid = entry.invalidation_count != 0 && entry.key_bytes == key.size() &&
+                        entry.bytes.starts_with(key) &&
+                        entry.invalidation_count >= shard_invalidation_counts_[static_cast<uint8_t>(key.front())] &&
+                        entry.invalidation_count >= get_partition_invalidation_count(key);
   return is_valid ? &entry : nullptr;
 }
 
@@ -50,7 +56,7 @@ void RowCache::insert_record(std::string_view key, std::string_view record) {
     clock_.push_back(slot->first);
     size_bytes_ += kEntryOverheadBytes + entry.bytes.capacity();
   }
-  entry.epoch = epoch_;
+  entry.invalidation_count = invalidation_count_;
   entry.unread_write_count = 0;
   assign_bytes(entry, key, record);
 }
@@ -60,7 +66,7 @@ void RowCache::update_entry(std::string_view key, std::string_view record) {
   if (entry == nullptr) return;
   if (++entry->unread_write_count > kMaxUnreadWriteCount || entry->bytes.size() + record.size() > kMaxEntryBytes ||
       !merge_records(std::array{entry->get_record(), record}, merged_record_)) {
-    entry->epoch = 0;
+    entry->invalidation_count = 0;
     return;
   }
   assign_bytes(*entry, key, merged_record_);

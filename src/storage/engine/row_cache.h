@@ -30,16 +30,18 @@ class RowCache {
   }
 
   // Must follow every write of a partition or range tombstone. `key` is any key of the partition.
-  void invalidate_partition(std::string_view key) { get_partition_epoch(key) = ++epoch_; }
+  void invalidate_partition(std::string_view key) { get_partition_invalidation_count(key) = ++invalidation_count_; }
 
-  void invalidate_shard(ShardId shard_id) { shard_epochs_[to_underlying(shard_id)] = ++epoch_; }
+  void invalidate_shard(ShardId shard_id) {
+    shard_invalidation_counts_[to_underlying(shard_id)] = ++invalidation_count_;
+  }
 
  private:
   static constexpr size_t kPartitionGroupCount = 4096;
 
   struct Entry {
-    std::string bytes;   // The key, then the record.
-    uint64_t epoch = 0;  // At insertion. Zero: invalid.
+    std::string bytes;                // The key, then the record.
+    uint64_t invalidation_count = 0;  // At insertion. Zero: invalid.
     uint32_t key_bytes = 0;
     uint16_t unread_write_count = 0;
     bool is_referenced = false;
@@ -51,7 +53,7 @@ class RowCache {
   void update_entry(std::string_view key, std::string_view record);
   void assign_bytes(Entry& entry, std::string_view key, std::string_view record);
   void evict_entries();
-  uint64_t& get_partition_epoch(std::string_view key);
+  uint64_t& get_partition_invalidation_count(std::string_view key);
 
   size_t capacity_bytes_;
   size_t size_bytes_ = 0;
@@ -59,10 +61,10 @@ class RowCache {
   std::deque<size_t> clock_;                    // Each key of `entries_` once.
   std::string merged_record_;
 
-  // An entry is valid unless its epoch is below that of its shard or of its partition's group.
-  uint64_t epoch_ = 1;
-  std::array<uint64_t, kShardCount> shard_epochs_{};
-  std::array<uint64_t, kPartitionGroupCount> partition_epochs_{};
+  // An entry is valid unless its invalidation_count is below that of its shard or of its partition's group.
+  uint64_t invalidation_count_ = 1;
+  std::array<uint64_t, kShardCount> shard_invalidation_counts_{};
+  std::array<uint64_t, kPartitionGroupCount> partition_invalidation_counts_{};
 };
 
 }  // namespace tidemark::storage

@@ -34,7 +34,7 @@ std::vector<TableDescription> list_tables(rocksdb::DB& database) {
 }  // namespace
 
 bool TableSalvager::add_suspect(const std::string& path) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return suspect_names_.insert(get_file_name(path)).second;
 }
 
@@ -60,7 +60,7 @@ absl::StatusOr<SalvageOutcome> TableSalvager::salvage_closed_store(rocksdb::Opti
 absl::StatusOr<SalvageOutcome> TableSalvager::salvage_suspects(rocksdb::DB& database) {
   std::set<std::string> names;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     names = suspect_names_;
   }
   SalvageOutcome worst_outcome = SalvageOutcome::kIntact;
@@ -70,7 +70,7 @@ absl::StatusOr<SalvageOutcome> TableSalvager::salvage_suspects(rocksdb::DB& data
     if (outcome == SalvageOutcome::kUndecided) names.erase(get_file_name(table.path));
     worst_outcome = std::max(worst_outcome, outcome);
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const std::string& name : names) suspect_names_.erase(name);
   return worst_outcome;
 }

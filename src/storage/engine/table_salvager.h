@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/base/thread_annotations.h>
 #include <rocksdb/db.h>
 
 #include <map>
-#include <mutex>
 #include <set>
 
+#include "base/mutex.h"
 #include "base/scheduler.h"
 #include "storage/engine/damage_registry.h"
 #include "storage/engine/engine_file_system.h"
@@ -58,7 +57,7 @@ class TableSalvager {
   DamageRegistry& registry_;
   std::map<std::string, ReadFailure> read_failures_;  // By path.
 
-  std::mutex mutex_;
+  Mutex mutex_;
   std::set<std::string> suspect_names_ ABSL_GUARDED_BY(mutex_);
 };
 

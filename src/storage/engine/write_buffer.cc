@@ -7,6 +7,8 @@
 #include "base/check.h"
 #include "model/big_endian.h"
 #include "model/record.h"
+#include "storage/engine/prefetch.h"
+#include "storage/spill_heap.h"
 
 namespace tidemark::storage {
 namespace {
@@ -22,12 +24,29 @@ bool absorbs_record(const WriteBuffer::Operand& operand, size_t record_bytes) {
   return operand.size_bytes <= std::max(kSmallOperandBytes, 2 * record_bytes);
 }
 
-constexpr size_t kCacheLineBytes = 64;
+// A mutation of many small rows expands to ten times its size. The blocks of its buffer are large enough to spill.
+size_t get_block_size(size_t allocated_bytes, size_t row_count) {
+  constexpr size_t kMinSpillableRowCount = 1024;
+  return row_count >= kMinSpillableRowCount ? SpillHeap::kMinBufferBytes
+                                            : std::clamp(allocated_bytes, kMinBlockBytes, kMaxBlockBytes);
+}
 
-void prefetch_bytes(const void* start, size_t size_bytes) {
-  for (size_t offset = 0; offset < size_bytes; offset += kCacheLineBytes) {
-    __builtin_prefetch(static_cast<const char*>(start) + offset, 1);
+// Whether merging the records gives `newer`, because it overwrites each cell of `older`. May miss some such cases.
+bool overwrites_record(std::string_view newer, std::string_view older) {
+  RecordReader newer_reader(newer);
+  RecordReader older_reader(older);
+  if (older_reader.get_format() > newer_reader.get_format() || is_split_record(older) ||
+      older_reader.get_delete_version() > newer_reader.get_delete_version()) {
+    return false;
   }
+  Cell newer_cell;
+  for (Cell older_cell; older_reader.read_cell(older_cell);) {
+    if (!newer_reader.read_cell(newer_cell) || std::is_neq(compare_cell_keys(newer_cell, older_cell)) ||
+        newer_cell.version <= older_cell.version) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -83,6 +102,9 @@ void WriteBuffer::merge_operand(Operand& operand, std::string_view record) {
     operand = {.larger = new (allocate_bytes(sizeof(Operand))) Operand(operand)};
     return assign_record(operand, record, record.size());
   }
+  if (record.size() > kMaxBlockBytes && overwrites_record(record, operand.get_record())) {
+    return assign_record(operand, record, record.size() + kSmallOperandBytes);
+  }
   thread_local std::string small_result;
   std::string large_result;
   std::string& result = operand.size_bytes + record.size() <= kMaxBlockBytes ? small_result : large_result;
@@ -109,7 +131,7 @@ void WriteBuffer::assign_record(Operand& operand, std::string_view record, size_
 char* WriteBuffer::allocate_bytes(size_t size_bytes) {
   size_bytes = (size_bytes + alignof(Row) - 1) / alignof(Row) * alignof(Row);
   if (size_bytes > free_bytes_) {
-    const size_t block_bytes = std::max(size_bytes, std::clamp(allocated_bytes_, kMinBlockBytes, kMaxBlockBytes));
+    const size_t block_bytes = std::max(size_bytes, get_block_size(allocated_bytes_, entries_.size()));
     // NOLINTNEXTLINE(modernize-avoid-c-arrays): uninitialized storage.
     char* const block = blocks_.emplace_back(std::make_unique_for_overwrite<char[]>(block_bytes)).get();
     allocated_bytes_ += block_bytes;

@@ -57,6 +57,7 @@ WritePipeline::WritePipeline(Engine& engine, const LoopChannel& channel) : engin
 WritePipeline::~WritePipeline() {
   engine_.remove_flush_listener(this);
   is_stopping_ = true;
+  engine_.begin_closing();  // A write may be queued behind a change of options that waits for disk space.
   writer_thread_.stop_threads();
 }
 

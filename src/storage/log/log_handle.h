@@ -13,6 +13,7 @@ class LogHandle : public Log {
 
   [[nodiscard]] LogPosition get_begin_position() const final { return log_.get_begin_position(); }
   [[nodiscard]] LogPosition get_end_position() const final { return log_.get_end_position(); }
+  [[nodiscard]] bool has_damage() const final { return log_.has_damage(); }
   [[nodiscard]] uint64_t get_disk_id() const final { return log_.get_disk_id(); }
   [[nodiscard]] uint32_t get_boot_id() const final { return log_.get_boot_id(); }
   [[nodiscard]] bool contains_mark(DurableMark mark) const final { return log_.contains_mark(mark); }

@@ -11,6 +11,10 @@ namespace tidemark::storage {
 // The largest batch that a log accepts.
 inline constexpr size_t kMaxLogBatchBytes = size_t{1} << 30;
 
+// An idle log seals its last group after this time, until which a power loss makes damage to that group look like a
+// torn write. It is below the time that an acknowledgement takes between regions. See journal/damage-repair.md.
+inline constexpr std::chrono::milliseconds kSealDelay{20};
+
 struct LogOptions {
   // A new segment holds a quarter of the retained bytes, within these bounds, or one larger group.
   uint64_t min_segment_bytes = uint64_t{2} << 20;

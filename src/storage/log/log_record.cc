@@ -6,7 +6,9 @@
 #include <cstring>
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/check.h"
+#include "base/checksum.h"
 #include "base/status_macros.h"
 #include "storage/disk_errors.h"
 #include "storage/log/log_options.h"
@@ -45,24 +47,47 @@ std::optional<RecordHeader> decode_header(std::string_view bytes, uint64_t disk_
 
 }  // namespace
 
-size_t get_group_size(std::span<const std::string> batches) {
-  size_t size_bytes = batches.empty() ? kHeaderBytes : 0;
+std::string encode_seal(LogPosition group_position, std::span<const LogPosition> positions,
+                        std::span<const std::string> indexes) {
+  std::string data;
+  append_varint(data, group_position);
+  for (size_t batch_index = 0; batch_index < indexes.size(); ++batch_index) {
+    if (indexes[batch_index].empty()) continue;
+    append_varint(data, positions[batch_index] - group_position);
+    append_sized(data, indexes[batch_index]);
+  }
+  return data;
+}
+
+std::optional<Seal> decode_seal(std::string_view data) {
+  ByteReader reader(data);
+  Seal seal{.group_position = reader.read_varint()};
+  while (reader.is_ok() && !reader.is_at_end()) {
+    const LogPosition position = seal.group_position + reader.read_varint();
+    seal.indexes.emplace_back(position, reader.read_sized());
+  }
+  return reader.is_ok() ? std::optional(std::move(seal)) : std::nullopt;
+}
+
+size_t get_group_size(std::span<const std::string> batches, std::string_view seal) {
+  size_t size_bytes = kHeaderBytes + seal.size();
   for (const std::string& batch : batches) size_bytes += kHeaderBytes + batch.size();
   return round_up_to_block(size_bytes);
 }
 
 std::vector<LogPosition> encode_group(uint64_t disk_id, LogPosition group_position,
-                                      std::span<const std::string> batches, std::span<char> output) {
+                                      std::span<const std::string> batches, std::string_view seal,
+                                      std::span<char> output) {
   size_t offset = 0;
-  const auto encode_record = [&](RecordType type, std::string_view data, bool is_last) {
+  const auto encode_record = [&](RecordType type, std::string_view data) {
     TIDEMARK_CHECK(data.size() <= kMaxLogBatchBytes, "batch_bytes={}", data.size());
     const size_t end_offset = offset + kHeaderBytes + data.size();
-    RecordHeader header{
-        .data_checksum = XXH3_64bits(data.data(), data.size()),
-        .synced_position = group_position,
-        .data_bytes = static_cast<uint32_t>(data.size()),
-        .padding_bytes = static_cast<uint16_t>(is_last ? round_up_to_block(end_offset) - end_offset : 0),
-        .type = type};
+    RecordHeader header{.data_checksum = compute_checksum(data),
+                        .synced_position = group_position,
+                        .data_bytes = static_cast<uint32_t>(data.size()),
+                        .padding_bytes = static_cast<uint16_t>(
+                            type == RecordType::kSeal ? round_up_to_block(end_offset) - end_offset : 0),
+                        .type = type};
     header.header_checksum = compute_header_checksum(header, disk_id, group_position + offset);
     std::memcpy(output.data() + offset, &header, kHeaderBytes);
     std::copy(data.begin(), data.end(), output.data() + offset + kHeaderBytes);
@@ -72,9 +97,9 @@ std::vector<LogPosition> encode_group(uint64_t disk_id, LogPosition group_positi
   positions.reserve(batches.size());
   for (const std::string& batch : batches) {
     positions.push_back(group_position + offset);
-    encode_record(RecordType::kBatch, batch, positions.size() == batches.size());
+    encode_record(RecordType::kBatch, batch);
   }
-  if (batches.empty()) encode_record(RecordType::kSeal, "", true);
+  encode_record(RecordType::kSeal, seal);
   std::memset(output.data() + offset, 0, output.size() - offset);
   return positions;
 }
@@ -93,7 +118,7 @@ absl::StatusOr<std::optional<LogRecord>> SegmentReader::read_record(LogPosition 
   if (!header) return std::nullopt;
   const LogPosition data_position = position + kHeaderBytes;
   TIDEMARK_ASSIGN_OR_RETURN(const std::string_view data, read_bytes(data_position, header->data_bytes));
-  if (data.size() != header->data_bytes || XXH3_64bits(data.data(), data.size()) != header->data_checksum) {
+  if (data.size() != header->data_bytes || compute_checksum(data) != header->data_checksum) {
     return std::nullopt;
   }
   return LogRecord{.is_batch = header->type == RecordType::kBatch,

@@ -16,16 +16,29 @@
 // The records inside a segment (docs/formats/log.md). A group is the records of one synchronous write.
 namespace tidemark::storage {
 
-// The size of the group that holds `batches`, a multiple of kBlockBytes.
-size_t get_group_size(std::span<const std::string> batches);
+// A seal ends a group. It proves that the previous group was synced, and holds the indexes of that group's batches.
+struct Seal {
+  LogPosition group_position = 0;  // Of the previous group.
+  std::vector<std::pair<LogPosition, std::string_view>> indexes;
+};
 
-// Encodes one record per batch, or a seal record if there is no batch, and zeroes the rest of `output`, which has at
-// least get_group_size(batches) bytes. Returns the batches' positions.
+// `indexes` has no element, or one for each of `positions`.
+std::string encode_seal(LogPosition group_position, std::span<const LogPosition> positions,
+                        std::span<const std::string> indexes);
+// Returns nullopt for the empty seal of a boot's first group or of an earlier release. The views point into `data`.
+std::optional<Seal> decode_seal(std::string_view data);
+
+// The size of the group that holds `batches` and `seal`, a multiple of kBlockBytes.
+size_t get_group_size(std::span<const std::string> batches, std::string_view seal);
+
+// Encodes one record per batch and one for the seal, and zeroes the rest of `output`, which has at least
+// get_group_size bytes. Returns the batches' positions.
 std::vector<LogPosition> encode_group(uint64_t disk_id, LogPosition group_position,
-                                      std::span<const std::string> batches, std::span<char> output);
+                                      std::span<const std::string> batches, std::string_view seal,
+                                      std::span<char> output);
 
 struct LogRecord {
-  bool is_batch = false;  // False for a seal, which only proves that the records before it were synced.
+  bool is_batch = false;  // False for a seal.
   std::string_view data;  // Valid until the reader's next call.
   LogPosition group_position = 0;
   LogPosition next_position = 0;

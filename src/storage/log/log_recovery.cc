@@ -87,11 +87,46 @@ absl::Status read_segment(FileSystem& file_system, const std::string& directory,
     TIDEMARK_ASSIGN_OR_RETURN(const std::optional<LogRecord> record, reader.read_record(position));
     if (!record) {
       chunk.damage.Update(make_damaged_record_error(directory, segment, position));
-      TIDEMARK_ASSIGN_OR_RETURN(position, reader.find_next_record(position));
+      TIDEMARK_ASSIGN_OR_RETURN(const LogPosition next_position, reader.find_next_record(position));
+      chunk.gaps.push_back({.start_position = std::exchange(position, next_position), .end_position = next_position});
       continue;
     }
     if (record->is_batch) chunk.batches.push_back({.position = position, .data = std::string(record->data)});
     position = record->next_position;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status read_gap_index(FileSystem& file_system, const std::string& directory, const LogControl& control,
+                            LogGap& gap) {
+  const auto boot = std::ranges::upper_bound(control.boots, gap.start_position, {}, &DurableMark::position);
+  gap.boot_end_position = boot != control.boots.end() ? boot->position : get_end_position(control);
+  LogPosition indexed_position = gap.start_position;
+  std::optional<LogPosition> next_group_position;
+  for (const Segment& segment : control.segments) {
+    if (segment.end_position <= gap.end_position) continue;
+    TIDEMARK_ASSIGN_OR_RETURN(auto file, open_segment(file_system, directory, segment));
+    SegmentReader reader(std::move(file), control.disk_id, segment.base_position, segment.end_position, kBlockBytes);
+    for (LogPosition position = std::max(gap.end_position, segment.base_position); position < segment.end_position;) {
+      TIDEMARK_ASSIGN_OR_RETURN(const std::optional<LogRecord> record, reader.read_record(position));
+      if (!record) {
+        TIDEMARK_ASSIGN_OR_RETURN(position, reader.find_next_record(position));
+        continue;
+      }
+      position = record->next_position;
+      // The last seal that matters ends the first group after the gap.
+      if (record->group_position >= gap.end_position && !next_group_position)
+        next_group_position = record->group_position;
+      if (next_group_position && record->group_position > *next_group_position) return absl::OkStatus();
+      const std::optional<Seal> seal = record->is_batch ? std::nullopt : decode_seal(record->data);
+      if (!seal) continue;
+      for (const auto& [batch_position, index] : seal->indexes) {
+        if (batch_position >= gap.start_position && batch_position < gap.end_position) gap.index += index;
+      }
+      if (seal->group_position <= indexed_position)
+        indexed_position = std::max(indexed_position, record->group_position);
+      gap.is_index_complete = indexed_position >= gap.end_position;
+    }
   }
   return absl::OkStatus();
 }

@@ -30,6 +30,10 @@ absl::StatusOr<ScannedLog> scan_log(FileSystem& file_system, const std::string& 
 absl::Status read_segment(FileSystem& file_system, const std::string& directory, uint64_t disk_id,
                           const Segment& segment, size_t max_bytes, LogChunk& chunk);
 
+// Completes a gap that read_segment has found with the indexes in the seals after it.
+absl::Status read_gap_index(FileSystem& file_system, const std::string& directory, const LogControl& control,
+                            LogGap& gap);
+
 // Passes each batch of a log that is not open to `visit_batch`, stopping at its first error. Changes nothing. A
 // damaged record is such an error, unless `damage` receives it.
 absl::Status read_closed_log(FileSystem& file_system, const std::string& directory,

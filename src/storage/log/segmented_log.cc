@@ -62,8 +62,9 @@ absl::Status SegmentedLog::remove_unlisted_segments() {
   return absl::OkStatus();
 }
 
-absl::StatusOr<std::vector<LogPosition>> SegmentedLog::write_group(std::span<const std::string> batches) {
-  const uint64_t group_bytes = get_group_size(batches);
+absl::StatusOr<std::vector<LogPosition>> SegmentedLog::write_group(std::span<const std::string> batches,
+                                                                   std::span<const std::string> indexes) {
+  const uint64_t group_bytes = get_group_size(batches, next_seal_);
   // Each boot starts a segment, so the remains of a torn write are never followed by new records.
   if (!active_file_ ||
       get_used_bytes(control_.segments.back()) + group_bytes > control_.segments.back().capacity_bytes) {
@@ -79,12 +80,14 @@ absl::StatusOr<std::vector<LogPosition>> SegmentedLog::write_group(std::span<con
     write_bytes = std::min(round_up_to_block(options_.zero_fill_bytes), segment.capacity_bytes - offset);
   }
   const std::span<char> blocks = buffer_.acquire_bytes(write_bytes);
-  std::vector<LogPosition> positions = encode_group(control_.disk_id, segment.end_position, batches, blocks);
+  std::vector<LogPosition> positions =
+      encode_group(control_.disk_id, segment.end_position, batches, next_seal_, blocks);
   TIDEMARK_RETURN_IF_ERROR(active_file_->write_at(offset, {blocks.data(), blocks.size()}));
 
   written_bytes_ = std::max(written_bytes_, offset + write_bytes);
   is_sealed_ = batches.empty();
-  const std::lock_guard lock(mutex_);
+  next_seal_ = encode_seal(segment.end_position, positions, indexes);
+  const MutexLock lock(mutex_);
   segment.end_position += group_bytes;
   end_position_ = segment.end_position;
   return positions;
@@ -117,7 +120,7 @@ absl::Status SegmentedLog::start_segment(uint64_t group_bytes) {
   active_file_ = std::move(file);
   written_bytes_ = written_bytes;
   is_control_changed_ = true;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   control_.segments.push_back(segment);
   return absl::OkStatus();
 }
@@ -126,20 +129,20 @@ absl::Status SegmentedLog::store_changed_control() {
   if (!is_control_changed_) return absl::OkStatus();
   TIDEMARK_RETURN_IF_ERROR(control_file_.store_control(control_));
   is_control_changed_ = false;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   spare_segments_.insert(spare_segments_.end(), released_segments_.begin(), released_segments_.end());
   released_segments_.clear();
   return absl::OkStatus();
 }
 
 bool SegmentedLog::has_segment_before(LogPosition position) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return control_.segments.size() > 1 && control_.segments.front().end_position <= position;
 }
 
 absl::Status SegmentedLog::release_before(LogPosition position) {
   while (has_segment_before(position)) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     released_segments_.push_back(control_.segments.front());
     control_.segments.erase(control_.segments.begin());
     begin_position_ = std::min(control_.segments.front().base_position, end_position_.load());
@@ -149,7 +152,7 @@ absl::Status SegmentedLog::release_before(LogPosition position) {
 }
 
 std::optional<Segment> SegmentedLog::take_newest_spare() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (spare_segments_.empty()) return std::nullopt;
   const Segment spare = spare_segments_.back();
   spare_segments_.pop_back();
@@ -159,7 +162,7 @@ std::optional<Segment> SegmentedLog::take_newest_spare() {
 absl::Status SegmentedLog::remove_spare_segments(size_t kept_count) {
   std::vector<Segment> removed_segments;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto first_kept =
         spare_segments_.end() - static_cast<ptrdiff_t>(std::min(kept_count, spare_segments_.size()));
     removed_segments.assign(spare_segments_.begin(), first_kept);
@@ -176,7 +179,7 @@ absl::StatusOr<LogChunk> SegmentedLog::read_batches(LogPosition start, size_t ma
   while (true) {
     Segment segment;
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       const auto found = std::partition_point(control_.segments.begin(), control_.segments.end(),
                                               [&](const Segment& s) { return s.end_position <= chunk.next_position; });
       // The last segment is empty until its first group is durable.
@@ -184,16 +187,27 @@ absl::StatusOr<LogChunk> SegmentedLog::read_batches(LogPosition start, size_t ma
       if (chunk.is_end || !chunk.batches.empty()) return chunk;
       segment = *found;
     }
-    const absl::Status status = read_segment(file_system_, directory_, control_.disk_id, segment, max_bytes, chunk);
+    const size_t gap_count = chunk.gaps.size();
+    absl::Status status = read_segment(file_system_, directory_, control_.disk_id, segment, max_bytes, chunk);
     if (status.ok() && chunk.damage.ok()) continue;
+    for (LogGap& gap : std::span(chunk.gaps).subspan(gap_count)) {
+      status.Update(read_gap_index(file_system_, directory_, copy_control(), gap));
+    }
     // The file of a segment that was released during the read may have been reused or removed.
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (segment.base_position < control_.segments.front().base_position) {
       chunk = {.next_position = segment.end_position};
     } else if (!status.ok()) {
       return status;
+    } else {
+      damage_end_position_ = std::max(damage_end_position_.load(), chunk.gaps.back().end_position);
     }
   }
+}
+
+LogControl SegmentedLog::copy_control() const {
+  const MutexLock lock(mutex_);
+  return control_;
 }
 
 absl::StatusOr<FreeSpace> SegmentedLog::measure_free_space() const {

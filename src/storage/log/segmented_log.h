@@ -4,13 +4,13 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/log.h"
+#include "base/mutex.h"
 #include "storage/file_system.h"
 #include "storage/log/aligned_buffer.h"
 #include "storage/log/log_control.h"
@@ -40,8 +40,9 @@ class SegmentedLog {
                                                                 uint32_t boot_id, const LogOptions& options);
 
   // Writer. Appends `batches` with one synchronous write and returns their positions. After an error or a crash, any
-  // prefix of them may be recovered.
-  absl::StatusOr<std::vector<LogPosition>> write_group(std::span<const std::string> batches);
+  // prefix of them may be recovered. `indexes` has no element, or one for each batch; see Log::append_batch.
+  absl::StatusOr<std::vector<LogPosition>> write_group(std::span<const std::string> batches,
+                                                       std::span<const std::string> indexes = {});
 
   // Writer. Records that the last group was synced, so that damage to it is no longer taken for a torn write.
   absl::Status seal_last_group();
@@ -61,6 +62,7 @@ class SegmentedLog {
 
   [[nodiscard]] LogPosition get_begin_position() const { return begin_position_; }
   [[nodiscard]] LogPosition get_end_position() const { return end_position_; }
+  [[nodiscard]] bool has_damage() const { return damage_end_position_ > begin_position_; }
   [[nodiscard]] uint64_t get_disk_id() const { return control_.disk_id; }
   [[nodiscard]] uint32_t get_boot_id() const { return control_.boots.back().boot_id; }
   [[nodiscard]] bool contains_mark(DurableMark mark) const;
@@ -75,6 +77,7 @@ class SegmentedLog {
   absl::Status start_segment(uint64_t group_bytes);
   absl::Status store_changed_control();
   std::optional<Segment> take_newest_spare();
+  [[nodiscard]] LogControl copy_control() const;
   [[nodiscard]] std::string get_segment_path(LogPosition base_position) const;
 
   FileSystem& file_system_;
@@ -83,12 +86,12 @@ class SegmentedLog {
   ScratchDirectory scratch_directory_{file_system_, directory_, options_.max_segment_bytes / 4};
 
   // Guards spare_segments_, and control_.segments, which the writer alone may read without it.
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   LogControl control_;
-  std::vector<Segment> spare_segments_;
+  std::vector<Segment> spare_segments_ ABSL_GUARDED_BY(mutex_);
   std::atomic<LogPosition> begin_position_ = 0;
   std::atomic<LogPosition> end_position_ = 0;
-  std::atomic<bool> is_sealed_ = true;
+  mutable std::atomic<LogPosition> damage_end_position_ = 0;  // Of the last gap that a read has found.
 
   // The writer's state.
   LogControlFile control_file_;
@@ -97,6 +100,8 @@ class SegmentedLog {
   std::unique_ptr<File> active_file_;       // The last segment. Null until this boot's first write.
   uint64_t written_bytes_ = 0;              // The prefix of active_file_ whose blocks have ever been written.
   AlignedBuffer buffer_;
+  bool is_sealed_ = true;  // The last group has no batch.
+  std::string next_seal_;  // Describes the last group.
 };
 
 }  // namespace tidemark::storage

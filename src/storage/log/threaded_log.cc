@@ -17,6 +17,8 @@ namespace {
 constexpr size_t kTargetGroupBytes = size_t{8} << 20;
 // An idle writer runs the completions of such a group itself. Longer work would delay the next group.
 constexpr size_t kMaxInlinedGroupBytes = size_t{8} << 10;
+// Sharing a sync saves little beyond this size, and a larger write would delay the batch that joins it.
+constexpr size_t kMaxDelayedBytes = size_t{256} << 10;
 constexpr std::chrono::seconds kMaintenanceInterval{1};
 // Each interval in which the log grows by less than this lowers the number of spare segments that it keeps by one.
 constexpr uint64_t kBusyBytesPerInterval = 32 * kBlockBytes;
@@ -40,9 +42,9 @@ class ThreadedLog::Handle final : public LogHandle {
             owner.log_->get_scratch_directory(), [&owner](Task task) { owner.reader_.post_task(std::move(task)); },
             post_task_) {}
 
-  void append_batch(std::string data, Callback<LogPosition> on_durable) override {
+  void append_batch(std::string data, std::string index, Duration max_delay, AppendCallback on_durable) override {
     append_callbacks_.push_back(std::move(on_durable));
-    owner_.enqueue_batch({.loop_index = loop_index_, .data = std::move(data)});
+    owner_.enqueue_batch({.loop_index = loop_index_, .data = std::move(data), .index = std::move(index)}, max_delay);
   }
 
   void read_batches(LogPosition start, size_t max_bytes, Callback<absl::StatusOr<LogChunk>> on_done) override {
@@ -66,11 +68,11 @@ class ThreadedLog::Handle final : public LogHandle {
   [[nodiscard]] bool is_space_low() const override { return owner_.free_space_ != FreeSpace::kSufficient; }
 
   // Called by the writer for each of this loop's batches in a group, and then once for the group.
-  void add_durable_position(LogPosition position) { durable_positions_.push_back(position); }
-  void post_durable_positions() {
-    if (durable_positions_.empty()) return;
-    post_task_([this, positions = std::exchange(durable_positions_, {})] {
-      for (const LogPosition position : positions) take_first(append_callbacks_)(position);
+  void add_durable_batch(LogBatch batch) { durable_batches_.push_back(std::move(batch)); }
+  void post_durable_batches() {
+    if (durable_batches_.empty()) return;
+    post_task_([this, batches = std::exchange(durable_batches_, {})]() mutable {
+      for (LogBatch& batch : batches) take_first(append_callbacks_)(batch.position, std::move(batch.data));
     });
   }
 
@@ -87,9 +89,9 @@ class ThreadedLog::Handle final : public LogHandle {
   const PostFunction post_task_;
   ScratchFiles scratch_files_;
   // Callbacks never leave the loop's thread.
-  std::deque<Callback<LogPosition>> append_callbacks_;
+  std::deque<AppendCallback> append_callbacks_;
   std::deque<Callback<absl::StatusOr<LogChunk>>> read_callbacks_;
-  std::vector<LogPosition> durable_positions_;
+  std::vector<LogBatch> durable_batches_;
 };
 
 ThreadedLog::ThreadedLog(std::unique_ptr<SegmentedLog> log, std::vector<PostFunction> post_functions)
@@ -107,33 +109,32 @@ ThreadedLog::ThreadedLog(std::unique_ptr<SegmentedLog> log, std::vector<PostFunc
 ThreadedLog::~ThreadedLog() { stop_writer(); }
 
 void ThreadedLog::stop_writer() {
-  {
-    const std::lock_guard lock(mutex_);
-    is_stopping_ = true;
-  }
-  work_available_.notify_one();
+  MutexLock lock(mutex_);
+  is_stopping_ = true;
+  work_signal_.unlock_and_notify(lock);
   if (writer_.joinable()) writer_.join();
 }
 
 Log& ThreadedLog::get_handle(size_t loop_index) { return *handles_.at(loop_index); }
 
-void ThreadedLog::enqueue_batch(QueuedBatch batch) {
-  const size_t size_bytes = batch.data.size();
-  {
-    const std::lock_guard lock(mutex_);
-    queue_.push_back(std::move(batch));
-    queued_bytes_ += size_bytes;
-  }
-  work_available_.notify_one();
+void ThreadedLog::enqueue_batch(QueuedBatch batch, Duration max_delay) {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  MutexLock lock(mutex_);
+  queued_bytes_ += batch.data.size();
+  queue_.push_back(std::move(batch));
+  const MonotonicTime deadline =
+      std::min(commit_deadline_.load(), queued_bytes_ < kMaxDelayedBytes ? now + max_delay : now);
+  commit_deadline_ = deadline;
+  deadline > now ? work_signal_.notify_at(deadline) : work_signal_.unlock_and_notify(lock);
 }
 
 void ThreadedLog::request_release(size_t loop_index, LogPosition position) {
-  const std::lock_guard lock(mutex_);
+  MutexLock lock(mutex_);
   release_positions_[loop_index] = std::max(release_positions_[loop_index], position);
   const LogPosition lowest = *std::min_element(release_positions_.begin(), release_positions_.end());
   if (!log_->has_segment_before(lowest)) return;
   requested_release_ = lowest;
-  work_available_.notify_one();
+  work_signal_.unlock_and_notify(lock);
 }
 
 void ThreadedLog::run_writer() {
@@ -145,33 +146,36 @@ void ThreadedLog::run_writer() {
       next_commit_time = std::chrono::steady_clock::now() + interval;
     }
     LogPosition release_position = 0;
-    bool is_seal_requested = false;
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       take_queued_batches();
       release_position = std::exchange(requested_release_, 0);
-      is_seal_requested = std::exchange(is_seal_requested_, false);
     }
     const bool is_committed = commit_group();
     // Also runs on a full disk, where it provides the spare segments that let the commit proceed.
     const bool is_released = check_disk_write(log_->release_before(release_position));
     set_disk_full(!is_committed || !is_released);
-    if (is_seal_requested && !is_disk_full_) check_disk_write(log_->seal_last_group());
   }
   if (!is_disk_full_) check_disk_write(log_->seal_last_group());
 }
 
 bool ThreadedLog::wait_for_work() {
   poll_until(std::chrono::steady_clock::now() + log_->get_options().writer_thread.poll_duration,
-             [this] { return queued_bytes_ > 0; });
-  std::unique_lock lock(mutex_);
-  if (is_disk_full_) {
-    work_available_.wait_for(lock, kFullDiskRetryInterval, [this] { return is_stopping_; });
-  } else {
-    work_available_.wait(
-        lock, [this] { return is_stopping_ || !queue_.empty() || requested_release_ != 0 || is_seal_requested_; });
+             [this] { return is_commit_due(); });
+  MutexLock lock(mutex_);
+  const MonotonicTime start_time = std::chrono::steady_clock::now();
+  for (MonotonicTime now = start_time; !is_stopping_; now = std::chrono::steady_clock::now()) {
+    const MonotonicTime deadline = get_work_deadline(start_time);
+    if (now >= deadline) return true;
+    work_signal_.wait_until(lock, deadline);
   }
-  return !is_stopping_;
+  return false;
+}
+
+MonotonicTime ThreadedLog::get_work_deadline(MonotonicTime idle_time) const {
+  if (is_disk_full_) return idle_time + kFullDiskRetryInterval;
+  if (requested_release_ != 0) return idle_time;
+  return std::min(commit_deadline_.load(), log_->is_sealed() ? MonotonicTime::max() : idle_time + kSealDelay);
 }
 
 void ThreadedLog::take_queued_batches() {
@@ -181,22 +185,25 @@ void ThreadedLog::take_queued_batches() {
     group_bytes_ += queue_.front().data.size();
     group_loop_indexes_.push_back(queue_.front().loop_index);
     group_.push_back(std::move(queue_.front().data));
+    group_indexes_.push_back(std::move(queue_.front().index));
     queue_.pop_front();
   }
+  if (queue_.empty()) commit_deadline_ = MonotonicTime::max();
 }
 
 bool ThreadedLog::commit_group() {
-  if (group_.empty()) return true;
-  const absl::StatusOr<std::vector<LogPosition>> positions = log_->write_group(group_);
+  if (group_.empty()) return check_disk_write(log_->seal_last_group());
+  const absl::StatusOr<std::vector<LogPosition>> positions = log_->write_group(group_, group_indexes_);
   if (!check_disk_write(positions.status())) return false;
   std::optional<net::EventLoop::InlineScope> inline_scope;
-  if (group_bytes_ <= kMaxInlinedGroupBytes && queued_bytes_ == group_bytes_) inline_scope.emplace();
+  if (group_bytes_ <= kMaxInlinedGroupBytes && !is_commit_due()) inline_scope.emplace();
   queued_bytes_ -= std::exchange(group_bytes_, 0);
   for (size_t index = 0; index < group_.size(); ++index) {
-    handles_[group_loop_indexes_[index]]->add_durable_position((*positions)[index]);
+    handles_[group_loop_indexes_[index]]->add_durable_batch({(*positions)[index], std::move(group_[index])});
   }
-  for (const std::unique_ptr<Handle>& handle : handles_) handle->post_durable_positions();
+  for (const std::unique_ptr<Handle>& handle : handles_) handle->post_durable_batches();
   group_.clear();
+  group_indexes_.clear();
   group_loop_indexes_.clear();
   return true;
 }
@@ -210,12 +217,6 @@ void ThreadedLog::set_disk_full(bool is_disk_full) {
 void ThreadedLog::maintain_files() {
   const LogPosition end_position = log_->get_end_position();
   const uint64_t growth_bytes = end_position - std::exchange(maintained_end_position_, end_position);
-  if (growth_bytes == 0 && !log_->is_sealed()) {
-    const std::lock_guard lock(mutex_);
-    is_seal_requested_ = true;
-    work_available_.notify_one();
-  }
-
   if (growth_bytes >= kBusyBytesPerInterval) {
     kept_spare_count_ = log_->get_options().max_spare_segments;
   } else if (kept_spare_count_ > 0) {

@@ -1,17 +1,17 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "base/log.h"
+#include "base/mutex.h"
 #include "storage/background_thread.h"
+#include "storage/log/deadline_signal.h"
 #include "storage/log/segmented_log.h"
 
 namespace tidemark::storage {
@@ -39,15 +39,20 @@ class ThreadedLog {
   struct QueuedBatch {
     size_t loop_index = 0;
     std::string data;
+    std::string index;
   };
 
-  void enqueue_batch(QueuedBatch batch);
+  void enqueue_batch(QueuedBatch batch, Duration max_delay);
   void request_release(size_t loop_index, LogPosition position);
 
   void run_writer();
   // Returns false if the log is being destroyed.
   bool wait_for_work();
-  void take_queued_batches();
+  // When a writer that has been idle since `idle_time` must commit, seal or release.
+  [[nodiscard]] MonotonicTime get_work_deadline(MonotonicTime idle_time) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  [[nodiscard]] bool is_commit_due() const { return commit_deadline_.load() <= std::chrono::steady_clock::now(); }
+  void take_queued_batches() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Without a batch, seals the last group. Returns false if the disk is full.
   bool commit_group();
   void set_disk_full(bool is_disk_full);
 
@@ -59,16 +64,17 @@ class ThreadedLog {
   std::atomic<bool> is_disk_full_ = false;  // The writer's last attempt failed.
   std::atomic<FreeSpace> free_space_ = FreeSpace::kSufficient;
 
-  std::mutex mutex_;  // Guards the members down to is_stopping_.
-  std::condition_variable work_available_;
-  std::deque<QueuedBatch> queue_;
-  std::vector<LogPosition> release_positions_;
-  LogPosition requested_release_ = 0;  // Nonzero while the writer has a segment to release.
-  bool is_seal_requested_ = false;
-  bool is_stopping_ = false;
+  Mutex mutex_;
+  DeadlineSignal work_signal_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<MonotonicTime> commit_deadline_ = MonotonicTime::max();  // Of queue_. Written under mutex_.
+  std::deque<QueuedBatch> queue_ ABSL_GUARDED_BY(mutex_);
+  std::vector<LogPosition> release_positions_ ABSL_GUARDED_BY(mutex_);
+  LogPosition requested_release_ ABSL_GUARDED_BY(mutex_) = 0;  // Nonzero while the writer has a segment to release.
+  bool is_stopping_ ABSL_GUARDED_BY(mutex_) = false;
 
-  // The writer's current group, and the loop of each batch.
+  // The writer's current group, and the index and the loop of each batch.
   std::vector<std::string> group_;
+  std::vector<std::string> group_indexes_;
   std::vector<size_t> group_loop_indexes_;
   size_t group_bytes_ = 0;
 

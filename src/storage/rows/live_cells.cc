@@ -23,6 +23,31 @@ size_t compute_cost(std::string_view record) {
   return cost_bytes;
 }
 
+// Like scan_cells, but applies ReadRequest::list_ranges. The scan of a list ends after its last selected element.
+absl::Status scan_list_slices(RecordSource& source, const StoredRow& row, std::span<const CellRange> ranges,
+                              const ReadRequest& request, CellVisitor visit_cell) {
+  std::span list_ranges(request.list_ranges);
+  while (!ranges.empty()) {
+    const auto list = std::ranges::find_if(
+        ranges, [&](const CellRange& range) { return !list_ranges.empty() && list_ranges.front().start < range.end; });
+    TIDEMARK_RETURN_IF_ERROR(scan_cells(source, row, {ranges.begin(), list}, visit_cell));
+    if (list == ranges.end()) break;
+    const auto slices_end = std::ranges::lower_bound(list_ranges, list->end, {}, &CellRange::start);
+    auto slice = list_ranges.begin();
+    uint32_t index = 0;
+    TIDEMARK_RETURN_IF_ERROR(scan_cells(source, row, {list, 1}, [&](Cell cell) {
+      if (!is_live_cell(cell, Version{}, request.now_micros)) return true;
+      const std::string key = encode_list_index(index++);
+      cell.element_key = key;
+      while (slice != slices_end && !is_cell_below(cell, slice->end)) ++slice;
+      return slice != slices_end && (is_cell_below(cell, slice->start) || visit_cell(cell));
+    }));
+    ranges = {list + 1, ranges.end()};
+    list_ranges = {slices_end, list_ranges.end()};
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<LiveCells> copy_live_cells(RecordSource& source, StoredRow row, const ReadRequest& request,
                                           size_t max_cost_bytes, std::string& buffer) {
   std::string split_record;
@@ -41,8 +66,9 @@ absl::StatusOr<LiveCells> copy_live_cells(RecordSource& source, StoredRow row, c
     writer.append_cell(cell);
     return true;
   };
-  TIDEMARK_RETURN_IF_ERROR(scan_cells(
-      source, row, request.cell_ranges ? std::span(*request.cell_ranges) : std::span(&all_cells, 1), copy_cell));
+  const std::span ranges = request.cell_ranges ? std::span(*request.cell_ranges) : std::span(&all_cells, 1);
+  TIDEMARK_RETURN_IF_ERROR(request.list_ranges.empty() ? scan_cells(source, row, ranges, copy_cell)
+                                                       : scan_list_slices(source, row, ranges, request, copy_cell));
   writer.finish_record();
   cells.record = buffer;
   if (!request.cell_ranges || cells.is_live) return cells;

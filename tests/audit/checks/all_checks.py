@@ -1,4 +1,4 @@
-"""Runs every check. docs/testing.md maps the promises to their rules."""
+"""Runs every check. journal/black-box-audit.md maps the promises to their rules."""
 
 from audit.checks import access, conditional, delays, nodes, rows, schema
 from audit.history import Operation, Violation

@@ -26,8 +26,8 @@ def check_partition(operations: list[Operation]) -> Iterator[Violation]:
             lengths[write_id] = lengths[previous_id] + 1
     successors: dict[int | None, Operation] = {}
     for write in applied:
-        if (rival := successors.setdefault(write.detail, write)) is not write:
-            yield Violation(RULE, f"two writes were applied after {write.detail}", [rival, write])
+        if (competitor := successors.setdefault(write.detail, write)) is not write:
+            yield Violation(RULE, f"two writes were applied after {write.detail}", [competitor, write])
     # For each operation, the length that it found and the length that it left.
     steps = {read: (len(read.detail), len(read.detail)) for read in reads}
     steps |= {write: (lengths[write.detail], lengths[write.detail] + 1) for write in applied}
@@ -37,8 +37,10 @@ def check_partition(operations: list[Operation]) -> Iterator[Violation]:
             return
     for refused in (operation for operation in operations if operation.kind == "false_condition"):
         successor = successors.get(refused.detail)
-        rivals = [successor] if successor else [write for write in writes.values() if write.detail == refused.detail]
-        if not any(rival.start < refused.end for rival in rivals):
+        competitors = (
+            [successor] if successor else [write for write in writes.values() if write.detail == refused.detail]
+        )
+        if not any(competitor.start < refused.end for competitor in competitors):
             yield Violation(RULE, "a true condition was reported as false", [refused])
 
 

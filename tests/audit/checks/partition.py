@@ -93,18 +93,20 @@ class PartitionCheck:
             yield Violation("P6 one order", message, error.args[1])
 
     def _has_conflict(self, first: Operation, second: Operation) -> bool:
-        """Whether one writes a cell that the other writes or deletes, and no third write can have removed it between.
-
-        Only then does P6 order a backdated write.
-        """
+        """Whether one writes a cell that the other writes or deletes. Only then does P6 order a backdated write."""
         return any(
             cell in other.puts or any(span.contains_cell(cell) for span in other.deletes)
             for change, other in itertools.permutations([self._changes[first], self._changes[second]])
             for cell in change.puts
-            if all(
-                third in (first, second) or third.is_before(first) or second.end < third.start
-                for third in self._deletes[cell]
-            )
+            if not self._may_be_deleted_between(cell, first, second)
+        )
+
+    def _may_be_deleted_between(self, cell: Cell, first: Operation, second: Operation) -> bool:
+        """A third write that deletes `cell` ends the conflict, unless it precedes a `second` that writes the cell."""
+        return any(
+            not (cell in self._changes[second].puts and third.is_before(second))
+            for third in self._deletes[cell]
+            if third not in (first, second) and not third.is_before(first) and third.start <= second.end
         )
 
     def _check_read(self, operation: Operation, read: Read) -> Iterator[Violation]:

@@ -22,8 +22,10 @@ def change_default_ttl(choose_client: ChooseClient, table: str, generator: rando
     time.sleep(generator.uniform(0, 3))
 
 
-def insert_with_default_ttl(choose_client: ChooseClient, table: str, generator: random.Random) -> None:
-    text = f"INSERT INTO {table} (id, value) VALUES (?, 0)" + generator.choice(["", "", " IF NOT EXISTS"])
+def insert_with_default_ttl(
+    choose_client: ChooseClient, table: str, _generator: random.Random, condition: str = ""
+) -> None:
+    text = f"INSERT INTO {table} (id, value) VALUES (?, 0) {condition}"
     with (client := choose_client()).record_operation("use_default", subject=table) as insert:
         client.execute_prepared((text, [insert.id]), ConsistencyLevel.ONE)
     if insert.is_success:

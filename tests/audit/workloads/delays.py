@@ -25,6 +25,9 @@ PAIRS = [
     ("DELETE value, tags FROM {table} " + ROW, INSERT),
     ("UPDATE {table} SET tags = tags + {{{value}}} " + ROW, INSERT),
     ("UPDATE {table} SET owner = {value} WHERE id = {id}", "DELETE FROM {table} WHERE id = {id}"),
+]
+# Format 1 has neither logged batches nor conditions.
+FORMAT_3_PAIRS = [
     ("BEGIN BATCH " + INSERT + "; DELETE FROM {table} WHERE id = -{id}; APPLY BATCH", "DELETE FROM {table} " + ROW),
     (INSERT + " IF NOT EXISTS", "DELETE FROM {table} " + ROW),
     ("DELETE FROM {table} " + ROW + " IF EXISTS", INSERT),
@@ -43,11 +46,13 @@ def calibrate_connection(client: Client) -> Operation:
     return client.run_statement("calibrate", "SELECT key FROM system.local")
 
 
-def delay_writes(choose_client: ChooseClient, table: str, generator: random.Random) -> None:
+def delay_writes(
+    pairs: list[tuple[str, str]], choose_client: ChooseClient, table: str, generator: random.Random
+) -> None:
     """Sends requests with an old timestamp, as after a delay in the network or a resend by the driver."""
     stamp_time = time.monotonic()
     time.sleep(generator.uniform(*DELAY_RANGE_SECONDS))
-    for delayed_text, later_text in generator.sample(PAIRS, 3):
+    for delayed_text, later_text in generator.sample(pairs, 3):
         partition, client = next(operation_ids), choose_client()
         text = later_text.format(table=table, id=partition, value=2)
         if not choose_client().run_statement("later_write", text, subject=str(partition)).is_success:

@@ -167,8 +167,7 @@ def read_rows(client: Client, tenant: Tenant, generator: random.Random) -> None:
     if generator.random() < 0.3:
         read.columns = ("status", "lease", "events")
     level = generator.choice(STRONG_LEVELS if is_strong else WEAK_LEVELS)
-    # Before format 3, a node may run release 0.3, which does not promise P10.
-    read.is_regional = level == ConsistencyLevel.LOCAL_QUORUM and tenant.has_format_3
+    read.is_regional = level == ConsistencyLevel.LOCAL_QUORUM and tenant.is_cluster_upgraded
     page_size = generator.choice([7, 5000] if kind == "scan" else [1, 2, *[5000] * 8])
     record_read(client, kind, read, level, page_size)
 

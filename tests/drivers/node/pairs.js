@@ -5,7 +5,7 @@ const { Client, policies } = require('cassandra-driver');
 const timers = require('timers/promises');
 
 const [host, port, table, mode, pairCount, workerCount] = process.argv.slice(2);
-const hasRetries = mode === 'retries';
+const hasRetries = mode !== 'defaults';
 
 class RelayTranslator extends policies.addressResolution.AddressTranslator {
   translate(address, nodePort, callback) {
@@ -24,7 +24,7 @@ const client = new Client({
 
 async function executeWrite(query, values) {
   try {
-    await client.execute(query, values);
+    await client.execute(query, values, mode === 'one_timestamp' ? { timestamp: Date.now() * 1000 } : {});
     return true;
   } catch (error) {
     console.log(`error ${error}`);

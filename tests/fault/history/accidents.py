@@ -12,6 +12,7 @@ from fault.history.faults import Fault, FaultKind, choose_disk_to_lose, damage_d
 from fault.history.faulty_cluster import FaultyCluster
 from support.recovery import read_refusal, replace_directory, run_recover
 from support.releases import read_tree
+from support.small_files import SMALL_FILE_PATTERNS
 
 DATA_PARTS = ["rows", "log", "journal"]
 DAY_SECONDS = 24 * 3600
@@ -91,8 +92,11 @@ def clone_directory(target: FaultyCluster, generator: random.Random) -> Fault:
 
 def mount_foreign_directory(target: FaultyCluster, generator: random.Random) -> Fault:
     index = generator.choice(target.member_indexes)
-    if (source := get_foreign_directory(target.cluster.directory, index)).exists():
-        yield from offer_wrong_directories(target, generator, {index: source})
+    sources = {member: get_foreign_directory(target.cluster.directory, member) for member in target.member_indexes}
+    # On that directory, the node knows only the addresses of the founding members.
+    has_other_founder = any(source.exists() for member, source in sources.items() if member != index)
+    if sources[index].exists() and has_other_founder:
+        yield from offer_wrong_directories(target, generator, {index: sources[index]})
 
 
 def run_on_temporary_disks(target: FaultyCluster, sources: Mapping[int, Path | None]) -> Fault:
@@ -161,6 +165,19 @@ def start_cold_with_wrong_clocks(target: FaultyCluster, generator: random.Random
     yield f"nodes {early_indexes} by {offset_seconds} s"
 
 
+def damage_small_files(target: FaultyCluster, generator: random.Random) -> Fault:
+    """Overwrites one small file on every node. None may discard its disk."""
+    indexes, names = list(target.member_indexes), []
+    kill_and_keep_writes(target, indexes)
+    for index in indexes:
+        directory = target.cluster.nodes[index].data_directory
+        path = generator.choice([path for pattern in SMALL_FILE_PATTERNS for path in sorted(directory.glob(pattern))])
+        path.write_bytes(generator.randbytes(path.stat().st_size))
+        names.append(str(path.relative_to(directory)))
+    target.start_nodes(*indexes)
+    yield f"nodes {indexes}: {names}"
+
+
 # Release 0.3 does not survive these.
 ACCIDENT_KINDS = [
     FaultKind(inject_fault, weight, needs_recovered_cluster=True)
@@ -169,6 +186,7 @@ ACCIDENT_KINDS = [
         (mount_two_old_disks, 2),
         (restore_some_parts, 3),
         (mount_wrong_part_everywhere, 1),
+        (damage_small_files, 2),
         (swap_directories, 1),
         (clone_directory, 1),
         (mount_foreign_directory, 1),

@@ -39,6 +39,7 @@ class FaultyCluster:
         self.cluster = cluster
         self.clients = clients
         self.binaries = binaries
+        self.initial_binary = binaries[0]
         self.binary_by_index: dict[int, Path] = {}
         self.member_indexes: list[int] = []
         # Nodes that are being removed. They are no members, and exit when their replicas have moved.
@@ -52,6 +53,8 @@ class FaultyCluster:
         self.is_damage_latent = False
         self.disk_copies: dict[int, Path] = {}
         self._accepted_report_counts: dict[int, int] = {}
+        # They have run release 0.3, which leaves no disk evidence, since the cluster last recovered.
+        self._indexes_with_old_boot: set[int] = set()
         self.add_members(*(node.index for node in cluster.nodes))
 
     def add_members(self, *indexes: int) -> None:
@@ -74,6 +77,7 @@ class FaultyCluster:
             environment = {**disk, **clock, "LD_PRELOAD": f"{disk['LD_PRELOAD']}:{clock['LD_PRELOAD']}"}
             self.cluster.restart_nodes(index, binary=self.binary_by_index[index], environment=environment, wait=False)
 
+        self._indexes_with_old_boot.update(index for index in indexes if not self.runs_current_release(index))
         with ThreadPoolExecutor(len(indexes)) as executor:
             list(executor.map(start_node, indexes))
 
@@ -111,26 +115,24 @@ class FaultyCluster:
             )
 
     def needs_operator(self) -> bool:
-        """After a power loss, a replica needs both peers. If one has lost its disk, the two wait for each other."""
+        """After a power loss or an upgrade, a replica needs both peers. One without its disk waits for it in turn."""
         if self.damaged_index is None:
             return False
         damage_reason = read_unready_reason(self.cluster, self.damaged_index)
-        if "(joining)" not in damage_reason and "too few other replicas vote" not in damage_reason:
+        # Release 0.3 names no phase.
+        joining_text = "(joining)" if self.runs_current_release(self.damaged_index) else "do not vote yet"
+        if joining_text not in damage_reason and "too few other replicas vote" not in damage_reason:
             return False
-        return any(self.disks[index].has_lost_power for index in self.list_nodes_awaiting_lost_disk())
+        return any(
+            self.disks[index].has_lost_power or index in self._indexes_with_old_boot
+            for index in self.list_nodes_awaiting_lost_disk()
+        )
 
     def list_nodes_awaiting_lost_disk(self) -> list[int]:
         if self.damaged_index is None:
             return []
         reason = f"(verifying) and wait for node {self.cluster.nodes[self.damaged_index].node_id};"
         return [index for index in self.member_indexes if reason in read_unready_reason(self.cluster, index)]
-
-    def roll_back_waiting_nodes(self) -> None:
-        """The first start after release 0.3 needs both peers too, and `recover` does not run in a mixed cluster."""
-        for index in filter(self.runs_current_release, self.list_nodes_awaiting_lost_disk()):
-            self.clients.record_note(f"rolling back node {index}")
-            self.binary_by_index[index] = self.binaries[0]
-            self.start_nodes(index)
 
     def wait_until_recovered(self) -> None:
         """Waits until every node is ready and no replica moves. No fault may be active."""
@@ -141,9 +143,7 @@ class FaultyCluster:
 
         def are_all_ready() -> bool:
             self.check_nodes()
-            if time.monotonic() > operator_time and not all(map(self.runs_current_release, self.member_indexes)):
-                self.roll_back_waiting_nodes()
-            elif time.monotonic() > operator_time and self.needs_operator():
+            if time.monotonic() > operator_time and self.needs_operator():
                 self.clients.record_note("running `tidemark recover`")
                 run_recover(self.cluster, "--yes", index=self.member_indexes[0])
             return self.is_membership_settled() and all(self.is_ready(index) for index in self.member_indexes)
@@ -151,6 +151,7 @@ class FaultyCluster:
         wait_until(are_all_ready, "every node is ready", RECOVERY_TIMEOUT_SECONDS)
         for disk in self.disks.values():
             disk.has_lost_power = False
+        self._indexes_with_old_boot -= {index for index in self.member_indexes if self.runs_current_release(index)}
         while self.leaving_indexes:
             self.clients.remove_host(self.cluster.nodes[self.leaving_indexes.pop()].cql_host)
         if damaged_index is not None and not self.is_damage_latent:

@@ -1,15 +1,15 @@
-"""Plants bugs of the simulation's list in the real server, and shows that the black-box checker reports each."""
+"""Plants bugs in the real server, and shows that the black-box checker reports each."""
 
 import argparse
 import sys
 import tempfile
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 from audit import trial as audit_trial
+from audit.faults import ADDED_FAULT_KINDS
 from fault.history.accidents import ACCIDENT_KINDS
 from fault.history.faults import FAULT_KINDS
 from fault.history.trial import Trial, run_trial
@@ -18,8 +18,28 @@ from support.cluster import ROOT_DIRECTORY
 
 MAX_TRIAL_COUNT = 4
 FAULTS_PER_TRIAL = 10
-# In code that the simulation does not run.
-STARTUP_BUGS = [
+# Those that the simulation's list lacks.
+SERVER_BUGS = [
+    PlantedBug(
+        "leaking copies of stored records",
+        "src/storage/engine/engine_handle.cc",
+        "row_cache_.merge_record(key, record);",
+        "row_cache_.merge_record(key, record); thread_local std::vector<std::string> pieces; "
+        "for (size_t offset = 0; offset < record.size(); offset += 1024) "
+        "pieces.emplace_back(record.substr(offset, 16384));",
+    ),
+    PlantedBug(
+        "answering a schema statement before it is enforced",
+        "src/catalog/change_publisher.cc",
+        "const bool has_floor =",
+        "return on_done(absl::OkStatus()); const bool has_floor =",
+    ),
+    PlantedBug(
+        "needing every time server",
+        "src/clock/clock_synchronizer.cc",
+        "server_bounds.size() < majority_size",
+        "server_bounds.size() < group.size()",
+    ),
     PlantedBug(
         "founding on any disk", "src/cluster/founding.cc", "member->founding_disk_id() == disk_id", "disk_id != 0"
     ),
@@ -47,6 +67,13 @@ FAULT_NAMES_BY_BUG = {
     "ignoring the age of parts": ["restore_some_parts", "mount_wrong_part_everywhere"],
     "trusting an old disk": ["restore_old_disk", "partition_network"],
 }
+# Only the audit checks the promises that these break.
+AUDIT_FAULT_NAMES_BY_BUG = {
+    "answering a schema statement before it is enforced": ["partition_one_way", "reset_links"],
+    "leaking copies of stored records": ["pause_nodes"],
+    "needing every time server": ["kill_time_servers"],
+}
+ALL_FAULT_NAMES_BY_BUG = FAULT_NAMES_BY_BUG | AUDIT_FAULT_NAMES_BY_BUG
 
 
 def run_fault_test(trial: Trial, directory: Path) -> str:
@@ -56,17 +83,18 @@ def run_fault_test(trial: Trial, directory: Path) -> str:
 
 def run_audit(trial: Trial, directory: Path) -> str:
     # The first line of a violation names its rule, and the last line of a traceback its error.
-    failures = [
-        failure.strip().splitlines()
-        for failure in audit_trial.run_trial(replace(trial, memory_mib=audit_trial.MEMORY_MIB), 500, directory).failures
-    ]
+    failures = [failure.strip().splitlines() for failure in audit_trial.run_trial(trial, 500, directory).failures]
     return "; ".join(lines[0] if " x " in lines[0] else lines[-1] for lines in failures)
 
 
 def find_violation(run_checker: Callable[[Trial, Path], str], bug_name: str) -> str | None:
     """Returns how the first failing trial failed."""
-    [bug] = [bug for bug in PLANTED_BUGS + STARTUP_BUGS if bug.name == bug_name]
-    kinds = [kind for kind in FAULT_KINDS + ACCIDENT_KINDS if kind.name in FAULT_NAMES_BY_BUG[bug_name]]
+    [bug] = [bug for bug in PLANTED_BUGS + SERVER_BUGS if bug.name == bug_name]
+    kinds = [
+        kind
+        for kind in FAULT_KINDS + ACCIDENT_KINDS + ADDED_FAULT_KINDS
+        if kind.name in ALL_FAULT_NAMES_BY_BUG[bug_name]
+    ]
     # In a larger cluster, a node's neighbors would also detect its old disk.
     node_count = 3 if bug_name == "trusting an old disk" else 6
     with tempfile.TemporaryDirectory() as name:
@@ -80,10 +108,11 @@ def find_violation(run_checker: Callable[[Trial, Path], str], bug_name: str) -> 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--bugs", nargs="+", choices=FAULT_NAMES_BY_BUG, default=list(FAULT_NAMES_BY_BUG))
+    parser.add_argument("--bugs", nargs="+", choices=ALL_FAULT_NAMES_BY_BUG)
     parser.add_argument("--audit", action="store_true", help="use the workloads and checks of tests/audit")
     arguments = parser.parse_args()
-    bug_names, run_checker = arguments.bugs, run_audit if arguments.audit else run_fault_test
+    bug_names = arguments.bugs or list(ALL_FAULT_NAMES_BY_BUG if arguments.audit else FAULT_NAMES_BY_BUG)
+    run_checker = run_audit if arguments.audit else run_fault_test
     with ProcessPoolExecutor(len(bug_names)) as executor:
         violations = list(executor.map(partial(find_violation, run_checker), bug_names))
     for bug_name, violation in zip(bug_names, violations, strict=True):

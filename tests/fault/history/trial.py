@@ -3,6 +3,7 @@
 import json
 import random
 import shutil
+import subprocess
 import time
 import traceback
 from collections import Counter
@@ -16,6 +17,7 @@ from fault.history.faults import FAULT_KINDS, Fault, FaultKind
 from fault.history.faulty_cluster import FaultyCluster
 from fault.history.recorder import Recorder, check_history, open_recorder
 from support.cluster import BINARY, LocalCluster, open_cluster
+from support.row_writer import SMALL_MEMORY_MIB
 
 CONVERGENCE_SECONDS = 30
 
@@ -27,8 +29,7 @@ class Trial:
     node_count: int = 3
     wan: str = "none"
     log_cap_mib: int = 16384
-    # Small enough that the load causes flushes and compactions.
-    memory_mib: int = 64
+    memory_mib: int = SMALL_MEMORY_MIB
     binary: Path = field(default=BINARY, repr=False)
     # If set, the cluster is created with this release.
     previous_binary: Path | None = field(default=None, repr=False)
@@ -151,10 +152,12 @@ def run_trial(trial: Trial, output_directory: Path) -> TrialResult:
             if any(kind.inject_fault is mount_foreign_directory for kind in trial.fault_kinds):
                 create_foreign_directories(cluster, trial)
             start_cluster(cluster, trial)
+            if trial.previous_binary:
+                recorder.send_command("mixed")
             target = FaultyCluster(cluster, recorder, trial.binaries)
             FaultSchedule(trial, target, result.fault_counts).inject_faults()
             result.convergence_seconds = check_convergence(target, recorder)
-        except (AssertionError, RuntimeError, TimeoutError):
+        except (AssertionError, RuntimeError, TimeoutError, subprocess.TimeoutExpired):
             result.error = traceback.format_exc()
         for node in cluster.nodes:
             shutil.copy(node.log_file, output_directory / f"node{node.index}.log")

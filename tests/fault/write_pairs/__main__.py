@@ -14,7 +14,7 @@ from support.cluster import open_cluster
 
 
 def run_case(arguments: argparse.Namespace, case: tuple[str, str]) -> PairReport:
-    pair_count = arguments.pairs // (len(arguments.drivers) * len(MODES))
+    pair_count = arguments.pairs // (len(arguments.drivers) * len(arguments.modes))
     fault_seed = None if arguments.no_faults else random.Random(f"{arguments.seed} {case}").getrandbits(32)
     with tempfile.TemporaryDirectory() as directory, open_cluster(Path(directory) / "cluster") as cluster:
         cluster.start(node_count=arguments.nodes, wan=arguments.wan, loop_count=1, binary=arguments.binary)
@@ -25,6 +25,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--pairs", type=int, default=1_000_000, help="of all drivers and settings together")
     parser.add_argument("--drivers", nargs="+", choices=COMMANDS, default=list(COMMANDS))
+    parser.add_argument("--modes", nargs="+", choices=MODES, default=["defaults", "retries"])
     parser.add_argument("--no-faults", action="store_true", help="inject no fault, and fail on any error")
     parser.add_argument("--workers", type=int, default=128, help="concurrent pairs of each client")
     parser.add_argument("--clusters", type=int, default=4, help="how many run at once, each with one client")
@@ -33,7 +34,7 @@ def main() -> None:
     parser.add_argument("--binary", type=Path, help="another release to test")
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     arguments = parser.parse_args()
-    cases = list(itertools.product(arguments.drivers, MODES))
+    cases = list(itertools.product(arguments.drivers, arguments.modes))
     print(f"seed {arguments.seed}, δ = {DELTA_MICROS // 1000} ms\n")
     print("| Driver | Settings | Pairs | Faults | Resends | Errors | Undone | Stamped within δ | Of those, undone |")
     print("| --- " * 9 + "|", flush=True)
@@ -47,7 +48,10 @@ def main() -> None:
             reports.append(report)
     for case, report in zip(cases, reports, strict=True):
         if report.undone_gaps_micros:
-            print(*case, "longest gaps of undone pairs, in µs:", sorted(report.undone_gaps_micros)[-5:])
+            gaps_micros = sorted(report.undone_gaps_micros)
+            later_count = sum(gap_micros <= 0 for gap_micros in gaps_micros)
+            print(*case, f"{later_count} undone by an attempt that was stamped after the second write had started")
+            print(*case, "longest gaps of undone pairs, in µs:", gaps_micros[-10:])
         for message, count in report.errors.most_common():
             print(*case, count, "x", message)
     sys.exit(any(report.count_violations() or (arguments.no_faults and report.errors) for report in reports))

@@ -28,7 +28,7 @@ def execute_write(session: Session, statement: PreparedStatement, *values: int) 
 def main() -> None:
     host, port, table, mode, pair_count, worker_count = sys.argv[1:]
     profile = ExecutionProfile()
-    if mode == "retries":
+    if mode != "defaults":
         profile.retry_policy = NextHostRetryPolicy()
         profile.speculative_execution_policy = ConstantSpeculativeExecutionPolicy(0.1, 2)
     with Cluster(
@@ -38,7 +38,7 @@ def main() -> None:
         insert = session.prepare(f"INSERT INTO {table} (key, value) VALUES (?, ?)")
         delete = session.prepare(f"DELETE FROM {table} WHERE key = ?")
         update = session.prepare(f"UPDATE {table} SET value = 2 WHERE key = ?")
-        insert.is_idempotent = delete.is_idempotent = update.is_idempotent = mode == "retries"
+        insert.is_idempotent = delete.is_idempotent = update.is_idempotent = mode != "defaults"
         keys = iter(range(1, int(pair_count) + 1))
 
         def run_worker() -> None:

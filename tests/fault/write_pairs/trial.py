@@ -1,6 +1,6 @@
 """Stock drivers write each key twice through a relay, and the second write must win (P9).
 
-A client takes the arguments HOST PORT TABLE defaults|retries PAIR_COUNT WORKER_COUNT, and prints "started". For each
+A client takes the arguments HOST PORT TABLE MODE PAIR_COUNT WORKER_COUNT, and prints "started". For each
 key from 1 on, it awaits an INSERT of the value 1, which may fail. It then deletes an even key or sets an odd key to 2,
 until that succeeds, and prints "pair KEY MICROS" with the start of that call. Each failed call prints "error TEXT".
 """
@@ -32,7 +32,8 @@ COMMANDS = {
     "java": [*CLIENT_COMMANDS["java"][:-1], "pairs.Pairs"],
     "node": ["node", f"{CLIENT_DIRECTORY}/node/pairs.js"],
 }
-MODES = ("defaults", "retries")
+# "one_timestamp" is "retries" with the same timestamp for all attempts of a call.
+MODES = ("defaults", "retries", "one_timestamp")
 FAULT_KINDS = ("pause", "delay", "partition", "pause", "delay", "disconnect")
 # The age up to which a request is timely, plus the difference between the regions' upper bounds on the reference WAN.
 DELTA_MICROS = 60_000
@@ -51,6 +52,11 @@ class PairReport:
 
     def count_violations(self) -> int:
         return sum(gap_micros > DELTA_MICROS for gap_micros in self.undone_gaps_micros)
+
+
+def normalize_error(message: str) -> str:
+    """Removes the numbers, so that errors of one kind are counted together."""
+    return re.sub(r"[0-9a-f]*\d[0-9a-f]*", "N", message)[:300]
 
 
 def inject_fault(cluster: LocalCluster, relay: ClientRelay, generator: random.Random, kind: str) -> None:
@@ -85,7 +91,7 @@ def check_pairs(
     values_by_key = {row.key: row.value for row in session.execute(query)}
     for line in output_lines:
         if line.startswith("error "):
-            report.errors[re.sub(r"[0-9a-f]*\d[0-9a-f]*", "N", line)[6:240]] += 1
+            report.errors[normalize_error(line.removeprefix("error "))] += 1
         elif line.startswith("pair "):
             key, start_micros = map(int, line.split()[1:])
             gap_micros = start_micros - max(stamps_by_key[key], default=0)

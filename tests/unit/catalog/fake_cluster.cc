@@ -109,8 +109,8 @@ class FakeCluster::Node final : public Scheduler,
                       Callback<replication::WriteResult> on_done) override {
     const std::optional<Duration> delay = cluster_.draw_quorum_delay(index_);
     if (!delay || cluster_.faults_.unavailable_shard == shard_id) return on_done({Outcome::kUnavailable});
-    const bool is_applied = !cluster_.draw_event(cluster_.faults_.loss_probability);
-    const bool is_acknowledged = is_applied && !cluster_.draw_event(cluster_.faults_.loss_probability);
+    const bool is_applied = !cluster_.simulator_.draw_chance(cluster_.faults_.loss_probability);
+    const bool is_acknowledged = is_applied && !cluster_.simulator_.draw_chance(cluster_.faults_.loss_probability);
     if (is_applied) {
       cluster_.schedule_task(*delay, [&cluster = cluster_, index = index_, shard_id, mutation = request.mutation] {
         cluster.commit_mutation(index, shard_id, mutation);
@@ -150,7 +150,7 @@ class FakeCluster::Node final : public Scheduler,
                          [caller = weak_from_this(), index = index_, shard_id, request, pending](Node& receiver) {
                            receiver.serve_call(caller, index, shard_id, request, pending);
                          });
-    } while (cluster_.draw_event(cluster_.faults_.duplicate_probability));
+    } while (cluster_.simulator_.draw_chance(cluster_.faults_.duplicate_probability));
   }
 
  private:
@@ -187,7 +187,7 @@ class FakeCluster::Node final : public Scheduler,
 };
 
 FakeCluster::FakeCluster(uint64_t seed, Options options, TableCompiler compile_table)
-    : options_(options), compile_table_(std::move(compile_table)), random_(seed) {
+    : options_(options), compile_table_(std::move(compile_table)), simulator_(seed) {
   for (auto& store : replica_stores_) store = std::make_unique<storage::MemoryStore>(*this);
   for (size_t index = 0; index < kNodeCount; ++index) start_node(index);
 }
@@ -195,19 +195,11 @@ FakeCluster::FakeCluster(uint64_t seed, Options options, TableCompiler compile_t
 FakeCluster::~FakeCluster() = default;
 
 void FakeCluster::run_until(const std::function<bool()>& is_done) {
-  const MonotonicTime deadline = now_ + 1h;
+  const MonotonicTime deadline = get_time() + 1h;
   while (!is_done()) {
-    TIDEMARK_CHECK(!tasks_.empty() && now_ < deadline, "the condition of run_until does not become true");
-    auto task = tasks_.extract(tasks_.begin());
-    now_ = task.key();
-    task.mapped()();
+    const bool has_run = simulator_.run_next_event();
+    TIDEMARK_CHECK(has_run && get_time() < deadline, "the condition of run_until does not become true");
   }
-}
-
-void FakeCluster::run_for(Duration duration) {
-  bool is_over = false;
-  schedule_task(duration, [&is_over] { is_over = true; });
-  run_until([&is_over] { return is_over; });
 }
 
 Catalog& FakeCluster::get_catalog(size_t node_index) { return nodes_.at(node_index)->get_host().get_catalog(); }
@@ -231,15 +223,13 @@ size_t FakeCluster::count_fenced_shards(const StoreName& store_name) {
   return count;
 }
 
-bool FakeCluster::draw_event(double probability) { return std::bernoulli_distribution(probability)(random_); }
-
 Duration FakeCluster::draw_delay(size_t from_index, size_t to_index) {
-  const Duration jitter(random_() % static_cast<uint64_t>(faults_.max_jitter.count() + 1));
+  const Duration jitter = simulator_.draw_duration({}, faults_.max_jitter);
   return kOneWayDelays[from_index % kReplicaCount][to_index % kReplicaCount] + 100us + jitter;
 }
 
 void FakeCluster::send_task(size_t from_index, size_t to_index, Callback<Node&> task) {
-  if (draw_event(faults_.loss_probability)) return;
+  if (simulator_.draw_chance(faults_.loss_probability)) return;
   schedule_task(draw_delay(from_index, to_index), [this, to_index, task = std::move(task)]() mutable {
     if (nodes_[to_index] != nullptr) task(*nodes_[to_index]);
   });

@@ -5,11 +5,11 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <random>
 
 #include "base/check.h"
 #include "catalog/catalog_host.h"
 #include "catalog/paxos/register_client.h"
+#include "simulation/simulator.h"
 #include "support/memory_store.h"
 
 namespace tidemark::catalog {
@@ -36,13 +36,13 @@ class FakeCluster final : public Scheduler {
   FakeCluster& operator=(const FakeCluster&) = delete;
   ~FakeCluster() override;
 
-  [[nodiscard]] MonotonicTime get_time() const override { return now_; }
-  void schedule_task(Duration delay, Task task) override { tasks_.emplace(now_ + delay, std::move(task)); }
+  [[nodiscard]] MonotonicTime get_time() const override { return MonotonicTime(simulator_.get_time()); }
+  void schedule_task(Duration delay, Task task) override { simulator_.schedule_event(delay, std::move(task)); }
   void defer_task(Task task) override { schedule_task({}, std::move(task)); }
-  uint64_t generate_random() override { return random_(); }
+  uint64_t generate_random() override { return simulator_.generate_random(); }
 
   void run_until(const std::function<bool()>& is_done);
-  void run_for(Duration duration);
+  void run_for(Duration duration) { simulator_.run_for(duration); }
 
   // Calls `start` with a callback and runs the cluster until that receives its result.
   template <typename Value, typename Start>
@@ -73,7 +73,6 @@ class FakeCluster final : public Scheduler {
   class Node;
   class Replica;
 
-  bool draw_event(double probability);
   Duration draw_delay(size_t from_index, size_t to_index);
   // Runs `task` on the current incarnation of the destination, unless the message is lost.
   void send_task(size_t from_index, size_t to_index, Callback<Node&> task);
@@ -84,9 +83,7 @@ class FakeCluster final : public Scheduler {
   Options options_;
   TableCompiler compile_table_;
   Faults faults_;
-  std::mt19937_64 random_;
-  MonotonicTime now_;
-  std::multimap<MonotonicTime, Task> tasks_;
+  simulation::Simulator simulator_;
   storage::MemoryStore committed_store_{*this};  // What strong reads see.
   std::array<std::unique_ptr<storage::MemoryStore>, kReplicaCount> replica_stores_;
   std::array<uint64_t, kReplicaCount> epochs_{};

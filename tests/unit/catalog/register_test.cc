@@ -61,7 +61,7 @@ TEST(RegisterTest, RepliesOfDifferentEpochsAreNoQuorum) {
   EXPECT_TRUE(append_text(cluster, 3, "b").ok());
 }
 
-TEST(RegisterTest, RecognizesItsOwnValueWhenARivalCompletesIt) {
+TEST(RegisterTest, RecognizesItsOwnValueWhenAnotherProposerCompletesIt) {
   FakeCluster cluster;
   std::optional<absl::StatusOr<UpdateResult>> result;
   cluster.get_registers(5).update_register(make_append("a"), [&](auto value) { result = std::move(value); });

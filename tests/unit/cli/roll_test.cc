@@ -43,6 +43,16 @@ TEST(BatchPlannerTest, TakesShareOfOneRegionAndAtLeastOneNode) {
   EXPECT_THAT(plan_batch(make_status(3), "old", {}).value(), IsEmpty());
 }
 
+TEST(BatchPlannerTest, IgnoresClientFailuresOnlyOnRequestAndKeepsQuorums) {
+  server::ClusterStatus status = make_status(3);
+  for (server::NodeStatus& node : *status.mutable_nodes()) node.set_can_stop(false);
+  status.mutable_nodes(1)->set_can_stop_despite_failures(true);
+  EXPECT_TRUE(absl::IsUnavailable(plan_batch(status, "new", {}).status()));
+  const auto batch = plan_batch(status, "new", {.ignores_client_failures = true}).value();
+  ASSERT_EQ(batch.size(), 1);
+  EXPECT_EQ(batch.front().node_id(), status.nodes(1).node_id());
+}
+
 TEST(BatchPlannerTest, KeepsMajorityOfTimeServers) {
   server::ClusterStatus status = make_status(12);
   status.mutable_nodes(1)->clear_clock_uncertainty_micros();

@@ -453,7 +453,7 @@ TEST(ClockTest, ForcedTimeServersContinueAboveAcknowledgedVersions) {
   }
 }
 
-TEST(ClockTest, FourFailedServersAreFoundWithinFourSecondsAndInterruptNoNode) {
+TEST(ClockTest, FourFailedServersAreFoundWithinTwoSecondsAndInterruptNoNode) {
   ClockCluster cluster(10, {.node_count = 30, .has_wan_delay = true});
   start_and_settle(cluster);
   for (const size_t index : {0, 1, 3, 6}) cluster.stop_node(index);
@@ -462,9 +462,30 @@ TEST(ClockTest, FourFailedServersAreFoundWithinFourSecondsAndInterruptNoNode) {
     for (size_t index = 0; index < cluster.machines.size(); ++index) {
       ASSERT_TRUE(!cluster.is_running(index) || cluster.get_clock(index).get_uncertainty()) << index << " " << step;
     }
+    if (step * 50ms < 1900ms) continue;
+    ASSERT_THAT(cluster.get_synchronizer(2).get_status().failed_server_ids,
+                testing::ElementsAre(NodeId{1}, NodeId{2}, NodeId{4}, NodeId{7}));
   }
-  EXPECT_THAT(cluster.get_synchronizer(2).get_status().failed_server_ids,
-              testing::ElementsAre(NodeId{1}, NodeId{2}, NodeId{4}, NodeId{7}));
+}
+
+TEST(ClockTest, IsolatedServerReportsNoFailedServer) {
+  ClockCluster cluster(10, {.node_count = 30, .has_wan_delay = true});
+  start_and_settle(cluster);
+  cluster.machines[2].is_isolated = true;
+  cluster.run_writes(5s);
+  EXPECT_THAT(cluster.get_synchronizer(2).get_status().failed_server_ids, testing::IsEmpty());
+}
+
+TEST(ClockTest, ImmediateRestartAndShortPauseAreNoServerFailures) {
+  ClockCluster cluster(10, {.node_count = 30, .has_wan_delay = true});
+  start_and_settle(cluster);
+  cluster.stop_node(0);
+  cluster.start_node(0);
+  cluster.pause_node(1, 800ms, /*stops_hardware_clock=*/false);
+  for (int step = 0; step < 100; ++step) {
+    cluster.run_writes(50ms);
+    ASSERT_THAT(cluster.get_synchronizer(2).get_status().failed_server_ids, testing::IsEmpty()) << step;
+  }
 }
 
 TEST(ClockTest, NodeThatMissedColdStartRepeatsNoReadingAfterRestart) {

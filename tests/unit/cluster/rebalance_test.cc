@@ -39,7 +39,7 @@ class RebalanceTest : public testing::Test {
     if (const auto servers = plan_time_servers(record_, is_live, record_.time_servers().epoch())) {
       *record_.mutable_time_servers() = *servers;
     }
-    apply_rebalance_step(record_, observation_, kMaxMovesPerNode);
+    apply_rebalance_step(record_, observation_, {kMaxMovesPerNode});
     EXPECT_EQ(validate_record(record_), absl::OkStatus());
     observation_.ready_moves.clear();
     std::map<NodeId, int> move_counts;
@@ -140,8 +140,7 @@ TEST_F(RebalanceTest, RedirectsMoveOnlyAfterTargetIsRemoved) {
   create_cluster(3, 1);
   ASSERT_TRUE(change_members(record_, {NodeId{4}}, {}).ok());
   observation_.down_ids = {NodeId{4}};
-  start_moves(
-      record_, [](NodeId) { return true; }, kMaxMovesPerNode);
+  start_moves(record_, [](NodeId) { return true; }, {kMaxMovesPerNode});
   ASSERT_EQ(count_running_moves(record_), kMaxMovesPerNode / 2);
   EXPECT_FALSE(run_step());
   ASSERT_TRUE(change_members(record_, {}, {NodeId{4}}).ok());

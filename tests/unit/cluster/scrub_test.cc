@@ -24,7 +24,7 @@ class ScrubTest : public testing::Test, public replication::ShardClient {
           environment{test.process_,
                       test,
                       store,
-                      [this] { return std::vector{status}; },
+                      [this](ShardId shard_id) { return shard_id == kShard ? std::optional(status) : std::nullopt; },
                       [] { return ClockMicros{1'000'000}; },
                       [this](const StoreName&) { return !is_quarantined; }},
           service(environment) {}

@@ -169,8 +169,9 @@ std::optional<clock::AssignedVersion> QueryHarness::assign_version(const clock::
                                                                    ClockMicros min_micros) {
   const std::optional<ClockMicros> now_micros = read_clock();
   if (!now_micros) return std::nullopt;
-  const ClockMicros start_micros = *now_micros - (now_ - start.time) / std::chrono::microseconds(1);
-  return clock::AssignedVersion{{std::max(start_micros, min_micros), ++version_count_, 1}, start, *now_micros};
+  const MonotonicTime start_time = std::min(start.time, now_);
+  const ClockMicros start_micros = *now_micros - (now_ - start_time) / std::chrono::microseconds(1);
+  return clock::AssignedVersion{{std::max(start_micros, min_micros), ++version_count_, 1}, {start_time}, *now_micros};
 }
 
 void QueryHarness::run_on_worker(Task computation, Task on_done) {

@@ -51,7 +51,7 @@ TEST_F(SessionTest, BacklogOfOneTenantDoesNotDelayAnother) {
   cluster.run_for(100ms);
   const size_t started_count = database.write_count;
   EXPECT_LT(started_count, 1500);
-  EXPECT_FALSE(get_session().is_accepting_input());
+  EXPECT_TRUE(get_session().is_accepting_input());  // Requests that waited in the socket would be late.
 
   const std::unique_ptr<Session> light = open_session();
   light->receive_bytes(encode_inserts("light", 10));
@@ -98,7 +98,7 @@ TEST_F(PacingTest, SlowsADominantTenantOnlyWhileAnotherIsActiveAndLoopsAreBlocke
   const size_t paced_count = count_heavy_writes(1s, /*has_light_requests=*/true, /*blocked_percent=*/75);
   EXPECT_GT(paced_count, lone_count / (OverloadPacer::kMaxSlowdown + 1));
   EXPECT_LT(paced_count, lone_count / (OverloadPacer::kMaxSlowdown - 1));
-  EXPECT_GT(count_heavy_writes(3s, /*has_light_requests=*/true, /*blocked_percent=*/1), lone_count * 9 / 10);
+  EXPECT_GT(count_heavy_writes(3s, /*has_light_requests=*/true, /*blocked_percent=*/2), lone_count * 9 / 10);
   EXPECT_GT(count_heavy_writes(3s, /*has_light_requests=*/false, /*blocked_percent=*/75), lone_count * 9 / 10);
 }
 
@@ -117,7 +117,7 @@ TEST_F(PacingTest, ReadsOnlyAPacedTenantsConnectionInSmallPortions) {
   count_heavy_writes(3s, /*has_light_requests=*/false, /*blocked_percent=*/75);
   EXPECT_EQ(get_session().get_input_limit(), SIZE_MAX);
   count_heavy_writes(500ms, /*has_light_requests=*/true, /*blocked_percent=*/75);
-  EXPECT_LT(get_session().get_input_limit(), 40'000);
+  EXPECT_LE(get_session().get_input_limit(), 32 << 10);
 }
 
 TEST_F(SessionTest, AggregateIsChargedForItsReadsAndWaitsForCredit) {
@@ -198,6 +198,27 @@ TEST_F(SessionTest, RequestThatWaitsTooLongIsRefusedAndNotExecuted) {
   EXPECT_EQ(host.get_statistics().tenants["keyspace:heavy"].throttled_count, refused_count);
 }
 
+TEST(ConnectionBacklogTest, ReadsAheadWithoutPausingUntilTheBacklogIsHalfASecondOfWork) {
+  constexpr InputUsage kSpareInput{.size_bytes = 0, .max_bytes = size_t{64} << 20};
+  ConnectionBacklog backlog;
+  MonotonicTime now{1h};
+  // 10 requests leave the queue in each millisecond.
+  const auto run_for = [&](Duration duration, int arrival_count) {
+    for (const MonotonicTime end_time = now + duration; now < end_time; now += 1ms) {
+      for (int index = 0; index < arrival_count; ++index) backlog.add_request(500, now, kSpareInput);
+      for (int index = 0; index < 10; ++index) backlog.remove_request(500);
+      ASSERT_FALSE(backlog.should_pause());
+    }
+  };
+  run_for(1ms, 4000);
+  run_for(5s, 10);
+  EXPECT_FALSE(backlog.should_refuse());
+  backlog.add_request(500, now, {.size_bytes = 4000, .max_bytes = 4000});
+  EXPECT_TRUE(backlog.should_pause());
+  run_for(100ms, 30);
+  EXPECT_TRUE(backlog.should_refuse());
+}
+
 TEST(ConnectionBacklogTest, PausesUntilRequestsGrowOldThenShedsForLongerEachTime) {
   ConnectionBacklog backlog;
   MonotonicTime now{1h};
@@ -205,11 +226,11 @@ TEST(ConnectionBacklogTest, PausesUntilRequestsGrowOldThenShedsForLongerEachTime
   const auto replace_request = [&](Duration age) {
     backlog.remove_request(kLargeBytes);
     backlog.record_age(age, now);
-    backlog.add_request(kLargeBytes, now);
+    backlog.add_request(kLargeBytes, now, {});
     EXPECT_NE(backlog.should_pause(), backlog.should_refuse());
     return backlog.should_refuse();
   };
-  backlog.add_request(kLargeBytes, now);
+  backlog.add_request(kLargeBytes, now, {});
   EXPECT_FALSE(replace_request(1s));
   backlog.begin_input(/*is_socket_backlogged=*/true);
   EXPECT_FALSE(replace_request(500ms));

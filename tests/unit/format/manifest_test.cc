@@ -57,5 +57,20 @@ TEST(FormatGateTest, EnablesOnlyFormatsUpToActiveOne) {
   EXPECT_FALSE(gate.is_active(kOldestFormat + 1));
 }
 
+TEST(ManifestTest, NoFlippedBitRaisesTheFormatOrMakesItUnsupported) {
+  for (FormatVersion format = kOldestFormat; format <= kNewestFormat; ++format) {
+    ASSERT_TRUE(is_manifest_consistent(make_manifest(format)));
+    const std::string intact_text = encode_manifest(make_manifest(format));
+    for (size_t bit_index = 0; bit_index < intact_text.size() * 8; ++bit_index) {
+      std::string text = intact_text;
+      text[bit_index / 8] = static_cast<char>(text[bit_index / 8] ^ (1 << bit_index % 8));
+      const absl::StatusOr<Manifest> manifest = decode_manifest(text);
+      if (!manifest.ok() || !is_manifest_consistent(*manifest)) continue;
+      EXPECT_LE(manifest->active_format, format) << text;
+      EXPECT_TRUE(check_manifest(*manifest).ok()) << text;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::format

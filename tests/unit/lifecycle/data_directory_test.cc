@@ -131,7 +131,7 @@ TEST_F(DataDirectoryTest, RefusesFilesWithoutManifestAndChangesNoByte) {
   directory.reset();
   std::filesystem::remove(path + "/manifest.json");
   const auto tree = read_tree();
-  EXPECT_THAT(reopen_directory().ToString(), HasSubstr("is not a data directory"));
+  EXPECT_THAT(reopen_directory().ToString(), HasSubstr("manifest.json is missing"));
   EXPECT_TRUE(read_tree() == tree);
 }
 

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "model/logical_counter.h"
 #include "model/mutation.h"
 
 namespace tidemark {
@@ -13,6 +14,7 @@ using Change = std::function<void(MutationBuilder&)>;
 
 constexpr ClockMicros kLateMicros = 100;
 constexpr ClockMicros kArrivalMicros = 200;
+constexpr Version kLateVersion{kLateMicros, kFirstBackdatedCounter + 1, 1};
 
 Change set_cells(const std::string& row, const std::vector<AttributeId>& attribute_ids, const std::string& value) {
   return [=](MutationBuilder& builder) {
@@ -33,14 +35,21 @@ std::string make_mutation(const Change& change, const Version& version) {
   return mutation;
 }
 
-bool has_conflict(const Change& late, const Change& stored, ClockMicros stored_micros = kArrivalMicros) {
-  const ConflictDetector detector(make_mutation(late, {kLateMicros, 0, 1}), kArrivalMicros);
-  bool result = false;
-  EXPECT_TRUE(expand_mutation(make_mutation(stored, {stored_micros, 0, 2}),
+void add_stored_write(ConflictDetector& detector, const Change& stored, const Version& version) {
+  EXPECT_TRUE(expand_mutation(make_mutation(stored, version),
                               [&](RecordKind kind, std::string_view row, std::string_view record) {
-                                result |= detector.has_conflict(kind, row, record);
+                                detector.add_stored_record(kind, row, record);
                               }));
-  return result;
+}
+
+bool has_conflict(const Change& late, const Change& stored, const Version& stored_version) {
+  ConflictDetector detector(make_mutation(late, kLateVersion), kArrivalMicros);
+  add_stored_write(detector, stored, stored_version);
+  return detector.has_conflict();
+}
+
+bool has_conflict(const Change& late, const Change& stored, ClockMicros stored_micros = kArrivalMicros) {
+  return has_conflict(late, stored, Version{stored_micros, 0, 2});
 }
 
 TEST(WriteConflictTest, RequiresAnotherValueInTheSameCellWithHigherVersion) {
@@ -50,6 +59,18 @@ TEST(WriteConflictTest, RequiresAnotherValueInTheSameCellWithHigherVersion) {
   EXPECT_FALSE(has_conflict(late, set_cells("b", {2}, "other")));
   EXPECT_FALSE(has_conflict(late, set_cells("c", {1}, "other")));
   EXPECT_FALSE(has_conflict(late, late));
+}
+
+TEST(WriteConflictTest, EqualValuesConflictIfTheyExpireASecondApart) {
+  const Change change = [](MutationBuilder& builder) {
+    builder.begin_row("b");
+    builder.set_cell(1, "value", /*ttl_seconds=*/10);
+  };
+  for (const ClockMicros distance_micros : {ClockMicros{999'999}, ClockMicros{1'000'000}}) {
+    ConflictDetector detector(make_mutation(change, kLateVersion), kLateMicros + 5'000'000);
+    add_stored_write(detector, change, {kLateMicros + distance_micros, 0, 2});
+    EXPECT_EQ(detector.has_conflict(), distance_micros == 1'000'000);
+  }
 }
 
 TEST(WriteConflictTest, DeletesConflictOnlyWithValuesThatTheyCover) {
@@ -63,6 +84,52 @@ TEST(WriteConflictTest, DeletesConflictOnlyWithValuesThatTheyCover) {
 TEST(WriteConflictTest, WriteAfterTheArrivalConflictsOnlyWithSeveralCells) {
   EXPECT_FALSE(has_conflict(set_cells("b", {1}, "late"), set_cells("b", {1}, "other"), kArrivalMicros + 1));
   EXPECT_TRUE(has_conflict(set_cells("b", {1, 2}, "late"), set_cells("b", {1}, "other"), kArrivalMicros + 1));
+}
+
+TEST(WriteConflictTest, SuccessorsSupersedeMutationOnceTheyCoverEveryCell) {
+  ConflictDetector detector(make_mutation(set_cells("b", {1, 2}, "late"), kLateVersion), kArrivalMicros);
+  EXPECT_FALSE(detector.is_superseded());
+  add_stored_write(detector, set_cells("b", {1}, "other"), {kArrivalMicros + 1, 0, 2});
+  EXPECT_FALSE(detector.is_superseded());
+  add_stored_write(detector, set_cells("b", {2}, "other"), {kArrivalMicros + 2, 0, 3});
+  EXPECT_TRUE(detector.is_superseded());
+  EXPECT_FALSE(detector.has_conflict());
+}
+
+TEST(WriteConflictTest, WriteThatTheSameLoopAssignedLaterIsNotConcurrent) {
+  const Change late = set_cells("b", {1, 2}, "late");
+  const Change other = set_cells("b", {1}, "other");
+  EXPECT_FALSE(has_conflict(late, other, Version{kArrivalMicros, kFirstBackdatedCounter + 2, 1}));
+  EXPECT_TRUE(has_conflict(late, other, Version{kArrivalMicros, kFirstBackdatedCounter, 1}));
+  EXPECT_TRUE(has_conflict(late, other, Version{kArrivalMicros, kRepetitionCounterStep - 1, 1}));
+  EXPECT_TRUE(has_conflict(late, other, Version{kArrivalMicros, 0, 1}));
+}
+
+TEST(WriteConflictTest, RecognizesAnotherAttempt) {
+  const Change late = set_cells("b", {1}, "late");
+  ConflictDetector detector(make_mutation(late, kLateVersion), kArrivalMicros);
+  add_stored_write(detector, set_cells("b", {1}, "other"), {kLateMicros - 1, 0, 2});
+  add_stored_write(detector, late, {kLateMicros + 100'000, 0, 2});
+  EXPECT_FALSE(detector.has_other_attempt());
+  add_stored_write(detector, late, {kLateMicros - 1, 0, 2});
+  EXPECT_TRUE(detector.has_other_attempt());
+}
+
+TEST(WriteConflictTest, DifferentElementsConflictOnlyInLists) {
+  const auto add_element = [](const std::string& key) -> Change {
+    return [=](MutationBuilder& builder) {
+      builder.begin_row("b");
+      key.empty() ? builder.append_list_element(1, "value") : builder.set_element(1, key, "value");
+    };
+  };
+  const Change clear_collection = [](MutationBuilder& builder) {
+    builder.begin_row("b");
+    builder.overwrite_collection(1);
+  };
+  EXPECT_FALSE(has_conflict(add_element("x"), add_element("y")));
+  EXPECT_TRUE(has_conflict(add_element(""), add_element("")));
+  EXPECT_TRUE(has_conflict(add_element("x"), clear_collection));
+  EXPECT_TRUE(has_conflict(clear_collection, add_element("x")));
 }
 
 }  // namespace

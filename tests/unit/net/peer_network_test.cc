@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <future>
+#include <set>
 
 #include "base/loop_assignment.h"
+#include "faulty_path.h"
 #include "net/peer/hello.pb.h"
 #include "support/temporary_directory.h"
 #include "test_helpers.h"
@@ -40,8 +42,9 @@ class TestNode {
     for (const auto& loop : loops_) loop->stop_thread();
   }
 
-  void set_peer(NodeId node_id, const TestNode& peer) {
-    network_->get_directory().set_addresses({{node_id, peer.identity_.listen_address}});
+  void set_peer(NodeId node_id, const TestNode& peer) { set_peer_address(node_id, peer.identity_.listen_address); }
+  void set_peer_address(NodeId node_id, const SocketAddress& address) {
+    network_->get_directory().set_addresses({{node_id, address}});
   }
 
   // Retries while the link is down, which a loaded machine can cause.
@@ -209,6 +212,40 @@ TEST_P(PeerNetworkTest, ReconnectsToPeerThatRestartsAtAnotherAddress) {
     first.send_message({kSecondId, Protocol::kReplication}, "accepted");
     EXPECT_THAT(second.wait_for_messages(1), ::testing::ElementsAre("accepted"));
   }
+}
+
+TEST_P(PeerNetworkTest, DeliversAtMostOnceDespiteResetsRestartsAndReplayedDatagrams) {
+  const std::array identities{make_identity(kFirstId, tls_context_.get()),
+                              make_identity(kSecondId, tls_context_.get())};
+  std::array paths{FaultyPath(identities[0].listen_address), FaultyPath(identities[1].listen_address)};
+  std::array<std::optional<TestNode>, 2> nodes;
+  std::set<std::string> undelivered;  // The messages that send_message has accepted.
+  size_t sent_count = 0;
+  size_t delivered_count = 0;
+  const auto restart_node = [&](size_t index) {
+    for (const std::string& message : nodes[index] ? nodes[index]->wait_for_messages(1) : std::vector<std::string>()) {
+      EXPECT_EQ(undelivered.erase(message), 1) << "message " << message << " was refused or is a duplicate";
+      ++delivered_count;
+    }
+    nodes[index].emplace(identities[index], index + 1);
+    nodes[index]->set_peer_address(identities[1 - index].node_id, paths[1 - index].get_address());
+  };
+  restart_node(0);
+  restart_node(1);
+  for (size_t round = 0; round < 6; ++round) {
+    // Both nodes dial at once. A connection starts on TCP, and then sends each byte in two datagrams too.
+    const size_t datagram_count = paths[1].get_datagram_count() + 100;
+    ASSERT_TRUE(wait_until([&] {
+      const size_t index = ++sent_count % 2;
+      const Route route{identities[1 - index].node_id, Protocol::kReplication, static_cast<ShardId>(sent_count / 2)};
+      const std::string message = fmt::format("{:08}", sent_count);
+      if (nodes[index]->try_send_message(route, message)) undelivered.insert(message);
+      return paths[1].get_datagram_count() >= datagram_count;
+    }));
+    round < 2 ? paths[1 - round].reset_connections() : restart_node(round % 2);
+  }
+  restart_node(0);
+  EXPECT_GT(delivered_count, 500);
 }
 
 TEST_P(PeerNetworkTest, ReportsPausedPeerAsDownUntilItResumes) {

@@ -148,6 +148,7 @@ TEST(RedundantSenderTest, SendsNoThirdCopyAtLowRateOrUnderHeavyLoss) {
       path.loss_probability = loss_probability;
       for (int index = 0; index < 20'000; ++index) path.write_bytes(100, interval);
       third_copy_count += path.third_copy_count;
+      EXPECT_LT(path.third_copy_count, 2000) << loss_probability << ", seed " << seed;
     }
     EXPECT_LT(third_copy_count / kSeedCount, 1000) << loss_probability;
   }
@@ -199,6 +200,26 @@ TEST(RedundantSenderTest, LargeWritesEndTheInitialCopiesAfterAsManyDatagramsAsSm
   SimulatedPath path(1);
   for (int index = 0; index < 2000; ++index) path.write_bytes(10 * kMaxDatagramPieceBytes - 1, 40ms);
   EXPECT_LE(path.datagram_count, 4000);
+}
+
+TEST(RedundantSenderTest, InfrequentWritesEndTheInitialCopiesEarlyAfterAsManyDatagrams) {
+  SimulatedPath path(1);
+  for (int index = 0; index < 250; ++index) path.write_bytes(100, 15ms);
+  EXPECT_EQ(path.datagram_count, 2000);
+  for (int index = 0; index < 250; ++index) path.write_bytes(100, 15ms);
+  EXPECT_EQ(path.datagram_count, 2000);
+}
+
+TEST(RedundantSenderTest, OneBurstOfLossDoesNotFillTheBudget) {
+  SimulatedPath path(1);
+  for (int index = 0; index < 7000; ++index) {
+    path.loss_probability = index / 30 == 10 ? 1 : 0;
+    path.write_bytes(100, 1ms);
+  }
+  const uint64_t datagram_count = path.datagram_count;
+  for (int index = 0; index < 100; ++index) path.write_bytes(100, 1ms);
+  EXPECT_GT(datagram_count, 4000);
+  EXPECT_EQ(path.datagram_count, datagram_count);
 }
 
 TEST(TcpLossCounterTest, CountsOnlyRetransmissionsThatWereNoDuplicates) {

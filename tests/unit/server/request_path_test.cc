@@ -3,7 +3,7 @@
 #include <future>
 #include <thread>
 
-#include "model/mutation.h"
+#include "cql/session/request_stamper.h"
 #include "server/logging.h"
 #include "server/node_database.h"
 #include "server/shard_router.h"
@@ -114,28 +114,21 @@ TEST_F(NodeDatabaseTest, PassesRefusalWithoutDelay) {
 }
 
 TEST_F(NodeDatabaseTest, RefusesOldWriteWithoutEffect) {
-  const clock::RequestStart start{database_.get_hardware_time() - clock::kMaxWriteAge - 1ms};
+  clock::AssignedVersion assigned = database_.assign_current_version().value();
+  assigned.start.time -= clock::kMaxWriteAge + 1ms;
   replication::WriteResult result{Outcome::kSuccess};
-  database_.write_mutation(database_.assign_version(start, 0).value(), ShardId{0}, "",
-                           [&](const auto& value) { result = value; });
+  database_.write_mutation(assigned, ShardId{0}, "", [&](const auto& value) { result = value; });
   timer_task_();
   EXPECT_EQ(result.outcome, Outcome::kTimeout);
   EXPECT_EQ(result.effect, replication::Effect::kNone);
 }
 
-TEST_F(NodeDatabaseTest, RefusesWritesThatStartedBeforeTheFirstSynchronization) {
-  const clock::AssignedVersion assigned = database_.assign_version({database_.get_hardware_time() - 1s}, 0).value();
-  MutationBuilder builder({}, "key");
-  builder.begin_row("");
-  builder.set_cell(0, "value");
-  batch::Part part{ShardId{0}, builder.finish_mutation()};
-  stamp_mutation(part.mutation, assigned.version);
-  std::vector<Outcome> outcomes;
-  const auto record_outcome = [&](const replication::WriteResult& result) { outcomes.push_back(result.outcome); };
-  database_.write_batch(assigned, {part}, record_outcome);
-  database_.write_mutation(assigned, part.shard_id, part.mutation, record_outcome);
-  database_.discard_write(assigned, record_outcome);
-  EXPECT_EQ(outcomes, std::vector(3, Outcome::kUnavailable));
+TEST_F(NodeDatabaseTest, RequestFromBeforeTheFirstSynchronizationHasNoVersionAndBlocksNoOther) {
+  cql::RequestStamper stamper(database_, clock::read_wall_clock);
+  cql::RequestStamp early_stamp(stamper, std::nullopt, database_.get_hardware_time() - 1s);
+  cql::RequestStamp next_stamp(stamper, std::nullopt, database_.get_hardware_time());
+  EXPECT_FALSE(early_stamp.get_version());
+  EXPECT_TRUE(next_stamp.get_version());
 }
 
 TEST(LoggingTest, SeparatesFieldsAndKeepsTextOnOneLine) {

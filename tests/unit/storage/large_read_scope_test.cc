@@ -6,6 +6,8 @@
 #include <thread>
 #include <vector>
 
+#include "storage/engine/block_allocator.h"
+
 namespace tidemark::storage {
 namespace {
 
@@ -17,7 +19,7 @@ TEST(LargeReadScopeTest, OnlyALargeBlockTakesAPermitAndOnlyOne) {
     const LargeReadScope scope(permits);
     LargeReadScope::reserve_bytes(4096);
     EXPECT_EQ(permits.free_count, 2);
-    const auto allocator = LargeReadScope::make_block_allocator();
+    const auto allocator = make_block_allocator();
     for (int index = 0; index < 3; ++index) allocator->Deallocate(allocator->Allocate(kLargeBytes));
     EXPECT_EQ(permits.free_count, 1);
   }

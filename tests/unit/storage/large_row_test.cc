@@ -152,6 +152,8 @@ TEST_F(LargeRowTest, ManyRangeTombstonesHideTheirRowsInBothDirectionsUntilPurged
 
 TEST_F(LargeRowTest, SecondReadSkipsDeletedRowsButFindsALaterWriteAmongThem) {
   for (int index = 0; index <= 5000; ++index) write_row("p", format_index(index), ++time_, "v");
+  // The partition has a newer row when the tombstone arrives, so only a read can find its range dead.
+  write_row("p", format_index(5000), time_ + 2, "v");
   delete_range(0, 5000);
   const ReadRequest request{.store_name = kTestStore, .partition_key = "p", .dead_row_limit = 1000};
   EXPECT_EQ(read_pages(*store_, request).value(), std::vector<RowText>{"p/005000 1=v"});
@@ -159,6 +161,27 @@ TEST_F(LargeRowTest, SecondReadSkipsDeletedRowsButFindsALaterWriteAmongThem) {
   write_row("p", format_index(2500), ++time_, "new");
   EXPECT_EQ(read_pages(*store_, request).value(), (std::vector<RowText>{"p/002500 1=new", "p/005000 1=v"}));
   EXPECT_EQ(page_count_, 1);
+}
+
+TEST_F(LargeRowTest, FirstReadSkipsRowsThatWereStoredBeforeARestartAndThenDeleted) {
+  for (int index = 0; index <= 5000; ++index) write_row("p", format_index(index), ++time_, "v");
+  flush_store();
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  delete_range(0, 5000);
+  write_row("p", format_index(2500), ++time_, "new");
+  EXPECT_EQ(read_pages(*store_, {.store_name = kTestStore, .partition_key = "p", .dead_row_limit = 1000}).value(),
+            (std::vector<RowText>{"p/002500 1=new", "p/005000 1=v"}));
+  EXPECT_EQ(page_count_, 1);
+}
+
+TEST_F(LargeRowTest, LateTombstoneHidesNoNewerRow) {
+  write_row("p", format_index(5), 100, "v");
+  delete_range(0, 10);
+  EXPECT_EQ(read_partition("p").size(), 1);
+  flush_store();
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  delete_range(0, 10);
+  EXPECT_EQ(read_partition("p").size(), 1);
 }
 
 TEST_F(LargeRowTest, ExpiredRowsAreNotSkippedByAReadAtAnEarlierTime) {

@@ -33,6 +33,10 @@ TEST(Level0PolicyTest, OnlyLargeFilesCountTowardsACompactionIntoTheBaseLevel) {
   EXPECT_TRUE(plan_level0(std::vector<uint64_t>{1, 500}, 1000).compacts_into_base);
 }
 
+TEST(Level0PolicyTest, SmallFlushesDoNotRewriteLargeFiles) {
+  EXPECT_EQ(plan_level0(std::vector<uint64_t>{1, 1, 1, 1, 3000, 400}, 10'000).merged_file_count, 4);
+}
+
 using Level0CompactorTest = RowStoreFixture;
 
 TEST_F(Level0CompactorTest, SmallFlushesDoNotRewriteTheBaseLevel) {

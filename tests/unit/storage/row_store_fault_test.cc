@@ -6,6 +6,7 @@
 #include <atomic>
 #include <filesystem>
 #include <fstream>
+#include <random>
 
 #include "net/file_descriptor.h"
 #include "row_store_fixture.h"
@@ -110,6 +111,28 @@ TEST_F(RowStoreFaultTest, FullDiskDelaysFlushAndRecoversWithoutLoss) {
   flush_store();
   ASSERT_TRUE(reopen_store().ok());
   EXPECT_EQ(read_pages(*store_, {.store_name = kTestStore}).value().size(), 3 * kRowCount);
+  EXPECT_THAT(get_failures(), IsEmpty());
+}
+
+TEST_F(RowStoreFaultTest, CompactionThatFillsTheDiskRemovesItsOutput) {
+  const auto count_table_files = [&] {
+    return std::ranges::count_if(fs::directory_iterator(options_.directory),
+                                 [](const fs::directory_entry& entry) { return entry.path().extension() == ".sst"; });
+  };
+  std::string value(3 << 20, '\0');  // The failure then precedes the end of the file.
+  std::ranges::generate(value, std::mt19937(1));
+  write_row("first", "0", 2, value);
+  flush_store();
+  ASSERT_TRUE(row_store_->compact_shards(kTestShard, kTestShard).ok());
+  faults_->is_full = true;
+  EXPECT_FALSE(row_store_->compact_shards(kTestShard, kTestShard).ok());
+  loop_.run_until([&] { return count_table_files() == 1; });
+
+  faults_->is_full = false;
+  write_rows("second");
+  flush_store();
+  EXPECT_TRUE(row_store_->compact_shards(kTestShard, kTestShard).ok());
+  EXPECT_EQ(read_pages(*store_, {.store_name = kTestStore}).value().size(), 2 * kRowCount);
   EXPECT_THAT(get_failures(), IsEmpty());
 }
 

@@ -197,6 +197,28 @@ TEST_F(SegmentedLogTest, DamageCostsOnlyTheBatchesInItsBlock) {
   }
 }
 
+TEST_F(SegmentedLogTest, GapHasTheIndexesOfItsBatchesUnlessTheNextGroupIsLostToo) {
+  std::vector<LogPosition> positions;
+  for (const std::string name : {"a", "b", "c", "d"}) {
+    const std::vector<std::string> indexes = {name + "1", name + "2"};
+    positions.push_back(log->write_group(indexes, indexes).value().front());
+  }
+  const std::string path = list_segment_paths().front();
+  const auto read_gap = [&] {
+    const LogGap gap = log->read_batches(0, SIZE_MAX).value().gaps.at(0);
+    return std::pair(gap.index, gap.is_index_complete);
+  };
+  EXPECT_FALSE(log->has_damage());
+  disk.flip_byte(path, positions[1] - positions[0]);
+  EXPECT_THAT(read_gap(), ::testing::Pair("b1", true));
+  const auto file = disk.open_file(path, OpenMode::kWrite).value();
+  ASSERT_TRUE(file->write_at(positions[1] - positions[0], std::string(kBlockBytes, '\0')).ok());
+  EXPECT_THAT(read_gap(), ::testing::Pair("b1b2", true));
+  disk.add_bad_block(path, positions[2] - positions[0]);
+  EXPECT_THAT(read_gap(), ::testing::Pair("c1c2", false));
+  EXPECT_TRUE(log->has_damage());
+}
+
 TEST_F(SegmentedLogTest, FailureOfAllReadsIsNoDamage) {
   append_groups(15);
   for (uint64_t failing_count = 1; failing_count < 30; ++failing_count) {

@@ -27,7 +27,8 @@ std::unique_ptr<ThreadedLog> open_log(FileSystem& file_system, const std::string
 
 LogPosition append_and_wait(Log& log, test::TaskQueue& queue, std::string data) {
   LogPosition position = 0;
-  log.append_batch(std::move(data), [&](LogPosition result) { position = result; });
+  log.append_batch(std::move(data), {}, {},
+                   [&](LogPosition result, const std::string& /*data*/) { position = result; });
   queue.run_until([&] { return position != 0; });
   return position;
 }
@@ -43,6 +44,22 @@ std::vector<std::string> read_all(Log& log, test::TaskQueue& queue) {
   return batches;
 }
 
+TEST(ThreadedLogTest, DelayedBatchSharesTheSyncOfAnotherLoopOrCommitsAtItsDeadline) {
+  MemoryFileSystem file_system(1);
+  test::TaskQueue queue;
+  const auto log = open_log(file_system, "/log", queue);
+  LogPosition position = 0;
+  const auto record_position = [&](LogPosition result, const std::string& /*data*/) { position = result; };
+  log->get_handle(0).append_batch("delayed", {}, std::chrono::hours(1), record_position);
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  const LogPosition urgent_position = append_and_wait(log->get_handle(1), queue, "urgent");
+  EXPECT_EQ(std::exchange(position, 0), round_down_to_block(urgent_position));
+
+  std::this_thread::sleep_for(3 * kSealDelay);
+  log->get_handle(0).append_batch("alone", {}, std::chrono::milliseconds(5), record_position);
+  queue.run_until([&] { return position > urgent_position; });
+}
+
 TEST(ThreadedLogTest, CompletesInCallOrderAndReadsBackAfterReopeningOnRealDisk) {
   const test::TemporaryDirectory directory;
   const std::string path = directory.get_path() / "log";
@@ -52,10 +69,11 @@ TEST(ThreadedLogTest, CompletesInCallOrderAndReadsBackAfterReopeningOnRealDisk) 
   std::array<std::vector<LogPosition>, kLoopCount> positions;
   for (size_t index = 0; index < 500; ++index) {
     expected.emplace_back(index == 250 ? size_t{64} << 20 : index * 7, static_cast<char>(index));
-    log->get_handle(index % kLoopCount).append_batch(expected.back(), [&, index](LogPosition position) {
-      EXPECT_EQ(positions.at(index % kLoopCount).size(), index / kLoopCount);
-      positions.at(index % kLoopCount).push_back(position);
-    });
+    log->get_handle(index % kLoopCount)
+        .append_batch(expected.back(), {}, {}, [&, index](LogPosition position, const std::string& /*data*/) {
+          EXPECT_EQ(positions.at(index % kLoopCount).size(), index / kLoopCount);
+          positions.at(index % kLoopCount).push_back(position);
+        });
   }
   queue.run_until([&] { return positions[0].size() + positions[1].size() == expected.size(); });
   EXPECT_GT(log->get_handle(0).get_end_position(), positions[1].back());
@@ -88,7 +106,8 @@ TEST(ThreadedLogTest, BatchWaitsOnFullDiskUntilSpaceReturns) {
   Log& handle = log->get_handle(0);
   disk.set_capacity(disk.get_used_bytes() + 1000);
   bool is_durable = false;
-  handle.append_batch("data", [&](LogPosition /*position*/) { is_durable = true; });
+  handle.append_batch("data", {}, {},
+                      [&](LogPosition /*position*/, const std::string& /*data*/) { is_durable = true; });
   queue.run_until([&] { return handle.is_overloaded(); });
   EXPECT_FALSE(is_durable);
 

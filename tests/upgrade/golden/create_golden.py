@@ -12,8 +12,8 @@ from pathlib import Path
 
 from cassandra.cluster import Session
 
-from integration.test_cql_types import ORDERED_VALUES
 from support.cluster import REPLICATION, open_cluster
+from support.cql_samples import ORDERED_VALUES
 from support.rows import read_rows
 
 CONFIG = {

@@ -14,6 +14,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/gocql/gocql"
@@ -32,6 +33,7 @@ var (
 	startMillis      = flag.Int64("start-millis", 0, "the Unix time at which the warm-up ends, instead of -warmup")
 	speculationDelay = flag.Duration("speculation", 100*time.Millisecond, "the delay of speculative executions; 0 disables them")
 	isTokenAware     = flag.Bool("token-aware", true, "send each request to its replica")
+	listsSamples     = flag.Bool("samples", false, "also list each request")
 	faultyHost       = flag.String("faulty-host", "", "also summarize the requests whose first coordinator is another node")
 )
 
@@ -58,6 +60,7 @@ func configureDriver() *gocql.ClusterConfig {
 	cluster.RetryPolicy = &gocql.SimpleRetryPolicy{NumRetries: 3}
 	cluster.DefaultIdempotence = true
 	cluster.ReconnectInterval = time.Second
+	cluster.WriteCoalesceWaitTime = 0
 	return cluster
 }
 
@@ -68,6 +71,14 @@ func createSchema() {
 		"WITH replication = {'class': 'NetworkTopologyStrategy', 'replication_factor': 1}").Exec())
 	checkError(session.Query("CREATE TABLE IF NOT EXISTS driver_load.records " +
 		"(key text PRIMARY KEY, request_index int, value blob)").Exec())
+}
+
+// sleepUntil sleeps in the kernel, because Go's timers are up to 1 ms late, which would count as latency.
+func sleepUntil(dueTime time.Time) {
+	for delay := time.Until(dueTime); delay > 0; delay = time.Until(dueTime) {
+		timeout := syscall.NsecToTimespec(int64(delay))
+		syscall.Nanosleep(&timeout, nil)
+	}
 }
 
 func main() {
@@ -90,7 +101,7 @@ func main() {
 	load := newWorkload(session, cluster.PoolConfig.HostSelectionPolicy, random)
 	var running sync.WaitGroup
 	for dueTime := time.Now(); dueTime.Before(startTime.Add(*duration)); {
-		time.Sleep(time.Until(dueTime))
+		sleepUntil(dueTime)
 		request := load.addRequest(dueTime)
 		running.Add(1)
 		go func() {

@@ -20,13 +20,35 @@ type report struct {
 	Seconds        []map[string]summary `json:"seconds"`
 	StaleReadCount int                  `json:"stale_read_count"`
 	Errors         map[string]int       `json:"errors"`
+	Samples        []sample             `json:"samples,omitempty"`
+}
+
+// sample is one request. Its latency is null if it failed.
+type sample struct {
+	DueTime       float64  `json:"due_time"` // In Unix seconds.
+	LatencyMillis *float64 `json:"latency_ms"`
+	IsWrite       bool     `json:"is_write"`
+	IsStale       bool     `json:"is_stale"`
+	FirstHost     string   `json:"first_host"`
+}
+
+func makeSample(r *request) sample {
+	result := sample{float64(r.dueTime.UnixMicro()) / 1e6, nil, r.value != nil, r.isStale, r.firstHost}
+	if latency := r.getLatencyMillis(); r.err == nil {
+		result.LatencyMillis = &latency
+	}
+	return result
+}
+
+func (r *request) getLatencyMillis() float64 {
+	return float64(r.endTime.Sub(r.dueTime).Microseconds()) / 1000
 }
 
 func summarizeRequests(requests []*request) summary {
 	var latencies []float64
 	for _, r := range requests {
 		if r.err == nil {
-			latencies = append(latencies, float64(r.endTime.Sub(r.dueTime).Microseconds())/1000)
+			latencies = append(latencies, r.getLatencyMillis())
 		}
 	}
 	sort.Float64s(latencies)
@@ -64,6 +86,9 @@ func buildReport(requests []*request, startTime time.Time) report {
 	for _, r := range requests {
 		second := r.dueTime.Sub(startTime) / time.Second
 		seconds[second] = append(seconds[second], r)
+		if *listsSamples {
+			result.Samples = append(result.Samples, makeSample(r))
+		}
 		if r.err != nil {
 			result.Errors[r.err.Error()]++
 		} else if r.isStale {

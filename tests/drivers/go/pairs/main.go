@@ -23,7 +23,7 @@ func parseArgument(index int) int {
 }
 
 func main() {
-	table, hasRetries, pairCount, workerCount := os.Args[3], os.Args[4] == "retries", parseArgument(5), parseArgument(6)
+	table, hasRetries, pairCount, workerCount := os.Args[3], os.Args[4] != "defaults", parseArgument(5), parseArgument(6)
 	cluster := gocql.NewCluster(os.Args[1])
 	cluster.Port = parseArgument(2)
 	cluster.AddressTranslator = gocql.AddressTranslatorFunc(func(address net.IP, port int) (net.IP, int) {
@@ -42,6 +42,9 @@ func main() {
 		if hasRetries {
 			query.Idempotent(true).SetSpeculativeExecutionPolicy(
 				&gocql.SimpleSpeculativeExecution{NumAttempts: 2, TimeoutDelay: 100 * time.Millisecond})
+		}
+		if os.Args[4] == "one_timestamp" {
+			query.WithTimestamp(time.Now().UnixMicro())
 		}
 		err := query.Exec()
 		if err != nil {

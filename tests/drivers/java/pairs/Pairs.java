@@ -26,6 +26,8 @@ public final class Pairs {
       }
       """;
 
+  private static boolean hasOneTimestamp;
+
   /** Maps each node to its relay. */
   public static final class RelayTranslator implements AddressTranslator {
     public RelayTranslator(DriverContext context) {}
@@ -41,7 +43,8 @@ public final class Pairs {
 
   public static void main(String[] arguments) throws InterruptedException {
     String table = arguments[2];
-    String settings = RELAY_SETTINGS + (arguments[3].equals("retries") ? RETRY_SETTINGS : "");
+    String settings = RELAY_SETTINGS + (arguments[3].equals("defaults") ? "" : RETRY_SETTINGS);
+    hasOneTimestamp = arguments[3].equals("one_timestamp");
     try (CqlSession session =
         CqlSession.builder()
             .addContactPoint(new InetSocketAddress(arguments[0], Integer.parseInt(arguments[1])))
@@ -73,7 +76,8 @@ public final class Pairs {
 
   private static boolean executeWrite(CqlSession session, BoundStatement statement) {
     try {
-      session.execute(statement);
+      long micros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+      session.execute(hasOneTimestamp ? statement.setQueryTimestamp(micros) : statement);
       return true;
     } catch (RuntimeException error) {
       System.out.println("error " + error);

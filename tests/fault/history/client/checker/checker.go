@@ -76,19 +76,15 @@ func (c *checker) getSettledTime(write *history.Operation) int64 {
 }
 
 // mayBeBackdated reports whether write had a timestamp, which a wrong clock of its client or its node makes look old. P6
-// then orders it only against conflicting writes, and only if it succeeds.
+// then orders it only against conflicting writes.
 func mayBeBackdated(write *history.Operation) bool {
 	return write.HasFaultyClock || len(write.Attempts) > 0
 }
 
 // isOlder reports whether second certainly wins over first.
 func (c *checker) isOlder(first, second *history.Operation) bool {
-	firstTime, isOrdered := c.writeTimes[first], !mayBeBackdated(second) || second.Outcome == history.Succeeded
-	for _, attempt := range second.Attempts {
-		// Reads may see such an attempt, with its early version, before another one succeeds.
-		isOrdered = isOrdered && !strings.Contains(attempt.Message, "may be ordered before")
-	}
-	return isOrdered && c.getSettledTime(first) < second.Start || firstTime != 0 && firstTime < c.writeTimes[second]
+	firstTime := c.writeTimes[first]
+	return c.getSettledTime(first) < second.Start || firstTime != 0 && firstTime < c.writeTimes[second]
 }
 
 func setsCell(write *history.Operation, cell string) bool {

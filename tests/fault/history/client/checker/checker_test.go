@@ -89,6 +89,14 @@ func TestCheckHistory(t *testing.T) {
 		{"write after a read loses", func(h []*operation) {
 			h[1].Outcome, h[5].Cells = history.Unknown, h[3].Cells
 		}, LostWrite, 5},
+		{"write of a stepped clock times out and loses in one cell", func(h []*operation) {
+			h[4].HasFaultyClock, h[4].Outcome = true, history.Unknown
+			setCell(h[5], "0.a", 1)
+			h[5].Cells["1.a"] = history.Cell{WriteID: 4, WriteTime: 1}
+			for _, read := range []*operation{h[6], h[13], h[14]} {
+				read.Outcome, read.Cells, read.IsFinal = history.Unknown, nil, false
+			}
+		}, PartialBatch, 5},
 		{"resend within delta wins", func(h []*operation) {
 			h[1].Attempts = []*history.Attempt{{StampTime: 10}, {StampTime: 12}}
 			setCell(h[13], "0.b", 1)

@@ -170,7 +170,8 @@ func (r *Recorder) makeWrite(partition int64) request {
 // makeRead selects one row, or the whole partition if row is negative.
 func (r *Recorder) makeRead(partition int64, row int, consistency gocql.Consistency) request {
 	operation := r.newOperation("read", fmt.Sprint(partition))
-	operation.IsStrong, operation.IsRegional = consistency == gocql.Quorum, consistency == gocql.LocalQuorum
+	operation.IsStrong = consistency == gocql.Quorum
+	operation.IsRegional = consistency == gocql.LocalQuorum && !r.HasOldRelease
 	operation.Scope, operation.Cells = []string{""}, map[string]history.Cell{}
 	text := "SELECT r, a, WRITETIME(a), b, WRITETIME(b), c, WRITETIME(c), d, WRITETIME(d) FROM history.cells WHERE p = ?"
 	arguments := []any{partition}

@@ -8,7 +8,7 @@
 
 #include "base/scheduler.h"
 
-namespace tidemark::catalog {
+namespace tidemark {
 
 using StatusCallback = Callback<absl::Status>;
 
@@ -24,4 +24,4 @@ using IndexedStep = std::function<void(size_t index, StatusCallback on_done)>;
 // OK to `on_done`.
 void run_steps(size_t step_count, size_t max_concurrency, IndexedStep step, StatusCallback on_done);
 
-}  // namespace tidemark::catalog
+}  // namespace tidemark

@@ -1,6 +1,6 @@
-#include "catalog/concurrent_steps.h"
+#include "base/concurrent_steps.h"
 
-namespace tidemark::catalog {
+namespace tidemark {
 namespace {
 
 struct StepRun : std::enable_shared_from_this<StepRun> {
@@ -38,4 +38,4 @@ void run_steps(size_t step_count, size_t max_concurrency, IndexedStep step, Stat
   run->start_steps();
 }
 
-}  // namespace tidemark::catalog
+}  // namespace tidemark

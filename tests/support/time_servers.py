@@ -1,0 +1,12 @@
+"""Finds the time servers of a local cluster."""
+
+import json
+
+from support.cluster import LocalCluster
+
+
+def list_time_servers(cluster: LocalCluster, index: int) -> set[int]:
+    """Returns node indexes, as node `index` knows them."""
+    status = json.loads(cluster.run_admin("status", "--json", index=index, check=False).stdout)
+    node_ids = {node["node_id"] for node in status["nodes"] if node["is_time_server"]}
+    return {node.index for node in cluster.nodes if node.node_id in node_ids}

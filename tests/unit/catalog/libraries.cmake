@@ -1,0 +1,1 @@
+target_link_libraries(catalog_test PRIVATE tidemark_simulation)
