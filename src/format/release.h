@@ -10,9 +10,9 @@ namespace tidemark::format {
 using FormatVersion = uint32_t;
 
 // This binary's entry in releases.toml.
-inline constexpr std::string_view kReleaseName = "0.4";
+inline constexpr std::string_view kReleaseName = "0.5";
 inline constexpr FormatVersion kOldestFormat = 1;
-inline constexpr FormatVersion kNewestFormat = 3;
+inline constexpr FormatVersion kNewestFormat = 4;
 
 // Adds compact records, compressed transfers and the format flag of peer frames.
 inline constexpr FormatVersion kCompactFormat = 2;
@@ -22,6 +22,9 @@ inline constexpr FormatVersion kLoggedBatchFormat = 2;
 
 // Adds the stored and wire encodings of release 0.4, which get_known_features lists.
 inline constexpr FormatVersion kFormat3 = 3;
+
+// Adds the stored and wire encodings of release 0.5, which get_known_features lists.
+inline constexpr FormatVersion kFormat4 = 4;
 
 constexpr bool is_format_supported(FormatVersion format) { return format >= kOldestFormat && format <= kNewestFormat; }
 

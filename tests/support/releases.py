@@ -10,9 +10,13 @@ from support.cluster import BINARY, ROOT_DIRECTORY, LocalCluster, run_tidemark
 from support.waiting import wait_until
 
 RELEASES = tomllib.loads((ROOT_DIRECTORY / "releases.toml").read_text())["release"]
-PREVIOUS_RELEASE, NEW_RELEASE = (release["name"] for release in RELEASES[-2:])
-NEW_FORMAT = RELEASES[-1]["formats"][-1]
-OLD_FORMAT = RELEASES[-2]["formats"][-1]
+NEW_RELEASE = RELEASES[-1]["name"]
+NEWEST_FORMATS = {release["name"]: release["formats"][-1] for release in RELEASES}
+# The releases that run in one cluster with this one. Tests use the oldest unless they name another.
+COMPATIBLE_RELEASES = ["0.3", "0.4"]
+PREVIOUS_RELEASE = COMPATIBLE_RELEASES[0]
+NEW_FORMAT = NEWEST_FORMATS[NEW_RELEASE]
+OLD_FORMAT = NEWEST_FORMATS[PREVIOUS_RELEASE]
 
 
 def get_old_binary(name: str = PREVIOUS_RELEASE) -> Path:

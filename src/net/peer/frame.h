@@ -16,7 +16,7 @@ namespace tidemark::net {
 inline constexpr size_t kFrameHeaderBytes = 12;
 inline constexpr size_t kMaxMessageBytes = size_t{64} << 20;
 
-// Values below 128 are results of make_message_type. The values are part of the wire format.
+// Values outside 128 to 159 are results of make_message_type. The values are part of the wire format.
 enum class FrameType : uint8_t { kHello = 128, kPing = 129, kPong = 130, kKeepalive = 131, kPiece = 132 };
 
 // Each has its own connection. kControl carries the clock and gossip, which a backlog of requests must not delay. The
@@ -25,16 +25,20 @@ enum class LinkChannel : uint8_t { kLive = 0, kBulk = 1, kControl = 2 };
 
 inline constexpr uint8_t kProtocolMask = 31;
 inline constexpr uint8_t kFormatShift = 5;
-static_assert(format::kNewestFormat <= 3, "the type of a frame has two bits for the format");
+// The upper three bits of a type. Format 1 is encoded as zero, and the formats from 4 up skip this value.
+inline constexpr uint8_t kConnectionFrameCode = to_underlying(FrameType::kHello) >> kFormatShift;
+static_assert(format::kNewestFormat <= 6, "the type of a frame has three bits for the format");
 
-// `format` is the sender's active format. Format 1 is encoded as zero.
+// `format` is the sender's active format.
 constexpr FrameType make_message_type(Protocol protocol, format::FormatVersion format) {
-  return static_cast<FrameType>(to_underlying(protocol) |
-                                (format == format::kOldestFormat ? 0 : format << kFormatShift));
+  const uint32_t code = format == format::kOldestFormat ? 0 : format + (format >= kConnectionFrameCode ? 1 : 0);
+  return static_cast<FrameType>(to_underlying(protocol) | code << kFormatShift);
 }
+constexpr bool is_message_type(FrameType type) { return to_underlying(type) >> kFormatShift != kConnectionFrameCode; }
 constexpr Protocol get_protocol(FrameType type) { return static_cast<Protocol>(to_underlying(type) & kProtocolMask); }
 constexpr format::FormatVersion get_format(FrameType type) {
-  return std::max<format::FormatVersion>(to_underlying(type) >> kFormatShift, format::kOldestFormat);
+  const uint32_t code = to_underlying(type) >> kFormatShift;
+  return code > kConnectionFrameCode ? code - 1 : std::max(code, format::kOldestFormat);
 }
 
 struct Frame {

@@ -149,7 +149,7 @@ void PeerConnection::parse_input(FrameParser& parser, std::string_view bytes) {
 
 absl::Status PeerConnection::handle_frame(const Frame& frame, bool is_from_stream) {
   if (peer_hello_ == nullptr) return handle_first_frame(frame);
-  if (frame.type < FrameType::kHello) {
+  if (is_message_type(frame.type)) {
     observer_->handle_message(frame);
   } else if (frame.type == FrameType::kPiece && !is_from_stream) {
     return handle_piece(frame.payload);
