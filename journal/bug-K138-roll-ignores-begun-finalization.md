@@ -1,0 +1,23 @@
+# K138: After an interrupted finalization of format 3, release 0.5 permits a roll to 0.3 that leaves a node down
+
+- **State:** open, not reached
+- **Found by:** a model tester of the operator's tools
+- **Test:** `tests/regression/test_rollback_target_check.py::test_roll_refuses_release_0_3_after_interrupted_finalization_of_format_3`
+- **Known issue:** If a finalization on 0.4 failed midway, release 0.5 reports `Rollback: possible`, and a roll to 0.3 stops a node that cannot start on it. Restart that node on 0.4 or 0.5.
+
+## Symptom
+
+On 0.4 in format 2, `upgrade finalize` fails because one node's disk quota is exhausted, and `upgrade status` correctly
+says "finalization has begun". After the upgrade to 0.5 it says `Rollback: possible`. `upgrade roll --release 0.3` then
+stops node 1, on whose directory 0.3 refuses to start. This breaks P4.5 and the precondition of the rollback runbook.
+
+## Cause
+
+`is_rollback_possible` (`src/server/admin/node_report.cc:87`) only says that the manifest lacks a feature of
+`kNewestFormat`. `check_release_can_run` (`src/cli/roll_command.cc:40`) needs the highest format that the manifest
+requires. From reading the code, `get_rollback_blocker` (`src/server/admin/cluster_status.cc:148`) also assumes one
+target: it skips damaged nodes of 0.4 beside 0.5, and refuses a roll to 0.4 for damage that 0.4 can repair.
+
+## Evidence
+
+The test failed in 2 of 2 runs, as did a draft. Without the failed finalization, it passed in 2 of 2.
