@@ -16,6 +16,7 @@
 
 #include "base/bytes.h"
 #include "net/file_descriptor.h"
+#include "storage/file_system.h"
 
 namespace tidemark::server {
 namespace {
@@ -96,29 +97,31 @@ absl::StatusOr<std::string> read_disk_id_file(lifecycle::DataDirectory& director
   absl::StatusOr<std::string> contents = directory.read_state_file(kDiskIdFileName);
   absl::StatusOr<std::string> copy = directory.read_state_file(kDiskIdCopyFileName);
   if (contents.ok() && contents != copy) directory.write_state_file(kDiskIdCopyFileName, *contents).IgnoreError();
-  if (contents.ok() || !copy.ok()) return contents;
+  if (contents.ok()) return contents;
+  if (!copy.ok()) return storage::is_missing_or_damaged(copy.status()) ? contents : copy;
   directory.write_state_file(kDiskIdFileName, *copy).IgnoreError();
   return copy;
 }
 
-uint64_t load_disk_id(lifecycle::DataDirectory& directory) {
+}  // namespace
+
+absl::StatusOr<uint64_t> load_disk_id(lifecycle::DataDirectory& directory) {
   const uint64_t log_disk_id = directory.get_log(0).get_disk_id();
   const absl::StatusOr<std::string> contents = read_disk_id_file(directory);
-  if (!contents.ok()) return log_disk_id;
+  if (storage::is_missing_or_damaged(contents.status())) return log_disk_id;
+  if (!contents.ok()) return contents.status();
   ByteReader reader(*contents);
   const bool is_for_this_log = reader.read_varint() == log_disk_id;
   const uint64_t disk_id = reader.read_varint();
   return is_for_this_log && reader.is_ok() ? disk_id : log_disk_id;
 }
 
-}  // namespace
-
-DiskIdentity::DiskIdentity(const Config& config, uint64_t cluster_id, lifecycle::DataDirectory& directory,
-                           StopSignal& stop_signal)
+DiskIdentity::DiskIdentity(const Config& config, uint64_t cluster_id, uint64_t disk_id,
+                           lifecycle::DataDirectory& directory, StopSignal& stop_signal)
     : directory_(directory),
       stop_signal_(stop_signal),
       record_(map_boot_record(config, cluster_id)),
-      evidence_(*record_, compute_directory_id(config.data_directory), load_disk_id(directory), directory.get_log(0)) {}
+      evidence_(*record_, compute_directory_id(config.data_directory), disk_id, directory.get_log(0)) {}
 
 void DiskIdentity::report_old_disk(const std::string& reason) {
   if (is_renewing_.exchange(true)) return;

@@ -11,12 +11,16 @@
 
 namespace tidemark::server {
 
-// Provides the node's DiskEvidence. Its BootRecord is a file in /dev/shm, and its disk id is that of the log unless the
-// state file `disk-id` has renewed it. Thread-safe.
+// Returns the disk id of the log, unless the state file `disk-id` has renewed it. Blocks. Fails if a read error hides
+// that file: under a superseded id, every replica would be rebuilt.
+absl::StatusOr<uint64_t> load_disk_id(lifecycle::DataDirectory& directory);
+
+// Provides the node's DiskEvidence. Its BootRecord is a file in /dev/shm. Thread-safe.
 class DiskIdentity {
  public:
   // Blocks. The references must outlive the object.
-  DiskIdentity(const Config& config, uint64_t cluster_id, lifecycle::DataDirectory& directory, StopSignal& stop_signal);
+  DiskIdentity(const Config& config, uint64_t cluster_id, uint64_t disk_id, lifecycle::DataDirectory& directory,
+               StopSignal& stop_signal);
 
   [[nodiscard]] replication::DiskEvidence& get_evidence() { return evidence_; }
 

@@ -64,8 +64,8 @@ absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::open_runtime(const Con
   // Only a check: until the node is ready, clients get a refused connection and use another node.
   TIDEMARK_RETURN_IF_ERROR(net::open_listening_socket(make_socket_address(config.cql_address)).status());
   TIDEMARK_RETURN_IF_ERROR(node->open_network(record));
-  node->create_loop_services(record);
-  node->create_cluster_services(record);
+  TIDEMARK_RETURN_IF_ERROR(node->create_loop_services(record));
+  TIDEMARK_RETURN_IF_ERROR(node->create_cluster_services(record));
   for (size_t index = 0; index < config.loop_count; ++index) {
     node->loops_[index]->start_thread(fmt::format("loop-{}", index), make_thread_options(config, index));
   }
@@ -122,8 +122,10 @@ absl::Status NodeRuntime::open_network(const cluster::ClusterRecord& record) {
   return absl::OkStatus();
 }
 
-void NodeRuntime::create_loop_services(const cluster::ClusterRecord& record) {
-  disk_identity_ = std::make_unique<DiskIdentity>(config_, record.cluster_id(), *data_directory_, stop_signal_);
+absl::Status NodeRuntime::create_loop_services(const cluster::ClusterRecord& record) {
+  TIDEMARK_ASSIGN_OR_RETURN(const uint64_t disk_id, load_disk_id(*data_directory_));
+  disk_identity_ =
+      std::make_unique<DiskIdentity>(config_, record.cluster_id(), disk_id, *data_directory_, stop_signal_);
   const SharedServices shared{
       .config = config_,
       .memory_plan = memory_plan_,
@@ -142,9 +144,12 @@ void NodeRuntime::create_loop_services(const cluster::ClusterRecord& record) {
     services_.push_back(std::make_unique<LoopServices>(shared, *loop, services_.size(), record));
     shard_owners_.push_back({.loop = loop.get(), .client = services_.back()->shard_host.get()});
   }
+  return absl::OkStatus();
 }
 
-void NodeRuntime::create_cluster_services(const cluster::ClusterRecord& record) {
+absl::Status NodeRuntime::create_cluster_services(const cluster::ClusterRecord& record) {
+  TIDEMARK_ASSIGN_OR_RETURN(std::string stored_ceiling,
+                            read_state_file(storage::get_posix_file_system(), config_, clock::kCeilingFileName));
   const auto make_file_writer = [this](const char* name, net::EventLoop& loop) {
     return [this, name, &loop](std::string contents, Task on_durable) {
       data_directory_->write_state_file_async(
@@ -167,7 +172,7 @@ void NodeRuntime::create_cluster_services(const cluster::ClusterRecord& record) 
        .scheduler = *control_loop_,
        .transport = network_->get_transport(loops_.size()),
        .clock = clock_,
-       .stored_ceiling = data_directory_->read_state_file(clock::kCeilingFileName).value_or(""),
+       .stored_ceiling = std::move(stored_ceiling),
        .persist_ceiling = make_file_writer(clock::kCeilingFileName, *control_loop_)},
       record);
   server_replacer_ = std::make_unique<clock::ServerReplacer>(
@@ -195,6 +200,7 @@ void NodeRuntime::create_cluster_services(const cluster::ClusterRecord& record) 
   password_exchange_ = std::make_unique<PasswordExchange>(*loops_.front(), network_->get_transport(0),
                                                           session_service_.get_password_service());
   token_exchange_ = std::make_unique<cluster::TokenExchange>(neighbor_environment, record);
+  return absl::OkStatus();
 }
 
 void NodeRuntime::visit_replica_statuses(const cluster::ReplicaStatusVisitor& visitor) {

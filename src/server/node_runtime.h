@@ -62,8 +62,8 @@ class NodeRuntime {
 
   absl::Status open_data_directory(const StartupPlan& plan);
   absl::Status open_network(const cluster::ClusterRecord& record);
-  void create_loop_services(const cluster::ClusterRecord& record);
-  void create_cluster_services(const cluster::ClusterRecord& record);
+  absl::Status create_loop_services(const cluster::ClusterRecord& record);
+  absl::Status create_cluster_services(const cluster::ClusterRecord& record);
   absl::Status start_admin_server();
 
   void handle_message(const net::IncomingMessage& message);

@@ -9,6 +9,17 @@
 #include "base/status_macros.h"
 
 namespace tidemark::storage {
+namespace {
+
+absl::StatusOr<std::string> read_contents(File& file) {
+  TIDEMARK_ASSIGN_OR_RETURN(const uint64_t size_bytes, file.get_size());
+  std::string contents(size_bytes, '\0');
+  TIDEMARK_ASSIGN_OR_RETURN(const size_t read_bytes, file.read_at(0, contents));
+  contents.resize(read_bytes);
+  return contents;
+}
+
+}  // namespace
 
 absl::StatusOr<bool> has_entry(FileSystem& file_system, const std::string& directory, const std::string& name) {
   TIDEMARK_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
@@ -17,11 +28,10 @@ absl::StatusOr<bool> has_entry(FileSystem& file_system, const std::string& direc
 
 absl::StatusOr<std::string> read_file(FileSystem& file_system, const std::string& path) {
   TIDEMARK_ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, OpenMode::kRead));
-  TIDEMARK_ASSIGN_OR_RETURN(const uint64_t size_bytes, file->get_size());
-  std::string contents(size_bytes, '\0');
-  TIDEMARK_ASSIGN_OR_RETURN(const size_t read_bytes, file->read_at(0, contents));
-  contents.resize(read_bytes);
-  return contents;
+  while (true) {
+    absl::StatusOr<std::string> contents = read_contents(*file);
+    if (!file_system.wait_for_read_retry(path, contents.status())) return contents;
+  }
 }
 
 absl::Status replace_file(FileSystem& file_system, const std::string& directory, const std::string& name,

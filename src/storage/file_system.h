@@ -76,6 +76,9 @@ class FileSystem {
 
   // Describes the volume that holds `path`.
   virtual absl::StatusOr<VolumeSpace> get_volume_space(const std::string& path) = 0;
+
+  // Follows each attempt of read_file. Returns true, after a delay, if `status` is an error that may be transient.
+  virtual bool wait_for_read_retry(const std::string& /*path*/, const absl::Status& /*status*/) { return false; }
 };
 
 // Returns the process-wide POSIX implementation.
@@ -83,6 +86,12 @@ FileSystem& get_posix_file_system();
 
 absl::StatusOr<bool> has_entry(FileSystem& file_system, const std::string& directory, const std::string& name);
 
+// False for an I/O error, after which the file may still be intact.
+inline bool is_missing_or_damaged(const absl::Status& status) {
+  return absl::IsNotFound(status) || absl::IsDataLoss(status);
+}
+
+// On the POSIX file system, returns a read error only once the reads of `path` have failed for 5 seconds.
 absl::StatusOr<std::string> read_file(FileSystem& file_system, const std::string& path);
 
 // Durably replaces `directory`/`name` with `contents`. After a crash the file has its old or its new contents.

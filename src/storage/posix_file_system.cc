@@ -6,8 +6,11 @@
 #include <algorithm>
 #include <cerrno>
 #include <filesystem>
+#include <map>
 #include <system_error>
+#include <thread>
 
+#include "base/mutex.h"
 #include "base/status_macros.h"
 #include "storage/disk_errors.h"
 #include "storage/file_system.h"
@@ -17,6 +20,9 @@ namespace {
 
 constexpr mode_t kFileMode = 0640;
 constexpr mode_t kDirectoryMode = 0750;
+
+constexpr std::chrono::seconds kReadRetryTimeout{5};
+constexpr std::chrono::milliseconds kReadRetryInterval{50};
 
 absl::Status make_status(std::string_view operation, const std::string& path, int error_number) {
   if (error_number == 0) return absl::OkStatus();
@@ -133,6 +139,25 @@ class PosixFileSystem final : public FileSystem {
     TIDEMARK_RETURN_IF_ERROR(make_status("statvfs", path, error.value()));
     return VolumeSpace{.capacity_bytes = space.capacity, .free_bytes = space.available};
   }
+
+  bool wait_for_read_retry(const std::string& path, const absl::Status& status) override {
+    {
+      const MutexLock lock(mutex_);
+      if (status.ok()) {
+        first_failure_times_.erase(path);
+        return false;
+      }
+      const auto now = std::chrono::steady_clock::now();
+      if (now - first_failure_times_.try_emplace(path, now).first->second >= kReadRetryTimeout) return false;
+    }
+    std::this_thread::sleep_for(kReadRetryInterval);
+    return true;
+  }
+
+ private:
+  Mutex mutex_;
+  // By path. Start-up reads some files several times, and waits for each only once.
+  std::map<std::string, std::chrono::steady_clock::time_point> first_failure_times_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace

@@ -12,15 +12,6 @@ namespace {
 
 using cluster::ClusterRecord;
 
-// Returns an empty string if the file is missing or damaged.
-absl::StatusOr<std::string> read_state_file(storage::FileSystem& file_system, const Config& config,
-                                            const std::string& name) {
-  const std::string path = lifecycle::DirectoryLayout(file_system, config.data_directory).get_state_path() + "/" + name;
-  auto contents = storage::convert_read_error(file_system, path, storage::read_checksummed_file(file_system, path));
-  if (absl::IsNotFound(contents.status()) || absl::IsDataLoss(contents.status())) return "";
-  return contents;
-}
-
 absl::Status check_node_id(const Config& config, const std::string& stored_id) {
   const std::string node_id = std::to_string(to_underlying(config.node_id));
   if (stored_id.empty() || stored_id == node_id) return absl::OkStatus();
@@ -47,6 +38,14 @@ absl::Status compare_with_configuration(const Config& config, const ClusterRecor
 }
 
 }  // namespace
+
+absl::StatusOr<std::string> read_state_file(storage::FileSystem& file_system, const Config& config,
+                                            const std::string& name) {
+  const std::string path = lifecycle::DirectoryLayout(file_system, config.data_directory).get_state_path() + "/" + name;
+  auto contents = storage::convert_read_error(file_system, path, storage::read_checksummed_file(file_system, path));
+  if (storage::is_missing_or_damaged(contents.status())) return "";
+  return contents;
+}
 
 absl::StatusOr<std::optional<ClusterRecord>> read_stored_record(storage::FileSystem& file_system, const Config& config,
                                                                 const lifecycle::DirectorySurvey& survey) {

@@ -29,4 +29,8 @@ cluster::ClusterRecord reconstruct_record(const Config& config, const lifecycle:
 absl::Status store_record(const Config& config, const cluster::ClusterRecord& record,
                           lifecycle::DataDirectory& data_directory);
 
+// Returns the payload of state/`name`, or an empty string if the file is missing or damaged.
+absl::StatusOr<std::string> read_state_file(storage::FileSystem& file_system, const Config& config,
+                                            const std::string& name);
+
 }  // namespace tidemark::server

@@ -87,7 +87,8 @@ class Engine::Listener final : public rocksdb::EventListener {
 absl::StatusOr<std::unique_ptr<Engine>> Engine::open_engine(const RowStoreOptions& options,
                                                             BootReader read_boot_state) {
   auto engine = std::make_unique<Engine>(options);
-  TIDEMARK_RETURN_IF_ERROR(restore_manifest(get_posix_file_system(), options.directory));
+  absl::Status mirror_read_error;
+  TIDEMARK_RETURN_IF_ERROR(restore_manifest(get_posix_file_system(), options.directory, mirror_read_error));
   TIDEMARK_RETURN_IF_ERROR(engine->damage_registry_.load_ranges());
   for (int retry_count = 0;;) {
     absl::Status status = engine->open_database();
@@ -98,6 +99,7 @@ absl::StatusOr<std::unique_ptr<Engine>> Engine::open_engine(const RowStoreOption
     const absl::StatusOr<SalvageOutcome> outcome =
         engine->salvager_.salvage_closed_store(engine->make_options(), options.directory);
     if (outcome.value_or(SalvageOutcome::kIntact) == SalvageOutcome::kIntact && retry_count++ == kMaxOpenRetryCount) {
+      if (absl::IsDataLoss(status)) TIDEMARK_RETURN_IF_ERROR(mirror_read_error);
       return outcome.ok() || absl::IsDataLoss(outcome.status()) ? status : outcome.status();
     }
     if (outcome.ok() && *outcome == SalvageOutcome::kUndecided) std::this_thread::sleep_for(kSalvageRetryInterval);

@@ -16,10 +16,6 @@ constexpr const char* kCheckpointFileName = "CHECKPOINTS";
 // parses it as a sign, and writes neither it nor CHECKPOINTS.
 constexpr char kCopiedMarkPrefix = '+';
 
-std::optional<CheckpointCopy> read_checkpoint_copy(FileSystem& file_system, const std::filesystem::path& directory) {
-  return decode_checkpoint_copy(read_checksummed_file(file_system, directory / kCheckpointFileName).value_or(""));
-}
-
 // Returns the sequence in FLUSHED, or zero if the file is missing.
 absl::StatusOr<uint64_t> decode_flush_mark(const absl::StatusOr<std::string>& text,
                                            const std::optional<CheckpointCopy>& copy) {
@@ -38,7 +34,8 @@ absl::StatusOr<uint64_t> decode_flush_mark(const absl::StatusOr<std::string>& te
 absl::StatusOr<uint64_t> read_flushed_sequence(FileSystem& file_system, const std::filesystem::path& directory) {
   const std::string path = directory / FlushMarks::kFlushMarkFileName;
   const absl::StatusOr<std::string> text = convert_read_error(file_system, path, read_file(file_system, path));
-  const std::optional<CheckpointCopy> copy = read_checkpoint_copy(file_system, directory);
+  const std::optional<CheckpointCopy> copy =
+      decode_checkpoint_copy(read_checksummed_file(file_system, directory / kCheckpointFileName).value_or(""));
   absl::StatusOr<uint64_t> mark = decode_flush_mark(text, copy);
   if (copy) return std::max(copy->sequence, mark.value_or(0));
   return mark;
@@ -46,8 +43,11 @@ absl::StatusOr<uint64_t> read_flushed_sequence(FileSystem& file_system, const st
 
 absl::Status FlushMarks::load_marks(uint64_t durable_sequence) {
   FileSystem& file_system = get_posix_file_system();
-  loaded_copy_ = read_checkpoint_copy(file_system, directory_);
+  const absl::StatusOr<std::string> payload = read_checksummed_file(file_system, directory_ / kCheckpointFileName);
+  copy_read_error_ = is_missing_or_damaged(payload.status()) ? absl::OkStatus() : payload.status();
+  loaded_copy_ = decode_checkpoint_copy(payload.value_or(""));
   const auto mark = decode_flush_mark(read_file(file_system, directory_ / kFlushMarkFileName), loaded_copy_);
+  if (mark.value_or(0) == 0) TIDEMARK_RETURN_IF_ERROR(copy_read_error_);
   if (!mark.ok() && !loaded_copy_) return mark.status();
   is_flush_mark_intact_ = mark.ok();
   const uint64_t flushed_sequence = mark.value_or(durable_sequence);
@@ -62,6 +62,7 @@ absl::Status FlushMarks::load_marks(uint64_t durable_sequence) {
 
 absl::StatusOr<std::string> FlushMarks::get_checkpoint(ShardId shard_id) const {
   if (loaded_copy_) return loaded_copy_->checkpoints[to_underlying(shard_id)];
+  TIDEMARK_RETURN_IF_ERROR(copy_read_error_);
   return absl::DataLossError(
       fmt::format("row store: no copy of the checkpoint of shard {} is intact", to_underlying(shard_id)));
 }

@@ -47,6 +47,7 @@ class FlushMarks {
   const std::filesystem::path directory_;
   const std::shared_ptr<CheckpointTracker> tracker_ = std::make_shared<CheckpointTracker>();
   std::optional<CheckpointCopy> loaded_copy_;
+  absl::Status copy_read_error_;  // Returned instead of DataLoss, which would discard the store.
   bool is_flush_mark_intact_ = true;
 };
 

@@ -64,8 +64,11 @@ size_t measure_intact_records(std::string_view contents) {
   }
 }
 
-absl::Status restore_from_mirror(FileSystem& file_system, const std::filesystem::path& path) {
-  const std::string mirror = read_file(file_system, *get_mirror_path(path)).value_or("");
+absl::Status restore_from_mirror(FileSystem& file_system, const std::filesystem::path& path,
+                                 absl::Status& mirror_read_error) {
+  absl::StatusOr<std::string> contents = read_file(file_system, *get_mirror_path(path));
+  if (!absl::IsNotFound(contents.status())) mirror_read_error = contents.status();
+  const std::string mirror = std::move(contents).value_or("");
   const absl::StatusOr<std::string> manifest = read_file(file_system, path);
   if (mirror.empty() || (manifest.ok() && manifest->starts_with(mirror))) return absl::OkStatus();
   const size_t intact_bytes = measure_intact_records(mirror);
@@ -89,7 +92,8 @@ std::unique_ptr<rocksdb::FSWritableFile> make_mirrored_file(std::unique_ptr<rock
   return std::make_unique<MirroredFile>(std::move(manifest), std::move(mirror));
 }
 
-absl::Status restore_manifest(FileSystem& file_system, const std::filesystem::path& directory) {
+absl::Status restore_manifest(FileSystem& file_system, const std::filesystem::path& directory,
+                              absl::Status& mirror_read_error) {
   const absl::StatusOr<std::vector<std::string>> names = file_system.list_directory(directory);
   if (!names.ok()) return absl::IsNotFound(names.status()) ? absl::OkStatus() : names.status();
   std::set<std::string> manifest_names;
@@ -108,7 +112,7 @@ absl::Status restore_manifest(FileSystem& file_system, const std::filesystem::pa
   for (const std::string& name : manifest_names) {
     if (name != current_name) TIDEMARK_RETURN_IF_ERROR(file_system.remove_entry(*get_mirror_path(directory / name)));
   }
-  return restore_from_mirror(file_system, directory / current_name);
+  return restore_from_mirror(file_system, directory / current_name, mirror_read_error);
 }
 
 }  // namespace tidemark::storage

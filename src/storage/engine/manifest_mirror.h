@@ -20,6 +20,8 @@ std::unique_ptr<rocksdb::FSWritableFile> make_mirrored_file(std::unique_ptr<rock
 
 // For a closed store: replaces each MANIFEST whose mirror has more intact records, restores a damaged CURRENT if only
 // one MANIFEST exists, and removes obsolete mirrors.
-absl::Status restore_manifest(FileSystem& file_system, const std::filesystem::path& directory);
+// An unreadable mirror only sets `mirror_read_error`, since the MANIFEST may be intact.
+absl::Status restore_manifest(FileSystem& file_system, const std::filesystem::path& directory,
+                              absl::Status& mirror_read_error);
 
 }  // namespace tidemark::storage
