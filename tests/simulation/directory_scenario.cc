@@ -85,6 +85,7 @@ class DirectoryScenario {
   void run_step() {
     Machine& machine = draw_machine();
     if (machine.directory) {
+      if (simulator_.draw_chance(0.15)) return cause_accident_after_flush(machine);
       run_workload(machine);
       if (simulator_.draw_chance(0.4)) cause_accident(machine);
       return;
@@ -152,6 +153,15 @@ class DirectoryScenario {
     machine.directory.reset();
     simulator_.draw_chance(0.5) ? machine.files.simulate_power_loss() : machine.files.restart_process();
     take_backup(machine);
+  }
+
+  // Only the flush distinguishes this backup's rows/ from the current one, because the log has not advanced.
+  void cause_accident_after_flush(Machine& machine) {
+    take_backup(machine);
+    simulator_.record_event("flush", machine.name);
+    const absl::Status status = machine.directory->flush_rows();
+    if (!status.ok()) throw Violation("{} fails: {}", machine.name, status.ToString());
+    cause_accident(machine);
   }
 
   void cause_accident(Machine& machine) {

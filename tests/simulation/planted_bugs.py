@@ -63,14 +63,14 @@ PLANTED_BUGS = [
         "src/net/peer/stream_merger.cc",
         "delivered_offset_ - piece_offset) return;",
         "delivered_offset_ - piece_offset) return deliver_bytes(piece);",
-        TRANSPORT,
+        ScriptedTests("StreamMergerTest.*", TRANSPORT.target),
     ),
     PlantedBug(
         "accepting the datagrams of an earlier boot",
         "src/net/peer/datagram_codec.cc",
         "::getentropy(key.data(), key.size())",
         "0",
-        TRANSPORT,
+        ScriptedTests("DatagramCipherTest.*", TRANSPORT.target),
     ),
     PlantedBug(
         "sending a request both directly and through a relay",
