@@ -18,7 +18,6 @@ from support.rows import read_rows
 
 CONFIG = {
     "cluster.name": "golden",
-    "cluster.initial_format": 2,  # Only release 0.3 needs it.
     "authentication.superuser_name": "admin",
     "authentication.superuser_password": "golden-admin-password",
 }
@@ -34,6 +33,7 @@ SCHEMA = [
     "CREATE TYPE address (street text, number int)",
     "CREATE TABLE events (stream int, position int, owner text STATIC, body text, tags set<text>, steps list<int>, "
     "counts map<text, int>, origin address, PRIMARY KEY (stream, position)) WITH comment = 'golden'",
+    "CREATE TABLE large (key int PRIMARY KEY, parts map<int, text>)",
     "CREATE TABLE truncated (key int PRIMARY KEY)",
     *(
         f"CREATE TABLE type_{number} (k int, a {cql_type}, d {cql_type}, v {cql_type}, PRIMARY KEY (k, a, d)) "
@@ -65,6 +65,10 @@ def write_round(session: Session, number: int) -> None:
         f"UPDATE events USING TTL 1 SET body = 'expired' WHERE stream = {stream} AND position = 4",
         f"ALTER TABLE events ADD added_{number} int",
         f"UPDATE events SET added_{number} = {number} WHERE stream = {stream} AND position = 5",
+        f"UPDATE events SET body = 'conditional' WHERE stream = {stream} AND position = 5 IF body = 'body'",
+        # This row is split into fragments.
+        *(f"UPDATE large SET parts[{index}] = '{str(number) * 30_000}' WHERE key = 0" for index in range(number, 12)),
+        f"DELETE parts[{5 + number}] FROM large WHERE key = 0",
         "TRUNCATE truncated",
         f"INSERT INTO truncated (key) VALUES ({number})",
         "DROP TABLE IF EXISTS recreated",
@@ -86,7 +90,13 @@ def main() -> None:
             cluster.run_admin("compact", index=node.index)
         write_round(session, 1)  # Stays in the log.
         time.sleep(2)  # The short TTL expires.
-        tables = ["events", "truncated", "recreated", *(f"type_{number}" for number in range(len(ORDERED_VALUES)))]
+        tables = [
+            "events",
+            "large",
+            "truncated",
+            "recreated",
+            *(f"type_{number}" for number in range(len(ORDERED_VALUES))),
+        ]
         queries = [f"SELECT JSON * FROM golden.{table}" for table in tables]
         queries.append("SELECT JSON stream, position, WRITETIME(body) FROM golden.events")
         answers = {query: [row[0] for row in read_rows(session, query)] for query in queries}
