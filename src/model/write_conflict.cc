@@ -157,9 +157,14 @@ void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
   if (cells.empty()) return;
   if (stored.is_element) {
     if (!cells.front().is_element && !stored.is_tombstone) record_override(stored.version);
-    const bool affects_list_order =
-        !is_conditional_ && is_added_list_element(stored) && std::ranges::any_of(cells, is_added_list_element);
-    has_concurrent_write_ |= affects_list_order && !is_successor(stored.version);
+    if (is_added_list_element(stored) && std::ranges::any_of(cells, is_added_list_element)) {
+      if (is_conditional_) {
+        Version& latest = later_writes_.list_additions[stored.attribute_id];
+        latest = std::max(latest, stored.version);
+      } else {
+        has_concurrent_write_ |= !is_successor(stored.version);
+      }
+    }
     cells = find_equal_cells(cells, has_lower_key);
   }
   for (WrittenCell& written : cells) {
@@ -167,7 +172,8 @@ void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
     if (is_same_change(stored, written)) continue;
     // The tombstone of an overwritten collection has the previous version, whose writer_id is another loop's.
     const bool is_collection_tombstone = written.is_element && !stored.is_element;
-    record_override(is_collection_tombstone ? Version{stored.version.clock_micros} : stored.version);
+    record_override(is_collection_tombstone && !is_conditional_ ? Version{stored.version.clock_micros}
+                                                                : stored.version);
   }
 }
 
@@ -177,6 +183,7 @@ void ConflictDetector::cover_row(WrittenRow& row, const Version& version) {
 }
 
 void ConflictDetector::record_override(const Version& version) {
+  if (is_conditional_) later_writes_.overriding_versions.insert(version);
   has_concurrent_write_ |= !is_successor(version);
   // Replicas apply the writes of one coordinator in the order of logging, so none lacks such a successor.
   may_hide_concurrent_write_ |= version.writer_id != version_.writer_id;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -10,6 +11,12 @@
 #include "model/version.h"
 
 namespace tidemark {
+
+// The stored writes that have higher versions than a mutation, and do not commute with it.
+struct LaterWrites {
+  std::set<Version> overriding_versions;          // Of those that override a different change.
+  std::map<AttributeId, Version> list_additions;  // The latest addition to each list that the mutation adds to.
+};
 
 // Decides from the stored records of a partition whether a mutation would give the same data with any higher version up
 // to a limit.
@@ -46,6 +53,9 @@ class ConflictDetector {
   // Whether one of its changes is stored with about the same version, as by another attempt of the same call.
   [[nodiscard]] bool has_other_attempt() const { return has_other_attempt_; }
 
+  // Requires the constructor for a conditional write.
+  [[nodiscard]] const LaterWrites& get_later_writes() const { return later_writes_; }
+
  private:
   struct WrittenCell : Cell {
     bool is_covered = false;  // By a higher version.
@@ -80,6 +90,7 @@ class ConflictDetector {
   bool may_hide_concurrent_write_ = false;
   bool is_partition_covered_ = false;
   bool has_other_attempt_ = false;
+  LaterWrites later_writes_;
 };
 
 }  // namespace tidemark

@@ -2,6 +2,7 @@
 
 #include "model/mutation.h"
 #include "model/mutation_extensions.h"
+#include "serial/operation_order.h"
 #include "serial/result_overlay.h"
 
 namespace tidemark::serial {
@@ -37,7 +38,10 @@ std::optional<OperationResult> DecisionBuilder::run_operation(const Operation& o
   // Every ballot can apply at least one mutation.
   if ((work_bytes_ > kMaxWorkBytes && (!may_apply || !mutations_.empty())) || !update_view(view)) return std::nullopt;
   work_bytes_ += view.rows.size() + operation.condition().size();
-  if (operation.mutation().empty()) return make_result(OperationResult::NOT_APPLIED, ballot_, view.rows);
+  if (operation.mutation().empty()) {
+    latest_starts_.read_micros = std::max<ClockMicros>(latest_starts_.read_micros, operation.fence_micros());
+    return make_result(OperationResult::NOT_APPLIED, ballot_, view.rows);
+  }
 
   Verdict verdict{evaluate_condition_(operation.condition(), view.rows), ballot_};
   if (verdict.is_applied) {
@@ -45,10 +49,17 @@ std::optional<OperationResult> DecisionBuilder::run_operation(const Operation& o
     if (!may_apply) return std::nullopt;
     verdict.version.logical_counter = static_cast<uint32_t>(kVersionsPerMutation * mutations_.size());
     stamp_mutation(mutations_.emplace_back(operation.mutation()), verdict.version);
+    latest_starts_.write_micros = std::max(latest_starts_.write_micros, get_start_version(operation).clock_micros);
   }
   known_verdicts_[operation.id()] = new_verdicts_[operation.id()] = verdict;
   return verdict.is_applied ? make_result(OperationResult::APPLIED, verdict.version)
                             : make_result(OperationResult::NOT_APPLIED, ballot_, view.rows);
+}
+
+std::optional<OperationResult> DecisionBuilder::refute_operation(const Operation& operation, const std::string& rows) {
+  if (evaluate_condition_(operation.condition(), rows)) return std::nullopt;
+  known_verdicts_[operation.id()] = new_verdicts_[operation.id()] = {.is_applied = false, .version = ballot_};
+  return make_result(OperationResult::NOT_APPLIED, ballot_, rows);
 }
 
 bool DecisionBuilder::update_view(View& view) const {
@@ -63,7 +74,7 @@ bool DecisionBuilder::update_view(View& view) const {
 std::string DecisionBuilder::build_decision(std::string_view instance_key) const {
   std::string changes = mutations_.empty() ? "" : mutations_.front();
   for (size_t index = 1; index < mutations_.size(); ++index) append_mutation(changes, mutations_[index]);
-  return make_decision(instance_key, ballot_, std::move(changes), new_verdicts_);
+  return make_decision(instance_key, ballot_, std::move(changes), new_verdicts_, latest_starts_);
 }
 
 }  // namespace tidemark::serial

@@ -28,6 +28,10 @@ class DecisionBuilder {
   // it would be applied and `may_apply` is false. A result is valid only once the decision is committed.
   std::optional<OperationResult> run_operation(const Operation& operation, bool may_apply);
 
+  // Records that the operation is not applied if its condition is false for `rows`, which are the result of a strong
+  // read during the operation. Returns nullopt otherwise.
+  std::optional<OperationResult> refute_operation(const Operation& operation, const std::string& rows);
+
   // Returns the result of an operation that is known to be applied.
   [[nodiscard]] std::optional<OperationResult> find_applied_result(const Operation& operation) const;
 
@@ -47,6 +51,7 @@ class DecisionBuilder {
   const Version ballot_;
   Verdicts known_verdicts_;  // Includes new_verdicts_.
   Verdicts new_verdicts_;
+  LatestStarts latest_starts_;         // Of this decision.
   std::map<std::string, View> views_;  // By Operation.read_request.
   std::vector<std::string> mutations_;
   size_t work_bytes_ = 0;

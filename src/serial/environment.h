@@ -6,6 +6,7 @@
 
 #include "base/replica_store.h"
 #include "base/scheduler.h"
+#include "model/write_conflict.h"
 #include "replication/shard_client.h"
 
 namespace tidemark::serial {
@@ -13,16 +14,22 @@ namespace tidemark::serial {
 // Returns whether Operation.condition holds for `rows`, the result of the operation's read request.
 using ConditionEvaluator = std::function<bool(std::string_view condition, std::string_view rows)>;
 
+// Searches at least the writes below this node's read floor for the LaterWrites of the stamped `mutation`.
+using LaterWriteFinder =
+    std::function<void(ShardId shard_id, std::string mutation, Callback<absl::StatusOr<LaterWrites>> on_done)>;
+
 // Everything that the replica's side of conditional writes uses on one event loop. The references must outlive the
 // SerialService.
 struct Environment {
   RegionIndex region = 0;
+  NodeId node_id{};
   Scheduler& scheduler;
   replication::ShardClient& shard_client;
   ReplicaStore& store;
   // Reads the version clock; returns nullopt while it is not synchronized.
   std::function<std::optional<ClockMicros>()> read_clock;
   ConditionEvaluator evaluate_condition;
+  LaterWriteFinder find_later_writes;
   // The limit of queued operations, and that of the rows that they have read. Both exist in several copies.
   size_t budget_bytes = size_t{1} << 20;
 };

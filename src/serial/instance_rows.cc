@@ -23,6 +23,10 @@ constexpr std::string_view kBallotRow = "b";
 constexpr std::string_view kDecisionRow = "d";
 constexpr std::string_view kVerdictRowPrefix = "v";
 
+// The verdict rows of these operation ids hold LatestStarts in their versions. Release 0.4 never reads them.
+constexpr uint64_t kLatestReadId = 1;
+constexpr uint64_t kLatestWriteId = 2;
+
 // The other rows have only kValueAttribute.
 constexpr AttributeId kValueAttribute = 1;
 constexpr AttributeId kPromiseAttribute = 2;
@@ -50,7 +54,14 @@ void decode_cell(std::string_view clustering_key, const Cell& cell, InstanceStat
     state.accepted_decision = cell.value;
   } else if (clustering_key.starts_with(kVerdictRowPrefix)) {
     ByteReader reader(clustering_key.substr(kVerdictRowPrefix.size()));
-    state.verdicts[read_big_endian<uint64_t>(reader)] = {!cell.value.empty(), cell.version};
+    const auto operation_id = read_big_endian<uint64_t>(reader);
+    if (operation_id == kLatestReadId) {
+      state.latest_starts.read_micros = cell.version.clock_micros;
+    } else if (operation_id == kLatestWriteId) {
+      state.latest_starts.write_micros = cell.version.clock_micros;
+    } else {
+      state.verdicts[operation_id] = {!cell.value.empty(), cell.version};
+    }
   } else {
     state.promised_ballot = std::max(state.promised_ballot, cell.version);
     if (cell.attribute_id == kCommitAttribute) state.committed_version = cell.version;
@@ -99,10 +110,17 @@ std::string make_accept_mutation(std::string_view instance_key, const Version& b
 }
 
 std::string make_decision(std::string_view instance_key, const Version& version, std::string changes,
-                          const Verdicts& verdicts) {
+                          const Verdicts& verdicts, const LatestStarts& latest_starts) {
   MutationBuilder builder(kSerialStore, instance_key);
   builder.begin_row(kBallotRow);
   builder.set_cell(kCommitAttribute, {}, kTtlSeconds);
+  for (const auto& [row_id, start_micros] :
+       {std::pair(kLatestReadId, latest_starts.read_micros), std::pair(kLatestWriteId, latest_starts.write_micros)}) {
+    if (start_micros == 0) continue;
+    builder.begin_versioned_row(make_verdict_row(row_id),
+                                {.clock_micros = start_micros, .writer_id = version.writer_id});
+    builder.set_cell(kValueAttribute, {}, kTtlSeconds);
+  }
   for (const auto& [operation_id, verdict] : verdicts) {
     builder.begin_versioned_row(make_verdict_row(operation_id), verdict.version);
     builder.set_cell(kValueAttribute, verdict.is_applied ? "1" : "", kTtlSeconds);
@@ -129,6 +147,7 @@ std::string make_decision_read(std::string_view instance_key) {
 }
 
 std::string make_verdict_read(std::string_view instance_key, std::vector<uint64_t> operation_ids) {
+  operation_ids.insert(operation_ids.end(), {kLatestReadId, kLatestWriteId});
   std::sort(operation_ids.begin(), operation_ids.end());
   operation_ids.erase(std::unique(operation_ids.begin(), operation_ids.end()), operation_ids.end());
   ReadRequest request = make_read(std::string(instance_key));

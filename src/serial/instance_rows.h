@@ -28,6 +28,12 @@ struct Verdict {
 };
 using Verdicts = std::map<uint64_t, Verdict>;  // By operation id.
 
+// The latest starts of the requests that decisions have completed. Zero stands for none.
+struct LatestStarts {
+  ClockMicros read_micros = 0;   // The highest Operation.fence_micros.
+  ClockMicros write_micros = 0;  // Of the applied operations.
+};
+
 struct InstanceState {
   Version promised_ballot;  // At least accepted_ballot and committed_version.
   Version accepted_ballot;
@@ -35,15 +41,16 @@ struct InstanceState {
   std::string accepted_decision;
   Version committed_version;  // Of the latest decision that this replica has applied.
   Verdicts verdicts;
+  LatestStarts latest_starts;  // Read with the verdicts.
 };
 
 std::string make_promise_mutation(std::string_view instance_key, const Version& ballot);
 std::string make_accept_mutation(std::string_view instance_key, const Version& ballot, std::string_view decision);
 
 // Returns the decision that applies `changes`, which is empty or a mutation stamped with `version`, and atomically
-// records its own commit and `verdicts`.
+// records its own commit, `verdicts` and `latest_starts`.
 std::string make_decision(std::string_view instance_key, const Version& version, std::string changes,
-                          const Verdicts& verdicts);
+                          const Verdicts& verdicts, const LatestStarts& latest_starts = {});
 // Commits a chosen decision.
 replication::WriteRequest make_commit_request(std::string decision);
 

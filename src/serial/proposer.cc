@@ -4,6 +4,8 @@
 
 #include "base/backoff.h"
 #include "base/check.h"
+#include "serial/operation_order.h"
+#include "serial/serial_client.h"
 
 namespace tidemark::serial {
 namespace {
@@ -16,14 +18,15 @@ constexpr size_t kMaxRoundOperationCount = 128;
 constexpr size_t kMaxRoundBytes = size_t{1} << 20;
 // Small operations have their own budget, so that a few large ones do not starve them.
 constexpr size_t kMaxSmallOperationBytes = size_t{8} << 10;
+constexpr uint32_t kMaxArrivalRowBytes = uint32_t{8} << 10;
 
 size_t estimate_memory_bytes(const Operation& operation) { return operation.ByteSizeLong() + 1024; }
 
 }  // namespace
 
 void Proposer::submit_operation(ShardId shard_id, const std::string& instance_key, ClockMicros closed_micros,
-                                Operation operation, Callback<std::string> reply) {
-  PendingOperation pending{std::move(operation), std::move(reply)};
+                                NodeId caller_id, Operation operation, Callback<std::string> reply) {
+  PendingOperation pending{std::move(operation), std::move(reply), caller_id == environment_.node_id};
   const size_t size_bytes = estimate_memory_bytes(pending.operation);
   ByteBudget& budget = size_bytes > kMaxSmallOperationBytes ? large_operation_budget_ : small_operation_budget_;
   if (budget.is_exhausted()) return answer_operation(pending, OperationResult::OVERLOADED);
@@ -32,6 +35,7 @@ void Proposer::submit_operation(ShardId shard_id, const std::string& instance_ke
   const Key key{shard_id, instance_key};
   Instance& instance = instances_[key];
   instance.closed_micros = std::max(instance.closed_micros, closed_micros);
+  if (instance.is_running && !pending.operation.mutation().empty()) read_arrival_rows(shard_id, pending);
   instance.queue.push_back(std::move(pending));
   if (!std::exchange(instance.is_running, true)) environment_.scheduler.defer_task([this, key] { start_round(key); });
 }
@@ -41,13 +45,34 @@ void Proposer::settle_instance(ShardId shard_id, const std::string& instance_key
   if (instance != instances_.end() && instance->second.is_running) return;
   Operation operation;
   operation.set_leader_region(environment_.region);
-  submit_operation(shard_id, instance_key, 0, std::move(operation), [](const std::string& /*result*/) {});
+  submit_operation(shard_id, instance_key, 0, environment_.node_id, std::move(operation),
+                   [](const std::string& /*result*/) {});
+}
+
+// A later write may satisfy the condition of a waiting operation, as the release of a lock does. The operation must not
+// undo that write, and these rows let it answer "not applied" instead of failing.
+void Proposer::read_arrival_rows(ShardId shard_id, PendingOperation& pending) {
+  absl::StatusOr<ReadRequest> request = decode_read_request(pending.operation.read_request());
+  if (!request.ok() || arrival_row_budget_.is_exhausted()) return;
+  request->now_micros = std::max<ClockMicros>(environment_.read_clock().value_or(0), pending.operation.min_micros());
+  request->byte_limit = request->row_cost_limit = kMaxArrivalRowBytes;
+  pending.arrival_rows = std::make_shared<ArrivalRows>();
+  pending.arrival_rows->charge = arrival_row_budget_.charge_bytes(size_t{2} * kMaxArrivalRowBytes);
+  environment_.shard_client.read_rows(
+      shard_id, replication::ReadLevel::kStrong, encode_read_request(*request),
+      [arrival_rows = pending.arrival_rows, request = *request](replication::ReadResult result) {
+        if (result.outcome == replication::Outcome::kSuccess && is_complete_result(request, result.rows))
+          arrival_rows->rows = std::move(result.rows);
+      });
 }
 
 void Proposer::start_round(const Key& key) {
   Instance& instance = instances_.at(key);
   TIDEMARK_CHECK(instance.is_running, "shard {}: a round starts on an idle instance", to_underlying(key.first));
   RoundInput input{key.first, key.second, instance.closed_micros, instance.promised_micros};
+  instance.queue.sort([](const PendingOperation& left, const PendingOperation& right) {
+    return get_start_version(left.operation) < get_start_version(right.operation);
+  });
   for (size_t size_bytes = 0;
        !instance.queue.empty() && input.operations.size() < kMaxRoundOperationCount && size_bytes < kMaxRoundBytes;
        instance.queue.pop_front()) {
@@ -107,6 +132,7 @@ void Proposer::answer_operation(PendingOperation& pending, OperationResult::Code
   OperationResult result = std::move(pending.result).value_or(OperationResult());
   result.set_code(code);
   result.set_is_proposed(pending.is_proposed);
+  result.set_is_local(pending.is_local);
   pending.reply(result.SerializeAsString());
 }
 

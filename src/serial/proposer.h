@@ -18,7 +18,7 @@ class Proposer {
   explicit Proposer(const Environment& environment) : environment_(environment) {}
 
   // Passes a serialized OperationResult to `reply`. `closed_micros` is at most LocalReplica::get_closed_micros.
-  void submit_operation(ShardId shard_id, const std::string& instance_key, ClockMicros closed_micros,
+  void submit_operation(ShardId shard_id, const std::string& instance_key, ClockMicros closed_micros, NodeId caller_id,
                         Operation operation, Callback<std::string> reply);
 
   // Runs a round, which commits or supersedes every accepted decision, unless one is running.
@@ -28,7 +28,7 @@ class Proposer {
   using Key = std::pair<ShardId, std::string>;
 
   struct Instance {
-    std::list<PendingOperation> queue;
+    std::list<PendingOperation> queue;  // A round takes the operations in the order of their starts.
     bool is_running = false;
     ClockMicros closed_micros = 0;
     ClockMicros promised_micros = 0;
@@ -36,6 +36,7 @@ class Proposer {
     bool is_contended = false;
   };
 
+  void read_arrival_rows(ShardId shard_id, PendingOperation& pending);
   void start_round(const Key& key);
   void finish_round(const Key& key, RoundOutput output);
   void mark_contended(const Key& key);
@@ -45,6 +46,7 @@ class Proposer {
   std::map<Key, Instance> instances_;  // Those that are running or contended.
   ByteBudget small_operation_budget_{environment_.budget_bytes};
   ByteBudget large_operation_budget_{environment_.budget_bytes};
+  ByteBudget arrival_row_budget_{environment_.budget_bytes};
   ByteBudget row_budget_{environment_.budget_bytes};
 };
 

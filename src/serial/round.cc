@@ -4,9 +4,12 @@
 #include <memory>
 
 #include "base/check.h"
+#include "base/concurrent_steps.h"
 #include "base/fan_in.h"
+#include "model/mutation.h"
 #include "model/read_result.h"
 #include "serial/decision_builder.h"
+#include "serial/operation_order.h"
 #include "serial/serial_client.h"
 
 namespace tidemark::serial {
@@ -20,6 +23,7 @@ using replication::ReadResult;
 constexpr size_t kMaxReadBytes = size_t{1} << 20;
 // Smaller results are never refused, so that large ones do not starve them.
 constexpr size_t kMinRefusedRowBytes = size_t{4} << 10;
+constexpr size_t kMaxConcurrentSearchCount = 4;
 
 class Round : public std::enable_shared_from_this<Round> {
  public:
@@ -35,15 +39,22 @@ class Round : public std::enable_shared_from_this<Round> {
   }
 
  private:
+  // The state of an operation whose rows have been read.
+  struct Evaluation {
+    std::optional<OperationResult> result;  // Valid once the decision is committed.
+    OrderCheck order = OrderCheck::kPassed;
+  };
+
   void start_ballot(const InstanceState& state) {
     committed_version_ = state.committed_version;
     ClockMicros clock_micros = std::max(
         {environment_.read_clock().value_or(0), input_.promised_micros + 1, state.promised_ballot.clock_micros + 1});
     for (const PendingOperation& pending : input_.operations)
       clock_micros = std::max<ClockMicros>(clock_micros, pending.operation.min_micros());
-    ballot_ = std::make_shared<Ballot>(
-        environment_, input_.shard_id, input_.instance_key,
-        Version{.clock_micros = clock_micros, .writer_id = environment_.scheduler.generate_random() | 1});
+    ballot_ =
+        std::make_shared<Ballot>(environment_, input_.shard_id, input_.instance_key,
+                                 Version{.clock_micros = clock_micros,
+                                         .writer_id = make_ballot_writer_id(environment_.scheduler.generate_random())});
     first_phase_.add_operation();
     ballot_->run_prepare([self = shared_from_this()](PhaseResult result) { self->join_first_phase(result); });
     raise_read_floor([self = shared_from_this()](PhaseResult result) { self->join_first_phase(result); });
@@ -89,6 +100,7 @@ class Round : public std::enable_shared_from_this<Round> {
           if (result.outcome != Outcome::kSuccess || !state.ok()) return finish_round(PhaseResult::kNoQuorum);
           builder_ = std::make_unique<DecisionBuilder>(environment_.evaluate_condition, ballot_->get_version(),
                                                        std::move(state->verdicts));
+          latest_starts_ = state->latest_starts;
           read_rows_from(0);
         });
   }
@@ -110,7 +122,7 @@ class Round : public std::enable_shared_from_this<Round> {
             });
       }
     }
-    propose_decision(index);
+    evaluate_operations(index);
   }
 
   void handle_rows(size_t index, const ReadRequest& request, ReadResult result) {
@@ -130,21 +142,80 @@ class Round : public std::enable_shared_from_this<Round> {
     read_rows_from(index + 1);
   }
 
+  [[nodiscard]] bool is_undecided(size_t index) const {
+    return !input_.operations[index].result && (index >= evaluations_.size() || !evaluations_[index].result);
+  }
+
   // Decides the first `operation_count` operations. Those that change nothing are ordered first, and need no overlay.
-  void propose_decision(size_t operation_count) {
-    std::vector<std::optional<OperationResult>> results(operation_count);
-    for (const bool may_apply : {false, true}) {
-      for (size_t index = 0; index < operation_count; ++index) {
-        PendingOperation& pending = input_.operations[index];
-        std::optional<OperationResult>& result = results[index];
-        if (!pending.result && !result) result = builder_->run_operation(pending.operation, may_apply);
-        pending.is_proposed |= result && result->code() == OperationResult::APPLIED;
-      }
+  void evaluate_operations(size_t operation_count) {
+    evaluations_.resize(operation_count);
+    ClockMicros first_write_micros = UINT64_MAX;
+    for (size_t index = 0; index < input_.operations.size(); ++index) {
+      const Operation& operation = input_.operations[index].operation;
+      if (operation.mutation().empty() || !is_undecided(index)) continue;
+      if (index < operation_count) evaluations_[index].result = builder_->run_operation(operation, /*may_apply=*/false);
+      if (is_undecided(index))
+        first_write_micros = std::min(first_write_micros, get_start_version(operation).clock_micros);
+    }
+    for (size_t index = 0; index < operation_count; ++index) {
+      const Operation& operation = input_.operations[index].operation;
+      // A read that must follow one of these writes waits for the next round.
+      if (operation.mutation().empty() && is_undecided(index) && operation.fence_micros() <= first_write_micros)
+        evaluations_[index].result = builder_->run_operation(operation, /*may_apply=*/false);
+    }
+    run_steps(
+        operation_count, kMaxConcurrentSearchCount,
+        [self = shared_from_this()](size_t index, StatusCallback on_checked) {
+          self->check_write_order(index, std::move(on_checked));
+        },
+        [self = shared_from_this()](const absl::Status& /*status*/) { self->propose_decision(); });
+  }
+
+  void check_write_order(size_t index, StatusCallback on_checked) {
+    const Operation& operation = input_.operations[index].operation;
+    if (operation.mutation().empty() || !is_undecided(index)) return on_checked(absl::OkStatus());
+    std::string mutation = operation.mutation();
+    stamp_mutation(mutation, get_start_version(operation));
+    environment_.find_later_writes(input_.shard_id, std::move(mutation),
+                                   [this, self = shared_from_this(), index, on_checked = std::move(on_checked)](
+                                       const absl::StatusOr<LaterWrites>& later_writes) mutable {
+                                     PendingOperation& pending = input_.operations[index];
+                                     if (later_writes.ok()) {
+                                       const OrderResult order = check_order(pending.operation, ballot_->get_version(),
+                                                                             latest_starts_, *later_writes);
+                                       evaluations_[index].order = order.check;
+                                       input_.promised_micros = std::max(input_.promised_micros, order.conflict_micros);
+                                     } else {
+                                       pending.result.emplace().set_code(OperationResult::UNAVAILABLE);
+                                     }
+                                     on_checked(later_writes.status());
+                                   });
+  }
+
+  void decide_write(PendingOperation& pending, Evaluation& evaluation) {
+    std::optional<OperationResult>& result = evaluation.result;
+    result = builder_->run_operation(pending.operation, /*may_apply=*/evaluation.order == OrderCheck::kPassed);
+    pending.is_proposed |= result && result->code() == OperationResult::APPLIED;
+    if (result || evaluation.order != OrderCheck::kSuperseded) return;
+    if (pending.arrival_rows && !pending.arrival_rows->rows.empty())
+      result = builder_->refute_operation(pending.operation, pending.arrival_rows->rows);
+    if (result) return;
+    OperationResult& refusal = pending.result.emplace();
+    refusal.set_code(OperationResult::OVERLOADED);
+    refusal.set_is_superseded(true);
+  }
+
+  void propose_decision() {
+    for (size_t index = 0; index < evaluations_.size(); ++index) {
+      PendingOperation& pending = input_.operations[index];
+      if (!pending.operation.mutation().empty() && is_undecided(index)) decide_write(pending, evaluations_[index]);
     }
     ballot_->run_accept(std::exchange(builder_, nullptr)->build_decision(input_.instance_key),
-                        [this, self = shared_from_this(), results = std::move(results)](PhaseResult result) mutable {
-                          for (size_t index = 0; index < results.size() && result == PhaseResult::kSuccess; ++index) {
-                            if (results[index]) input_.operations[index].result = std::move(results[index]);
+                        [this, self = shared_from_this()](PhaseResult result) {
+                          for (size_t index = 0; index < evaluations_.size() && result == PhaseResult::kSuccess;
+                               ++index) {
+                            if (evaluations_[index].result)
+                              input_.operations[index].result = std::move(evaluations_[index].result);
                           }
                           finish_round(result);
                         });
@@ -152,7 +223,8 @@ class Round : public std::enable_shared_from_this<Round> {
 
   void finish_round(PhaseResult result) {
     TIDEMARK_CHECK(on_done_ != nullptr, "a round in shard {} finished twice", to_underlying(input_.shard_id));
-    const ClockMicros promised_micros = ballot_ != nullptr ? ballot_->get_promised_micros() : input_.promised_micros;
+    const ClockMicros promised_micros =
+        std::max(ballot_ != nullptr ? ballot_->get_promised_micros() : 0, input_.promised_micros);
     std::exchange(on_done_, nullptr)({result, promised_micros, std::move(input_.operations)});
   }
 
@@ -166,6 +238,8 @@ class Round : public std::enable_shared_from_this<Round> {
   FanIn first_phase_;
   std::unique_ptr<DecisionBuilder> builder_;
   size_t read_bytes_ = 0;
+  LatestStarts latest_starts_;           // Of the earlier decisions.
+  std::vector<Evaluation> evaluations_;  // By index in input_.operations.
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,13 +12,21 @@
 
 namespace tidemark::serial {
 
+// The result of a strong read that began when an operation was queued.
+struct ArrivalRows {
+  std::string rows;  // Empty until the read has succeeded.
+  ByteBudget::Charge charge;
+};
+
 // An operation that a proposer has yet to answer.
 struct PendingOperation {
   Operation operation;  // Without a read request, it only causes a round.
   Callback<std::string> reply;
+  bool is_local = false;     // This node is its coordinator.
   bool is_proposed = false;  // An acceptor may hold a decision that applies it.
   std::optional<OperationResult> result;
   ByteBudget::Charge charge;
+  std::shared_ptr<ArrivalRows> arrival_rows;  // Null unless it had to wait for another round.
 };
 
 struct RoundInput {
@@ -38,7 +47,8 @@ struct RoundOutput {
 // 1. Prepares, while a strong read makes this node's read floor cover every acknowledged write.
 // 2. If an earlier decision is unfinished, commits that one instead of going on.
 // 3. Reads and evaluates the operations locally.
-// 4. Has their decision chosen and committed.
+// 4. Checks the order of those whose conditions hold (serial/operation_order.h).
+// 5. Has their decision chosen and committed.
 void run_round(const Environment& environment, ByteBudget& row_budget, RoundInput input, Callback<RoundOutput> on_done);
 
 }  // namespace tidemark::serial

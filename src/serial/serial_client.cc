@@ -46,18 +46,16 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
 
   void handle_result(RegionIndex region, OperationResult result) {
     may_take_effect_ |= result.is_proposed() && !request_.operation().mutation().empty();
-    const Version version = decode_version(result.version());
     switch (result.code()) {
       case OperationResult::APPLIED:
-        return confirm_in_region(version);
       case OperationResult::NOT_APPLIED:
-        return on_done_({.outcome = Outcome::kSuccess, .rows = std::move(*result.mutable_rows()), .version = version});
+        return raise_read_floor(std::move(result));
       case OperationResult::TOO_LARGE:
         return refuse_operation({.outcome = Outcome::kSuccess, .is_too_large = true});
       case OperationResult::FENCED:
         return refuse_operation({Outcome::kFenced});
       case OperationResult::OVERLOADED:
-        return refuse_operation({Outcome::kOverloaded});
+        return refuse_operation({result.is_superseded() ? Outcome::kTimeout : Outcome::kOverloaded});
       case OperationResult::CONTENDED:
         return call_proposer(get_leader_region());
       case OperationResult::ID_RETIRED:
@@ -85,6 +83,28 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
     if (!may_take_effect_) return on_done_(std::move(refusal));
     client_.scheduler.schedule_task(std::max(kOperationLifetime - get_age(), Duration::zero()),
                                     [self = shared_from_this()] { self->on_done_({Outcome::kTimeout}); });
+  }
+
+  // A result shows what the proposer has read and the changes of its decision, so this node's read floor must cover
+  // both (P5). They are committed, so any strong read covers them. A local proposer has left only the decision to
+  // cover.
+  void raise_read_floor(OperationResult result) {
+    const auto level = result.is_local() ? replication::ReadLevel::kUnprobed : replication::ReadLevel::kStrong;
+    client_.shard_client.read_rows(
+        shard_id_, level, make_ballot_read(request_.instance_key()),
+        [this, self = shared_from_this(), result = std::move(result)](replication::ReadResult read) mutable {
+          const bool is_applied = result.code() == OperationResult::APPLIED;
+          if (read.outcome != Outcome::kSuccess)
+            return refuse_operation({is_applied ? Outcome::kTimeout : Outcome::kUnavailable});
+          const Version version = decode_version(result.version());
+          const absl::StatusOr<InstanceState> state = decode_instance(std::move(read.rows));
+          if (result.is_local() && (!state.ok() || state->committed_version.clock_micros != version.clock_micros)) {
+            result.set_is_local(false);
+            return raise_read_floor(std::move(result));
+          }
+          if (is_applied) return confirm_in_region(version);
+          on_done_({.outcome = Outcome::kSuccess, .rows = std::move(*result.mutable_rows()), .version = version});
+        });
   }
 
   // Reading the verdict from the home replica raises this node's read floor (P5), and shows that the region's local
@@ -145,7 +165,9 @@ void SerialClient::run_request(ShardId shard_id, SerialRequest request, const Re
   operation.set_read_request(encode_read_request(read));
   operation.set_condition(std::move(request.condition));
   operation.set_mutation(std::move(request.mutation));
-  operation.set_min_micros(std::max(times.start_micros, times.arrival_micros));
+  if (request.start_version != Version{}) operation.set_start_version(encode_version(request.start_version));
+  operation.set_fence_micros(request.fence_micros);
+  operation.set_min_micros(std::max({times.start_micros, times.arrival_micros, request.fence_micros}));
   operation.set_max_micros(times.start_micros + kOperationLifetime.count());
   std::make_shared<OperationCall>(*this, shard_id, std::move(call), std::move(on_done))->call_proposer(region);
 }

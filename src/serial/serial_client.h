@@ -15,6 +15,10 @@ struct SerialRequest {
   std::string condition;  // For the ConditionEvaluator.
   // Of the same partition. Its only extension may be one append_later_mutation. Empty for a read.
   std::string mutation;
+  // Of a write: the version of its request. Zero stands for RequestTimes::start_micros.
+  Version start_version;
+  // Of a read: each write that started before this time is applied before the read, or never.
+  ClockMicros fence_micros = 0;
 };
 
 struct SerialResult {
@@ -44,7 +48,8 @@ struct SerialClient {
   replication::ShardClient& shard_client;  // For all shards.
 
   // Atomically reads, and applies the mutation if the condition holds. Linearizable with all such requests, and with
-  // the plain writes that do not overlap it. Later reads see an applied mutation as they see an acknowledged write.
+  // the plain writes that do not overlap it. Later reads see an applied mutation as they see an acknowledged write,
+  // and those of this node see all that the request has read.
   void run_request(ShardId shard_id, SerialRequest request, const RequestTimes& times,
                    Callback<SerialResult> on_done) const;
 };

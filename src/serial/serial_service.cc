@@ -9,7 +9,7 @@
 
 namespace tidemark::serial {
 
-void SerialService::handle_call(replication::LocalReplica& replica, NodeId /*caller_id*/, std::string_view payload,
+void SerialService::handle_call(replication::LocalReplica& replica, NodeId caller_id, std::string_view payload,
                                 Callback<std::string> reply) {
   Request request;
   if (!request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return;
@@ -19,7 +19,7 @@ void SerialService::handle_call(replication::LocalReplica& replica, NodeId /*cal
           !mutation.empty() && !is_well_formed_mutation(mutation))
         return;
       return proposer_.submit_operation(replica.get_shard_id(), request.instance_key(), replica.get_closed_micros(),
-                                        std::move(*request.mutable_operation()), std::move(reply));
+                                        caller_id, std::move(*request.mutable_operation()), std::move(reply));
     case Request::kPrepare:
       return handle_prepare(replica, request.instance_key(), request.prepare(), std::move(reply));
     case Request::kAccept:

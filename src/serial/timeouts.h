@@ -11,6 +11,10 @@ namespace tidemark::serial {
 // An operation's version is at most this far after its request's. Drivers time out after 2 s at the earliest, so a
 // write that an application sends after a timeout wins over the operation.
 inline constexpr std::chrono::microseconds kOperationLifetime = std::chrono::milliseconds(1800);
+// An operation may be ordered after a write that started at most this much later. Part of δ of P9.
+inline constexpr std::chrono::microseconds kConcurrencyWindow = std::chrono::milliseconds(50);
+// A SERIAL read aborts the undecided writes that started before it, so it first gives them this long to finish.
+inline constexpr Duration kSettlementDelay = std::chrono::milliseconds(250);
 // How long a coordinator tries to learn the result.
 inline constexpr Duration kResultTimeout = std::chrono::milliseconds(2700);
 // How long it waits for one proposer, and how long it retries when all of them refuse.

@@ -33,6 +33,7 @@ struct SearchRequest {
   size_t chunk_bytes = 64;  // Of the next chunk.
   size_t max_chunk_bytes = kMaxChunkBytes;
   size_t max_chunk_count = SIZE_MAX;
+  replication::ReadLevel read_level = replication::ReadLevel::kStrong;
 };
 
 // Searches the stored records of one shard. Reads return no tombstones, so it fetches the records as the scrub does.
@@ -44,7 +45,7 @@ class RecordSearch : public std::enable_shared_from_this<RecordSearch> {
   void start_search() {
     end_key_ = std::ranges::max_element(search_.key_ranges, {}, &storage::KeyRange::end)->end;
     // The replica that answers an empty strong read has applied every acknowledged write.
-    shard_client_.read_rows(search_.shard_id, replication::ReadLevel::kStrong, {},
+    shard_client_.read_rows(search_.shard_id, search_.read_level, {},
                             [self = shared_from_this()](const replication::ReadResult& result) {
                               if (result.outcome != replication::Outcome::kSuccess) {
                                 return self->on_done_(absl::UnavailableError("no quorum"));
@@ -163,6 +164,25 @@ void search_conflicts(replication::ShardClient& shard_client,
 void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part part, Callback<bool> on_done) {
   run_search(shard_client, make_partition_search(part, std::make_shared<ConflictDetector>(part.mutation)),
              report_success(std::move(on_done)));
+}
+
+void find_later_writes(replication::ShardClient& shard_client, ShardId shard_id, std::string mutation,
+                       Callback<absl::StatusOr<LaterWrites>> on_done) {
+  const auto detector = std::make_shared<ConflictDetector>(mutation);
+  SearchRequest search = make_partition_search({shard_id, std::move(mutation)}, detector);
+  search.read_level = replication::ReadLevel::kUnprobed;
+  // The search continues after a conflict.
+  search.has_conflict = [add_record = std::move(search.has_conflict)](const storage::ChunkRecord& stored) {
+    add_record(stored);
+    return false;
+  };
+  run_search(shard_client, std::move(search),
+             [detector, on_done = std::move(on_done)](const absl::Status& status) mutable {
+               if (!status.ok()) return on_done(status);
+               if (detector->has_concurrent_write() && detector->get_later_writes().overriding_versions.empty())
+                 return on_done(absl::DataLossError("a stored record is malformed"));
+               on_done(detector->get_later_writes());
+             });
 }
 
 void rule_out_store_writes(replication::ShardClient& shard_client, const StoreName& store_name,

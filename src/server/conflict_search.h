@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "batch/intent.h"
+#include "model/write_conflict.h"
 #include "replication/shard_client.h"
 
 namespace tidemark::server {
@@ -24,6 +25,10 @@ struct ConflictReport {
 void search_conflicts(replication::ShardClient& shard_client,
                       const std::shared_ptr<const std::vector<batch::Part>>& parts, ClockMicros max_micros,
                       Callback<ConflictReport> on_done);
+
+// As serial::LaterWriteFinder.
+void find_later_writes(replication::ShardClient& shard_client, ShardId shard_id, std::string mutation,
+                       Callback<absl::StatusOr<LaterWrites>> on_done);
 
 // As the functions of cql::Database.
 void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part part, Callback<bool> on_done);

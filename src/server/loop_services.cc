@@ -6,6 +6,7 @@
 #include "cql/schema/table_compiler.h"
 #include "model/store_name.h"
 #include "server/cluster_view.h"
+#include "server/conflict_search.h"
 
 namespace tidemark::server {
 namespace {
@@ -105,11 +106,13 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
                 .region = get_local_region(shared, record)}),
       intent_resolver(loop, router, shared.data_directory.get_replica_store(loop_index), database.get_batch_writer()),
       serial_service({.region = get_local_region(shared, record),
+                      .node_id = shared.config.node_id,
                       .scheduler = loop,
                       .shard_client = router,
                       .store = shared.data_directory.get_replica_store(loop_index),
                       .read_clock = [&clock = shared.clock] { return clock.read_clock(); },
                       .evaluate_condition = cql::evaluate_conditions,
+                      .find_later_writes = std::bind_front(find_later_writes, std::ref(router)),
                       .budget_bytes = shared.config.memory_limit_bytes / 128 / shared.config.loop_count},
                      intent_resolver),
       session_host(shared.session_service,

@@ -9,6 +9,9 @@
 #include "model/read_result.h"
 #include "serial/serial_client.h"
 #include "serial/serial_service.h"
+#include "serial/timeouts.h"
+#include "server/conflict_search.h"
+#include "simulation/driver_scenario.h"
 #include "simulation/fault_injector.h"
 #include "simulation/scenario.h"
 
@@ -48,6 +51,8 @@ struct Call {
   std::string condition;  // Empty for a read.
   Duration start_time{};
   size_t plain_write_count = 0;  // Those acknowledged before start_time.
+  ClockMicros start_micros = 0;
+  bool is_fence = false;  // A read that settles the writes with a lower start_micros.
   Duration end_time = Duration::max();
   serial::SerialResult result;
 };
@@ -94,6 +99,14 @@ void check_partition(const Partition& partition, const Names& final_names) {
     if (call.result.outcome == Outcome::kSuccess)
       lengths.emplace_back(&call, check_answer(partition, call, final_names));
   }
+  for (const auto& [read, length] : lengths) {
+    for (const Call& write : partition.calls) {
+      if (read->is_fence && write.start_micros < read->start_micros &&
+          std::ranges::count(std::span(final_names).subspan(length), write.name) > 0) {
+        throw Violation("{} took effect after the read {} had settled it", write.name, read->name);
+      }
+    }
+  }
   for (const auto& [earlier, earlier_length] : lengths) {
     for (const auto& [later, later_length] : lengths) {
       if (earlier->end_time < later->start_time && later_length < earlier_length + earlier->result.is_applied) {
@@ -113,6 +126,76 @@ std::string read_replica(Cluster& cluster, NodeId node_id, ShardId shard_id, con
   return result.value_or("");
 }
 
+// For each job, a plain write creates a row, and at about the same time a conditional write overwrites it if it exists.
+class ClaimWorkload {
+ public:
+  explicit ClaimWorkload(Cluster& cluster) : cluster_(cluster), simulator_(cluster.simulator) {}
+
+  void start_job() {
+    Job& job = jobs_.emplace_back(Job{std::to_string(jobs_.size())});
+    const Duration max_delay = simulator_.draw_chance(0.5) ? milliseconds(40) : milliseconds(600);
+    for (const bool is_claim : {false, true}) {
+      simulator_.schedule_event(simulator_.draw_duration({}, max_delay),
+                                [this, &job, is_claim] { send_write(job, is_claim); });
+    }
+  }
+
+  void check_final_state() const {
+    for (const Job& job : jobs_) {
+      const std::string rows =
+          read_replica(cluster_, cluster_.assignments.at(shard_id_).placement[0], shard_id_, make_read(job));
+      const bool is_claimed = read_names(rows, kListAttribute) == Names{"claimed"};
+      if (job.is_applied && !is_claimed) throw Violation("the claim of job {} lost to the write that it read", job.key);
+      if (is_claimed && job.creation_micros > job.claim_micros + serial::kConcurrencyWindow.count()) {
+        throw Violation("P9: the claim of job {} undid a write that started {} us later", job.key,
+                        job.creation_micros - job.claim_micros);
+      }
+    }
+  }
+
+ private:
+  struct Job {
+    std::string key;
+    ClockMicros creation_micros = 0;
+    ClockMicros claim_micros = 0;
+    bool is_applied = false;
+  };
+
+  static ReadRequest make_read(const Job& job) {
+    return {
+        .store_name = kStore, .partition_key = "jobs", .ranges = {make_row_range(job.key)}, .keeps_row_markers = true};
+  }
+
+  void send_write(Job& job, bool is_claim) {
+    const Node& node = cluster_.draw_node();
+    if (!node.is_responsive()) return;
+    Boot& boot = *node.get_boot();
+    const std::optional<clock::AssignedVersion> assigned = boot.database->assign_current_version();
+    if (!assigned) return;
+    (is_claim ? job.claim_micros : job.creation_micros) = assigned->version.clock_micros;
+    MutationBuilder builder(kStore, "jobs");
+    builder.begin_row(job.key);
+    builder.set_cell(kListAttribute, is_claim ? "claimed" : "new");
+    std::string mutation = builder.finish_mutation();
+    if (!is_claim) {
+      stamp_mutation(mutation, assigned->version);
+      return boot.database->write_mutation(*assigned, shard_id_, std::move(mutation),
+                                           [](const replication::WriteResult&) {});
+    }
+    std::string condition;
+    append_varint(condition, kLargeModulus);
+    append_varint(condition, 1);
+    serial::SerialClient{get_region(node.get_id()), boot.process, *boot.host}.run_request(
+        shard_id_, {make_read(job), condition, std::move(mutation), assigned->version}, {job.claim_micros},
+        [&job](const serial::SerialResult& result) { job.is_applied = result.is_applied; });
+  }
+
+  Cluster& cluster_;
+  Simulator& simulator_;
+  const ShardId shard_id_ = cluster_.draw_shard();
+  std::deque<Job> jobs_;
+};
+
 class SerialWorkload {
  public:
   explicit SerialWorkload(Cluster& cluster) : cluster_(cluster), simulator_(cluster.simulator) {
@@ -125,7 +208,7 @@ class SerialWorkload {
     }
     for (const auto& node : cluster.nodes) {
       node->format_gate.advance_format(format::kNewestFormat);
-      node->boot_listeners.emplace_back(start_service);
+      node->boot_listeners.emplace_back(attach_serial_service);
     }
     send_next_request();
   }
@@ -150,6 +233,7 @@ class SerialWorkload {
   }
 
   void check_final_state() const {
+    claims_.check_final_state();
     for (const Partition& partition : partitions_) {
       for (const NodeId node_id : cluster_.assignments.at(partition.shard_id).placement) {
         check_partition(
@@ -175,20 +259,6 @@ class SerialWorkload {
   }
 
  private:
-  static void start_service(Node& node) {
-    Boot& boot = *node.get_boot();
-    const auto evaluate_condition = [](std::string_view condition, std::string_view rows) {
-      return is_length_expected(condition, read_names(rows, kListAttribute).size());
-    };
-    const auto service = std::make_shared<serial::SerialService>(
-        serial::Environment{get_region(node.get_id()), boot.process, *boot.host, boot.lifecycle->get_store(),
-                            [&boot] { return boot.clock.read_clock(); }, evaluate_condition},
-        *boot.intent_resolver);
-    boot.host->register_service(replication::ServiceId::kSerial, *service);
-    boot.host->register_intent_source(*service);
-    boot.attachments.push_back(service);
-  }
-
   void send_next_request() {
     simulator_.schedule_event(simulator_.draw_duration({}, max_request_interval_), [this] { send_next_request(); });
     const Node& node = cluster_.draw_node();
@@ -196,6 +266,7 @@ class SerialWorkload {
     const std::optional<clock::AssignedVersion> assigned = node.get_boot()->database->assign_current_version();
     if (!assigned) return;
     Partition& partition = partitions_[simulator_.draw_index(partitions_.size())];
+    if (simulator_.draw_chance(0.2)) claims_.start_job();
     if (simulator_.draw_chance(0.2)) return send_plain_write(*node.get_boot(), partition, *assigned);
     send_call(node, partition, std::array<size_t, 4>{0, 1, 2, kLargeModulus}[simulator_.draw_index(4)],
               assigned->version.clock_micros);
@@ -218,7 +289,10 @@ class SerialWorkload {
   const Call& send_call(const Node& node, Partition& partition, size_t modulus, ClockMicros now_micros) {
     Call& call = partition.calls.emplace_back(
         Call{std::to_string(++request_count_), {}, simulator_.get_time(), partition.plain_writes.size()});
-    serial::SerialRequest request{partition.read_request};
+    call.start_micros = now_micros;
+    call.is_fence = modulus == 0 && simulator_.draw_chance(0.5);
+    serial::SerialRequest request{.read_request = partition.read_request,
+                                  .fence_micros = call.is_fence ? now_micros : 0};
     if (modulus != 0) {
       append_varint(call.condition, modulus);
       append_varint(call.condition, partition.known_length);
@@ -238,17 +312,24 @@ class SerialWorkload {
               std::max(partition.known_length + result.is_applied, read_names(result.rows, kListAttribute).size());
           call.end_time = simulator_.get_time();
           call.result = std::move(result);
-          if (call.result.is_applied) require_local_visibility(boot, partition, call.name);
+          if (call.result.is_applied) require_local_visibility(boot, partition, kListAttribute, {call.name});
+          for (const AttributeId attribute_id : {kListAttribute, kPlainAttribute})
+            require_local_visibility(boot, partition, attribute_id, read_names(call.result.rows, attribute_id));
         });
     return call;
   }
 
-  static void require_local_visibility(Boot& boot, const Partition& partition, const std::string& name) {
+  static void require_local_visibility(Boot& boot, const Partition& partition, AttributeId attribute_id,
+                                       const Names& names) {
+    if (names.empty()) return;
     boot.host->read_rows(partition.shard_id, replication::ReadLevel::kLocal,
-                         encode_read_request(partition.read_request), [name](const replication::ReadResult& result) {
-                           if (result.outcome == Outcome::kSuccess &&
-                               std::ranges::count(read_names(result.rows, kListAttribute), name) == 0) {
-                             throw Violation("P5: the coordinator of {} does not read it", name);
+                         encode_read_request(partition.read_request),
+                         [attribute_id, names](const replication::ReadResult& result) {
+                           if (result.outcome != Outcome::kSuccess) return;
+                           const Names visible_names = read_names(result.rows, attribute_id);
+                           for (const std::string& name : names) {
+                             if (std::ranges::count(visible_names, name) == 0)
+                               throw Violation("P5: a coordinator has returned {} and does not read it", name);
                            }
                          });
   }
@@ -259,9 +340,26 @@ class SerialWorkload {
   bool is_running_ = false;
   size_t request_count_ = 0;
   std::deque<Partition> partitions_;
+  ClaimWorkload claims_{cluster_};
 };
 
 }  // namespace
+
+void attach_serial_service(Node& node) {
+  attach_scrub_service(node);
+  Boot& boot = *node.get_boot();
+  const auto evaluate_condition = [](std::string_view condition, std::string_view rows) {
+    return condition.empty() || is_length_expected(condition, read_names(rows, kListAttribute).size());
+  };
+  const auto service = std::make_shared<serial::SerialService>(
+      serial::Environment{get_region(node.get_id()), node.get_id(), boot.process, *boot.host,
+                          boot.lifecycle->get_store(), [&boot] { return boot.clock.read_clock(); }, evaluate_condition,
+                          std::bind_front(server::find_later_writes, std::ref(*boot.host))},
+      *boot.intent_resolver);
+  boot.host->register_service(replication::ServiceId::kSerial, *service);
+  boot.host->register_intent_source(*service);
+  boot.attachments.push_back(service);
+}
 
 void run_serial_scenario(Simulator& simulator) {
   Cluster cluster(simulator, draw_cluster_options(simulator));

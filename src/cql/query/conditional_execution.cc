@@ -168,7 +168,8 @@ class ConditionalExecution final : public Execution {
   [[nodiscard]] Duration get_age() const { return context_.database.get_hardware_time() - start_time_; }
 
   void propose_mutation() {
-    run_serial_request({read_request_, std::move(attempt_->condition_set), std::move(attempt_->mutation)});
+    run_serial_request(
+        {read_request_, std::move(attempt_->condition_set), std::move(attempt_->mutation), start_version_});
   }
 
   // The answer is "not applied" if a serial read refutes the conditions, and a timeout otherwise.

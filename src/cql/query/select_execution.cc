@@ -9,6 +9,7 @@
 #include "cql/query/select_sources.h"
 #include "cql/query/virtual_source.h"
 #include "model/resume_position.h"
+#include "serial/timeouts.h"
 
 namespace tidemark::cql {
 namespace {
@@ -69,6 +70,7 @@ class SelectExecution final : public Execution {
   void start_reading() {
     if (!uses_worker_) charge_work(evaluator_->get_work_bytes());
     if (!evaluator_->get_status().ok()) return handle_evaluation_error(*evaluator_);
+    if (is_serial() && fence_micros_ == 0) return await_earlier_writes();
     request_.revision_guards = make_revision_guards(request_.store_name);
     results_.clear();
     restart_token_.reset();
@@ -82,6 +84,16 @@ class SelectExecution final : public Execution {
     if (source_index_ >= sources_.get_count()) return finish_page(false);
     if (state_.parallel_read_count != 0) return read_sources(state_.parallel_read_count);
     read_sources(estimates_shard_count() ? 1 : kFirstParallelReadCount);
+  }
+
+  // A SERIAL read settles the conditional writes that started before it, also those that no replica has received yet.
+  void await_earlier_writes() {
+    const std::optional<clock::AssignedVersion> assigned = work_.get_version();
+    if (!assigned) return wait_for_clock();
+    fence_micros_ = std::max(assigned->version.clock_micros, assigned->arrival_micros);
+    context_.scheduler.schedule_task(serial::kSettlementDelay, [self = share_as<SelectExecution>()] {
+      self->work_.schedule_step([self] { self->run_attempt(); });
+    });
   }
 
   absl::Status select_sources() {
@@ -182,7 +194,8 @@ class SelectExecution final : public Execution {
   void read_source(size_t index, ReadResult& destination) {
     if (is_serial()) {
       return context_.database.run_serial_request(
-          {.start_micros = context_.database.read_clock().value_or(0)}, {request_},
+          {.start_micros = context_.database.read_clock().value_or(0)},
+          {.read_request = request_, .fence_micros = fence_micros_},
           [self = share_as<SelectExecution>(), &destination](serial::SerialResult result) {
             self->store_result({result.outcome, std::move(result.rows)}, destination);
           });
@@ -484,6 +497,7 @@ class SelectExecution final : public Execution {
   bool is_source_done_ = false;  // The result of add_rows on a worker.
   MonotonicTime start_time_;
   size_t read_source_count_ = 0;  // The sources below this index have returned a result.
+  ClockMicros fence_micros_ = 0;  // See serial::SerialRequest.
 
   MemoryReservation reservation_{context_.memory};
   size_t result_bytes_ = 0;  // Of results_.

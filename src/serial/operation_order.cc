@@ -1,0 +1,63 @@
+#include "serial/operation_order.h"
+
+#include <algorithm>
+
+#include "model/read_request.h"
+#include "serial/timeouts.h"
+
+namespace tidemark::serial {
+namespace {
+
+// A plain write has these bits only with the highest node id and a loop index above 767.
+constexpr uint64_t kBallotWriterBits = ~uint64_t{0} << 40;
+
+bool is_ballot_version(const Version& version) { return version.writer_id >= kBallotWriterBits; }
+
+// The tombstone of an overwritten collection has the previous writer_id.
+bool has_same_writer(const Version& version, const Version& start) {
+  return version.writer_id == start.writer_id || version.writer_id + 1 == start.writer_id;
+}
+
+bool reads_elements(const Operation& operation, AttributeId attribute_id) {
+  const absl::StatusOr<ReadRequest> request = decode_read_request(operation.read_request());
+  if (!request.ok()) return true;
+  const std::optional<std::vector<CellRange>>& cell_ranges = request->cell_ranges;
+  const CellRange elements = make_element_range(attribute_id);
+  return !cell_ranges || std::ranges::any_of(*cell_ranges, [&](const CellRange& range) {
+    return range.start < elements.end && elements.start < range.end;
+  });
+}
+
+}  // namespace
+
+uint64_t make_ballot_writer_id(uint64_t random_bits) { return kBallotWriterBits | random_bits | 1; }
+
+Version get_start_version(const Operation& operation) {
+  if (!operation.start_version().empty()) return decode_version(operation.start_version());
+  const ClockMicros lifetime_micros = kOperationLifetime.count();
+  return {.clock_micros = std::max<ClockMicros>(operation.max_micros(), lifetime_micros + 1) - lifetime_micros};
+}
+
+OrderResult check_order(const Operation& operation, const Version& ballot, const LatestStarts& latest_starts,
+                        const LaterWrites& later_writes) {
+  const Version start = get_start_version(operation);
+  if (start.clock_micros < latest_starts.read_micros) return {OrderCheck::kSuperseded};
+
+  const ClockMicros last_concurrent_micros = start.clock_micros + kConcurrencyWindow.count();
+  Version conflict;
+  for (const Version& version : later_writes.overriding_versions) {
+    // A ballot does not show when its operations started. One writer's requests may be from one connection.
+    const bool has_started_later =
+        is_ballot_version(version) ? std::min(version.clock_micros, latest_starts.write_micros) > last_concurrent_micros
+                                   : version.clock_micros > last_concurrent_micros || has_same_writer(version, start);
+    if (has_started_later) return {OrderCheck::kSuperseded};
+    conflict = std::max(conflict, version);
+  }
+  for (const auto& [attribute_id, version] : later_writes.list_additions) {
+    if (reads_elements(operation, attribute_id)) conflict = std::max(conflict, version);
+  }
+  if (conflict.clock_micros < ballot.clock_micros) return {};
+  return {OrderCheck::kBallotTooLow, conflict.clock_micros};
+}
+
+}  // namespace tidemark::serial
