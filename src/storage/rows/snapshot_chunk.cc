@@ -5,6 +5,7 @@
 
 #include "base/status_macros.h"
 #include "storage/rows/purge_pass.h"
+#include "storage/rows/record_pieces.h"
 #include "storage/rows/shard_scan.h"
 
 namespace tidemark::storage {
@@ -14,9 +15,10 @@ constexpr uint8_t kChunkFormat = 1;
 constexpr size_t kShardOffset = 1;
 constexpr size_t kMaxReservedBytes = size_t{4} << 20;
 
-// Release 0.3 cannot stage the pieces of a record, so a record that is not split stays whole while a message has room
-// for it. The first chunk's message also carries the pending entries of a handover.
-constexpr size_t kMaxWholeRecordBytes = size_t{56} << 20;
+// Release 0.3 can neither stage the pieces of a record nor resume at a cursor within one, so a record that is not split
+// stays whole if a message has room for it.
+constexpr size_t kMaxWholeRecordBytes = size_t{63} << 20;
+// The first chunk ends before a larger record, because its message also carries the pending entries of a handover.
 constexpr size_t kMaxFirstChunkRecordBytes = size_t{16} << 20;
 
 absl::Status make_chunk_error(ShardId shard_id, std::string_view chunk_data, std::string_view problem) {
@@ -57,8 +59,14 @@ absl::StatusOr<SnapshotChunk> encode_chunk(RecordSource& source, ShardId shard_i
   append_fixed(chunk.data, kChunkFormat);
   append_fixed(chunk.data, shard_id);
   std::string covered_record;
+  std::string deferred_cursor;
   const auto append_record = [&](const ScannedRecord& scanned) {
     std::string_view record = scanned.record;
+    if (request.cursor.empty() && deferred_cursor.empty() && !scanned.is_later_piece &&
+        record.size() > std::max(kMaxFirstChunkRecordBytes, request.max_bytes)) {
+      deferred_cursor = encode_record_cursor({.key = scanned.key});
+    }
+    if (!deferred_cursor.empty()) return true;
     if (scanned.covering_version != Version{}) {
       if (!cover_record(record, scanned.covering_version, covered_record)) return false;
       record = covered_record;
@@ -71,10 +79,9 @@ absl::StatusOr<SnapshotChunk> encode_chunk(RecordSource& source, ShardId shard_i
   if (request.ends_after_system_stores) {
     cursors.end = make_store_prefix(shard_id, {.table_id = kFirstUserTableId, .format = 0});
   }
-  const ShardScanLimits limits{
-      .max_bytes = request.max_bytes,
-      .max_record_bytes = request.cursor.empty() ? kMaxFirstChunkRecordBytes : kMaxWholeRecordBytes};
+  const ShardScanLimits limits{.max_bytes = request.max_bytes, .max_record_bytes = kMaxWholeRecordBytes};
   TIDEMARK_ASSIGN_OR_RETURN(chunk.next_cursor, scan_shard(source, shard_id, cursors, limits, append_record));
+  if (!deferred_cursor.empty()) chunk.next_cursor = std::move(deferred_cursor);
   append_fixed<uint64_t>(chunk.data, XXH3_64bits(chunk.data.data(), chunk.data.size()));
   return chunk;
 }
