@@ -59,13 +59,18 @@ Sequence Origin::get_contiguous_end() const {
 
 void Origin::close_gaps() {
   commit_through(get_committed());
-  if (pending_.empty() || get_contiguous_end() == pending_.back().sequence) return;
+  const Sequence contiguous_end = get_contiguous_end();
+  if (pending_.empty() || contiguous_end == pending_.back().sequence) return;
   VectorQueue<PendingEntry> entries = pending_;
   discard_pending();
   for (PendingEntry& entry : entries) {
     entry.previous = pending_.empty() ? get_committed() : pending_.back().sequence;
     log_entry(std::move(entry));
   }
+  if (context_.format_gate.is_active(format::kFormat3)) return;
+  // The status of a peer on release 0.3 omits the entries that it is still syncing, so it may hold a lost one. A jump
+  // from the first gap makes every replica find a fork, and merge the others' records.
+  log_entry({.previous = contiguous_end, .sequence = pending_.back().sequence + 2 * kRunDistance});
 }
 
 void Origin::discard_pending() {
