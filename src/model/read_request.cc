@@ -13,20 +13,23 @@ constexpr uint8_t kHasPartitionKey = 0x01;
 constexpr uint8_t kIsReversed = 0x02;
 constexpr uint8_t kReadsStaticCells = 0x04;
 constexpr uint8_t kReturnsStaticOnlyRows = 0x08;
+constexpr uint8_t kHasRevisionGuards = 0x40;  // Format 3.
 constexpr uint8_t kKeepsRowMarkers = 0x80;
-constexpr uint8_t kKnownFlags = 0x8f;
+constexpr uint8_t kKnownFlags = 0xcf;
 
 constexpr size_t kInitialCapacityBytes = 127;
 
-// The cell selection and the revision guards are sent as the start of a first clustering range with this end. The range
-// is empty, so release 0.3 drops it and returns whole rows, which is a valid result. Neither thus needs format 3.
+// The cell selection and the extension are each sent as the start of a leading clustering range with one of these ends,
+// in this order. Such a range is empty, so a release that does not know it drops it and returns a valid result: 0.3
+// drops both, and 0.4 the extension. Neither thus needs a format.
 constexpr std::string_view kSelectionEnd = "cells";
-constexpr char kSelectionTag = '\xff';
+constexpr std::string_view kExtensionEnd = "extension";
+constexpr char kCarrierTag = '\xff';
 
-// Carries the selection if `start` and `end` are those of a first range. A request's own empty ranges have an end of
-// kSelectionEnd only behind such a range.
-bool is_selection(std::string_view start, std::string_view end) {
-  return end == kSelectionEnd && start.starts_with(kSelectionTag);
+// Whether a leading range carries the fields that `carrier_end` names. A request's own empty ranges have that form only
+// behind such a range.
+bool is_carrier(std::string_view start, std::string_view end, std::string_view carrier_end) {
+  return end == carrier_end && start.starts_with(kCarrierTag);
 }
 
 void append_cell_ranges(std::string& output, const std::vector<CellRange>& ranges) {
@@ -47,11 +50,9 @@ void read_cell_ranges(ByteReader& reader, std::vector<CellRange>& ranges) {
 }
 
 void append_selection(std::string& output, const ReadRequest& request) {
-  std::string selection(1, kSelectionTag);
-  append_sized(selection, request.revision_guards);
+  std::string selection(1, kCarrierTag);
   append_varint(selection, request.row_cost_limit);
   if (request.cell_ranges) append_cell_ranges(selection, *request.cell_ranges);
-  if (request.cell_ranges && !request.list_ranges.empty()) append_cell_ranges(selection, request.list_ranges);
   append_sized(output, selection);
   append_sized(output, kSelectionEnd);
 }
@@ -59,20 +60,40 @@ void append_selection(std::string& output, const ReadRequest& request) {
 // Returns false if `selection` is malformed, or its ranges overlap or descend.
 bool read_selection(std::string_view selection, ReadRequest& request) {
   ByteReader reader(selection.substr(1));
-  request.revision_guards = reader.read_sized();
   request.row_cost_limit = static_cast<uint32_t>(std::min<uint64_t>(reader.read_varint(), kMaxRowCostBytes));
   if (!reader.is_at_end()) read_cell_ranges(reader, request.cell_ranges.emplace());
-  if (!reader.is_at_end()) read_cell_ranges(reader, request.list_ranges);
   return reader.is_ok() && reader.is_at_end();
 }
 
-void append_ranges(std::string& output, const ReadRequest& request) {
-  const bool has_selection =
-      request.row_cost_limit != 0 || request.cell_ranges || !request.revision_guards.empty() ||
-      (!request.ranges.empty() && is_selection(request.ranges.front().start, request.ranges.front().end));
-  const bool needs_unbounded_range = has_selection && request.ranges.empty();
-  append_varint(output, request.ranges.size() + (has_selection ? 1 : 0) + (needs_unbounded_range ? 1 : 0));
+void append_extension(std::string& output, const ReadRequest& request, std::string_view revision_guards) {
+  std::string extension(1, kCarrierTag);
+  append_sized(extension, revision_guards);
+  append_cell_ranges(extension, request.list_ranges);
+  append_sized(output, extension);
+  append_sized(output, kExtensionEnd);
+}
+
+// Returns false as read_selection does. Ignores the fields that a later release appends.
+bool read_extension(std::string_view extension, ReadRequest& request) {
+  ByteReader reader(extension.substr(1));
+  request.revision_guards += reader.read_sized();
+  read_cell_ranges(reader, request.list_ranges);
+  if (!request.cell_ranges) request.list_ranges.clear();
+  return reader.is_ok();
+}
+
+void append_ranges(std::string& output, const ReadRequest& request, std::string_view revision_guards) {
+  const auto starts_with_carrier = [&ranges = request.ranges](std::string_view carrier_end) {
+    return !ranges.empty() && is_carrier(ranges.front().start, ranges.front().end, carrier_end);
+  };
+  const bool has_selection = request.row_cost_limit != 0 || request.cell_ranges || starts_with_carrier(kSelectionEnd);
+  const bool has_extension =
+      !revision_guards.empty() || !request.list_ranges.empty() || starts_with_carrier(kExtensionEnd);
+  const size_t carrier_count = (has_selection ? 1 : 0) + (has_extension ? 1 : 0);
+  const bool needs_unbounded_range = carrier_count > 0 && request.ranges.empty();
+  append_varint(output, request.ranges.size() + carrier_count + (needs_unbounded_range ? 1 : 0));
   if (has_selection) append_selection(output, request);
+  if (has_extension) append_extension(output, request, revision_guards);
   if (needs_unbounded_range) output.append(2, '\0');
   for (const ClusteringRange& range : request.ranges) {
     append_sized(output, range.start);
@@ -83,11 +104,17 @@ void append_ranges(std::string& output, const ReadRequest& request) {
 // Returns false if the ranges overlap or descend.
 bool read_ranges(ByteReader& reader, ReadRequest& request) {
   const uint64_t range_count = reader.read_varint();
+  uint64_t extension_index = 0;
   for (uint64_t index = 0; index < range_count && reader.is_ok(); ++index) {
     const std::string_view start = reader.read_sized();
     const std::string_view end = reader.read_sized();
-    if (index == 0 && range_count > 1 && is_selection(start, end)) {
+    if (index == 0 && range_count > 1 && is_carrier(start, end, kSelectionEnd)) {
       if (!read_selection(start, request)) reader.set_failed();
+      extension_index = 1;
+      continue;
+    }
+    if (index == extension_index && index + 1 < range_count && is_carrier(start, end, kExtensionEnd)) {
+      if (!read_extension(start, request)) reader.set_failed();
       continue;
     }
     ClusteringRange range{.start = std::string(start), .end = std::string(end)};
@@ -98,6 +125,32 @@ bool read_ranges(ByteReader& reader, ReadRequest& request) {
     request.ranges.push_back(std::move(range));
   }
   return true;
+}
+
+std::string encode_request(const ReadRequest& request, bool are_guards_in_header) {
+  std::string bytes;
+  bytes.reserve(kInitialCapacityBytes);
+  bytes.push_back(static_cast<char>(
+      (request.partition_key ? kHasPartitionKey : 0) | (request.is_reversed ? kIsReversed : 0) |
+      (request.reads_static_cells ? kReadsStaticCells : 0) |
+      (request.returns_static_only_rows ? kReturnsStaticOnlyRows : 0) |
+      (are_guards_in_header ? kHasRevisionGuards : 0) | (request.keeps_row_markers ? kKeepsRowMarkers : 0)));
+  append_store_name(bytes, request.store_name);
+  if (are_guards_in_header) append_sized(bytes, request.revision_guards);
+  if (request.partition_key) {
+    append_sized(bytes, *request.partition_key);
+  } else {
+    append_fixed(bytes, request.first_token);
+    append_fixed(bytes, request.last_token);
+  }
+  append_fixed(bytes, request.now_micros);
+  for (const uint32_t limit :
+       {request.row_limit, request.byte_limit, request.dead_row_limit, request.partition_row_limit}) {
+    append_fixed(bytes, limit);
+  }
+  append_sized(bytes, request.resume_position);
+  append_ranges(bytes, request, are_guards_in_header ? std::string_view() : request.revision_guards);
+  return bytes;
 }
 
 }  // namespace
@@ -114,28 +167,13 @@ uint32_t get_list_index(const Cell& cell, size_t offset) {
 }
 
 std::string encode_read_request(const ReadRequest& request) {
-  std::string bytes;
-  bytes.reserve(kInitialCapacityBytes);
-  bytes.push_back(static_cast<char>((request.partition_key ? kHasPartitionKey : 0) |
-                                    (request.is_reversed ? kIsReversed : 0) |
-                                    (request.reads_static_cells ? kReadsStaticCells : 0) |
-                                    (request.returns_static_only_rows ? kReturnsStaticOnlyRows : 0) |
-                                    (request.keeps_row_markers ? kKeepsRowMarkers : 0)));
-  append_store_name(bytes, request.store_name);
-  if (request.partition_key) {
-    append_sized(bytes, *request.partition_key);
-  } else {
-    append_fixed(bytes, request.first_token);
-    append_fixed(bytes, request.last_token);
-  }
-  append_fixed(bytes, request.now_micros);
-  for (const uint32_t limit :
-       {request.row_limit, request.byte_limit, request.dead_row_limit, request.partition_row_limit}) {
-    append_fixed(bytes, limit);
-  }
-  append_sized(bytes, request.resume_position);
-  append_ranges(bytes, request);
-  return bytes;
+  return encode_request(request, /*are_guards_in_header=*/!request.revision_guards.empty());
+}
+
+void move_guards_to_extension(std::string& request_bytes) {
+  if (request_bytes.empty() || (request_bytes.front() & kHasRevisionGuards) == 0) return;
+  const absl::StatusOr<ReadRequest> request = decode_read_request(request_bytes);
+  if (request.ok()) request_bytes = encode_request(*request, /*are_guards_in_header=*/false);
 }
 
 absl::StatusOr<ReadRequest> decode_read_request(std::string_view bytes) {
@@ -148,6 +186,7 @@ absl::StatusOr<ReadRequest> decode_read_request(std::string_view bytes) {
   request.returns_static_only_rows = (flags & kReturnsStaticOnlyRows) != 0;
   request.keeps_row_markers = (flags & kKeepsRowMarkers) != 0;
   request.store_name = read_store_name(reader);
+  if ((flags & kHasRevisionGuards) != 0) request.revision_guards = reader.read_sized();
   if ((flags & kHasPartitionKey) != 0) {
     request.partition_key.emplace(reader.read_sized());
   } else {

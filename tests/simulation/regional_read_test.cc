@@ -12,6 +12,7 @@ using replication::ReadLevel;
 class RegionalReadTest : public ScriptedCluster {
  protected:
   void SetUp() override {
+    for (const auto& node : cluster_.nodes) node->format_gate.advance_format(format::kFormat3);
     ScriptedCluster::SetUp();
     // The first regional read of a boot probes, and starts the renewals.
     for (const uint32_t node_id : {1, 2, 3, 4})

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
+#include "model/read_request.h"
 
 namespace tidemark::replication {
 namespace {
@@ -31,6 +32,11 @@ ReadCoordinator::ReadCoordinator(HostContext& context, CoordinatedShards& shards
 }
 
 void ReadCoordinator::start_read(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done) {
+  if (!context_.format_gate.is_active(format::kFormat3)) {
+    move_guards_to_extension(request);
+    // Any node may run release 0.3, which acknowledges writes and serves reads without regard to read leases.
+    if (level == ReadLevel::kRegional) level = ReadLevel::kStrong;
+  }
   const CoordinatedShard& shard = shards_[to_underlying(shard_id)];
   const RequestId id = context_.allocate_request_id();
   Read& read = reads_.insert_request(

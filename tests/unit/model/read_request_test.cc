@@ -26,6 +26,20 @@ TEST(ReadRequestTest, DecodesWhatWasEncodedAndRejectsEveryPrefix) {
   }
 }
 
+TEST(ReadRequestTest, GuardsLeaveTheHeaderWithoutChangingTheRequest) {
+  const ReadRequest request{.store_name = kStore,
+                            .ranges = {make_row_range("a")},
+                            .cell_ranges = {{make_element_range(2, "a", "b")}},
+                            .list_ranges = {make_element_range(2, encode_list_index(1), encode_list_index(3))},
+                            .revision_guards = "\x01\x02"};
+  std::string bytes = encode_read_request(request);
+  EXPECT_EQ(bytes.front(), 0x40);
+  EXPECT_EQ(decode_read_request(bytes).value(), request);
+  move_guards_to_extension(bytes);
+  EXPECT_EQ(bytes.front(), 0);
+  EXPECT_EQ(decode_read_request(bytes).value(), request);
+}
+
 TEST(ReadRequestTest, RejectsContradictoryRequests) {
   for (const ReadRequest& request :
        {ReadRequest{.store_name = kStore, .ranges = {{.start = "a"}, {.start = "b"}}},
