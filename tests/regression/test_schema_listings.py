@@ -1,0 +1,50 @@
+"""Clients must see the whole schema that their role may see (CQL.1, DRIVER.5)."""
+
+import time
+from contextlib import suppress
+
+import pytest
+from cassandra.query import SimpleStatement
+
+from support.cluster import REPLICATION, LocalCluster
+from support.promises import check_promise, mark_open_bug
+from support.tenants import create_tenant
+from support.waiting import wait_until
+
+
+@pytest.mark.parametrize("page_size", [5000, pytest.param(None, marks=mark_open_bug("K147"))])
+def test_describe_schema_lists_all_tables(cluster: LocalCluster, page_size: int | None) -> None:
+    session = cluster.connect_node(0, schema_metadata_enabled=False)
+    columns = ", ".join(f"measurement_of_the_container_sensor_{index} int" for index in range(1000))
+    expected_names = [f"firm_{index:02}" for index in range(16)]
+    for name in expected_names:
+        session.execute(f"CREATE KEYSPACE {name} WITH replication = {REPLICATION}")
+        session.execute(f"CREATE TABLE {name}.sensors (id int PRIMARY KEY, {columns})")
+
+    # A client that has turned paging off reads one response.
+    rows = session.execute(SimpleStatement("DESCRIBE SCHEMA", fetch_size=page_size))
+    actual_names = [row.keyspace_name for row in (rows if page_size else rows.current_rows) if row.type == "table"]
+
+    check_promise(actual_names, expected_names, "keyspaces of the described tables")
+
+
+@pytest.mark.parametrize("is_connected_first", [False, pytest.param(True, marks=mark_open_bug("K148"))])
+def test_driver_learns_of_granted_keyspace(new_cluster: LocalCluster, is_connected_first: bool) -> None:
+    new_cluster.start(auth=True)
+    superuser = new_cluster.connect_node(0)
+    tenant = create_tenant(superuser)
+    session = new_cluster.connect_node(0, tenant.credentials, idle_heartbeat_interval=2)
+    superuser.execute(f"CREATE KEYSPACE archive WITH replication = {REPLICATION}")
+    superuser.execute(f"GRANT ALL ON KEYSPACE archive TO {tenant.name}")
+    if not is_connected_first:
+        session = new_cluster.connect_node(0, tenant.credentials, idle_heartbeat_interval=2)
+    time.sleep(5)  # A heartbeat makes the node reload the role of the control connection.
+    superuser.execute("CREATE TABLE archive.orders (id int PRIMARY KEY)")
+
+    def has_table() -> bool:
+        keyspace = session.cluster.metadata.keyspaces.get("archive")
+        return keyspace is not None and "orders" in keyspace.tables
+
+    with suppress(TimeoutError):
+        wait_until(has_table, "the driver's metadata has archive.orders", 20)
+    check_promise(has_table(), True, "the driver's metadata has archive.orders")
