@@ -119,7 +119,9 @@ void BatchWriter::write_intents(const Version& version, std::vector<Part> parts,
         if (writes.get_combined().effect == Effect::kCommitted)
           return commit_batch(version, std::move(parts), std::move(on_done));
         if (!writes.has_any(Effect::kNone) && writes.has_any(Outcome::kFenced)) {
-          return finish_stale_batch(version, std::move(parts), std::move(on_done));
+          if (writes.has_any(Effect::kCommitted))
+            return finish_stale_batch(version, std::move(parts), std::move(on_done));
+          return resolve_stale_batch(version, std::move(parts), std::move(on_done));
         }
         if (!writes.has_any(Effect::kNone)) return on_done({Outcome::kTimeout});
         remove_intents(version, list_shards(parts));
@@ -128,7 +130,29 @@ void BatchWriter::write_intents(const Version& version, std::vector<Part> parts,
       });
 }
 
-// Every intent may be stored, so the batch can no longer be aborted. The caller decides whether the change affects it.
+// Every intent may be stored, so the batch cannot be aborted. It may also have started after the change that made it
+// stale had returned, unless one intent is stored. Without that evidence, the replicas' resolvers decide it.
+void BatchWriter::resolve_stale_batch(const Version& version, std::vector<Part> parts, Callback<WriteResult> on_done) {
+  const std::vector<ShardId> shard_ids = list_shards(parts);
+  const auto find_intent = [&](ShardId shard_id, Callback<WriteResult> on_read) {
+    shard_client_.read_rows(shard_id, replication::ReadLevel::kStrong, encode_read_request(make_intent_read(version)),
+                            [shard_id, on_read = std::move(on_read)](const replication::ReadResult& result) mutable {
+                              const auto intents = result.outcome == Outcome::kSuccess
+                                                       ? decode_intents(shard_id, result.rows)
+                                                       : std::nullopt;
+                              on_read({intents && !intents->empty() ? Outcome::kSuccess : Outcome::kTimeout});
+                            });
+  };
+  send_requests(
+      shard_ids, find_intent,
+      [this, version, parts = std::move(parts), on_done = std::move(on_done)](const ResultSet& reads) mutable {
+        if (!reads.has_any(Outcome::kSuccess)) return on_done({Outcome::kTimeout});
+        finish_stale_batch(version, std::move(parts), std::move(on_done));
+      });
+}
+
+// A replica has logged one intent with its guards, so the batch overlaps the change and may be ordered before it. The
+// caller decides whether the change affects it.
 void BatchWriter::finish_stale_batch(const Version& version, std::vector<Part> parts, Callback<WriteResult> on_done) {
   std::vector<Part> sent_parts = parts;
   send_intents(

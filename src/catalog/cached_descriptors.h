@@ -34,7 +34,6 @@ struct CachedRole : CachedDescriptor {
 struct CachedTable : CachedDescriptor {
   // Defines every user-defined type that the table uses.
   std::shared_ptr<const CachedKeyspace> keyspace;
-  bool uses_user_types = false;
   // The result of Environment::compile_table. The cache keeps no parsed descriptor, which is several times larger.
   std::shared_ptr<const void> compiled_schema;
 };

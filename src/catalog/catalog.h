@@ -13,14 +13,24 @@
 #include "catalog/cached_descriptors.h"
 #include "catalog/descriptors.pb.h"
 #include "catalog/paxos/register_key.h"
+#include "catalog/statement.h"
 
 namespace tidemark::catalog {
 
 inline constexpr int kMaxAttributeCount = 4096;  // Per table.
 
+// The id of no keyspace. A drop with it only finishes another statement's drop, and records its own start.
+inline constexpr uint64_t kMissingKeyspaceId = 1;
+
 enum class Freshness : uint8_t {
   kCached,  // May answer from the cache or the nearest replica. NotFound still rests on a strong read.
   kStrong,  // Reflects every change that was acknowledged before the call, and updates the cache.
+};
+
+// What an uncached read does if no second replica answers within a second.
+enum class Fallback : bool {
+  kNone,
+  kNearestReplica,  // May miss acknowledged changes. Lets drivers connect to a node that is cut off.
 };
 
 // IF NOT EXISTS for a creation, IF EXISTS otherwise: the call yields false instead of AlreadyExists or NotFound.
@@ -40,11 +50,6 @@ template <typename Descriptor>
 struct Page {
   std::vector<Descriptor> descriptors;  // May be empty although a further page follows.
   std::string next_cursor;              // Empty after the last page.
-};
-
-struct LastChange {
-  ClockMicros clock_micros = 0;  // A lower bound on its cluster time; zero if that was not recorded.
-  bool is_visible = false;       // The object exists after it.
 };
 
 struct SchemaEvent {
@@ -94,37 +99,37 @@ class Catalog : public TableLookup {
   // As load_role with kStrong, except that it may miss a GRANT. Calls in quick succession need no round trip.
   virtual void confirm_role(std::string_view role_name, ResultCallback<RolePointer> on_done) = 0;
 
-  // Strong reads that bypass the cache. If no second replica answers within a second they read the nearest replica, so
-  // that drivers can connect to a node that is cut off. `cursor` is empty for the first page. Tables come in name order
-  // (none if the keyspace does not exist), keyspaces and roles in token order.
+  // Strong reads that bypass the cache. `cursor` is empty for the first page. Tables come in name order (none if the
+  // keyspace does not exist), keyspaces and roles in token order.
   virtual void read_table(std::string_view keyspace_name, std::string_view table_name,
-                          ResultCallback<TableDescriptor> on_done) = 0;
+                          ResultCallback<TableDescriptor> on_done, Fallback fallback = Fallback::kNone) = 0;
   virtual void list_tables(std::string_view keyspace_name, std::string cursor,
-                           ResultCallback<Page<TableDescriptor>> on_done) = 0;
-  virtual void list_keyspaces(std::string cursor, ResultCallback<Page<KeyspaceDescriptor>> on_done) = 0;
+                           ResultCallback<Page<TableDescriptor>> on_done, Fallback fallback = Fallback::kNone) = 0;
+  virtual void list_keyspaces(std::string cursor, ResultCallback<Page<KeyspaceDescriptor>> on_done,
+                              Fallback fallback = Fallback::kNone) = 0;
   virtual void list_roles(std::string cursor, ResultCallback<Page<RoleDescriptor>> on_done) = 0;
-
-  // A strong read, also of a dropped object.
-  virtual void read_last_change(const RegisterKey& key, ResultCallback<LastChange> on_done) = 0;
 
   // In the functions below, a nonzero `keyspace_id` (also the one in `table`) is the id for which the caller checked
   // permissions: if the name now belongs to another keyspace, the result is that of a missing keyspace.
 
-  virtual void create_keyspace(KeyspaceDescriptor keyspace, Conditional conditional, ChangeCallback on_done) = 0;
+  virtual void create_keyspace(KeyspaceDescriptor keyspace, Conditional conditional, ChangeCallback on_done,
+                               const StatementPointer& statement = nullptr) = 0;
   virtual void alter_keyspace(std::string keyspace_name, uint64_t keyspace_id, Editor<KeyspaceOptions> editor,
-                              ChangeCallback on_done) = 0;
+                              ChangeCallback on_done, const StatementPointer& statement = nullptr) = 0;
   virtual void drop_keyspace(std::string keyspace_name, uint64_t keyspace_id, Conditional conditional,
-                             ChangeCallback on_done) = 0;
+                             ChangeCallback on_done, const StatementPointer& statement = nullptr) = 0;
 
   virtual void create_type(std::string keyspace_name, uint64_t keyspace_id, UserType type, Conditional conditional,
-                           ChangeCallback on_done) = 0;
+                           ChangeCallback on_done, const StatementPointer& statement = nullptr) = 0;
   // `conditional` applies to the field's name. Fails with InvalidArgument if the field would make a table or another
   // type invalid.
   virtual void add_type_field(std::string keyspace_name, uint64_t keyspace_id, std::string type_name, TypeField field,
-                              Conditional conditional, ChangeCallback on_done) = 0;
+                              Conditional conditional, ChangeCallback on_done,
+                              const StatementPointer& statement = nullptr) = 0;
   // Fails with InvalidArgument while a table or another type uses the type.
   virtual void drop_type(std::string keyspace_name, uint64_t keyspace_id, std::string type_name,
-                         Conditional conditional, ChangeCallback on_done) = 0;
+                         Conditional conditional, ChangeCallback on_done,
+                         const StatementPointer& statement = nullptr) = 0;
 
   struct TableReference {
     std::string keyspace_name;
@@ -133,20 +138,29 @@ class Catalog : public TableLookup {
   };
 
   // A missing keyspace is NotFound, whatever `conditional` is.
-  virtual void create_table(TableDescriptor table, Conditional conditional, ChangeCallback on_done) = 0;
+  virtual void create_table(TableDescriptor table, Conditional conditional, ChangeCallback on_done,
+                            const StatementPointer& statement = nullptr) = 0;
   // Adds all of `attributes` or none. `conditional` skips those whose names exist, which are InvalidArgument otherwise.
   virtual void add_attributes(TableReference table, std::vector<Attribute> attributes, Conditional conditional,
-                              ChangeCallback on_done) = 0;
-  virtual void alter_table(TableReference table, Editor<TableOptions> editor, ChangeCallback on_done) = 0;
-  virtual void truncate_table(TableReference table, ChangeCallback on_done) = 0;
-  virtual void drop_table(TableReference table, Conditional conditional, ChangeCallback on_done) = 0;
+                              ChangeCallback on_done, const StatementPointer& statement = nullptr) = 0;
+  virtual void alter_table(TableReference table, Editor<TableOptions> editor, ChangeCallback on_done,
+                           const StatementPointer& statement = nullptr) = 0;
+  virtual void truncate_table(TableReference table, ChangeCallback on_done,
+                              const StatementPointer& statement = nullptr) = 0;
+  virtual void drop_table(TableReference table, Conditional conditional, ChangeCallback on_done,
+                          const StatementPointer& statement = nullptr) = 0;
 
-  virtual void create_role(RoleDescriptor role, Conditional conditional, ChangeCallback on_done) = 0;
-  virtual void alter_role(std::string role_name, Editor<RoleDescriptor> editor, ChangeCallback on_done) = 0;
-  virtual void drop_role(std::string role_name, Conditional conditional, ChangeCallback on_done) = 0;
+  virtual void create_role(RoleDescriptor role, Conditional conditional, ChangeCallback on_done,
+                           const StatementPointer& statement = nullptr) = 0;
+  virtual void alter_role(std::string role_name, Editor<RoleDescriptor> editor, ChangeCallback on_done,
+                          const StatementPointer& statement = nullptr) = 0;
+  virtual void drop_role(std::string role_name, Conditional conditional, ChangeCallback on_done,
+                         const StatementPointer& statement = nullptr) = 0;
   // `grant` names the keyspace and its id, from load_keyspace, or neither for ALL KEYSPACES.
-  virtual void grant_permissions(std::string role_name, Grant grant, ChangeCallback on_done) = 0;
-  virtual void revoke_permissions(std::string role_name, Grant grant, ChangeCallback on_done) = 0;
+  virtual void grant_permissions(std::string role_name, Grant grant, ChangeCallback on_done,
+                                 const StatementPointer& statement = nullptr) = 0;
+  virtual void revoke_permissions(std::string role_name, Grant grant, ChangeCallback on_done,
+                                  const StatementPointer& statement = nullptr) = 0;
 
   // Calls `on_event`, never inside a call on this catalog, for changes in `keyspace_name`, or in every keyspace if it
   // is empty. When nodes fail, events arrive late and out of order.

@@ -12,27 +12,40 @@
 #include "catalog/subscription_service.h"
 #include "catalog/table_operations.h"
 #include "catalog/type_operations.h"
+#include "catalog/write_block.h"
 
 namespace tidemark::catalog {
 namespace {
 
 bool is_unfinished_operation(const RegisterKey& key, const RegisterRecord& record) {
   if (has_kind(key.name, DescriptorKind::kTable)) {
-    return is_unfinished_table(parse_descriptor<TableDescriptor>(record).value_or(TableDescriptor()));
+    const TableDescriptor table = parse_descriptor<TableDescriptor>(record).value_or(TableDescriptor());
+    return is_unfinished_table(table) || get_block_id(table) != 0;
   }
   if (!has_kind(key.name, DescriptorKind::kKeyspace)) return false;
   const KeyspaceDescriptor keyspace = parse_descriptor<KeyspaceDescriptor>(record).value_or(KeyspaceDescriptor());
   return keyspace.state() == OBJECT_STATE_DROPPING || (is_visible(keyspace) && keyspace.has_pending_field()) ||
-         find_marked_type(keyspace) != nullptr;
+         find_marked_type(keyspace) != nullptr || get_block_id(keyspace) != 0;
+}
+
+template <typename Descriptor>
+void cancel_abandoned_block(Context& context, const RegisterKey& key, const Descriptor& descriptor,
+                            StatusCallback on_done) {
+  const std::optional<Duration> age = find_block_age(context.environment, descriptor.write_block());
+  if (age && *age < kBroadcastTimeout) return on_done(absl::OkStatus());
+  cancel_write_block<Descriptor>(context, key, get_block_id(descriptor), std::move(on_done));
 }
 
 // `record` satisfies is_unfinished_operation.
 void finish_operation(Context& context, const RegisterKey& key, const RegisterRecord& record, Task on_done) {
   StatusCallback on_finished = [on_done = std::move(on_done)](const absl::Status& /*status*/) mutable { on_done(); };
   if (has_kind(key.name, DescriptorKind::kTable)) {
-    return finish_table_operation(context, *parse_descriptor<TableDescriptor>(record), std::move(on_finished));
+    const TableDescriptor table = *parse_descriptor<TableDescriptor>(record);
+    if (get_block_id(table) != 0) return cancel_abandoned_block(context, key, table, std::move(on_finished));
+    return finish_table_operation(context, table, std::move(on_finished));
   }
   const KeyspaceDescriptor keyspace = *parse_descriptor<KeyspaceDescriptor>(record);
+  if (get_block_id(keyspace) != 0) return cancel_abandoned_block(context, key, keyspace, std::move(on_finished));
   if (const UserType* type = find_marked_type(keyspace)) {
     return finish_type_drop(context, keyspace, record.revision(), *type, std::move(on_finished));
   }
@@ -78,81 +91,89 @@ class LoopCatalog final : public CatalogHost, public Catalog {
     cache_.confirm_role(role_name, std::move(on_done));
   }
 
-  void read_table(std::string_view keyspace_name, std::string_view table_name,
-                  ResultCallback<TableDescriptor> on_done) override {
-    catalog::read_table(context_.registers, keyspace_name, table_name, std::move(on_done));
+  void read_table(std::string_view keyspace_name, std::string_view table_name, ResultCallback<TableDescriptor> on_done,
+                  Fallback fallback) override {
+    catalog::read_table(context_.registers, keyspace_name, table_name, fallback, std::move(on_done));
   }
-  void list_tables(std::string_view keyspace_name, std::string cursor,
-                   ResultCallback<Page<TableDescriptor>> on_done) override {
-    catalog::list_tables(context_.registers, keyspace_name, cursor, std::move(on_done));
+  void list_tables(std::string_view keyspace_name, std::string cursor, ResultCallback<Page<TableDescriptor>> on_done,
+                   Fallback fallback) override {
+    catalog::list_tables(context_.registers, keyspace_name, cursor, fallback, std::move(on_done));
   }
-  void list_keyspaces(std::string cursor, ResultCallback<Page<KeyspaceDescriptor>> on_done) override {
-    catalog::list_keyspaces(context_.registers, cursor, std::move(on_done));
+  void list_keyspaces(std::string cursor, ResultCallback<Page<KeyspaceDescriptor>> on_done,
+                      Fallback fallback) override {
+    catalog::list_keyspaces(context_.registers, cursor, fallback, std::move(on_done));
   }
   void list_roles(std::string cursor, ResultCallback<Page<RoleDescriptor>> on_done) override {
     catalog::list_roles(context_.registers, cursor, std::move(on_done));
   }
-  void read_last_change(const RegisterKey& key, ResultCallback<LastChange> on_done) override {
-    catalog::read_last_change(context_.registers, key, std::move(on_done));
-  }
 
-  void create_keyspace(KeyspaceDescriptor keyspace, Conditional conditional, ChangeCallback on_done) override {
-    catalog::create_keyspace(context_, std::move(keyspace), conditional, std::move(on_done));
+  void create_keyspace(KeyspaceDescriptor keyspace, Conditional conditional, ChangeCallback on_done,
+                       const StatementPointer& statement) override {
+    catalog::create_keyspace(context_, std::move(keyspace), conditional, statement, std::move(on_done));
   }
   void alter_keyspace(std::string keyspace_name, uint64_t keyspace_id, Editor<KeyspaceOptions> editor,
-                      ChangeCallback on_done) override {
-    catalog::alter_keyspace(context_, keyspace_name, keyspace_id, std::move(editor), std::move(on_done));
+                      ChangeCallback on_done, const StatementPointer& statement) override {
+    catalog::alter_keyspace(context_, keyspace_name, keyspace_id, std::move(editor), statement, std::move(on_done));
   }
-  void drop_keyspace(std::string keyspace_name, uint64_t keyspace_id, Conditional conditional,
-                     ChangeCallback on_done) override {
-    catalog::drop_keyspace(context_, keyspace_name, keyspace_id, conditional, std::move(on_done));
+  void drop_keyspace(std::string keyspace_name, uint64_t keyspace_id, Conditional conditional, ChangeCallback on_done,
+                     const StatementPointer& statement) override {
+    catalog::drop_keyspace(context_, keyspace_name, keyspace_id, conditional, statement, std::move(on_done));
   }
 
   void create_type(std::string keyspace_name, uint64_t keyspace_id, UserType type, Conditional conditional,
-                   ChangeCallback on_done) override {
-    catalog::create_type(context_, keyspace_name, keyspace_id, std::move(type), conditional, std::move(on_done));
+                   ChangeCallback on_done, const StatementPointer& statement) override {
+    catalog::create_type(context_, keyspace_name, keyspace_id, std::move(type), conditional, statement,
+                         std::move(on_done));
   }
   void add_type_field(std::string keyspace_name, uint64_t keyspace_id, std::string type_name, TypeField field,
-                      Conditional conditional, ChangeCallback on_done) override {
-    catalog::add_type_field(context_, keyspace_name, keyspace_id, type_name, std::move(field), conditional,
+                      Conditional conditional, ChangeCallback on_done, const StatementPointer& statement) override {
+    catalog::add_type_field(context_, keyspace_name, keyspace_id, type_name, std::move(field), conditional, statement,
                             std::move(on_done));
   }
   void drop_type(std::string keyspace_name, uint64_t keyspace_id, std::string type_name, Conditional conditional,
-                 ChangeCallback on_done) override {
-    catalog::drop_type(context_, keyspace_name, keyspace_id, type_name, conditional, std::move(on_done));
+                 ChangeCallback on_done, const StatementPointer& statement) override {
+    catalog::drop_type(context_, keyspace_name, keyspace_id, type_name, conditional, statement, std::move(on_done));
   }
 
-  void create_table(TableDescriptor table, Conditional conditional, ChangeCallback on_done) override {
-    catalog::create_table(context_, std::move(table), conditional, std::move(on_done));
+  void create_table(TableDescriptor table, Conditional conditional, ChangeCallback on_done,
+                    const StatementPointer& statement) override {
+    catalog::create_table(context_, std::move(table), conditional, statement, std::move(on_done));
   }
   void add_attributes(TableReference table, std::vector<Attribute> attributes, Conditional conditional,
-                      ChangeCallback on_done) override {
-    catalog::add_attributes(context_, table, std::move(attributes), conditional, std::move(on_done));
+                      ChangeCallback on_done, const StatementPointer& statement) override {
+    catalog::add_attributes(context_, table, std::move(attributes), conditional, statement, std::move(on_done));
   }
-  void alter_table(TableReference table, Editor<TableOptions> editor, ChangeCallback on_done) override {
-    catalog::alter_table(context_, table, std::move(editor), std::move(on_done));
+  void alter_table(TableReference table, Editor<TableOptions> editor, ChangeCallback on_done,
+                   const StatementPointer& statement) override {
+    catalog::alter_table(context_, table, std::move(editor), statement, std::move(on_done));
   }
-  void truncate_table(TableReference table, ChangeCallback on_done) override {
-    catalog::truncate_table(context_, table, std::move(on_done));
+  void truncate_table(TableReference table, ChangeCallback on_done, const StatementPointer& statement) override {
+    catalog::truncate_table(context_, table, statement, std::move(on_done));
   }
-  void drop_table(TableReference table, Conditional conditional, ChangeCallback on_done) override {
-    catalog::drop_table(context_, table, conditional, std::move(on_done));
+  void drop_table(TableReference table, Conditional conditional, ChangeCallback on_done,
+                  const StatementPointer& statement) override {
+    catalog::drop_table(context_, table, conditional, statement, std::move(on_done));
   }
 
-  void create_role(RoleDescriptor role, Conditional conditional, ChangeCallback on_done) override {
-    catalog::create_role(context_, std::move(role), conditional, std::move(on_done));
+  void create_role(RoleDescriptor role, Conditional conditional, ChangeCallback on_done,
+                   const StatementPointer& statement) override {
+    catalog::create_role(context_, std::move(role), conditional, statement, std::move(on_done));
   }
-  void alter_role(std::string role_name, Editor<RoleDescriptor> editor, ChangeCallback on_done) override {
-    catalog::alter_role(context_, role_name, std::move(editor), std::move(on_done));
+  void alter_role(std::string role_name, Editor<RoleDescriptor> editor, ChangeCallback on_done,
+                  const StatementPointer& statement) override {
+    catalog::alter_role(context_, role_name, std::move(editor), statement, std::move(on_done));
   }
-  void drop_role(std::string role_name, Conditional conditional, ChangeCallback on_done) override {
-    catalog::drop_role(context_, role_name, conditional, std::move(on_done));
+  void drop_role(std::string role_name, Conditional conditional, ChangeCallback on_done,
+                 const StatementPointer& statement) override {
+    catalog::drop_role(context_, role_name, conditional, statement, std::move(on_done));
   }
-  void grant_permissions(std::string role_name, Grant grant, ChangeCallback on_done) override {
-    catalog::grant_permissions(context_, role_name, std::move(grant), std::move(on_done));
+  void grant_permissions(std::string role_name, Grant grant, ChangeCallback on_done,
+                         const StatementPointer& statement) override {
+    catalog::grant_permissions(context_, role_name, std::move(grant), statement, std::move(on_done));
   }
-  void revoke_permissions(std::string role_name, Grant grant, ChangeCallback on_done) override {
-    catalog::revoke_permissions(context_, role_name, std::move(grant), std::move(on_done));
+  void revoke_permissions(std::string role_name, Grant grant, ChangeCallback on_done,
+                          const StatementPointer& statement) override {
+    catalog::revoke_permissions(context_, role_name, std::move(grant), statement, std::move(on_done));
   }
 
   Watch watch_keyspace(std::string keyspace_name, std::function<void(const SchemaEvent&)> on_event) override {

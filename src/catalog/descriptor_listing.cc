@@ -17,8 +17,9 @@ constexpr size_t kShardsPerLaterPage = 16;
 // The shards of one page share this size. Each may return up to twice its share.
 constexpr uint32_t kListingPageBytes = uint32_t{3} << 20;
 
-// Reads strongly, or from the nearest replica if that fails or takes longer than kStrongReadTimeout.
-void scan_available_replicas(const RegisterClient& client, RegisterScan scan, PageCallback on_done) {
+// Reads strongly. `fallback` applies if that fails or takes longer than kStrongReadTimeout.
+void scan_available_replicas(const RegisterClient& client, RegisterScan scan, Fallback fallback, PageCallback on_done) {
+  if (fallback == Fallback::kNone) return client.list_registers(scan, ReadLevel::kStrong, std::move(on_done));
   struct Read {
     RegisterClient client;
     RegisterScan scan;
@@ -71,7 +72,7 @@ absl::StatusOr<Page<Descriptor>> join_shard_pages(const std::vector<absl::Status
 }
 
 template <typename Descriptor>
-void list_across_shards(const RegisterClient& client, DescriptorKind kind, const std::string& cursor,
+void list_across_shards(const RegisterClient& client, DescriptorKind kind, const std::string& cursor, Fallback fallback,
                         ResultCallback<Page<Descriptor>> on_done) {
   const size_t first_index = cursor.empty() ? 0 : static_cast<uint8_t>(cursor.front());
   const size_t shard_count = cursor.empty() ? kShardCount : std::min(kShardsPerLaterPage, kShardCount - first_index);
@@ -83,7 +84,7 @@ void list_across_shards(const RegisterClient& client, DescriptorKind kind, const
         if (index == 0 && !cursor.empty()) scan.cursor = cursor.substr(1);
         scan.page_bytes = kListingPageBytes / shard_count;
         if (index > 0) scan.max_row_bytes = scan.page_bytes;
-        scan_available_replicas(client, std::move(scan),
+        scan_available_replicas(client, std::move(scan), fallback,
                                 [=, on_read = std::move(on_read)](absl::StatusOr<RegisterPage> rows) mutable {
                                   (*shard_pages)[index] = std::move(rows);
                                   on_read(absl::OkStatus());
@@ -96,7 +97,7 @@ void list_across_shards(const RegisterClient& client, DescriptorKind kind, const
 
 // Reads the tables in `names` together with their keyspace, whose drop hides them.
 void scan_tables(const RegisterClient& client, const std::string& keyspace_name, const ClusteringRange& names,
-                 const std::string& cursor, ResultCallback<Page<TableDescriptor>> on_done) {
+                 const std::string& cursor, Fallback fallback, ResultCallback<Page<TableDescriptor>> on_done) {
   struct Results {
     Page<KeyspaceDescriptor> keyspaces;
     Page<TableDescriptor> tables;
@@ -108,7 +109,7 @@ void scan_tables(const RegisterClient& client, const std::string& keyspace_name,
         RegisterScan scan{get_partition_shard(keyspace_name), keyspace_name, names, cursor};
         if (index == 0) scan = {scan.shard_id, keyspace_name, make_kind_range(DescriptorKind::kKeyspace)};
         scan_available_replicas(
-            client, std::move(scan),
+            client, std::move(scan), fallback,
             [=, on_read = std::move(on_read)](const absl::StatusOr<RegisterPage>& rows) mutable {
               on_read(index == 0 ? append_rows(rows, results->keyspaces) : append_rows(rows, results->tables));
             });
@@ -140,31 +141,13 @@ void collect_stores(const RegisterClient& client, const RegisterScan& scan,
                         });
 }
 
-template <typename Descriptor>
-absl::StatusOr<LastChange> parse_last_change(const RegisterRecord& record) {
-  TIDEMARK_ASSIGN_OR_RETURN(const Descriptor descriptor, parse_descriptor<Descriptor>(record));
-  return LastChange{descriptor.change_micros(), is_visible(descriptor)};
-}
-
 }  // namespace
 
-void read_last_change(const RegisterClient& client, const RegisterKey& key, ResultCallback<LastChange> on_done) {
-  if (!is_valid_key(key)) return on_done(LastChange{});
-  client.read_register(
-      key, ReadLevel::kStrong,
-      [name = key.name, on_done = std::move(on_done)](const absl::StatusOr<RegisterRecord>& record) mutable {
-        if (!record.ok()) return on_done(record.status());
-        if (has_kind(name, DescriptorKind::kTable)) return on_done(parse_last_change<TableDescriptor>(*record));
-        if (has_kind(name, DescriptorKind::kRole)) return on_done(parse_last_change<RoleDescriptor>(*record));
-        on_done(parse_last_change<KeyspaceDescriptor>(*record));
-      });
-}
-
 void read_table(const RegisterClient& client, std::string_view keyspace_name, std::string_view table_name,
-                ResultCallback<TableDescriptor> on_done) {
+                Fallback fallback, ResultCallback<TableDescriptor> on_done) {
   const RegisterKey key = make_descriptor_key(DescriptorKind::kTable, keyspace_name, table_name);
   if (!is_valid_key(key)) return on_done(make_not_found_error(key));
-  scan_tables(client, key.partition, make_row_range(key.name), {},
+  scan_tables(client, key.partition, make_row_range(key.name), {}, fallback,
               [key, on_done = std::move(on_done)](absl::StatusOr<Page<TableDescriptor>> page) mutable {
                 if (!page.ok()) return on_done(page.status());
                 if (page->descriptors.empty()) return on_done(make_not_found_error(key));
@@ -173,10 +156,10 @@ void read_table(const RegisterClient& client, std::string_view keyspace_name, st
 }
 
 void list_tables(const RegisterClient& client, std::string_view keyspace_name, const std::string& cursor,
-                 ResultCallback<Page<TableDescriptor>> on_done) {
+                 Fallback fallback, ResultCallback<Page<TableDescriptor>> on_done) {
   const RegisterKey key = make_descriptor_key(DescriptorKind::kKeyspace, keyspace_name);
   if (!is_valid_key(key)) return on_done(Page<TableDescriptor>());
-  scan_tables(client, key.partition, make_kind_range(DescriptorKind::kTable), cursor, std::move(on_done));
+  scan_tables(client, key.partition, make_kind_range(DescriptorKind::kTable), cursor, fallback, std::move(on_done));
 }
 
 std::string make_table_cursor(std::string_view keyspace_name, std::string table_name) {
@@ -185,13 +168,13 @@ std::string make_table_cursor(std::string_view keyspace_name, std::string table_
   return encode_resume_position({.partition_key = key.partition, .kind = RecordKind::kRow, .clustering_key = key.name});
 }
 
-void list_keyspaces(const RegisterClient& client, const std::string& cursor,
+void list_keyspaces(const RegisterClient& client, const std::string& cursor, Fallback fallback,
                     ResultCallback<Page<KeyspaceDescriptor>> on_done) {
-  list_across_shards<KeyspaceDescriptor>(client, DescriptorKind::kKeyspace, cursor, std::move(on_done));
+  list_across_shards<KeyspaceDescriptor>(client, DescriptorKind::kKeyspace, cursor, fallback, std::move(on_done));
 }
 
 void list_roles(const RegisterClient& client, const std::string& cursor, ResultCallback<Page<RoleDescriptor>> on_done) {
-  list_across_shards<RoleDescriptor>(client, DescriptorKind::kRole, cursor, std::move(on_done));
+  list_across_shards<RoleDescriptor>(client, DescriptorKind::kRole, cursor, Fallback::kNone, std::move(on_done));
 }
 
 void list_described_stores(const RegisterClient& client, ResultCallback<std::set<StoreName>> on_done) {

@@ -10,15 +10,14 @@
 // The uncached reads of Catalog, which states their contracts.
 namespace tidemark::catalog {
 
-void read_last_change(const RegisterClient& client, const RegisterKey& key, ResultCallback<LastChange> on_done);
 void read_table(const RegisterClient& client, std::string_view keyspace_name, std::string_view table_name,
-                ResultCallback<TableDescriptor> on_done);
+                Fallback fallback, ResultCallback<TableDescriptor> on_done);
 void list_tables(const RegisterClient& client, std::string_view keyspace_name, const std::string& cursor,
-                 ResultCallback<Page<TableDescriptor>> on_done);
+                 Fallback fallback, ResultCallback<Page<TableDescriptor>> on_done);
 // Returns the cursor from which list_tables yields the table `table_name`, which is nonempty ASCII, and all later ones.
 std::string make_table_cursor(std::string_view keyspace_name, std::string table_name);
 
-void list_keyspaces(const RegisterClient& client, const std::string& cursor,
+void list_keyspaces(const RegisterClient& client, const std::string& cursor, Fallback fallback,
                     ResultCallback<Page<KeyspaceDescriptor>> on_done);
 void list_roles(const RegisterClient& client, const std::string& cursor, ResultCallback<Page<RoleDescriptor>> on_done);
 

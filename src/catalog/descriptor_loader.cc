@@ -4,6 +4,7 @@
 
 #include "base/fan_in.h"
 #include "catalog/table_operations.h"
+#include "catalog/write_block.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -27,6 +28,8 @@ struct DescriptorLoader::TableRead {
   ReadLevel level{};
   ResultCallback<TablePointer> on_done;
   uint32_t poll_count = 0;
+  uint64_t block_id = 0;  // Of the last write block that it met, at `block_time`.
+  MonotonicTime block_time;
   FanIn reads;
   MonotonicTime read_time;
   absl::StatusOr<RegisterRecord> record;
@@ -151,19 +154,49 @@ void DescriptorLoader::finish_table_read(const std::shared_ptr<TableRead>& read)
     if (record.revision() != 0) context_.cache.invalidate_descriptor(make_cache_key(read->key), record.revision());
     return read->on_done(make_not_found_error(read->key));
   }
-  if (is_strong && table->state() == OBJECT_STATE_TRUNCATING) return await_truncation(read, *table);
+  // No floor refuses a request that is planned with one of these revisions.
+  if (get_block_id(*table) != 0 || get_block_id(keyspace->descriptor) != 0) {
+    return is_strong ? await_write_block(read, *table) : read_again();
+  }
+  if (table->state() == OBJECT_STATE_TRUNCATING) return is_strong ? await_truncation(read, *table) : read_again();
   absl::StatusOr<TablePointer> cached =
       cache_record<CachedTable>(read->key, record, read->read_time, [&](CachedTable& built) -> absl::Status {
         built.keyspace = keyspace;
-        built.uses_user_types =
-            std::any_of(table->attributes().begin(), table->attributes().end(),
-                        [](const Attribute& attribute) { return !attribute.user_type_names().empty(); });
         TIDEMARK_ASSIGN_OR_RETURN(built.compiled_schema,
                                   context_.environment.compile_table(keyspace->descriptor, *table));
         return absl::OkStatus();
       });
   if (!is_strong && (!cached.ok() || (*cached)->is_superseded)) return read_again();
   read->on_done(std::move(cached));
+}
+
+void DescriptorLoader::await_write_block(const std::shared_ptr<TableRead>& read, const TableDescriptor& table) {
+  const bool is_table_block = get_block_id(table) != 0;
+  const WriteBlock& block = is_table_block ? table.write_block() : (*read->keyspace)->descriptor.write_block();
+  const uint64_t block_id = block.block_id();
+  Scheduler& scheduler = context_.environment.scheduler;
+  if (std::exchange(read->block_id, block_id) != block_id) read->block_time = scheduler.get_time();
+  const Duration age = std::max<Duration>(scheduler.get_time() - read->block_time,
+                                          find_block_age(context_.environment, block).value_or(Duration::zero()));
+  if (age < kWriteBlockTimeout)
+    return scheduler.schedule_task(kTruncationPollInterval, [this, read] { start_table_read(read); });
+  const auto [iterator, is_new] = block_waiters_.try_emplace(block_id);
+  iterator->second.push_back(read);
+  if (!is_new) return;
+  const auto cancel_block =
+      is_table_block ? cancel_write_block<TableDescriptor> : cancel_write_block<KeyspaceDescriptor>;
+  cancel_block(
+      context_, is_table_block ? read->key : make_descriptor_key(DescriptorKind::kKeyspace, read->key.partition),
+      block_id, [this, block_id](const absl::Status& status) {
+        const auto node = block_waiters_.extract(block_id);
+        for (const std::shared_ptr<TableRead>& waiter : node.mapped()) {
+          if (status.ok()) {
+            start_table_read(waiter);
+          } else {
+            waiter->on_done(absl::UnavailableError(describe_key(waiter->key) + " has an undecided TRUNCATE or DROP"));
+          }
+        }
+      });
 }
 
 void DescriptorLoader::await_truncation(const std::shared_ptr<TableRead>& read, const TableDescriptor& table) {

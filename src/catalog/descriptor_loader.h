@@ -65,12 +65,15 @@ class DescriptorLoader {
 
   void start_table_read(const std::shared_ptr<TableRead>& read);
   void finish_table_read(const std::shared_ptr<TableRead>& read);
+  void await_write_block(const std::shared_ptr<TableRead>& read, const TableDescriptor& table);
   void await_truncation(const std::shared_ptr<TableRead>& read, const TableDescriptor& table);
 
   Context& context_;
   ReadCoalescer coalescer_;
   // The reads that wait while this loop finishes the truncation of a store.
   std::map<StoreName, std::vector<std::shared_ptr<TableRead>>> truncation_waiters_;
+  // The reads that wait while this loop cancels a write block, by its id.
+  std::map<uint64_t, std::vector<std::shared_ptr<TableRead>>> block_waiters_;
 };
 
 }  // namespace tidemark::catalog

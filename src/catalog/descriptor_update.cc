@@ -34,8 +34,8 @@ Edit make_event_edit(EventMessage::Change change, EventMessage::Target target, u
   return {.is_changed = true, .notification = notification, .is_awaited = !notification.is_creation()};
 }
 
-absl::StatusOr<Edit> skip_or_fail(Conditional conditional, absl::Status error) {
-  if (conditional == Conditional::kYes) return Edit{};
+absl::StatusOr<Edit> skip_or_fail(Conditional conditional, absl::Status error, Duration recording_interval) {
+  if (conditional == Conditional::kYes) return Edit{.recording_interval = recording_interval};
   return error;
 }
 
@@ -56,7 +56,7 @@ void update_record(Context& context, RegisterKey key, RecordEditor editor, Updat
                        const RegisterRecord& parent) -> absl::StatusOr<std::optional<RegisterChange>> {
     RegisterChange change;
     TIDEMARK_ASSIGN_OR_RETURN(*last_edit, editor(current, parent, change));
-    if (!last_edit->is_changed) return std::nullopt;
+    if (!last_edit->is_changed && !last_edit->is_recorded) return std::nullopt;
     *proposed_edit = *last_edit;
     change.max_counted_records = last_edit->max_table_count;
     return change;
@@ -72,6 +72,7 @@ void update_record(Context& context, RegisterKey key, RecordEditor editor, Updat
         const uint64_t revision = result->record.revision();
         if (revision != 0) context.cache.invalidate_descriptor(make_cache_key(key), revision);
         const Edit& edit = result->is_changed ? *proposed_edit : *last_edit;
+        result->is_changed &= edit.is_changed;
         publish_edit(context, key, revision, edit,
                      [result = std::move(result), on_done = std::move(on_done)](const absl::Status& status) mutable {
                        if (status.ok()) return on_done(std::move(result));

@@ -13,6 +13,7 @@
 #include "catalog/fence_queue.h"
 #include "catalog/node_cache.h"
 #include "catalog/paxos/register_client.h"
+#include "catalog/statement_times.h"
 
 namespace tidemark::catalog {
 
@@ -34,6 +35,10 @@ struct Edit {
   // Also applies without a change: the statement may repeat one that timed out before its floor was raised.
   Enforcement enforcement;
   bool is_awaited = true;  // The statement returns only after the caches have been invalidated.
+  // Set if the statement succeeds without a change. It still writes a revision if that advances the recorded start by
+  // more than this, so that no earlier statement or open proposal can undo it.
+  std::optional<Duration> recording_interval;
+  bool is_recorded = false;  // Assigned: it writes that revision.
 };
 
 // A change that no other node needs to hear of.
@@ -44,7 +49,8 @@ Edit make_event_edit(EventMessage::Change change, EventMessage::Target target, u
                      const std::string& object_name = {});
 
 // Returns no change for a conditional statement, and `error` otherwise.
-absl::StatusOr<Edit> skip_or_fail(Conditional conditional, absl::Status error);
+absl::StatusOr<Edit> skip_or_fail(Conditional conditional, absl::Status error,
+                                  Duration recording_interval = kRecordingInterval);
 
 // Returns a random id for a keyspace, table or role, outside the ids of system stores.
 uint64_t generate_object_id(Context& context);
@@ -70,12 +76,21 @@ void update_record(Context& context, RegisterKey key, RecordEditor editor, Updat
 // As update_record, on the parsed descriptor, whose unknown fields are preserved.
 template <typename Descriptor>
 void update_descriptor(Context& context, RegisterKey key, DescriptorEditor<Descriptor> editor,
-                       ResultCallback<Updated<Descriptor>> on_done) {
-  auto edit_record = [&context, editor = std::move(editor)](const RegisterRecord& current, const RegisterRecord& parent,
-                                                            RegisterChange& change) -> absl::StatusOr<Edit> {
+                       ResultCallback<Updated<Descriptor>> on_done, const Ordering& ordering = {}) {
+  auto edit_record = [&context, ordering, editor = std::move(editor)](const RegisterRecord& current,
+                                                                      const RegisterRecord& parent,
+                                                                      RegisterChange& change) -> absl::StatusOr<Edit> {
     TIDEMARK_ASSIGN_OR_RETURN(Descriptor descriptor, parse_descriptor<Descriptor>(current));
+    StatementTimes times = complete_statement_times(descriptor.statement_times(), descriptor.change_micros());
+    const bool was_visible = is_visible(descriptor);
     TIDEMARK_ASSIGN_OR_RETURN(Edit edit, editor(descriptor, parent));
+    if (edit.is_changed) TIDEMARK_RETURN_IF_ERROR(check_statement_times(ordering, times));
+    const Duration advance = record_statement(ordering, times);
+    edit.is_recorded = edit.recording_interval && advance > *edit.recording_interval;
+    if (!was_visible && is_visible(descriptor)) times.set_creation_micros(times.addition_micros());
     descriptor.set_change_micros(context.environment.read_clock().value_or(descriptor.change_micros()));
+    times.set_change_micros(descriptor.change_micros());
+    *descriptor.mutable_statement_times() = std::move(times);
     change.value = descriptor.SerializeAsString();
     change.is_counted = std::is_same_v<Descriptor, TableDescriptor> && is_visible(descriptor);
     // A value that cannot be parsed again would make the name unusable.
@@ -95,12 +110,14 @@ void update_descriptor(Context& context, RegisterKey key, DescriptorEditor<Descr
 
 // As update_descriptor, for a statement that consists of this one update.
 template <typename Descriptor>
-void change_descriptor(Context& context, RegisterKey key, DescriptorEditor<Descriptor> editor, ChangeCallback on_done) {
+void change_descriptor(Context& context, RegisterKey key, DescriptorEditor<Descriptor> editor, ChangeCallback on_done,
+                       const Ordering& ordering = {}) {
   update_descriptor<Descriptor>(
       context, std::move(key), std::move(editor),
       [on_done = std::move(on_done)](const absl::StatusOr<Updated<Descriptor>>& result) mutable {
         result.ok() ? on_done(result->is_changed) : on_done(result.status());
-      });
+      },
+      ordering);
 }
 
 // Returns the callback for the later steps of an operation whose first step has taken effect. It yields `result` on

@@ -59,7 +59,7 @@ void FenceCollector::list_rows(const StoreName& store_name, std::string resume_p
 
 // A restore keeps the names of its stores for as long as it runs.
 void FenceCollector::check_for_restores(const std::string& cursor) {
-  list_keyspaces(registers_, cursor, [this](const absl::StatusOr<Page<KeyspaceDescriptor>>& page) {
+  list_keyspaces(registers_, cursor, Fallback::kNone, [this](const absl::StatusOr<Page<KeyspaceDescriptor>>& page) {
     const auto is_being_restored = [](const KeyspaceDescriptor& keyspace) {
       return keyspace.options().replication().contains(kRestoreLoadingKey);
     };

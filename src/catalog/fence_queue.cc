@@ -2,7 +2,6 @@
 
 #include "catalog/shard_broadcast.h"
 #include "catalog/timeouts.h"
-#include "model/mutation.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -12,9 +11,9 @@ constexpr size_t kMaxRunningCount = 32;
 
 }  // namespace
 
-void FenceQueue::write_fence(uint64_t keyspace_id, const StoreName& store_name, StatusCallback on_done) {
+void FenceQueue::write_fence(uint64_t keyspace_id, std::string mutation, StatusCallback on_done) {
   queues_[keyspace_id].push_back(
-      {store_name, environment_.scheduler.get_time() + kBroadcastTimeout, std::move(on_done)});
+      {std::move(mutation), environment_.scheduler.get_time() + kBroadcastTimeout, std::move(on_done)});
   start_fences();
 }
 
@@ -36,7 +35,7 @@ void FenceQueue::start_fences() {
       continue;
     }
     ++running_count_;
-    write_to_all_shards(environment_, make_fence_mutation(fence.store_name),
+    write_to_all_shards(environment_, std::move(fence.mutation),
                         [this, on_done = std::move(fence.on_done)](const absl::Status& status) mutable {
                           --running_count_;
                           on_done(status);

@@ -6,7 +6,6 @@
 
 #include "base/concurrent_steps.h"
 #include "catalog/environment.h"
-#include "model/store_name.h"
 
 namespace tidemark::catalog {
 
@@ -17,12 +16,13 @@ class FenceQueue {
   // `environment` and the queue must outlive the scheduler's last task.
   explicit FenceQueue(const Environment& environment) : environment_(environment) {}
 
+  // `mutation` is a drop fence, or the floor of a write block.
   // Yields the result of write_to_all_shards, or Unavailable after waiting for kBroadcastTimeout.
-  void write_fence(uint64_t keyspace_id, const StoreName& store_name, StatusCallback on_done);
+  void write_fence(uint64_t keyspace_id, std::string mutation, StatusCallback on_done);
 
  private:
   struct WaitingFence {
-    StoreName store_name;
+    std::string mutation;
     MonotonicTime deadline;
     StatusCallback on_done;
   };

@@ -87,6 +87,7 @@ struct Addition {
   uint64_t keyspace_id = 0;
   PendingField pending;
   Conditional conditional{};
+  StatementPointer statement;
 };
 
 void run_addition(Context& context, const Addition& addition, ChangeCallback on_done) {
@@ -126,14 +127,15 @@ void run_addition(Context& context, const Addition& addition, ChangeCallback on_
   update_descriptor<KeyspaceDescriptor>(
       context, make_descriptor_key(DescriptorKind::kKeyspace, addition.keyspace_name),
       require_keyspace(addition.keyspace_name, addition.keyspace_id, std::move(record_field)),
-      std::move(finish_pending_field));
+      std::move(finish_pending_field), {addition.statement, ChangeKind::kAddition});
 }
 
 }  // namespace
 
 void add_type_field(Context& context, const std::string& keyspace_name, uint64_t keyspace_id,
-                    const std::string& type_name, TypeField field, Conditional conditional, ChangeCallback on_done) {
-  Addition addition{keyspace_name, keyspace_id, {}, conditional};
+                    const std::string& type_name, TypeField field, Conditional conditional,
+                    const StatementPointer& statement, ChangeCallback on_done) {
+  Addition addition{keyspace_name, keyspace_id, {}, conditional, statement};
   addition.pending.set_type_name(type_name);
   *addition.pending.mutable_field() = std::move(field);
   run_addition(context, addition, std::move(on_done));

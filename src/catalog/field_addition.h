@@ -11,7 +11,8 @@ namespace tidemark::catalog {
 
 // See Catalog::add_type_field.
 void add_type_field(Context& context, const std::string& keyspace_name, uint64_t keyspace_id,
-                    const std::string& type_name, TypeField field, Conditional conditional, ChangeCallback on_done);
+                    const std::string& type_name, TypeField field, Conditional conditional,
+                    const StatementPointer& statement, ChangeCallback on_done);
 
 // Adds or discards the pending field of the published `revision` of `keyspace`, and yields whether the type has it.
 // Fails with InvalidArgument if it would invalidate a table. Idempotent, and safe however late it runs.

@@ -1,6 +1,7 @@
 #include "catalog/keyspace_operations.h"
 
 #include "catalog/table_operations.h"
+#include "catalog/write_block.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -48,6 +49,66 @@ void drop_tables(Context& context, const KeyspaceDescriptor& keyspace, uint64_t 
       });
 }
 
+struct KeyspaceDrop {
+  RegisterKey key;
+  uint64_t keyspace_id = 0;
+  Conditional conditional{};
+  StatementPointer statement;
+  uint64_t enforced_block_id = 0;
+};
+
+StoreLister make_store_lister(Context& context, const Updated<KeyspaceDescriptor>& keyspace) {
+  return [&context, keyspace](ResultCallback<std::vector<StoreName>> on_done) {
+    list_settled_tables(
+        context, keyspace.descriptor, keyspace.revision,
+        [on_done = std::move(on_done)](const absl::StatusOr<std::vector<TableDescriptor>>& tables) mutable {
+          if (!tables.ok()) return on_done(tables.status());
+          std::vector<StoreName> store_names;
+          for (const TableDescriptor& table : *tables) store_names.push_back(get_store_name(table));
+          on_done(std::move(store_names));
+        });
+  };
+}
+
+// Blocks the writes of all tables, marks the keyspace as dropping, and completes the drop.
+void run_drop(Context& context, const KeyspaceDrop& drop, ChangeCallback on_done) {
+  const auto needs_block = std::make_shared<bool>();  // As of the editor's last run.
+  update_descriptor<KeyspaceDescriptor>(
+      context, drop.key,
+      [&context, drop, needs_block](KeyspaceDescriptor& keyspace, const RegisterRecord& /*parent*/) {
+        *needs_block = false;
+        if (!is_expected_keyspace(keyspace, drop.keyspace_id)) {
+          const bool is_satisfied = drop.conditional == Conditional::kYes && !is_visible(keyspace);
+          return is_satisfied ? Edit{.recording_interval = kRecordingInterval} : Edit{};
+        }
+        *needs_block = drop.enforced_block_id == 0 || get_block_id(keyspace) != drop.enforced_block_id;
+        if (*needs_block) return add_write_block(context, keyspace);
+        keyspace.clear_write_block();
+        keyspace.set_state(OBJECT_STATE_DROPPING);
+        return make_silent_edit();
+      },
+      [&context, drop, needs_block, on_done = std::move(on_done)](const UpdatedKeyspace& result) mutable {
+        if (!result.ok()) return on_done(result.status());
+        if (!*needs_block) {
+          absl::StatusOr<bool> outcome = result->is_changed;
+          if (!result->is_changed && drop.conditional == Conditional::kNo) outcome = make_not_found_error(drop.key);
+          return finish_keyspace_drop(context, result->descriptor, result->revision,
+                                      report_completion(std::move(outcome), std::move(on_done)));
+        }
+        const KeyspaceDescriptor& keyspace = result->descriptor;
+        if (get_block_id(keyspace) == 0) return run_drop(context, drop, std::move(on_done));
+        enforce_write_block(
+            context, keyspace.keyspace_id(), {keyspace.keyspace_id(), result->revision}, get_block_id(keyspace),
+            drop.statement, make_store_lister(context, *result),
+            [&context, drop = drop, on_done = std::move(on_done)](const absl::StatusOr<EnforcedBlock>& block) mutable {
+              if (!block.ok()) return on_done(block.status());
+              drop.enforced_block_id = block->block_id;
+              run_drop(context, drop, std::move(on_done));
+            });
+      },
+      {drop.statement, ChangeKind::kRemoval, drop.enforced_block_id == 0 ? kStatementTolerance : kRemovalTolerance});
+}
+
 }  // namespace
 
 DescriptorEditor<KeyspaceDescriptor> require_keyspace(const std::string& keyspace_name, uint64_t keyspace_id,
@@ -59,61 +120,54 @@ DescriptorEditor<KeyspaceDescriptor> require_keyspace(const std::string& keyspac
   };
 }
 
-void create_keyspace(Context& context, KeyspaceDescriptor keyspace, Conditional conditional, ChangeCallback on_done) {
+void create_keyspace(Context& context, KeyspaceDescriptor keyspace, Conditional conditional,
+                     const StatementPointer& statement, ChangeCallback on_done) {
   const auto definition = std::make_shared<const KeyspaceDescriptor>(std::move(keyspace));
   const RegisterKey key = make_keyspace_key(definition->name());
   update_descriptor<KeyspaceDescriptor>(
       context, key,
       [&context, key, definition, conditional](KeyspaceDescriptor& current,
                                                const RegisterRecord& /*parent*/) -> absl::StatusOr<Edit> {
-        if (is_visible(current)) return skip_or_fail(conditional, make_already_exists_error(key));
+        if (is_visible(current))
+          return skip_or_fail(conditional, make_already_exists_error(key), kCreationRecordingInterval);
         if (current.state() != OBJECT_STATE_ABSENT) return Edit{};
         current = *definition;
+        current.clear_write_block();
         current.clear_pending_field();
         current.set_keyspace_id(generate_object_id(context));
         current.set_state(OBJECT_STATE_LIVE);
         return make_keyspace_edit(EventMessage::CHANGE_CREATED, current);
       },
-      [&context, key, definition, conditional, on_done = std::move(on_done)](const UpdatedKeyspace& result) mutable {
+      [&context, key, definition, statement, conditional,
+       on_done = std::move(on_done)](const UpdatedKeyspace& result) mutable {
         if (!result.ok()) return on_done(result.status());
         if (result->is_changed || is_visible(result->descriptor)) return on_done(result->is_changed);
-        finish_keyspace_drop(
-            context, result->descriptor, result->revision,
-            [&context, key, definition, conditional, on_done = std::move(on_done)](const absl::Status& status) mutable {
-              if (status.ok()) return create_keyspace(context, *definition, conditional, std::move(on_done));
-              on_done(absl::UnavailableError(describe_key(key) + " is still being dropped"));
-            });
-      });
+        finish_keyspace_drop(context, result->descriptor, result->revision,
+                             [&context, key, definition, statement, conditional,
+                              on_done = std::move(on_done)](const absl::Status& status) mutable {
+                               if (status.ok())
+                                 return create_keyspace(context, *definition, conditional, statement,
+                                                        std::move(on_done));
+                               on_done(absl::UnavailableError(describe_key(key) + " is still being dropped"));
+                             });
+      },
+      {statement, ChangeKind::kAddition});
 }
 
 void alter_keyspace(Context& context, const std::string& keyspace_name, uint64_t keyspace_id,
-                    Editor<KeyspaceOptions> editor, ChangeCallback on_done) {
+                    Editor<KeyspaceOptions> editor, const StatementPointer& statement, ChangeCallback on_done) {
   auto edit_options = [editor = std::move(editor)](KeyspaceDescriptor& keyspace) -> absl::StatusOr<Edit> {
     TIDEMARK_RETURN_IF_ERROR(editor(*keyspace.mutable_options()));
     return make_keyspace_edit(EventMessage::CHANGE_UPDATED, keyspace);
   };
   change_descriptor<KeyspaceDescriptor>(context, make_keyspace_key(keyspace_name),
                                         require_keyspace(keyspace_name, keyspace_id, std::move(edit_options)),
-                                        std::move(on_done));
+                                        std::move(on_done), {statement, ChangeKind::kReplacement});
 }
 
 void drop_keyspace(Context& context, const std::string& keyspace_name, uint64_t keyspace_id, Conditional conditional,
-                   ChangeCallback on_done) {
-  const RegisterKey key = make_keyspace_key(keyspace_name);
-  update_descriptor<KeyspaceDescriptor>(
-      context, key,
-      [keyspace_id](KeyspaceDescriptor& keyspace, const RegisterRecord& /*parent*/) {
-        if (!is_expected_keyspace(keyspace, keyspace_id)) return Edit{};
-        keyspace.set_state(OBJECT_STATE_DROPPING);
-        return make_silent_edit();
-      },
-      [&context, key, conditional, on_done = std::move(on_done)](const UpdatedKeyspace& result) mutable {
-        if (!result.ok()) return on_done(result.status());
-        absl::StatusOr<bool> outcome = result->is_changed;
-        if (!result->is_changed && conditional == Conditional::kNo) outcome = make_not_found_error(key);
-        finish_keyspace_drop(context, result->descriptor, result->revision,
-                             report_completion(std::move(outcome), std::move(on_done)));
-      });
+                   const StatementPointer& statement, ChangeCallback on_done) {
+  run_drop(context, {make_keyspace_key(keyspace_name), keyspace_id, conditional, statement}, std::move(on_done));
 }
 
 void list_settled_tables(Context& context, const KeyspaceDescriptor& keyspace, uint64_t revision,

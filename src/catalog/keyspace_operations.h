@@ -8,11 +8,12 @@
 // The keyspace statements of Catalog, which states their contracts.
 namespace tidemark::catalog {
 
-void create_keyspace(Context& context, KeyspaceDescriptor keyspace, Conditional conditional, ChangeCallback on_done);
+void create_keyspace(Context& context, KeyspaceDescriptor keyspace, Conditional conditional,
+                     const StatementPointer& statement, ChangeCallback on_done);
 void alter_keyspace(Context& context, const std::string& keyspace_name, uint64_t keyspace_id,
-                    Editor<KeyspaceOptions> editor, ChangeCallback on_done);
+                    Editor<KeyspaceOptions> editor, const StatementPointer& statement, ChangeCallback on_done);
 void drop_keyspace(Context& context, const std::string& keyspace_name, uint64_t keyspace_id, Conditional conditional,
-                   ChangeCallback on_done);
+                   const StatementPointer& statement, ChangeCallback on_done);
 
 // If the published descriptor `keyspace` is dropping: drops its tables, also those that are being created, then frees
 // the name. Idempotent, and safe however late it runs.

@@ -19,14 +19,19 @@ Edit make_role_edit(const Enforcement& enforcement) {
 
 // Applies `editor` to the role if it exists.
 void change_role(Context& context, const std::string& role_name, Conditional conditional,
-                 std::function<absl::StatusOr<Edit>(RoleDescriptor&)> editor, ChangeCallback on_done) {
+                 std::function<absl::StatusOr<Edit>(RoleDescriptor&)> editor, const Ordering& ordering,
+                 ChangeCallback on_done) {
   const RegisterKey key = make_role_key(role_name);
   change_descriptor<RoleDescriptor>(
       context, key,
       [key, conditional, editor = std::move(editor)](RoleDescriptor& role, const RegisterRecord& /*parent*/) {
-        return is_visible(role) ? editor(role) : skip_or_fail(conditional, make_not_found_error(key));
+        if (is_visible(role)) return editor(role);
+        absl::StatusOr<Edit> edit = skip_or_fail(conditional, make_not_found_error(key));
+        // The drop may have timed out before its floor was raised.
+        if (edit.ok()) edit->enforcement = make_restriction(role);
+        return edit;
       },
-      std::move(on_done));
+      std::move(on_done), ordering);
 }
 
 // Replaces the role's permissions on the keyspace of `grant` with (permissions | added_bits) & ~removed_bits.
@@ -43,7 +48,7 @@ Edit edit_permissions(RoleDescriptor& role, const Grant& grant, uint32_t added_b
   // An addition needs no floor, because a refusal always rests on a strong read.
   const Enforcement enforcement = removed_bits == 0 ? Enforcement() : make_restriction(role);
   // A revocation without effect is still a change, whose time refuses a delayed GRANT.
-  if (removed_bits == 0 && permissions == iterator->permissions()) return {};
+  if (removed_bits == 0 && permissions == iterator->permissions()) return {.recording_interval = kRecordingInterval};
   iterator->set_permissions(permissions);
   if (permissions == 0) grants.erase(iterator);
   return make_role_edit(enforcement);
@@ -51,7 +56,8 @@ Edit edit_permissions(RoleDescriptor& role, const Grant& grant, uint32_t added_b
 
 }  // namespace
 
-void create_role(Context& context, RoleDescriptor role, Conditional conditional, ChangeCallback on_done) {
+void create_role(Context& context, RoleDescriptor role, Conditional conditional, const StatementPointer& statement,
+                 ChangeCallback on_done) {
   const RegisterKey key = make_role_key(role.name());
   role.set_role_id(generate_object_id(context));
   role.set_state(OBJECT_STATE_LIVE);
@@ -63,10 +69,11 @@ void create_role(Context& context, RoleDescriptor role, Conditional conditional,
         current = role;
         return make_silent_edit();
       },
-      std::move(on_done));
+      std::move(on_done), {statement, ChangeKind::kAddition});
 }
 
-void alter_role(Context& context, const std::string& role_name, Editor<RoleDescriptor> editor, ChangeCallback on_done) {
+void alter_role(Context& context, const std::string& role_name, Editor<RoleDescriptor> editor,
+                const StatementPointer& statement, ChangeCallback on_done) {
   auto edit_role = [editor = std::move(editor)](RoleDescriptor& role) -> absl::StatusOr<Edit> {
     const RoleDescriptor previous = role;
     TIDEMARK_RETURN_IF_ERROR(editor(role));
@@ -75,19 +82,23 @@ void alter_role(Context& context, const std::string& role_name, Editor<RoleDescr
     role.set_state(previous.state());
     return make_role_edit(make_restriction(role));
   };
-  change_role(context, role_name, Conditional::kNo, std::move(edit_role), std::move(on_done));
+  change_role(context, role_name, Conditional::kNo, std::move(edit_role), {statement, ChangeKind::kReplacement},
+              std::move(on_done));
 }
 
-void drop_role(Context& context, const std::string& role_name, Conditional conditional, ChangeCallback on_done) {
+void drop_role(Context& context, const std::string& role_name, Conditional conditional,
+               const StatementPointer& statement, ChangeCallback on_done) {
   auto clear_role = [](RoleDescriptor& role) {
     const Enforcement enforcement = make_restriction(role);
     role.Clear();
+    role.set_role_id(enforcement.object_id);
     return make_role_edit(enforcement);
   };
-  change_role(context, role_name, conditional, clear_role, std::move(on_done));
+  change_role(context, role_name, conditional, clear_role, {statement, ChangeKind::kRemoval}, std::move(on_done));
 }
 
-void grant_permissions(Context& context, const std::string& role_name, Grant grant, ChangeCallback on_done) {
+void grant_permissions(Context& context, const std::string& role_name, Grant grant, const StatementPointer& statement,
+                       ChangeCallback on_done) {
   // A missing id would turn a grant on one keyspace into a grant on all.
   if (grant.keyspace_name().empty() != (grant.keyspace_id() == 0)) {
     return on_done(absl::InvalidArgumentError("a grant needs both keyspace_name and keyspace_id, or neither"));
@@ -97,16 +108,17 @@ void grant_permissions(Context& context, const std::string& role_name, Grant gra
       [grant = std::move(grant)](RoleDescriptor& role) {
         return edit_permissions(role, grant, grant.permissions(), 0);
       },
-      std::move(on_done));
+      {statement, ChangeKind::kAddition}, std::move(on_done));
 }
 
-void revoke_permissions(Context& context, const std::string& role_name, Grant grant, ChangeCallback on_done) {
+void revoke_permissions(Context& context, const std::string& role_name, Grant grant, const StatementPointer& statement,
+                        ChangeCallback on_done) {
   change_role(
       context, role_name, Conditional::kNo,
       [grant = std::move(grant)](RoleDescriptor& role) {
         return edit_permissions(role, grant, 0, grant.permissions());
       },
-      std::move(on_done));
+      {statement, ChangeKind::kRemoval}, std::move(on_done));
 }
 
 }  // namespace tidemark::catalog

@@ -7,10 +7,15 @@
 // The role statements of Catalog, which states their contracts.
 namespace tidemark::catalog {
 
-void create_role(Context& context, RoleDescriptor role, Conditional conditional, ChangeCallback on_done);
-void alter_role(Context& context, const std::string& role_name, Editor<RoleDescriptor> editor, ChangeCallback on_done);
-void drop_role(Context& context, const std::string& role_name, Conditional conditional, ChangeCallback on_done);
-void grant_permissions(Context& context, const std::string& role_name, Grant grant, ChangeCallback on_done);
-void revoke_permissions(Context& context, const std::string& role_name, Grant grant, ChangeCallback on_done);
+void create_role(Context& context, RoleDescriptor role, Conditional conditional, const StatementPointer& statement,
+                 ChangeCallback on_done);
+void alter_role(Context& context, const std::string& role_name, Editor<RoleDescriptor> editor,
+                const StatementPointer& statement, ChangeCallback on_done);
+void drop_role(Context& context, const std::string& role_name, Conditional conditional,
+               const StatementPointer& statement, ChangeCallback on_done);
+void grant_permissions(Context& context, const std::string& role_name, Grant grant, const StatementPointer& statement,
+                       ChangeCallback on_done);
+void revoke_permissions(Context& context, const std::string& role_name, Grant grant, const StatementPointer& statement,
+                        ChangeCallback on_done);
 
 }  // namespace tidemark::catalog

@@ -5,6 +5,8 @@
 
 #include "base/check.h"
 #include "catalog/type_usage.h"
+#include "catalog/write_block.h"
+#include "model/mutation.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -111,6 +113,8 @@ void begin_generation(const Environment& environment, uint32_t generation, Table
   table.set_state(OBJECT_STATE_LIVE);
   table.set_generation(generation);
   table.set_store_format(environment.format_gate.get_store_format());
+  table.clear_write_block();
+  table.clear_next_generation_start();
   table.clear_generation_start();
   if (const std::optional<ClockMicros> clock_micros = environment.read_clock()) {
     table.mutable_generation_start()->set_generation(generation);
@@ -125,7 +129,7 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   if (table.state() != OBJECT_STATE_ABSENT) {
     // The caller finishes a drop and tries again. A table of an earlier keyspace was read before its drop.
     if (!is_visible(table) || table.keyspace_id() != keyspace.keyspace_id()) return Edit{};
-    return skip_or_fail(conditional, make_already_exists_error(make_table_key(table)));
+    return skip_or_fail(conditional, make_already_exists_error(make_table_key(table)), kCreationRecordingInterval);
   }
   const uint32_t generation = table.generation() + 1;
   table = definition;
@@ -146,33 +150,111 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   return edit;
 }
 
-// Moves the table to `state`, unless it is there, and completes that operation.
-void run_fenced_operation(Context& context, const TableReference& reference, ObjectState state, Conditional conditional,
-                          ChangeCallback on_done) {
-  // The statement's result, as of the editor's last run.
-  const auto outcome = std::make_shared<absl::StatusOr<bool>>();
+// One TRUNCATE or DROP TABLE.
+struct Removal {
+  TableReference reference;
+  ObjectState state{};  // OBJECT_STATE_TRUNCATING or OBJECT_STATE_DROPPING.
+  Conditional conditional{};
+  StatementPointer statement;
+  std::optional<EnforcedBlock> block;
+  StoreName blocked_store;
+  // As of the editor's last run: the statement's result, and whether it has yet to enforce a block.
+  absl::StatusOr<bool> outcome = false;
+  bool needs_block = false;
+};
+
+// Returns the time at which the truncation of `table` is ordered, or nullopt if that is the time at which it ends.
+std::optional<ClockMicros> find_truncation_time(const TableDescriptor& table) {
+  const GenerationStart& start = table.next_generation_start();
+  if (start.generation() != table.generation() + 1 || start.clock_micros() == 0) return std::nullopt;
+  return start.clock_micros();
+}
+
+// A truncation that is under way also serves a later one: no write to the next generation is acknowledged yet.
+Edit join_truncation(std::optional<ClockMicros> start_micros, TableDescriptor& table) {
+  const std::optional<ClockMicros> truncation_micros = find_truncation_time(table);
+  if (!truncation_micros || (start_micros && *start_micros <= *truncation_micros)) return {};
+  table.mutable_next_generation_start()->set_clock_micros(start_micros.value_or(0));
+  return make_silent_edit();
+}
+
+// Adds a write block, or moves the table to removal.state if its writes have stopped.
+absl::StatusOr<Edit> advance_removal(Context& context, Removal& removal, TableDescriptor& table) {
+  const bool is_blocked_store = removal.block && removal.blocked_store == get_store_name(table);
+  if (removal.state == OBJECT_STATE_TRUNCATING) {
+    const auto start_micros = removal.statement ? removal.statement->find_start_micros() : std::nullopt;
+    if (table.state() == OBJECT_STATE_TRUNCATING) return join_truncation(start_micros, table);
+    // A concurrent statement has ended the generation.
+    if (removal.block && !is_blocked_store && start_micros <= find_generation_start(table)) {
+      return Edit{.notification = Notification()};
+    }
+  }
+  if (table.state() == OBJECT_STATE_LIVE) {
+    removal.needs_block = !is_blocked_store || get_block_id(table) != removal.block->block_id;
+    if (removal.needs_block) return add_write_block(context, table);
+    table.mutable_next_generation_start()->set_generation(table.generation() + 1);
+    table.mutable_next_generation_start()->set_clock_micros(removal.block->removal_micros);
+  }
+  table.clear_write_block();
+  table.set_state(removal.state);
+  return make_silent_edit();
+}
+
+absl::StatusOr<Edit> edit_removed_table(Context& context, Removal& removal, TableDescriptor& table,
+                                        const RegisterRecord& parent) {
+  const absl::Status status = resolve_reference(removal.reference, table, parent).status();
+  removal.outcome = true;
+  removal.needs_block = false;
+  if (status.ok()) return advance_removal(context, removal, table);
+  if (removal.state == OBJECT_STATE_DROPPING && is_hidden_table(table, parent)) {
+    table.set_state(OBJECT_STATE_DROPPING);
+    return make_silent_edit();
+  }
+  if (removal.conditional == Conditional::kNo || !absl::IsNotFound(status)) {
+    removal.outcome = status;
+    return Edit{};
+  }
+  removal.outcome = false;
+  return Edit{.recording_interval = kRecordingInterval};
+}
+
+// Blocks the table's writes, moves it to removal->state unless it is there, and completes that operation.
+void run_fenced_operation(Context& context, const std::shared_ptr<Removal>& removal, ChangeCallback on_done) {
+  // A truncation commutes with the other statements; only writes order it.
+  const Ordering ordering{removal->state == OBJECT_STATE_DROPPING ? removal->statement : nullptr, ChangeKind::kRemoval,
+                          removal->block ? kRemovalTolerance : kStatementTolerance};
   update_descriptor<TableDescriptor>(
-      context, make_table_key(reference),
-      [reference, state, conditional, outcome](TableDescriptor& table, const RegisterRecord& parent) {
-        const absl::Status status = resolve_reference(reference, table, parent).status();
-        *outcome = status.ok();
-        if (!status.ok() && (conditional == Conditional::kNo || !absl::IsNotFound(status))) *outcome = status;
-        const bool is_affected = status.ok() || (state == OBJECT_STATE_DROPPING && is_hidden_table(table, parent));
-        if (!is_affected || table.state() == state) return Edit{};
-        table.set_state(state);
-        return make_silent_edit();
+      context, make_table_key(removal->reference),
+      [&context, removal](TableDescriptor& table, const RegisterRecord& parent) {
+        return edit_removed_table(context, *removal, table, parent);
       },
-      [&context, outcome, on_done = std::move(on_done)](const UpdatedTable& result) mutable {
+      [&context, removal, on_done = std::move(on_done)](const UpdatedTable& result) mutable {
         if (!result.ok()) return on_done(result.status());
-        // A concurrent drop is finished too, so that "does not exist" implies that no write is acknowledged any more.
-        finish_table_operation(context, result->descriptor,
-                               report_completion(result->is_changed ? true : *outcome, std::move(on_done)));
-      });
+        const TableDescriptor& table = result->descriptor;
+        if (!removal->needs_block) {
+          // A concurrent drop is finished too, so that "does not exist" implies that no write is acknowledged any more.
+          return finish_table_operation(context, table, report_completion(removal->outcome, std::move(on_done)));
+        }
+        if (get_block_id(table) == 0) return run_fenced_operation(context, removal, std::move(on_done));
+        const StoreName store_name = get_store_name(table);
+        enforce_write_block(
+            context, table.keyspace_id(), {table.table_id(), result->revision}, get_block_id(table), removal->statement,
+            [store_name](ResultCallback<std::vector<StoreName>> on_listed) { on_listed(std::vector{store_name}); },
+            [&context, removal, store_name,
+             on_done = std::move(on_done)](const absl::StatusOr<EnforcedBlock>& block) mutable {
+              if (!block.ok()) return on_done(block.status());
+              removal->block = *block;
+              removal->blocked_store = store_name;
+              run_fenced_operation(context, removal, std::move(on_done));
+            });
+      },
+      ordering);
 }
 
 }  // namespace
 
-void create_table(Context& context, TableDescriptor table, Conditional conditional, ChangeCallback on_done) {
+void create_table(Context& context, TableDescriptor table, Conditional conditional, const StatementPointer& statement,
+                  ChangeCallback on_done) {
   const auto definition = std::make_shared<const TableDescriptor>(std::move(table));
   const auto is_name_taken = std::make_shared<bool>();
   update_descriptor<TableDescriptor>(
@@ -182,21 +264,23 @@ void create_table(Context& context, TableDescriptor table, Conditional condition
             is_visible(current) && parse_keyspace(parent, definition->keyspace_name(), current.keyspace_id()).ok();
         return edit_new_table(context, *definition, conditional, current, parent);
       },
-      [&context, definition, conditional, is_name_taken,
+      [&context, definition, conditional, is_name_taken, statement,
        on_done = std::move(on_done)](const UpdatedTable& result) mutable {
         if (!result.ok()) return on_done(result.status());
         if (result->is_changed || *is_name_taken) return on_done(result->is_changed);
         finish_table_operation(
             context, result->descriptor,
-            [&context, definition, conditional, on_done = std::move(on_done)](const absl::Status& status) mutable {
-              if (status.ok()) return create_table(context, *definition, conditional, std::move(on_done));
+            [&context, definition, conditional, statement,
+             on_done = std::move(on_done)](const absl::Status& status) mutable {
+              if (status.ok()) return create_table(context, *definition, conditional, statement, std::move(on_done));
               on_done(absl::UnavailableError(describe_key(make_table_key(*definition)) + " is still being dropped"));
             });
-      });
+      },
+      {statement, ChangeKind::kAddition});
 }
 
 void add_attributes(Context& context, const TableReference& reference, std::vector<Attribute> attributes,
-                    Conditional conditional, ChangeCallback on_done) {
+                    Conditional conditional, const StatementPointer& statement, ChangeCallback on_done) {
   change_descriptor<TableDescriptor>(
       context, make_table_key(reference),
       [&context, reference, attributes = std::move(attributes), conditional](
@@ -212,30 +296,35 @@ void add_attributes(Context& context, const TableReference& reference, std::vect
         table.set_keyspace_revision(parent.revision());
         return make_alteration_edit(table, /*changes_mutations=*/false);
       },
-      std::move(on_done));
+      std::move(on_done), {statement, ChangeKind::kAddition});
 }
 
 void alter_table(Context& context, const TableReference& reference, Editor<TableOptions> editor,
-                 ChangeCallback on_done) {
-  change_descriptor<TableDescriptor>(
-      context, make_table_key(reference),
-      [reference, editor = std::move(editor)](TableDescriptor& table,
-                                              const RegisterRecord& parent) -> absl::StatusOr<Edit> {
-        TIDEMARK_RETURN_IF_ERROR(resolve_reference(reference, table, parent).status());
-        const uint32_t previous_ttl_seconds = table.options().default_ttl_seconds();
-        TIDEMARK_RETURN_IF_ERROR(editor(*table.mutable_options()));
-        return make_alteration_edit(table, table.options().default_ttl_seconds() != previous_ttl_seconds);
-      },
+                 const StatementPointer& statement, ChangeCallback on_done) {
+  change_descriptor<TableDescriptor>(context, make_table_key(reference),
+                                     [reference, editor = std::move(editor)](
+                                         TableDescriptor& table, const RegisterRecord& parent) -> absl::StatusOr<Edit> {
+                                       TIDEMARK_RETURN_IF_ERROR(resolve_reference(reference, table, parent).status());
+                                       const uint32_t previous_ttl_seconds = table.options().default_ttl_seconds();
+                                       TIDEMARK_RETURN_IF_ERROR(editor(*table.mutable_options()));
+                                       return make_alteration_edit(
+                                           table, table.options().default_ttl_seconds() != previous_ttl_seconds);
+                                     },
+                                     std::move(on_done), {statement, ChangeKind::kReplacement});
+}
+
+void truncate_table(Context& context, const TableReference& reference, const StatementPointer& statement,
+                    ChangeCallback on_done) {
+  run_fenced_operation(
+      context, std::make_shared<Removal>(Removal{reference, OBJECT_STATE_TRUNCATING, Conditional::kNo, statement}),
       std::move(on_done));
 }
 
-// A truncation that is already under way also serves this one: no write to the next generation is acknowledged yet.
-void truncate_table(Context& context, const TableReference& reference, ChangeCallback on_done) {
-  run_fenced_operation(context, reference, OBJECT_STATE_TRUNCATING, Conditional::kNo, std::move(on_done));
-}
-
-void drop_table(Context& context, const TableReference& reference, Conditional conditional, ChangeCallback on_done) {
-  run_fenced_operation(context, reference, OBJECT_STATE_DROPPING, conditional, std::move(on_done));
+void drop_table(Context& context, const TableReference& reference, Conditional conditional,
+                const StatementPointer& statement, ChangeCallback on_done) {
+  run_fenced_operation(context,
+                       std::make_shared<Removal>(Removal{reference, OBJECT_STATE_DROPPING, conditional, statement}),
+                       std::move(on_done));
 }
 
 void finish_table_operation(Context& context, const TableDescriptor& table, StatusCallback on_done) {
@@ -243,21 +332,32 @@ void finish_table_operation(Context& context, const TableDescriptor& table, Stat
   // A drop may have overtaken a truncation of the fenced store; the fence serves either.
   auto edit_fenced_table = [&context, store_name = get_store_name(table)](TableDescriptor& current,
                                                                           const RegisterRecord& parent) {
-    if (!is_unfinished_table(current) || get_store_name(current) != store_name) return Edit{};
+    // The drop of a keyspace invalidates all of its tables at once.
+    const bool is_awaited = parse_keyspace(parent, current.keyspace_name(), current.keyspace_id()).ok();
+    if (!is_unfinished_table(current) || get_store_name(current) != store_name) {
+      // The node that finished the operation may not have notified the caches yet.
+      return Edit{.notification = Notification(), .is_awaited = is_awaited};
+    }
     if (current.state() == OBJECT_STATE_TRUNCATING) {
+      const std::optional<ClockMicros> truncation_micros = find_truncation_time(current);
       begin_generation(context.environment, current.generation() + 1, current);
+      if (truncation_micros) {
+        current.mutable_generation_start()->set_generation(current.generation());
+        current.mutable_generation_start()->set_clock_micros(*truncation_micros);
+      }
       if (current.has_generation_start()) current.mutable_generation_start()->set_is_truncation(true);
       return Edit{.is_changed = true, .notification = Notification()};
     }
     current.set_state(OBJECT_STATE_ABSENT);
     current.clear_attributes();
     current.clear_options();
+    current.clear_write_block();
+    current.clear_next_generation_start();
     Edit edit = make_table_edit(EventMessage::CHANGE_DROPPED, current);
-    // The drop of a keyspace invalidates all of its tables at once.
-    edit.is_awaited = parse_keyspace(parent, current.keyspace_name(), current.keyspace_id()).ok();
+    edit.is_awaited = is_awaited;
     return edit;
   };
-  context.fence_queue.write_fence(table.keyspace_id(), get_store_name(table),
+  context.fence_queue.write_fence(table.keyspace_id(), make_fence_mutation(get_store_name(table)),
                                   [&context, key = make_table_key(table), edit_fenced_table,
                                    on_done = std::move(on_done)](const absl::Status& status) mutable {
                                     if (!status.ok()) return on_done(status);

@@ -10,13 +10,16 @@ namespace tidemark::catalog {
 
 using TableReference = Catalog::TableReference;
 
-void create_table(Context& context, TableDescriptor table, Conditional conditional, ChangeCallback on_done);
+void create_table(Context& context, TableDescriptor table, Conditional conditional, const StatementPointer& statement,
+                  ChangeCallback on_done);
 void add_attributes(Context& context, const TableReference& reference, std::vector<Attribute> attributes,
-                    Conditional conditional, ChangeCallback on_done);
+                    Conditional conditional, const StatementPointer& statement, ChangeCallback on_done);
 void alter_table(Context& context, const TableReference& reference, Editor<TableOptions> editor,
-                 ChangeCallback on_done);
-void truncate_table(Context& context, const TableReference& reference, ChangeCallback on_done);
-void drop_table(Context& context, const TableReference& reference, Conditional conditional, ChangeCallback on_done);
+                 const StatementPointer& statement, ChangeCallback on_done);
+void truncate_table(Context& context, const TableReference& reference, const StatementPointer& statement,
+                    ChangeCallback on_done);
+void drop_table(Context& context, const TableReference& reference, Conditional conditional,
+                const StatementPointer& statement, ChangeCallback on_done);
 
 inline bool is_unfinished_table(const TableDescriptor& table) {
   return table.state() == OBJECT_STATE_DROPPING || table.state() == OBJECT_STATE_TRUNCATING;

@@ -19,6 +19,17 @@ inline constexpr Duration kWriteDrainDelay = std::chrono::milliseconds(250);
 inline constexpr Duration kRoleLease = std::chrono::milliseconds(450);
 inline constexpr Duration kMinRoleRestrictionTime = std::chrono::milliseconds(500);
 
+// A statement may override one that started up to this much later.
+inline constexpr Duration kStatementTolerance = std::chrono::milliseconds(200);
+// TRUNCATE and DROP may remove what started up to this much later, since they need that long to stop the writes.
+inline constexpr Duration kRemovalTolerance = std::chrono::milliseconds(1500);
+// A statement without effect is recorded unless the recorded start is at most this much earlier.
+inline constexpr Duration kRecordingInterval = std::chrono::milliseconds(40);
+// The same for CREATE of a keyspace, type or table, which many clients repeat at once.
+inline constexpr Duration kCreationRecordingInterval = std::chrono::seconds(1);
+// A request cancels a write block of this age. Without a request, a replica cancels it after kBroadcastTimeout.
+inline constexpr Duration kWriteBlockTimeout = std::chrono::seconds(2);
+
 inline constexpr Duration kWatchRenewalInterval = std::chrono::seconds(10);
 inline constexpr Duration kWatchLease = 2 * kWatchRenewalInterval;
 // How long a replica can repeat an event for a watcher that missed it.

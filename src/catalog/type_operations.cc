@@ -44,13 +44,14 @@ absl::StatusOr<Edit> mark_type(KeyspaceDescriptor& keyspace, const std::string& 
 }  // namespace
 
 void create_type(Context& context, const std::string& keyspace_name, uint64_t keyspace_id, UserType type,
-                 Conditional conditional, ChangeCallback on_done) {
+                 Conditional conditional, const StatementPointer& statement, ChangeCallback on_done) {
   type.clear_drop_id();
   auto add_type = [&context, type = std::move(type),
                    conditional](KeyspaceDescriptor& keyspace) -> absl::StatusOr<Edit> {
     if (find_type_index(keyspace, type.name()) >= 0) {
       return skip_or_fail(
-          conditional, absl::AlreadyExistsError(fmt::format("A user type with name '{}' already exists", type.name())));
+          conditional, absl::AlreadyExistsError(fmt::format("A user type with name '{}' already exists", type.name())),
+          kCreationRecordingInterval);
     }
     for (const TypeField& field : type.fields()) {
       TIDEMARK_RETURN_IF_ERROR(check_types_usable(keyspace, field.user_type_names()));
@@ -61,11 +62,11 @@ void create_type(Context& context, const std::string& keyspace_name, uint64_t ke
   };
   change_descriptor<KeyspaceDescriptor>(context, make_descriptor_key(DescriptorKind::kKeyspace, keyspace_name),
                                         require_keyspace(keyspace_name, keyspace_id, std::move(add_type)),
-                                        std::move(on_done));
+                                        std::move(on_done), {statement, ChangeKind::kAddition});
 }
 
 void drop_type(Context& context, const std::string& keyspace_name, uint64_t keyspace_id, const std::string& type_name,
-               Conditional conditional, ChangeCallback on_done) {
+               Conditional conditional, const StatementPointer& statement, ChangeCallback on_done) {
   const uint64_t drop_id = generate_object_id(context);
   update_descriptor<KeyspaceDescriptor>(
       context, make_descriptor_key(DescriptorKind::kKeyspace, keyspace_name),
@@ -86,7 +87,8 @@ void drop_type(Context& context, const std::string& keyspace_name, uint64_t keys
                            if (absl::IsInvalidArgument(status)) return on_done(status);
                            report_completion(true, std::move(on_done))(status);
                          });
-      });
+      },
+      {statement, ChangeKind::kRemoval});
 }
 
 const UserType* find_marked_type(const KeyspaceDescriptor& keyspace) {

@@ -9,11 +9,11 @@
 namespace tidemark::catalog {
 
 void create_type(Context& context, const std::string& keyspace_name, uint64_t keyspace_id, UserType type,
-                 Conditional conditional, ChangeCallback on_done);
+                 Conditional conditional, const StatementPointer& statement, ChangeCallback on_done);
 
 // Marks the type, so that no table starts to use it, checks the tables, then removes the type or the mark.
 void drop_type(Context& context, const std::string& keyspace_name, uint64_t keyspace_id, const std::string& type_name,
-               Conditional conditional, ChangeCallback on_done);
+               Conditional conditional, const StatementPointer& statement, ChangeCallback on_done);
 
 // Returns a type of the visible `keyspace` that is marked by an unfinished drop, or nullptr.
 const UserType* find_marked_type(const KeyspaceDescriptor& keyspace);

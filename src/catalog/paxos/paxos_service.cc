@@ -13,6 +13,7 @@ void PaxosService::handle_call(replication::LocalReplica& replica, NodeId /*call
   const RegisterKey key{request.partition(), request.name()};
   switch (request.operation_case()) {
     case PaxosRequest::kPrepare:
+      resumer_.follow_register(key, request.prepare().ballot().revision());
       return handle_prepare(replica, key, request.prepare(), std::move(reply));
     case PaxosRequest::kAccept:
       resumer_.follow_register(key, request.accept().ballot().revision());

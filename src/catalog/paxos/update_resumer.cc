@@ -44,7 +44,9 @@ void UpdateResumer::handle_inspect(replication::LocalReplica& replica, const Ins
         const absl::StatusOr<AcceptorPage> page = decode_acceptor_page(rows);
         if (!page.ok()) return;
         for (const AcceptorRow& row : page->rows) {
-          const uint64_t revision = get_ballot_revision(row.accepted_ballot);
+          // A promise of round 0 belongs to no proposal.
+          const uint64_t revision =
+              get_ballot_revision(row.promised_ballot.logical_counter == 0 ? row.accepted_ballot : row.promised_ballot);
           if (revision == 0) continue;
           replica.read_local(
               make_point_request(kDescriptorStore, row.key),

@@ -19,8 +19,9 @@ struct ResumableOperations {
 };
 
 // Finishes what a failed node left behind: an accepted record that was never published, which could otherwise take
-// effect at any later time, and an unfinished operation. Every acceptor follows each record that it accepted until
-// neither applies, and finds those records again after a restart with one background scan.
+// effect at any later time, and an unfinished operation. Every acceptor follows each revision that it promised or
+// accepted until neither applies, and finds those revisions again after a restart with one background scan. An accept
+// follows two promises, so any two replicas settle it without the third.
 class UpdateResumer {
  public:
   // `region` is this node's; `delay` is how long a register must stay unchanged before this node acts.
@@ -30,7 +31,7 @@ class UpdateResumer {
   // Scans those of `shard_ids` that the previous call did not name.
   void set_replica_shards(const std::vector<ShardId>& shard_ids);
 
-  // This node's replica has accepted `revision` of `key`.
+  // This node's replica has promised or accepted `revision` of `key`.
   void follow_register(const RegisterKey& key, uint64_t revision);
 
   // Serves one page of the scan.

@@ -128,8 +128,7 @@ std::string Execution::make_revision_guards(const StoreName& store_name) const {
     const auto& schema = *static_cast<const TableSchema*>(table->compiled_schema.get());
     if (schema.store_name != store_name) continue;
     append_revision_guard(guards, store_name, {store_name.table_id, table->revision});
-    if (table->uses_user_types)
-      append_revision_guard(guards, store_name, {schema.keyspace_id, table->keyspace->revision});
+    append_revision_guard(guards, store_name, {schema.keyspace_id, table->keyspace->revision});
   }
   return guards;
 }

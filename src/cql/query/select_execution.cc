@@ -209,9 +209,10 @@ class SelectExecution final : public Execution {
                                            self->store_result(std::move(result), destination);
                                          });
     }
+    VirtualRead read = make_virtual_read(get_plan(), request_, *evaluator_);
+    read.is_local = get_read_level() == replication::ReadLevel::kLocal;
     virtual_rows_->read_virtual_rows(
-        make_virtual_read(get_plan(), request_, *evaluator_),
-        [self = share_as<SelectExecution>(), &destination, request = request_](absl::StatusOr<VirtualRows> rows) {
+        read, [self = share_as<SelectExecution>(), &destination, request = request_](absl::StatusOr<VirtualRows> rows) {
           self->evaluator_->record_error(rows.status());
           if (rows.ok())
             destination = {Outcome::kSuccess, encode_virtual_rows(*self->get_select().schema, request, *rows)};

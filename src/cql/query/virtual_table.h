@@ -25,6 +25,7 @@ struct VirtualRead {
   // reversed.
   std::optional<std::string> first_clustering_text;
   size_t row_count_hint = 0;
+  bool is_local = false;  // The consistency level permits rows that miss acknowledged changes.
 };
 
 struct VirtualRows {

@@ -82,8 +82,8 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
 
   void list_keyspaces() {
     visit_descriptors<KeyspaceDescriptor>(
-        [&catalog = catalog_](std::string cursor, auto on_page) {
-          catalog.list_keyspaces(std::move(cursor), std::move(on_page));
+        [&catalog = catalog_, fallback = request_.fallback](std::string cursor, auto on_page) {
+          catalog.list_keyspaces(std::move(cursor), std::move(on_page), fallback);
         },
         [this](KeyspaceDescriptor keyspace) { add_listed_keyspace(std::move(keyspace)); },
         [this, self = shared_from_this()](const absl::Status& status) {
@@ -145,7 +145,8 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
                              }
                              const bool is_unreachable =
                                  absl::IsUnavailable(keyspace.status()) || absl::IsDeadlineExceeded(keyspace.status());
-                             if (!is_unreachable || freshness == catalog::Freshness::kCached)
+                             if (!is_unreachable || freshness == catalog::Freshness::kCached ||
+                                 request_.fallback == catalog::Fallback::kNone)
                                return finish_read(keyspace.status());
                              // Like the catalog's listings: drivers must be able to connect to a node that is cut off.
                              read_keyspace(candidate, catalog::Freshness::kCached);
@@ -162,32 +163,35 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
                          first_name.empty() ? "" : catalog::make_table_cursor(keyspace_name, first_name));
     }
     if (!validate_object_name("Table", *request_.table_name).ok()) return finish_read(absl::OkStatus());
-    catalog_.read_table(keyspace_name, *request_.table_name,
-                        [this, self = shared_from_this(), &candidate](absl::StatusOr<TableDescriptor> table) {
-                          if (table.ok()) add_table(candidate, std::move(*table));
-                          limit_page();
-                          finish_read(table.status());
-                        });
+    catalog_.read_table(
+        keyspace_name, *request_.table_name,
+        [this, self = shared_from_this(), &candidate](absl::StatusOr<TableDescriptor> table) {
+          if (table.ok()) add_table(candidate, std::move(*table));
+          limit_page();
+          finish_read(table.status());
+        },
+        request_.fallback);
   }
 
   void list_tables(const std::string& keyspace_name, std::string cursor) {
-    catalog_.list_tables(keyspace_name, std::move(cursor),
-                         [this, self = shared_from_this(), keyspace_name](absl::StatusOr<Page<TableDescriptor>> page) {
-                           if (!page.ok()) return finish_read(page.status());
-                           Candidate& candidate = group_.at(keyspace_name);
-                           for (TableDescriptor& table : page->descriptors) add_table(candidate, std::move(table));
-                           limit_page();
-                           if (candidate.size_bytes > kMaxUndividedBytes) {
-                             return finish_read(
-                                 make_invalid_error("The table definitions of keyspace {} exceed {} bytes; select "
-                                                    "single tables, or page through system_schema in ascending order",
-                                                    keyspace_name, kMaxUndividedBytes));
-                           }
-                           const bool is_page_full =
-                               page_.next_keyspace_name && *page_.next_keyspace_name <= keyspace_name;
-                           page->next_cursor.empty() || is_page_full ? finish_read(absl::OkStatus())
-                                                                     : list_tables(keyspace_name, page->next_cursor);
-                         });
+    catalog_.list_tables(
+        keyspace_name, std::move(cursor),
+        [this, self = shared_from_this(), keyspace_name](absl::StatusOr<Page<TableDescriptor>> page) {
+          if (!page.ok()) return finish_read(page.status());
+          Candidate& candidate = group_.at(keyspace_name);
+          for (TableDescriptor& table : page->descriptors) add_table(candidate, std::move(table));
+          limit_page();
+          if (candidate.size_bytes > kMaxUndividedBytes) {
+            return finish_read(
+                make_invalid_error("The table definitions of keyspace {} exceed {} bytes; select "
+                                   "single tables, or page through system_schema in ascending order",
+                                   keyspace_name, kMaxUndividedBytes));
+          }
+          const bool is_page_full = page_.next_keyspace_name && *page_.next_keyspace_name <= keyspace_name;
+          page->next_cursor.empty() || is_page_full ? finish_read(absl::OkStatus())
+                                                    : list_tables(keyspace_name, page->next_cursor);
+        },
+        request_.fallback);
   }
 
   void add_table(Candidate& candidate, TableDescriptor table) const {

@@ -26,6 +26,7 @@ struct SchemaRequest {
   bool needs_tables = false;
   std::optional<std::string> table_name;  // Absent: all.
   size_t table_count_hint = 0;  // If nonzero, the read may stop after a keyspace once it has this many tables.
+  catalog::Fallback fallback = catalog::Fallback::kNone;
 };
 
 struct SchemaPage {
@@ -34,7 +35,8 @@ struct SchemaPage {
   std::string next_table_name;  // Empty if the next page has all of that keyspace.
 };
 
-// Reflects every change that was acknowledged before the call. Missing and invisible objects are omitted.
+// Without a fallback, reflects every change that was acknowledged before the call. Missing and invisible objects are
+// omitted.
 void read_schema(catalog::Catalog& catalog, catalog::RolePointer role, SchemaRequest request,
                  catalog::ResultCallback<SchemaPage> on_done);
 

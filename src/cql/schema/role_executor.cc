@@ -55,12 +55,6 @@ catalog::ChangeCallback finish_with_void(const OperationPointer& operation, Cond
   };
 }
 
-void check_role_order(const OperationPointer& operation, const std::string& role_name, bool is_creation,
-                      Task on_passed) {
-  check_descriptor_order(operation, catalog::make_descriptor_key(catalog::DescriptorKind::kRole, role_name),
-                         is_creation, std::move(on_passed));
-}
-
 void store_role(const OperationPointer& operation, const DefineRole& statement,
                 const std::optional<std::string>& password_hash) {
   const auto apply_options = [operation, &statement, password_hash](RoleDescriptor& role) {
@@ -73,7 +67,8 @@ void store_role(const OperationPointer& operation, const DefineRole& statement,
     RoleDescriptor role;
     role.set_name(statement.role_name);
     apply_options(role);
-    return operation->catalog.create_role(std::move(role), statement.conditional, finish_with_void(operation));
+    return operation->catalog.create_role(std::move(role), statement.conditional, finish_with_void(operation),
+                                          operation->catalog_statement);
   }
   const auto edit_role = [operation, apply_options](RoleDescriptor& role) {
     const RoleDescriptor& caller = operation->role->descriptor;
@@ -82,7 +77,8 @@ void store_role(const OperationPointer& operation, const DefineRole& statement,
     apply_options(role);
     return absl::OkStatus();
   };
-  operation->catalog.alter_role(statement.role_name, edit_role, finish_with_void(operation, statement.conditional));
+  operation->catalog.alter_role(statement.role_name, edit_role, finish_with_void(operation, statement.conditional),
+                                operation->catalog_statement);
 }
 
 void store_grant(const OperationPointer& operation, const ChangePermissions& statement, uint64_t keyspace_id) {
@@ -90,13 +86,13 @@ void store_grant(const OperationPointer& operation, const ChangePermissions& sta
   grant.set_keyspace_name(statement.keyspace);
   grant.set_keyspace_id(keyspace_id);
   grant.set_permissions(statement.permissions);
-  check_role_order(operation, statement.role_name, /*is_creation=*/false, [operation, &statement, grant] {
-    if (statement.is_grant) {
-      operation->catalog.grant_permissions(statement.role_name, grant, finish_with_void(operation));
-    } else {
-      operation->catalog.revoke_permissions(statement.role_name, grant, finish_with_void(operation));
-    }
-  });
+  if (statement.is_grant) {
+    operation->catalog.grant_permissions(statement.role_name, grant, finish_with_void(operation),
+                                         operation->catalog_statement);
+  } else {
+    operation->catalog.revoke_permissions(statement.role_name, grant, finish_with_void(operation),
+                                          operation->catalog_statement);
+  }
 }
 
 // A tenant must not learn of other tenants' roles, nor make its keyspace appear in their schema.
@@ -125,6 +121,10 @@ void authorize_grant(const OperationPointer& operation, const ChangePermissions&
                      [operation, &statement, remaining_bits](const absl::StatusOr<catalog::KeyspacePointer>& keyspace) {
                        if (!keyspace.ok()) return operation->finish_with_error(keyspace.status());
                        if (remaining_bits != 0) return authorize_grant(operation, statement, remaining_bits);
+                       if (*keyspace) {
+                         const absl::Status status = check_keyspace_order(*operation, (*keyspace)->descriptor);
+                         if (!status.ok()) return operation->finish_with_error(status);
+                       }
                        check_grantee(operation, statement, *keyspace ? (*keyspace)->descriptor.keyspace_id() : 0);
                      });
 }
@@ -139,14 +139,10 @@ absl::Status check_authentication_enabled(const SchemaOperation& operation) {
 void execute_statement(const OperationPointer& operation, const DefineRole& statement) {
   const absl::Status status = check_definition(*operation, statement);
   if (!status.ok()) return operation->on_done(status);
-  const auto store_in_order = [operation, &statement](const std::optional<std::string>& hash) {
-    check_role_order(operation, statement.role_name, statement.is_creation,
-                     [operation, &statement, hash] { store_role(operation, statement, hash); });
-  };
-  if (!statement.password) return store_in_order(statement.password_hash);
-  operation->hash_password(*statement.password, [operation, store_in_order](const absl::StatusOr<std::string>& hash) {
+  if (!statement.password) return store_role(operation, statement, statement.password_hash);
+  operation->hash_password(*statement.password, [operation, &statement](const absl::StatusOr<std::string>& hash) {
     if (!hash.ok()) return operation->on_done(hash.status());
-    store_in_order(*hash);
+    store_role(operation, statement, *hash);
   });
 }
 
@@ -157,9 +153,8 @@ void execute_statement(const OperationPointer& operation, const DropRole& statem
   if (statement.role_name == caller.name())
     status.Update(make_invalid_error("Cannot DROP the role of the current login"));
   if (!status.ok()) return operation->on_done(status);
-  check_role_order(operation, statement.role_name, /*is_creation=*/false, [operation, &statement] {
-    operation->catalog.drop_role(statement.role_name, statement.conditional, finish_with_void(operation));
-  });
+  operation->catalog.drop_role(statement.role_name, statement.conditional, finish_with_void(operation),
+                               operation->catalog_statement);
 }
 
 void execute_statement(const OperationPointer& operation, const ChangePermissions& statement) {

@@ -55,19 +55,10 @@ void finish_change(SchemaOperation& operation, const SchemaEvent& event, const a
   operation.on_done(make_error(ErrorCode::kAlreadyExists, std::string(is_changed.status().message()), details));
 }
 
-void check_order(const OperationPointer& operation, const SchemaEvent& event, Task on_passed) {
-  const SchemaStatement& statement = *operation->statement;
-  if (const auto* truncation = std::get_if<TruncateTable>(&statement))
-    return check_truncation_order(operation, truncation->table, std::move(on_passed));
-  // An addition undoes nothing.
-  if (std::holds_alternative<AddColumns>(statement) || std::holds_alternative<AddTypeField>(statement))
-    return on_passed();
-  const catalog::RegisterKey key =
-      event.target == Target::kTable
-          ? catalog::make_descriptor_key(catalog::DescriptorKind::kTable, event.keyspace_name, event.object_name)
-          : catalog::make_descriptor_key(catalog::DescriptorKind::kKeyspace, event.keyspace_name);
-  check_descriptor_order(operation, key, event.change == Change::kCreated && event.target != Target::kType,
-                         std::move(on_passed));
+// A drop in a missing keyspace must finish that keyspace's drop, and must prevail over a delayed creation.
+bool runs_without_keyspace(const SchemaEvent& event) {
+  return event.change == Change::kDropped && event.target != Target::kType &&
+         validate_object_name("Keyspace", event.keyspace_name).ok();
 }
 
 void run_change(const OperationPointer& operation, SchemaChange change) {
@@ -87,10 +78,15 @@ void run_change(const OperationPointer& operation, SchemaChange change) {
       operation->catalog, operation->role, change.event.keyspace_name, change.permission, change.freshness,
       [operation, event = change.event, apply_change = change.apply_change,
        on_done = ChangeCallback(handle_result)](const absl::StatusOr<KeyspacePointer>& keyspace) mutable {
-        if (!keyspace.ok()) return on_done(keyspace.status());
-        check_order(operation, event, [apply_change, keyspace = *keyspace, on_done = std::move(on_done)]() mutable {
-          apply_change(keyspace->descriptor, std::move(on_done));
-        });
+        if (absl::IsNotFound(keyspace.status()) && runs_without_keyspace(event)) {
+          KeyspaceDescriptor missing_keyspace;
+          missing_keyspace.set_name(event.keyspace_name);
+          missing_keyspace.set_keyspace_id(catalog::kMissingKeyspaceId);
+          return apply_change(missing_keyspace, std::move(on_done));
+        }
+        const absl::Status status =
+            keyspace.ok() ? check_keyspace_order(*operation, (*keyspace)->descriptor) : keyspace.status();
+        status.ok() ? apply_change((*keyspace)->descriptor, std::move(on_done)) : on_done(status);
       });
 }
 
@@ -146,10 +142,8 @@ void execute_statement(const OperationPointer& operation, const CreateKeyspace& 
   authorize_keyspace(operation->catalog, operation->role, "", catalog::PERMISSION_CREATE, Freshness::kCached,
                      [operation, &statement, keyspace, handle_result](const absl::StatusOr<KeyspacePointer>& root) {
                        if (!root.ok()) return operation->finish_with_error(root.status());
-                       check_order(operation, make_event(Change::kCreated, Target::kKeyspace, {statement.keyspace}),
-                                   [=, &statement] {
-                                     operation->catalog.create_keyspace(keyspace, statement.conditional, handle_result);
-                                   });
+                       operation->catalog.create_keyspace(keyspace, statement.conditional, handle_result,
+                                                          operation->catalog_statement);
                      });
 }
 
@@ -162,18 +156,19 @@ void execute_statement(const OperationPointer& operation, const AlterKeyspace& s
                          .if_exists = statement.conditional,
                          .apply_change = [=](const KeyspaceDescriptor& keyspace, ChangeCallback on_done) {
                            operation->catalog.alter_keyspace(keyspace.name(), keyspace.keyspace_id(), edit_options,
-                                                             std::move(on_done));
+                                                             std::move(on_done), operation->catalog_statement);
                          }});
 }
 
 void execute_statement(const OperationPointer& operation, const DropKeyspace& statement) {
-  run_change(operation, {.event = make_event(Change::kDropped, Target::kKeyspace, {statement.keyspace}),
-                         .permission = catalog::PERMISSION_DROP,
-                         .if_exists = statement.conditional,
-                         .apply_change = [=](const KeyspaceDescriptor& keyspace, ChangeCallback on_done) {
-                           operation->catalog.drop_keyspace(keyspace.name(), keyspace.keyspace_id(), Conditional::kNo,
-                                                            std::move(on_done));
-                         }});
+  run_change(operation,
+             {.event = make_event(Change::kDropped, Target::kKeyspace, {statement.keyspace}),
+              .permission = catalog::PERMISSION_DROP,
+              .if_exists = statement.conditional,
+              .apply_change = [operation, &statement](const KeyspaceDescriptor& keyspace, ChangeCallback on_done) {
+                operation->catalog.drop_keyspace(keyspace.name(), keyspace.keyspace_id(), statement.conditional,
+                                                 std::move(on_done), operation->catalog_statement);
+              }});
 }
 
 void execute_statement(const OperationPointer& operation, const CreateTable& statement) {
@@ -185,7 +180,8 @@ void execute_statement(const OperationPointer& operation, const CreateTable& sta
     absl::StatusOr<catalog::TableDescriptor> table = build_table(statement, keyspace);
     if (!table.ok()) return on_done(table.status());
     *table->mutable_options() = options;
-    operation->catalog.create_table(*std::move(table), statement.conditional, std::move(on_done));
+    operation->catalog.create_table(*std::move(table), statement.conditional, std::move(on_done),
+                                    operation->catalog_statement);
   };
   // A strong read of the keyspace would add a WAN round trip to every CREATE TABLE.
   run_change(operation, {.event = make_event(Change::kCreated, Target::kTable, statement.table),
@@ -199,7 +195,7 @@ void execute_statement(const OperationPointer& operation, const AddColumns& stat
     absl::StatusOr<std::vector<catalog::Attribute>> attributes = build_attributes(statement.columns, keyspace);
     if (!attributes.ok()) return on_done(attributes.status());
     operation->catalog.add_attributes(make_reference(keyspace, statement.table), *std::move(attributes),
-                                      statement.column_conditional, std::move(on_done));
+                                      statement.column_conditional, std::move(on_done), operation->catalog_statement);
   };
   run_change(operation, {.event = make_event(Change::kUpdated, Target::kTable, statement.table),
                          .permission = catalog::PERMISSION_ALTER,
@@ -219,7 +215,7 @@ void execute_statement(const OperationPointer& operation, const AlterTableOption
                          .apply_change = [operation, &statement, edit_options](const KeyspaceDescriptor& keyspace,
                                                                                ChangeCallback on_done) {
                            operation->catalog.alter_table(make_reference(keyspace, statement.table), edit_options,
-                                                          std::move(on_done));
+                                                          std::move(on_done), operation->catalog_statement);
                          }});
 }
 
@@ -230,7 +226,8 @@ void execute_statement(const OperationPointer& operation, const TruncateTable& s
               .has_event = false,
               .freshness = Freshness::kCached,
               .apply_change = [operation, &statement](const KeyspaceDescriptor& keyspace, ChangeCallback on_done) {
-                operation->catalog.truncate_table(make_reference(keyspace, statement.table), std::move(on_done));
+                operation->catalog.truncate_table(make_reference(keyspace, statement.table), std::move(on_done),
+                                                  operation->catalog_statement);
               }});
 }
 
@@ -241,8 +238,8 @@ void execute_statement(const OperationPointer& operation, const DropTable& state
               .if_exists = statement.conditional,
               .freshness = Freshness::kCached,
               .apply_change = [operation, &statement](const KeyspaceDescriptor& keyspace, ChangeCallback on_done) {
-                operation->catalog.drop_table(make_reference(keyspace, statement.table), Conditional::kNo,
-                                              std::move(on_done));
+                operation->catalog.drop_table(make_reference(keyspace, statement.table), statement.conditional,
+                                              std::move(on_done), operation->catalog_statement);
               }});
 }
 
@@ -251,7 +248,7 @@ void execute_statement(const OperationPointer& operation, const CreateType& stat
     absl::StatusOr<catalog::UserType> type = build_user_type(statement.type.name, statement.fields, keyspace);
     if (!type.ok()) return on_done(type.status());
     operation->catalog.create_type(keyspace.name(), keyspace.keyspace_id(), *std::move(type), statement.conditional,
-                                   std::move(on_done));
+                                   std::move(on_done), operation->catalog_statement);
   };
   run_change(operation, {.event = make_event(Change::kCreated, Target::kType, statement.type),
                          .permission = catalog::PERMISSION_CREATE,
@@ -263,7 +260,7 @@ void execute_statement(const OperationPointer& operation, const AddTypeField& st
     const absl::StatusOr<catalog::UserType> type = build_user_type(statement.type.name, {statement.field}, keyspace);
     if (!type.ok()) return on_done(type.status());
     operation->catalog.add_type_field(keyspace.name(), keyspace.keyspace_id(), statement.type.name, type->fields(0),
-                                      statement.field_conditional, std::move(on_done));
+                                      statement.field_conditional, std::move(on_done), operation->catalog_statement);
   };
   run_change(operation, {.event = make_event(Change::kUpdated, Target::kType, statement.type),
                          .permission = catalog::PERMISSION_ALTER,
@@ -278,7 +275,7 @@ void execute_statement(const OperationPointer& operation, const DropType& statem
               .if_exists = statement.conditional,
               .apply_change = [operation, &statement](const KeyspaceDescriptor& keyspace, ChangeCallback on_done) {
                 operation->catalog.drop_type(keyspace.name(), keyspace.keyspace_id(), statement.type.name,
-                                             Conditional::kNo, std::move(on_done));
+                                             statement.conditional, std::move(on_done), operation->catalog_statement);
               }});
 }
 
@@ -291,6 +288,7 @@ bool is_read_only(const SchemaStatement& statement) {
 void SchemaOperation::finish_with_error(const absl::Status& error) { on_done(convert_catalog_error(error)); }
 
 void execute_operation(const OperationPointer& operation) {
+  operation->catalog_statement = make_catalog_statement(*operation);
   const auto run_statement = [operation] {
     std::visit([&](const auto& statement) { execute_statement(operation, statement); }, *operation->statement);
   };

@@ -29,6 +29,7 @@ struct SchemaOperation {
   std::string paging_state;
   ResultCallback on_done;  // Runs exactly once, possibly inside execute_operation.
   std::vector<std::string> warnings;
+  catalog::StatementPointer catalog_statement;  // Set by execute_operation.
 
   void finish_with_body(std::string body) { on_done(QueryResult{std::move(body), std::move(warnings)}); }
 

@@ -1,46 +1,61 @@
 #include "cql/schema/statement_order.h"
 
-#include "cql/query/table_schema.h"
+#include <algorithm>
+
+#include "catalog/statement_times.h"
 
 namespace tidemark::cql {
 namespace {
 
 // About the time that a timely statement takes to be decided on the reference WAN.
-constexpr Duration kMaxUncheckedAge = std::chrono::milliseconds(250);
+constexpr Duration kMaxTimelyAge = std::chrono::milliseconds(250);
 
-void finish_check(SchemaOperation& operation, bool is_passed, Task on_passed) {
-  if (is_passed) return on_passed();
-  operation.finish_with_error(absl::DeadlineExceededError(
-      "The statement was delayed and could undo a later change; an earlier attempt may have taken effect"));
-}
+class ClientStatement final : public catalog::Statement {
+ public:
+  explicit ClientStatement(const SchemaOperation& operation)
+      : database_(operation.database),
+        start_time_(database_.get_hardware_time() - operation.age),
+        version_micros_(operation.start_micros),
+        is_delayed_(operation.age > kMaxTimelyAge),
+        start_micros_(compute_start_micros()) {}
+
+  std::optional<ClockMicros> find_start_micros() override {
+    if (!start_micros_) start_micros_ = compute_start_micros();
+    return start_micros_;
+  }
+
+  [[nodiscard]] Duration get_age() const override { return database_.get_hardware_time() - start_time_; }
+  [[nodiscard]] bool is_delayed() const override { return is_delayed_; }
+
+  void rule_out_store_writes(const StoreName& store_name, ClockMicros max_micros, Callback<bool> on_done) override {
+    database_.rule_out_store_writes(store_name, max_micros, std::move(on_done));
+  }
+
+ private:
+  // The version is missing if the node had no clock, and too early if the client's clock is behind.
+  [[nodiscard]] std::optional<ClockMicros> compute_start_micros() const {
+    const std::optional<ClockMicros> now_micros = database_.read_clock();
+    if (!now_micros) return version_micros_ == 0 ? std::nullopt : std::optional(version_micros_);
+    return std::max<ClockMicros>(version_micros_, *now_micros - get_age() / std::chrono::microseconds(1));
+  }
+
+  Database& database_;
+  const MonotonicTime start_time_;
+  const ClockMicros version_micros_;
+  const bool is_delayed_;
+  std::optional<ClockMicros> start_micros_;
+};
 
 }  // namespace
 
-void check_descriptor_order(const OperationPointer& operation, const catalog::RegisterKey& key, bool is_creation,
-                            Task on_passed) {
-  if (operation->age <= kMaxUncheckedAge) return on_passed();
-  operation->catalog.read_last_change(key, [operation, is_creation, on_passed = std::move(on_passed)](
-                                               const absl::StatusOr<catalog::LastChange>& change) mutable {
-    if (!change.ok()) return operation->finish_with_error(change.status());
-    const bool has_no_effect = change->is_visible == is_creation;
-    finish_check(*operation, has_no_effect || change->clock_micros <= operation->start_micros, std::move(on_passed));
-  });
+catalog::StatementPointer make_catalog_statement(const SchemaOperation& operation) {
+  return std::make_shared<ClientStatement>(operation);
 }
 
-void check_truncation_order(const OperationPointer& operation, const QualifiedName& table, Task on_passed) {
-  if (operation->age <= kMaxUncheckedAge) return on_passed();
-  operation->catalog.load_table(
-      table.keyspace, table.name, catalog::Freshness::kStrong,
-      [operation, on_passed = std::move(on_passed)](const absl::StatusOr<catalog::TablePointer>& cached) mutable {
-        if (absl::IsNotFound(cached.status())) return on_passed();
-        if (!cached.ok()) return operation->finish_with_error(cached.status());
-        const auto& schema = *static_cast<const TableSchema*>((*cached)->compiled_schema.get());
-        operation->database.rule_out_store_writes(
-            schema.store_name, operation->start_micros,
-            [operation, on_passed = std::move(on_passed)](bool is_unchanged) mutable {
-              finish_check(*operation, is_unchanged, std::move(on_passed));
-            });
-      });
+absl::Status check_keyspace_order(const SchemaOperation& operation, const catalog::KeyspaceDescriptor& keyspace) {
+  const catalog::StatementTimes times =
+      catalog::complete_statement_times(keyspace.statement_times(), keyspace.change_micros());
+  return catalog::check_statement_order(operation.catalog_statement, times.creation_micros());
 }
 
 }  // namespace tidemark::cql

@@ -130,6 +130,7 @@ void SystemRowProvider::read_virtual_rows(const VirtualRead& read, Callback<absl
                         .needs_keyspace = !needs_tables,
                         .needs_tables = needs_tables,
                         .table_count_hint = read.row_count_hint};
+  if (read.is_local) request.fallback = catalog::Fallback::kNearestReplica;
   if (needs_tables && read.key_values[1] && read.key_values[1]->size() == 1)
     request.table_name = read.key_values[1]->front();
   read_schema(catalog_, role_, std::move(request),

@@ -32,11 +32,15 @@ class CatalogTest : public testing::Test {
   FakeCluster& get_cluster() { return cluster_; }
   Catalog& get_catalog(size_t node_index) { return cluster_.get_catalog(node_index); }
 
+  // The later changes run on behalf of `statement`.
+  void set_statement(StatementPointer statement) { statement_ = std::move(statement); }
+
   // Starts a changing call; the returned result is Unknown until the call ends.
   template <typename Method, typename... Arguments>
   const Result& start_change(size_t node_index, Method method, Arguments... arguments) {
     Result& result = results_.emplace_back();
-    (get_catalog(node_index).*method)(std::move(arguments)..., [&result](Result value) { result = std::move(value); });
+    (get_catalog(node_index).*method)(
+        std::move(arguments)..., [&result](Result value) { result = std::move(value); }, statement_);
     return result;
   }
 
@@ -48,6 +52,21 @@ class CatalogTest : public testing::Test {
   template <typename... Arguments>
   Result run_change(size_t node_index, Arguments... arguments) {
     return await_change(start_change(node_index, std::move(arguments)...));
+  }
+
+  // Runs until a replica receives the accept that decides a drop or truncation.
+  template <typename Descriptor>
+  void await_removal_proposal() {
+    bool is_proposed = false;
+    cluster_.get_faults().drops_request = [&is_proposed](RegionIndex /*region*/, const PaxosRequest& request) {
+      RegisterRecord record;
+      is_proposed |= request.has_accept() && record.ParseFromString(request.accept().record()) &&
+                     parse_descriptor<Descriptor>(record).value().state() != OBJECT_STATE_LIVE;
+      return false;
+    };
+    cluster_.run_until([&is_proposed] { return is_proposed; });
+    cluster_.get_faults().drops_request = nullptr;
+    cluster_.run_for(90ms);  // Its coordinator has yet to learn the result.
   }
 
   static Attribute make_attribute(const std::string& name, const std::string& user_type_name = "") {
@@ -125,13 +144,15 @@ class CatalogTest : public testing::Test {
     return names;
   }
 
-  std::vector<std::string> list_tables() {
-    return list_names<TableDescriptor>(
-        [&](const std::string& cursor, auto on_done) { get_catalog(3).list_tables("shop", cursor, on_done); });
+  std::vector<std::string> list_tables(Fallback fallback = Fallback::kNone) {
+    return list_names<TableDescriptor>([&](const std::string& cursor, auto on_done) {
+      get_catalog(3).list_tables("shop", cursor, on_done, fallback);
+    });
   }
 
  private:
   std::deque<Result> results_;
+  StatementPointer statement_;
   FakeCluster cluster_;
 };
 

@@ -87,7 +87,7 @@ TEST_F(KeyspaceTest, DropOverridesACreateThatIsPreparedButNotAccepted) {
 TEST_F(KeyspaceTest, ReplicaResumesAnAbandonedDrop) {
   ASSERT_THAT(create_table(3, "t"), Yields(true));
   start_change(3, &Catalog::drop_keyspace, "shop", 0, Conditional::kNo);
-  get_cluster().run_for(150ms);
+  await_removal_proposal<KeyspaceDescriptor>();
   get_cluster().start_node(3);
   get_cluster().run_for(100ms);
   EXPECT_THAT(list_tables(), testing::IsEmpty());
@@ -100,7 +100,7 @@ TEST_F(KeyspaceTest, DropOfATableInADroppingKeyspaceFencesIt) {
   ASSERT_THAT(create_table(3, "t"), Yields(true));
   const StoreName store = get_store_name(read_table("t").value());
   start_change(3, &Catalog::drop_keyspace, "shop", 0, Conditional::kNo);
-  get_cluster().run_for(150ms);
+  await_removal_proposal<KeyspaceDescriptor>();
   get_cluster().stop_node(3);
   get_cluster().run_for(100ms);
   ASSERT_TRUE(drop_table(4, "t", Conditional::kYes).ok());
@@ -129,7 +129,8 @@ TEST_F(KeyspaceTest, ListsFromTheNearestReplicaWithoutAQuorum) {
   ASSERT_THAT(create_table(3, "t"), Yields(true));
   get_cluster().stop_node(1);
   get_cluster().stop_node(2);
-  EXPECT_THAT(list_tables(), testing::ElementsAre("t"));
+  EXPECT_THAT(read_table("t"), HasCode(StatusCode::kUnavailable));
+  EXPECT_THAT(list_tables(Fallback::kNearestReplica), testing::ElementsAre("t"));
 }
 
 TEST_F(KeyspaceTest, TypeInUseCannotBeDropped) {

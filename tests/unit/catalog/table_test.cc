@@ -80,8 +80,10 @@ TEST_F(TableTest, DropFencesEveryShardAndRecreationGetsANewStore) {
 TEST_F(TableTest, ReplicaResumesADropOnceEveryShardIsAvailable) {
   ASSERT_THAT(create_table(3, "t"), Yields(true));
   const StoreName store = get_store_name(read_table("t").value());
+  const Result& drop = start_change(4, &Catalog::drop_table, make_reference("t"), Conditional::kNo);
+  await_removal_proposal<TableDescriptor>();
   get_cluster().get_faults().unavailable_shard = ShardId{7};
-  EXPECT_THAT(drop_table(4, "t"), HasCode(StatusCode::kDeadlineExceeded));
+  EXPECT_THAT(await_change(drop), HasCode(StatusCode::kDeadlineExceeded));
   EXPECT_THAT(create_table(5, "t"), HasCode(StatusCode::kUnavailable));
   for (size_t node = 0; node < FakeCluster::kNodeCount; ++node) get_cluster().start_node(node);
   get_cluster().get_faults() = {};
@@ -93,7 +95,7 @@ TEST_F(TableTest, CreateFinishesAnAbandonedDrop) {
   ASSERT_THAT(create_table(3, "t"), Yields(true));
   const StoreName store = get_store_name(read_table("t").value());
   start_change(3, &Catalog::drop_table, make_reference("t"), Conditional::kNo);
-  get_cluster().run_for(150ms);
+  await_removal_proposal<TableDescriptor>();
   get_cluster().stop_node(3);
   get_cluster().run_for(100ms);
   ASSERT_EQ(get_cluster().count_fenced_shards(store), 0);
@@ -105,7 +107,7 @@ TEST_F(TableTest, StrongLoadFinishesAnAbandonedTruncation) {
   ASSERT_THAT(create_table(3, "t"), Yields(true));
   const StoreName store = get_store_name(read_table("t").value());
   start_change(3, &Catalog::truncate_table, make_reference("t"));
-  get_cluster().run_for(150ms);
+  await_removal_proposal<TableDescriptor>();
   get_cluster().stop_node(3);
   get_cluster().run_for(100ms);
   EXPECT_EQ(read_table("t").value().state(), OBJECT_STATE_TRUNCATING);

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/ids.h"
+#include "base/scheduler.h"
+#include "model/store_name.h"
+
+namespace tidemark::catalog {
+
+// The client's request behind a change. The catalog refuses the change if it would undo a later statement or write.
+class Statement {
+ public:
+  virtual ~Statement() = default;
+
+  // The cluster time at which the client started it. Constant once known; nullopt until the node has a clock.
+  virtual std::optional<ClockMicros> find_start_micros() = 0;
+
+  [[nodiscard]] virtual Duration get_age() const = 0;
+
+  // Whether it was already old when its execution began, so that nothing after its start counts as concurrent.
+  [[nodiscard]] virtual bool is_delayed() const = 0;
+
+  // Yields true if the store certainly has no acknowledged value with a version above `max_micros`.
+  virtual void rule_out_store_writes(const StoreName& store_name, ClockMicros max_micros, Callback<bool> on_done) = 0;
+};
+
+// Null for a change that takes effect whenever it runs.
+using StatementPointer = std::shared_ptr<Statement>;
+
+}  // namespace tidemark::catalog

@@ -1,0 +1,35 @@
+// Orders the statements on one descriptor by their starts (docs/catalog.md). The check is part of the Paxos update, so
+// it holds however long a statement stalls.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include "catalog/descriptors.pb.h"
+#include "catalog/statement.h"
+#include "catalog/timeouts.h"
+
+namespace tidemark::catalog {
+
+// Two additions commute, and so do two removals. A replacement counts as both.
+enum class ChangeKind : uint8_t { kAddition, kRemoval, kReplacement };
+
+struct Ordering {
+  StatementPointer statement;  // Null: the update is neither checked nor recorded.
+  ChangeKind kind{};
+  Duration tolerance = kStatementTolerance;  // A statement that started at most this much later is concurrent.
+};
+
+// Returns DeadlineExceeded if `other_micros` may be more than `tolerance` after the start of `statement`.
+absl::Status check_statement_order(const StatementPointer& statement, ClockMicros other_micros,
+                                   Duration tolerance = kStatementTolerance);
+
+// As check_statement_order, for the statements in `times` with which the change does not commute.
+absl::Status check_statement_times(const Ordering& ordering, const StatementTimes& times);
+
+// Raises the times to `change_micros` if a release that does not maintain them made the descriptor's last change.
+StatementTimes complete_statement_times(StatementTimes times, ClockMicros change_micros);
+
+// Adds the statement's start to `times`, and returns how far that advanced them.
+Duration record_statement(const Ordering& ordering, StatementTimes& times);
+
+}  // namespace tidemark::catalog

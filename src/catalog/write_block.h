@@ -1,0 +1,57 @@
+// The reversible first phase of TRUNCATE, DROP TABLE and DROP KEYSPACE (docs/catalog.md).
+//
+// Once the floor of a revision with a block is in every shard, no write is acknowledged until a later revision is
+// decided. Only then is the removal proposed. A writer that cancels the block competes for the same revision, so a
+// removal that is decided late erases nothing that was acknowledged in the meantime.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "catalog/descriptor_update.h"
+
+namespace tidemark::catalog {
+
+// Returns zero unless the table or keyspace is live and has a block.
+template <typename Descriptor>
+uint64_t get_block_id(const Descriptor& descriptor) {
+  return descriptor.state() == OBJECT_STATE_LIVE ? descriptor.write_block().block_id() : 0;
+}
+
+// Concurrent statements share one block.
+template <typename Descriptor>
+Edit add_write_block(Context& context, Descriptor& descriptor) {
+  if (get_block_id(descriptor) != 0) return {};
+  descriptor.mutable_write_block()->set_block_id(generate_object_id(context));
+  descriptor.mutable_write_block()->set_start_micros(context.environment.read_clock().value_or(0));
+  return make_silent_edit();
+}
+
+// Afterwards the block `block_id` has ended, by this call or by a removal.
+template <typename Descriptor>
+void cancel_write_block(Context& context, RegisterKey key, uint64_t block_id, StatusCallback on_done) {
+  const auto clear_block = [block_id](Descriptor& descriptor, const RegisterRecord& /*parent*/) {
+    if (get_block_id(descriptor) != block_id) return Edit{};
+    descriptor.clear_write_block();
+    return make_silent_edit();
+  };
+  change_descriptor<Descriptor>(context, std::move(key), clear_block, discard_value(std::move(on_done)));
+}
+
+// Returns nullopt if this node or the block's author has no clock.
+std::optional<Duration> find_block_age(const Environment& environment, const WriteBlock& block);
+
+// A block that has stopped the writes in time for its statement.
+struct EnforcedBlock {
+  uint64_t block_id = 0;
+  ClockMicros removal_micros = 0;  // The removal's position in the order of writes; zero without a clock.
+};
+
+using StoreLister = std::function<void(ResultCallback<std::vector<StoreName>>)>;
+
+// Writes `floor`, a revision with the block `block_id`, to every shard. Fails with DeadlineExceeded if that fails, or
+// if the stores may hold a write that started more than kRemovalTolerance after `statement`.
+void enforce_write_block(Context& context, uint64_t keyspace_id, const ObjectRevision& floor, uint64_t block_id,
+                         StatementPointer statement, StoreLister list_stores, ResultCallback<EnforcedBlock> on_done);
+
+}  // namespace tidemark::catalog

@@ -1,0 +1,67 @@
+#include "batch/batch_writer.h"
+
+#include <gtest/gtest.h>
+
+#include "model/mutation.h"
+#include "model/mutation_extensions.h"
+#include "model/revision_floor.h"
+
+namespace tidemark::batch {
+namespace {
+
+using replication::Effect;
+using replication::Outcome;
+using replication::WriteResult;
+
+constexpr Version kVersion{.clock_micros = 1000};
+constexpr StoreName kStore{.table_id = kFirstUserTableId, .generation = 1};
+
+// Replicas without intents, which answer each write with the result of `answer_write`.
+struct FakeShardClient final : replication::ShardClient {
+  void write_mutation(ShardId /*shard_id*/, replication::WriteRequest request, Callback<WriteResult> on_done) override {
+    on_done(answer_write(request));
+  }
+  void read_rows(ShardId /*shard_id*/, replication::ReadLevel /*level*/, std::string /*request*/,
+                 Callback<replication::ReadResult> on_done) override {
+    on_done({Outcome::kSuccess});
+  }
+  void call_replica(ShardId /*shard_id*/, replication::CallRequest /*request*/,
+                    Callback<absl::StatusOr<replication::CallReply>> on_done) override {
+    on_done(replication::make_unsent_call_error());
+  }
+
+  std::function<WriteResult(replication::WriteRequest&)> answer_write;
+};
+
+std::vector<Part> make_parts(size_t part_count) {
+  std::vector<Part> parts;
+  for (size_t index = 0; index < part_count; ++index) {
+    MutationBuilder builder(kStore, std::to_string(index));
+    builder.begin_row("");
+    builder.set_cell(1, "value");
+    Part& part = parts.emplace_back(Part{static_cast<ShardId>(index), builder.finish_mutation()});
+    stamp_mutation(part.mutation, kVersion);
+    append_revision_guard(part.revision_guards, kStore, {kStore.table_id, 1});
+  }
+  return parts;
+}
+
+TEST(BatchWriterTest, WritesNothingWithoutGuardsUnlessAnIntentIsStored) {
+  FakeShardClient client;
+  int unguarded_write_count = 0;
+  client.answer_write = [&](replication::WriteRequest& request) -> WriteResult {
+    // One replica refuses the write while the attempt at another is open.
+    if (!take_revision_guards(request.mutation).empty()) return {Outcome::kFenced, Effect::kUnknown};
+    ++unguarded_write_count;
+    return {Outcome::kSuccess};
+  };
+  BatchWriter writer(client, [] { return Version{.clock_micros = 2000}; });
+  std::optional<WriteResult> result;
+  writer.write_batch(kVersion, make_parts(2), [&](const WriteResult& value) { result = value; });
+  EXPECT_EQ(unguarded_write_count, 0);
+  EXPECT_EQ(result.value().outcome, Outcome::kTimeout);
+  EXPECT_EQ(result.value().effect, Effect::kUnknown);
+}
+
+}  // namespace
+}  // namespace tidemark::batch

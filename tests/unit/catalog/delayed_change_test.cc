@@ -1,0 +1,101 @@
+#include "catalog_fixture.h"
+
+namespace tidemark::catalog {
+namespace {
+
+using absl::StatusCode;
+using DelayedChangeTest = CatalogTest;
+
+struct FakeStatement final : Statement {
+  explicit FakeStatement(Duration start, Duration initial_age = {}) : start_micros(start / 1us), age(initial_age) {}
+
+  std::optional<ClockMicros> find_start_micros() override { return start_micros; }
+  [[nodiscard]] Duration get_age() const override { return age; }
+  [[nodiscard]] bool is_delayed() const override { return false; }
+  void rule_out_store_writes(const StoreName& /*store_name*/, ClockMicros max_micros, Callback<bool> on_done) override {
+    on_done(last_write_micros <= max_micros);
+  }
+
+  ClockMicros start_micros;
+  Duration age;
+  ClockMicros last_write_micros = 0;
+};
+
+Editor<TableOptions> make_comment_editor(const std::string& comment) {
+  return [comment](TableOptions& options) {
+    options.set_comment(comment);
+    return absl::OkStatus();
+  };
+}
+
+TEST_F(DelayedChangeTest, TwoReplicasSettleAChangeThatOnlyTheThirdAccepted) {
+  ASSERT_THAT(create_table(3, "t"), Yields(true));
+  get_cluster().run_for(20s);
+  get_cluster().get_faults().drops_request = [](RegionIndex region, const PaxosRequest& request) {
+    return request.has_accept() && region != 0;
+  };
+  start_change(0, &Catalog::alter_table, make_reference("t"), make_comment_editor("late"));
+  get_cluster().run_for(200ms);
+  get_cluster().stop_node(0);
+  get_cluster().get_faults() = {};
+  get_cluster().run_for(12s);
+  get_cluster().start_node(0);
+  get_cluster().run_for(30s);
+  EXPECT_EQ(read_table("t").value().options().comment(), "");
+}
+
+TEST_F(DelayedChangeTest, DropIsCancelledIfAShardCannotBlockItsWrites) {
+  ASSERT_THAT(create_table(3, "t"), Yields(true));
+  const StoreName store = get_store_name(read_table("t").value());
+  get_cluster().get_faults().unavailable_shard = ShardId{7};
+  EXPECT_THAT(drop_table(4, "t"), HasCode(StatusCode::kDeadlineExceeded));
+  get_cluster().get_faults() = {};
+  get_cluster().run_for(12s);
+  EXPECT_EQ(get_cluster().count_fenced_shards(store), 0);
+  EXPECT_FALSE(read_table("t").value().has_write_block());
+}
+
+TEST_F(DelayedChangeTest, LoadCancelsAnAbandonedBlockOfItsKeyspace) {
+  ASSERT_THAT(create_table(3, "t"), Yields(true));
+  start_change(3, &Catalog::drop_keyspace, "shop", 0, Conditional::kNo);
+  get_cluster().run_for(150ms);
+  get_cluster().stop_node(3);
+  get_cluster().run_for(100ms);
+  ASSERT_TRUE(read_keyspace().has_write_block());
+  EXPECT_FALSE(load_table(4, "t").value()->keyspace->descriptor.has_write_block());
+}
+
+TEST_F(DelayedChangeTest, SlowTruncationRunsOnlyWithoutLaterWrites) {
+  ASSERT_THAT(create_table(3, "t"), Yields(true));
+  const auto statement = std::make_shared<FakeStatement>(10s, /*initial_age=*/3s);
+  set_statement(statement);
+  statement->last_write_micros = 12s / 1us;
+  EXPECT_THAT(run_change(3, &Catalog::truncate_table, make_reference("t")), HasCode(StatusCode::kDeadlineExceeded));
+  EXPECT_EQ(read_table("t").value().generation(), 1);
+  statement->last_write_micros = 9s / 1us;
+  EXPECT_THAT(run_change(3, &Catalog::truncate_table, make_reference("t")), Yields(true));
+  EXPECT_EQ(find_generation_start(read_table("t").value()), 11500ms / 1us);
+}
+
+TEST_F(DelayedChangeTest, EarlierStatementIsRefusedUnlessItCommutes) {
+  ASSERT_THAT(create_table(3, "t"), Yields(true));
+  set_statement(std::make_shared<FakeStatement>(20s));
+  ASSERT_THAT(create_table(3, "t", Conditional::kYes), Yields(false));
+  set_statement(std::make_shared<FakeStatement>(19s));
+  EXPECT_THAT(add_attribute(4, "t", "a"), Yields(true));
+  EXPECT_THAT(drop_table(4, "t"), HasCode(StatusCode::kDeadlineExceeded));
+  EXPECT_THAT(list_tables(), testing::ElementsAre("t"));
+}
+
+TEST_F(DelayedChangeTest, ConcurrentTruncationsAllSucceed) {
+  ASSERT_THAT(create_table(3, "t"), Yields(true));
+  std::vector<const Result*> results;
+  for (size_t index = 0; index < 60; ++index) {
+    results.push_back(&start_change(index % FakeCluster::kNodeCount, &Catalog::truncate_table, make_reference("t")));
+    get_cluster().run_for(20ms);
+  }
+  for (const Result* result : results) EXPECT_THAT(await_change(*result), Yields(true));
+}
+
+}  // namespace
+}  // namespace tidemark::catalog
