@@ -1,9 +1,9 @@
 # K153: Conditional writes to a large row time out
 
-- **State:** open, not reached
+- **State:** partly fixed
 - **Found by:** a model tester of the core
-- **Test:** `tests/regression/test_conditional_write_on_large_row.py::test_conditional_write_applies_beside_large_set`
-- **Known issue:** A conditional write scans its whole row, and times out from about a million collection elements. Keep conditionally written columns apart from large collections.
+- **Test:** `tests/regression/test_conditional_write_on_large_row.py::test_conditional_write_deletes_large_set`
+- **Known issue:** A conditional write that deletes or replaces more than about a million cells or collection elements fails without effect. Use a plain `DELETE` for such data.
 
 ## Symptom
 
@@ -15,6 +15,12 @@ Without a fault or contention, each conditional update of an `int` column gets `
 `find_later_writes`, which commit e660dfd added to each round, exports all cells of the written rows, not only those that the
 mutation changes.
 
+## Fix
+
+Within a large row, the search skips to the cells that the mutation changes. A delete conflicts with a later write to any cell that
+it covers, and no index has their versions, so it still scans them all. A limit on its chunks keeps it from blocking the partition.
+
 ## Evidence
 
-The test failed in 2 of 2 runs. It passed with 20,000 elements, and on release 0.4.
+`test_conditional_write_applies_beside_large_set` failed in 2 of 2 runs without the fix, and passes with it. It also passed with
+20,000 elements, and on release 0.4.

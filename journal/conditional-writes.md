@@ -72,6 +72,8 @@ of three runs, for clients in the first region, on an idle 32-core AMD EPYC mach
 
 ## The protocol as built
 
+This is release 0.4. The files of K5, K56, K57, K58, K114 and K140 have the later changes.
+
 Each partition has a [Paxos instance](../docs/formats/conditional-writes.md) on its shard's three replicas. The replica in the
 coordinator's region proposes:
 

@@ -82,12 +82,42 @@ std::vector<ClusteringRange> ConflictDetector::list_row_ranges() const {
   return ranges;
 }
 
+bool ConflictDetector::deletes_range_of(std::string_view clustering_key) const {
+  return std::ranges::any_of(deleted_ranges_, [&](const ClusteringRange& range) {
+    return range.start <= clustering_key && (range.end.empty() || clustering_key < range.end);
+  });
+}
+
+std::vector<CellRange> ConflictDetector::list_cell_ranges(RecordKind kind, std::string_view clustering_key) const {
+  if (kind == RecordKind::kPartitionTombstones) return {CellRange{}};
+  const bool is_static = kind == RecordKind::kStaticRow;
+  if (is_static ? deletes_partition_ : deletes_range_of(clustering_key)) return {CellRange{}};
+  const auto written = rows_.find(clustering_key);
+  if (!is_static && written == rows_.end()) return {};
+  const WrittenRow& row = is_static ? static_row_ : written->second;
+  if (row.is_deleted) return {CellRange{}};
+  std::vector<CellRange> ranges;
+  for (const Cell& cell : row.cells) {
+    ranges.push_back(make_value_range(cell.attribute_id));
+    if (cell.attribute_id == kRowMarkerId) continue;
+    if (!cell.is_element) {
+      ranges.push_back(make_element_range(cell.attribute_id));
+    } else if (!is_added_list_element(cell)) {
+      ranges.push_back(make_element_range(cell.attribute_id, cell.element_key, std::string(cell.element_key) + '\0'));
+    } else if (cell.element_key.front() == 0) {  // Later prepends have lower keys.
+      ranges.push_back(make_element_range(cell.attribute_id, {}, cell.element_key));
+    } else {
+      ranges.push_back(make_element_range(cell.attribute_id, cell.element_key));
+    }
+  }
+  normalize_cell_ranges(ranges);
+  return ranges;
+}
+
 void ConflictDetector::add_stored_record(RecordKind kind, std::string_view clustering_key, std::string_view record) {
   if (kind == RecordKind::kPartitionTombstones) return add_stored_tombstones(record);
   if (kind == RecordKind::kStaticRow) return add_stored_row(static_row_, deletes_partition_, record);
-  const bool is_in_deleted_range = std::ranges::any_of(deleted_ranges_, [&](const ClusteringRange& range) {
-    return range.start <= clustering_key && (range.end.empty() || clustering_key < range.end);
-  });
+  const bool is_in_deleted_range = deletes_range_of(clustering_key);
   const auto written = rows_.find(clustering_key);
   WrittenRow unwritten_row;
   add_stored_row(written == rows_.end() ? unwritten_row : written->second, is_in_deleted_range, record);

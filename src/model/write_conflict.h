@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "model/cell_position.h"
 #include "model/record.h"
 #include "model/row_key.h"
 #include "model/version.h"
@@ -37,6 +38,9 @@ class ConflictDetector {
   // The rows that the mutation writes or deletes, ordered by their starts. They may overlap.
   [[nodiscard]] std::vector<ClusteringRange> list_row_ranges() const;
 
+  // The stored cells of a record that can conflict with the mutation, ascending and disjoint.
+  [[nodiscard]] std::vector<CellRange> list_cell_ranges(RecordKind kind, std::string_view clustering_key) const;
+
   // Takes a record of the mutation's partition, or a piece of one. A malformed record counts as a concurrent write.
   void add_stored_record(RecordKind kind, std::string_view clustering_key, std::string_view record);
 
@@ -67,6 +71,7 @@ class ConflictDetector {
     bool is_covered = false;  // By a higher tombstone.
   };
 
+  [[nodiscard]] bool deletes_range_of(std::string_view clustering_key) const;
   void add_stored_tombstones(std::string_view record);
   void add_stored_range(std::string_view start, std::string_view end, const Version& version);
   void add_stored_row(WrittenRow& row, bool is_in_deleted_range, std::string_view record);

@@ -57,6 +57,7 @@ void Ballot::send_request(RegionIndex region, const Request& request) {
 
 void Ballot::handle_vote(std::optional<Vote> vote) {
   --open_call_count_;
+  if (awaits_third_promise_ && phase_ == Phase::kPreparing) return handle_third_promise(std::move(vote));
   if (vote) {
     promised_micros_ = std::max<ClockMicros>(promised_micros_, vote->reply.promised_micros());
     if (!vote->reply.is_vote()) return finish_phase(PhaseResult::kPreempted);
@@ -77,11 +78,26 @@ void Ballot::handle_promises(Vote first, Vote second) {
   nearest_peer_ = first.region != environment_.region ? first.region : second.region;
   if (decode_version(first.reply.accepted_ballot()) < decode_version(second.reply.accepted_ballot()))
     std::swap(first, second);
+  // Only a replica that accepted a decision in time holds its closed timestamp for it. If an old decision spread and
+  // that replica failed, no other could commit it, so a quorum without that replica is preferable.
+  const bool is_old = decode_version(first.reply.decision_version()).clock_micros + kMaxRecentDecisionAge.count() <
+                      version_.clock_micros;
+  if (is_old && !first.reply.decision().empty() && second.reply.decision_version() != first.reply.decision_version() &&
+      open_call_count_ > 0) {
+    awaits_third_promise_ = true;
+    votes_ = {std::move(first), std::move(second)};
+    return;
+  }
   latest_promise_ = std::move(first.reply);
   if (second.reply.decision_version() == latest_promise_.decision_version() && second.reply.decision().empty()) {
     latest_promise_.clear_decision();
   }
   finish_phase(PhaseResult::kSuccess);
+}
+
+void Ballot::handle_third_promise(std::optional<Vote> vote) {
+  if (vote && vote->reply.is_vote() && vote->epoch == votes_.front().epoch) votes_.front() = *std::move(vote);
+  handle_promises(std::move(votes_.front()), std::move(votes_.back()));
 }
 
 void Ballot::send_accept_to_peers(uint64_t first_vote_epoch) {

@@ -52,6 +52,7 @@ class Ballot : public std::enable_shared_from_this<Ballot> {
   void send_request(RegionIndex region, const Request& request);
   void handle_vote(std::optional<Vote> vote);
   void handle_promises(Vote first, Vote second);
+  void handle_third_promise(std::optional<Vote> vote);
   void send_accept_to_peers(uint64_t first_vote_epoch);
   void poll_commit(MonotonicTime fallback_time);
   void commit_decision();
@@ -70,6 +71,7 @@ class Ballot : public std::enable_shared_from_this<Ballot> {
   Phase phase_ = Phase::kNew;
   Callback<PhaseResult> on_done_;
   std::vector<Vote> votes_;
+  bool awaits_third_promise_ = false;  // To replace the first of votes_.
   size_t open_call_count_ = 0;
 };
 

@@ -22,6 +22,15 @@ constexpr uint32_t kMaxArrivalRowBytes = uint32_t{8} << 10;
 
 size_t estimate_memory_bytes(const Operation& operation) { return operation.ByteSizeLong() + 1024; }
 
+ClockMicros find_first_write_start(const std::list<PendingOperation>& queue) {
+  ClockMicros start_micros = UINT64_MAX;
+  for (const PendingOperation& pending : queue) {
+    if (!pending.operation.mutation().empty())
+      start_micros = std::min(start_micros, get_start_version(pending.operation).clock_micros);
+  }
+  return start_micros;
+}
+
 }  // namespace
 
 void Proposer::submit_operation(ShardId shard_id, const std::string& instance_key, ClockMicros closed_micros,
@@ -78,6 +87,7 @@ void Proposer::start_round(const Key& key) {
        instance.queue.pop_front()) {
     PendingOperation& pending = instance.queue.front();
     if (instance.is_contended && pending.operation.leader_region() != environment_.region) {
+      instance.has_redirected = true;
       answer_operation(pending, OperationResult::CONTENDED);
     } else {
       size_bytes += pending.operation.mutation().size();
@@ -85,6 +95,7 @@ void Proposer::start_round(const Key& key) {
     }
   }
   if (!input.operations.empty()) {
+    input.find_first_queued_start = [this, key] { return find_first_write_start(instances_.at(key).queue); };
     return run_round(environment_, row_budget_, std::move(input),
                      [this, key](RoundOutput output) { finish_round(key, std::move(output)); });
   }
@@ -121,8 +132,14 @@ void Proposer::finish_round(const Key& key, RoundOutput output) {
 
 void Proposer::mark_contended(const Key& key) {
   if (std::exchange(instances_.at(key).is_contended, true)) return;
+  schedule_contention_end(key);
+}
+
+void Proposer::schedule_contention_end(const Key& key) {
   environment_.scheduler.schedule_task(kContentionPeriod, [this, key] {
     Instance& instance = instances_.at(key);
+    // A round of this proposer would preempt the leader again.
+    if (std::exchange(instance.has_redirected, false)) return schedule_contention_end(key);
     instance.is_contended = false;
     if (!instance.is_running) instances_.erase(key);
   });

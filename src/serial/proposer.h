@@ -11,8 +11,8 @@ namespace tidemark::serial {
 
 // Queues the operations of one event loop's replicas by partition, and runs one round at a time for each queue.
 //
-// A proposer that is preempted sends the partition's operations to their leader region for a few seconds. Contending
-// operations thus share the rounds of one proposer, instead of preempting each other.
+// A proposer that is preempted sends the partition's operations to their leader region until they pause for a few
+// seconds. Contending operations thus share the rounds of one proposer, instead of preempting each other.
 class Proposer {
  public:
   explicit Proposer(const Environment& environment) : environment_(environment) {}
@@ -34,12 +34,14 @@ class Proposer {
     ClockMicros promised_micros = 0;
     uint32_t preemption_count = 0;  // Of consecutive rounds.
     bool is_contended = false;
+    bool has_redirected = false;  // In the current period of contention.
   };
 
   void read_arrival_rows(ShardId shard_id, PendingOperation& pending);
   void start_round(const Key& key);
   void finish_round(const Key& key, RoundOutput output);
   void mark_contended(const Key& key);
+  void schedule_contention_end(const Key& key);
   static void answer_operation(PendingOperation& pending, OperationResult::Code code);
 
   const Environment& environment_;

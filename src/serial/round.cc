@@ -11,6 +11,7 @@
 #include "serial/decision_builder.h"
 #include "serial/operation_order.h"
 #include "serial/serial_client.h"
+#include "serial/timeouts.h"
 
 namespace tidemark::serial {
 namespace {
@@ -24,6 +25,14 @@ constexpr size_t kMaxReadBytes = size_t{1} << 20;
 // Smaller results are never refused, so that large ones do not starve them.
 constexpr size_t kMinRefusedRowBytes = size_t{4} << 10;
 constexpr size_t kMaxConcurrentSearchCount = 4;
+
+std::optional<OperationResult::Code> find_read_error(const Operation& operation, const ReadRequest& request,
+                                                     const ReadResult& result) {
+  if (result.outcome == Outcome::kFenced) return OperationResult::FENCED;
+  if (result.outcome != Outcome::kSuccess) return OperationResult::UNAVAILABLE;
+  if (!operation.mutation().empty() && !is_complete_result(request, result.rows)) return OperationResult::TOO_LARGE;
+  return std::nullopt;
+}
 
 class Round : public std::enable_shared_from_this<Round> {
  public:
@@ -43,6 +52,7 @@ class Round : public std::enable_shared_from_this<Round> {
   struct Evaluation {
     std::optional<OperationResult> result;  // Valid once the decision is committed.
     OrderCheck order = OrderCheck::kPassed;
+    bool is_validated = false;  // Requires kPassed.
   };
 
   void start_ballot(const InstanceState& state) {
@@ -57,7 +67,26 @@ class Round : public std::enable_shared_from_this<Round> {
                                          .writer_id = make_ballot_writer_id(environment_.scheduler.generate_random())});
     first_phase_.add_operation();
     ballot_->run_prepare([self = shared_from_this()](PhaseResult result) { self->join_first_phase(result); });
+    if (std::ranges::any_of(input_.operations,
+                            [](const auto& pending) { return !pending.operation.mutation().empty(); }))
+      schedule_second_read();
     raise_read_floor([self = shared_from_this()](PhaseResult result) { self->join_first_phase(result); });
+  }
+
+  // A plain write with a version below the ballot precedes the mutations, but may be in flight during the first strong
+  // read. The conditions must therefore also hold in a read that starts once such writes have had time to arrive.
+  void schedule_second_read() {
+    validation_start_.add_operation();
+    const ClockMicros ballot_micros = ballot_->get_version().clock_micros;
+    const ClockMicros now_micros = std::min(environment_.read_clock().value_or(ballot_micros), ballot_micros);
+    const Duration lead = std::min(std::chrono::microseconds(ballot_micros - now_micros), kOperationLifetime);
+    environment_.scheduler.schedule_task(lead + kConcurrencyWindow, [self = shared_from_this()] {
+      if (!self->on_done_) return;
+      self->raise_read_floor([self](PhaseResult result) {
+        self->second_read_result_ = result;
+        self->join_validation();
+      });
+    });
   }
 
   void raise_read_floor(Callback<PhaseResult> on_done) {
@@ -128,11 +157,8 @@ class Round : public std::enable_shared_from_this<Round> {
   void handle_rows(size_t index, const ReadRequest& request, ReadResult result) {
     PendingOperation& pending = input_.operations[index];
     read_bytes_ += result.rows.size();
-    if (result.outcome != Outcome::kSuccess) {
-      pending.result.emplace().set_code(result.outcome == Outcome::kFenced ? OperationResult::FENCED
-                                                                           : OperationResult::UNAVAILABLE);
-    } else if (!pending.operation.mutation().empty() && !is_complete_result(request, result.rows)) {
-      pending.result.emplace().set_code(OperationResult::TOO_LARGE);
+    if (const auto error = find_read_error(pending.operation, request, result)) {
+      pending.result.emplace().set_code(*error);
     } else if (result.rows.size() >= kMinRefusedRowBytes && row_budget_.is_exhausted()) {
       pending.result.emplace().set_code(OperationResult::OVERLOADED);
     } else {
@@ -149,7 +175,7 @@ class Round : public std::enable_shared_from_this<Round> {
   // Decides the first `operation_count` operations. Those that change nothing are ordered first, and need no overlay.
   void evaluate_operations(size_t operation_count) {
     evaluations_.resize(operation_count);
-    ClockMicros first_write_micros = UINT64_MAX;
+    ClockMicros first_write_micros = input_.find_first_queued_start();
     for (size_t index = 0; index < input_.operations.size(); ++index) {
       const Operation& operation = input_.operations[index].operation;
       if (operation.mutation().empty() || !is_undecided(index)) continue;
@@ -168,7 +194,7 @@ class Round : public std::enable_shared_from_this<Round> {
         [self = shared_from_this()](size_t index, StatusCallback on_checked) {
           self->check_write_order(index, std::move(on_checked));
         },
-        [self = shared_from_this()](const absl::Status& /*status*/) { self->propose_decision(); });
+        [self = shared_from_this()](const absl::Status& /*status*/) { self->await_concurrent_writes(); });
   }
 
   void check_write_order(size_t index, StatusCallback on_checked) {
@@ -192,9 +218,54 @@ class Round : public std::enable_shared_from_this<Round> {
                                    });
   }
 
+  [[nodiscard]] bool is_applicable(size_t index) const {
+    return !input_.operations[index].operation.mutation().empty() && is_undecided(index) &&
+           evaluations_[index].order == OrderCheck::kPassed;
+  }
+
+  void await_concurrent_writes() {
+    bool has_applicable_write = false;
+    for (size_t index = 0; index < evaluations_.size(); ++index) has_applicable_write |= is_applicable(index);
+    has_applicable_write ? join_validation() : propose_decision();
+  }
+
+  void join_validation() {
+    if (!validation_start_.finish_operation()) return;
+    second_read_result_ == PhaseResult::kSuccess ? validate_conditions_from(0) : finish_round(second_read_result_);
+  }
+
+  void validate_conditions_from(size_t index) {
+    while (index < evaluations_.size() && (!is_applicable(index) || evaluations_[index].is_validated)) ++index;
+    if (index == evaluations_.size()) return propose_decision();
+    ReadRequest request = decode_read_request(input_.operations[index].operation.read_request()).value();
+    request.now_micros = ballot_->get_version().clock_micros;
+    environment_.shard_client.read_rows(input_.shard_id, ReadLevel::kUnprobed, encode_read_request(request),
+                                        [self = shared_from_this(), index, request](const ReadResult& result) {
+                                          self->validate_conditions(index, request, result);
+                                        });
+  }
+
+  // Validates the operations that have the read request of the one at `first_index`.
+  void validate_conditions(size_t first_index, const ReadRequest& request, const ReadResult& result) {
+    const std::string& read_request = input_.operations[first_index].operation.read_request();
+    for (size_t index = first_index; index < evaluations_.size(); ++index) {
+      PendingOperation& pending = input_.operations[index];
+      if (!is_applicable(index) || pending.operation.read_request() != read_request) continue;
+      if (validated_bytes_ > kMaxReadBytes) return propose_decision();
+      validated_bytes_ += result.rows.size() + pending.operation.condition().size();
+      evaluations_[index].is_validated = true;
+      if (const auto error = find_read_error(pending.operation, request, result)) {
+        pending.result.emplace().set_code(*error);
+      } else {
+        evaluations_[index].result = builder_->refute_operation(pending.operation, result.rows);
+      }
+    }
+    validate_conditions_from(first_index + 1);
+  }
+
   void decide_write(PendingOperation& pending, Evaluation& evaluation) {
     std::optional<OperationResult>& result = evaluation.result;
-    result = builder_->run_operation(pending.operation, /*may_apply=*/evaluation.order == OrderCheck::kPassed);
+    result = builder_->run_operation(pending.operation, /*may_apply=*/evaluation.is_validated);
     pending.is_proposed |= result && result->code() == OperationResult::APPLIED;
     if (result || evaluation.order != OrderCheck::kSuperseded) return;
     if (pending.arrival_rows && !pending.arrival_rows->rows.empty())
@@ -206,9 +277,15 @@ class Round : public std::enable_shared_from_this<Round> {
   }
 
   void propose_decision() {
+    ClockMicros first_waiting_micros = input_.find_first_queued_start();
     for (size_t index = 0; index < evaluations_.size(); ++index) {
       PendingOperation& pending = input_.operations[index];
-      if (!pending.operation.mutation().empty() && is_undecided(index)) decide_write(pending, evaluations_[index]);
+      if (pending.operation.mutation().empty() || !is_undecided(index)) continue;
+      const ClockMicros start_micros = get_start_version(pending.operation).clock_micros;
+      // The remaining writes could supersede one that waits for the next round.
+      if (start_micros > std::min(start_micros, first_waiting_micros) + kConcurrencyWindow.count()) break;
+      decide_write(pending, evaluations_[index]);
+      if (is_undecided(index)) first_waiting_micros = std::min(first_waiting_micros, start_micros);
     }
     ballot_->run_accept(std::exchange(builder_, nullptr)->build_decision(input_.instance_key),
                         [this, self = shared_from_this()](PhaseResult result) {
@@ -225,6 +302,11 @@ class Round : public std::enable_shared_from_this<Round> {
     TIDEMARK_CHECK(on_done_ != nullptr, "a round in shard {} finished twice", to_underlying(input_.shard_id));
     const ClockMicros promised_micros =
         std::max(ballot_ != nullptr ? ballot_->get_promised_micros() : 0, input_.promised_micros);
+    // The second read may keep this object alive.
+    builder_.reset();
+    evaluations_.clear();
+    row_charges_.clear();
+    ballot_.reset();
     std::exchange(on_done_, nullptr)({result, promised_micros, std::move(input_.operations)});
   }
 
@@ -238,6 +320,9 @@ class Round : public std::enable_shared_from_this<Round> {
   FanIn first_phase_;
   std::unique_ptr<DecisionBuilder> builder_;
   size_t read_bytes_ = 0;
+  size_t validated_bytes_ = 0;
+  FanIn validation_start_;  // Joins the order checks and the second strong read.
+  PhaseResult second_read_result_{};
   LatestStarts latest_starts_;           // Of the earlier decisions.
   std::vector<Evaluation> evaluations_;  // By index in input_.operations.
 };

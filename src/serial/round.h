@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -35,6 +36,8 @@ struct RoundInput {
   ClockMicros closed_micros = 0;    // An earlier result of LocalReplica::get_closed_micros.
   ClockMicros promised_micros = 0;  // The ballot is higher.
   std::vector<PendingOperation> operations;
+  // Returns the earliest start of the writes that wait for the next round, or UINT64_MAX.
+  std::function<ClockMicros()> find_first_queued_start;
 };
 
 struct RoundOutput {
@@ -47,7 +50,8 @@ struct RoundOutput {
 // 1. Prepares, while a strong read makes this node's read floor cover every acknowledged write.
 // 2. If an earlier decision is unfinished, commits that one instead of going on.
 // 3. Reads and evaluates the operations locally.
-// 4. Checks the order of those whose conditions hold (serial/operation_order.h).
+// 4. Checks the order of those whose conditions hold (serial/operation_order.h), and evaluates them again after
+//    a second strong read.
 // 5. Has their decision chosen and committed.
 void run_round(const Environment& environment, ByteBudget& row_budget, RoundInput input, Callback<RoundOutput> on_done);
 

@@ -14,11 +14,12 @@ inline constexpr std::chrono::microseconds kOperationLifetime = std::chrono::mil
 // An operation may be ordered after a write that started at most this much later. Part of δ of P9.
 inline constexpr std::chrono::microseconds kConcurrencyWindow = std::chrono::milliseconds(50);
 // A SERIAL read aborts the undecided writes that started before it, so it first gives them this long to finish.
-inline constexpr Duration kSettlementDelay = std::chrono::milliseconds(250);
+inline constexpr Duration kSettlementDelay = std::chrono::milliseconds(300);
 // How long a coordinator tries to learn the result.
 inline constexpr Duration kResultTimeout = std::chrono::milliseconds(2700);
-// How long it waits for one proposer, and how long it retries when all of them refuse.
-inline constexpr Duration kProposerTimeout = std::chrono::milliseconds(900);
+// How long it waits for one proposer, which may need two rounds beside a silent peer, and how long it retries when all
+// of them refuse.
+inline constexpr Duration kProposerTimeout = std::chrono::milliseconds(1200);
 inline constexpr Duration kRefusalTimeout = std::chrono::milliseconds(600);
 inline constexpr Duration kRetryDelay = std::chrono::milliseconds(50);
 
@@ -26,6 +27,10 @@ inline constexpr Duration kAcceptorTimeout = std::chrono::milliseconds(1500);
 // How long a proposer waits for its peer's commit before it commits the decision itself.
 inline constexpr Duration kPeerCommitTimeout = std::chrono::milliseconds(25);
 inline constexpr Duration kCommitPollInterval = std::chrono::microseconds(500);
+
+// Replicas that have not accepted an older decision may have closed its timestamp.
+inline constexpr auto kMaxRecentDecisionAge =
+    std::chrono::duration_cast<std::chrono::microseconds>(replication::Options{}.closed_timestamp_lag / 2);
 
 // The TTL of all Paxos state. It is purged once the shard's closed timestamps have passed its expiry.
 inline constexpr std::chrono::seconds kStateTtl{2};

@@ -9,6 +9,7 @@
 #include "model/mutation.h"
 #include "model/record.h"
 #include "model/write_conflict.h"
+#include "storage/rows/fragment_key.h"
 #include "storage/rows/record_pieces.h"
 #include "storage/rows/snapshot_chunk.h"
 
@@ -18,6 +19,9 @@ namespace {
 constexpr size_t kMaxConcurrentPartCount = 1024;
 constexpr size_t kMaxChunkBytes = size_t{256} << 10;
 constexpr size_t kChunkGrowthFactor = 16;
+
+// The conditional writes of a partition wait for its search.
+constexpr size_t kMaxLaterWriteChunkCount = 512;
 
 // A search of a store gives up after this many chunks of one shard, which limits it to about 128 MiB.
 constexpr size_t kMaxStoreChunkCount = 8;
@@ -30,6 +34,8 @@ struct SearchRequest {
   std::function<bool(const storage::ChunkRecord&)> has_conflict;
   std::function<bool()> is_unnecessary = [] { return false; };
   std::function<void(size_t)> record_surplus_bytes = [](size_t /*size_bytes*/) {};
+  // Advances a cursor past data that cannot conflict.
+  std::function<std::string(const std::string&)> advance_cursor = [](const std::string& cursor) { return cursor; };
   size_t chunk_bytes = 64;  // Of the next chunk.
   size_t max_chunk_bytes = kMaxChunkBytes;
   size_t max_chunk_count = SIZE_MAX;
@@ -84,7 +90,7 @@ class RecordSearch : public std::enable_shared_from_this<RecordSearch> {
     }
     if (std::ranges::any_of(*records, std::cref(search_.has_conflict)))
       return on_done_(absl::AbortedError("a later write conflicts"));
-    reply.next_cursor().empty() ? on_done_(absl::OkStatus()) : fetch_chunk(reply.next_cursor());
+    reply.next_cursor().empty() ? on_done_(absl::OkStatus()) : fetch_chunk(search_.advance_cursor(reply.next_cursor()));
   }
 
   replication::ShardClient& shard_client_;
@@ -94,6 +100,22 @@ class RecordSearch : public std::enable_shared_from_this<RecordSearch> {
   RegionIndex region_ = 0;
   size_t chunk_count_ = 0;
 };
+
+// Advances a cursor within a large record to the next cell that `detector` needs.
+std::string skip_unwritten_cells(const ConflictDetector& detector, const std::string& cursor) {
+  const auto [key, position] = storage::decode_record_cursor(cursor);
+  const std::optional<storage::RecordKey> parsed_key = storage::parse_record_key(key);
+  if (position.empty() || !parsed_key) return cursor;
+  const std::vector<CellRange> ranges = detector.list_cell_ranges(parsed_key->kind, parsed_key->clustering_key);
+  for (const storage::FragmentKind kind : {storage::FragmentKind::kCell, storage::FragmentKind::kTombstone}) {
+    const std::string prefix(1, static_cast<char>(kind));
+    for (const CellRange& range : ranges) {
+      if (position >= (range.end.empty() ? get_prefix_end(prefix) : prefix + range.end)) continue;
+      return storage::encode_record_cursor({key, std::max(std::string(position), prefix + range.start)});
+    }
+  }
+  return storage::encode_record_cursor({.key = std::string(key) + '\0'});
+}
 
 SearchRequest make_partition_search(const batch::Part& part, const std::shared_ptr<ConflictDetector>& detector) {
   const MutationHeader header = read_mutation_header(part.mutation).value_or(MutationHeader{});
@@ -105,6 +127,7 @@ SearchRequest make_partition_search(const batch::Part& part, const std::shared_p
   for (const ClusteringRange& range : detector->list_row_ranges()) {
     search.key_ranges.push_back(storage::get_row_range(prefix, range.start, range.end));
   }
+  search.advance_cursor = [detector](const std::string& cursor) { return skip_unwritten_cells(*detector, cursor); };
   search.has_conflict = [prefix, detector](const storage::ChunkRecord& stored) {
     const storage::RecordKey& key = stored.parsed_key;
     if (key.partition_prefix == prefix) detector->add_stored_record(key.kind, key.clustering_key, stored.record);
@@ -169,8 +192,11 @@ void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part par
 void find_later_writes(replication::ShardClient& shard_client, ShardId shard_id, std::string mutation,
                        Callback<absl::StatusOr<LaterWrites>> on_done) {
   const auto detector = std::make_shared<ConflictDetector>(mutation);
+  // Each row and cell of the mutation may need chunks of its own.
+  const size_t max_chunk_count = kMaxLaterWriteChunkCount + mutation.size();
   SearchRequest search = make_partition_search({shard_id, std::move(mutation)}, detector);
   search.read_level = replication::ReadLevel::kUnprobed;
+  search.max_chunk_count = max_chunk_count;
   // The search continues after a conflict.
   search.has_conflict = [add_record = std::move(search.has_conflict)](const storage::ChunkRecord& stored) {
     add_record(stored);

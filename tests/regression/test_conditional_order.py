@@ -1,4 +1,4 @@
-"""Conditional writes and SERIAL reads are ordered with plain writes and reads (K56, K57, K5, K58)."""
+"""Conditional writes and SERIAL reads are ordered with plain writes and reads (K56, K57, K5, K58, K140)."""
 
 import itertools
 import os
@@ -23,7 +23,7 @@ from support.item_table import (
     run_statement,
     start_item_cluster,
 )
-from support.promises import check_promise
+from support.promises import check_promise, mark_open_bug
 from support.stamped_client import ACKNOWLEDGED, CqlError, StampedClient, get_outcome
 from support.waiting import wait_until
 
@@ -93,6 +93,38 @@ def test_applied_claim_wins_over_the_insert_that_it_read(new_cluster: LocalClust
     repeat_steps([claim_job], lambda: len(claimed_keys) >= 20)
     lost_keys = [key for key in claimed_keys if run_statement(new_cluster, 0, make_select(key)) != [("claimed",)]]
     check_promise(lost_keys, [], "jobs whose applied claim had no effect")
+
+
+def test_condition_sees_a_plain_write_that_is_in_flight(new_cluster: LocalCluster) -> None:
+    east, _, europe = start_clients(new_cluster)
+    keys = itertools.count()
+    values: list[str] = []
+
+    def run_trial() -> None:
+        key = next(keys)
+        east.execute_statement(make_insert(key, "initial"))
+        plain_write = europe.send_statement(make_insert(key, "plain"))
+        time.sleep(key % 40 / 1000)
+        east.execute_statement(make_update(key, "conditional", "value = 'initial'"))
+        plain_write.result(30)
+        values.append(east.execute_statement(make_select(key))[0][0])
+
+    repeat_steps([run_trial], lambda: len(values) >= 40)
+    check_promise(values.count("conditional"), 0, "plain writes that neither preceded nor followed the conditional one")
+
+
+@mark_open_bug("K140", is_deterministic=False)
+def test_condition_sees_a_plain_write_that_a_partition_delays(new_cluster: LocalCluster) -> None:
+    east, _, europe = start_clients(new_cluster)
+    for key in range(5):
+        run_statement(new_cluster, 2, make_insert(key, "initial"))
+        new_cluster.partition_nodes(2)
+        plain_write = europe.send_statement(make_insert(key, "plain"))
+        time.sleep(0.1)
+        get_outcome(east.send_statement(make_update(key, "conditional", "value = 'initial'")))
+        new_cluster.heal_partitions()
+        if get_outcome(plain_write) == ACKNOWLEDGED:
+            check_promise(run_statement(new_cluster, 0, make_select(key), SERIAL), [("plain",)], "the final row")
 
 
 def test_read_is_not_older_than_a_refused_condition(new_cluster: LocalCluster) -> None:

@@ -1,22 +1,52 @@
 """A conditional write of one cell must apply however large the other columns of its row are (CQL.1, P13.2)."""
 
-from support.cluster import LocalCluster
-from support.item_table import run_statement, start_item_cluster, try_statement
+import time
+from collections.abc import Iterator
+
+import pytest
+
+from support.cluster import LocalCluster, open_cluster
+from support.item_table import open_calibrated_client, run_statement, start_item_cluster, try_statement
 from support.promises import check_promise, mark_open_bug
+from support.stamped_client import get_outcome
 
 ELEMENT_COUNT = 3_200_000
 ELEMENTS_PER_WRITE = 20_000
 
 
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    with open_cluster(tmp_path_factory.mktemp("large_row") / "cluster") as cluster:
+        start_item_cluster(cluster, memory_mib=512)
+        run_statement(cluster, 0, "CREATE TABLE IF NOT EXISTS app.sets (id int PRIMARY KEY, n int, members set<int>)")
+        run_statement(cluster, 0, "UPDATE app.sets SET n = 0 WHERE id = 1")
+        for first in range(0, ELEMENT_COUNT, ELEMENTS_PER_WRITE):
+            elements = ",".join(map(str, range(first, first + ELEMENTS_PER_WRITE)))
+            run_statement(cluster, 0, f"UPDATE app.sets SET members = members + {{{elements}}} WHERE id = 1")
+        yield cluster
+
+
+def test_conditional_write_applies_beside_large_set(shared_cluster: LocalCluster) -> None:
+    for change in ("n = 1", "members = members - {2000000}"):
+        text = f"UPDATE app.sets SET {change} WHERE id = 1 IF n >= 0"
+        outcome = try_statement(shared_cluster, 0, text, retry_seconds=10)
+        check_promise(outcome, [(True,)], "the result of an uncontended conditional write")
+
+
+def test_delayed_conditional_write_restores_no_element_of_large_set(shared_cluster: LocalCluster) -> None:
+    with open_calibrated_client(shared_cluster, 0) as client:
+        frame, future = client.stamp_statement(
+            "UPDATE app.sets SET members = members + {1500000} WHERE id = 1 IF n >= 0"
+        )
+        time.sleep(0.3)
+        run_statement(shared_cluster, 1, "UPDATE app.sets SET members = members - {1500000} WHERE id = 1")
+        client.send_bytes(frame)
+        get_outcome(future)
+    rows = run_statement(shared_cluster, 0, "SELECT members[1500000] FROM app.sets WHERE id = 1")
+    check_promise(rows, [(None,)], "the removed element")
+
+
 @mark_open_bug("K153", is_deterministic=False)
-def test_conditional_write_applies_beside_large_set(new_cluster: LocalCluster) -> None:
-    start_item_cluster(new_cluster, memory_mib=512)
-    run_statement(new_cluster, 0, "CREATE TABLE IF NOT EXISTS app.sets (id int PRIMARY KEY, n int, members set<int>)")
-    run_statement(new_cluster, 0, "UPDATE app.sets SET n = 0 WHERE id = 1")
-    for first in range(0, ELEMENT_COUNT, ELEMENTS_PER_WRITE):
-        elements = ",".join(map(str, range(first, first + ELEMENTS_PER_WRITE)))
-        run_statement(new_cluster, 0, f"UPDATE app.sets SET members = members + {{{elements}}} WHERE id = 1")
-
-    outcome = try_statement(new_cluster, 0, "UPDATE app.sets SET n = 1 WHERE id = 1 IF n >= 0", retry_seconds=10)
-
-    check_promise(outcome, [(True,)], "the result of an uncontended conditional write")
+def test_conditional_write_deletes_large_set(shared_cluster: LocalCluster) -> None:
+    outcome = try_statement(shared_cluster, 0, "DELETE members FROM app.sets WHERE id = 1 IF n >= 0")
+    check_promise(outcome, [(True,)], "the result of an uncontended conditional delete")

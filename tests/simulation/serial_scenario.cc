@@ -131,6 +131,8 @@ class ClaimWorkload {
  public:
   explicit ClaimWorkload(Cluster& cluster) : cluster_(cluster), simulator_(cluster.simulator) {}
 
+  void send_plain_write() { send_write(jobs_.emplace_back(Job{std::to_string(jobs_.size())}), /*is_claim=*/false); }
+
   void start_job() {
     Job& job = jobs_.emplace_back(Job{std::to_string(jobs_.size())});
     const Duration max_delay = simulator_.draw_chance(0.5) ? milliseconds(40) : milliseconds(600);
@@ -226,6 +228,7 @@ class SerialWorkload {
 
   // A restarted replica closes timestamps only after a write.
   void send_plain_writes() {
+    claims_.send_plain_write();
     for (Partition& partition : partitions_) {
       Boot& boot = *cluster_.get_node(cluster_.assignments.at(partition.shard_id).placement[0]).get_boot();
       if (const auto assigned = boot.database->assign_current_version()) send_plain_write(boot, partition, *assigned);

@@ -1,0 +1,33 @@
+# K114: Contended conditional writes fail beside one failed node
+
+- **State:** partly fixed
+- **Found by:** a model tester, on real processes
+- **Test:** `tests/regression/test_conditional_availability.py::test_contended_writes_succeed_beside_a_paused_proposer`
+- **Known issue:** A contended conditional write that is under way when a replica stops answering can get `WriteTimeout`. Read at `SERIAL` to learn its outcome.
+
+## Symptom
+
+With the first region's node paused, six clients on each of 16 keys got 26 and 11 errors in two runs, up to 17 s after the pause.
+
+## Cause
+
+From the code: the two remaining proposers preempted each other again whenever the 5 s of contention ended. Two rounds over their
+long link also approached the timeout of 0.9 s, after which a coordinator chose the other proposer as its leader.
+
+## Fix
+
+A proposer keeps redirecting until a period passes without an operation, and the timeout is 1.2 s. A timeout of 1.8 s for only the
+second proposer failed writes when that one was the paused node.
+
+A write that waits for a silent proposer can still expire, or be overtaken (K5).
+
+## Cost
+
+Failover from a silent proposer takes 0.3 s longer. A partition that stays busy after contention keeps using the first region's
+proposer.
+
+## Evidence
+
+The test passed in its first two runs with the fix. A similar load got 2 errors in one of six runs, both for writes that started
+before the pause, so the test remains an expected failure. `SerialFailoverTest.ContendedOverwritesSucceedWithoutTheFirstRegion`
+checks the steady state in the simulation; it was not run without the fix.

@@ -1,0 +1,132 @@
+// Conditional writes beside a failed replica, in virtual time.
+#include <gtest/gtest-spi.h>
+
+#include "serial/instance_rows.h"
+#include "serial/serial.pb.h"
+#include "serial/serial_client.h"
+#include "simulation/scripted_cluster.h"
+#include "simulation/serial_scenario.h"
+#include "support/cluster_records.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SerialFailoverTest : public ScriptedCluster {
+ protected:
+  void SetUp() override {
+    for (const auto& node : cluster_.nodes) {
+      node->format_gate.advance_format(format::kFormat3);
+      node->get_disk().record = test::make_record(cluster_.nodes.size());
+      node->boot_listeners.emplace_back(attach_serial_service);
+    }
+    ScriptedCluster::SetUp();
+  }
+
+  void start_conditional_write(uint32_t node_id, Callback<serial::SerialResult> on_done) {
+    Boot& boot = *get_node(node_id).get_boot();
+    MutationBuilder builder(kStore, "key");
+    builder.begin_row("");
+    builder.set_cell(0, "value");
+    serial::SerialClient{get_region(NodeId{node_id}), boot.process, *boot.host}.run_request(
+        kShardId,
+        {{.store_name = kStore, .partition_key = "key", .ranges = {make_row_range("")}, .keeps_row_markers = true},
+         {},
+         builder.finish_mutation()},
+        {boot.clock.read_clock().value_or(0)}, std::move(on_done));
+  }
+
+  bool write_conditionally(uint32_t node_id) {
+    const auto is_applied = std::make_shared<bool>(false);
+    start_conditional_write(node_id,
+                            [is_applied](const serial::SerialResult& result) { *is_applied = result.is_applied; });
+    simulator_.run_for(4s);
+    return *is_applied;
+  }
+
+  void run_plain_writes(Duration duration) {
+    for (; duration > 0s; duration -= 1s) {
+      for (const uint32_t node_id : {5, 6}) start_write(node_id, "other", "value", [](const Answer&) {});
+      simulator_.run_for(1s);
+    }
+  }
+
+  // Node 1 returns with a decision that only it has accepted, and crashes again after the next vote of node 2.
+  void restart_holder_of_old_decision(bool is_third_replica_paused) {
+    const auto has_accepted = [this](uint32_t node_id) {
+      bool is_accepted = false;
+      bool is_read = false;
+      get_node(node_id).get_boot()->store->read_rows(
+          kShardId, serial::make_ballot_read(serial::make_instance_key(kStore, "key")),
+          [&](const absl::StatusOr<std::string>& rows) {
+            is_accepted = serial::decode_instance(rows).value().accepted_version != Version{};
+            is_read = true;
+          });
+      do simulator_.run_for(1ms);
+      while (!is_read);
+      return is_accepted;
+    };
+    const auto wait_for_vote = [&](uint32_t node_id) {
+      for (int poll_count = 0; poll_count < 30'000; ++poll_count) {
+        if (has_accepted(node_id)) return true;
+      }
+      return false;
+    };
+    run_plain_writes(3s);
+    // As a proposer that crashes just after its own vote.
+    const Version ballot{.clock_micros = get_node(1).get_boot()->clock.read_clock().value_or(0), .writer_id = 1};
+    serial::Request request;
+    request.set_instance_key(serial::make_instance_key(kStore, "key"));
+    request.mutable_accept()->set_ballot(serial::encode_version(ballot));
+    request.mutable_accept()->set_decision(serial::make_decision(request.instance_key(), ballot, {}, {}));
+    get_node(1).get_boot()->host->call_replica(kShardId,
+                                               {0, replication::ServiceId::kSerial, request.SerializeAsString(), 1s},
+                                               [](const absl::StatusOr<replication::CallReply>&) {});
+    ASSERT_TRUE(wait_for_vote(1));
+    get_node(1).crash_node(false);
+    run_plain_writes(40s);
+    ASSERT_FALSE(has_accepted(2));
+    get_node(1).start_node();
+    simulator_.run_until([&] { return cluster_.is_replica_active(kShardId, NodeId{1}); }, 30s);
+    get_node(3).set_paused(is_third_replica_paused);
+    start_conditional_write(2, [](const serial::SerialResult&) {});
+    ASSERT_TRUE(wait_for_vote(2));
+    get_node(1).crash_node(false);
+    get_node(3).set_paused(false);
+    run_plain_writes(10s);
+  }
+};
+
+TEST_F(SerialFailoverTest, ContendedOverwritesSucceedWithoutTheFirstRegion) {
+  get_node(1).crash_node(false);
+  simulator_.run_for(5s);
+  constexpr int kWarmUpCount = 60;
+  constexpr int kWriteCount = 400;
+  int applied_count = 0;
+  for (int index = -kWarmUpCount; index < kWriteCount; ++index) {
+    start_conditional_write(index % 2 == 0 ? 2 : 3, [&applied_count, index](const serial::SerialResult& result) {
+      if (index >= 0 && result.is_applied) ++applied_count;
+    });
+    simulator_.run_for(47ms);
+  }
+  simulator_.run_for(5s);
+  EXPECT_EQ(applied_count, kWriteCount);
+}
+
+TEST_F(SerialFailoverTest, OldDecisionDoesNotBlockThePartition) {
+  restart_holder_of_old_decision(/*is_third_replica_paused=*/false);
+  EXPECT_TRUE(write_conditionally(2));
+}
+
+// K155 is open for two overlapping failures, so the first write is expected to fail.
+TEST_F(SerialFailoverTest, OldDecisionDoesNotBlockThePartitionAfterTwoFailures) {
+  restart_holder_of_old_decision(/*is_third_replica_paused=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(write_conditionally(2)), "write_conditionally");
+  get_node(1).start_node();
+  run_plain_writes(10s);
+  EXPECT_TRUE(write_conditionally(2));
+}
+
+}  // namespace
+}  // namespace tidemark::simulation
