@@ -72,7 +72,7 @@ absl::StatusOr<std::string> decompress_body(std::string_view body, size_t max_by
   ByteReader reader(body);
   const auto expanded_bytes = read_big_endian<uint32_t>(reader);
   if (expanded_bytes > max_bytes) {
-    return absl::InvalidArgumentError(
+    return absl::ResourceExhaustedError(
         fmt::format("The LZ4 body expands to {} bytes, above the limit of {} bytes", expanded_bytes, max_bytes));
   }
   const std::string_view block = reader.get_remaining();

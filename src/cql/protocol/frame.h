@@ -62,7 +62,8 @@ size_t begin_frame(std::string& output, StreamId stream_id, Opcode opcode, uint8
 // if it is large enough to gain from it.
 void finish_frame(std::string& output, size_t frame_offset, bool is_lz4_enabled = false);
 
-// Returns InvalidArgument if `body` is not an LZ4 frame body or expands to more than `max_bytes`.
+// Returns InvalidArgument if `body` is not an LZ4 frame body, and ResourceExhausted if it expands to more than
+// `max_bytes`.
 absl::StatusOr<std::string> decompress_body(std::string_view body, size_t max_bytes);
 
 }  // namespace tidemark::cql

@@ -113,7 +113,11 @@ absl::Status unwrap_body(const ClientState& client, const FrameHeader& header, s
   if ((header.flags & kCompressedFlag) != 0 && !body.empty()) {
     if (!client.is_lz4_enabled) return make_protocol_error("The frame is compressed, but STARTUP chose no compression");
     absl::StatusOr<std::string> result = decompress_body(body, get_body_limit(client));
-    if (!result.ok()) return make_protocol_error(std::string(result.status().message()));
+    if (!result.ok()) {
+      // After a protocol error, drivers close the connection and resend its other requests.
+      return make_error(absl::IsResourceExhausted(result.status()) ? ErrorCode::kInvalid : ErrorCode::kProtocolError,
+                        std::string(result.status().message()));
+    }
     expanded = *std::move(result);
     body = expanded;
   }
@@ -202,8 +206,11 @@ void continue_frame(const ClientPointer& client, std::string_view bytes, Admissi
   client->missing_bytes -= bytes.size();
   if (client->missing_bytes > 0) return;
   const std::string frame = client->take_partial_frame();
+  const size_t consumed_bytes = consume_frame(client, frame, admission, client->missing_bytes);
   // Only the header may have been completed.
-  if (consume_frame(client, frame, admission, client->missing_bytes) == 0) client->extend_partial_frame(frame);
+  if (consumed_bytes == 0) return client->extend_partial_frame(frame);
+  // A refusal consumes only the header. The body that it discards starts in `frame`, and not in the next input.
+  client->discarded_bytes -= std::min(client->discarded_bytes, frame.size() - consumed_bytes);
 }
 
 // Returns the timestamp of the last complete frame in `bytes`, which start with a frame, or zero.
