@@ -1,9 +1,8 @@
 # K147: DESCRIBE SCHEMA without paging returns part of the schema
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of clients and connectors
 - **Test:** `tests/regression/test_schema_listings.py::test_describe_schema_lists_all_tables`
-- **Known issue:** With paging off, `DESCRIBE SCHEMA` stops after about 512 KiB of definitions, so a client that reads only one response misses keyspaces. Leave paging on.
 
 ## Symptom
 
@@ -15,6 +14,10 @@ This breaks CQL.1.
 
 `SchemaReader` (`cql/schema/catalog_reader.cc`, `limit_page`) ends a page at `kTargetPageBytes` whatever the page size,
 and `finish_page` (`cql/schema/describe.cc:90`) sends it. Role listings return an error in this case.
+
+## Fix
+
+Without a page size, `DESCRIBE` reads on to the end. Above 4 MiB it fails with an error that asks for paging.
 
 ## Evidence
 

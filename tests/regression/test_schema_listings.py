@@ -12,7 +12,7 @@ from support.tenants import create_tenant
 from support.waiting import wait_until
 
 
-@pytest.mark.parametrize("page_size", [5000, pytest.param(None, marks=mark_open_bug("K147"))])
+@pytest.mark.parametrize("page_size", [5000, None])
 def test_describe_schema_lists_all_tables(cluster: LocalCluster, page_size: int | None) -> None:
     session = cluster.connect_node(0, schema_metadata_enabled=False)
     columns = ", ".join(f"measurement_of_the_container_sensor_{index} int" for index in range(1000))

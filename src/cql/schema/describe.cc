@@ -12,6 +12,8 @@ namespace {
 using Target = Describe::Target;
 using Row = std::vector<std::string>;
 
+constexpr size_t kMaxUnpagedBytes = size_t{4} << 20;
+
 // Which objects a DESCRIBE target covers.
 struct Selection {
   bool has_keyspaces = false;
@@ -70,15 +72,19 @@ void append_rows(const SchemaOperation& operation, const Describe& statement, co
   }
 }
 
-void finish_page(SchemaOperation& operation, const Describe& statement, const SchemaPage& page) {
-  const QualifiedName& name = statement.name;
-  if (page.keyspaces.empty() && !name.keyspace.empty()) {
-    return operation.on_done(make_invalid_error("Keyspace '{}' not found", name.keyspace));
+size_t count_text_bytes(const std::vector<Row>& rows) {
+  size_t size_bytes = 0;
+  for (const Row& row : rows) {
+    for (const std::string& text : row) size_bytes += text.size();
   }
-  std::vector<Row> rows;
-  for (const KeyspaceContents& contents : page.keyspaces) {
-    if (statement.target == Target::kSchema && is_system_keyspace(contents.keyspace.name())) continue;
-    append_rows(operation, statement, contents, rows);
+  return size_bytes;
+}
+
+void finish_page(SchemaOperation& operation, const Describe& statement, const SchemaPage& page,
+                 const std::vector<Row>& rows) {
+  const QualifiedName& name = statement.name;
+  if (rows.empty() && page.keyspaces.empty() && !name.keyspace.empty()) {
+    return operation.on_done(make_invalid_error("Keyspace '{}' not found", name.keyspace));
   }
   if (rows.empty() && !name.name.empty()) {
     return operation.on_done(make_invalid_error("{} '{}' not found in keyspace '{}'",
@@ -90,19 +96,32 @@ void finish_page(SchemaOperation& operation, const Describe& statement, const Sc
   operation.finish_with_body(encode_text_rows(column_names, rows, page.next_keyspace_name.value_or("")));
 }
 
+// Adds the objects from `position` on to `rows`.
 // Runs `fallback` instead, if it is given, when the statement's keyspace is not visible.
-void describe_objects(const OperationPointer& operation, const Describe& statement,
-                      const std::optional<Describe>& fallback = std::nullopt) {
-  SchemaRequest request{.first_keyspace_name = operation->paging_state,
+void describe_objects(const OperationPointer& operation, const Describe& statement, const std::string& position,
+                      std::vector<Row> rows = {}, const std::optional<Describe>& fallback = std::nullopt) {
+  SchemaRequest request{.first_keyspace_name = position,
                         .needs_tables = get_selection(statement.target).has_tables,
                         .table_count_hint = static_cast<size_t>(std::max(operation->page_size, 0))};
   if (!statement.name.keyspace.empty()) request.keyspace_names = {{statement.name.keyspace}};
   if (statement.target == Target::kTable) request.table_name = statement.name.name;
   read_schema(operation->catalog, operation->role, std::move(request),
-              [operation, statement, fallback](const absl::StatusOr<SchemaPage>& page) {
+              [operation, statement, fallback, rows = std::move(rows)](const absl::StatusOr<SchemaPage>& page) mutable {
                 if (!page.ok()) return operation->finish_with_error(page.status());
-                if (page->keyspaces.empty() && fallback) return describe_objects(operation, *fallback);
-                finish_page(*operation, statement, *page);
+                if (page->keyspaces.empty() && fallback)
+                  return describe_objects(operation, *fallback, operation->paging_state);
+                for (const KeyspaceContents& contents : page->keyspaces) {
+                  if (statement.target == Target::kSchema && is_system_keyspace(contents.keyspace.name())) continue;
+                  append_rows(*operation, statement, contents, rows);
+                }
+                // Some drivers take an empty page for the end of the result.
+                if (!page->next_keyspace_name || (operation->page_size > 0 && !rows.empty()))
+                  return finish_page(*operation, statement, *page, rows);
+                if (count_text_bytes(rows) > kMaxUnpagedBytes) {
+                  return operation->on_done(make_invalid_error(
+                      "The description exceeds the limit of {} bytes; enable paging", kMaxUnpagedBytes));
+                }
+                describe_objects(operation, statement, *page->next_keyspace_name, std::move(rows));
               });
 }
 
@@ -113,10 +132,11 @@ void execute_statement(const OperationPointer& operation, const Describe& statem
     const Row row = {operation->topology->cluster_name, "Murmur3Partitioner", "Tidemark"};
     return operation->finish_with_body(encode_text_rows({"cluster", "partitioner", "snitch"}, {row}));
   }
-  if (statement.target != Target::kKeyspaceOrTable) return describe_objects(operation, statement);
+  if (statement.target != Target::kKeyspaceOrTable)
+    return describe_objects(operation, statement, operation->paging_state);
   std::optional<Describe> table;
   if (!statement.name.keyspace.empty()) table = {Target::kTable, statement.name};
-  describe_objects(operation, {Target::kKeyspace, {statement.name.name}}, table);
+  describe_objects(operation, {Target::kKeyspace, {statement.name.name}}, operation->paging_state, {}, table);
 }
 
 }  // namespace tidemark::cql

@@ -109,14 +109,32 @@ absl::StatusOr<std::string> encode_option_value(const IgnoredOption& option, con
   return encode_map(entries);
 }
 
+// format_term prints a name without quotes, and a quoted name can hold any text.
+std::string format_option_value(const Term& value) {
+  return value.kind == TermKind::kColumn ? quote_string(value.text) : format_term(value);
+}
+
+const IgnoredOption* find_ignored_option(std::string_view name) {
+  const auto* option = std::ranges::find(kIgnoredOptions, name, &IgnoredOption::name);
+  return option == kIgnoredOptions.end() ? nullptr : option;
+}
+
+// Releases up to 0.4 stored a name without its quotes, so any text but one valid constant is a string.
+Term parse_stored_option(const IgnoredOption& option, std::string_view text) {
+  TokenCursor cursor(text);
+  size_t marker_count = 0;
+  Term value = parse_term(cursor, marker_count);
+  if (cursor.finish_statement().ok() && encode_option_value(option, value).ok()) return value;
+  return {.kind = TermKind::kString, .text = std::string(text)};
+}
+
 absl::Status apply_ignored_option(const std::string& name, const Term& value, catalog::TableOptions& options) {
   if (name == "id") return make_unsupported_error("Choosing a table's id");
-  const auto is_named = [&](const IgnoredOption& option) { return name == option.name; };
-  const auto* option = std::find_if(kIgnoredOptions.begin(), kIgnoredOptions.end(), is_named);
-  if (option == kIgnoredOptions.end()) return make_unknown_property_error(name);
+  const IgnoredOption* option = find_ignored_option(name);
+  if (option == nullptr) return make_unknown_property_error(name);
   TIDEMARK_RETURN_IF_ERROR(encode_option_value(*option, value).status());
   if (name == "cdc" && *parse_flag(name, value)) return make_unsupported_error("Change data capture");
-  (*options.mutable_ignored_options())[name] = format_term(value);
+  (*options.mutable_ignored_options())[name] = format_option_value(value);
   return absl::OkStatus();
 }
 
@@ -136,9 +154,7 @@ absl::Span<const IgnoredOption> get_ignored_options() { return kIgnoredOptions; 
 
 std::string encode_ignored_option(const IgnoredOption& option, const catalog::TableOptions& options) {
   const auto encode_text = [](const IgnoredOption& encoded_option, std::string_view text) {
-    TokenCursor cursor(text);
-    size_t marker_count = 0;
-    return encode_option_value(encoded_option, parse_term(cursor, marker_count));
+    return encode_option_value(encoded_option, parse_stored_option(encoded_option, text));
   };
   static const std::map<std::string_view, std::string> kDefaultValues = [&] {
     std::map<std::string_view, std::string> values;
@@ -151,6 +167,15 @@ std::string encode_ignored_option(const IgnoredOption& option, const catalog::Ta
   if (stored == options.ignored_options().end()) return default_value;
   // A later release may have stored a value that this one does not accept.
   return encode_text(option, stored->second).value_or(default_value);
+}
+
+TextMap format_ignored_options(const catalog::TableOptions& options) {
+  TextMap literals;
+  for (const auto& [name, text] : options.ignored_options()) {
+    if (const IgnoredOption* option = find_ignored_option(name))
+      literals[name] = format_option_value(parse_stored_option(*option, text));
+  }
+  return literals;
 }
 
 TextMap get_replication(const Topology& topology) {

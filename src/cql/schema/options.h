@@ -31,6 +31,9 @@ absl::Span<const IgnoredOption> get_ignored_options();
 // Returns the value of `option` for system_schema.tables.
 std::string encode_ignored_option(const IgnoredOption& option, const catalog::TableOptions& options);
 
+// Returns each ignored option that `options` sets, as one CQL literal.
+TextMap format_ignored_options(const catalog::TableOptions& options);
+
 // Returns the replication that every keyspace has: one replica per region.
 TextMap get_replication(const Topology& topology);
 

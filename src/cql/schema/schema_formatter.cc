@@ -66,7 +66,7 @@ std::string format_create_table(const catalog::TableDescriptor& table) {
     elements.push_back(fmt::format("PRIMARY KEY ({})", fmt::join(primary_key, ", ")));
   }
 
-  TextMap options(table.options().ignored_options().begin(), table.options().ignored_options().end());
+  TextMap options = format_ignored_options(table.options());
   options["comment"] = quote_string(table.options().comment());
   options["default_time_to_live"] = std::to_string(table.options().default_ttl_seconds());
   std::vector<std::string> clauses;
