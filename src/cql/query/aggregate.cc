@@ -1,5 +1,7 @@
 #include "cql/query/aggregate.h"
 
+#include <cmath>
+
 #include "base/status_macros.h"
 #include "cql/error.h"
 #include "cql/types/arithmetic.h"
@@ -51,8 +53,24 @@ TypeKind Accumulator::get_sum_kind() const {
   return type_->kind == TypeKind::kBigint ? TypeKind::kVarint : get_common_kind(type_->kind, TypeKind::kBigint);
 }
 
+void Accumulator::CompensatedSum::add_number(double number) {
+  plain_sum += number;
+  const double addend = number - compensation;
+  const double previous_sum = std::exchange(sum, sum + addend);
+  compensation = (sum - previous_sum) - addend;
+}
+
+double Accumulator::CompensatedSum::get_sum() const {
+  return std::isnan(sum + compensation) && std::isinf(plain_sum) ? plain_sum : sum + compensation;
+}
+
 absl::Status Accumulator::add_to_sum(std::string_view bytes) {
   TIDEMARK_ASSIGN_OR_RETURN(const std::string addend, convert_number(type_->kind, get_sum_kind(), bytes));
+  if (is_floating_kind(type_->kind)) {
+    floating_sum_.add_number(decode_number<double>(addend));
+    state_ = encode_number(floating_sum_.get_sum());
+    return absl::OkStatus();
+  }
   TIDEMARK_ASSIGN_OR_RETURN(state_, state_ ? compute_arithmetic('+', get_sum_kind(), *state_, addend) : addend);
   return absl::OkStatus();
 }

@@ -35,6 +35,16 @@ class Accumulator {
   [[nodiscard]] size_t get_size_bytes() const { return state_ ? state_->capacity() : 0; }
 
  private:
+  // Kahan summation, with Cassandra's final step, so that the results are equal in every bit.
+  struct CompensatedSum {
+    void add_number(double number);
+    [[nodiscard]] double get_sum() const;
+
+    double sum = 0;
+    double compensation = 0;
+    double plain_sum = 0;  // An infinite addend turns the other two into NaN.
+  };
+
   // The kind in which the sum is kept: wide enough that a mean never overflows.
   [[nodiscard]] TypeKind get_sum_kind() const;
   absl::Status add_to_sum(std::string_view bytes);
@@ -44,6 +54,7 @@ class Accumulator {
   const Type* type_;
   int64_t count_ = 0;
   std::optional<std::string> state_;
+  CompensatedSum floating_sum_;
 };
 
 }  // namespace tidemark::cql

@@ -7,6 +7,7 @@
 #include "cql/query/generic_functions.h"
 #include "cql/query/limits.h"
 #include "cql/query/scalar_functions.h"
+#include "cql/types/ordered_encoding.h"
 #include "cql/types/scalar_text.h"
 #include "cql/types/value.h"
 
@@ -44,11 +45,21 @@ ConstantKind classify_constant(const Term& term) {
   }
 }
 
+// Whether the constant `text` is a decimal number whose digits a double would not keep.
+bool exceeds_double_precision(std::string_view text) {
+  const std::optional<std::string> decimal = parse_scalar(TypeKind::kDecimal, text);
+  const std::optional<std::string> number = parse_scalar(TypeKind::kDouble, text);
+  if (!decimal || !number) return false;
+  const auto rounded = parse_scalar(TypeKind::kDecimal, format_scalar(TypeKind::kDouble, *number));
+  return rounded && compare_values(*get_scalar_type(TypeKind::kDecimal), *decimal, *rounded) != 0;
+}
+
 absl::StatusOr<Expression> compile_constant(const Term& term, TypePtr type, std::string_view receiver) {
   if (!type) {
     TypeKind kind = classify_constant(term).default_kind;
     if (kind == TypeKind::kInt && !parse_scalar(kind, term.text)) kind = TypeKind::kBigint;
     if (kind == TypeKind::kBigint && !parse_scalar(kind, term.text)) kind = TypeKind::kVarint;
+    if (kind == TypeKind::kDouble && exceeds_double_precision(term.text)) kind = TypeKind::kDecimal;
     type = get_scalar_type(kind);
   }
   if (!accepts_constant(type->kind, term)) {

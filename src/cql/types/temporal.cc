@@ -49,6 +49,7 @@ class FieldScanner {
   int64_t read_epoch_day() {
     const int sign = accept_text("-") ? -1 : 1;
     accept_text("+");
+    require_condition(starts_with_pattern(text_, "9999"));
     const int64_t year = sign * read_number(9, 290'000'000);
     expect_text("-");
     const int64_t month = read_number(2, 12);
