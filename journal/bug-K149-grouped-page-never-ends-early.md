@@ -1,9 +1,8 @@
 # K149: A page of GROUP BY does not end after 0.7 s
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of clients and connectors
 - **Test:** `tests/regression/test_grouped_paging.py::test_slow_page_ends_early`
-- **Known issue:** A page of a `GROUP BY` query is not cut short after 0.7 s, so many small groups can outlast the driver's timeout. Use a smaller page size.
 
 ## Symptom
 
@@ -14,6 +13,10 @@ Java driver's default timeout is 2 s. This breaks the paging rule of docs/cql.md
 
 `PageBuilder::can_end_early` (`cql/query/page_builder.h:49`) is false for every grouped query, also when the page has
 complete groups. The page could end where `add_grouped_row` finishes a group.
+
+## Fix
+
+After 0.7 s, a page of groups ends with the next complete group. It is never empty.
 
 ## Evidence
 

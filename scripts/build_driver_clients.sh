@@ -22,7 +22,7 @@ cd build/drivers
 
 (cd go && export GOFLAGS=-buildvcs=false && go build -o client . && go build -o pairs/ ./pairs && go build -o load/ ./load) &
 process_ids=($!)
-(cd java && mvn --quiet --batch-mode dependency:copy-dependencies && javac -cp 'target/dependency/*' Client.java pairs/*.java) &
+(cd java && mvn --quiet --batch-mode dependency:copy-dependencies && javac -cp 'target/dependency/*' ./*.java pairs/*.java) &
 process_ids+=($!)
 (cd node && npm install --silent --no-audit --no-fund) &
 process_ids+=($!)

@@ -15,14 +15,10 @@ from cassandra.cluster import NoHostAvailable, Session
 from cassandra.query import BatchStatement, dict_factory
 
 from support.cluster import REQUEST_TIMEOUT_SECONDS, LocalCluster, open_cluster
-from support.driver_clients import CLIENT_COMMANDS, make_client_command
+from support.driver_clients import CLIENT_COMMANDS, JAVA_TIMEOUTS, make_client_command
 from support.tenants import Tenant, create_tenant
 from support.waiting import wait_until
 
-JAVA_TIMEOUTS = " ".join(
-    f"-Ddatastax-java-driver.{setting}={REQUEST_TIMEOUT_SECONDS}s"
-    for setting in ("basic.request.timeout", "advanced.connection.init-query-timeout")
-)
 ROW_COUNT = 120
 
 

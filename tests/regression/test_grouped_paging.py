@@ -4,15 +4,13 @@ import pytest
 from cassandra import ConsistencyLevel
 
 from support.cluster import REPLICATION, LocalCluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 
 # Reading this many partitions at QUORUM takes over 5 s on the reference WAN. The Java driver times out after 2 s.
 KEY_COUNT = 6000
 
 
-@pytest.mark.parametrize(
-    "clause", ["PER PARTITION LIMIT 1", pytest.param("GROUP BY ship", marks=mark_open_bug("K149"))]
-)
+@pytest.mark.parametrize("clause", ["PER PARTITION LIMIT 1", "GROUP BY ship"])
 def test_slow_page_ends_early(new_cluster: LocalCluster, clause: str) -> None:
     new_cluster.start(wan="reference")
     session = new_cluster.connect_node(0)

@@ -1,6 +1,6 @@
 """The programs of tests/drivers, which `make driver-clients` builds."""
 
-from support.cluster import ROOT_DIRECTORY, LocalCluster
+from support.cluster import REQUEST_TIMEOUT_SECONDS, ROOT_DIRECTORY, LocalCluster
 from support.tenants import Tenant
 
 CLIENT_DIRECTORY = ROOT_DIRECTORY / "build/drivers"
@@ -10,6 +10,10 @@ CLIENT_COMMANDS = {
     "node": ["node", f"{CLIENT_DIRECTORY}/node/client.js"],
     "rust": [f"{CLIENT_DIRECTORY}/rust/target/debug/client"],
 }
+JAVA_TIMEOUTS = " ".join(
+    f"-Ddatastax-java-driver.{setting}={REQUEST_TIMEOUT_SECONDS}s"
+    for setting in ("basic.request.timeout", "advanced.connection.init-query-timeout")
+)
 
 
 def make_client_command(language: str, cluster: LocalCluster, tenant: Tenant) -> list[str]:

@@ -117,7 +117,9 @@ std::string PageBuilder::encode_group_key(const ResultRow& row) {
   append_sized(key, row.partition_key);
   const TableSchema& schema = *select_.schema;
   for (size_t index = schema.partition_key_count; index < *select_.group_column_count; ++index) {
-    append_value(key, row_.get_value(schema.columns[index]));
+    // Equal values, such as 1.5 and 1.50, have the same ordered encoding.
+    const Column& column = schema.columns[index];
+    if (const Value value = row_.get_value(column); value.is_present()) append_ordered(key, *column.type, value.bytes);
   }
   return key;
 }

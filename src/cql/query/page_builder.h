@@ -47,6 +47,10 @@ class PageBuilder {
 
   // Whether the page may end after any row, and may be empty.
   [[nodiscard]] bool can_end_early() const { return page_size_ != kUnlimited && !is_grouped(); }
+  // Makes a page of groups end with the next complete group.
+  void end_after_group() {
+    if (page_size_ != kUnlimited && is_grouped()) page_size_ = row_count_ + 1;
+  }
   [[nodiscard]] bool has_rows() const { return row_count_ > 0; }
   [[nodiscard]] bool has_stale_schema() const {
     return row_.has_unknown_field() || (select_.is_wildcard && row_.has_unknown_attribute());

@@ -29,6 +29,7 @@ void RowView::load_row(const ResultRow& row) {
 }
 
 void RowView::take_clustering_scales(size_t first_cell) {
+  clustering_scales_ = {};
   Version newest_version;
   // The last element is the one that load_cells failed to read.
   for (size_t index = first_cell; index + 1 < cells_.size(); ++index) {

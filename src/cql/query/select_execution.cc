@@ -19,6 +19,8 @@ using replication::ReadResult;
 
 constexpr size_t kFirstParallelReadCount = 8;
 constexpr size_t kMaxParallelReadCount = 64;
+// A page that may not be empty has to cross a run of absent keys within the driver's timeout.
+constexpr size_t kMaxAbsentKeyReadCount = 512;
 // Shared by the reads that run in parallel.
 constexpr size_t kReadBudgetBytes = size_t{4} << 20;
 // Other requests run after the row that takes the work of a task past this.
@@ -30,7 +32,7 @@ constexpr int64_t kRangeReadCost = 4;
 constexpr size_t kReadWorkBytesPerRow = 256;
 // After this time a page ends even if it is short. Drivers time out after 2 s or more.
 constexpr auto kTargetPageDuration = std::chrono::milliseconds(700);
-// For results that cannot be split: aggregates, reads without paging, and the search for the first row.
+// For results that cannot be split: aggregates, reads without paging, and the search for a page's first row.
 constexpr auto kMaxPageDuration = std::chrono::seconds(60);
 // While other statements hold the node's memory.
 constexpr auto kMemoryPollInterval = std::chrono::milliseconds(10);
@@ -45,6 +47,7 @@ class SelectExecution final : public Execution {
       : Execution(context, work, options.consistency, std::move(on_done)),
         page_size_(options.page_size),
         skips_metadata_(options.skip_metadata),
+        accepts_empty_pages_(options.accepts_empty_pages),
         client_paging_state_(options.paging_state),
         virtual_rows_(options.virtual_rows) {}
 
@@ -151,8 +154,9 @@ class SelectExecution final : public Execution {
     if (request_.cell_ranges) {
       for (const CellRange& range : *request_.cell_ranges) request_bytes += range.start.size() + range.end.size();
     }
-    count = std::min(
-        {count, kMaxParallelReadCount, sources_.get_count() - source_index_, 1 + kReadBudgetBytes / request_bytes});
+    const bool are_keys_absent = !sources_.is_scan() && !is_serial() && consumed_row_count_ == 0 && !results_.empty();
+    count = std::min({count, are_keys_absent ? kMaxAbsentKeyReadCount : kMaxParallelReadCount,
+                      sources_.get_count() - source_index_, 1 + kReadBudgetBytes / request_bytes});
     if (consumed_count_ == results_.size()) {
       results_.resize(count);
       consumed_count_ = 0;
@@ -428,14 +432,18 @@ class SelectExecution final : public Execution {
     return 1 + static_cast<size_t>(builder_->get_read_row_limit() / rows_per_shard);
   }
 
+  [[nodiscard]] bool has_exceeded_page_duration() const {
+    return context_.scheduler.get_time() - start_time_ > kTargetPageDuration;
+  }
+
   [[nodiscard]] bool should_end_early() const {
-    const Duration elapsed = context_.scheduler.get_time() - start_time_;
     // To the Python driver's one() and gocql's Scan, an empty first page means that no row exists.
-    const bool may_be_empty = !client_paging_state_.empty();
-    return elapsed > kTargetPageDuration && builder_->can_end_early() && (may_be_empty || builder_->has_rows());
+    const bool may_be_empty = accepts_empty_pages_ && !client_paging_state_.empty();
+    return has_exceeded_page_duration() && builder_->can_end_early() && (may_be_empty || builder_->has_rows());
   }
 
   void continue_reading(size_t count) {
+    if (has_exceeded_page_duration()) builder_->end_after_group();
     if (should_end_early()) {
       state_.source_index = source_index_;
       state_.resume_position = request_.resume_position;
@@ -470,6 +478,7 @@ class SelectExecution final : public Execution {
 
   const int32_t page_size_;
   const bool skips_metadata_;
+  const bool accepts_empty_pages_;
   const std::string client_paging_state_;
   const std::shared_ptr<VirtualRowProvider> virtual_rows_;
 

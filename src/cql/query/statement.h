@@ -110,6 +110,8 @@ struct QueryOptions {
   // Omits the result's column specifications. Fails with kUnprepared if SELECT * has gained columns since it was
   // prepared, so clear it for such statements if the driver accepts the metadata in a reply.
   bool skip_metadata = false;
+  // Whether the driver continues after a page that has a paging state but no rows.
+  bool accepts_empty_pages = false;
   // Required for a SELECT on a virtual table.
   std::shared_ptr<VirtualRowProvider> virtual_rows;
 };

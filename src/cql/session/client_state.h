@@ -79,6 +79,7 @@ class ClientState : public std::enable_shared_from_this<ClientState> {
   std::string driver_name;
   bool is_lz4_enabled = false;
   bool is_result_metadata_fixed = false;  // See StatementSource.
+  bool accepts_empty_pages = false;       // See QueryOptions.
   bool has_failed = false;                // Further input is ignored, and the connection closes.
   size_t pending_bytes = 0;               // Nonzero while a request awaits its response.
   std::string partial_frame;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cstring>
+
 #include "base/status_macros.h"
 #include "cql/error.h"
 #include "cql/protocol/request.h"
@@ -16,6 +18,15 @@ using catalog::RolePointer;
 // gocql 1.x accepts only authenticators that it knows by name.
 constexpr std::string_view kAuthenticatorName = "org.apache.cassandra.auth.PasswordAuthenticator";
 constexpr size_t kMaxLoggedReasonBytes = 512;
+// Far above any role's name and password.
+constexpr size_t kMaxQueuedLoginBytes = 2048;
+
+// The iterators of the Java and Node.js drivers, and of the Python driver before 3.26, end at an empty page.
+bool accepts_empty_pages(const std::string& driver_name, const std::string& driver_version) {
+  const auto has_word = [&](std::string_view word) { return driver_name.find(word) != std::string::npos; };
+  if (has_word("Python")) return ::strverscmp(driver_version.c_str(), "3.26") >= 0;
+  return has_word("gocql") || driver_name == "ScyllaDB Rust Driver";
+}
 
 absl::Status apply_startup_options(std::string_view body, ClientState& client) {
   TIDEMARK_ASSIGN_OR_RETURN(auto options, decode_startup(body));
@@ -32,6 +43,7 @@ absl::Status apply_startup_options(std::string_view body, ClientState& client) {
   client.is_lz4_enabled = !compression.empty();
   client.driver_name = options["DRIVER_NAME"];
   client.is_result_metadata_fixed = client.driver_name.empty() || client.driver_name.find("gocql") != std::string::npos;
+  client.accepts_empty_pages = accepts_empty_pages(client.driver_name, std::string(options["DRIVER_VERSION"]));
   return absl::OkStatus();
 }
 
@@ -81,7 +93,14 @@ void verify_credentials(const RequestPointer& request, const Credentials& creden
                                       : fmt::format("Provided username {} and/or password are incorrect", role_name)));
   };
   LoopState& loop = request->client->loop;
-  loop.node.password_service.start_verification(credentials.password, role ? role->descriptor.password_hash() : "",
+  const bool is_configured_password = role == loop.node.superuser;
+  if (request->get_body().size() > kMaxQueuedLoginBytes && !is_configured_password) return handle_result(false);
+  const std::string& address = request->client->address;
+  loop.node.password_service.start_verification({.client_host = address.substr(0, address.rfind(':')),
+                                                 .role_name = credentials.role_name,
+                                                 .password = credentials.password,
+                                                 .password_hash = role ? role->descriptor.password_hash() : "",
+                                                 .is_configured_password = is_configured_password},
                                                 loop.bind_to_loop<bool>(handle_result));
 }
 
@@ -127,7 +146,7 @@ void handle_auth_response(const RequestPointer& request) {
   const NodeState& node = request->client->loop.node;
   const bool is_superuser = credentials->role_name == node.options.superuser_name;
   if (is_superuser && node.password_service.is_same_password(credentials->password, node.options.superuser_password)) {
-    return accept_login(*request, node.superuser);
+    return verify_credentials(request, *credentials, node.superuser);
   }
   if (is_superuser || credentials->role_name.empty() || credentials->role_name.size() > kMaxRoleNameBytes) {
     return verify_credentials(request, *credentials, nullptr);

@@ -17,6 +17,7 @@ namespace {
 
 constexpr size_t kMaxQueuedCount = 2048;
 constexpr size_t kMaxQueuedCountPerRequester = 4;
+constexpr size_t kMaxLoginCountPerHost = 512;
 constexpr size_t kMaxVerifiedCount = 65536;
 constexpr unsigned kCoresPerThread = 4;
 
@@ -25,6 +26,8 @@ const Counter kSlowVerifications("password_hash_checks_total", "Logins for which
 absl::Status make_queue_full_error() {
   return make_error(ErrorCode::kOverloaded, "Too many password checks are in progress; retry later");
 }
+
+std::string make_requester_name(const PasswordService::Login& login) { return '\0' + login.client_host; }
 
 }  // namespace
 
@@ -39,7 +42,7 @@ PasswordService::PasswordService()
 void PasswordService::start_hashing(const std::string& requester, std::string password,
                                     catalog::ResultCallback<std::string> on_done) {
   MutexLock lock(mutex_);
-  const bool is_reserved = reserve_slot(requester);
+  const bool is_reserved = reserve_slot(requester, requester.empty() ? kMaxQueuedCount : kMaxQueuedCountPerRequester);
   lock.unlock();
   if (!is_reserved) return on_done(make_queue_full_error());
   workers_.post_task([this, requester, password = std::move(password), on_done = std::move(on_done)]() mutable {
@@ -53,34 +56,56 @@ void PasswordService::start_hashing(const std::string& requester, std::string pa
   });
 }
 
-void PasswordService::start_verification(std::string password, std::string password_hash,
-                                         catalog::ResultCallback<bool> on_done) {
-  const Digest digest = compute_digest(password_hash, password);
-  const std::string requester = "hash " + password_hash;
+void PasswordService::start_verification(Login login, catalog::ResultCallback<bool> on_done) {
+  const Digest digest = compute_digest(login.password_hash, login.password);
+  const std::pair key(login.client_host, login.role_name);
+  const std::string requester = make_requester_name(login);
+  WaitingLogin waiting{std::move(login), digest, std::move(on_done)};
   MutexLock lock(mutex_);
-  if (const auto waiters = waiters_by_digest_.find(digest); waiters != waiters_by_digest_.end()) {
-    waiters->second.push_back(std::move(on_done));
-    return;
-  }
-  const bool is_verified = verified_digests_.contains(digest);
-  if (is_verified || !reserve_slot(requester)) {
+  // A refusal must not depend on the password, or it would answer a guess for free.
+  if (!reserve_slot(requester, kMaxLoginCountPerHost)) {
     lock.unlock();
-    return on_done(is_verified ? absl::StatusOr<bool>(true) : make_queue_full_error());
+    return waiting.on_done(make_queue_full_error());
   }
-  waiters_by_digest_[digest].push_back(std::move(on_done));
-  lock.unlock();
+  if (!login_queues_.contains(key) && is_known_valid(waiting)) {
+    release_slot(requester);
+    lock.unlock();
+    return waiting.on_done(true);
+  }
+  const LoginQueues::iterator queue = login_queues_.try_emplace(key).first;
+  queue->second.push_back(std::move(waiting));
+  if (queue->second.size() == 1) workers_.post_task([this, queue] { verify_next_logins(queue); });
+}
 
-  workers_.post_task(
-      [this, digest, requester, password = std::move(password), password_hash = std::move(password_hash)] {
-        kSlowVerifications.add_count();
-        const bool is_match = verify_password(password, password_hash);
-        MutexLock worker_lock(mutex_);
-        release_slot(requester);
-        if (is_match) remember_digest(digest);
-        const auto waiters = waiters_by_digest_.extract(digest);
-        worker_lock.unlock();
-        for (catalog::ResultCallback<bool>& waiter : waiters.mapped()) waiter(is_match);
-      });
+bool PasswordService::is_known_valid(const WaitingLogin& waiting) const {
+  return waiting.login.is_configured_password || verified_digests_.contains(waiting.digest);
+}
+
+// Answers the first login of `queue`, and those directly behind it that need no hash of their own.
+void PasswordService::verify_next_logins(LoginQueues::iterator queue) {
+  std::deque<WaitingLogin>& logins = queue->second;
+  MutexLock lock(mutex_);
+  const WaitingLogin& first = logins.front();
+  const Digest digest = first.digest;
+  const bool needs_hash = !is_known_valid(first);
+  lock.unlock();
+  if (needs_hash) kSlowVerifications.add_count();
+  const bool is_match = !needs_hash || verify_password(first.login.password, first.login.password_hash);
+
+  std::vector<catalog::ResultCallback<bool>> callbacks;
+  MutexLock result_lock(mutex_);
+  if (needs_hash && is_match) remember_digest(digest);
+  for (; !logins.empty() && logins.front().digest == digest; logins.pop_front()) {
+    release_slot(make_requester_name(logins.front().login));
+    callbacks.push_back(std::move(logins.front().on_done));
+  }
+  if (logins.empty()) {
+    login_queues_.erase(queue);
+  } else {
+    workers_.post_task([this, queue] { verify_next_logins(queue); });
+  }
+  result_lock.unlock();
+  for (catalog::ResultCallback<bool>& callback : callbacks) callback(is_match);
 }
 
 bool PasswordService::is_same_password(const std::string& left, const std::string& right) const {
@@ -119,9 +144,11 @@ PasswordService::Digest PasswordService::compute_digest(const std::string& salt,
   return digest;
 }
 
-bool PasswordService::reserve_slot(const std::string& requester) {
-  if (requesters_.size() >= kMaxQueuedCount) return false;
-  if (!requester.empty() && requesters_.count(requester) >= kMaxQueuedCountPerRequester) return false;
+bool PasswordService::reserve_slot(const std::string& requester, size_t max_count) {
+  const size_t own_count = requesters_.count(requester);
+  // A few hosts cannot take the slots that the first requests of all others need.
+  const size_t max_total_count = own_count < kMaxQueuedCountPerRequester ? 2 * kMaxQueuedCount : kMaxQueuedCount;
+  if (own_count >= max_count || requesters_.size() >= max_total_count) return false;
   requesters_.insert(requester);
   return true;
 }

@@ -111,6 +111,7 @@ void start_execution(const RequestPointer& request, const ListingQueue::Reservat
   if (request->opcode == Opcode::kQuery || (statement.has_growing_result && !client.is_result_metadata_fixed)) {
     message.options.skip_metadata = false;
   }
+  message.options.accepts_empty_pages = client.accepts_empty_pages;
   if (statement.is_system_read) {
     message.options.virtual_rows = std::make_shared<SystemRowProvider>(client.loop.catalog, client.loop.hot_key_sampler,
                                                                        *request, client.role, client.loop.topology);

@@ -259,9 +259,10 @@ TEST_F(QueryEngineTest, EndsPageEarlyInLongRunOfTombstonesExceptBeforeTheFirstRo
   const std::string_view select_both = "SELECT c FROM t WHERE k IN (1, 2)";
   const TestPage first_page = execute_text(select_both, {.page_size = 10}).value();
   EXPECT_THAT(first_page.rows, ElementsAre("1"));
-  const TestPage second_page =
-      execute_text(select_both, {.page_size = 10, .paging_state = first_page.paging_state}).value();
-  EXPECT_THAT(second_page.rows, IsEmpty());
+  QueryOptions options{.page_size = 10, .paging_state = first_page.paging_state};
+  EXPECT_THAT(execute_text(select_both, options)->rows, ElementsAre("50000"));
+  options.accepts_empty_pages = true;
+  EXPECT_THAT(execute_text(select_both, options)->rows, IsEmpty());
   EXPECT_THAT(read_all_rows(select_both, 10), ElementsAre("1", "50000"));
   EXPECT_THAT(execute_text("SELECT count(*) FROM t WHERE k = 2", {.page_size = 10})->rows, ElementsAre("1"));
 }
