@@ -86,12 +86,17 @@ absl::StatusOr<SalvageOutcome> TableSalvager::salvage_table(rocksdb::DB& databas
 }
 
 bool TableSalvager::is_failure_permanent(const TableFile& file, const TableSurvey& survey) {
-  ReadFailure failure{.start_time = std::chrono::steady_clock::now()};
+  ReadFailure failure{.start_time = std::chrono::steady_clock::now(),
+                      .is_partly_readable = file.get_successful_read_count() > 0};
   for (const DataBlock& block : survey.intact_blocks) failure.intact_offsets.push_back(block.handle.offset);
   ReadFailure& first_failure = read_failures_.try_emplace(file.get_description().path, failure).first->second;
-  if (first_failure.intact_offsets != failure.intact_offsets) first_failure = failure;
+  // An outage may have ended during this survey.
+  if (first_failure.intact_offsets != failure.intact_offsets ||
+      first_failure.is_partly_readable != failure.is_partly_readable) {
+    first_failure = failure;
+  }
   return failure.start_time - first_failure.start_time >=
-         (file.get_successful_read_count() > 0 ? options_.bad_block_timeout : options_.bad_file_timeout);
+         (failure.is_partly_readable ? options_.bad_block_timeout : options_.bad_file_timeout);
 }
 
 absl::Status TableSalvager::replace_table(rocksdb::DB& database, TableFile& file, const TableSurvey& survey) {

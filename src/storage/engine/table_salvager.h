@@ -27,8 +27,9 @@ enum class SalvageOutcome : uint8_t {
 class TableSalvager {
  public:
   // The arguments must outlive the object.
-  TableSalvager(SalvageOptions options, EngineFileSystem& engine_files, DamageRegistry& registry)
-      : options_(options), engine_files_(engine_files), registry_(registry) {}
+  TableSalvager(SalvageOptions options, EngineFileSystem& engine_files, DamageRegistry& registry,
+                FileSystem& file_system = get_posix_file_system())
+      : options_(options), file_system_(file_system), engine_files_(engine_files), registry_(registry) {}
 
   // Thread-safe. Returns whether the file is a new suspect.
   bool add_suspect(const std::string& path);
@@ -45,6 +46,7 @@ class TableSalvager {
   struct ReadFailure {
     MonotonicTime start_time;
     std::vector<uint64_t> intact_offsets;
+    bool is_partly_readable = false;
   };
 
   absl::StatusOr<SalvageOutcome> salvage_table(rocksdb::DB& database, const TableDescription& table);
@@ -52,7 +54,7 @@ class TableSalvager {
   absl::Status replace_table(rocksdb::DB& database, TableFile& file, const TableSurvey& survey);
 
   const SalvageOptions options_;
-  FileSystem& file_system_ = get_posix_file_system();
+  FileSystem& file_system_;
   EngineFileSystem& engine_files_;
   DamageRegistry& registry_;
   std::map<std::string, ReadFailure> read_failures_;  // By path.

@@ -86,6 +86,7 @@ std::optional<BlockEntries> decode_block(std::string_view stored_block, BlockKin
   if (!decompressed || decompressed->size() < sizeof(uint32_t)) return std::nullopt;
   const std::string_view contents = *decompressed;
   const uint64_t restart_count = ByteReader(contents.substr(contents.size() - sizeof(uint32_t))).read_fixed<uint32_t>();
+  if (restart_count == 0) return BlockEntries();  // As in RocksDB, whatever precedes the count.
   const uint64_t restart_bytes = (restart_count + 1) * sizeof(uint32_t);
   if (restart_bytes > contents.size()) return std::nullopt;
   ByteReader reader(contents.substr(0, contents.size() - restart_bytes));

@@ -118,8 +118,10 @@ absl::Status write_new_metadata(const TableDescription& description, TableSurvey
 }
 
 absl::Status copy_metadata(TableFile& file, const TableSurvey& survey, File& output) {
-  for (const BlockHandle& handle : survey.damaged_blocks) {
-    TIDEMARK_RETURN_IF_ERROR(output.write_at(handle.offset, encode_empty_block(handle.content_bytes)));
+  for (const auto* handles : {&survey.damaged_blocks, &survey.empty_blocks}) {
+    for (const BlockHandle& handle : *handles) {
+      TIDEMARK_RETURN_IF_ERROR(output.write_at(handle.offset, encode_empty_block(handle.content_bytes)));
+    }
   }
   const uint64_t size_bytes = file.get_description().size_bytes;
   for (uint64_t offset = *survey.data_end_offset; offset < size_bytes; offset += kCopyBufferBytes) {

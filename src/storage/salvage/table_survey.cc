@@ -68,6 +68,7 @@ void survey_indexed_blocks(TableFile& file, const std::vector<BlockHandle>& hand
   for (const BlockHandle& handle : handles) {
     const std::optional<BlockEntries> entries = file.read_entries(handle, BlockKind::kData);
     if (!entries) survey.damaged_blocks.push_back(handle);
+    if (entries && entries->empty()) survey.empty_blocks.push_back(handle);
     if (entries && !entries->empty()) add_intact_block(handle, *entries, survey);
   }
 }

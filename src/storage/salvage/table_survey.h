@@ -19,6 +19,7 @@ struct TableSurvey {
   std::vector<DataBlock> intact_blocks;
   // Known only if the index is intact.
   std::vector<BlockHandle> damaged_blocks;
+  std::vector<BlockHandle> empty_blocks;  // An earlier salvage has put them in the place of damaged ones.
   std::optional<uint64_t> data_end_offset;
 
   // Everything after the data blocks: filters, indexes, range deletions, properties and the footer.
