@@ -86,7 +86,6 @@ def test_unreadable_clock_ceilings_do_not_set_the_cluster_time_back(cluster: Loc
         cluster.restart_nodes(node.index, environment=environments[0] | environments[1] | libraries, wait=False)
     cluster.wait_until_serving()
     session = cluster.connect_node(0)
-    session.use_client_timestamp = False  # Otherwise a write that loses is refused.
     execute_until_success(session, update.format("0x02"))
     query = f"SELECT value FROM {KEYSPACE}.rows WHERE key = -1"
     row = wait_until(lambda: session.execute(query).one(), "the row is read", ignored_errors=REQUEST_ERRORS)

@@ -10,12 +10,22 @@
 namespace tidemark::cluster {
 namespace {
 
+using storage::decode_record_cursor;
+using storage::encode_record_cursor;
+
+// Returns the lowest key of a record that starts at or after `cursor`.
+std::string get_first_whole_key(std::string_view cursor) {
+  const auto [key, position] = decode_record_cursor(cursor);
+  return position.empty() ? std::string(key) : storage::get_next_key(key);
+}
+
 class RangeFetch : public std::enable_shared_from_this<RangeFetch> {
  public:
   RangeFetch(const ScrubEnvironment& environment, FetchRequest request, Callback<FetchResult> on_done)
       : environment_(environment),
         request_(std::move(request)),
-        cursor_(request_.range.start),
+        end_cursor_(encode_record_cursor({.key = request_.range.end})),
+        cursor_(encode_record_cursor({.key = request_.range.start})),
         on_done_(std::move(on_done)) {}
 
   // The chunk holds the entries that are visible here now, and the store remembers the later ones.
@@ -24,7 +34,7 @@ class RangeFetch : public std::enable_shared_from_this<RangeFetch> {
     if (!status.ok()) return finish_fetch(status.status());
     required_vector_ = status->visible;
     poll_count_ = 0;
-    store_.begin_replacement(request_.shard_id, get_removed_range(request_.range.end));
+    store_.begin_replacement(request_.shard_id, get_removed_range(end_cursor_));
     request_chunk();
   }
 
@@ -33,15 +43,17 @@ class RangeFetch : public std::enable_shared_from_this<RangeFetch> {
     return get_replicating_status(environment_, request_.shard_id);
   }
 
+  // A record is removed before its first piece is imported.
   [[nodiscard]] storage::KeyRange get_removed_range(const std::string& end) const {
-    return request_.mode == FetchMode::kReplace ? storage::KeyRange{cursor_, end} : storage::KeyRange{};
+    if (request_.mode != FetchMode::kReplace) return {};
+    return {.start = get_first_whole_key(cursor_), .end = get_first_whole_key(end)};
   }
 
   void request_chunk() {
     ScrubRequest request;
     request.set_operation(ScrubRequest::OPERATION_EXPORT);
     request.mutable_range()->set_start_cursor(cursor_);
-    request.mutable_range()->set_end_cursor(request_.range.end);
+    request.mutable_range()->set_end_cursor(end_cursor_);
     request.set_damage_handling(request_.mode == FetchMode::kReplace ? ScrubRequest::DAMAGE_HANDLING_STOP
                                                                      : ScrubRequest::DAMAGE_HANDLING_EXPORT);
     call_scrub_service(environment_.shard_client, request_.shard_id, request_.source, request,
@@ -67,8 +79,8 @@ class RangeFetch : public std::enable_shared_from_this<RangeFetch> {
         (request_.mode == FetchMode::kMergeRemnants && !covers_vector(status->applied, reply_.logged()))) {
       return poll_later(&RangeFetch::import_chunk);
     }
-    std::string end =
-        reply_.next_cursor().empty() ? request_.range.end : std::min(reply_.next_cursor(), request_.range.end);
+    std::string end = reply_.next_cursor();
+    if (end.empty() || decode_record_cursor(end) >= decode_record_cursor(end_cursor_)) end = end_cursor_;
     if (!store_.remove_replaced_records(request_.shard_id, get_removed_range(end))) {
       return finish_fetch(absl::AbortedError("the range changed too much while a chunk was fetched"));
     }
@@ -81,8 +93,8 @@ class RangeFetch : public std::enable_shared_from_this<RangeFetch> {
 
   void advance_cursor(const std::string& cursor) {
     cursor_ = cursor;
-    const bool is_within_record = !storage::decode_record_cursor(cursor_).position.empty();
-    if (cursor_ >= request_.range.end || (fetched_bytes_ >= request_.max_bytes && !is_within_record)) {
+    const bool is_within_record = !decode_record_cursor(cursor_).position.empty();
+    if (cursor_ == end_cursor_ || (fetched_bytes_ >= request_.max_bytes && !is_within_record)) {
       return finish_fetch(absl::OkStatus());
     }
     start_chunk();
@@ -104,7 +116,7 @@ class RangeFetch : public std::enable_shared_from_this<RangeFetch> {
 
   void finish_fetch(absl::Status status) {
     store_.cancel_replacement(request_.shard_id);
-    on_done_({.end_key = std::string(storage::decode_record_cursor(cursor_).key),
+    on_done_({.end_key = std::string(decode_record_cursor(cursor_).key),
               .damage_end_key = reply_.is_damaged() ? reply_.next_cursor() : "",
               .status = std::move(status)});
   }
@@ -112,6 +124,7 @@ class RangeFetch : public std::enable_shared_from_this<RangeFetch> {
   const ScrubEnvironment& environment_;
   storage::DamageRepair& store_ = environment_.store.get_damage_repair();
   const FetchRequest request_;
+  const std::string end_cursor_;
   std::string cursor_;
   Callback<FetchResult> on_done_;
   size_t fetched_bytes_ = 0;

@@ -2,9 +2,12 @@
 
 #include "base/status_macros.h"
 #include "cluster/scrub/scrub_timeouts.h"
+#include "storage/rows/record_pieces.h"
 
 namespace tidemark::cluster {
 namespace {
+
+using storage::decode_record_cursor;
 
 // Small, because calls share a connection with live writes.
 constexpr size_t kRepairChunkBytes = size_t{256} << 10;
@@ -38,7 +41,8 @@ std::optional<storage::KeyRange> find_first_damage(const ScrubEnvironment& envir
   if (request.damage_handling() != ScrubRequest::DAMAGE_HANDLING_STOP) return std::nullopt;
   const auto ranges = environment.store.get_damage_repair().get_damage().ranges;
   if (!ranges) return std::nullopt;
-  const auto parts = ranges->intersect_range({request.range().start_cursor(), request.range().end_cursor()});
+  const auto parts = ranges->intersect_range({std::string(decode_record_cursor(request.range().start_cursor()).key),
+                                              std::string(decode_record_cursor(request.range().end_cursor()).key)});
   return parts.empty() ? std::nullopt : std::optional(parts.front());
 }
 
@@ -116,21 +120,22 @@ void ScrubService::export_chunk(ShardId shard_id, const ScrubRequest& request, S
                              .end_cursor = request.range().end_cursor(),
                              .permits_damage = request.damage_handling() == ScrubRequest::DAMAGE_HANDLING_EXPORT};
   const std::optional<storage::KeyRange> damage = find_first_damage(environment_, request);
-  if (damage && damage->start == chunk_request.cursor) {
+  if (damage && damage->start == decode_record_cursor(chunk_request.cursor).key) {
     ScrubReply reply;
     reply.set_is_damaged(true);
     reply.set_next_cursor(damage->end);
     return on_done(std::move(reply));
   }
-  if (damage) chunk_request.end_cursor = damage->start;
+  const std::string damage_cursor = damage ? storage::encode_record_cursor({.key = damage->start}) : "";
+  if (damage) chunk_request.end_cursor = damage_cursor;
   environment_.store.export_chunk(
       shard_id, std::move(chunk_request),
-      [this, damage, on_done = std::move(on_done)](absl::StatusOr<SnapshotChunk> chunk) mutable {
+      [this, damage_cursor, on_done = std::move(on_done)](absl::StatusOr<SnapshotChunk> chunk) mutable {
         if (!chunk.ok()) return on_done(chunk.status());
         if (const absl::Status status = check_chunk(environment_, chunk->data); !status.ok()) return on_done(status);
         ScrubReply reply;
         reply.set_chunk(std::move(chunk->data));
-        reply.set_next_cursor(damage && chunk->next_cursor.empty() ? damage->start : chunk->next_cursor);
+        reply.set_next_cursor(chunk->next_cursor.empty() ? damage_cursor : chunk->next_cursor);
         on_done(std::move(reply));
       });
 }
@@ -165,7 +170,9 @@ void ScrubService::import_chunk(ShardId shard_id, ScrubRequest request, ClockMic
     return;
   }
   const std::string& end_cursor = request.range().end_cursor();
-  const bool is_last = source.next_cursor().empty() || (!end_cursor.empty() && source.next_cursor() >= end_cursor);
+  const bool is_last =
+      source.next_cursor().empty() ||
+      (!end_cursor.empty() && decode_record_cursor(source.next_cursor()) >= decode_record_cursor(end_cursor));
   request.mutable_range()->set_start_cursor(source.next_cursor());
   environment_.store.import_chunk(
       shard_id, std::move(*source.mutable_chunk()),

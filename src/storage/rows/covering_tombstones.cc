@@ -48,7 +48,8 @@ absl::Status CoveringTombstones::load_window(const FragmentKeys& keys, std::stri
     const KeyRange earlier_keys{.start = keys.get_range(FragmentKind::kTombstone).start, .end = later_keys.start};
     TIDEMARK_ASSIGN_OR_RETURN(const bool has_earlier_fragments,
                               append_fragments(earlier_keys, ScanDirection::kDescending, kWindowFragmentCount));
-    window.start = has_earlier_fragments ? fragments_.back().range.start : "";
+    // Not its start: a fragment that a lost block has uncovered may overlap earlier ones.
+    window.start = has_earlier_fragments ? fragments_.back().range.end : "";
     std::reverse(fragments_.begin(), fragments_.end());
   }
   TIDEMARK_ASSIGN_OR_RETURN(const bool has_later_fragments, append_fragments(later_keys, ScanDirection::kAscending,

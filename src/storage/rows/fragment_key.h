@@ -46,6 +46,7 @@ class FragmentKeys {
  public:
   explicit FragmentKeys(std::string_view record_key);
 
+  [[nodiscard]] const std::string& get_prefix() const { return prefix_; }
   [[nodiscard]] std::string get_owner_key() const { return make_owner_key(prefix_); }
   [[nodiscard]] std::string make_cell_key(FragmentKind kind, const Cell& cell) const;
   [[nodiscard]] KeyRange get_range(FragmentKind kind, const CellRange& positions = {}) const;

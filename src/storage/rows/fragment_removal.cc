@@ -74,6 +74,21 @@ absl::Status remove_hidden_cell(RecordEditor& editor, std::string_view record_ke
   return reader.is_ok() ? absl::OkStatus() : make_malformed_record_error(record_key);
 }
 
+absl::StatusOr<std::string> find_split_record(RecordSource& source, std::string_view fragment_prefix,
+                                              const KeyRange& range) {
+  const std::string token_start(fragment_prefix.substr(0, kTokenPrefixBytes));
+  std::string record_key;
+  TIDEMARK_RETURN_IF_ERROR(
+      source.scan_records({.start = std::max(range.start, token_start),
+                           .end = std::min(range.end, token_start + std::string(kFragmentTag))},
+                          ScanDirection::kAscending, [&](std::string_view key, std::string_view record) {
+                            if (is_split_record(record) && FragmentKeys(key).get_prefix() == fragment_prefix)
+                              record_key = key;
+                            return record_key.empty();
+                          }));
+  return record_key;
+}
+
 absl::StatusOr<bool> has_fragments(const RecordEditor& editor, const FragmentKeys& keys) {
   bool has_fragment = false;
   TIDEMARK_RETURN_IF_ERROR(editor.get_source().scan_records(

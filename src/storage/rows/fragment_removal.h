@@ -27,6 +27,11 @@ absl::Status remove_hidden_fragment(RecordEditor& editor, const FragmentKeys& ke
 // Removes the cell with the position of `cell` from the record at `record_key` unless it wins over `cell`.
 absl::Status remove_hidden_cell(RecordEditor& editor, std::string_view record_key, const Cell& cell);
 
+// For fragments whose owner is lost. Returns the key of the split record in `range` to which the fragments with
+// `fragment_prefix` belong, or an empty string. Reads the records of their token.
+absl::StatusOr<std::string> find_split_record(RecordSource& source, std::string_view fragment_prefix,
+                                              const KeyRange& range);
+
 // Whether any fragment but the owner remains after the changes of `editor`.
 absl::StatusOr<bool> has_fragments(const RecordEditor& editor, const FragmentKeys& keys);
 

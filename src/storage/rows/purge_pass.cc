@@ -110,6 +110,17 @@ absl::Status PurgePass::purge_key(Step& step, std::string_view key) {
   return sweep_.cursor.empty() ? purge_own_cells(step, key, record) : absl::OkStatus();
 }
 
+// Restores a lost owner. Returns an empty view if the fragments belong to no split record, and so hide nothing.
+absl::StatusOr<std::string_view> PurgePass::load_owner(Step& step, std::string_view fragment_prefix) {
+  const std::string owner_key = make_owner_key(fragment_prefix);
+  TIDEMARK_ASSIGN_OR_RETURN(const std::string_view owner, step.editor.get_record(owner_key));
+  if (!owner.empty() || std::exchange(step.searched_owner_key, owner_key) == owner_key) return owner;
+  TIDEMARK_ASSIGN_OR_RETURN(const std::string record_key,
+                            find_split_record(step.editor.get_source(), fragment_prefix, {.end = owner_key}));
+  if (!record_key.empty()) step.editor.replace_record(owner_key, encode_owner_fragment({.record_key = record_key}));
+  return step.editor.get_record(owner_key);
+}
+
 // Removes what `fragment` hides, if it is about to be purged.
 absl::Status PurgePass::purge_fragment(Step& step, std::string_view key, std::string_view fragment) {
   const std::optional<FragmentKey> parsed = parse_fragment_key(key);
@@ -118,10 +129,11 @@ absl::Status PurgePass::purge_fragment(Step& step, std::string_view key, std::st
   // Between two steps, a split may replace a range tombstone by another with the same end.
   if (fragment != swept_fragment_) sweep_ = {};
   if (!is_purgeable_cell(cell, horizon_)) return absl::OkStatus();
-  TIDEMARK_ASSIGN_OR_RETURN(const std::string_view owner, step.editor.get_record(make_owner_key(parsed->prefix)));
+  TIDEMARK_ASSIGN_OR_RETURN(const std::string_view owner, load_owner(step, parsed->prefix));
+  if (owner.empty()) return absl::OkStatus();
   const std::string_view record_key = decode_owner_fragment(owner).record_key;
   const std::optional<RecordKey> parsed_record_key = parse_record_key(record_key);
-  if (!parsed_record_key) return owner.empty() ? absl::OkStatus() : make_malformed_record_error(key);
+  if (!parsed_record_key) return make_malformed_record_error(key);
   // The record stops being split if this was its last fragment.
   step.editor.add_index_entry(record_key, horizon_ / interval_micros_ * interval_micros_);
   if (cell.attribute_id == kRangeTombstoneId) {

@@ -32,7 +32,10 @@ class PurgePass {
     RecordBudget budget;
     std::string store_prefix;         // Of the last key.
     std::optional<Cell> import_hold;  // Of that store.
+    std::string searched_owner_key;   // The last one that was missing.
   };
+
+  static absl::StatusOr<std::string_view> load_owner(Step& step, std::string_view fragment_prefix);
 
   // These leave sweep_.cursor set if the next step has to continue with the same index entry.
   absl::Status purge_key(Step& step, std::string_view key);

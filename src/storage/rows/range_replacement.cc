@@ -4,6 +4,7 @@
 
 #include "base/status_macros.h"
 #include "storage/rows/fragment_key.h"
+#include "storage/rows/fragment_removal.h"
 
 namespace tidemark::storage {
 namespace {
@@ -14,34 +15,51 @@ KeyRange get_fragment_range(std::string_view key) {
   return {.start = std::string(key.substr(0, kTokenPrefixBytes)).append(kFragmentTag), .end = get_token_end(key)};
 }
 
-// Removes from `stored_ranges` the fragments in `fragments` whose record is not in `records`.
-absl::Status exclude_other_fragments(RecordSource& source, KeyRange fragments, const KeyRangeSet& records,
-                                     KeyRangeSet& stored_ranges) {
-  for (bool has_fragment = true; std::exchange(has_fragment, false);) {
-    const KeyRange remaining = fragments;
-    TIDEMARK_RETURN_IF_ERROR(
-        source.scan_records(remaining, ScanDirection::kAscending, [&](std::string_view key, std::string_view fragment) {
-          const std::optional<FragmentKey> parsed = parse_fragment_key(key);
-          if (!parsed) return true;
-          has_fragment = true;
-          fragments.start = get_prefix_end(parsed->prefix);
-          if (parsed->kind != FragmentKind::kOwner) return false;
-          if (!records.contains_key(decode_owner_fragment(fragment).record_key)) {
-            stored_ranges.remove_range({.start = std::string(parsed->prefix), .end = fragments.start});
-          }
-          return false;
-        }));
+// Whether the fragments with `prefix` remain when the `records` in `range` are replaced.
+absl::StatusOr<bool> should_keep_fragments(RecordSource& source, const std::string& prefix, const KeyRange& range,
+                                           const KeyRangeSet& records) {
+  const bool is_in_range = prefix < range.end && get_prefix_end(prefix) > range.start;
+  TIDEMARK_ASSIGN_OR_RETURN(const std::string_view owner, source.get_record(make_owner_key(prefix)));
+  std::string record_key(decode_owner_fragment(owner).record_key);
+  if (record_key.empty()) {
+    TIDEMARK_ASSIGN_OR_RETURN(record_key,
+                              find_split_record(source, prefix, is_in_range ? KeyRange{.end = prefix} : range));
   }
-  return absl::OkStatus();
+  if (record_key.empty()) return !is_in_range;
+  if (records.contains_key(record_key)) return false;
+  if (!is_in_range) return true;
+  // The damage may have uncovered the fragments of a purged record.
+  TIDEMARK_ASSIGN_OR_RETURN(const std::string_view record, source.get_record(record_key));
+  return is_split_record(record);
 }
 
-// Returns the key of the partition and range tombstones that precede the record at `key`, or an empty string.
-std::string get_tombstone_key(std::string_view key) {
-  std::optional<RecordKey> parsed = parse_record_key(key);
-  if (!parsed && key.ends_with('\0')) parsed = parse_record_key(key.substr(0, key.size() - 1));  // A get_next_key.
-  if (!parsed) return {};
-  std::string tombstone_key = make_record_key(parsed->partition_prefix, RecordKind::kPartitionTombstones);
-  return tombstone_key < key ? tombstone_key : std::string();
+// Removes from `stored_ranges` those of `fragments` that remain.
+absl::Status exclude_other_fragments(RecordSource& source, KeyRange fragments, const KeyRange& range,
+                                     const KeyRangeSet& records, KeyRangeSet& stored_ranges) {
+  while (true) {
+    std::string prefix;
+    TIDEMARK_RETURN_IF_ERROR(
+        source.scan_records(fragments, ScanDirection::kAscending, [&](std::string_view key, std::string_view) {
+          prefix = parse_fragment_key(key).value_or(FragmentKey{}).prefix;
+          return prefix.empty();
+        }));
+    if (prefix.empty()) return absl::OkStatus();
+    fragments.start = get_prefix_end(prefix);
+    TIDEMARK_ASSIGN_OR_RETURN(const bool is_kept, should_keep_fragments(source, prefix, range, records));
+    if (is_kept) stored_ranges.remove_range({.start = prefix, .end = fragments.start});
+  }
+}
+
+// Returns the key of the partition and range tombstones that precede `bound` in its partition, or an empty string.
+// `bound` need not be the key of a record.
+std::string get_tombstone_key(std::string_view bound) {
+  ByteReader reader(bound);
+  reader.read_bytes(kTokenPrefixBytes);
+  reader.read_sized();
+  if (!reader.is_ok() || is_fragment_key(bound)) return {};
+  std::string tombstone_key =
+      make_record_key(bound.substr(0, bound.size() - reader.get_remaining().size()), RecordKind::kPartitionTombstones);
+  return tombstone_key < bound ? tombstone_key : std::string();
 }
 
 bool may_hold_split_record(RecordSource& source, const KeyRange& range) {
@@ -91,7 +109,7 @@ absl::StatusOr<std::vector<KeyRange>> list_stored_ranges(RecordSource& source, c
   for (const std::string& bound : {range.start, range.end}) {
     if (bound.size() <= kTokenPrefixBytes) continue;
     stored_ranges.add_range(get_fragment_range(bound));
-    TIDEMARK_RETURN_IF_ERROR(exclude_other_fragments(source, get_fragment_range(bound), records, stored_ranges));
+    TIDEMARK_RETURN_IF_ERROR(exclude_other_fragments(source, get_fragment_range(bound), range, records, stored_ranges));
   }
   return stored_ranges.list_ranges();
 }

@@ -54,20 +54,23 @@ class PieceScanner {
  private:
   [[nodiscard]] bool is_full() const { return scanned_bytes_ > 0 && scanned_bytes_ >= max_bytes_; }
 
+  // The scan continues right after the last visited position, because a split may meanwhile divide the next range
+  // tombstone, whose first part then has a lower position.
   absl::Status scan_tombstones(const KeyRange& keys) {
-    return source_.scan_records(
-        keys, ScanDirection::kAscending, [this](std::string_view key, std::string_view fragment) {
-          const std::string_view position = parse_fragment_key(key).value_or(FragmentKey{}).position;
-          if (is_full()) {
-            (next_position_ = static_cast<char>(FragmentKind::kTombstone)).append(position);
-            return false;
-          }
-          Cell cell;
-          is_well_formed_ &= RecordReader(fragment).read_cell(cell) &&
-                             (cell.attribute_id == kRangeTombstoneId || read_cell_position(position, cell));
-          if (!is_well_formed_ || cell.version <= header_.get_delete_version()) return is_well_formed_;
-          return cell.attribute_id == kRangeTombstoneId ? append_range(fragment) : append_cell(cell);
-        });
+    std::string last_position;
+    return source_.scan_records(keys, ScanDirection::kAscending, [&](std::string_view key, std::string_view fragment) {
+      if (is_full() && !last_position.empty()) {
+        next_position_ = static_cast<char>(FragmentKind::kTombstone) + get_next_key(last_position);
+        return false;
+      }
+      const std::string_view position = parse_fragment_key(key).value_or(FragmentKey{}).position;
+      last_position = position;
+      Cell cell;
+      is_well_formed_ &= RecordReader(fragment).read_cell(cell) &&
+                         (cell.attribute_id == kRangeTombstoneId || read_cell_position(position, cell));
+      if (!is_well_formed_ || cell.version <= header_.get_delete_version()) return is_well_formed_;
+      return cell.attribute_id == kRangeTombstoneId ? append_range(fragment) : append_cell(cell);
+    });
   }
 
   RecordWriter& begin_piece() {

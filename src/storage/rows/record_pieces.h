@@ -17,10 +17,12 @@ namespace tidemark::storage {
 struct RecordCursor {
   std::string_view key;
   std::string_view position;  // Empty: before the record.
+
+  auto operator<=>(const RecordCursor&) const = default;
 };
 
-// Without a position, the cursor is the key. Cursors sort bytewise if, as in CQL, no clustering key or element key is a
-// prefix of another.
+// Without a position, the cursor is the key. Compare cursors only decoded: the bytes of one within a record sort after
+// get_next_key of that record.
 std::string encode_record_cursor(const RecordCursor& cursor);
 
 // Accepts any bytes. The views point into `bytes`.

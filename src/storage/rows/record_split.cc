@@ -64,8 +64,25 @@ class RecordSplitter {
   [[nodiscard]] bool is_batch_full() const { return editor_.get_size_bytes() >= limits_.batch_bytes; }
   absl::Status write_batch() { return write_batch_(editor_.take_replacements()); }
 
+  // A lost block can uncover the purged fragments of an earlier split, which the mark would make part of the record.
+  absl::Status remove_stale_fragments() {
+    for (KeyRange keys{keys_.get_prefix(), get_prefix_end(keys_.get_prefix())}; !keys.start.empty();) {
+      std::string next_key;
+      TIDEMARK_RETURN_IF_ERROR(editor_.get_source().scan_records(keys, ScanDirection::kAscending,
+                                                                 [&](std::string_view key, std::string_view) {
+                                                                   editor_.remove_record(key);
+                                                                   if (is_batch_full()) next_key = get_next_key(key);
+                                                                   return next_key.empty();
+                                                                 }));
+      if (editor_.get_size_bytes() > 0) TIDEMARK_RETURN_IF_ERROR(write_batch());
+      keys.start = std::move(next_key);
+    }
+    return absl::OkStatus();
+  }
+
   // Precedes the first fragment. Otherwise a crash could leave fragments that no deletion of the row removes.
   absl::Status mark_as_split() {
+    TIDEMARK_RETURN_IF_ERROR(remove_stale_fragments());
     std::string mark;
     RecordWriter writer(mark, kCompactStoreFormat, Version{}, 0);
     writer.mark_split();
@@ -79,7 +96,7 @@ class RecordSplitter {
     TIDEMARK_ASSIGN_OR_RETURN(const std::string_view owner, editor_.get_record(keys_.get_owner_key()));
     FragmentSweep sweep{.min_version = decode_owner_fragment(owner).swept_version};
     const Version newest_version = find_newest_tombstone(record_);
-    if (newest_version <= sweep.min_version) return absl::OkStatus();
+    if (!owner.empty() && newest_version <= sweep.min_version) return absl::OkStatus();
     RecordBudget budget(kMinSweptFragmentCount + 2 * (sizes_.cell_count + RecordBudget::get_record_cost(record_)));
     editor_.replace_record(keys_.get_owner_key(), encode_owner_fragment({key_, newest_version}));
     return sweep_covered_fragments(editor_, keys_, record_, sweep, budget);
@@ -122,19 +139,24 @@ class RecordSplitter {
     store_fragment(keys_.make_range_tombstone_key(range.end), encode_range_fragment(range));
   }
 
-  // Keeps the fragments disjoint, each with the highest version over its rows.
+  // Keeps the fragments disjoint, each with the highest version over its rows. Those that a lost block has uncovered
+  // may overlap others. A row is then under the first fragment that ends after it, so no fragment may be overwritten.
   absl::Status move_range(const Cell& cell) {
     const std::optional<RangeTombstone> range = read_range_tombstone(cell);
     if (!range) return make_malformed_record_error(key_);
     std::optional<std::string> start(range->start);  // Of the part of `range` that is neither stored nor superseded.
+    TIDEMARK_ASSIGN_OR_RETURN(const std::string_view adjacent,
+                              editor_.get_record(keys_.make_range_tombstone_key(range->start)));
+    bool may_cover_earlier_rows = adjacent.empty();  // Of the next fragment.
     bool is_well_formed = true;
     for (KeyRange keys = keys_.get_range_tombstones_after(range->start); !keys.start.empty();) {
       std::string next_key;
       TIDEMARK_RETURN_IF_ERROR(editor_.get_source().scan_records(
           keys, ScanDirection::kAscending, [&](std::string_view key, std::string_view fragment) {
-            const std::optional<RangeTombstone> stored = decode_range_fragment(fragment);
+            std::optional<RangeTombstone> stored = decode_range_fragment(fragment);
             is_well_formed = stored.has_value();
             if (!stored || !is_before_end(stored->start, range->end)) return false;
+            if (!std::exchange(may_cover_earlier_rows, false)) stored->start = std::max(stored->start, range->start);
             resolve_overlap(*range, *stored, start);
             if (is_batch_full()) next_key = get_next_key(key);
             return next_key.empty();

@@ -1,0 +1,48 @@
+"""K54: the fragments of a purged row that a bad block uncovers never become part of the row again."""
+
+import pytest
+
+from support.cluster import BINARY, LocalCluster
+from support.file_damage import read_metric
+from support.promises import check_promise
+from support.releases import get_old_binary
+from support.row_writer import execute_until_success, make_value
+from support.split_rows import (
+    ELEMENT_BYTES,
+    add_elements,
+    create_items_table,
+    damage_and_repair_block,
+    read_partition,
+    wait_until_flushed,
+    write_values,
+)
+from support.waiting import wait_until
+
+ELEMENT_COUNT = 100
+
+
+@pytest.mark.parametrize("is_repaired_by_old_release", [False, True])
+def test_deleted_elements_do_not_return(new_cluster: LocalCluster, is_repaired_by_old_release: bool) -> None:
+    cluster = new_cluster
+    cluster.start(binary=get_old_binary("0.4") if is_repaired_by_old_release else BINARY)
+    session = create_items_table(cluster)
+    write_values(session, 2, range(500), 2000)  # Above a large file, the small ones are not compacted.
+    add_elements(session, 1, range(ELEMENT_COUNT))
+    wait_until_flushed(cluster, make_value(0, ELEMENT_BYTES))
+    purged_count = read_metric(cluster, 0, "store_purged_keys_total") + ELEMENT_COUNT
+    execute_until_success(session, "DELETE FROM ks.items WHERE p = 1 AND c = 0")
+    wait_until(lambda: read_metric(cluster, 0, "store_purged_keys_total") >= purged_count, "node 0 purges", 150)
+    # The first row fills a block. The second starts the next one, which continues with the deletions of the fragments.
+    write_values(session, 1, [1], 8000)
+    write_values(session, 1, [1_000_000], 200)
+    damage_and_repair_block(cluster, 1, make_value(1_000_000, 200))
+    if is_repaired_by_old_release:
+        cluster.restart_nodes(0, 1, 2, binary=BINARY)
+
+    new_keys = range(2000, 2000 + ELEMENT_COUNT)
+    add_elements(cluster.connect_node(1), 1, new_keys)
+    exit_status = cluster.run_admin("verify", check=False).returncode  # Its scan also splits the row.
+    for node in cluster.nodes:
+        keys = list(read_partition(cluster.connect_node(node.index), 1)[0].parts)
+        check_promise(keys, list(new_keys), f"map keys on node {node.index}")
+    check_promise(exit_status, 0, "the exit status of verify")
