@@ -4,6 +4,8 @@
 #include <lz4.h>
 #include <xxhash.h>
 
+#include <algorithm>
+
 namespace tidemark::storage {
 namespace {
 
@@ -86,7 +88,7 @@ std::optional<BlockEntries> decode_block(std::string_view stored_block, BlockKin
   if (!decompressed || decompressed->size() < sizeof(uint32_t)) return std::nullopt;
   const std::string_view contents = *decompressed;
   const uint64_t restart_count = ByteReader(contents.substr(contents.size() - sizeof(uint32_t))).read_fixed<uint32_t>();
-  if (restart_count == 0) return BlockEntries();  // As in RocksDB, whatever precedes the count.
+  if (restart_count == 0) return BlockEntries();  // Release 0.4 replaced a damaged block with zeros.
   const uint64_t restart_bytes = (restart_count + 1) * sizeof(uint32_t);
   if (restart_bytes > contents.size()) return std::nullopt;
   ByteReader reader(contents.substr(0, contents.size() - restart_bytes));
@@ -124,8 +126,34 @@ std::string encode_block(const BlockEntries& entries, BlockKind kind, char compr
   return append_trailer(compression_type == kLz4Block ? compress_contents(contents) : contents, compression_type);
 }
 
+// A lookup in a block without restart points follows an uninitialized pointer in RocksDB 7.8. The contents are
+// therefore only restart points, 4 bytes each, and LZ4 fits them to `content_bytes`: a few literals, a match, and more
+// literals.
 std::string encode_empty_block(size_t content_bytes) {
-  return append_trailer(std::string(content_bytes, '\0'), kUncompressedBlock);  // Its restart count is zero.
+  constexpr size_t kMinMatchBytes = 4;
+  constexpr size_t kMinTailBytes = 12;
+  constexpr size_t kMaxTokenLength = 15;
+  for (size_t tail_bytes = content_bytes - content_bytes / 256; tail_bytes >= kMinTailBytes; --tail_bytes) {
+    std::string tail_header(1, static_cast<char>(std::min(tail_bytes, kMaxTokenLength) << 4));
+    if (tail_bytes >= kMaxTokenLength) {
+      tail_header.append((tail_bytes - kMaxTokenLength) / 255, '\xff');
+      tail_header.push_back(static_cast<char>((tail_bytes - kMaxTokenLength) % 255));
+    }
+    for (size_t head_bytes = 1; head_bytes < kMaxTokenLength; ++head_bytes) {
+      const size_t word_count = (head_bytes + kMinMatchBytes + tail_bytes + 3) / sizeof(uint32_t);
+      const size_t match_bytes = word_count * sizeof(uint32_t) - head_bytes - tail_bytes;
+      std::string block;
+      append_varint(block, word_count * sizeof(uint32_t));
+      block.push_back(static_cast<char>(head_bytes << 4 | (match_bytes - kMinMatchBytes)));
+      append_fixed<uint16_t>(block.append(head_bytes, '\0'), 1);  // The offset of the match.
+      if (block.size() + tail_header.size() + tail_bytes != content_bytes) continue;
+      block.append(tail_header).append(tail_bytes - sizeof(uint32_t), '\0');
+      append_fixed(block, static_cast<uint32_t>(word_count - 1));
+      return append_trailer(std::move(block), kLz4Block);
+    }
+  }
+  // No block with the key of a record or checkpoint is this small.
+  return append_trailer(std::string(content_bytes, '\0'), kUncompressedBlock);
 }
 
 std::optional<TableFooter> decode_footer(std::string_view bytes) {

@@ -14,6 +14,12 @@ namespace fs = std::filesystem;
 
 constexpr size_t kRowCount = 600;
 
+// Makes an uninitialized pointer in a later call invalid.
+[[gnu::noinline]] void overwrite_stack() {
+  std::array<volatile char, 65536> bytes{};
+  for (volatile char& byte : bytes) byte = 0x5a;
+}
+
 // A closed store with one table file.
 class TableSalvagerTest : public RowStoreFixture {
  protected:
@@ -67,6 +73,41 @@ TEST_F(TableSalvagerTest, SecondBadBlockOfOneFileBecomesDamagedRange) {
       damage_and_salvage_block(blocks[index], blocks.front());
       damage_and_salvage_block(blocks[second_index], blocks.front());
     }
+  }
+}
+
+TEST_F(TableSalvagerTest, ReplacedBlockReadsAsEmpty) {
+  TableFile file = TableFile::open_table(get_posix_file_system(), table_).value();
+  const std::vector<DataBlock> blocks = survey_table(file).intact_blocks;
+  damage_and_salvage_block(blocks.at(3), blocks.front());
+  rocksdb::DB* opened = nullptr;
+  ASSERT_TRUE(
+      rocksdb::DB::Open(make_engine_options({options_.memory_budget_bytes, 1}, 1), options_.directory, &opened).ok());
+  const std::unique_ptr<rocksdb::DB> database(opened);
+  const std::string_view key = get_user_key(blocks[3].first_key);
+  for (int attempt = 0; attempt < 3; ++attempt) {  // Also from the cache.
+    std::string value;
+    overwrite_stack();
+    EXPECT_TRUE(database->Get({}, key, &value).IsNotFound());
+  }
+  const std::unique_ptr<rocksdb::Iterator> iterator(database->NewIterator({}));
+  iterator->Seek(key);
+  ASSERT_TRUE(iterator->Valid());
+  EXPECT_EQ(iterator->key().ToStringView(), get_user_key(blocks[4].first_key));
+  iterator->Prev();
+  ASSERT_TRUE(iterator->Valid());
+  EXPECT_EQ(iterator->key().ToStringView(), get_user_key(blocks[2].last_key));
+  iterator->SeekForPrev(key);
+  ASSERT_TRUE(iterator->Valid());
+  EXPECT_EQ(iterator->key().ToStringView(), get_user_key(blocks[2].last_key));
+}
+
+TEST(TableBlockTest, EmptyBlockHasEveryRequestedSize) {
+  for (size_t size_bytes = 18; size_bytes < 3'000'000; size_bytes += size_bytes < 17'000 ? 1 : 99'991) {
+    const std::string block = encode_empty_block(size_bytes);
+    ASSERT_EQ(block.size(), size_bytes + kBlockTrailerBytes);
+    const std::optional<BlockEntries> entries = decode_block(block, BlockKind::kData);
+    ASSERT_TRUE(entries && entries->empty()) << size_bytes;
   }
 }
 
