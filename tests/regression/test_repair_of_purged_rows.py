@@ -14,9 +14,9 @@ from support.split_rows import (
     damage_and_repair_block,
     read_partition,
     wait_until_flushed,
+    wait_until_purged,
     write_values,
 )
-from support.waiting import wait_until
 
 ELEMENT_COUNT = 100
 
@@ -31,7 +31,7 @@ def test_deleted_elements_do_not_return(new_cluster: LocalCluster, is_repaired_b
     wait_until_flushed(cluster, make_value(0, ELEMENT_BYTES))
     purged_count = read_metric(cluster, 0, "store_purged_keys_total") + ELEMENT_COUNT
     execute_until_success(session, "DELETE FROM ks.items WHERE p = 1 AND c = 0")
-    wait_until(lambda: read_metric(cluster, 0, "store_purged_keys_total") >= purged_count, "node 0 purges", 150)
+    wait_until_purged(cluster, session, purged_count, rewritten_key=1)
     # The first row fills a block. The second starts the next one, which continues with the deletions of the fragments.
     write_values(session, 1, [1], 8000)
     write_values(session, 1, [1_000_000], 200)

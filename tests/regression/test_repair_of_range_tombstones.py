@@ -3,19 +3,17 @@
 import pytest
 
 from support.cluster import BINARY, LocalCluster
-from support.file_damage import read_metric
 from support.promises import check_promise
 from support.releases import get_old_binary
-from support.row_writer import execute_until_success, make_value
+from support.row_writer import make_value
 from support.split_rows import (
     create_items_table,
     damage_and_repair_block,
     execute_in_batches,
     read_partition,
-    wait_until_flushed,
+    wait_until_purged,
     write_values,
 )
-from support.waiting import wait_until
 
 ROW_COUNT = 2000
 VALUE_BYTES = 500
@@ -43,12 +41,11 @@ def test_range_deletes_survive_their_purge(new_cluster: LocalCluster, is_repaire
         session = cluster.connect_node(1)
 
     delete_ranges(range(1000, 1900, 3))
-    # This later tombstone of the same shard is purged last, and with more keys than all others.
-    marker_keys = range(10_000, 15_000)
-    write_values(session, 1, marker_keys, 1)
-    execute_until_success(session, f"DELETE FROM ks.items WHERE p = 1 AND c >= {marker_keys.start}")
-    purged_count = len(marker_keys) + 600
-    wait_until(lambda: read_metric(cluster, 0, "store_purged_keys_total") >= purged_count, "node 0 purges", 150)
+    # These later tombstones outnumber all other purged keys, so the count shows when the horizon has passed the ranges.
+    marker_keys = range(10_000, 13_000)
+    execute_in_batches(session, [f"DELETE FROM ks.items WHERE p = 1 AND c = {key}" for key in marker_keys])
+    purged_count = 2 * len(marker_keys) + ROW_COUNT - len(expected_keys)  # Each tombstone has an index entry.
+    wait_until_purged(cluster, session, purged_count, rewritten_key=ROW_COUNT - 1)
     for node in cluster.nodes:
         keys = {row.c for row in read_partition(cluster.connect_node(node.index), 1)}
         check_promise(sorted(keys ^ expected_keys), [], f"undeleted or missing rows on node {node.index}")

@@ -63,6 +63,16 @@ def wait_until_flushed(cluster: LocalCluster, value: bytes) -> tuple[Path, int]:
     return wait_until(find_value, "node 0 flushes the value", 120)
 
 
+def wait_until_purged(cluster: LocalCluster, session: Session, key_count: float, rewritten_key: int) -> None:
+    """Keeps writing the row `rewritten_key` of partition 1, since the purge horizon of an idle shard stands still."""
+
+    def is_purged() -> bool:
+        write_values(session, 1, [rewritten_key], 1)
+        return read_metric(cluster, 0, "store_purged_keys_total") >= key_count
+
+    wait_until(is_purged, "node 0 purges", 150)
+
+
 def damage_and_repair_block(cluster: LocalCluster, partition_key: int, value: bytes, next_bytes: bytes = b"") -> None:
     """Flips a bit in `value`, or in `next_bytes` if they closely follow it."""
 

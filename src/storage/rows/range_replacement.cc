@@ -15,11 +15,21 @@ KeyRange get_fragment_range(std::string_view key) {
   return {.start = std::string(key.substr(0, kTokenPrefixBytes)).append(kFragmentTag), .end = get_token_end(key)};
 }
 
-// Whether the fragments with `prefix` remain when the `records` in `range` are replaced.
-absl::StatusOr<bool> should_keep_fragments(RecordSource& source, const std::string& prefix, const KeyRange& range,
-                                           const KeyRangeSet& records) {
+// As get_record, which can crash RocksDB in a block that release 0.4 has emptied (see encode_empty_block).
+absl::StatusOr<std::string> scan_record(RecordSource& source, const std::string& key) {
+  std::string result;
+  TIDEMARK_RETURN_IF_ERROR(source.scan_records({key, get_next_key(key)}, ScanDirection::kAscending,
+                                               [&](std::string_view, std::string_view record) {
+                                                 result = record;
+                                                 return false;
+                                               }));
+  return result;
+}
+
+// Whether the fragments with `prefix` remain when the `records` in `range` are replaced. `owner` may be empty.
+absl::StatusOr<bool> should_keep_fragments(RecordSource& source, const std::string& prefix, std::string_view owner,
+                                           const KeyRange& range, const KeyRangeSet& records) {
   const bool is_in_range = prefix < range.end && get_prefix_end(prefix) > range.start;
-  TIDEMARK_ASSIGN_OR_RETURN(const std::string_view owner, source.get_record(make_owner_key(prefix)));
   std::string record_key(decode_owner_fragment(owner).record_key);
   if (record_key.empty()) {
     TIDEMARK_ASSIGN_OR_RETURN(record_key,
@@ -29,7 +39,7 @@ absl::StatusOr<bool> should_keep_fragments(RecordSource& source, const std::stri
   if (records.contains_key(record_key)) return false;
   if (!is_in_range) return true;
   // The damage may have uncovered the fragments of a purged record.
-  TIDEMARK_ASSIGN_OR_RETURN(const std::string_view record, source.get_record(record_key));
+  TIDEMARK_ASSIGN_OR_RETURN(const std::string record, scan_record(source, record_key));
   return is_split_record(record);
 }
 
@@ -38,14 +48,16 @@ absl::Status exclude_other_fragments(RecordSource& source, KeyRange fragments, c
                                      const KeyRangeSet& records, KeyRangeSet& stored_ranges) {
   while (true) {
     std::string prefix;
+    std::string owner;
     TIDEMARK_RETURN_IF_ERROR(
-        source.scan_records(fragments, ScanDirection::kAscending, [&](std::string_view key, std::string_view) {
+        source.scan_records(fragments, ScanDirection::kAscending, [&](std::string_view key, std::string_view fragment) {
           prefix = parse_fragment_key(key).value_or(FragmentKey{}).prefix;
+          if (key == make_owner_key(prefix)) owner = fragment;
           return prefix.empty();
         }));
     if (prefix.empty()) return absl::OkStatus();
     fragments.start = get_prefix_end(prefix);
-    TIDEMARK_ASSIGN_OR_RETURN(const bool is_kept, should_keep_fragments(source, prefix, range, records));
+    TIDEMARK_ASSIGN_OR_RETURN(const bool is_kept, should_keep_fragments(source, prefix, owner, range, records));
     if (is_kept) stored_ranges.remove_range({.start = prefix, .end = fragments.start});
   }
 }
