@@ -29,4 +29,8 @@ One more seek at the first split of a record. No format or protocol changes, so 
 ## Evidence
 
 The cluster test failed without the fix and passes with it, both when this release and when 0.4 made the repair. So do
-the unit tests. The reproduction held in 3 of 3 runs.
+the unit tests.
+
+The reproduction held in all 5 runs whose set-up succeeded. Five others timed out before the damage, waiting for the purge.
+By the code, an idle shard's horizon stops 2 to 12 seconds after its last write, while the purge index rounds times up to
+10 seconds, so the last tombstones can stay until the next write. The cluster test keeps writing for that reason.
