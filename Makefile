@@ -1,8 +1,8 @@
 # Entry points for building, running and testing Tidemark on Debian 12. docs/development.md describes them.
 
 JOBS ?= $(shell nproc)
-# Every pytest worker runs a cluster of several processes.
-PYTEST_WORKERS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+# Every pytest worker runs a cluster of several processes, which mostly wait.
+PYTEST_WORKERS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 PYTHON := build/venv/bin/python
 
 .NOTPARALLEL:

@@ -1,5 +1,7 @@
 # CPU per request at high load
 
+**Release 0.5 leaves out the paced polling and the gathered varints of this entry.** The results include them.
+
 Parallel writes and read leases had cost a quarter of release 0.3's writes per CPU second. Nine nodes at 120,000 requests/s
 should also need half of 0.3's CPU time, and needed more.
 

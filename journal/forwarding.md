@@ -1,5 +1,7 @@
 # Forwarding in large regions, and the start of 300 local nodes
 
+**Release 0.5 leaves out the hedge budget of this entry.** It is a candidate for K123.
+
 All figures are from a machine that was busy with other work.
 
 ## Hedges

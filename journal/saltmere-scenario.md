@@ -1,5 +1,7 @@
 # The large-cluster scenario on release 0.4
 
+**Release 0.5 leaves out `bench.saltmere` and the `tidemark stop` that it needs.** The runs used a build between 0.4 and 0.5.
+
 **The scenario ran to its end on 30 machines, and failed twice on 300.** It was not repeated after the [one fix](#handshake-livelock) that followed.
 
 The nodes were AMD EPYC virtual machines of two cores, on the reference WAN, with TLS and authentication. Traffic passes through a
