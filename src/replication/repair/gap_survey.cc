@@ -11,7 +11,7 @@ namespace {
 
 bool is_summary(const ShardRecord& record) {
   proto::ShardState state;
-  return record.type == RecordType::kState && decode_body(record.body, state) && state.applied().empty();
+  return record.type == RecordType::kState && decode_body(record.body, state) && state.is_periodic_summary();
 }
 
 }  // namespace

@@ -74,6 +74,7 @@ void Checkpointer::log_summaries() {
     if (committed == replica->streams.get_flushed_applied()) continue;
     proto::ShardState record;
     store_vector(committed, record.mutable_visible());
+    record.set_is_periodic_summary(true);
     context_.log_writer.append_record(RecordType::kState, replica->shard_id, record,
                                       [](LogPosition, std::string_view) {});
   }
