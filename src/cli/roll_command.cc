@@ -1,9 +1,11 @@
 #include <absl/algorithm/container.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <limits>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <system_error>
 
 #include "base/status_macros.h"
 #include "cli/command.h"
@@ -35,17 +37,15 @@ struct Options {
 
 // A release that predates a format cannot start once finalization of that format has begun, or on damaged files.
 absl::Status check_release_can_run(const server::ClusterStatus& status, const std::string& release) {
-  format::FormatVersion required_format = status.active_format();
-  for (const NodeStatus& node : status.nodes()) {
-    if (!node.is_rollback_possible()) required_format = std::max(required_format, node.newest_format());
-  }
+  const server::UpgradeStatus upgrade = server::summarize_upgrade(status, {});
+  const format::FormatVersion required_format = server::get_required_format(upgrade);
   const bool is_known = format::is_format_supported(required_format);
   const std::string bound(is_known ? format::get_first_release(required_format) : format::kReleaseName);
   if (::strverscmp(release.c_str(), bound.c_str()) < (is_known ? 0 : 1)) {
     return absl::FailedPreconditionError(
         fmt::format("release {} cannot read format {}, which has been finalized", release, required_format));
   }
-  const std::string blocker = server::summarize_upgrade(status, {}).rollback_blocker();
+  const std::string& blocker = upgrade.rollback_blocker();
   const bool is_rollback = absl::c_any_of(status.nodes(), [&](const NodeStatus& node) {
     return ::strverscmp(release.c_str(), node.release().c_str()) < 0;
   });
@@ -134,6 +134,13 @@ class Roll {
       if (const auto report = server::decode_json<server::NodeReport>(body); report.ok()) {
         return absl::UnavailableError(fmt::format("node {} runs, but did not answer the status request of node {}",
                                                   report->node_id(), status_.reporting_node_id()));
+      }
+      // Only a refusal proves that no process runs. The silent nodes may be the majority beyond a partition.
+      const bool is_refused = absl::EndsWith(body.status().message(), std::system_category().message(ECONNREFUSED));
+      if (!is_refused && status_.unavailable_shard_count() > 0) {
+        return absl::UnavailableError(fmt::format("{} shards have no quorum without a node that may still run: {}",
+                                                  status_.unavailable_shard_count(),
+                                                  std::string(body.status().message())));
       }
     }
     return absl::OkStatus();

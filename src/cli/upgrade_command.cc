@@ -29,8 +29,17 @@ void print_upgrade(const server::UpgradeStatus& upgrade) {
     fmt::print("No upgrade is pending. Releases without format {} cannot run.\n", upgrade.active_format());
     return;
   }
-  fmt::print("Rollback: {}\n",
-             upgrade.is_rollback_possible() ? "possible" : "not possible: " + upgrade.rollback_blocker());
+  const format::FormatVersion required_format = server::get_required_format(upgrade);
+  if (!upgrade.is_rollback_possible()) {
+    // A node before release 0.5 reports no blocker, and knows only this one.
+    fmt::print("Rollback: not possible: {}\n",
+               upgrade.rollback_blocker().empty() ? "finalization has begun" : upgrade.rollback_blocker());
+  } else if (required_format > upgrade.active_format() && format::is_format_supported(required_format)) {
+    fmt::print("Rollback: only to release {}: finalization of format {} has begun\n",
+               format::get_first_release(required_format), required_format);
+  } else {
+    fmt::print("Rollback: possible\n");
+  }
   fmt::print("Finalization of format {}: {}\n", upgrade.newest_format(),
              upgrade.can_finalize() ? "possible" : "not possible: " + upgrade.finalize_blocker());
 }

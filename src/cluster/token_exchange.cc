@@ -91,7 +91,8 @@ void TokenExchange::handle_redeem_reply(NodeId holder_id, const ShutdownToken& t
     const auto found = returned_boot_ids_.find(NodeId{node_id});
     return found != returned_boot_ids_.end() && found->second == token.boot_id();
   };
-  if (token.disk_id() != evidence.get_disk_id() || !absl::c_all_of(token.holder_ids(), has_returned) ||
+  if (ignores_token_ || token.disk_id() != evidence.get_disk_id() ||
+      !absl::c_all_of(token.holder_ids(), has_returned) ||
       !environment_.log.contains_mark({token.boot_id(), token.position()})) {
     return;
   }

@@ -24,6 +24,9 @@ class TokenExchange {
   void deposit_token();
   [[nodiscard]] bool is_deposit_pending() const { return !unconfirmed_ids_.empty(); }
 
+  // The token of an earlier boot is still revoked, but proves nothing.
+  void ignore_token() { ignores_token_ = true; }
+
  private:
   // What this node keeps for a neighbor.
   struct Deposit {
@@ -41,6 +44,7 @@ class TokenExchange {
   NeighborEnvironment environment_;
   std::vector<NodeId> holder_ids_;
   std::map<NodeId, uint32_t> returned_boot_ids_;  // Of the token in each reply, or zero.
+  bool ignores_token_ = false;
   bool has_deposited_ = false;
   std::set<NodeId> unconfirmed_ids_;
   std::map<NodeId, Deposit> deposits_;

@@ -59,12 +59,25 @@ absl::StatusOr<Manifest> decode_manifest(std::string_view text) {
   }
 }
 
-bool is_manifest_consistent(const Manifest& manifest) {
+FormatVersion get_required_format(const Manifest& manifest) {
   FormatVersion listed_format = 0;
   for (const FeatureDefinition& definition : get_known_features()) {
     if (contains_feature(manifest.features, definition.name))
       listed_format = std::max(listed_format, definition.first_format);
   }
+  return listed_format;
+}
+
+Manifest remove_inactive_features(Manifest manifest) {
+  for (const FeatureDefinition& definition : get_known_features()) {
+    if (definition.first_format <= manifest.active_format) continue;
+    std::erase_if(manifest.features, [&](const Feature& feature) { return feature.name == definition.name; });
+  }
+  return manifest;
+}
+
+bool is_manifest_consistent(const Manifest& manifest) {
+  const FormatVersion listed_format = get_required_format(manifest);
   const auto is_missing = [&](const FeatureDefinition& definition) {
     return definition.first_format <= listed_format && !contains_feature(manifest.features, definition.name);
   };

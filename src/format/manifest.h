@@ -35,6 +35,12 @@ std::string encode_manifest(const Manifest& manifest);
 // Ignores unknown keys. Returns InvalidArgument if `text` is not a manifest.
 absl::StatusOr<Manifest> decode_manifest(std::string_view text);
 
+// The newest known format of which `manifest` lists a feature. It exceeds the active one during a finalization.
+FormatVersion get_required_format(const Manifest& manifest);
+
+// Returns `manifest` without the features of the formats above its active one.
+Manifest remove_inactive_features(Manifest manifest);
+
 // Whether some release can have written `manifest`. The file has no checksum, but a changed digit or letter leaves the
 // features of a format incomplete, or names a format without its features.
 bool is_manifest_consistent(const Manifest& manifest);

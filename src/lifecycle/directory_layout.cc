@@ -27,6 +27,8 @@ constexpr const char* kInitializingMarkerName = "initializing";
 // In the directory of lost contents, which may be the only copy of their data.
 constexpr const char* kProtectionMarkerName = "keep";
 
+format::Feature make_renewal_feature() { return {.name = "disk_renewal", .first_release = "0.5"}; }
+
 bool is_allowed_without_manifest(const std::string& name) {
   return name == kInitializingMarkerName || name == "manifest.json.tmp" || name == "lost+found";
 }
@@ -42,7 +44,7 @@ std::string DirectoryLayout::get_rows_path() const { return get_entry_path(kRows
 std::string DirectoryLayout::get_state_path() const { return get_entry_path("state"); }
 std::string DirectoryLayout::get_lost_path() const { return get_entry_path(kLostName); }
 
-absl::StatusOr<std::optional<format::Manifest>> DirectoryLayout::read_manifest() const {
+absl::StatusOr<std::optional<format::Manifest>> DirectoryLayout::read_manifest_file() const {
   const std::string path = get_entry_path(kManifestName);
   const auto text = storage::convert_read_error(file_system_, path, storage::read_file(file_system_, path));
   if (absl::IsNotFound(text.status())) {
@@ -61,6 +63,12 @@ absl::StatusOr<std::optional<format::Manifest>> DirectoryLayout::read_manifest()
   return *manifest;
 }
 
+absl::StatusOr<std::optional<format::Manifest>> DirectoryLayout::read_manifest() const {
+  TIDEMARK_ASSIGN_OR_RETURN(std::optional<format::Manifest> manifest, read_manifest_file());
+  if (manifest) std::erase(manifest->features, make_renewal_feature());
+  return manifest;
+}
+
 absl::StatusOr<std::optional<format::Manifest>> DirectoryLayout::read_supported_manifest() const {
   TIDEMARK_ASSIGN_OR_RETURN(std::optional<format::Manifest> manifest, read_manifest());
   const absl::Status status = manifest ? format::check_manifest(*manifest) : absl::OkStatus();
@@ -69,7 +77,20 @@ absl::StatusOr<std::optional<format::Manifest>> DirectoryLayout::read_supported_
 }
 
 absl::Status DirectoryLayout::write_manifest(const format::Manifest& manifest) {
+  TIDEMARK_ASSIGN_OR_RETURN(const bool is_renewing, is_disk_renewing());
+  return set_disk_renewing(manifest, is_renewing);
+}
+
+absl::Status DirectoryLayout::set_disk_renewing(format::Manifest manifest, bool is_renewing) {
+  if (is_renewing) manifest.features.push_back(make_renewal_feature());
   return storage::replace_file(file_system_, path_, kManifestName, format::encode_manifest(manifest));
+}
+
+absl::StatusOr<bool> DirectoryLayout::is_disk_renewing() const {
+  const absl::StatusOr<std::optional<format::Manifest>> manifest = read_manifest_file();
+  if (absl::IsDataLoss(manifest.status())) return false;
+  TIDEMARK_RETURN_IF_ERROR(manifest.status());
+  return *manifest && std::ranges::count((*manifest)->features, make_renewal_feature()) > 0;
 }
 
 absl::Status DirectoryLayout::begin_initialization(const format::Manifest& manifest) {

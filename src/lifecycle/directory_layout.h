@@ -32,7 +32,13 @@ class DirectoryLayout {
   // As read_manifest, but also returns FailedPrecondition if the manifest needs another release.
   [[nodiscard]] absl::StatusOr<std::optional<format::Manifest>> read_supported_manifest() const;
 
+  // Keeps the mark of set_disk_renewing.
   absl::Status write_manifest(const format::Manifest& manifest);
+
+  // Writes `manifest`, with or without a feature that makes every earlier release refuse the directory. read_manifest
+  // omits that feature, so no peer learns of it.
+  absl::Status set_disk_renewing(format::Manifest manifest, bool is_renewing);
+  [[nodiscard]] absl::StatusOr<bool> is_disk_renewing() const;
 
   // Starts to use an unused directory. prepare_contents completes it.
   absl::Status begin_initialization(const format::Manifest& manifest);
@@ -55,6 +61,7 @@ class DirectoryLayout {
 
  private:
   [[nodiscard]] std::string get_entry_path(const std::string& name) const { return path_ + "/" + name; }
+  [[nodiscard]] absl::StatusOr<std::optional<format::Manifest>> read_manifest_file() const;
   absl::Status create_marker(const std::string& name);
   [[nodiscard]] absl::StatusOr<bool> has_used_contents() const;
   absl::Status set_contents_aside();

@@ -60,6 +60,13 @@ absl::StatusOr<Stamps> read_stamps(storage::FileSystem& file_system, const std::
   return stamps;
 }
 
+// The stamps keep the previous disk id until a relabeled log has been opened. Their boots identify the log.
+void adopt_relabeled_log(const storage::LogControl& log, Stamps& stamps) {
+  for (auto& [name, stamp] : stamps.intact) {
+    if (std::ranges::count(log.boots, stamp.log_mark.boot_id, &DurableMark::boot_id) > 0) stamp.disk_id = log.disk_id;
+  }
+}
+
 absl::StatusOr<std::optional<DirectoryOwner>> merge_owners(const std::string& path, const Stamps& stamps) {
   std::optional<DirectoryOwner> owner;
   std::string_view owner_part_name;
@@ -138,8 +145,9 @@ absl::StatusOr<DirectorySurvey> survey_directory(storage::FileSystem& file_syste
     if (!*manifest) return survey;
     survey.active_format = (*manifest)->active_format;
   }
-  TIDEMARK_ASSIGN_OR_RETURN(const Stamps stamps, read_stamps(file_system, path));
+  TIDEMARK_ASSIGN_OR_RETURN(Stamps stamps, read_stamps(file_system, path));
   TIDEMARK_ASSIGN_OR_RETURN(survey.owner, merge_owners(path, stamps));
+  survey.is_state_stamped = stamps.intact.contains("state");
   TIDEMARK_ASSIGN_OR_RETURN(survey.has_data, layout.has_lost_contents());
   TIDEMARK_ASSIGN_OR_RETURN(const bool is_reset_pending, layout.is_reset_pending());
   if (is_reset_pending) return survey;
@@ -147,6 +155,8 @@ absl::StatusOr<DirectorySurvey> survey_directory(storage::FileSystem& file_syste
   TIDEMARK_ASSIGN_OR_RETURN(const PartProgress progress, read_progress(file_system, layout));
   if (progress.log) survey.disk_id = progress.log->disk_id;
   survey.has_data |= survey.owner || !progress.log || !progress.log->segments.empty() || progress.rows_sequence != 0;
+  TIDEMARK_ASSIGN_OR_RETURN(const bool is_disk_renewing, layout.is_disk_renewing());
+  if (is_disk_renewing && progress.log) adopt_relabeled_log(*progress.log, stamps);
   survey.inconsistency = find_inconsistency(stamps, progress);
   for (const std::string_view name : kStampedPartNames) {
     if (name != "state" && !absl::c_linear_search(*names, name))

@@ -24,13 +24,15 @@ absl::StatusOr<std::unique_ptr<LifecycleJournal>> LifecycleJournal::open_journal
                             storage::SegmentedLog::open_log(file_system, directory, kJournalBootId, options.log));
   std::unique_ptr<LifecycleJournal> journal(new LifecycleJournal(std::move(log), options.compaction_slack_bytes));
   const MutexLock write_lock(journal->write_mutex_);
+  absl::Status damage;
   {
     const MutexLock state_lock(journal->state_mutex_);
-    TIDEMARK_ASSIGN_OR_RETURN(journal->states_, read_closed_journal(file_system, directory, &journal->damage_));
+    TIDEMARK_ASSIGN_OR_RETURN(journal->states_, read_closed_journal(file_system, directory, &damage));
   }
-  if (journal->has_lost_entries()) {
+  if (!damage.ok()) {
+    journal->has_lost_entries_ = true;
     spdlog::error("the lifecycle journal is damaged, and is restored from the row store: {}",
-                  std::string(journal->damage_.message()));
+                  std::string(damage.message()));
   }
   journal->snapshot_bytes_ = journal->encode_snapshot().size();
   return journal;
@@ -113,10 +115,14 @@ StoreState& LifecycleJournal::change_state(const StoreName& store_name) {
 absl::Status LifecycleJournal::sync_changes() {
   const MutexLock lock(write_mutex_);
   TIDEMARK_RETURN_IF_ERROR(write_changes());
-  if (log_->get_end_position() - log_->get_begin_position() > 2 * snapshot_bytes_ + compaction_slack_bytes_) {
+  // Each boot starts a segment, so the compaction releases all that were found damaged.
+  const bool removes_damage = has_lost_entries_ && is_restored_;
+  if (removes_damage ||
+      log_->get_end_position() - log_->get_begin_position() > 2 * snapshot_bytes_ + compaction_slack_bytes_) {
     // The changes are durable, so a full disk only postpones the compaction.
     const absl::Status status = compact_journal();
     if (!absl::IsResourceExhausted(status)) TIDEMARK_RETURN_IF_ERROR(status);
+    if (removes_damage && status.ok()) has_lost_entries_ = false;
   }
   const absl::Status status = log_->seal_last_group();
   return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;

@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/status/statusor.h>
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -43,7 +44,9 @@ class LifecycleJournal {
                                                          absl::Status* damage = nullptr);
 
   // Whether damage has removed entries. check_stores restores them from the row store.
-  [[nodiscard]] bool has_lost_entries() const { return !damage_.ok(); }
+  [[nodiscard]] bool has_lost_entries() const { return has_lost_entries_; }
+  // The lost entries of all shards are restored, so the next sync_changes removes the damaged records.
+  void record_restoration() { is_restored_ = true; }
 
   // Returns false, having changed nothing, if the store's creation has already begun.
   bool record_create_intent(const StoreName& store_name);
@@ -78,7 +81,8 @@ class LifecycleJournal {
 
   const std::unique_ptr<storage::SegmentedLog> log_;
   const uint64_t compaction_slack_bytes_;
-  absl::Status damage_;
+  std::atomic<bool> has_lost_entries_ = false;
+  std::atomic<bool> is_restored_ = false;
 
   // Event loops take it, so it is never held during I/O or for O(stores) work after start-up.
   mutable Mutex state_mutex_;

@@ -52,6 +52,11 @@ absl::Status StampWriter::record_founding_id(uint64_t founding_id) {
   return store_progress();
 }
 
+uint64_t StampWriter::get_founding_id() {
+  const MutexLock lock(mutex_);
+  return stamp_.owner.founding_id;
+}
+
 absl::Status StampWriter::store_progress() {
   is_stamp_durable_ = false;
   // The previous sequence is still a lower bound, so a failed read does not stop the node.

@@ -29,6 +29,7 @@ class StampWriter {
 
   // Does nothing if the stamps have it already, and returns FailedPrecondition if they have another one.
   absl::Status record_founding_id(uint64_t founding_id);
+  [[nodiscard]] uint64_t get_founding_id();
 
  private:
   // These require mutex_.

@@ -14,17 +14,14 @@
 #include <random>
 #include <thread>
 
-#include "base/bytes.h"
+#include "lifecycle/renewed_disk_id.h"
 #include "net/file_descriptor.h"
-#include "storage/file_system.h"
 
 namespace tidemark::server {
 namespace {
 
 using replication::BootRecord;
 
-constexpr const char* kDiskIdFileName = "disk-id";
-constexpr const char* kDiskIdCopyFileName = "disk-id-copy";
 constexpr size_t kMaxRecordCount = 2048;
 constexpr int kLockAttemptCount = 50;
 constexpr Duration kLockRetryInterval = std::chrono::milliseconds(20);
@@ -92,46 +89,24 @@ uint64_t compute_directory_id(const std::string& path) {
                                   status.stx_btime.tv_nsec));
 }
 
-// Without the file, the node would rebuild every replica, so it has a second copy. Restores whichever is not current.
-absl::StatusOr<std::string> read_disk_id_file(lifecycle::DataDirectory& directory) {
-  absl::StatusOr<std::string> contents = directory.read_state_file(kDiskIdFileName);
-  absl::StatusOr<std::string> copy = directory.read_state_file(kDiskIdCopyFileName);
-  if (contents.ok() && contents != copy) directory.write_state_file(kDiskIdCopyFileName, *contents).IgnoreError();
-  if (contents.ok()) return contents;
-  if (!copy.ok()) return storage::is_missing_or_damaged(copy.status()) ? contents : copy;
-  directory.write_state_file(kDiskIdFileName, *copy).IgnoreError();
-  return copy;
-}
-
 }  // namespace
-
-absl::StatusOr<uint64_t> load_disk_id(lifecycle::DataDirectory& directory) {
-  const uint64_t log_disk_id = directory.get_log(0).get_disk_id();
-  const absl::StatusOr<std::string> contents = read_disk_id_file(directory);
-  if (storage::is_missing_or_damaged(contents.status())) return log_disk_id;
-  if (!contents.ok()) return contents.status();
-  ByteReader reader(*contents);
-  const bool is_for_this_log = reader.read_varint() == log_disk_id;
-  const uint64_t disk_id = reader.read_varint();
-  return is_for_this_log && reader.is_ok() ? disk_id : log_disk_id;
-}
 
 DiskIdentity::DiskIdentity(const Config& config, uint64_t cluster_id, uint64_t disk_id,
                            lifecycle::DataDirectory& directory, StopSignal& stop_signal)
     : directory_(directory),
       stop_signal_(stop_signal),
       record_(map_boot_record(config, cluster_id)),
-      evidence_(*record_, compute_directory_id(config.data_directory), disk_id, directory.get_log(0)) {}
+      evidence_(*record_, compute_directory_id(config.data_directory), disk_id, directory.get_log(0)),
+      trusts_earlier_boots_(format::get_required_format(directory.get_manifest()) >= format::kFormat3) {
+  if (!trusts_earlier_boots_) std::ranges::fill(record_->is_current, false);
+}
 
 void DiskIdentity::report_old_disk(const std::string& reason) {
   if (is_renewing_.exchange(true)) return;
   spdlog::error(
       "the disk is an old copy; each replica is kept until two others hold its data, and then rebuilt: reason={:?}",
       reason);
-  std::string contents;
-  append_varint(contents, directory_.get_log(0).get_disk_id());
-  append_varint(contents, generate_id());
-  directory_.write_state_file_async(kDiskIdFileName, std::move(contents), [this] {
+  lifecycle::renew_disk_id(directory_, generate_id(), [this] {
     stop_signal_.report_failure(absl::AbortedError("the node restarts under a new disk id"));
   });
 }

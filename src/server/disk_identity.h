@@ -11,10 +11,6 @@
 
 namespace tidemark::server {
 
-// Returns the disk id of the log, unless the state file `disk-id` has renewed it. Blocks. Fails if a read error hides
-// that file: under a superseded id, every replica would be rebuilt.
-absl::StatusOr<uint64_t> load_disk_id(lifecycle::DataDirectory& directory);
-
 // Provides the node's DiskEvidence. Its BootRecord is a file in /dev/shm. Thread-safe.
 class DiskIdentity {
  public:
@@ -24,6 +20,10 @@ class DiskIdentity {
 
   [[nodiscard]] replication::DiskEvidence& get_evidence() { return evidence_; }
 
+  // False while release 0.3 can open the directory. It may have run since the last boot record or shutdown token, and
+  // invalidates neither, so they would vouch for a copy from before that run.
+  [[nodiscard]] bool trusts_earlier_boots() const { return trusts_earlier_boots_; }
+
   // Stores a new disk id and restarts the node, whose replicas then find that they are outdated.
   void report_old_disk(const std::string& reason);
 
@@ -32,6 +32,7 @@ class DiskIdentity {
   StopSignal& stop_signal_;
   std::shared_ptr<replication::BootRecord> record_;
   replication::DiskEvidence evidence_;
+  const bool trusts_earlier_boots_;
   std::atomic<bool> is_renewing_ = false;
 };
 

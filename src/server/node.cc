@@ -38,6 +38,12 @@ bool are_replicas_active(NodeRuntime& node) {
                             [](const auto& status) { return status.phase == replication::ReplicaPhase::kActive; });
 }
 
+// Whether the replica is certainly no copy from before the renewal of the disk id.
+bool is_on_current_disk(const replication::ReplicaStatus& status) {
+  using enum replication::ReplicaPhase;
+  return status.phase == kJoining || status.phase == kActive || status.phase == kSuperseded;
+}
+
 // Otherwise, what the node has set aside may be the last copy of some write.
 bool is_rebuilt_from_two_copies(const replication::ReplicaStatus& status) {
   return status.phase == replication::ReplicaPhase::kActive && !status.is_founder && !status.was_recovered;
@@ -64,14 +70,24 @@ class NodeSupervisor {
   void wait_until(const std::function<bool()>& predicate, Duration timeout, Duration poll_interval) {
     const MonotonicTime deadline = std::chrono::steady_clock::now() + timeout;
     while (!stop_reason_ && !predicate() && std::chrono::steady_clock::now() < deadline) {
+      if (node_.is_log_replayed()) try_finishing_disk_renewal();
       stop_reason_ = stop_signal_.wait_for_stop(poll_interval);
+    }
+  }
+
+  void try_finishing_disk_renewal() {
+    lifecycle::DataDirectory& directory = node_.get_data_directory();
+    if (directory.is_disk_renewing() && check_all_replicas(node_, is_on_current_disk)) {
+      directory.finish_disk_renewal().IgnoreError();
     }
   }
 
   void wait_for_lineage() {
     absl::Status status;
     const auto is_decided = [&] {
-      const absl::Status previous = std::exchange(status, check_lineage(node_.get_handles()));
+      // Peers connect only if their admin endpoints have not sufficed.
+      const auto observed = status.ok() ? std::map<NodeId, NodeIdentity>() : node_.observe_peers();
+      const absl::Status previous = std::exchange(status, check_lineage(node_.get_handles(), observed));
       if (!absl::IsUnavailable(status)) return true;
       if (status != previous) spdlog::warn("waiting to connect to peers: reason={:?}", std::string(status.message()));
       return false;

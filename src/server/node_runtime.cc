@@ -5,6 +5,7 @@
 
 #include "base/loop_assignment.h"
 #include "base/status_macros.h"
+#include "lifecycle/renewed_disk_id.h"
 #include "net/socket.h"
 #include "server/cluster_view.h"
 #include "server/startup/stored_record.h"
@@ -123,7 +124,8 @@ absl::Status NodeRuntime::open_network(const cluster::ClusterRecord& record) {
 }
 
 absl::Status NodeRuntime::create_loop_services(const cluster::ClusterRecord& record) {
-  TIDEMARK_ASSIGN_OR_RETURN(const uint64_t disk_id, load_disk_id(*data_directory_));
+  TIDEMARK_ASSIGN_OR_RETURN(const uint64_t disk_id,
+                            lifecycle::load_disk_id(*data_directory_, data_directory_->get_log(0).get_disk_id()));
   disk_identity_ =
       std::make_unique<DiskIdentity>(config_, record.cluster_id(), disk_id, *data_directory_, stop_signal_);
   const SharedServices shared{
@@ -200,6 +202,7 @@ absl::Status NodeRuntime::create_cluster_services(const cluster::ClusterRecord& 
   password_exchange_ = std::make_unique<PasswordExchange>(*loops_.front(), network_->get_transport(0),
                                                           session_service_.get_password_service());
   token_exchange_ = std::make_unique<cluster::TokenExchange>(neighbor_environment, record);
+  if (!disk_identity_->trusts_earlier_boots()) token_exchange_->ignore_token();
   return absl::OkStatus();
 }
 
@@ -238,8 +241,17 @@ absl::Status NodeRuntime::start_admin_server() {
   return absl::OkStatus();
 }
 
+std::map<NodeId, NodeIdentity> NodeRuntime::observe_peers() {
+  is_observing_ = true;
+  network_->set_muted(true);
+  loops_.front()->run_task_and_wait([this] { network_->start_accepting(); });
+  return status_observer_.get_identities();
+}
+
 void NodeRuntime::connect_peers() {
   loops_.front()->run_task_and_wait([this] {
+    network_->set_muted(false);
+    is_observing_ = false;
     network_->get_directory().set_addresses(make_peer_addresses(membership_->get_record()));
     network_->start_accepting();
     membership_->start_gossip();
@@ -309,6 +321,10 @@ void NodeRuntime::run_on_all_loops(const std::function<void(LoopServices&)>& act
 }
 
 void NodeRuntime::handle_message(const net::IncomingMessage& message) {
+  if (is_observing_) [[unlikely]] {
+    if (message.protocol == Protocol::kReplication) status_observer_.handle_message(message.sender_id, message.payload);
+    return;
+  }
   LoopServices& services = *services_[message.loop_index];
   switch (message.protocol) {
     case Protocol::kReplication:

@@ -37,7 +37,6 @@ def test_remove_fails_after_its_removal_is_cancelled(new_cluster: LocalCluster) 
     )
 
 
-@mark_open_bug("K139")
 def test_node_that_was_removed_while_down_changes_no_file(new_cluster: LocalCluster) -> None:
     cluster, index = new_cluster, REMOVED_NODE_ID - 1
     cluster.start(node_count=6, loop_count=1, memory_mib=256)

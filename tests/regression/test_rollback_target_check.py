@@ -2,12 +2,11 @@
 
 from support.cluster import BINARY, LocalCluster
 from support.faulty_disk import FaultyDisk
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.releases import get_old_binary, inspect_directory, wait_until_stoppable
 from support.waiting import wait_until
 
 
-@mark_open_bug("K138")
 def test_roll_refuses_release_0_3_after_interrupted_finalization_of_format_3(new_cluster: LocalCluster) -> None:
     cluster, target_binary = new_cluster, get_old_binary("0.3")
     cluster.start(loop_count=1, memory_mib=256, binary=get_old_binary("0.4"), config={"cluster.initial_format": 2})

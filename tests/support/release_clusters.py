@@ -5,17 +5,18 @@ from pathlib import Path
 from typing import Any
 
 from support.cluster import BINARY, LocalCluster
-from support.item_table import make_insert, run_statement, start_item_cluster
-from support.releases import NEWEST_FORMATS, PREVIOUS_RELEASE, get_old_binary
+from support.item_table import create_item_table, make_insert, run_statement
+from support.releases import PREVIOUS_RELEASE, start_old_cluster
 from support.waiting import wait_until
 
 COUNT_ITEMS = "SELECT count(*) FROM app.items"
 
 
 def start_release_cluster(cluster: LocalCluster, release: str = PREVIOUS_RELEASE, **options: Any) -> None:
-    """Founds the cluster with `release`, by default in its newest format. `options` are those of LocalCluster.start."""
-    config = {"cluster.initial_format": NEWEST_FORMATS[release], **options.pop("config", {})}
-    start_item_cluster(cluster, binary=get_old_binary(release), config=config, **options)
+    """`options` are those of start_old_cluster."""
+    small_node_options: dict[str, Any] = {"loop_count": 1, "memory_mib": 256}
+    start_old_cluster(cluster, release=release, **small_node_options | options)
+    create_item_table(cluster)
 
 
 def are_all_replicas_voting(cluster: LocalCluster, index: int = 0) -> bool:

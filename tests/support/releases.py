@@ -28,14 +28,16 @@ def get_old_binary(name: str = PREVIOUS_RELEASE) -> Path:
     return directory / "tidemark"
 
 
-def start_old_cluster(cluster: LocalCluster, initial_format: int = OLD_FORMAT, **options: Any) -> None:
-    """Founds the cluster with the previous release. `options` are those of LocalCluster.start."""
-    config = {"cluster.initial_format": initial_format, **options.pop("config", {})}
-    cluster.start(binary=get_old_binary(), config=config, **options)
+def start_old_cluster(
+    cluster: LocalCluster, initial_format: int | None = None, release: str = PREVIOUS_RELEASE, **options: Any
+) -> None:
+    """Founds the cluster with `release`, by default in its newest format. `options` are those of LocalCluster.start."""
+    config = {"cluster.initial_format": initial_format or NEWEST_FORMATS[release], **options.pop("config", {})}
+    cluster.start(binary=get_old_binary(release), config=config, **options)
 
 
 def start_unfinalized_cluster(cluster: LocalCluster, **options: Any) -> None:
-    """All nodes run this release, in the format of the previous one."""
+    """All nodes run this release, in the format of an earlier one. `options` are those of start_old_cluster."""
     start_old_cluster(cluster, **options)
     cluster.restart_nodes(*(node.index for node in cluster.nodes), binary=BINARY)
 
@@ -62,10 +64,10 @@ def read_upgrade_status(cluster: LocalCluster) -> dict[str, Any]:
     return json.loads(cluster.run_admin("upgrade", "status", "--json").stdout)
 
 
-def finalize_upgrade(cluster: LocalCluster, *flags: object) -> None:
+def finalize_upgrade(cluster: LocalCluster, *flags: object, index: int = 0) -> None:
     """Repeats the command, as the runbook says, until it succeeds."""
     wait_until(
-        lambda: cluster.run_admin("upgrade", "finalize", *flags),
+        lambda: cluster.run_admin("upgrade", "finalize", *flags, index=index),
         "finalization succeeds",
         ignored_errors=(RuntimeError,),
     )

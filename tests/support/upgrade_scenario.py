@@ -27,18 +27,25 @@ NEWEST_STORE_FORMAT = 2
 
 
 class UpgradeScenario:
-    def __init__(self, cluster: LocalCluster, new_binary: Path, initial_format: int = OLD_FORMAT) -> None:
+    def __init__(
+        self,
+        cluster: LocalCluster,
+        new_binary: Path,
+        initial_format: int = OLD_FORMAT,
+        old_release: str = PREVIOUS_RELEASE,
+    ) -> None:
         self._cluster = cluster
-        self._binaries = {PREVIOUS_RELEASE: get_old_binary(), NEW_RELEASE: new_binary}
-        self._releases = [PREVIOUS_RELEASE for _ in INDEXES]
+        self._old_release = old_release
+        self._binaries = {old_release: get_old_binary(old_release), NEW_RELEASE: new_binary}
+        self._releases = [old_release for _ in INDEXES]
         self._initial_format = self._active_format = initial_format
         self._victims = itertools.cycle(INDEXES)
-        start_old_cluster(cluster, initial_format)
+        start_old_cluster(cluster, initial_format, old_release)
         self._workload = SchemaWorkload(cluster)
         self._workload.add_table(0)
 
     def run_scenario(self) -> None:
-        old, new = PREVIOUS_RELEASE, NEW_RELEASE
+        old, new = self._old_release, NEW_RELEASE
         with start_load(self._cluster, rate=300, allow_failures=True) as load:
             self._run_phase([old, old, old], wiped_index=0)
             # The wiped node has only peers of the other release.
@@ -56,7 +63,10 @@ class UpgradeScenario:
         self._cluster.stop()
         for node in self._cluster.nodes:
             names = [store["name"] for store in inspect_directory(node.data_directory)["stores"]]
-            assert {name[-3:] for name in names} == {f"-f{self._initial_format}", f"-f{NEWEST_STORE_FORMAT}"}
+            assert {name[-3:] for name in names} == {
+                f"-f{min(self._initial_format, NEWEST_STORE_FORMAT)}",
+                f"-f{NEWEST_STORE_FORMAT}",
+            }
 
     def _activate_new_format(self) -> None:
         finalize_upgrade(self._cluster)

@@ -49,8 +49,8 @@ absl::Status check_record_has_spread(const ClusterSurvey& planned) {
 
 std::vector<Problem> plan_eviction(ClusterSurvey& survey) {
   if (!survey.old_release_reports.empty()) {
-    return {
-        make_upgrade_problem("Release 0.3 does not support --remove-absent-nodes.", survey.list_old_release_nodes())};
+    return {make_upgrade_problem("--remove-absent-nodes needs this release on every running node.",
+                                 survey.list_old_release_nodes())};
   }
   const std::vector<uint32_t> running_ids = survey.list_running_nodes();
   if (running_ids.empty()) return {};

@@ -49,7 +49,8 @@ absl::StatusOr<ClusterSurvey> survey_members(const AdminClient& client, const cl
   for (int index = 0; index < record.members_size(); ++index) {
     const uint32_t node_id = record.members(index).node_id();
     const auto identity = server::decode_json<server::NodeIdentity>(bodies[index]);
-    if (absl::IsUnimplemented(identity.status())) {
+    // Release 0.4 would apply a plan without the fields that it does not know.
+    if (absl::IsUnimplemented(identity.status()) || (identity.ok() && identity->newest_format() < format::kFormat4)) {
       old_release_ids.push_back(node_id);
       continue;
     }

@@ -18,7 +18,7 @@ struct ClusterSurvey {
   cluster::ClusterRecord record;                        // The newest that one of them has.
   std::map<uint32_t, server::NodeIdentity> identities;  // By node id. Includes the nodes that wait to start.
   std::vector<uint32_t> absent_node_ids;                // They do not answer, or may belong to another cluster.
-  // By node id: the nodes of release 0.3, which have no identity and take no recovery request.
+  // By node id: the nodes of earlier releases, which get no recovery request.
   std::map<uint32_t, server::NodeReport> old_release_reports;
 
   [[nodiscard]] bool is_node_present(NodeId node_id) const;

@@ -1,4 +1,4 @@
-// Shards that have a replica on a running node of release 0.3. That release cannot apply a recovery plan, so the only
+// Shards that have a replica on a running node of an earlier release. It cannot apply a recovery plan, so the only
 // remedy is to confirm the disks of the upgraded replicas, which then vote as they would on release 0.3.
 
 #include <absl/algorithm/container.h>
@@ -25,7 +25,7 @@ constexpr size_t kQuorumSize = 2;
 struct MixedShards {
   std::map<uint32_t, std::set<uint32_t>> confirmable_node_ids;  // By shard id.
   std::set<uint32_t> other_shard_ids;                           // They need a recovery plan.
-  std::set<uint32_t> node_ids_to_upgrade;                       // The replicas of other_shard_ids on release 0.3.
+  std::set<uint32_t> node_ids_to_upgrade;                       // The replicas of other_shard_ids that are too old.
 
   [[nodiscard]] size_t count_shards() const { return confirmable_node_ids.size() + other_shard_ids.size(); }
   bool operator==(const MixedShards&) const = default;
@@ -122,11 +122,10 @@ absl::StatusOr<std::vector<Problem>> find_blocked_mixed_shards(const ClusterSurv
   if (shards != earlier_shards) return absl::UnavailableError("replicas are still changing their states");
   if (!shards.confirmable_node_ids.empty()) problems.push_back(make_confirmation_problem(survey, shards));
   if (!shards.other_shard_ids.empty()) {
-    problems.push_back(make_upgrade_problem(
-        fmt::format(
-            "{} shards have fewer than two usable copies, or copies that conflict, and a replica on release 0.3.",
-            shards.other_shard_ids.size()),
-        shards.node_ids_to_upgrade));
+    problems.push_back(make_upgrade_problem(fmt::format("{} shards have fewer than two usable copies, or copies that "
+                                                        "conflict, and a replica on an earlier release.",
+                                                        shards.other_shard_ids.size()),
+                                            shards.node_ids_to_upgrade));
   }
   return problems;
 }

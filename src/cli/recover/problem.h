@@ -35,13 +35,13 @@ using ProblemFinder = absl::StatusOr<std::vector<Problem>>(const ClusterSurvey&,
 
 // Each is defined in a file of this directory.
 ProblemFinder find_inconsistent_directories;
-ProblemFinder find_blocked_shards;        // Without a replica on a running node of release 0.3.
+ProblemFinder find_blocked_shards;        // Without a replica on a running node of an earlier release.
 ProblemFinder find_blocked_mixed_shards;  // With one.
 ProblemFinder find_time_jump;
 ProblemFinder find_lost_ceilings;
 ProblemFinder find_lost_time_servers;  // Its remedy needs a quorum of the cluster record's shard.
 
-// A problem without a remedy: `node_ids` must leave release 0.3 first. `reason` is a sentence.
+// A problem without a remedy: `node_ids` must be upgraded first. `reason` is a sentence.
 Problem make_upgrade_problem(std::string_view reason, const std::set<uint32_t>& node_ids);
 
 // Lets the time servers start at up to `wall_micros`.

@@ -28,7 +28,8 @@ Hello PeerDirectory::make_hello(NodeId recipient_id) const {
   hello.set_release(std::string(format::kReleaseName));
   hello.set_oldest_format(format::kOldestFormat);
   hello.set_newest_format(format::kNewestFormat);
-  hello.set_manifest(format::encode_manifest(identity_.get_manifest()));
+  // A peer exits on a feature that it lacks, and a finalization that only this node has begun may never complete.
+  hello.set_manifest(format::encode_manifest(format::remove_inactive_features(identity_.get_manifest())));
   return hello;
 }
 
@@ -62,11 +63,13 @@ absl::Status PeerDirectory::check_hello(const Hello& hello) const {
     return absl::FailedPreconditionError(
         fmt::format("node {} refused the connection: {:?}", hello.sender_id(), hello.refusal()));
   }
-  const format::FormatVersion active_format = identity_.get_manifest().active_format;
-  if (active_format < hello.oldest_format() || active_format > hello.newest_format()) {
+  const format::Manifest own_manifest = identity_.get_manifest();
+  const format::FormatVersion required_format = format::get_required_format(own_manifest);
+  if (own_manifest.active_format < hello.oldest_format() || required_format > hello.newest_format()) {
     return absl::FailedPreconditionError(
-        fmt::format("node {} writes format {}, but node {} (release {:?}) reads formats {} to {}", node_id,
-                    active_format, hello.sender_id(), hello.release(), hello.oldest_format(), hello.newest_format()));
+        fmt::format("node {} writes format {} and requires {}, but node {} (release {:?}) reads formats {} to {}",
+                    node_id, own_manifest.active_format, required_format, hello.sender_id(), hello.release(),
+                    hello.oldest_format(), hello.newest_format()));
   }
   return absl::OkStatus();
 }

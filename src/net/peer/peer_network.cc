@@ -67,6 +67,7 @@ class PeerNetwork::LoopTransport final : public Transport {
       forward_urgent_message(route.node_id, frame);
       return true;
     }
+    if (network_.is_muted_) return false;
     const LinkChannel channel = select_channel(route);
     LoopTransport& control = *network_.transports_.back();
     if (channel != LinkChannel::kControl || &control == this) return get_link(route.node_id, channel).send_frame(frame);
@@ -209,6 +210,7 @@ absl::StatusOr<std::unique_ptr<PeerNetwork>> PeerNetwork::open_network(
 PeerNetwork::~PeerNetwork() = default;
 
 void PeerNetwork::start_accepting() {
+  if (acceptor_ != nullptr) return;
   EventLoop& loop = transports_.front()->get_loop();
   acceptor_ = std::make_unique<PeerAcceptor>(
       loop, directory_, std::move(listening_socket_), [this, &loop](AcceptedConnection accepted) {

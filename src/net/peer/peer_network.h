@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string_view>
@@ -34,8 +35,11 @@ class PeerNetwork {
       std::function<void(const IncomingMessage&)> handle_message);
   ~PeerNetwork();
 
-  // Called once, on the first loop.
+  // Called on the first loop. Later calls do nothing.
   void start_accepting();
+
+  // While `is_muted`, messages to other nodes are refused. Thread-safe.
+  void set_muted(bool is_muted) { is_muted_ = is_muted; }
 
   [[nodiscard]] PeerDirectory& get_directory() { return directory_; }
   [[nodiscard]] Transport& get_transport(size_t loop_index);
@@ -52,6 +56,7 @@ class PeerNetwork {
   std::vector<std::unique_ptr<LoopTransport>> transports_;
   FileDescriptor listening_socket_;  // Until start_accepting.
   std::unique_ptr<PeerAcceptor> acceptor_;
+  std::atomic<bool> is_muted_ = false;
 };
 
 }  // namespace tidemark::net

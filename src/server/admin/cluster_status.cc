@@ -35,6 +35,9 @@ void copy_report(const NodeReport& report, bool is_node_isolated, NodeStatus& no
   node.set_damaged_range_count(report.damaged_range_count());
   node.set_is_log_overloaded(report.is_log_overloaded());
   node.set_is_log_damaged(report.is_log_damaged());
+  node.set_required_format(report.required_format());
+  node.set_is_journal_damaged(report.is_journal_damaged());
+  node.set_is_disk_renewing(report.is_disk_renewing());
 }
 
 void add_nodes(const cluster::ClusterRecord& record, const std::vector<absl::StatusOr<NodeReport>>& reports,
@@ -145,14 +148,20 @@ int count_spare_time_servers(const cluster::ClusterRecord& record, const Cluster
 std::string get_rollback_blocker(const UpgradeStatus& upgrade) {
   std::vector<std::string> blockers;
   for (const NodeStatus& node : upgrade.nodes()) {
-    if (node.newest_format() < upgrade.newest_format()) continue;
-    if (!node.is_rollback_possible()) return "finalization has begun";
+    if (node.newest_format() == upgrade.newest_format() && !node.is_rollback_possible())
+      return "finalization has begun";
     if (node.damaged_range_count() > 0) {
       blockers.push_back(fmt::format("node {} must first repair {} damaged ranges (see `tidemark repair`)",
                                      node.node_id(), node.damaged_range_count()));
     }
     if (node.is_log_damaged()) {
       blockers.push_back(fmt::format("node {} still retains damaged log records", node.node_id()));
+    }
+    if (node.is_journal_damaged()) {
+      blockers.push_back(fmt::format("node {} must first restore its lifecycle journal", node.node_id()));
+    }
+    if (node.is_disk_renewing()) {
+      blockers.push_back(fmt::format("node {} must first rebuild the replicas of its old disk", node.node_id()));
     }
   }
   return fmt::format("{}", fmt::join(blockers, "; "));
@@ -200,6 +209,14 @@ ClusterStatus summarize_cluster(const cluster::ClusterRecord& record, NodeId rep
   check_node_stops(record, index, status);
   diagnose_cluster(status);
   return status;
+}
+
+format::FormatVersion get_required_format(const UpgradeStatus& upgrade) {
+  format::FormatVersion format = upgrade.active_format();
+  for (const NodeStatus& node : upgrade.nodes()) {
+    format = std::max(format, node.is_rollback_possible() ? node.required_format() : node.newest_format());
+  }
+  return format;
 }
 
 UpgradeStatus summarize_upgrade(const ClusterStatus& status, const std::vector<uint32_t>& down_node_ids) {

@@ -19,4 +19,7 @@ ClusterStatus summarize_cluster(const cluster::ClusterRecord& record, NodeId rep
 // Says whether the newest format of any node can be activated while `down_node_ids` may be down.
 UpgradeStatus summarize_upgrade(const ClusterStatus& status, const std::vector<uint32_t>& down_node_ids);
 
+// The newest format that is active, or whose finalization has begun on a node that answers.
+format::FormatVersion get_required_format(const UpgradeStatus& upgrade);
+
 }  // namespace tidemark::server

@@ -32,9 +32,25 @@ Liveness get_liveness(const cluster::Membership& membership) {
   return liveness;
 }
 
+// Release 0.3 computes revision 1 from the configuration on an empty disk, so a record may lack the founding id that
+// the cluster already has. Returns zero if it has none.
+uint64_t find_founding_id(const NodeHandles& node) {
+  const ClusterRecord record = copy_record(node);
+  if (record.founding_id() != 0) return record.founding_id();
+  if (const uint64_t stamped_id = node.data_directory.get_founding_id(); stamped_id != 0) return stamped_id;
+  return find_majority_id(fetch_founding_ids(node.config, make_http_caller(node.config), record));
+}
+
+// Release 0.3 replaces its own revision 1 only with a higher one.
+bool has_ambiguous_revision(const ClusterRecord& record) {
+  return record.revision() == 1 && record.founding_id() != 0 && record.active_format() < format::kFormat3;
+}
+
 // Also adopts the decided record.
 absl::StatusOr<ClusterRecord> propose_founding_id(const NodeHandles& node) {
-  return change_record(node, [](ClusterRecord& record) {
+  return change_record(node, [founding_id = find_founding_id(node)](ClusterRecord& record) {
+    if (has_ambiguous_revision(record)) record.set_revision(2);
+    if (record.founding_id() == 0) record.set_founding_id(founding_id);
     cluster::assign_founding_id(record);
     return absl::OkStatus();
   });
@@ -44,7 +60,7 @@ absl::StatusOr<ClusterRecord> propose_founding_id(const NodeHandles& node) {
 
 absl::Status settle_founding_id(const NodeHandles& node) {
   ClusterRecord record = copy_record(node);
-  if (record.founding_id() == 0) {
+  if (record.founding_id() == 0 || has_ambiguous_revision(record)) {
     TIDEMARK_ASSIGN_OR_RETURN(record, propose_founding_id(node));
   }
   return node.data_directory.record_founding_id(record.founding_id());
@@ -65,7 +81,7 @@ void IdentityMonitor::run_round() {
   if (!is_founding_id_settled_) {
     // After finalization, peers refuse a node without the founding id, which then learns it from check_lineage.
     is_founding_id_settled_ = settle_founding_id(node_).ok();
-    if (!is_founding_id_settled_) check_lineage(node_).IgnoreError();
+    if (!is_founding_id_settled_) check_lineage(node_, {}).IgnoreError();
   }
   const bool is_first_live_member = !liveness.live_ids.empty() && liveness.live_ids.front() == node_.config.node_id;
   // Gossip cannot update the record if every node's state/ is old.

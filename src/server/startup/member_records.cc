@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
+#include "base/status_macros.h"
 #include "cluster/founding.h"
 #include "server/admin/json.h"
 #include "server/admin/node_report.h"
@@ -98,6 +99,23 @@ absl::StatusOr<ClusterRecord> fetch_record(const Config& config, const HttpCalle
   return cluster::decode_record(best->SerializeAsString());
 }
 
+std::vector<uint64_t> fetch_founding_ids(const Config& config, const HttpCaller& make_calls,
+                                         const ClusterRecord& record) {
+  std::vector<uint64_t> founding_ids;
+  const FetchedRecords fetched = fetch_records(make_calls, sample_members(config, record, 0), kForeignCheckTimeout);
+  for (const ClusterRecord& other : fetched.records) {
+    if (other.cluster_id() == record.cluster_id()) founding_ids.push_back(other.founding_id());
+  }
+  return founding_ids;
+}
+
+uint64_t find_majority_id(const std::vector<uint64_t>& founding_ids) {
+  const auto found = absl::c_find_if(founding_ids, [&](uint64_t founding_id) {
+    return 2 * absl::c_count(founding_ids, founding_id) > std::ssize(founding_ids);
+  });
+  return found != founding_ids.end() ? *found : 0;
+}
+
 absl::Status check_not_foreign(const Config& config, const HttpCaller& make_calls, const ClusterRecord& record) {
   const std::vector<Address> addresses = sample_members(config, record, 0);
   std::vector<ClusterRecord> records = fetch_records(make_calls, addresses, kForeignCheckTimeout).records;
@@ -111,6 +129,10 @@ absl::Status check_not_foreign(const Config& config, const HttpCaller& make_call
     absl::c_move(fetch_records(make_calls, further_addresses, kForeignCheckTimeout).records, back_inserter(records));
   }
   const bool is_outnumbered = 2 * (count_same_cluster(records, record) + 1) < records.size() + 1;
+  for (const ClusterRecord& fetched : records) {
+    if (is_outnumbered || !is_same_cluster(record, fetched) || fetched.revision() <= record.revision()) continue;
+    TIDEMARK_RETURN_IF_ERROR(cluster::check_not_removed(fetched, config.node_id));
+  }
   return is_outnumbered ? make_foreign_directory_error(config) : absl::OkStatus();
 }
 

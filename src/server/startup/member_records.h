@@ -32,7 +32,16 @@ std::vector<Address> sample_members(const Config& config, const cluster::Cluster
 absl::StatusOr<cluster::ClusterRecord> fetch_record(const Config& config, const HttpCaller& make_calls,
                                                     const std::vector<Address>& addresses);
 
-// Returns FailedPrecondition if most members, this node included, belong to another cluster than `record`.
+// Returns the founding id, or zero, in the record of each sampled member that answers and has the cluster id of
+// `record`.
+std::vector<uint64_t> fetch_founding_ids(const Config& config, const HttpCaller& make_calls,
+                                         const cluster::ClusterRecord& record);
+
+// Returns the value of more than half of `founding_ids`, or zero.
+uint64_t find_majority_id(const std::vector<uint64_t>& founding_ids);
+
+// Returns FailedPrecondition if most members, this node included, belong to another cluster than `record`, or if a
+// later revision of `record` has removed this node.
 absl::Status check_not_foreign(const Config& config, const HttpCaller& make_calls,
                                const cluster::ClusterRecord& record);
 

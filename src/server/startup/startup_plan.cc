@@ -102,13 +102,23 @@ absl::StatusOr<StartupPlan> try_planning_with_lock(const Config& config, Startup
 absl::StatusOr<StartupPlan> StartupPlanner::try_planning(const StartupInput& input, size_t retry_count) {
   TIDEMARK_ASSIGN_OR_RETURN(survey_, lifecycle::survey_directory(file_system_, config_.data_directory));
   TIDEMARK_ASSIGN_OR_RETURN(record_, read_stored_record(file_system_, config_, survey_));
-  if (record_) {
+  const bool is_record_stored = record_.has_value();
+  if (is_record_stored) {
     TIDEMARK_RETURN_IF_ERROR(check_not_foreign(config_, make_calls_, add_stamped_founding_id(*record_, survey_)));
   } else {
     TIDEMARK_ASSIGN_OR_RETURN(record_, find_record(input, retry_count));
   }
   StartupPlan plan{.record = *record_, .owner = make_owner(*record_, config_.node_id), .new_disk_id = new_disk_id_};
   TIDEMARK_RETURN_IF_ERROR(check_membership(plan.record));
+  std::vector<uint64_t> member_founding_ids;
+  if (survey_.owner && plan.record.active_format() < format::kFormat3) {
+    member_founding_ids = fetch_founding_ids(config_, make_calls_, plan.record);
+    // Release 0.4 can decide a second founding id, which release 0.3 stores beside the stamps of the first.
+    if (is_record_stored && survey_.is_state_stamped && !is_same_cluster(*survey_.owner, plan.owner) &&
+        find_majority_id(member_founding_ids) == plan.owner.founding_id) {
+      survey_.owner->founding_id = 0;
+    }
+  }
   if (survey_.owner && !is_same_cluster(*survey_.owner, plan.owner)) return make_foreign_directory_error(config_);
   // A cluster with a random id has stamped every one of its directories.
   if (survey_.has_data && !survey_.owner && plan.owner.cluster_id == plan.owner.founding_id &&
@@ -116,7 +126,10 @@ absl::StatusOr<StartupPlan> StartupPlanner::try_planning(const StartupInput& inp
     return make_foreign_directory_error(config_);
   }
   if (survey_.has_data) plan.owner.founding_id = survey_.owner ? survey_.owner->founding_id : 0;
-  plan.is_lineage_known = !survey_.has_data || plan.owner.founding_id != 0;
+  // Members without a founding id would accept any.
+  const bool is_founding_id_unshared = absl::c_linear_search(member_founding_ids, uint64_t{0}) &&
+                                       !absl::c_linear_search(member_founding_ids, plan.owner.founding_id);
+  plan.is_lineage_known = !survey_.has_data || (plan.owner.founding_id != 0 && !is_founding_id_unshared);
   if (!survey_.manifest_damage.empty()) TIDEMARK_RETURN_IF_ERROR(restore_manifest(plan.record));
   if (!survey_.inconsistency.empty()) TIDEMARK_RETURN_IF_ERROR(reset_contents(plan.record, input));
   return plan;
@@ -125,6 +138,7 @@ absl::StatusOr<StartupPlan> StartupPlanner::try_planning(const StartupInput& inp
 NodeIdentity StartupPlanner::make_identity(std::string waiting_reason) const {
   NodeIdentity identity;
   identity.set_node_id(to_underlying(config_.node_id));
+  identity.set_newest_format(format::kNewestFormat);
   if (record_) identity.set_record(record_->SerializeAsString());
   identity.set_waiting_reason(std::move(waiting_reason));
   identity.set_has_data(survey_.has_data);

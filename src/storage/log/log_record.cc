@@ -104,6 +104,19 @@ std::vector<LogPosition> encode_group(uint64_t disk_id, LogPosition group_positi
   return positions;
 }
 
+std::string reencode_record(uint64_t disk_id, LogPosition position, const LogRecord& record) {
+  RecordHeader header{
+      .data_checksum = compute_checksum(record.data),
+      .synced_position = record.group_position,
+      .data_bytes = static_cast<uint32_t>(record.data.size()),
+      .padding_bytes = static_cast<uint16_t>(record.next_position - position - kHeaderBytes - record.data.size()),
+      .type = record.is_batch ? RecordType::kBatch : RecordType::kSeal};
+  header.header_checksum = compute_header_checksum(header, disk_id, position);
+  std::string bytes;
+  append_fixed(bytes, header);
+  return bytes.append(record.data);
+}
+
 SegmentReader::SegmentReader(std::unique_ptr<File> file, uint64_t disk_id, LogPosition base_position,
                              LogPosition limit_position, size_t window_bytes)
     : file_(std::move(file)),

@@ -44,6 +44,9 @@ struct LogRecord {
   LogPosition next_position = 0;
 };
 
+// Returns the header and the data of `record`, which was read at `position`, for a log with `disk_id`.
+std::string reencode_record(uint64_t disk_id, LogPosition position, const LogRecord& record);
+
 // Reads the records of one segment through a window of at least `window_bytes`. An unreadable block among
 // readable ones counts as damage; more I/O errors than that are returned. Not thread-safe.
 class SegmentReader {

@@ -22,9 +22,10 @@ class NamespacedNode {
     config_.node_id = NodeId{1};
     config_.peer_address = cluster::parse_address("127.0.0.1:7000").value();
     config_.data_directory = parent_.get_path() / "node";
-    directory_ = lifecycle::DataDirectory::open_directory({.path = config_.data_directory},
-                                                          {{queue_, queue_.get_post_function()}})
-                     .value();
+    directory_ =
+        lifecycle::DataDirectory::open_directory({.path = config_.data_directory, .initial_format = format::kFormat3},
+                                                 {{queue_, queue_.get_post_function()}})
+            .value();
     remap_boot_record();
   }
   NamespacedNode(const NamespacedNode&) = delete;
@@ -40,7 +41,9 @@ class NamespacedNode {
   }
 
   // As a restart of the process does.
-  void remap_boot_record() { identity_.emplace(config_, cluster_id_, *directory_, stop_signal_); }
+  void remap_boot_record() {
+    identity_.emplace(config_, cluster_id_, directory_->get_log(0).get_disk_id(), *directory_, stop_signal_);
+  }
   replication::DiskEvidence& get_evidence() { return identity_->get_evidence(); }
 
  private:
