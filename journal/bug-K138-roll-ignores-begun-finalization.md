@@ -1,9 +1,8 @@
 # K138: After an interrupted finalization of format 3, release 0.5 permits a roll to 0.3 that leaves a node down
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of the operator's tools
 - **Test:** `tests/regression/test_rollback_target_check.py::test_roll_refuses_release_0_3_after_interrupted_finalization_of_format_3`
-- **Known issue:** If a finalization on 0.4 failed midway, release 0.5 reports `Rollback: possible`, and a roll to 0.3 stops a node that cannot start on it. Restart that node on 0.4 or 0.5.
 
 ## Symptom
 
@@ -18,6 +17,13 @@ stops node 1, on whose directory 0.3 refuses to start. This breaks P4.5 and the 
 requires. From reading the code, `get_rollback_blocker` (`src/server/admin/cluster_status.cc:148`) also assumes one
 target: it skips damaged nodes of 0.4 beside 0.5, and refuses a roll to 0.4 for damage that 0.4 can repair.
 
+## Fix
+
+A node reports the newest format that its manifest requires. The roll refuses a release that cannot read it, and
+`upgrade status` names the release that remains. Damage on a node of 0.4 blocks a rollback too. The blockers do not
+depend on the target, so a rollback to 0.4 also waits for repairs.
+
 ## Evidence
 
 The test failed in 2 of 2 runs, as did a draft. Without the failed finalization, it passed in 2 of 2.
+It passes with the fix.

@@ -1,9 +1,8 @@
 # K139: A node that was removed while it was down rewrites its data directory when it is started
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of the operator's tools
 - **Test:** `tests/regression/test_node_remove_command.py::test_node_that_was_removed_while_down_changes_no_file`
-- **Known issue:** A node that was removed while it was down opens and rewrites its data directory before it exits as removed. Copy the directory first if you need it unchanged.
 
 ## Symptom
 
@@ -15,6 +14,12 @@ Node 4 is killed and removed. Started again, it exits with "was removed from clu
 `StartupPlanner::try_planning` (`src/server/startup/startup_plan.cc`) checks membership only in the stored record.
 `check_not_foreign` has already fetched the members' newer records, and discards them.
 
+## Fix
+
+`check_not_foreign` fails if a later revision that it has fetched has removed the node. If no member's admin endpoint
+answers, the node still opens its directory and learns of the removal afterwards.
+
 ## Evidence
 
 The test failed in 2 of 2 runs, as did a draft. With the node running during its removal, it passed in 2 of 2.
+It passes with the fix.

@@ -7,13 +7,15 @@ import pytest
 from support.cluster import BINARY, LocalCluster
 from support.faulty_disk import FaultyDisk
 from support.recovery import check_all_nodes, run_recover, wait_for_reason, write_sample_rows
-from support.releases import NEW_RELEASE, get_old_binary, start_old_cluster
+from support.releases import COMPATIBLE_RELEASES, NEW_RELEASE, PREVIOUS_RELEASE, get_old_binary, start_old_cluster
 from support.row_writer import REQUEST_ERRORS, RowWriter
 from support.waiting import wait_until
 
 
-def start_mixed_cluster(cluster: LocalCluster, upgraded_indexes: tuple[int, ...], node_count: int = 3) -> RowWriter:
-    start_old_cluster(cluster, node_count=node_count)
+def start_mixed_cluster(
+    cluster: LocalCluster, upgraded_indexes: tuple[int, ...], node_count: int = 3, release: str = PREVIOUS_RELEASE
+) -> RowWriter:
+    start_old_cluster(cluster, release=release, node_count=node_count)
     cluster.restart_nodes(*upgraded_indexes, binary=BINARY)
     return write_sample_rows(cluster)
 
@@ -22,10 +24,10 @@ def write_more_rows(cluster: LocalCluster, writer: RowWriter) -> None:
     writer.write_rows(wait_until(lambda: cluster.connect_node(0), "node 0 accepts clients", 60, REQUEST_ERRORS), 20)
 
 
-def check_rollback(cluster: LocalCluster, writer: RowWriter) -> None:
+def check_rollback(cluster: LocalCluster, writer: RowWriter, release: str = PREVIOUS_RELEASE) -> None:
     check_all_nodes(cluster, writer)
     cluster.close_sessions()
-    cluster.restart_nodes(*(node.index for node in cluster.nodes), binary=get_old_binary())
+    cluster.restart_nodes(*(node.index for node in cluster.nodes), binary=get_old_binary(release))
     write_more_rows(cluster, writer)
     check_all_nodes(cluster, writer)
 
@@ -64,9 +66,12 @@ def test_lost_disk_and_power_loss_of_a_peer_lose_no_write(
     check_rollback(cluster, writer)
 
 
-def test_single_copy_on_the_old_release_continues_after_the_named_restarts(new_cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("release", COMPATIBLE_RELEASES)
+def test_single_copy_on_the_old_release_continues_after_the_named_restarts(
+    new_cluster: LocalCluster, release: str
+) -> None:
     cluster = new_cluster
-    writer = start_mixed_cluster(cluster, (1, 2))
+    writer = start_mixed_cluster(cluster, (1, 2), release=release)
     cluster.wipe_disk(1)
     cluster.wipe_disk(2)
     cluster.restart_nodes(1, 2, wait=False)
@@ -77,4 +82,4 @@ def test_single_copy_on_the_old_release_continues_after_the_named_restarts(new_c
 
     cluster.restart_nodes(0, binary=BINARY, wait=False)
     run_recover(cluster, "--yes")
-    check_rollback(cluster, writer)
+    check_rollback(cluster, writer, release)

@@ -1,21 +1,24 @@
-"""`tidemark upgrade roll` between the previous release and this one."""
+"""`tidemark upgrade roll` between each compatible release and this one."""
 
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from support.cluster import BINARY, LocalCluster
 from support.list_appender import append_in_background
 from support.load_generator import start_load
-from support.releases import NEW_RELEASE, PREVIOUS_RELEASE, check_logs, get_old_binary
+from support.releases import COMPATIBLE_RELEASES, NEW_RELEASE, check_logs, get_old_binary
 from support.rolls import check_drain_failures, list_releases, make_restart_command, make_roll_arguments, run_roll
 from support.waiting import wait_until
 
 
+@pytest.mark.parametrize("old_release", COMPATIBLE_RELEASES)
 def test_interrupted_roll_resumes_and_rolls_back_without_a_failed_request(
-    new_cluster: LocalCluster, tmp_path: Path
+    new_cluster: LocalCluster, tmp_path: Path, old_release: str
 ) -> None:
     cluster = new_cluster
-    cluster.start(node_count=9, loop_count=1, binary=get_old_binary(PREVIOUS_RELEASE))
+    cluster.start(node_count=9, loop_count=1, binary=get_old_binary(old_release))
     sessions = [cluster.connect(contact_points=[node.cql_host]) for node in cluster.nodes[:3]]
     marker = tmp_path / "restarted"
     with start_load(cluster, rate=300, allow_failures=True) as load, append_in_background(sessions):
@@ -28,10 +31,10 @@ def test_interrupted_roll_resumes_and_rolls_back_without_a_failed_request(
         assert sorted(report["batches"]) == [[node_id] for node_id in range(2, 10)]
         assert list_releases(cluster) == [NEW_RELEASE] * 9
 
-        report = run_roll(cluster, PREVIOUS_RELEASE, "--max-region-percent=67", "--observe-seconds=3")
+        report = run_roll(cluster, old_release, "--max-region-percent=67", "--observe-seconds=3")
         assert max(map(len, report["batches"])) == 2
         assert all(len({node_id % 3 for node_id in batch}) == 1 for batch in report["batches"])
-        assert list_releases(cluster) == [PREVIOUS_RELEASE] * 9
+        assert list_releases(cluster) == [old_release] * 9
         check_drain_failures(load.finish_load())
     check_logs(cluster)
     cluster.verify_replicas()
