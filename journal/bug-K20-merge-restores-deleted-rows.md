@@ -1,0 +1,16 @@
+# K20: A merge restores deleted rows
+
+- **State:** open, not reached
+- **Found by:** a model tester of recovery
+- **Test:** `tests/regression/test_merge_of_rows.py`
+- **Known issue:** If `recover` continues from an old disk image or merges one, rows return whose tombstones the newer copy has purged. The command warns of it. Delete them again.
+
+## Symptom
+
+Rows were deleted and their tombstones purged. A recovery continued from an older image, and the rows stayed after the
+current copy was merged (RECOVER.3).
+
+## Cause
+
+The merge is a union. A record that the newer copy lacks, and that is older than its purge horizon, is not treated as
+deleted.

@@ -1,0 +1,93 @@
+"""After a merge, the replicas agree and deleted rows stay deleted (RECOVER.1, RECOVER.3, P5.2)."""
+
+import secrets
+import subprocess
+from pathlib import Path
+
+from cassandra import ConsistencyLevel
+
+from support.cluster import BINARY, LocalCluster
+from support.item_table import (
+    compute_shard,
+    find_shard_keys,
+    make_delete,
+    make_insert,
+    start_item_cluster,
+    try_statement,
+)
+from support.promises import check_promise, mark_open_bug
+from support.purging import count_purged_rows
+from support.recovery_accidents import (
+    count_items,
+    poll_result,
+    recover_cluster,
+    recover_from_lagging_node,
+    run_concurrently,
+    start_returning_node,
+    stop_lagging_node,
+    try_recover,
+    write_items,
+)
+from support.release_clusters import COUNT_ITEMS
+from support.waiting import wait_until
+
+
+@mark_open_bug("K84", is_deterministic=False)
+def test_repeating_interrupted_merge_makes_voters_equal(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    start_item_cluster(cluster)
+    stop_lagging_node(cluster)
+    write_items(cluster, 1, range(1500), "further")
+    recover_from_lagging_node(cluster)
+    start_returning_node(cluster)
+    cluster.partition_nodes(1, peers=(2,))
+    command = [str(BINARY), "recover", "--yes", "--timeout=90", "--admin", cluster.nodes[0].admin_url]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as merge:
+        try:
+            wait_until(lambda: "recover-copies" in cluster.nodes[1].log_file.read_text(), "the merge has begun")
+            poll_result(lambda: try_statement(cluster, 0, COUNT_ITEMS, ConsistencyLevel.LOCAL_ONE), [(1500,)], 6)
+            cluster.kill_nodes(1)
+        finally:
+            merge.kill()
+    recover_cluster(cluster)
+
+    def count_distinct_results() -> int:
+        return len({count_items(cluster, index, "further") for index in (0, 2, 0)})
+
+    check_promise(count_distinct_results(), 1, "distinct row counts at QUORUM through nodes 0, 2 and 0")
+
+
+@mark_open_bug("K20", is_deterministic=False)
+def test_merge_with_old_copy_keeps_purged_rows_deleted(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster = new_cluster
+    keys = range(20)
+    start_item_cluster(cluster)
+    write_items(cluster, 0, keys, "deleted")
+    stop_lagging_node(cluster)
+    cluster.copy_disk(0, tmp_path / "image")
+    cluster.restart_nodes(0)
+    run_concurrently(cluster, 1, map(make_delete, keys))
+    for _ in range(25):  # Lets node 1 delete the log segment that holds the deletes.
+        run_concurrently(cluster, 1, [make_insert(500 + key, secrets.token_hex(50_000)) for key in range(100)])
+    filler_keys = [find_shard_keys(compute_shard(key), 1)[0] for key in keys]
+
+    def are_tombstones_purged() -> bool:
+        write_items(cluster, 1, filler_keys, "filler")  # The purge horizon of an idle shard stops advancing.
+        for node in cluster.nodes:
+            cluster.run_admin("compact", index=node.index)
+        return count_purged_rows(cluster, 1) >= len(keys)
+
+    assert poll_result(are_tombstones_purged, True, timeout_seconds=120)
+    are_tombstones_purged()  # Its compaction makes the purge durable.
+    cluster.kill_nodes(0, 1, 2)
+    cluster.restore_disk(0, tmp_path / "image")
+    recover_from_lagging_node(cluster)
+    cluster.restart_nodes(1, wait=False)
+
+    def is_merged() -> bool:
+        result = try_recover(cluster, timeout_seconds=15)
+        return result.returncode == 0 and cluster.read_cluster_status()["healthy_shard_count"] == 256
+
+    wait_until(is_merged, "recover has merged all copies", 180)
+    cluster.verify_replicas()
+    check_promise(count_items(cluster, 1, "deleted"), 0, "deleted rows that exist")

@@ -1,0 +1,52 @@
+"""`recover` returns when every shard has two voting replicas (RECOVER.1, RECOVER.2)."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from support.cluster import LocalCluster
+from support.item_table import start_item_cluster
+from support.promises import check_promise, mark_open_bug
+from support.recovery_accidents import (
+    count_items,
+    lose_current_copies,
+    recover_from_lagging_node,
+    stop_lagging_node,
+    try_recover,
+    write_items,
+)
+from support.waiting import wait_until
+
+
+@mark_open_bug("K104", is_deterministic=False)
+def test_merge_ends_if_first_recovery_kept_old_copy(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster = new_cluster
+    start_item_cluster(cluster)
+    stop_lagging_node(cluster)
+    cluster.copy_disk(0, tmp_path / "image")
+    cluster.restart_nodes(0)
+    write_items(cluster, 1, range(20), "further")
+    cluster.verify_replicas()
+    cluster.kill_nodes(0, 1, 2)
+    cluster.restore_disk(0, tmp_path / "image")
+    recover_from_lagging_node(cluster)
+    cluster.restart_nodes(1, wait=False)
+    wait_until(lambda: "to=outdated" in cluster.nodes[0].log_file.read_text(), "node 0 knows that its disk is old")
+    result = try_recover(cluster, timeout_seconds=45)
+    check_promise(result.returncode, 0, f"exit status after {result.stderr[-200:]!r}")
+    check_promise(count_items(cluster, 1, "further"), 20, "row count")
+
+
+@mark_open_bug("K104", is_deterministic=False)
+def test_recover_ends_if_absent_node_returns_meanwhile(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    start_item_cluster(cluster, wan="reference")
+    cluster.kill_nodes(0)
+    write_items(cluster, 1, range(10), "further")
+    lose_current_copies(cluster)
+    with ThreadPoolExecutor() as executor:
+        recovery = executor.submit(try_recover, cluster, timeout_seconds=45)
+        wait_until(lambda: "recover-copies" in cluster.nodes[0].log_file.read_text(), "the plans are applied")
+        cluster.restart_nodes(1, wait=False)
+        result = recovery.result()
+    check_promise(result.returncode, 0, f"exit status after {result.stderr[-200:]!r}")
+    check_promise(cluster.read_cluster_status()["unavailable_shard_count"], 0, "shards without a quorum")

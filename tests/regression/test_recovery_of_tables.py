@@ -1,0 +1,86 @@
+"""Tables stay usable after a recovery that lost their latest descriptors (RECOVER.2, P5.2, P11.1)."""
+
+from typing import Any
+
+from support.cluster import LocalCluster
+from support.item_table import run_statement
+from support.promises import check_promise, mark_open_bug
+from support.recovery_accidents import (
+    CACHE_EXPIRY_SECONDS,
+    FAILED_INDEXES,
+    INTACT_INDEXES,
+    find_name,
+    poll_result,
+    recover_after_two_lost_disks,
+    run_concurrently,
+    select_partition_keys,
+    stop_lagging_node,
+)
+from support.stamped_client import REQUEST_ERRORS, StampedClient
+from support.stamped_statements import CREATE_KEYSPACE
+
+
+def start_cluster_with_keyspace(cluster: LocalCluster, auth: bool = False) -> str:
+    """Returns the keyspace, whose descriptors are on FAILED_INDEXES."""
+    cluster.start(node_count=6, loop_count=1, memory_mib=256, auth=auth)
+    keyspace = find_name(cluster, "acme", FAILED_INDEXES)
+    run_statement(cluster, 3, CREATE_KEYSPACE % keyspace)
+    return keyspace
+
+
+@mark_open_bug("K80")
+def test_cached_descriptor_of_lost_table_takes_no_writes(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    table = start_cluster_with_keyspace(cluster) + ".orders"
+    creation = f"CREATE TABLE IF NOT EXISTS {table} (id int PRIMARY KEY, value text)"
+    stop_lagging_node(cluster)
+    run_statement(cluster, 3, creation)
+    run_statement(cluster, 3, f"INSERT INTO {table} (id, value) VALUES (0, 'before')")
+    recover_after_two_lost_disks(cluster)
+    run_statement(cluster, 3, creation)
+    run_concurrently(cluster, 3, [f"INSERT INTO {table} (id, value) VALUES ({key}, 'after')" for key in range(1, 101)])
+
+    def count_rows_by_node() -> list[int]:
+        return [run_statement(cluster, index, f"SELECT value FROM {table}").count(("after",)) for index in range(6)]
+
+    check_promise(count_rows_by_node(), [100] * 6, "new rows by node")
+    cluster.restart_nodes(3)
+    check_promise(count_rows_by_node(), [100] * 6, "new rows by node after a restart")
+
+
+@mark_open_bug("K81")
+def test_floors_and_fences_of_lost_changes_block_nothing(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    keyspace = start_cluster_with_keyspace(cluster, auth=True)
+    role = find_name(cluster, "role", FAILED_INDEXES)
+    key = select_partition_keys(cluster, range(1000), INTACT_INDEXES)[0]
+    for table in ("altered", "truncated", "unchanged"):
+        run_statement(cluster, 1, f"CREATE TABLE IF NOT EXISTS {keyspace}.{table} (id int PRIMARY KEY, value text)")
+        run_statement(cluster, 1, f"INSERT INTO {keyspace}.{table} (id, value) VALUES ({key}, 'x')")
+    run_statement(cluster, 1, f"CREATE ROLE IF NOT EXISTS {role} WITH PASSWORD = 'password1' AND LOGIN = true")
+    run_statement(cluster, 1, f"GRANT ALL ON KEYSPACE {keyspace} TO {role}")
+    stop_lagging_node(cluster)
+    run_statement(cluster, 1, f"ALTER TABLE {keyspace}.altered ADD IF NOT EXISTS card_number text")
+    run_statement(cluster, 1, f"TRUNCATE {keyspace}.truncated")
+    run_statement(cluster, 1, f"REVOKE DROP ON KEYSPACE {keyspace} FROM {role}")
+    run_statement(cluster, 1, f"UPDATE {keyspace}.altered SET card_number = '4111-1111' WHERE id = {key}")
+    run_statement(cluster, 1, f"INSERT INTO {keyspace}.truncated (id, value) VALUES ({key}, 'x')")
+    recover_after_two_lost_disks(cluster)
+
+    def check_column(table: str, column: str, expected: list[Any], credentials: tuple[str, str] | None = None) -> None:
+        def select_column() -> Any:
+            try:
+                with StampedClient(cluster.nodes[0], credentials or cluster.admin_credentials) as client:
+                    return client.execute_statement(f"SELECT {column} FROM {keyspace}.{table} WHERE id = {key}")
+            except REQUEST_ERRORS as error:
+                return error
+
+        check_promise(poll_result(select_column, expected, CACHE_EXPIRY_SECONDS), expected, f"{table}.{column}")
+
+    check_column("altered", "value", [("x",)])
+    check_column("truncated", "value", [("x",)])
+    check_column("unchanged", "value", [("x",)], (role, "password1"))
+    run_statement(cluster, 0, f"ALTER TABLE {keyspace}.altered ADD IF NOT EXISTS comment text")
+    run_statement(cluster, 0, f"TRUNCATE {keyspace}.truncated")
+    check_column("altered", "comment", [(None,)])
+    check_column("truncated", "value", [])

@@ -1,0 +1,96 @@
+"""A damaged table file during a recovery costs no record that has an intact copy (P12.1, P12.4, RECOVER.3)."""
+
+import os
+from pathlib import Path
+
+from support.cluster import LocalCluster
+from support.file_damage import TABLE_FILES, VALUE_BYTES, find_rows, flip_byte
+from support.item_table import start_item_cluster, try_statement
+from support.promises import check_promise, mark_open_bug
+from support.recovery_accidents import (
+    count_items,
+    recover_cluster,
+    recover_from_lagging_node,
+    start_returning_node,
+    stop_lagging_node,
+    try_recover,
+    write_items,
+)
+from support.row_writer import KEYSPACE, RowWriter
+from support.stamped_client import ACKNOWLEDGED
+from support.waiting import wait_until
+
+DAMAGED_KEY = 700
+SELECT_DAMAGED_ROW = f"SELECT key FROM {KEYSPACE}.rows WHERE key = {DAMAGED_KEY}"
+
+
+def start_cluster_with_table_files(cluster: LocalCluster) -> RowWriter:
+    cluster.start(loop_count=1, memory_mib=256)
+    session = cluster.connect_node(0)
+    writer = RowWriter(session, value_bytes=VALUE_BYTES)
+    writer.write_rows_concurrently(session, 1500)
+    cluster.close_sessions()
+    cluster.verify_replicas()
+    for index in (0, 1):
+        cluster.run_admin("compact", index=index)
+    return writer
+
+
+def damage_row(cluster: LocalCluster, index: int) -> None:
+    flip_byte(*find_rows(cluster.nodes[index].data_directory, TABLE_FILES, DAMAGED_KEY)[-1])
+
+
+@mark_open_bug("K82", is_deterministic=False)
+def test_repair_of_returning_copy_keeps_its_further_rows(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    start_item_cluster(cluster)
+    write_items(cluster, 1, range(300), "replicated")
+    stop_lagging_node(cluster)
+    cluster.run_admin("compact", index=1)
+    table_file = max(cluster.nodes[1].data_directory.glob(TABLE_FILES), key=lambda path: path.stat().st_size)
+    write_items(cluster, 1, range(1000, 1300), "further")
+    recover_from_lagging_node(cluster)
+    os.truncate(table_file, table_file.stat().st_size // 2)
+    start_returning_node(cluster)
+    recover_cluster(cluster)
+    cluster.wait_until_serving()
+    cluster.verify_replicas(120)
+    check_promise([count_items(cluster, 1, value) for value in ("replicated", "further")], [300, 300], "row counts")
+
+
+@mark_open_bug("K83")
+def test_old_copy_supplies_row_that_is_damaged_in_current_copy(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster = new_cluster
+    writer = start_cluster_with_table_files(cluster)
+    cluster.kill_nodes(1)
+    cluster.copy_disk(1, tmp_path / "image")
+    cluster.restart_nodes(1)
+    writer.write_rows(cluster.connect_node(1), 20)
+    cluster.close_sessions()
+    cluster.verify_replicas()
+    cluster.kill_nodes(0, 1)
+    cluster.wipe_disk(2)
+    cluster.restore_disk(1, tmp_path / "image")
+    damage_row(cluster, 0)
+    log_size = cluster.nodes[1].log_file.stat().st_size
+    cluster.restart_nodes(0, 1, wait=False)
+    wait_until(lambda: b"to=outdated" in cluster.nodes[1].log_file.read_bytes()[log_size:], "node 1 is outdated")
+    try_recover(cluster, timeout_seconds=60)
+    check_promise(try_statement(cluster, 0, SELECT_DAMAGED_ROW, retry_seconds=10), [(DAMAGED_KEY,)], "the damaged row")
+
+
+@mark_open_bug("K83")
+def test_bad_block_in_only_copy_does_not_block_its_shard(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    start_cluster_with_table_files(cluster)
+    cluster.kill_nodes(0, 1)
+    cluster.wipe_disk(2)
+    damage_row(cluster, 0)
+    cluster.restart_nodes(0, 2, wait=False)
+    check_promise(try_recover(cluster, timeout_seconds=60).returncode, 0, "exit status of the first recover")
+    cluster.restart_nodes(1, wait=False)
+    check_promise(try_recover(cluster, timeout_seconds=60).returncode, 0, "exit status of the second recover")
+    check_promise(cluster.run_admin("repair", "--accept-loss", check=False).returncode, 0, "exit status of repair")
+    check_promise(cluster.read_cluster_status()["unavailable_shard_count"], 0, "shards without a quorum")
+    check_promise(try_statement(cluster, 0, SELECT_DAMAGED_ROW, retry_seconds=30), [(DAMAGED_KEY,)], "the damaged row")
+    check_promise(try_statement(cluster, 0, f"TRUNCATE {KEYSPACE}.rows", retry_seconds=30), ACKNOWLEDGED, "TRUNCATE")
