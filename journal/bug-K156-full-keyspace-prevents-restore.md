@@ -1,9 +1,8 @@
 # K156: One keyspace at the size limit of a definition makes the restore of the whole cluster fail
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of the operator's tools
 - **Test:** `tests/regression/test_restore_of_full_keyspace.py::test_keyspace_at_definition_size_limit_does_not_prevent_restore`
-- **Known issue:** If a keyspace's types fill its 1 MiB definition, the backup succeeds, but that keyspace cannot be restored, and a restore of the whole cluster fails. Restore the other keyspaces with `--keyspace`.
 
 ## Symptom
 
@@ -17,6 +16,11 @@ breaks BACKUP.9 and BACKUP.11.
 keyspace's options, about 70 bytes, which exceeds `kMaxValueBytes` (`src/catalog/paxos/register_update.cc:23`). A margin
 for new statements, as for K135, would not help existing keyspaces and backups.
 
+## Fix
+
+The register now takes 16 KiB more than a statement may define, as for K135.
+
 ## Evidence
 
 The test failed in 2 of 2 runs, as did a draft. With only the large types, it passed in 2 of 2.
+It passes with the fix.

@@ -27,4 +27,4 @@ One strong read, or a timeout instead of a success, for a batch that races with 
 ## Evidence
 
 Both cases of the test fail on 0.4. They and the reproduction already passed before this fix, so the remaining case is scripted in
-`BatchWriterTest.WritesNothingWithoutGuardsUnlessAnIntentIsStored`. The reproduction held in 3 of 3 runs.
+`BatchWriterTest.WritesNothingWithoutGuardsUnlessAnIntentIsStored`, which fails with the check disabled. The reproduction held in 3 of 3 runs.

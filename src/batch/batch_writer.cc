@@ -183,6 +183,19 @@ void BatchWriter::commit_batch(const Version& version, std::vector<Part> parts, 
       });
 }
 
+void BatchWriter::recover_batch(const Version& version, std::vector<Part> parts, Callback<WriteResult> on_done) {
+  const std::vector<ShardId> shard_ids = list_shards(parts);
+  const auto probe_shard = [&](ShardId shard_id, Callback<WriteResult> on_written) {
+    shard_client_.write_mutation(shard_id, make_part_probe(version), std::move(on_written));
+  };
+  send_requests(
+      shard_ids, probe_shard,
+      [this, version, parts = std::move(parts), on_done = std::move(on_done)](const ResultSet& probes) mutable {
+        if (probes.get_combined().outcome != Outcome::kSuccess) return on_done({Outcome::kTimeout, Effect::kCommitted});
+        commit_batch(version, std::move(parts), std::move(on_done));
+      });
+}
+
 void BatchWriter::remove_intents(const Version& version, const std::vector<ShardId>& shard_ids) {
   const std::optional<Version> removal_version = assign_version_();
   if (!removal_version) return;

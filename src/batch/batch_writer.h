@@ -18,12 +18,20 @@ class BatchWriter {
   BatchWriter(replication::ShardClient& shard_client, std::function<std::optional<Version>()> assign_version)
       : shard_client_(shard_client), assign_version_(std::move(assign_version)) {}
 
+  // As `other`, but writes through `shard_client`.
+  BatchWriter(replication::ShardClient& shard_client, const BatchWriter& other)
+      : BatchWriter(shard_client, other.assign_version_) {}
+
   // `parts` is not empty, and its mutations carry `version`. After kSuccess every part is durable, or its store was
   // fenced after the batch began. After Effect::kUnknown all parts take effect eventually, or none.
   void write_batch(const Version& version, std::vector<Part> parts, Callback<replication::WriteResult> on_done);
 
   // Writes the parts of a batch whose intents all exist, then starts to remove the intents.
   void commit_batch(const Version& version, std::vector<Part> parts, Callback<replication::WriteResult> on_done);
+
+  // As commit_batch, for a batch so old that only the origin of an intent may still accept its shard's parts. Writes no
+  // part unless every shard does.
+  void recover_batch(const Version& version, std::vector<Part> parts, Callback<replication::WriteResult> on_done);
 
   // Does not wait. An intent whose removal fails is found by an IntentResolver.
   void remove_intents(const Version& version, const std::vector<ShardId>& shard_ids);

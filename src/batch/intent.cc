@@ -70,6 +70,12 @@ replication::WriteRequest make_intent_removal(const Version& batch_version, cons
   return finish_request(builder, removal_version);
 }
 
+replication::WriteRequest make_part_probe(const Version& batch_version) {
+  replication::WriteRequest request = make_intent_removal(/*batch_version=*/{}, /*removal_version=*/batch_version);
+  request.is_batch_part = true;
+  return request;
+}
+
 std::optional<Intent> decode_intent_write(ShardId shard_id, std::string_view mutation) {
   if (read_mutation_header(mutation).value_or(MutationHeader{}).store_name != kIntentStore) return std::nullopt;
   std::optional<Intent> intent;

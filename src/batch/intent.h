@@ -32,6 +32,8 @@ constexpr ClockMicros get_intent_micros(const Version& batch_version) { return b
 
 replication::WriteRequest make_intent_write(const Intent& intent);
 replication::WriteRequest make_intent_removal(const Version& batch_version, const Version& removal_version);
+// A write without effect, which an origin accepts if it would accept a part of the batch.
+replication::WriteRequest make_part_probe(const Version& batch_version);
 
 // Returns nullopt unless `mutation` is that of a make_intent_write.
 std::optional<Intent> decode_intent_write(ShardId shard_id, std::string_view mutation);

@@ -12,7 +12,18 @@ namespace {
 constexpr uint32_t kScanRowLimit = 16;
 // Per loop. The oldest intent of each shard is exempt, because the newer ones may have to wait for it.
 constexpr size_t kMaxResolutionCount = 64;
+// Per loop. The batch that reaches this limit may exceed it.
+constexpr size_t kMaxResolvingBytes = size_t{4} << 20;
+// Each region starts to resolve about this much of one batch per status interval, so that few resolve it at once.
+constexpr size_t kBytesPerInterval = size_t{1} << 20;
 constexpr Duration kCallTimeout = std::chrono::seconds(5);
+
+size_t estimate_batch_bytes(const Intent& intent) {
+  size_t size_bytes = 0;
+  for (const Part& part : intent.parts) size_bytes += part.mutation.size();
+  // The other intents of a batch with one large intent may be small.
+  return std::max(size_bytes, std::min(size_bytes * intent.shard_ids.size(), kMaxResolvingBytes));
+}
 
 }  // namespace
 
@@ -20,6 +31,7 @@ constexpr Duration kCallTimeout = std::chrono::seconds(5);
 struct IntentResolver::Resolution {
   Version version;
   std::vector<ShardId> shard_ids;
+  size_t size_bytes = 0;
   size_t open_call_count = 0;
   std::set<ShardId> found_shard_ids;
   std::vector<Part> parts;
@@ -62,27 +74,68 @@ void IntentResolver::scan_intents(ShardId shard_id, ReadRequest request, ClockMi
         }
         on_done(get_intent_micros(intents->front().version));
         for (const Intent& intent : *intents) {
-          if (&intent != &intents->front() && resolving_versions_.size() >= kMaxResolutionCount) break;
-          // All shards of a batch find it at about the same time; on average one of them acts per status interval.
-          if (scheduler_.generate_random() % intent.shard_ids.size() == 0) start_resolution(intent);
+          try_resolution(intent, &intent == &intents->front() ? SIZE_MAX : kMaxResolutionCount);
         }
+        request.resume_position = ReadResultReader(*rows).get_resume_position();
+        if (!request.resume_position.empty()) scan_later_intents(shard_id, std::move(request));
       });
 }
 
-void IntentResolver::start_resolution(const Intent& intent) {
+// An abort waits for all three replicas, so the first page can stay undecided. Each call takes one of the later pages.
+void IntentResolver::scan_later_intents(ShardId shard_id, ReadRequest request) {
+  const std::string& cursor = scan_cursors_[shard_id];
+  if (!cursor.empty()) request.resume_position = cursor;
+  store_.read_rows(shard_id, encode_read_request(request), [this, shard_id](const absl::StatusOr<std::string>& rows) {
+    const auto intents = rows.ok() ? decode_intents(shard_id, *rows) : std::nullopt;
+    scan_cursors_[shard_id] = intents ? ReadResultReader(*rows).get_resume_position() : "";
+    if (!intents) return;
+    for (const Intent& intent : *intents) try_resolution(intent, 2 * kMaxResolutionCount);
+  });
+}
+
+void IntentResolver::try_resolution(const Intent& intent, size_t max_resolution_count) {
+  if (resolving_versions_.size() >= max_resolution_count || resolving_bytes_ >= kMaxResolvingBytes) return;
+  const size_t size_bytes = estimate_batch_bytes(intent);
+  // All shards of a batch find it at about the same time; on average one of them acts in this many status intervals.
+  const size_t interval_count = 1 + size_bytes / kBytesPerInterval;
+  if (scheduler_.generate_random() % (intent.shard_ids.size() * interval_count) == 0)
+    start_resolution(intent, size_bytes);
+}
+
+void IntentResolver::start_resolution(const Intent& intent, size_t size_bytes) {
   if (!resolving_versions_.insert(intent.version).second) return;
-  const auto resolution = std::make_shared<Resolution>(
-      Resolution{intent.version, intent.shard_ids, intent.shard_ids.size() * kReplicaCount});
+  resolving_bytes_ += size_bytes;
+  const auto resolution =
+      std::make_shared<Resolution>(Resolution{intent.version, intent.shard_ids, size_bytes, intent.shard_ids.size()});
+  for (const ShardId shard_id : intent.shard_ids) request_intent(resolution, shard_id, region_);
+}
+
+// The other regions are asked only if this region's replica lacks the intent, since each reply contains all of it.
+void IntentResolver::request_intent(const std::shared_ptr<Resolution>& resolution, ShardId shard_id,
+                                    RegionIndex region) {
   std::string payload;
-  append_version(payload, intent.version);
-  for (const ShardId shard_id : intent.shard_ids) {
-    for (RegionIndex region = 0; region < kReplicaCount; ++region) {
-      shard_client_.call_replica(shard_id, {region, replication::ServiceId::kBatch, payload, kCallTimeout},
-                                 [this, resolution, shard_id](const absl::StatusOr<replication::CallReply>& reply) {
-                                   handle_reply(*resolution, shard_id, reply);
-                                 });
-    }
-  }
+  append_version(payload, resolution->version);
+  shard_client_.call_replica(
+      shard_id, {region, replication::ServiceId::kBatch, std::move(payload), kCallTimeout},
+      [this, resolution, shard_id, region](const absl::StatusOr<replication::CallReply>& reply) {
+        if (!resolution->is_decided) handle_reply(*resolution, shard_id, reply);
+        if (!resolution->is_decided && region == region_ && !resolution->found_shard_ids.contains(shard_id)) {
+          for (RegionIndex other_region = 0; other_region < kReplicaCount; ++other_region) {
+            if (other_region == region_) continue;
+            ++resolution->open_call_count;
+            request_intent(resolution, shard_id, other_region);
+          }
+        }
+        TIDEMARK_CHECK(resolution->open_call_count > 0, "batch {} got more replies than it sent calls",
+                       resolution->version.clock_micros);
+        if (--resolution->open_call_count == 0 && !resolution->is_decided)
+          finish_resolution(resolution->version, resolution->size_bytes);
+      });
+}
+
+void IntentResolver::finish_resolution(const Version& version, size_t size_bytes) {
+  resolving_versions_.erase(version);
+  resolving_bytes_ -= size_bytes;
 }
 
 void IntentResolver::handle_call(replication::LocalReplica& replica, NodeId /*caller_id*/, std::string_view payload,
@@ -101,10 +154,6 @@ void IntentResolver::handle_call(replication::LocalReplica& replica, NodeId /*ca
 
 void IntentResolver::handle_reply(Resolution& resolution, ShardId shard_id,
                                   const absl::StatusOr<replication::CallReply>& reply) {
-  TIDEMARK_CHECK(resolution.open_call_count > 0, "batch {} got more replies than it sent calls",
-                 resolution.version.clock_micros);
-  --resolution.open_call_count;
-  if (resolution.is_decided) return;
   ByteReader reader(reply.ok() ? std::string_view(reply->payload) : std::string_view());
   const bool is_closed = reader.read_fixed<uint8_t>() != 0;
   auto intents = reader.is_ok() ? decode_intents(shard_id, reader.read_remaining()) : std::nullopt;
@@ -114,14 +163,16 @@ void IntentResolver::handle_reply(Resolution& resolution, ShardId shard_id,
   const Version version = resolution.version;
   if (resolution.found_shard_ids.size() == resolution.shard_ids.size()) {
     resolution.is_decided = true;
-    return writer_.commit_batch(version, std::move(resolution.parts), [this, version](const replication::WriteResult&) {
-      resolving_versions_.erase(version);
-    });
+    return writer_.recover_batch(version, std::move(resolution.parts),
+                                 [this, version, size_bytes = resolution.size_bytes](const replication::WriteResult&) {
+                                   finish_resolution(version, size_bytes);
+                                 });
   }
   // The batch has either finished or can never commit. In both cases only its other intents remain to be removed.
   resolution.is_decided = intents && intents->empty() && is_closed;
-  if (resolution.is_decided) writer_.remove_intents(version, resolution.shard_ids);
-  if (resolution.is_decided || resolution.open_call_count == 0) resolving_versions_.erase(version);
+  if (!resolution.is_decided) return;
+  writer_.remove_intents(version, resolution.shard_ids);
+  finish_resolution(version, resolution.size_bytes);
 }
 
 }  // namespace tidemark::batch

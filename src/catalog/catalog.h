@@ -114,6 +114,9 @@ class Catalog : public TableLookup {
 
   virtual void create_keyspace(KeyspaceDescriptor keyspace, Conditional conditional, ChangeCallback on_done,
                                const StatementPointer& statement = nullptr) = 0;
+  // As create_keyspace. The role `creator` has all permissions on the keyspace from the moment at which it exists.
+  virtual void create_owned_keyspace(KeyspaceDescriptor keyspace, const RolePointer& creator, Conditional conditional,
+                                     ChangeCallback on_done, const StatementPointer& statement = nullptr) = 0;
   virtual void alter_keyspace(std::string keyspace_name, uint64_t keyspace_id, Editor<KeyspaceOptions> editor,
                               ChangeCallback on_done, const StatementPointer& statement = nullptr) = 0;
   virtual void drop_keyspace(std::string keyspace_name, uint64_t keyspace_id, Conditional conditional,

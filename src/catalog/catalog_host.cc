@@ -109,7 +109,12 @@ class LoopCatalog final : public CatalogHost, public Catalog {
 
   void create_keyspace(KeyspaceDescriptor keyspace, Conditional conditional, ChangeCallback on_done,
                        const StatementPointer& statement) override {
-    catalog::create_keyspace(context_, std::move(keyspace), conditional, statement, std::move(on_done));
+    catalog::create_keyspace(context_, std::move(keyspace), /*creator=*/nullptr, conditional, statement,
+                             std::move(on_done));
+  }
+  void create_owned_keyspace(KeyspaceDescriptor keyspace, const RolePointer& creator, Conditional conditional,
+                             ChangeCallback on_done, const StatementPointer& statement) override {
+    catalog::create_keyspace(context_, std::move(keyspace), creator, conditional, statement, std::move(on_done));
   }
   void alter_keyspace(std::string keyspace_name, uint64_t keyspace_id, Editor<KeyspaceOptions> editor,
                       ChangeCallback on_done, const StatementPointer& statement) override {

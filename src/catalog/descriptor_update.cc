@@ -39,6 +39,13 @@ absl::StatusOr<Edit> skip_or_fail(Conditional conditional, absl::Status error, D
   return error;
 }
 
+absl::Status check_definition_size(size_t size_bytes) {
+  constexpr size_t kMaxDefinitionBytes = size_t{1} << 20;
+  if (size_bytes <= kMaxDefinitionBytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("the definition would take {} bytes; the limit is {}", size_bytes, kMaxDefinitionBytes));
+}
+
 uint64_t generate_object_id(Context& context) {
   return context.environment.scheduler.generate_random() | kFirstUserTableId;
 }

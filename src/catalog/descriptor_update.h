@@ -52,6 +52,9 @@ Edit make_event_edit(EventMessage::Change change, EventMessage::Target target, u
 absl::StatusOr<Edit> skip_or_fail(Conditional conditional, absl::Status error,
                                   Duration recording_interval = kRecordingInterval);
 
+// Returns ResourceExhausted if no statement may grow a descriptor to `size_bytes`.
+absl::Status check_definition_size(size_t size_bytes);
+
 // Returns a random id for a keyspace, table or role, outside the ids of system stores.
 uint64_t generate_object_id(Context& context);
 
@@ -85,6 +88,10 @@ void update_descriptor(Context& context, RegisterKey key, DescriptorEditor<Descr
     const bool was_visible = is_visible(descriptor);
     TIDEMARK_ASSIGN_OR_RETURN(Edit edit, editor(descriptor, parent));
     if (edit.is_changed) TIDEMARK_RETURN_IF_ERROR(check_statement_times(ordering, times));
+    if (edit.is_changed && ordering.statement != nullptr && ordering.kind != ChangeKind::kRemoval &&
+        descriptor.ByteSizeLong() > current.value().size()) {
+      TIDEMARK_RETURN_IF_ERROR(check_definition_size(descriptor.ByteSizeLong()));
+    }
     const Duration advance = record_statement(ordering, times);
     edit.is_recorded = edit.recording_interval && advance > *edit.recording_interval;
     if (!was_visible && is_visible(descriptor)) times.set_creation_micros(times.addition_micros());

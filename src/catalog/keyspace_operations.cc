@@ -1,5 +1,6 @@
 #include "catalog/keyspace_operations.h"
 
+#include "catalog/role_operations.h"
 #include "catalog/table_operations.h"
 #include "catalog/write_block.h"
 
@@ -47,6 +48,58 @@ void drop_tables(Context& context, const KeyspaceDescriptor& keyspace, uint64_t 
         };
         run_steps(keys.size(), kMaxConcurrentTables, drop_table, std::move(on_done));
       });
+}
+
+struct KeyspaceCreation {
+  std::shared_ptr<const KeyspaceDescriptor> definition;
+  RolePointer creator;
+  Conditional conditional{};
+  StatementPointer statement;
+  std::optional<Grant> reservation;  // From reserve_keyspace_id.
+
+  [[nodiscard]] bool needs_reservation(const KeyspaceDescriptor& current) const {
+    return creator != nullptr && current.state() == OBJECT_STATE_ABSENT &&
+           (!reservation || reservation->previous_keyspace_id() != current.keyspace_id());
+  }
+};
+
+// The grant precedes the keyspace, so that no interruption leaves a keyspace without it.
+void run_creation(Context& context, const KeyspaceCreation& creation, ChangeCallback on_done) {
+  const RegisterKey key = make_keyspace_key(creation.definition->name());
+  update_descriptor<KeyspaceDescriptor>(
+      context, key,
+      [&context, key, creation](KeyspaceDescriptor& current, const RegisterRecord& /*parent*/) -> absl::StatusOr<Edit> {
+        if (is_visible(current))
+          return skip_or_fail(creation.conditional, make_already_exists_error(key), kCreationRecordingInterval);
+        if (current.state() != OBJECT_STATE_ABSENT || creation.needs_reservation(current)) return Edit{};
+        current = *creation.definition;
+        current.clear_write_block();
+        current.clear_pending_field();
+        current.set_keyspace_id(creation.reservation ? creation.reservation->keyspace_id()
+                                                     : generate_object_id(context));
+        current.set_state(OBJECT_STATE_LIVE);
+        return make_keyspace_edit(EventMessage::CHANGE_CREATED, current);
+      },
+      [&context, key, creation, on_done = std::move(on_done)](const UpdatedKeyspace& result) mutable {
+        if (!result.ok()) return on_done(result.status());
+        if (result->is_changed || is_visible(result->descriptor)) return on_done(result->is_changed);
+        if (creation.needs_reservation(result->descriptor)) {
+          return reserve_keyspace_id(
+              context, creation.creator, key.partition, result->descriptor.keyspace_id(),
+              [&context, creation = creation, on_done = std::move(on_done)](absl::StatusOr<Grant> grant) mutable {
+                if (!grant.ok()) return on_done(grant.status());
+                creation.reservation = *std::move(grant);
+                run_creation(context, creation, std::move(on_done));
+              });
+        }
+        finish_keyspace_drop(
+            context, result->descriptor, result->revision,
+            [&context, key, creation, on_done = std::move(on_done)](const absl::Status& status) mutable {
+              if (status.ok()) return run_creation(context, creation, std::move(on_done));
+              on_done(absl::UnavailableError(describe_key(key) + " is still being dropped"));
+            });
+      },
+      {creation.statement, ChangeKind::kAddition});
 }
 
 struct KeyspaceDrop {
@@ -120,38 +173,11 @@ DescriptorEditor<KeyspaceDescriptor> require_keyspace(const std::string& keyspac
   };
 }
 
-void create_keyspace(Context& context, KeyspaceDescriptor keyspace, Conditional conditional,
+void create_keyspace(Context& context, KeyspaceDescriptor keyspace, const RolePointer& creator, Conditional conditional,
                      const StatementPointer& statement, ChangeCallback on_done) {
-  const auto definition = std::make_shared<const KeyspaceDescriptor>(std::move(keyspace));
-  const RegisterKey key = make_keyspace_key(definition->name());
-  update_descriptor<KeyspaceDescriptor>(
-      context, key,
-      [&context, key, definition, conditional](KeyspaceDescriptor& current,
-                                               const RegisterRecord& /*parent*/) -> absl::StatusOr<Edit> {
-        if (is_visible(current))
-          return skip_or_fail(conditional, make_already_exists_error(key), kCreationRecordingInterval);
-        if (current.state() != OBJECT_STATE_ABSENT) return Edit{};
-        current = *definition;
-        current.clear_write_block();
-        current.clear_pending_field();
-        current.set_keyspace_id(generate_object_id(context));
-        current.set_state(OBJECT_STATE_LIVE);
-        return make_keyspace_edit(EventMessage::CHANGE_CREATED, current);
-      },
-      [&context, key, definition, statement, conditional,
-       on_done = std::move(on_done)](const UpdatedKeyspace& result) mutable {
-        if (!result.ok()) return on_done(result.status());
-        if (result->is_changed || is_visible(result->descriptor)) return on_done(result->is_changed);
-        finish_keyspace_drop(context, result->descriptor, result->revision,
-                             [&context, key, definition, statement, conditional,
-                              on_done = std::move(on_done)](const absl::Status& status) mutable {
-                               if (status.ok())
-                                 return create_keyspace(context, *definition, conditional, statement,
-                                                        std::move(on_done));
-                               on_done(absl::UnavailableError(describe_key(key) + " is still being dropped"));
-                             });
-      },
-      {statement, ChangeKind::kAddition});
+  run_creation(context,
+               {std::make_shared<const KeyspaceDescriptor>(std::move(keyspace)), creator, conditional, statement},
+               std::move(on_done));
 }
 
 void alter_keyspace(Context& context, const std::string& keyspace_name, uint64_t keyspace_id,

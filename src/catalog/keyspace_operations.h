@@ -8,7 +8,8 @@
 // The keyspace statements of Catalog, which states their contracts.
 namespace tidemark::catalog {
 
-void create_keyspace(Context& context, KeyspaceDescriptor keyspace, Conditional conditional,
+// `creator` may be null.
+void create_keyspace(Context& context, KeyspaceDescriptor keyspace, const RolePointer& creator, Conditional conditional,
                      const StatementPointer& statement, ChangeCallback on_done);
 void alter_keyspace(Context& context, const std::string& keyspace_name, uint64_t keyspace_id,
                     Editor<KeyspaceOptions> editor, const StatementPointer& statement, ChangeCallback on_done);

@@ -121,4 +121,33 @@ void revoke_permissions(Context& context, const std::string& role_name, Grant gr
       {statement, ChangeKind::kRemoval}, std::move(on_done));
 }
 
+void reserve_keyspace_id(Context& context, const RolePointer& creator, const std::string& keyspace_name,
+                         uint64_t previous_keyspace_id, ResultCallback<Grant> on_done) {
+  const RegisterKey key = make_role_key(creator->descriptor.name());
+  const auto is_reservation = [keyspace_name, previous_keyspace_id](const Grant& grant) {
+    return grant.keyspace_name() == keyspace_name && grant.has_previous_keyspace_id() &&
+           grant.previous_keyspace_id() == previous_keyspace_id;
+  };
+  update_descriptor<RoleDescriptor>(
+      context, key,
+      [=, &context](RoleDescriptor& role, const RegisterRecord& /*parent*/) -> absl::StatusOr<Edit> {
+        if (!is_visible(role) || role.role_id() != creator->descriptor.role_id()) return make_not_found_error(key);
+        if (absl::c_any_of(role.grants(), is_reservation)) return Edit{.notification = Notification()};
+        Grant& grant = *role.add_grants();
+        grant.set_keyspace_name(keyspace_name);
+        grant.set_keyspace_id(generate_object_id(context));
+        grant.set_permissions(PERMISSION_ALL);
+        grant.set_previous_keyspace_id(previous_keyspace_id);
+        TIDEMARK_RETURN_IF_ERROR(check_definition_size(role.ByteSizeLong()));
+        return make_role_edit({});
+      },
+      [key, is_reservation,
+       on_done = std::move(on_done)](const absl::StatusOr<Updated<RoleDescriptor>>& result) mutable {
+        if (!result.ok()) return on_done(result.status());
+        const auto& grants = result->descriptor.grants();
+        const auto grant = absl::c_find_if(grants, is_reservation);
+        grant == grants.end() ? on_done(make_not_found_error(key)) : on_done(*grant);
+      });
+}
+
 }  // namespace tidemark::catalog

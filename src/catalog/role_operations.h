@@ -18,4 +18,9 @@ void grant_permissions(Context& context, const std::string& role_name, Grant gra
 void revoke_permissions(Context& context, const std::string& role_name, Grant grant, const StatementPointer& statement,
                         ChangeCallback on_done);
 
+// Grants `creator` all permissions on the keyspace that may succeed `previous_keyspace_id` as `keyspace_name`, and
+// yields that grant. Repeated and concurrent calls yield the same id.
+void reserve_keyspace_id(Context& context, const RolePointer& creator, const std::string& keyspace_name,
+                         uint64_t previous_keyspace_id, ResultCallback<Grant> on_done);
+
 }  // namespace tidemark::catalog

@@ -4,7 +4,7 @@ import re
 
 from support.cluster import LocalCluster
 from support.item_table import make_insert, make_select, run_statement, start_item_cluster, try_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 
 MAX_COMMENT_BYTES = 4000
 
@@ -34,7 +34,6 @@ def fill_descriptor(cluster: LocalCluster) -> None:
     run_statement(cluster, 0, make_comment_change(comment_bytes))
 
 
-@mark_open_bug("K135", is_deterministic=False)
 def test_table_with_full_descriptor_is_readable_after_truncate(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster)
     run_statement(new_cluster, 0, make_insert(1, "old"))

@@ -6,7 +6,7 @@ from pathlib import Path
 from support.backups import run_transfer
 from support.cluster import REPLICATION, LocalCluster
 from support.item_table import make_insert, make_select, run_statement, start_item_cluster, try_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 
 MAX_TYPE_COUNT = 400
 
@@ -23,7 +23,6 @@ def fill_keyspace_with_types(cluster: LocalCluster, keyspace: str) -> None:
             assert number < MAX_TYPE_COUNT, result
 
 
-@mark_open_bug("K156")
 def test_keyspace_at_definition_size_limit_does_not_prevent_restore(new_cluster: LocalCluster, tmp_path: Path) -> None:
     cluster, backup_directory = new_cluster, tmp_path / "backup"
     start_item_cluster(cluster)

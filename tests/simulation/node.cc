@@ -144,8 +144,8 @@ void Node::start_services() {
                                   .clock = boot.clock,
                                   .version_assigner = {boot.clock, node_id_, boot.log->get_boot_id(), 0},
                                   .format_gate = format_gate});
-  boot.intent_resolver = std::make_unique<batch::IntentResolver>(boot.process, *boot.host, boot.lifecycle->get_store(),
-                                                                 boot.database->get_batch_writer());
+  boot.intent_resolver = std::make_unique<batch::IntentResolver>(
+      get_region(node_id_), boot.process, *boot.host, boot.lifecycle->get_store(), boot.database->get_batch_writer());
   boot.host->register_service(replication::ServiceId::kBatch, *boot.intent_resolver);
   boot.host->register_intent_source(*boot.intent_resolver);
   for (const auto& listener : boot_listeners) listener(*this);

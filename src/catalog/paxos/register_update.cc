@@ -20,7 +20,8 @@ namespace {
 using replication::ReadLevel;
 
 constexpr int kMaxUpdateIdCount = 64;
-constexpr size_t kMaxValueBytes = size_t{1} << 20;
+// The margin above the limit of a definition is for the fields that drops, truncations and restores add.
+constexpr size_t kMaxValueBytes = (size_t{1} << 20) + (size_t{16} << 10);
 
 void keep_later_record(RegisterRecord& known, RegisterRecord candidate) {
   if (candidate.revision() > known.revision()) known = std::move(candidate);

@@ -99,22 +99,6 @@ absl::Status read_keyspace_properties(SchemaOperation& operation, const Properti
   return apply_keyspace_properties(properties, *operation.topology, options, operation.warnings);
 }
 
-// Gives the creator of a keyspace all permissions on it.
-void grant_to_creator(const OperationPointer& operation, const SchemaEvent& event) {
-  operation->catalog.load_keyspace(
-      event.keyspace_name, Freshness::kCached, [operation, event](const absl::StatusOr<KeyspacePointer>& keyspace) {
-        if (!keyspace.ok()) return operation->finish_with_error(keyspace.status());
-        catalog::Grant grant;
-        grant.set_keyspace_name(event.keyspace_name);
-        grant.set_keyspace_id((*keyspace)->descriptor.keyspace_id());
-        grant.set_permissions(catalog::PERMISSION_ALL);
-        operation->catalog.grant_permissions(
-            operation->role->descriptor.name(), grant, [operation, event](const absl::StatusOr<bool>& is_granted) {
-              finish_change(*operation, event, is_granted.ok() ? absl::StatusOr<bool>(true) : is_granted);
-            });
-      });
-}
-
 void execute_statement(const OperationPointer& operation, const UseKeyspace& statement) {
   std::string body = encode_set_keyspace_result(statement.keyspace);
   if (is_system_keyspace(statement.keyspace)) return operation->finish_with_body(std::move(body));
@@ -135,13 +119,16 @@ void execute_statement(const OperationPointer& operation, const CreateKeyspace& 
 
   const auto handle_result = [operation, &statement](const absl::StatusOr<bool>& is_created) {
     const SchemaEvent event = make_event(Change::kCreated, Target::kKeyspace, {statement.keyspace});
-    if (is_created.value_or(false) && !operation->role->descriptor.is_superuser())
-      return grant_to_creator(operation, event);
     finish_change(*operation, event, is_created);
   };
   authorize_keyspace(operation->catalog, operation->role, "", catalog::PERMISSION_CREATE, Freshness::kCached,
                      [operation, &statement, keyspace, handle_result](const absl::StatusOr<KeyspacePointer>& root) {
                        if (!root.ok()) return operation->finish_with_error(root.status());
+                       if (!operation->role->descriptor.is_superuser()) {
+                         return operation->catalog.create_owned_keyspace(keyspace, operation->role,
+                                                                         statement.conditional, handle_result,
+                                                                         operation->catalog_statement);
+                       }
                        operation->catalog.create_keyspace(keyspace, statement.conditional, handle_result,
                                                           operation->catalog_statement);
                      });

@@ -2,9 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include "batch/intent_resolver.h"
 #include "model/mutation.h"
 #include "model/mutation_extensions.h"
 #include "model/revision_floor.h"
+#include "support/memory_store.h"
+#include "support/task_queue.h"
 
 namespace tidemark::batch {
 namespace {
@@ -25,12 +28,14 @@ struct FakeShardClient final : replication::ShardClient {
                  Callback<replication::ReadResult> on_done) override {
     on_done({Outcome::kSuccess});
   }
-  void call_replica(ShardId /*shard_id*/, replication::CallRequest /*request*/,
+  void call_replica(ShardId /*shard_id*/, replication::CallRequest request,
                     Callback<absl::StatusOr<replication::CallReply>> on_done) override {
+    call_payloads.insert(request.payload);
     on_done(replication::make_unsent_call_error());
   }
 
   std::function<WriteResult(replication::WriteRequest&)> answer_write;
+  std::set<std::string> call_payloads;
 };
 
 std::vector<Part> make_parts(size_t part_count) {
@@ -61,6 +66,22 @@ TEST(BatchWriterTest, WritesNothingWithoutGuardsUnlessAnIntentIsStored) {
   EXPECT_EQ(unguarded_write_count, 0);
   EXPECT_EQ(result.value().outcome, Outcome::kTimeout);
   EXPECT_EQ(result.value().effect, Effect::kUnknown);
+}
+
+TEST(IntentResolverTest, ReachesBatchesBehindUndecidableOnes) {
+  constexpr size_t kBatchCount = 50;
+  test::TaskQueue scheduler;
+  storage::MemoryStore store(scheduler);
+  for (size_t index = 0; index < kBatchCount; ++index) {
+    store.apply_mutation(ShardId{0},
+                         make_intent_write({{.clock_micros = 1000 + index}, {ShardId{0}}, make_parts(1)}).mutation);
+  }
+  FakeShardClient client;
+  IntentResolver resolver(0, scheduler, client, store, BatchWriter(client, [] { return std::nullopt; }));
+  for (int scan_count = 0; scan_count < 4; ++scan_count) {
+    resolver.find_closure_limit(ShardId{0}, 0, 2000, [](ClockMicros limit_micros) { EXPECT_EQ(limit_micros, 999); });
+  }
+  EXPECT_EQ(client.call_payloads.size(), kBatchCount);
 }
 
 }  // namespace

@@ -104,7 +104,7 @@ TEST(RegisterTest, RestartedAcceptorSettlesAValueThatOnlyItAccepted) {
 
 TEST(RegisterTest, RefusesAnOversizedValue) {
   FakeCluster cluster;
-  EXPECT_TRUE(absl::IsResourceExhausted(append_text(cluster, 3, std::string((1 << 20) + 1, 'x')).status()));
+  EXPECT_TRUE(absl::IsResourceExhausted(append_text(cluster, 3, std::string((1040 << 10) + 1, 'x')).status()));
 }
 
 class RegisterFaultTest : public testing::TestWithParam<uint64_t> {};
