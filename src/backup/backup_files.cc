@@ -43,7 +43,7 @@ absl::Status make_damage_error(const std::string& detail) {
 }
 
 absl::Status create_backup_directory(const std::string& directory, const BackupPlan& plan,
-                                     const std::set<StoreName>& stores) {
+                                     const StoreSelection& stores) {
   storage::FileSystem& file_system = get_posix_file_system();
   TIDEMARK_RETURN_IF_ERROR(file_system.create_directory(directory));
   TIDEMARK_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
@@ -54,7 +54,7 @@ absl::Status create_backup_directory(const std::string& directory, const BackupP
   const std::string temporary_directory = get_temporary_directory(directory);
   TIDEMARK_RETURN_IF_ERROR(file_system.create_directory(temporary_directory));
   StoresReply store_list;
-  for (const StoreName& store_name : stores) *store_list.add_stores() = make_store(store_name);
+  for (const auto& [store_name, store] : stores) *store_list.add_stores() = store;
   TIDEMARK_RETURN_IF_ERROR(
       write_message(temporary_directory, get_store_list_name(plan.snapshot().snapshot_id()), store_list));
   TIDEMARK_RETURN_IF_ERROR(write_message(temporary_directory, kPlanName, plan));
@@ -76,11 +76,11 @@ absl::StatusOr<BackupPlan> read_plan(const std::string& directory) {
   return read_message<BackupPlan>(get_temporary_directory(directory) + "/" + kPlanName);
 }
 
-absl::StatusOr<std::set<StoreName>> read_selected_stores(const std::string& directory, uint64_t snapshot_id) {
+absl::StatusOr<StoreSelection> read_selected_stores(const std::string& directory, uint64_t snapshot_id) {
   TIDEMARK_ASSIGN_OR_RETURN(const auto store_list, read_message<StoresReply>(get_temporary_directory(directory) + "/" +
                                                                              get_store_list_name(snapshot_id)));
-  std::set<StoreName> stores;
-  for (const Store& store : store_list.stores()) stores.insert(get_store_name(store));
+  StoreSelection stores;
+  for (const Store& store : store_list.stores()) stores.emplace(get_store_name(store), store);
   return stores;
 }
 

@@ -2,11 +2,10 @@
 
 #include <absl/status/statusor.h>
 
-#include <set>
 #include <string>
 
 #include "backup/backup.pb.h"
-#include "model/store_name.h"
+#include "backup/store.h"
 #include "net/file_descriptor.h"
 
 // The directory of a backup (docs/formats/backup.md). All functions block.
@@ -18,7 +17,7 @@ absl::Status make_damage_error(const std::string& detail);
 // Creates `directory`, whose parent must exist, and durably stores `plan` and the stores to copy. Fails with
 // FailedPrecondition if it exists and is not empty.
 absl::Status create_backup_directory(const std::string& directory, const BackupPlan& plan,
-                                     const std::set<StoreName>& stores);
+                                     const StoreSelection& stores);
 
 // Excludes other commands from an unfinished backup until the result is closed. Fails with FailedPrecondition if
 // another command holds the lock, and with NotFound if there is no unfinished backup.
@@ -27,7 +26,7 @@ absl::StatusOr<net::FileDescriptor> lock_unfinished_backup(const std::string& di
 absl::StatusOr<BackupPlan> read_plan(const std::string& directory);
 
 // Fails unless `directory` holds an unfinished backup of `snapshot_id`, so a node writes into no other directory.
-absl::StatusOr<std::set<StoreName>> read_selected_stores(const std::string& directory, uint64_t snapshot_id);
+absl::StatusOr<StoreSelection> read_selected_stores(const std::string& directory, uint64_t snapshot_id);
 
 // Where a node writes its shard files. Each has its own, since a node that was replaced as the writer may still write.
 std::string get_staging_directory(const std::string& directory, uint32_t node_id);

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/status_macros.h"
+#include "model/mutation.h"
 #include "model/read_result.h"
 #include "storage/rows/page_reader.h"
 
@@ -12,11 +13,37 @@ namespace tidemark::backup {
 namespace {
 
 constexpr size_t kIntentOverheadBytes = 256;
+constexpr size_t kMutationOverheadBytes = 64;
 
 }  // namespace
 
 void IntentRecorder::handle_system_mutation(ShardId shard_id, std::string_view mutation) {
   if (auto intent = batch::decode_intent_write(shard_id, mutation)) add_intent(shard_id, *std::move(intent));
+}
+
+void IntentRecorder::handle_user_mutation(ShardId shard_id, std::string_view mutation) {
+  const Version version = read_mutation_header(mutation).value_or(MutationHeader{}).version;
+  const MutexLock lock(mutex_);
+  max_version_micros_ = std::max(max_version_micros_, version.clock_micros);
+  if (!records_mutations_ || recording_.overflowed_shards[to_underlying(shard_id)]) return;
+  std::vector<std::string>& mutations = recording_.mutations[shard_id];
+  if (mutation_bytes_ + mutation.size() <= max_bytes_ / 2) {
+    mutation_bytes_ += kMutationOverheadBytes + mutations.emplace_back(mutation).size();
+    return;
+  }
+  for (const std::string& discarded : mutations) mutation_bytes_ -= kMutationOverheadBytes + discarded.size();
+  recording_.mutations.erase(shard_id);
+  recording_.overflowed_shards.set(to_underlying(shard_id));
+}
+
+void IntentRecorder::start_mutations() {
+  const MutexLock lock(mutex_);
+  records_mutations_ = true;
+}
+
+ClockMicros IntentRecorder::get_max_version_micros() {
+  const MutexLock lock(mutex_);
+  return max_version_micros_;
 }
 
 void IntentRecorder::handle_bulk_change(ShardId shard_id) {
@@ -40,6 +67,7 @@ absl::Status IntentRecorder::add_stored_intents(ShardId shard_id, storage::Pinne
 
 void IntentRecorder::add_intent(ShardId shard_id, batch::Intent intent) {
   const MutexLock lock(mutex_);
+  max_version_micros_ = std::max(max_version_micros_, intent.version.clock_micros);
   size_bytes_ += kIntentOverheadBytes + intent.shard_ids.size() * sizeof(ShardId);
   for (const batch::Part& part : intent.parts) size_bytes_ += sizeof(part) + part.mutation.size();
   if (size_bytes_ > max_bytes_) return recording_.intents.clear();
@@ -49,6 +77,7 @@ void IntentRecorder::add_intent(ShardId shard_id, batch::Intent intent) {
 
 absl::StatusOr<IntentRecorder::Recording> IntentRecorder::take_recording() {
   const MutexLock lock(mutex_);
+  records_mutations_ = false;
   if (size_bytes_ <= max_bytes_) return std::exchange(recording_, {});
   return absl::ResourceExhaustedError(
       fmt::format("the logged batches during the snapshot exceed {} bytes; raise memory_limit_mib", max_bytes_));

@@ -16,24 +16,33 @@ namespace tidemark::backup {
 // By the version of their batch, then by shard.
 using RecordedIntents = std::map<Version, std::map<ShardId, batch::Intent>>;
 
-// Collects the batch intents that a node's replicas hold at some time during its life, removed ones included.
-// Thread-safe.
+// Collects the batch intents that a node's replicas hold at some time during its life, removed ones included, and
+// the mutations of user stores that they apply between start_mutations and take_recording. Thread-safe.
 class IntentRecorder final : public lifecycle::StoreObserver {
  public:
+  // `max_bytes` limits the intents, and half of it the mutations.
   explicit IntentRecorder(size_t max_bytes) : max_bytes_(max_bytes) {}
 
   void handle_system_mutation(ShardId shard_id, std::string_view mutation) override;
+  void handle_user_mutation(ShardId shard_id, std::string_view mutation) override;
   void handle_bulk_change(ShardId shard_id) override;
 
   // Adds the intents that `shard` holds. Blocks on the disk.
   absl::Status add_stored_intents(ShardId shard_id, storage::PinnedShard& shard);
 
+  void start_mutations();
+
+  // The highest version of any intent or user mutation so far, also before start_mutations.
+  ClockMicros get_max_version_micros();
+
   struct Recording {
     RecordedIntents intents;
     std::bitset<kShardCount> incomplete_shards;  // Intents may have passed through them unseen.
+    std::map<ShardId, std::vector<std::string>> mutations;
+    std::bitset<kShardCount> overflowed_shards;  // Their mutations exceeded the limit, and were discarded.
   };
 
-  // Returns ResourceExhausted if the intents exceeded `max_bytes`.
+  // Returns ResourceExhausted if the intents exceeded `max_bytes`. A further call returns the later intents.
   absl::StatusOr<Recording> take_recording();
 
  private:
@@ -43,6 +52,9 @@ class IntentRecorder final : public lifecycle::StoreObserver {
   Mutex mutex_;
   Recording recording_ ABSL_GUARDED_BY(mutex_);
   size_t size_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool records_mutations_ ABSL_GUARDED_BY(mutex_) = false;
+  size_t mutation_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+  ClockMicros max_version_micros_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace tidemark::backup

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "backup/store.h"
+#include "backup/timeouts.h"
 #include "base/check.h"
 #include "base/status_macros.h"
 #include "model/mutation.h"
@@ -46,7 +47,7 @@ absl::StatusOr<std::string> decompress_bytes(const std::string& frame) {
 class BlockDecoder {
  public:
   BlockDecoder(std::string_view bytes, const WriteRequest& request, ClockMicros now_micros)
-      : reader_(bytes), request_(request), now_micros_(now_micros) {}
+      : reader_(bytes), size_bytes_(bytes.size()), request_(request), now_micros_(now_micros) {}
 
   absl::StatusOr<BlockMutations> decode_items() {
     while (!reader_.is_at_end()) decode_item(reader_.read_fixed<Tag>());
@@ -94,22 +95,29 @@ class BlockDecoder {
     const std::string_view element_key = tag == Tag::kElement ? reader_.read_sized() : "";
     const std::string_view value = tag == Tag::kRowMarker ? "" : reader_.read_sized();
     if (!store_name_ || (expiry_micros != 0 && expiry_micros <= now_micros_)) return;
-    const auto ttl_seconds =
-        static_cast<uint32_t>(expiry_micros == 0 ? 0 : (expiry_micros - now_micros_ - 1) / kMicrosPerSecond + 1);
+    if (!std::exchange(is_row_counted_, true)) ++result_.row_count;
+    if (get_offset() < request_.start_offset()) return;
+    const auto ttl_seconds = static_cast<uint32_t>(
+        expiry_micros == 0 ? 0
+                           : (expiry_micros - now_micros_ - 1) / kMicrosPerSecond + 1 + kRestoredVersionAge.count());
     MutationBuilder& builder = begin_row();
     if (tag == Tag::kRowMarker) return builder.set_row_marker(ttl_seconds);
     if (tag == Tag::kValue) return builder.set_cell(attribute_id, value, ttl_seconds);
     builder.set_element(attribute_id, element_key, value, ttl_seconds);
   }
 
+  [[nodiscard]] size_t get_offset() const { return size_bytes_ - reader_.get_remaining().size(); }
+
   // Returns a builder in which the current row is selected.
   MutationBuilder& begin_row() {
     if (builder_ && builder_->get_size_bytes() >= kMutationBytes) finish_mutation();
-    if (!builder_) builder_.emplace(*store_name_, partition_key_);
+    if (!builder_) {
+      builder_.emplace(*store_name_, partition_key_);
+      result_.offsets.push_back(get_offset());
+    }
     if (!std::exchange(is_row_begun_, true)) {
       clustering_key_ ? builder_->begin_row(*clustering_key_) : builder_->begin_static_row();
     }
-    if (!std::exchange(is_row_counted_, true)) ++result_.row_count;
     return *builder_;
   }
 
@@ -120,6 +128,7 @@ class BlockDecoder {
   }
 
   ByteReader reader_;
+  size_t size_bytes_;
   const WriteRequest& request_;
   ClockMicros now_micros_;
   BlockMutations result_;

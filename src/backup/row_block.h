@@ -51,11 +51,13 @@ class BlockCombiner {
 
 struct BlockMutations {
   std::vector<std::string> mutations;  // Without versions. Each ends with the cell that reaches 64 KiB.
+  std::vector<size_t> offsets;         // For each mutation, the start_offset that selects it and all later ones.
   uint64_t row_count = 0;
 };
 
-// Converts the rows of `request` that are live at `now_micros` to mutations of its target stores. Cells keep their
-// expiry time, rounded up to a whole second after `now_micros`. Returns InvalidArgument if the block is malformed.
+// Converts the rows of `request` that are live at `now_micros` to mutations of its target stores. With a version that
+// is kRestoredVersionAge before `now_micros`, cells keep their expiry time, rounded up by less than a second. Returns
+// InvalidArgument if the block is malformed.
 absl::StatusOr<BlockMutations> decode_row_block(const WriteRequest& request, ClockMicros now_micros);
 
 }  // namespace tidemark::backup

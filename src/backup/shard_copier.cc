@@ -12,10 +12,11 @@ constexpr size_t kMaxStoresPerRequest = 2000;
 }  // namespace
 
 ShardCopier::ShardCopier(const std::string& directory, const StoresRequest& source, const StoresReply& listing,
-                         const std::set<StoreName>& selected_stores)
+                         const StoreSelection& selected_stores)
     : source_(source), writer_(directory, source.shard()) {
   for (const Store& store : listing.stores()) {
-    if (selected_stores.contains(get_store_name(store))) stores_.push_back(get_store_name(store));
+    const auto selected = selected_stores.find(get_store_name(store));
+    if (selected != selected_stores.end()) stores_.push_back(selected->second);
   }
 }
 
@@ -25,8 +26,7 @@ RowsRequest ShardCopier::make_request() const {
   request.set_snapshot_id(source_.snapshot_id());
   request.set_separates_tables(true);
   const size_t end_index = std::min(stores_.size(), progress_.store_index + kMaxStoresPerRequest);
-  for (size_t index = progress_.store_index; index < end_index; ++index)
-    *request.add_stores() = make_store(stores_[index]);
+  for (size_t index = progress_.store_index; index < end_index; ++index) *request.add_stores() = stores_[index];
   if (progress_.position) *request.mutable_position() = *progress_.position;
   return request;
 }

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <set>
-
 #include "backup/shard_file.h"
-#include "model/store_name.h"
+#include "backup/store.h"
 
 namespace tidemark::backup {
 
@@ -13,7 +11,7 @@ class ShardCopier {
  public:
   // Copies those stores of `listing`, the reply to `source`, that are in `selected_stores`.
   ShardCopier(const std::string& directory, const StoresRequest& source, const StoresReply& listing,
-              const std::set<StoreName>& selected_stores);
+              const StoreSelection& selected_stores);
 
   [[nodiscard]] bool is_exhausted() const { return progress_.store_index >= stores_.size(); }
   [[nodiscard]] RowsRequest make_request() const;
@@ -33,7 +31,7 @@ class ShardCopier {
   [[nodiscard]] bool is_inside_partition() const;
 
   StoresRequest source_;
-  std::vector<StoreName> stores_;
+  std::vector<Store> stores_;
   ShardFileWriter writer_;
   Progress progress_;
   Progress checkpoint_;  // The last one between two partitions.

@@ -1,6 +1,7 @@
 #include "backup/shard_file.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -66,6 +67,13 @@ absl::Status read_blocks(const std::string& path, FilePosition position, const F
   return absl::OkStatus();
 }
 
+// A node creates its files with its own umask.
+absl::Status move_private_file(const std::string& source_path, const std::string& target_path) {
+  if (::chmod(source_path.c_str(), S_IRUSR | S_IWUSR) != 0)
+    return absl::ErrnoToStatus(errno, "cannot change the mode of " + source_path);
+  return get_posix_file_system().rename_entry(source_path, target_path);
+}
+
 }  // namespace
 
 absl::Status ShardFileWriter::append_block(const RowBlock& block) {
@@ -125,15 +133,15 @@ std::optional<ShardFile> find_finished_file(const std::string& directory, uint32
 absl::Status move_shard_files(const std::string& source_directory, const std::string& target_directory,
                               const ShardFile& description) {
   const uint32_t shard = description.shard();
-  absl::Status status = get_posix_file_system().rename_entry(get_shard_path(source_directory, shard),
-                                                             get_shard_path(target_directory, shard));
+  absl::Status status =
+      move_private_file(get_shard_path(source_directory, shard), get_shard_path(target_directory, shard));
   if (absl::IsNotFound(status)) {
     const auto ignore_block = [](const RowBlock& /*block*/) { return absl::OkStatus(); };
     status = read_shard_file(target_directory, description, std::nullopt, ignore_block).status();
   }
   TIDEMARK_RETURN_IF_ERROR(status);
   const std::string index_suffix = "/" + get_index_name(shard);
-  return get_posix_file_system().rename_entry(source_directory + index_suffix, target_directory + index_suffix);
+  return move_private_file(source_directory + index_suffix, target_directory + index_suffix);
 }
 
 absl::StatusOr<uint64_t> read_shard_file(const std::string& directory, const ShardFile& description,

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "backup/clustering_scales.h"
+#include "backup/store.h"
 #include "base/status_macros.h"
 #include "model/big_endian.h"
 #include "model/mutation.h"
@@ -14,12 +16,18 @@ namespace {
 // A page ends with the partition that reaches this size.
 constexpr size_t kPageBytes = size_t{256} << 10;
 
-std::string extract_live_cells(const storage::ScannedRecord& scanned, ClockMicros now_micros) {
+// A non-null `scales` replaces the clustering scales of every cell.
+std::string extract_live_cells(const storage::ScannedRecord& scanned, ClockMicros now_micros,
+                               const std::string* scales) {
   std::string cells;
   RecordReader reader(scanned.record);
   RecordWriter writer(cells, reader.get_format(), Version{}, scanned.record.size());
   for (Cell cell; reader.read_cell(cell);) {
-    if (is_live_cell(cell, scanned.covering_version, now_micros)) writer.append_cell(cell);
+    if (!is_live_cell(cell, scanned.covering_version, now_micros)) continue;
+    std::string value;
+    if (scales != nullptr && cell.attribute_id != kRowMarkerId)
+      cell.value = value = replace_scales(cell.value, *scales);
+    writer.append_cell(cell);
   }
   writer.finish_record();
   return cells;
@@ -64,12 +72,13 @@ absl::StatusOr<std::vector<StoreName>> ShardView::list_stores() const {
       [this](storage::RecordSource& source) { return storage::list_user_stores(source, shard_id_); });
 }
 
-absl::StatusOr<bool> ShardView::copy_page(const StoreName& store_name, ClockMicros now_micros, ScanPosition& position,
+absl::StatusOr<bool> ShardView::copy_page(const Store& store, ClockMicros now_micros, ScanPosition& position,
                                           RowBlockWriter& writer, size_t partition_page_bytes) const {
+  const StoreName store_name = get_store_name(store);
   Token token = position.first_token();
   std::string cursor = storage::make_token_prefix(shard_id_, store_name, token);
   if (position.record_cursor().empty()) {
-    TIDEMARK_ASSIGN_OR_RETURN(cursor, copy_records({cursor, storage::get_store_range(shard_id_, store_name).end},
+    TIDEMARK_ASSIGN_OR_RETURN(cursor, copy_records(store, {cursor, storage::get_store_range(shard_id_, store_name).end},
                                                    std::min(kPageBytes, partition_page_bytes), now_micros, writer));
     if (cursor.empty()) return true;
     token = get_cursor_token(cursor);
@@ -77,7 +86,7 @@ absl::StatusOr<bool> ShardView::copy_page(const StoreName& store_name, ClockMicr
     cursor = std::max(cursor, position.record_cursor());
   }
   const std::string token_end = get_prefix_end(storage::make_token_prefix(shard_id_, store_name, token));
-  TIDEMARK_ASSIGN_OR_RETURN(cursor, copy_records({cursor, token_end}, partition_page_bytes, now_micros, writer));
+  TIDEMARK_ASSIGN_OR_RETURN(cursor, copy_records(store, {cursor, token_end}, partition_page_bytes, now_micros, writer));
   if (cursor.empty() && token >= get_last_token(shard_id_)) return true;
   position.Clear();
   position.set_first_token(cursor.empty() ? token + 1 : token);
@@ -85,22 +94,29 @@ absl::StatusOr<bool> ShardView::copy_page(const StoreName& store_name, ClockMicr
   return false;
 }
 
-absl::StatusOr<std::string> ShardView::copy_records(const storage::KeyRange& cursors, size_t max_bytes,
-                                                    ClockMicros now_micros, RowBlockWriter& writer) const {
+absl::StatusOr<std::string> ShardView::copy_records(const Store& store, const storage::KeyRange& cursors,
+                                                    size_t max_bytes, ClockMicros now_micros,
+                                                    RowBlockWriter& writer) const {
   bool is_row_counted = true;  // A row that began in an earlier page counts there.
+  RowScales row_scales;
   const auto copy_record = [&](const storage::ScannedRecord& scanned) {
     const storage::RecordKey& key = scanned.parsed_key;
     const bool is_row = key.kind == RecordKind::kRow;
-    const std::string cells = extract_live_cells(scanned, now_micros);
+    const auto scales = row_scales.find(scanned.key);
+    const std::string cells =
+        extract_live_cells(scanned, now_micros, scales == row_scales.end() ? nullptr : &scales->second);
     if (!scanned.is_later_piece) is_row_counted = false;
     writer.append_record(key.store_name.table_id, key.partition_key,
                          is_row ? std::optional(key.clustering_key) : std::nullopt, cells,
                          is_row && !cells.empty() && !std::exchange(is_row_counted, true));
     return is_valid_record(scanned.record);
   };
-  return read_merged_records<std::string>([&](storage::RecordSource& source) {
-    return storage::scan_shard(source, shard_id_, cursors, {.max_bytes = max_bytes, .max_record_bytes = max_bytes},
-                               copy_record);
+  const storage::ShardScanLimits limits{.max_bytes = max_bytes, .max_record_bytes = max_bytes};
+  return read_merged_records<std::string>([&](storage::RecordSource& source) -> absl::StatusOr<std::string> {
+    if (store.has_clustering_scales()) {
+      TIDEMARK_ASSIGN_OR_RETURN(row_scales, read_newest_scales(source, shard_id_, cursors, limits, now_micros));
+    }
+    return storage::scan_shard(source, shard_id_, cursors, limits, copy_record);
   });
 }
 

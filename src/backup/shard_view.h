@@ -12,7 +12,7 @@
 
 namespace tidemark::backup {
 
-// What a backup copies of one shard: a replica's records at one instant, and the batch parts that complete them. The
+// What a backup copies of one shard: a replica's records at one instant, and the mutations that complete them. The
 // const methods are thread-safe and block on the disk.
 class ShardView {
  public:
@@ -20,14 +20,14 @@ class ShardView {
   ShardView(ShardId shard_id, std::unique_ptr<storage::PinnedShard> shard, ClockMicros closed_micros)
       : shard_id_(shard_id), shard_(std::move(shard)), closed_micros_(closed_micros) {}
 
-  // Merges a part of a committed batch, which the view may hold already. Returns Internal if it is malformed.
+  // Merges a committed write or batch part, which the view may hold already. Returns Internal if it is malformed.
   absl::Status merge_part(std::string_view mutation);
 
   [[nodiscard]] absl::StatusOr<std::vector<StoreName>> list_stores() const;
 
   // Appends one page to `writer` and advances `position`. Returns whether the store is exhausted.
   // A partition of up to `partition_page_bytes` is copied within one page.
-  absl::StatusOr<bool> copy_page(const StoreName& store_name, ClockMicros now_micros, ScanPosition& position,
+  absl::StatusOr<bool> copy_page(const Store& store, ClockMicros now_micros, ScanPosition& position,
                                  RowBlockWriter& writer, size_t partition_page_bytes = size_t{8} << 20) const;
 
  private:
@@ -35,8 +35,8 @@ class ShardView {
   absl::StatusOr<Result> read_merged_records(Read read) const;
 
   // Returns the cursor at which `cursors` continue, or an empty string.
-  absl::StatusOr<std::string> copy_records(const storage::KeyRange& cursors, size_t max_bytes, ClockMicros now_micros,
-                                           RowBlockWriter& writer) const;
+  absl::StatusOr<std::string> copy_records(const Store& store, const storage::KeyRange& cursors, size_t max_bytes,
+                                           ClockMicros now_micros, RowBlockWriter& writer) const;
 
   ShardId shard_id_;
   std::unique_ptr<storage::PinnedShard> shard_;

@@ -1,9 +1,14 @@
 #pragma once
 
+#include <map>
+
 #include "backup/backup.pb.h"
 #include "model/store_name.h"
 
 namespace tidemark::backup {
+
+// The stores that a backup copies.
+using StoreSelection = std::map<StoreName, Store>;
 
 inline StoreName get_store_name(const Store& store) {
   return {store.table_id(), store.generation(), static_cast<StoreFormat>(store.format())};

@@ -9,6 +9,8 @@ namespace tidemark::backup {
 inline constexpr Duration kRequestDeadline = std::chrono::seconds(25);
 // A command waits for a reply for this long.
 inline constexpr Duration kRequestTimeout = std::chrono::seconds(30);
+// A restore dates its versions back by this much, which exceeds the age of a client's timely write.
+inline constexpr std::chrono::seconds kRestoredVersionAge{1};
 // A node ends a block of rows after this time.
 inline constexpr Duration kBlockDuration = std::chrono::seconds(2);
 // A node reads blocks for this long before it answers a request for files.

@@ -9,9 +9,13 @@
 #include "cli/backup/snapshot_copier.h"
 #include "cli/backup/transfer_report.h"
 #include "cli/command.h"
+#include "cql/query/table_schema.h"
 
 namespace tidemark::cli {
 namespace {
+
+// A drop or truncation this soon after the start of the command may be ordered before the snapshot.
+constexpr Duration kRemovalTolerance = std::chrono::seconds(5);
 
 struct Options {
   TransferOptions transfer;
@@ -20,15 +24,31 @@ struct Options {
   bool has_concurrency = false;  // --concurrency was given.
 };
 
+backup::StoreSelection select_stores(const backup::Schema& schema) {
+  std::map<uint64_t, const catalog::KeyspaceDescriptor*> keyspaces;
+  for (const catalog::KeyspaceDescriptor& keyspace : schema.keyspaces()) keyspaces[keyspace.keyspace_id()] = &keyspace;
+  backup::StoreSelection stores;
+  for (const catalog::TableDescriptor& table : schema.tables()) {
+    // A table that is being truncated has lost its rows in some shards only, so none of them is copied.
+    if (table.state() != catalog::OBJECT_STATE_LIVE) continue;
+    const StoreName store_name = catalog::get_store_name(table);
+    backup::Store& store = stores[store_name] = backup::make_store(store_name);
+    const auto table_schema = cql::TableSchema::create_schema(*keyspaces.at(table.keyspace_id()), table);
+    store.set_has_clustering_scales(table_schema.ok() && (*table_schema)->has_clustering_scales);
+  }
+  return stores;
+}
+
 // `start_time` precedes the snapshot.
 absl::Status write_plan(ClusterClient& client, const TransferOptions& options, const ClusterSnapshot& snapshot,
                         MonotonicTime start_time) {
   backup::BackupPlan plan;
   *plan.mutable_snapshot() = snapshot.describe_snapshot();
   backup::Manifest& manifest = *plan.mutable_manifest();
-  // A later schema defines every table, column and type field of the snapshot, and no store that was fenced in it.
+  // It defines every table, column and type field of the snapshot, and no store that was fenced in it.
   backup::Schema& schema = *manifest.mutable_schema();
-  TIDEMARK_ASSIGN_OR_RETURN(schema, read_schema(client, options.keyspace_name, RoleSelection::kAll));
+  const SnapshotSchemaSource source{snapshot, start_time + kRemovalTolerance};
+  TIDEMARK_ASSIGN_OR_RETURN(schema, read_schema(client, options.keyspace_name, RoleSelection::kAll, &source));
   if (!options.keyspace_name.empty()) TIDEMARK_RETURN_IF_ERROR(select_keyspace(schema, options.keyspace_name));
   const auto elapsed = std::chrono::ceil<std::chrono::microseconds>(std::chrono::steady_clock::now() - start_time);
   manifest.set_start_time_micros(client.estimate_cluster_time() - elapsed.count());
@@ -36,17 +56,10 @@ absl::Status write_plan(ClusterClient& client, const TransferOptions& options, c
   manifest.set_backup_id(std::uniform_int_distribution<uint64_t>()(random));
   manifest.set_cluster_name(client.get_cluster_name());
   manifest.set_keyspace_name(options.keyspace_name);
-
-  std::set<StoreName> stores;
-  for (const catalog::TableDescriptor& table : schema.tables()) {
-    // A table that is being truncated has lost its rows in some shards only, so none of them is copied.
-    if (table.state() == catalog::OBJECT_STATE_LIVE) stores.insert(catalog::get_store_name(table));
-  }
-  return backup::create_backup_directory(options.directory, plan, stores);
+  return backup::create_backup_directory(options.directory, plan, select_stores(schema));
 }
 
-absl::Status start_backup(ClusterClient& client, const TransferOptions& options) {
-  const MonotonicTime start_time = std::chrono::steady_clock::now();
+absl::Status start_backup(ClusterClient& client, const TransferOptions& options, MonotonicTime start_time) {
   TIDEMARK_ASSIGN_OR_RETURN(const auto snapshot, ClusterSnapshot::take_snapshot(client));
   absl::Status status = write_plan(client, options, *snapshot, start_time);
   if (!status.ok()) snapshot->release_snapshot();
@@ -80,8 +93,9 @@ absl::StatusOr<backup::Manifest> finish_backup(ClusterClient& client, const Opti
 
 absl::Status create_backup(const Options& options) {
   ::umask(S_IRWXG | S_IRWXO);  // The files hold the tenants' data and password hashes.
+  const MonotonicTime start_time = std::chrono::steady_clock::now();
   TIDEMARK_ASSIGN_OR_RETURN(const auto client, ClusterClient::create_client(options.transfer));
-  if (!options.resumes) TIDEMARK_RETURN_IF_ERROR(start_backup(*client, options.transfer));
+  if (!options.resumes) TIDEMARK_RETURN_IF_ERROR(start_backup(*client, options.transfer, start_time));
   TIDEMARK_ASSIGN_OR_RETURN(const backup::Manifest manifest, finish_backup(*client, options));
 
   backup::Report report;

@@ -88,19 +88,28 @@ absl::Status verify_files(const Options& options, const backup::Manifest& manife
 
 // Returns the number of rows written.
 absl::StatusOr<uint64_t> write_rows(ClusterClient& client, const Options& options, const backup::Manifest& manifest,
-                                    std::map<uint64_t, backup::Store> stores) {
-  for (const uint64_t table_id : manifest.empty_table_ids()) stores.erase(table_id);
+                                    TargetTables targets) {
+  for (const uint64_t table_id : manifest.empty_table_ids()) targets.erase(table_id);
+  if (targets.empty()) return 0;
   std::atomic<uint64_t> row_count = 0;
   const auto write_block = [&](uint32_t shard, backup::RowBlock block) -> absl::Status {
     backup::WriteRequest request;
+    std::set<uint64_t> keyspace_ids;
     for (const uint64_t table_id : block.table_ids()) {
-      if (stores.contains(table_id)) (*request.mutable_targets())[table_id] = stores.at(table_id);
+      if (!targets.contains(table_id)) continue;
+      const TargetTable& target = targets.at(table_id);
+      (*request.mutable_targets())[table_id] = target.store;
+      if (keyspace_ids.insert(target.guard.keyspace_id()).second) *request.add_guards() = target.guard;
     }
     if (request.targets().empty()) return absl::OkStatus();
     request.set_shard(shard);
     *request.mutable_block() = std::move(block);
-    TIDEMARK_ASSIGN_OR_RETURN(const auto reply,
-                              client.call_replica<backup::WriteReply>({shard}, "/v1/restore/rows", std::move(request)));
+    backup::WriteReply reply;
+    do {
+      request.set_start_offset(reply.next_offset());
+      TIDEMARK_ASSIGN_OR_RETURN(reply, client.call_replica<backup::WriteReply>({shard}, "/v1/restore/rows", request));
+      if (!reply.refusal().empty()) return absl::AbortedError(reply.refusal());
+    } while (reply.next_offset() != 0);
     row_count += reply.row_count();
     return absl::OkStatus();
   };
@@ -118,13 +127,11 @@ absl::StatusOr<uint64_t> write_rows(ClusterClient& client, const Options& option
   return row_count.load();
 }
 
-absl::Status change_cluster(ClusterClient& client, SchemaRestorer& restorer, bool needs_rows, const Options& options,
+absl::Status change_cluster(ClusterClient& client, SchemaRestorer& restorer, const Options& options,
                             const backup::Manifest& manifest, backup::Report& report) {
-  if (needs_rows) {
-    TIDEMARK_ASSIGN_OR_RETURN(auto stores, restorer.create_tables());
-    TIDEMARK_ASSIGN_OR_RETURN(const uint64_t row_count, write_rows(client, options, manifest, std::move(stores)));
-    report.set_row_count(static_cast<double>(row_count));
-  }
+  TIDEMARK_ASSIGN_OR_RETURN(TargetTables targets, restorer.create_tables());
+  TIDEMARK_ASSIGN_OR_RETURN(const uint64_t row_count, write_rows(client, options, manifest, std::move(targets)));
+  report.set_row_count(static_cast<double>(row_count));
   return restorer.finish_keyspaces(report);
 }
 
@@ -143,10 +150,9 @@ absl::Status restore_backup(const Options& options) {
   TIDEMARK_ASSIGN_OR_RETURN(const auto client, ClusterClient::create_client(transfer));
   TIDEMARK_RETURN_IF_ERROR(verify_files(options, manifest, report));
   SchemaRestorer restorer(*client, manifest.schema(), make_restore_id(options, manifest));
-  TIDEMARK_ASSIGN_OR_RETURN(const bool needs_rows, restorer.check_target());
-  if (const absl::Status status = change_cluster(*client, restorer, needs_rows, options, manifest, report);
-      !status.ok()) {
-    return {status.code(), std::string(status.message()) + "; the restore is incomplete: repeat the command"};
+  TIDEMARK_RETURN_IF_ERROR(restorer.check_target());
+  if (const absl::Status status = change_cluster(*client, restorer, options, manifest, report); !status.ok()) {
+    return {status.code(), std::string(status.message()) + "; if the restore is incomplete, repeat the command"};
   }
   print_transfer_report("Restored", manifest, std::move(report), transfer.admin.prints_json);
   return absl::OkStatus();

@@ -35,8 +35,10 @@ ApplyResult JournaledStore::apply_mutation(ShardId shard_id, std::string_view mu
   if (header && is_system_store(header->store_name)) {
     if (const std::optional<StoreName> fenced_store = get_fenced_store(*header)) drop_store(shard_id, *fenced_store);
     notify_observers([&](StoreObserver& observer) { observer.handle_system_mutation(shard_id, mutation); });
-  } else if (header && get_cache_slot(header->store_name) != header->store_name) {
-    return apply_uncached_mutation(shard_id, header->store_name, mutation);
+  } else if (header) {
+    notify_observers([&](StoreObserver& observer) { observer.handle_user_mutation(shard_id, mutation); });
+    if (get_cache_slot(header->store_name) != header->store_name)
+      return apply_uncached_mutation(shard_id, header->store_name, mutation);
   }
   return store_.apply_mutation(shard_id, mutation);
 }

@@ -12,6 +12,7 @@ class StoreObserver {
   virtual ~StoreObserver() = default;
 
   virtual void handle_system_mutation(ShardId shard_id, std::string_view mutation) = 0;
+  virtual void handle_user_mutation(ShardId shard_id, std::string_view mutation) = 0;
 
   // The shard imports a snapshot chunk or is cleared.
   virtual void handle_bulk_change(ShardId shard_id) = 0;

@@ -4,12 +4,13 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from cassandra.cluster import Cluster
+from cassandra.cluster import Cluster, Session
 
 from support.cassandra_cluster import open_cassandra
 from support.cluster import LocalCluster
 from support.documents import run_document
 from support.imports import Migration, create_schema, load_source
+from support.promises import check_promise
 
 
 @pytest.fixture
@@ -48,3 +49,57 @@ def test_import_during_dual_writes_leaves_both_sides_equal(migration: Migration)
     with migration.run_dual_writes():
         migration.run_step("copy", "--page-size=3", "--max-rows-per-second=400")
     migration.check_equal_rows()
+
+
+def create_item_tables(migration: Migration) -> None:
+    create_schema(migration.target)
+    migration.write_to_both("CREATE TYPE shop.item (name text, options map<text, text>)")
+    migration.write_to_both("CREATE TABLE shop.lines (k int, item frozen<item>, s int static, PRIMARY KEY (k, item))")
+    migration.write_to_both("CREATE TABLE shop.carts (k int PRIMARY KEY, items set<frozen<item>>)")
+
+
+def count_result_rows(session: Session, text: str, *values: object) -> int:
+    statement = session.prepare(text)
+    return sum(len(list(session.execute(statement, [value]))) for value in values)
+
+
+def test_keys_with_unsorted_maps_can_be_read_and_deleted(migration: Migration) -> None:
+    """K73. Sorting the maps also reverses the order of these keys."""
+    items = [("shirt", {"size": str(index), "color": str(9 - index)}) for index in range(10)]
+    create_item_tables(migration)
+    count_result_rows(migration.source, "INSERT INTO shop.lines (k, item, s) VALUES (1, ?, 1)", *items)
+    count_result_rows(migration.source, "INSERT INTO shop.carts (k, items) VALUES (1, ?)", items)
+    migration.run_step("begin")
+    migration.run_step("copy", "--page-size=3")
+
+    def run_application(session: Session) -> tuple[int, int, int]:
+        found_count = count_result_rows(session, "SELECT * FROM shop.lines WHERE k = 1 AND item = ?", *items)
+        count_result_rows(session, "DELETE FROM shop.lines WHERE k = 1 AND item = ?", *items[1:])
+        count_result_rows(session, "UPDATE shop.carts SET items = items - ? WHERE k = 1", items[1:])
+        element_count = len(session.execute("SELECT items FROM shop.carts").one()[0])
+        return found_count, len(list(session.execute("SELECT k FROM shop.lines"))), element_count
+
+    assert run_application(migration.source) == (10, 1, 1)
+    check_promise(run_application(migration.target), (10, 1, 1), "IMPORT.1: found rows, remaining rows and elements")
+
+
+def test_copy_refuses_keys_that_differ_only_in_map_order(migration: Migration) -> None:
+    items = [("shirt", {"size": "L", "color": "red"}), ("shirt", {"color": "red", "size": "L"})]
+    create_item_tables(migration)
+    count_result_rows(migration.source, "INSERT INTO shop.lines (k, item) VALUES (1, ?)", *items)
+    migration.run_step("begin")
+    assert "delete one of them" in migration.run_failing_step("copy", "--page-size=1")
+
+
+def test_row_above_the_read_limit_is_imported(migration: Migration) -> None:
+    """K116."""
+    create_schema(migration.target)
+    migration.write_to_both(
+        "CREATE TABLE shop.books (k int, c int, s int static, m map<int, blob>, PRIMARY KEY (k, c))"
+    )
+    migration.source.execute("UPDATE shop.books SET s = 1, m[0] = 0x00 WHERE k = 1 AND c IN (0, 2)")
+    update = migration.source.prepare("UPDATE shop.books SET m[?] = ? WHERE k = 1 AND c = 1")
+    for index in range(60):
+        migration.source.execute(update, (index, bytes([index]) * (1 << 20)))
+    migration.run_step("begin")
+    assert migration.run_step("copy", "--retry-seconds=20")["differing_row_count"] == 0

@@ -15,14 +15,13 @@ from support.item_table import (
     run_statement,
     start_item_cluster,
 )
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, get_outcome
 from support.waiting import wait_until
 
 SHARD_COUNT = 256
 
 
-@mark_open_bug("K136", is_deterministic=False)
 def test_restore_keeps_acknowledged_writes_of_all_keyspaces_role(
     new_cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -1,6 +1,7 @@
 """Runs `tidemark backup` and `tidemark restore`."""
 
 import json
+import os
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -35,3 +36,24 @@ def start_transfer(
             yield process
         finally:
             process.kill()
+
+
+@contextmanager
+def start_admin_command(
+    cluster: LocalCluster, *arguments: object, index: int = 0, binary: Path = BINARY
+) -> Iterator[subprocess.Popen[str]]:
+    """Yields any command that takes --admin, with stderr in its stdout pipe, and kills it afterwards."""
+    command = [str(argument) for argument in (binary, *arguments, "--admin", cluster.nodes[index].admin_url)]
+    environment = {**os.environ, "TIDEMARK_ADMIN_TOKEN": cluster.admin_token} if cluster.admin_token else None
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env=environment
+    ) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def wait_for_progress(process: subprocess.Popen[str], activity: str) -> None:
+    assert process.stdout
+    assert any(line.startswith(activity) for line in process.stdout), f"the command never reported {activity!r}"

@@ -7,12 +7,14 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
+from cassandra import ConsistencyLevel
 from cassandra.cluster import Session
 from cassandra.concurrent import execute_concurrent
 
-from support.cluster import LocalCluster
+from support.cluster import LocalCluster, make_single_node_options, open_cluster
 from support.rows import read_rows
 
 PARTITION_COUNT = 200
@@ -122,3 +124,24 @@ class Migration:
                 is_stopped.set()
             for writer in writers:
                 writer.result()
+
+
+def create_migration(cluster: LocalCluster, source: LocalCluster, table_definition: str) -> Migration:
+    """Creates the keyspace `shop` with one table in two running Tidemark clusters."""
+    address = [f"--source={source.nodes[0].cql_host}", f"--source-port={source.cql_port}"]
+    sessions = []
+    for side in (cluster, source):
+        options = make_single_node_options(side.nodes[0].cql_host, 60, consistency_level=ConsistencyLevel.QUORUM)
+        sessions.append(side.connect(**options))
+    migration = Migration(cluster, sessions[0], sessions[1], address)
+    migration.write_to_both(SCHEMA[0])
+    migration.write_to_both(f"CREATE TABLE shop.{table_definition}")
+    return migration
+
+
+@contextmanager
+def open_migration(cluster: LocalCluster, source_directory: Path, table_definition: str) -> Iterator[Migration]:
+    """As create_migration, with a new cluster as the source."""
+    with open_cluster(source_directory) as source:
+        source.start(loop_count=1, memory_mib=256)
+        yield create_migration(cluster, source, table_definition)

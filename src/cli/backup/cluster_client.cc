@@ -48,8 +48,8 @@ void ClusterClient::observe_cluster_time(ClockMicros clock_micros) {
   clock_offset_micros_ = clock_micros - count_micros(steady_clock::now().time_since_epoch());
 }
 
-ClockMicros ClusterClient::estimate_cluster_time() const {
-  return clock_offset_micros_ + count_micros(steady_clock::now().time_since_epoch());
+ClockMicros ClusterClient::estimate_cluster_time(MonotonicTime time) const {
+  return clock_offset_micros_ + count_micros(time.time_since_epoch());
 }
 
 ClockMicros ClusterClient::compute_deadline() const {

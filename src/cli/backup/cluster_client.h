@@ -49,7 +49,7 @@ class ClusterClient {
 
   // `clock_micros` is a reading that a node has just returned.
   void observe_cluster_time(ClockMicros clock_micros);
-  [[nodiscard]] ClockMicros estimate_cluster_time() const;
+  [[nodiscard]] ClockMicros estimate_cluster_time(MonotonicTime time = std::chrono::steady_clock::now()) const;
 
   [[nodiscard]] std::string get_cluster_name();
   [[nodiscard]] const AdminClient& get_admin_client() const { return client_; }

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
+#include <array>
 #include <random>
 #include <thread>
 
@@ -15,14 +16,48 @@ using backup::SnapshotRequest;
 
 constexpr const char* kPath = "/v1/backup/snapshot";
 constexpr Duration kStepTimeout = std::chrono::seconds(15);
+constexpr Duration kSlowNodeTimeout = std::chrono::seconds(2);
 constexpr Duration kNoticeTimeout = std::chrono::seconds(2);
 constexpr Duration kRenewalInterval = std::chrono::seconds(15);
+constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
 
 uint64_t generate_id() {
   std::random_device random;
   return std::uniform_int_distribution<uint64_t>(1)(random);
 }
+
+// The replies to one step. Thread-safe.
+class StepReplies {
+ public:
+  using ReplyMap = std::map<std::string, absl::StatusOr<backup::SnapshotReply>>;
+
+  void add_reply(const std::string& address, absl::StatusOr<backup::SnapshotReply> reply) {
+    const MutexLock lock(mutex_);
+    if (reply.ok()) {
+      for (const uint32_t shard : reply->shards()) ++holder_counts_.at(shard);
+    }
+    replies_.emplace(address, std::move(reply));
+    if (std::ranges::min(holder_counts_) > kReplicaCount / 2)
+      deadline_ = std::min(deadline_, std::chrono::steady_clock::now() + kSlowNodeTimeout);
+  }
+
+  bool is_past_deadline() {
+    const MutexLock lock(mutex_);
+    return std::chrono::steady_clock::now() > deadline_;
+  }
+
+  ReplyMap take_replies() {
+    const MutexLock lock(mutex_);
+    return std::exchange(replies_, {});
+  }
+
+ private:
+  Mutex mutex_;
+  ReplyMap replies_ ABSL_GUARDED_BY(mutex_);
+  std::array<size_t, kShardCount> holder_counts_ ABSL_GUARDED_BY(mutex_){};
+  MonotonicTime deadline_ ABSL_GUARDED_BY(mutex_) = MonotonicTime::max();
+};
 
 }  // namespace
 
@@ -71,8 +106,13 @@ backup::SnapshotDescription ClusterSnapshot::describe_snapshot() const {
 
 absl::Status ClusterSnapshot::run_steps() {
   TIDEMARK_RETURN_IF_ERROR(run_step(SnapshotRequest::RECORD_INTENTS).status());
-  TIDEMARK_RETURN_IF_ERROR(run_step(SnapshotRequest::PIN_SHARDS).status());
-  TIDEMARK_ASSIGN_OR_RETURN(const Replies replies, run_step(SnapshotRequest::LIST_BATCHES));
+  TIDEMARK_ASSIGN_OR_RETURN(Replies replies, run_step(SnapshotRequest::PIN_SHARDS));
+  SnapshotRequest request;
+  if (absl::c_all_of(replies, [](const auto& entry) { return entry.second.has_max_version_micros(); })) {
+    for (const auto& [address, reply] : replies)
+      request.set_max_version_micros(std::max(request.max_version_micros(), reply.max_version_micros()));
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(replies, run_step(SnapshotRequest::LIST_BATCHES, request));
   return run_step(SnapshotRequest::MERGE_BATCHES, select_committed_batches(replies)).status();
 }
 
@@ -80,27 +120,44 @@ absl::StatusOr<ClusterSnapshot::Replies> ClusterSnapshot::run_step(SnapshotReque
                                                                    SnapshotRequest request) {
   request.set_snapshot_id(id_);
   request.set_step(step);
-  const std::vector<std::string> addresses = std::exchange(participant_addresses_, {});
-  const auto bodies =
-      client_.get_admin_client().post_to_nodes(addresses, kPath, server::encode_json(request), kStepTimeout);
+  auto results = call_participants(request);
   Replies replies;
   std::string last_error = "no replica is current";
+  participant_addresses_.clear();
   holders_.assign(kShardCount, {});
-  for (size_t index = 0; index < addresses.size(); ++index) {
-    auto reply = server::decode_json<backup::SnapshotReply>(bodies[index]);
+  for (auto& [address, reply] : results) {
     if (!reply.ok()) {
       last_error = std::string(reply.status().message());
       continue;
     }
-    participant_addresses_.push_back(addresses[index]);
-    for (const uint32_t shard : reply->shards()) holders_.at(shard).insert(addresses[index]);
-    replies[addresses[index]] = *std::move(reply);
+    participant_addresses_.push_back(address);
+    for (const uint32_t shard : reply->shards()) holders_.at(shard).insert(address);
+    replies[address] = *std::move(reply);
   }
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     if (!holders_[shard].empty()) continue;
     return absl::UnavailableError(fmt::format("the snapshot failed for shard {}: {}", shard, last_error));
   }
   return replies;
+}
+
+StepReplies::ReplyMap ClusterSnapshot::call_participants(const SnapshotRequest& request) {
+  const auto replies = std::make_shared<StepReplies>();
+  const auto body = std::make_shared<const std::string>(server::encode_json(request));
+  std::erase_if(calls_, [](const auto& call) { return call.wait_for(Duration::zero()) == std::future_status::ready; });
+  const size_t first_index = calls_.size();
+  for (const std::string& address : participant_addresses_) {
+    calls_.push_back(std::async(std::launch::async, [&client = client_, replies, body, address] {
+      auto reply = server::decode_json<backup::SnapshotReply>(
+          client.get_admin_client().post_to_nodes({address}, kPath, *body, kStepTimeout).front());
+      if (reply.ok() && reply->clock_micros() != 0) client.observe_cluster_time(reply->clock_micros());
+      replies->add_reply(address, std::move(reply));
+    }));
+  }
+  for (size_t index = first_index; index < calls_.size() && !replies->is_past_deadline();) {
+    if (calls_[index].wait_for(kPollInterval) == std::future_status::ready) ++index;
+  }
+  return replies->take_replies();
 }
 
 // A batch whose intents all exist is committed. If a holder lacks one, the batch either committed after the shards were

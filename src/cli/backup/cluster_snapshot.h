@@ -36,6 +36,10 @@ class ClusterSnapshot {
   absl::Status run_steps();
   // Runs the step on the nodes that passed the previous one, and updates holders_. Fails if a shard has no holder left.
   absl::StatusOr<Replies> run_step(backup::SnapshotRequest::Step step, backup::SnapshotRequest request = {});
+  // Returns the replies by admin address. Once two replicas of every shard have answered, it waits only briefly for the
+  // other nodes, so that a silent one does not delay the snapshot.
+  std::map<std::string, absl::StatusOr<backup::SnapshotReply>> call_participants(
+      const backup::SnapshotRequest& request);
   [[nodiscard]] backup::SnapshotRequest select_committed_batches(const Replies& replies) const;
   void notify_nodes(backup::SnapshotRequest::Step step) const;
 
@@ -44,6 +48,7 @@ class ClusterSnapshot {
   const std::vector<std::string> asked_addresses_;
   std::vector<std::string> participant_addresses_ = asked_addresses_;
   std::vector<std::set<std::string>> holders_;  // By shard.
+  std::vector<std::future<void>> calls_;        // Those of call_participants. The destructor waits for them.
   std::promise<void> stop_renewing_;
   std::future<void> renewer_;
 };

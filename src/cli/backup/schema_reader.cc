@@ -32,16 +32,29 @@ bool reconcile_tables(backup::Schema& schema) {
   return true;
 }
 
-absl::Status read_pages(ClusterClient& client, backup::SchemaRequest request, backup::Schema& schema) {
+absl::Status read_pages(ClusterClient& client, backup::SchemaRequest request, const SnapshotSchemaSource* source,
+                        backup::Schema& schema) {
+  RequestTarget target{request.shard()};
+  if (source != nullptr) {
+    target.admin_addresses = &source->snapshot.get_holders(request.shard());
+    request.set_snapshot_id(source->snapshot.get_id());
+    request.set_max_removal_micros(client.estimate_cluster_time(source->max_removal_time));
+  }
   do {
     schema.Clear();
     do {
-      TIDEMARK_ASSIGN_OR_RETURN(
-          const auto page, client.call_replica<backup::SchemaPage>({request.shard()}, "/v1/backup/schema", request));
+      TIDEMARK_ASSIGN_OR_RETURN(const auto page,
+                                client.call_replica<backup::SchemaPage>(target, "/v1/backup/schema", request));
+      if (!page.removed_name().empty()) {
+        return absl::AbortedError(
+            fmt::format("the snapshot was delayed, and {} was dropped or truncated meanwhile; start a new backup",
+                        page.removed_name()));
+      }
       client.observe_cluster_time(page.clock_micros());
       schema.MergeFrom(page.schema());
       request.set_cursor(page.next_cursor());
     } while (!request.cursor().empty());
+    request.clear_snapshot_id();  // The snapshot would return the same pages again.
   } while (!reconcile_tables(schema));
   if (!request.keyspace_name().empty()) schema.clear_roles();  // A role of the same name.
   return absl::OkStatus();
@@ -50,7 +63,7 @@ absl::Status read_pages(ClusterClient& client, backup::SchemaRequest request, ba
 }  // namespace
 
 absl::StatusOr<backup::Schema> read_schema(ClusterClient& client, const std::string& keyspace_name,
-                                           RoleSelection role_selection) {
+                                           RoleSelection role_selection, const SnapshotSchemaSource* source) {
   std::vector<backup::SchemaRequest> requests;
   if (!keyspace_name.empty()) {
     requests.emplace_back().set_keyspace_name(keyspace_name);
@@ -64,7 +77,7 @@ absl::StatusOr<backup::Schema> read_schema(ClusterClient& client, const std::str
   }
   std::vector<backup::Schema> parts(requests.size());
   TIDEMARK_RETURN_IF_ERROR(run_parallel_steps("Reading the schema", requests.size(), kThreadCount, [&](size_t index) {
-    return read_pages(client, requests[index], parts[index]);
+    return read_pages(client, requests[index], source, parts[index]);
   }));
   backup::Schema schema;
   for (backup::Schema& part : parts) schema.MergeFrom(std::exchange(part, {}));

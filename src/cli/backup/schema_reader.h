@@ -3,16 +3,22 @@
 #include <string>
 
 #include "backup/backup.pb.h"
-#include "cli/backup/cluster_client.h"
+#include "cli/backup/cluster_snapshot.h"
 
 namespace tidemark::cli {
 
 enum class RoleSelection : bool { kNone, kAll };
 
+// Selects the schema as of the last step of a snapshot.
+struct SnapshotSchemaSource {
+  const ClusterSnapshot& snapshot;
+  MonotonicTime max_removal_time;  // A later drop or truncation that precedes that step fails the read with Aborted.
+};
+
 // Strongly reads the keyspace `keyspace_name`, or all if it is empty, with its tables. The result has no keyspace if
 // there is none of that name. Every table belongs to one of the keyspaces, which defines all of its types.
 absl::StatusOr<backup::Schema> read_schema(ClusterClient& client, const std::string& keyspace_name,
-                                           RoleSelection role_selection);
+                                           RoleSelection role_selection, const SnapshotSchemaSource* source = nullptr);
 
 // Reduces `schema` to one tenant: the keyspace, its tables, and the roles with a grant on it. Those keep only that
 // grant and are not superusers. Returns NotFound if there is no such keyspace.

@@ -18,8 +18,6 @@ using catalog::KeyspaceDescriptor;
 using catalog::RoleDescriptor;
 using catalog::TableDescriptor;
 
-constexpr const char* kLoadingKey = catalog::kRestoreLoadingKey;
-constexpr const char* kLoadedKey = "tidemark_restore_loaded";
 constexpr size_t kChangesPerRequest = 16;
 constexpr size_t kThreadCount = 32;
 
@@ -30,9 +28,20 @@ std::map<std::string, const Descriptor*> index_by_name(const google::protobuf::R
   return index;
 }
 
-// A role keeps its id in its own cluster, and its salted hash when it is restored.
+uint64_t get_original_id(const RoleDescriptor& role) {
+  return role.original_role_id() != 0 ? role.original_role_id() : role.role_id();
+}
+
+// A role that release 0.4 restored has no original id, but has kept its salted hash.
 bool is_same_role(const RoleDescriptor& source, const RoleDescriptor& target) {
-  return source.role_id() == target.role_id() || source.password_hash() == target.password_hash();
+  return get_original_id(source) == get_original_id(target) ||
+         (!source.password_hash().empty() && source.password_hash() == target.password_hash());
+}
+
+bool has_grant(const RoleDescriptor& role, const catalog::Grant& grant) {
+  return absl::c_any_of(role.grants(), [&](const catalog::Grant& other) {
+    return other.keyspace_id() == grant.keyspace_id() && (grant.permissions() & ~other.permissions()) == 0;
+  });
 }
 
 // The attributes determine how the cells of the backup are decoded.
@@ -42,21 +51,29 @@ bool has_same_attributes(const TableDescriptor& source, const TableDescriptor& t
   });
 }
 
+backup::KeyspaceGuard make_guard(const std::string& keyspace_name, uint64_t keyspace_id) {
+  backup::KeyspaceGuard guard;
+  guard.set_name(keyspace_name);
+  guard.set_keyspace_id(keyspace_id);
+  return guard;
+}
+
 }  // namespace
 
-absl::StatusOr<bool> SchemaRestorer::check_target() {
+absl::Status SchemaRestorer::check_target() {
   TIDEMARK_RETURN_IF_ERROR(load_target());
-  const auto is_loaded = [this](const auto& entry) { return get_phase(*entry.second) == Phase::kLoaded; };
-  if (absl::c_any_of(target_keyspaces_, is_loaded)) return false;
+  const bool is_unfinished = absl::c_any_of(target_keyspaces_, [this](const auto& entry) {
+    return get_phase(*entry.second) == Phase::kLoading || get_phase(*entry.second) == Phase::kLoaded;
+  });
   for (const auto& [source_id, keyspace] : target_keyspaces_) {
-    if (get_phase(*keyspace) == Phase::kLoading) continue;
+    if (is_unfinished && get_phase(*keyspace) != Phase::kNone) continue;
     return absl::AlreadyExistsError(fmt::format(
         "the keyspace {} exists; drop it, or restore under another name with --keyspace and --as", keyspace->name()));
   }
-  return true;
+  return absl::OkStatus();
 }
 
-absl::StatusOr<std::map<uint64_t, backup::Store>> SchemaRestorer::create_tables() {
+absl::StatusOr<TargetTables> SchemaRestorer::create_tables() {
   std::vector<SchemaChange> changes;
   for (const KeyspaceDescriptor& keyspace : source_.keyspaces()) {
     if (target_keyspaces_.contains(keyspace.keyspace_id())) continue;
@@ -66,13 +83,19 @@ absl::StatusOr<std::map<uint64_t, backup::Store>> SchemaRestorer::create_tables(
   }
   TIDEMARK_RETURN_IF_ERROR(apply_changes("Creating keyspaces", changes));
   // A client may have taken a name since the first check.
-  TIDEMARK_RETURN_IF_ERROR(check_target().status());
+  TIDEMARK_RETURN_IF_ERROR(check_target());
   if (std::ssize(target_keyspaces_) != source_.keyspaces_size()) return absl::AbortedError("a keyspace was dropped");
+  for (const auto& [source_id, keyspace] : target_keyspaces_) {
+    if (get_phase(*keyspace) == Phase::kFinished) continue;
+    unfinished_keyspaces_[source_id] = make_guard(keyspace->name(), keyspace->keyspace_id());
+  }
 
   changes.clear();
   for (const TableDescriptor& table : source_.tables()) {
     const KeyspaceDescriptor& keyspace = *target_keyspaces_.at(table.keyspace_id());
-    TableDescriptor& created = *changes.emplace_back().mutable_create_table() = table;
+    if (get_phase(keyspace) != Phase::kLoading) continue;
+    *changes.emplace_back().mutable_guard() = unfinished_keyspaces_.at(table.keyspace_id());
+    TableDescriptor& created = *changes.back().mutable_create_table() = table;
     created.set_keyspace_name(keyspace.name());
     created.set_keyspace_id(keyspace.keyspace_id());
   }
@@ -86,7 +109,7 @@ absl::StatusOr<std::map<uint64_t, backup::Store>> SchemaRestorer::create_tables(
   for (const TableDescriptor& table : target_.tables()) {
     target_tables[{table.keyspace_id(), table.name()}] = &table;
   }
-  std::map<uint64_t, backup::Store> stores;
+  TargetTables tables;
   for (const SchemaChange& change : changes) {
     const TableDescriptor& table = change.create_table();
     const auto found = target_tables.find({table.keyspace_id(), table.name()});
@@ -94,9 +117,9 @@ absl::StatusOr<std::map<uint64_t, backup::Store>> SchemaRestorer::create_tables(
       return absl::AbortedError(
           fmt::format("the table {}.{} is missing or differs from the backup's", table.keyspace_name(), table.name()));
     }
-    stores[table.table_id()] = backup::make_store(catalog::get_store_name(*found->second));
+    tables[table.table_id()] = {backup::make_store(catalog::get_store_name(*found->second)), change.guard()};
   }
-  return stores;
+  return tables;
 }
 
 absl::Status SchemaRestorer::finish_keyspaces(backup::Report& report) {
@@ -120,18 +143,13 @@ absl::Status SchemaRestorer::load_target() {
 }
 
 SchemaRestorer::Phase SchemaRestorer::get_phase(const KeyspaceDescriptor& keyspace) const {
-  const auto has_entry = [this, &entries = keyspace.options().replication()](const char* key) {
-    return entries.contains(key) && entries.at(key) == restore_id_;
-  };
-  return has_entry(kLoadedKey) ? Phase::kLoaded : has_entry(kLoadingKey) ? Phase::kLoading : Phase::kNone;
+  const catalog::RestoreMark mark = get_restore_mark(keyspace.options());
+  return mark.restore_id == restore_id_ ? mark.phase : Phase::kNone;
 }
 
 void SchemaRestorer::set_phase(KeyspaceDescriptor& keyspace, Phase phase) const {
   catalog::KeyspaceOptions& options = *keyspace.mutable_options();
-  options.mutable_replication()->erase(kLoadingKey);
-  options.mutable_replication()->erase(kLoadedKey);
-  if (phase == Phase::kNone) return;
-  (*options.mutable_replication())[phase == Phase::kLoading ? kLoadingKey : kLoadedKey] = restore_id_;
+  set_restore_mark(options, {phase, restore_id_});
   // The quota may have been lowered below the number of tables.
   if (phase == Phase::kLoading) options.set_max_table_count(UINT32_MAX);
 }
@@ -139,10 +157,10 @@ void SchemaRestorer::set_phase(KeyspaceDescriptor& keyspace, Phase phase) const 
 absl::Status SchemaRestorer::advance_keyspaces(Phase phase) {
   std::vector<SchemaChange> changes;
   for (const KeyspaceDescriptor& keyspace : source_.keyspaces()) {
-    const auto target = target_keyspaces_.find(keyspace.keyspace_id());
-    if (target == target_keyspaces_.end() || get_phase(*target->second) == Phase::kNone) continue;
+    const auto target = unfinished_keyspaces_.find(keyspace.keyspace_id());
+    if (target == unfinished_keyspaces_.end()) continue;
     KeyspaceDescriptor& altered = *changes.emplace_back().mutable_replace_keyspace_options() = keyspace;
-    altered.set_keyspace_id(target->second->keyspace_id());
+    altered.set_keyspace_id(target->second.keyspace_id());
     set_phase(altered, phase);
   }
   return apply_changes("Finishing keyspaces", changes);
@@ -155,52 +173,78 @@ absl::Status SchemaRestorer::restore_roles(backup::Report& report) {
     if (target_roles.contains(role.name())) continue;
     RoleDescriptor& created = *changes.emplace_back().mutable_create_role() = role;
     keep_elements(*created.mutable_grants(), [](const catalog::Grant& grant) { return grant.keyspace_id() == 0; });
+    created.set_original_role_id(get_original_id(role));
+    // A node of release 0.4 drops the original id, after which nothing identifies a role without a password.
+    if (role.password_hash().empty()) {
+      for (catalog::Grant& grant : translate_grants(role)) *created.add_grants() = std::move(grant);
+    }
+    if (!unfinished_keyspaces_.empty()) *changes.back().mutable_guard() = unfinished_keyspaces_.begin()->second;
   }
   TIDEMARK_RETURN_IF_ERROR(apply_changes("Creating roles", changes));
   // A client may have created a role of the same name while the rows were written.
   if (!source_.roles().empty()) TIDEMARK_RETURN_IF_ERROR(load_target());
   target_roles = index_by_name(target_.roles());
 
-  changes.clear();
+  // Concurrent changes of one role would only make each other time out.
+  std::vector<Changes> sequences;
   for (const RoleDescriptor& role : source_.roles()) {
     const auto target = target_roles.find(role.name());
+    std::vector<catalog::Grant> grants = translate_grants(role);
+    if (target != target_roles.end()) {
+      std::erase_if(grants, [&](const catalog::Grant& grant) { return has_grant(*target->second, grant); });
+      if (grants.empty() && role.password_hash() == target->second->password_hash()) continue;
+    }
     if (target == target_roles.end() || !is_same_role(role, *target->second)) {
       report.add_warnings(
           fmt::format("the role {:?} is not the one in the backup, and received no grant", role.name()));
       continue;
     }
-    for (catalog::Grant& grant : translate_grants(role)) {
-      backup::RoleGrant& change = *changes.emplace_back().mutable_grant_permissions();
+    Changes& sequence = sequences.emplace_back();
+    for (catalog::Grant& grant : grants) {
+      *sequence.emplace_back().mutable_guard() = make_guard(grant.keyspace_name(), grant.keyspace_id());
+      backup::RoleGrant& change = *sequence.back().mutable_grant_permissions();
       change.set_role_name(role.name());
       *change.mutable_grant() = std::move(grant);
     }
   }
-  return apply_changes("Granting permissions", changes);
+  return apply_sequences("Granting permissions", sequences);
 }
 
 std::vector<catalog::Grant> SchemaRestorer::translate_grants(const RoleDescriptor& role) const {
   std::vector<catalog::Grant> grants;
   for (const catalog::Grant& grant : role.grants()) {
-    const auto target = target_keyspaces_.find(grant.keyspace_id());
-    if (target == target_keyspaces_.end() || get_phase(*target->second) == Phase::kNone) continue;
+    const auto target = unfinished_keyspaces_.find(grant.keyspace_id());
+    if (target == unfinished_keyspaces_.end()) continue;
     grants.push_back(grant);
-    grants.back().set_keyspace_name(target->second->name());
-    grants.back().set_keyspace_id(target->second->keyspace_id());
+    grants.back().set_keyspace_name(target->second.name());
+    grants.back().set_keyspace_id(target->second.keyspace_id());
   }
   return grants;
 }
 
-absl::Status SchemaRestorer::apply_changes(std::string_view activity, const std::vector<SchemaChange>& changes) {
-  const size_t request_count = (changes.size() + kChangesPerRequest - 1) / kChangesPerRequest;
-  return run_parallel_steps(activity, request_count, kThreadCount, [&](size_t request_index) {
-    backup::ChangeRequest request;
-    const size_t first_index = request_index * kChangesPerRequest;
-    for (size_t index = first_index; index < std::min(first_index + kChangesPerRequest, changes.size()); ++index) {
-      *request.add_changes() = changes[index];
-    }
+absl::Status SchemaRestorer::apply_changes(std::string_view activity, const Changes& changes) {
+  std::vector<Changes> sequences;
+  sequences.reserve(changes.size());
+  for (const SchemaChange& change : changes) sequences.push_back({change});
+  return apply_sequences(activity, sequences);
+}
+
+absl::Status SchemaRestorer::apply_sequences(std::string_view activity, const std::vector<Changes>& sequences) {
+  const size_t group_count = (sequences.size() + kChangesPerRequest - 1) / kChangesPerRequest;
+  return run_parallel_steps(activity, group_count, kThreadCount, [&](size_t group_index) -> absl::Status {
     // Any node can apply them; the shard only spreads the requests.
-    const RequestTarget target{static_cast<uint32_t>(request_index % kShardCount)};
-    return client_.call_replica<backup::WriteReply>(target, "/v1/restore/schema", request).status();
+    const RequestTarget target{static_cast<uint32_t>(group_index % kShardCount)};
+    const size_t first_index = group_index * kChangesPerRequest;
+    for (size_t change_index = 0;; ++change_index) {
+      backup::ChangeRequest request;
+      for (size_t index = first_index; index < std::min(first_index + kChangesPerRequest, sequences.size()); ++index) {
+        if (change_index < sequences[index].size()) *request.add_changes() = sequences[index][change_index];
+      }
+      if (request.changes().empty()) return absl::OkStatus();
+      TIDEMARK_ASSIGN_OR_RETURN(const auto reply,
+                                client_.call_replica<backup::WriteReply>(target, "/v1/restore/schema", request));
+      if (!reply.refusal().empty()) return absl::AbortedError(reply.refusal());
+    }
   });
 }
 

@@ -18,7 +18,7 @@ struct ShardTask {
   absl::FunctionRef<void(uint64_t)> report_row_count;
 };
 
-absl::StatusOr<backup::ShardFile> download_shard(const ShardTask& task, const std::set<StoreName>& stores) {
+absl::StatusOr<backup::ShardFile> download_shard(const ShardTask& task, const backup::StoreSelection& stores) {
   backup::StoresRequest source;
   source.set_shard(task.target.shard);
   source.set_snapshot_id(task.snapshot_id);

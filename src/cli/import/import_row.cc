@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
+#include <deque>
 
 #include "cql/query/limits.h"
+#include "cql/types/wire.h"
 #include "model/import_state.h"
 #include "model/mutation.h"
 
@@ -15,11 +16,21 @@ namespace {
 constexpr ClockMicros kMicrosPerSecond = 1'000'000;
 // An application's two writes, and the reads of both sides, are not simultaneous.
 constexpr ClockMicros kExpiryToleranceMicros = 60 * kMicrosPerSecond;
+// TTLs are rounded to seconds, and the nodes of the source have their own clocks.
+constexpr ClockMicros kImportedExpiryToleranceMicros = (kMaxTtlReadLatency.count() + 4) * kMicrosPerSecond;
 constexpr size_t kMutationBytes = size_t{64} << 10;
 
 bool is_list_cell(const cql::TableSchema& table, const Cell& cell) {
   return cell.is_element && cell.attribute_id - 1 < table.indexes_by_attribute_id.size() &&
          table.columns[table.indexes_by_attribute_id[cell.attribute_id - 1]].type->kind == cql::TypeKind::kList;
+}
+
+bool are_same_cells(const cql::TableSchema& table, const Cell& first, const Cell& second) {
+  const auto [earlier_expiry, later_expiry] = std::minmax(first.expiry_micros, second.expiry_micros);
+  const bool are_imported = is_import_version(first.version) && is_import_version(second.version);
+  return first.attribute_id == second.attribute_id && first.value == second.value &&
+         (first.element_key == second.element_key || is_list_cell(table, first)) &&
+         later_expiry - earlier_expiry <= (are_imported ? kImportedExpiryToleranceMicros : kExpiryToleranceMicros);
 }
 
 std::vector<Cell> list_cells(const ImportRow& row) {
@@ -47,35 +58,55 @@ MutationBuilder begin_mutation(const cql::TableSchema& table, const ImportRowKey
 }  // namespace
 
 bool have_same_cells(const cql::TableSchema& table, const ImportRow& left, const ImportRow& right) {
-  const auto is_same_cell = [&](const Cell& first, const Cell& second) {
-    const auto [earlier_expiry, later_expiry] = std::minmax(first.expiry_micros, second.expiry_micros);
-    return first.attribute_id == second.attribute_id && first.value == second.value &&
-           (first.element_key == second.element_key || is_list_cell(table, first)) &&
-           later_expiry - earlier_expiry <= kExpiryToleranceMicros;
-  };
+  const auto is_same_cell = [&](const Cell& first, const Cell& second) { return are_same_cells(table, first, second); };
   const std::vector<Cell> left_cells = list_column_cells(left);
   const std::vector<Cell> right_cells = list_column_cells(right);
   return std::equal(left_cells.begin(), left_cells.end(), right_cells.begin(), right_cells.end(), is_same_cell);
 }
 
-void remove_live_list_elements(const cql::TableSchema& table, ImportRow& source, const ImportRow& target) {
-  std::map<AttributeId, std::pair<ptrdiff_t, ptrdiff_t>> live_counts;  // Prepended and appended.
-  for (const Cell& cell : list_cells(target)) {
-    if (!is_list_cell(table, cell) || is_import_version(cell.version)) continue;
-    auto& [prepended_count, appended_count] = live_counts[cell.attribute_id];
-    ++(cell.element_key.starts_with('\0') ? prepended_count : appended_count);
+bool has_list_column(const cql::TableSchema& table) {
+  return std::ranges::any_of(table.columns, [](const cql::Column& column) {
+    return column.type->kind == cql::TypeKind::kList && column.type->is_multi_cell();
+  });
+}
+
+bool has_imported_list(const cql::TableSchema& table, const ImportRow& target) {
+  return std::ranges::any_of(list_cells(target), [&](const Cell& cell) {
+    return is_list_cell(table, cell) && cell.element_key.starts_with('\1') &&
+           is_import_version({cql::decode_number<ClockMicros>(cell.element_key.substr(1, sizeof(ClockMicros)))});
+  });
+}
+
+bool align_list_elements(const cql::TableSchema& table, ImportRow& source, const ImportRow& target) {
+  std::vector<Cell> live_cells = list_cells(target);
+  std::erase_if(live_cells,
+                [&](const Cell& cell) { return !is_list_cell(table, cell) || is_import_version(cell.version); });
+  auto next_live = live_cells.begin();
+  std::deque<std::string> keys;
+  std::vector<Cell> cells;
+  for (Cell cell : list_cells(source)) {
+    const bool has_next = next_live != live_cells.end() && next_live->attribute_id == cell.attribute_id;
+    if (has_next && are_same_cells(table, cell, *next_live)) {
+      ++next_live;
+      continue;
+    }
+    if (is_list_cell(table, cell)) {
+      const bool has_previous = next_live != live_cells.begin() && next_live[-1].attribute_id == cell.attribute_id;
+      // No key precedes a prepended element and also follows all that will be prepended.
+      if (!has_previous && has_next && next_live->element_key.starts_with('\0')) return false;
+      // The inverted time sorts it before the keys that earlier imports derived from the same prefix.
+      std::string& key = keys.emplace_back(has_previous ? std::string(next_live[-1].element_key)
+                                                        : '\1' + cql::encode_number(ClockMicros{0}));
+      key += cql::encode_number(~cell.version.clock_micros) + cql::encode_number(static_cast<uint32_t>(cells.size()));
+      cell.element_key = key;
+    }
+    cells.push_back(cell);
   }
-  std::vector<Cell> cells = list_cells(source);
-  for (const auto& [attribute_id, counts] : live_counts) {
-    const auto [begin, end] =
-        std::equal_range(cells.begin(), cells.end(), Cell{.attribute_id = attribute_id},
-                         [](const Cell& left, const Cell& right) { return left.attribute_id < right.attribute_id; });
-    const bool keeps_elements = counts.first + counts.second < end - begin;
-    cells.erase(keeps_elements ? std::rotate(begin, begin + counts.first, end - counts.second) : begin, end);
-  }
+  if (next_live != live_cells.end()) return false;
   std::string record;
   append_record(record, kCompactStoreFormat, Version{}, cells);
   source.record = std::move(record);
+  return true;
 }
 
 absl::Status append_row_mutations(const cql::TableSchema& table, const ImportRow& row,

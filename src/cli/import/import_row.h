@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,6 +11,9 @@
 
 // The form in which an import writes and compares the rows of both sides.
 namespace tidemark::cli {
+
+// An imported cell expires at most this much earlier than in the source.
+inline constexpr std::chrono::seconds kMaxTtlReadLatency{10};
 
 // Sorts as both sides return their rows.
 struct ImportRowKey {
@@ -28,9 +32,15 @@ struct ImportRow {
 // Whether the rows have the same values and about the same expiry times. Ignores row markers and the keys of lists.
 bool have_same_cells(const cql::TableSchema& table, const ImportRow& left, const ImportRow& right);
 
-// Removes as many elements from each end of the lists of `source` as live writes have added there in `target`. The
-// source has received those writes too, so importing its whole list would repeat them.
-void remove_live_list_elements(const cql::TableSchema& table, ImportRow& source, const ImportRow& target);
+bool has_list_column(const cql::TableSchema& table);
+
+// Whether `target` has a list element that was imported, even if a live write has replaced its value since.
+bool has_imported_list(const cql::TableSchema& table, const ImportRow& target);
+
+// An import cannot replace the list elements that live writes have stored in `target`. This removes them from `source`,
+// and gives its other elements new keys around them, so that importing it makes both lists equal. Returns false,
+// without a change, if `source` does not have those elements in that order.
+[[nodiscard]] bool align_list_elements(const cql::TableSchema& table, ImportRow& source, const ImportRow& target);
 
 // Appends the mutations that store a row of the source. Returns InvalidArgument if one of its values exceeds a write.
 absl::Status append_row_mutations(const cql::TableSchema& table, const ImportRow& row,

@@ -1,6 +1,8 @@
 #include "cli/import/import_target.h"
 
 #include "backup/import.pb.h"
+#include "catalog/catalog.h"
+#include "cql/query/limits.h"
 #include "cql/types/wire.h"
 #include "model/import_state.h"
 #include "model/mutation.h"
@@ -11,6 +13,30 @@ namespace tidemark::cli {
 namespace {
 
 constexpr size_t kRequestBytes = size_t{512} << 10;
+// Exceeds the cost of any one cell.
+constexpr uint32_t kRowCostLimit = cql::kMaxWriteBytes + (uint32_t{1} << 20);
+// Ends a bisection that cannot separate the cells.
+constexpr size_t kMaxPositionBytes = 4096;
+
+// Returns the mean of two cell positions, as fractions in base 256.
+std::string compute_midpoint(std::string start, std::string end) {
+  const size_t size_bytes = std::max(start.size(), end.size()) + 1;
+  start.resize(size_bytes);
+  end.resize(size_bytes);
+  std::string midpoint(size_bytes, '\0');
+  unsigned carry = 0;
+  for (size_t index = size_bytes; index-- > 0; carry >>= 8) {
+    carry += static_cast<uint8_t>(start[index]) + static_cast<uint8_t>(end[index]);
+    midpoint[index] = static_cast<char>(carry);
+  }
+  for (char& byte : midpoint) {
+    const unsigned sum = carry << 8 | static_cast<uint8_t>(byte);
+    byte = static_cast<char>(sum >> 1);
+    carry = sum & 1;
+  }
+  midpoint.erase(midpoint.find_last_not_of('\0') + 1);
+  return midpoint;
+}
 
 }  // namespace
 
@@ -85,29 +111,73 @@ absl::Status ImportTarget::write_mutations(std::vector<std::string> mutations) c
 }
 
 absl::StatusOr<std::vector<ImportRow>> ImportTarget::read_page(const StoreName& store_name, RangeCursor& cursor) const {
+  ReadRequest request{.store_name = store_name,
+                      .first_token = cursor.first_token,
+                      .last_token = cursor.last_token,
+                      .reads_static_cells = true,
+                      .returns_static_only_rows = true,
+                      .row_cost_limit = kRowCostLimit,
+                      .resume_position = cursor.paging_state};
+  absl::StatusOr<Page> page = read_rows(request);
+  for (request.row_limit = 256; absl::IsOutOfRange(page.status()) && request.row_limit > 0; request.row_limit /= 16)
+    page = read_rows(request);
+  if (absl::IsOutOfRange(page.status())) page = read_large_row(std::move(request));
+  TIDEMARK_RETURN_IF_ERROR(page.status());
+  cursor.paging_state = page->resume_position;
+  cursor.is_exhausted = cursor.paging_state.empty();
+  std::erase_if(page->rows, [](const ImportRow& row) { return !row.key.clustering_key && row.record.empty(); });
+  return std::move(page->rows);
+}
+
+absl::StatusOr<ImportTarget::Page> ImportTarget::read_large_row(ReadRequest request) const {
+  request.row_limit = 1;
+  request.cell_ranges.emplace();
+  TIDEMARK_ASSIGN_OR_RETURN(Page page, read_rows(request));
+  if (page.rows.empty()) return page;
+  const ImportRowKey key = std::exchange(page.rows, {}).back().key;
+  request.partition_key = key.partition_key;
+  request.ranges = {make_row_range(key.clustering_key.value_or(""))};
+  request.resume_position.clear();
+  std::map<ImportRowKey, std::vector<std::string>> pieces;
+  for (std::vector<CellRange> ranges{{"", make_value_range(catalog::kMaxAttributeCount + 1).start}}; !ranges.empty();) {
+    const CellRange range = std::move(ranges.back());
+    ranges.pop_back();
+    request.cell_ranges = std::vector{range};
+    absl::StatusOr<Page> piece = read_rows(request);
+    if (absl::IsOutOfRange(piece.status()) && std::max(range.start.size(), range.end.size()) < kMaxPositionBytes) {
+      const std::string midpoint = compute_midpoint(range.start, range.end);
+      ranges.insert(ranges.end(), {{midpoint, range.end}, {range.start, midpoint}});
+      continue;
+    }
+    TIDEMARK_RETURN_IF_ERROR(piece.status());
+    for (ImportRow& row : piece->rows) pieces[row.key].push_back(std::move(row.record));
+  }
+  for (const auto& [row_key, records] : pieces) {
+    page.rows.push_back({row_key});
+    if (!merge_records(std::vector<std::string_view>(records.begin(), records.end()), page.rows.back().record))
+      return absl::InternalError("a node returned a malformed record");
+  }
+  return page;
+}
+
+absl::StatusOr<ImportTarget::Page> ImportTarget::read_rows(const ReadRequest& read) const {
   backup::ImportReadRequest request;
   request.set_shard(to_underlying(shard_id_));
-  request.set_read_request(encode_read_request({.store_name = store_name,
-                                                .first_token = cursor.first_token,
-                                                .last_token = cursor.last_token,
-                                                .reads_static_cells = true,
-                                                .returns_static_only_rows = true,
-                                                .resume_position = cursor.paging_state}));
+  request.set_read_request(encode_read_request(read));
   TIDEMARK_ASSIGN_OR_RETURN(const auto reply, client_.call_replica<backup::ImportReadReply>(
                                                   {to_underlying(shard_id_)}, "/v1/import/read", std::move(request)));
+  if (reply.rows() == kOversizedResult) return absl::OutOfRangeError("a row exceeds the size of a read result");
   ReadResultReader reader(reply.rows());
   std::vector<ImportRow> rows;
   for (ResultRow row; reader.read_row(row);) {
     ImportRowKey key{compute_token(row.partition_key), std::string(row.partition_key)};
-    if (!row.static_cells.empty() && (rows.empty() || rows.back().key < key))
+    if ((row.is_static_only || !row.static_cells.empty()) && (rows.empty() || rows.back().key < key))
       rows.push_back({key, std::string(row.static_cells)});
     key.clustering_key = row.clustering_key;
     if (!row.is_static_only) rows.push_back({std::move(key), std::string(row.cells)});
   }
   if (!reader.is_ok()) return absl::InternalError("a node returned a malformed read result");
-  cursor.paging_state = reader.get_resume_position();
-  cursor.is_exhausted = cursor.paging_state.empty();
-  return rows;
+  return Page{std::move(rows), std::string(reader.get_resume_position())};
 }
 
 }  // namespace tidemark::cli

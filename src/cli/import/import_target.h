@@ -5,6 +5,7 @@
 
 #include "cli/backup/cluster_client.h"
 #include "cli/import/source_table.h"
+#include "model/read_request.h"
 
 namespace tidemark::cli {
 
@@ -35,6 +36,16 @@ class ImportTarget {
   absl::StatusOr<std::vector<ImportRow>> read_page(const StoreName& store_name, RangeCursor& cursor) const;
 
  private:
+  struct Page {
+    std::vector<ImportRow> rows;
+    std::string resume_position;
+  };
+
+  // Returns OutOfRange if the selected cells of a row are too large for one result.
+  [[nodiscard]] absl::StatusOr<Page> read_rows(const ReadRequest& read) const;
+  // Reads the next row of `request` and its static row, in as many cell ranges as they need.
+  [[nodiscard]] absl::StatusOr<Page> read_large_row(ReadRequest request) const;
+
   ClusterClient& client_;
   uint64_t keyspace_id_;
   ShardId shard_id_;

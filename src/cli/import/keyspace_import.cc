@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/mutex.h"
 #include "cli/backup/parallel_steps.h"
 #include "cli/backup/schema_reader.h"
@@ -13,15 +15,39 @@ namespace {
 
 constexpr Duration kProgressInterval = std::chrono::seconds(5);
 constexpr int kMaxListedDifferenceCount = 20;
+// A change of a list is not idempotent. If one side has applied it and the other has not, an import makes the lists
+// equal only until it arrives. An imported list is therefore compared this much later.
+constexpr Duration kDualWriteTimeout = std::chrono::seconds(10);
+constexpr int kMaxConfirmationCount = 4;
+
+// Returns the rows with lists that an interrupted copy wrote after it had saved its progress. Another copy would give
+// their elements other keys than those which live writes have changed.
+absl::StatusOr<ImportRowKeys> find_copied_lists(const cql::TableSchema& table, const ImportTarget& target,
+                                                Token first_token) {
+  ImportRowKeys keys;
+  if (!has_list_column(table)) return keys;
+  for (RangeCursor cursor{first_token, get_last_token(target.get_shard_id())}; !cursor.is_exhausted;) {
+    TIDEMARK_ASSIGN_OR_RETURN(const std::vector<ImportRow> rows, target.read_page(table.store_name, cursor));
+    for (const ImportRow& row : rows) {
+      if (has_imported_list(table, row)) keys.insert(row.key);
+    }
+  }
+  return keys;
+}
 
 absl::Status copy_table(const SourceTable& source, const ImportTarget& target, Token first_token,
                         std::atomic<uint64_t>& row_count) {
   const cql::TableSchema& table = source.get_schema();
+  TIDEMARK_ASSIGN_OR_RETURN(const ImportRowKeys copied_keys, find_copied_lists(table, target, first_token));
+  std::optional<ImportRowKey> static_key;  // A page repeats the static row of the partition that it continues.
   MonotonicTime progress_time = std::chrono::steady_clock::now();
   for (RangeCursor cursor{first_token, get_last_token(target.get_shard_id())}; !cursor.is_exhausted;) {
     TIDEMARK_ASSIGN_OR_RETURN(const std::vector<ImportRow> rows, source.read_page(cursor, target.get_cluster_time()));
     std::vector<std::string> mutations;
-    for (const ImportRow& row : rows) TIDEMARK_RETURN_IF_ERROR(append_row_mutations(table, row, mutations));
+    for (const ImportRow& row : rows) {
+      if (!row.key.clustering_key && std::exchange(static_key, row.key) == row.key) continue;
+      if (!copied_keys.contains(row.key)) TIDEMARK_RETURN_IF_ERROR(append_row_mutations(table, row, mutations));
+    }
     TIDEMARK_RETURN_IF_ERROR(target.write_mutations(std::move(mutations)));
     row_count += std::count_if(rows.begin(), rows.end(), [](const ImportRow& row) { return row.key.clustering_key; });
     if (rows.empty() || std::chrono::steady_clock::now() < progress_time + kProgressInterval) continue;
@@ -85,10 +111,20 @@ absl::Status KeyspaceImport::copy_tables() {
   TIDEMARK_RETURN_IF_ERROR(run_on_shards("Reading the progress", [&](const ImportTarget& target) -> absl::Status {
     ImportProgress& shard_progress = progress[to_underlying(target.get_shard_id())];
     TIDEMARK_ASSIGN_OR_RETURN(shard_progress, target.read_progress());
-    if (!shard_progress.empty()) return absl::OkStatus();
+    return absl::OkStatus();
+  }));
+  const auto is_copied = [this](const ImportProgress& shard_progress) {
+    return std::ranges::none_of(tables_, [&](const SourceTable& table) {
+      const auto entry = shard_progress.find(table.get_schema().store_name);
+      return entry != shard_progress.end() && entry->second.has_value();
+    });
+  };
+  // If some shards have no import and all others are copied, the end of the import was interrupted.
+  const auto idle_count = static_cast<size_t>(std::ranges::count(progress, ImportProgress()));
+  if (idle_count == kShardCount || (idle_count > 0 && !std::ranges::all_of(progress, is_copied))) {
     return absl::FailedPreconditionError(
         "the keyspace's import has not begun, or has ended: see 'tidemark import begin'");
-  }));
+  }
   std::atomic<uint64_t> row_count = 0;
   const auto copy_shard = [&](const ImportTarget& target) -> absl::Status {
     for (const SourceTable& table : tables_) {
@@ -112,6 +148,7 @@ absl::Status KeyspaceImport::compare_tables(ComparisonMode mode) {
     if (report_.differences_size() < kMaxListedDifferenceCount) report_.add_differences(std::move(description));
   };
   std::atomic<uint64_t> row_count = 0;
+  std::vector<std::map<const SourceTable*, ImportRowKeys>> unconfirmed_keys(kShardCount);
   const auto compare_shard = [&](const ImportTarget& target) -> absl::Status {
     ImportProgress progress;
     if (mode == ComparisonMode::kImportsAgain) {
@@ -119,12 +156,32 @@ absl::Status KeyspaceImport::compare_tables(ComparisonMode mode) {
     }
     for (const SourceTable& table : tables_) {
       const bool is_imported = progress.contains(table.get_schema().store_name);
-      TIDEMARK_RETURN_IF_ERROR(
+      TIDEMARK_ASSIGN_OR_RETURN(
+          ImportRowKeys keys,
           compare_table(table, target, is_imported ? mode : ComparisonMode::kReadOnly, row_count, report_row));
+      if (!keys.empty()) unconfirmed_keys[to_underlying(target.get_shard_id())][&table] = std::move(keys);
     }
     return absl::OkStatus();
   };
+  const auto confirm_shard = [&](const ImportTarget& target) -> absl::Status {
+    auto& shard_keys = unconfirmed_keys[to_underlying(target.get_shard_id())];
+    for (const auto& [table, previous_keys] : std::exchange(shard_keys, {})) {
+      TIDEMARK_ASSIGN_OR_RETURN(ImportRowKeys keys, compare_rows(*table, target, mode, previous_keys, report_row));
+      if (!keys.empty()) shard_keys[table] = std::move(keys);
+    }
+    return absl::OkStatus();
+  };
+  const auto has_lists = [](const SourceTable& table) { return has_list_column(table.get_schema()); };
+  if (mode == ComparisonMode::kImportsAgain && std::ranges::any_of(tables_, has_lists))
+    std::this_thread::sleep_for(kDualWriteTimeout);
   TIDEMARK_RETURN_IF_ERROR(run_on_shards("Comparing", compare_shard, &row_count));
+  for (int count = 1; std::ranges::any_of(unconfirmed_keys, [](const auto& keys) { return !keys.empty(); }); ++count) {
+    if (count == kMaxConfirmationCount) mode = ComparisonMode::kReadOnly;
+    std::this_thread::sleep_for(kDualWriteTimeout);
+    TIDEMARK_RETURN_IF_ERROR(run_on_shards("Comparing lists again", confirm_shard));
+  }
+  // A column or field that the source has gained meanwhile was neither copied nor compared.
+  for (const SourceTable& table : tables_) TIDEMARK_RETURN_IF_ERROR(table.check_schema());
   report_.set_compared_row_count(static_cast<double>(row_count));
   return absl::OkStatus();
 }

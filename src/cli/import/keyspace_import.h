@@ -25,7 +25,7 @@ class KeyspaceImport {
   absl::Status open_source();
 
   absl::Status begin_import();
-  // Returns FailedPrecondition, having copied nothing, unless the import has begun in every shard.
+  // Returns FailedPrecondition, having copied nothing, unless the import is open in every shard or about to end.
   absl::Status copy_tables();
   absl::Status compare_tables(ComparisonMode mode);
   absl::Status end_import();

@@ -203,12 +203,17 @@ absl::StatusOr<SourcePage> SourceClient::try_query(const std::string& body) {
     connection = std::make_unique<Connection>(options_.hosts[connection_count_++ % options_.hosts.size()]);
     TIDEMARK_RETURN_IF_ERROR(connection->open_session(options_));
   }
+  const MonotonicTime request_time = std::chrono::steady_clock::now();
   TIDEMARK_ASSIGN_OR_RETURN(const std::string result, connection->exchange_frames(Opcode::kQuery, body));
+  const Duration latency = std::chrono::steady_clock::now() - request_time;
   {
     const MutexLock lock(mutex_);
     idle_connections_.push_back(std::move(connection));
   }
-  return decode_page(result);
+  TIDEMARK_ASSIGN_OR_RETURN(SourcePage page, decode_page(result));
+  page.request_time = request_time;
+  page.latency = latency;
+  return page;
 }
 
 void SourceClient::throttle_rows(size_t row_count) {

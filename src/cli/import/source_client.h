@@ -30,7 +30,9 @@ struct SourcePage {
 
   std::vector<std::string> type_options;  // The protocol's [option] of each column.
   std::vector<Row> rows;
-  std::string paging_state;  // Empty after the last page.
+  std::string paging_state;    // Empty after the last page.
+  MonotonicTime request_time;  // Of the attempt that succeeded.
+  Duration latency{};
 };
 
 // Queries a server of the native protocol v4, such as Cassandra. Thread-safe; blocks.

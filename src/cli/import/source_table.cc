@@ -18,6 +18,9 @@ using cql::Column;
 using cql::ColumnKind;
 using cql::TypeKind;
 
+// The n-th read of a page with TTLs may take n times this long.
+constexpr Duration kTtlLatencyStep = std::chrono::seconds(2);
+
 // Encodes the values of one row as docs/formats/keys.md describes.
 class RecordBuilder {
  public:
@@ -38,7 +41,9 @@ class RecordBuilder {
     for (size_t index = 0; index < ttls.size(); ++index) {
       const cql::Value& last_component = components[index * stride + stride - 1];
       if (!last_component.is_present()) continue;
-      const std::string_view key = components[index * stride].bytes;
+      const bool has_key = type.kind == TypeKind::kSet || type.kind == TypeKind::kMap;
+      const std::string key =
+          has_key ? cql::normalize_value(*type.parameters[0], components[index * stride].bytes) : "";
       std::string bytes;
       if (column.has_key_scales) {
         std::string scales;
@@ -63,7 +68,11 @@ class RecordBuilder {
              cql::encode_number(ttl_seconds));
   }
 
-  std::string finish_record() {
+  // Returns nullopt if two elements have the same key.
+  std::optional<std::string> finish_record() {
+    const auto get_position = [](const Cell& cell) { return std::pair(cell.attribute_id, cell.element_key); };
+    std::ranges::sort(cells_, {}, get_position);
+    if (std::ranges::adjacent_find(cells_, {}, get_position) != cells_.end()) return std::nullopt;
     std::string record;
     append_record(record, kCompactStoreFormat, Version{}, cells_);
     return record;
@@ -110,10 +119,11 @@ ImportRowKey encode_key(const cql::TableSchema& schema, const SourcePage::Row& v
   std::string clustering_key;
   for (size_t index = schema.partition_key_count; index < schema.get_key_count(); ++index) {
     const Column& column = schema.columns[index];
-    const std::optional<std::string>& value = values[index];
-    if (!value) return key;
-    cql::append_ordered(clustering_key, *column.type, *value, column.is_descending);
-    if (column.has_key_scales) cql::append_decimal_scales(clustering_scales, *column.type, *value);
+    const std::optional<std::string>& source_value = values[index];
+    if (!source_value) return key;
+    const std::string value = cql::normalize_value(*column.type, *source_value);
+    cql::append_ordered(clustering_key, *column.type, value, column.is_descending);
+    if (column.has_key_scales) cql::append_decimal_scales(clustering_scales, *column.type, value);
   }
   key.clustering_key = std::move(clustering_key);
   return key;
@@ -143,6 +153,10 @@ SourceTable::SourceTable(SourceClient& client, std::shared_ptr<const cql::TableS
     ttl_indexes_[column.index] = selectors.size();
     selectors.push_back(fmt::format("ttl({})", selectors[column.index]));
   }
+  selectors.push_back(token_text_);
+  needs_sorting_ = std::ranges::any_of(schema_->columns, [](const Column& column) {
+    return column.kind == ColumnKind::kClustering && cql::needs_normalization(*column.type);
+  });
   select_text_ = fmt::format("SELECT {} FROM {}.{}", fmt::join(selectors, ", "),
                              cql::quote_identifier(schema_->keyspace), cql::quote_identifier(schema_->name));
 }
@@ -151,8 +165,7 @@ absl::StatusOr<SourceTable> SourceTable::open_table(SourceClient& client,
                                                     std::shared_ptr<const cql::TableSchema> schema,
                                                     bool reads_collection_ttls) {
   SourceTable table(client, std::move(schema), reads_collection_ttls);
-  TIDEMARK_RETURN_IF_ERROR(table.check_columns());
-  TIDEMARK_RETURN_IF_ERROR(table.check_types());
+  TIDEMARK_RETURN_IF_ERROR(table.check_schema());
   return table;
 }
 
@@ -178,18 +191,22 @@ absl::Status SourceTable::check_columns() const {
                                        : make_mismatch_error(schema_->columns[missing - is_in_source.begin()].name);
 }
 
-absl::Status SourceTable::check_types() const {
+absl::Status SourceTable::check_schema() const {
+  TIDEMARK_RETURN_IF_ERROR(check_columns());
   const absl::StatusOr<SourcePage> page = client_->read_page(fmt::format("{} WHERE {} = 0", select_text_, token_text_));
   if (absl::IsInvalidArgument(page.status())) {
     return absl::FailedPreconditionError(
         fmt::format("table {:?}: {}; before Cassandra 5, collections need --ignore-collection-ttls", schema_->name,
                     std::string(page.status().message())));
   }
-  TIDEMARK_RETURN_IF_ERROR(page.status());
+  return page.ok() ? check_types(*page) : page.status();
+}
+
+absl::Status SourceTable::check_types(const SourcePage& page) const {
   for (const Column& column : schema_->columns) {
     std::string option;
     cql::append_type_option(option, *column.type);
-    if (option != page->type_options.at(column.index)) return make_mismatch_error(column.name);
+    if (option != page.type_options.at(column.index)) return make_mismatch_error(column.name);
   }
   return absl::OkStatus();
 }
@@ -200,18 +217,65 @@ absl::Status SourceTable::make_mismatch_error(std::string_view column_name) cons
                   column_name, schema_->name));
 }
 
-absl::StatusOr<std::vector<ImportRow>> SourceTable::read_page(RangeCursor& cursor, ClockMicros now_micros) const {
+absl::Status SourceTable::make_duplicate_error(Token token) const {
+  return absl::FailedPreconditionError(
+      fmt::format("table {:?}, token {}: two rows or elements of the source have keys that are equal once the sets and "
+                  "maps in them are sorted; delete one of them",
+                  schema_->name, token));
+}
+
+absl::StatusOr<SourcePage> SourceTable::read_timely_page(const RangeCursor& cursor) const {
   const std::string text = fmt::format("{0} WHERE {1} >= {2} AND {1} <= {3}", select_text_, token_text_,
                                        cursor.first_token, cursor.last_token);
-  TIDEMARK_ASSIGN_OR_RETURN(const SourcePage page, client_->read_page(text, cursor.paging_state));
+  const auto has_ttl = [this](const SourcePage::Row& values) {
+    return std::ranges::any_of(schema_->columns, [&](const Column& column) {
+      const size_t ttl_index = ttl_indexes_[column.index];
+      const std::optional<std::string>& ttl = values.at(ttl_index);
+      if (ttl_index == 0 || !ttl) return false;
+      return !column.type->is_multi_cell() ||
+             std::ranges::any_of(cql::split_value({.kind = TypeKind::kList}, *ttl), &cql::Value::is_present);
+    });
+  };
+  for (Duration max_latency = kTtlLatencyStep; max_latency <= kMaxTtlReadLatency; max_latency += kTtlLatencyStep) {
+    TIDEMARK_ASSIGN_OR_RETURN(SourcePage page, client_->read_page(text, cursor.paging_state));
+    if (page.latency <= max_latency || std::ranges::none_of(page.rows, has_ttl)) return page;
+  }
+  return absl::UnavailableError(fmt::format(
+      "table {:?}: the source answers too slowly to keep the TTLs; lower --page-size or --concurrency", schema_->name));
+}
+
+absl::StatusOr<std::vector<ImportRow>> SourceTable::read_page(RangeCursor& cursor, ClockMicros now_micros) const {
+  const MonotonicTime start_time = std::chrono::steady_clock::now();
+  TIDEMARK_ASSIGN_OR_RETURN(const SourcePage page, read_timely_page(cursor));
+  TIDEMARK_RETURN_IF_ERROR(check_types(page));
   cursor.paging_state = page.paging_state;
   cursor.is_exhausted = page.paging_state.empty();
-  std::vector<ImportRow> rows;
+  std::vector<ImportRow> rows = std::exchange(cursor.pending_rows, {});
+  TIDEMARK_RETURN_IF_ERROR(
+      append_rows(page, now_micros + (page.request_time - start_time) / std::chrono::microseconds(1), rows));
+  if (!needs_sorting_ || rows.empty()) return rows;
+  if (!cursor.is_exhausted) {
+    const auto last_partition =
+        std::ranges::lower_bound(rows, rows.back().key.token, {}, [](const ImportRow& row) { return row.key.token; });
+    std::vector<ImportRow> complete_rows(std::move_iterator(rows.begin()), std::move_iterator{last_partition});
+    rows.erase(rows.begin(), last_partition);
+    cursor.pending_rows = std::exchange(rows, std::move(complete_rows));
+  }
+  std::ranges::stable_sort(rows, {}, &ImportRow::key);
+  const auto duplicate = std::ranges::adjacent_find(rows, [](const ImportRow& left, const ImportRow& right) {
+    return left.key.clustering_key && left.key == right.key;
+  });
+  if (duplicate != rows.end()) return make_duplicate_error(duplicate->key.token);
+  return rows;
+}
+
+absl::Status SourceTable::append_rows(const SourcePage& page, ClockMicros read_micros,
+                                      std::vector<ImportRow>& rows) const {
   std::optional<std::string> partition_key;
   for (const SourcePage::Row& values : page.rows) {
     std::string scales;
     ImportRowKey key = encode_key(*schema_, values, scales);
-    if (key.token < cursor.first_token || key.token > cursor.last_token) {
+    if (key.token != cql::decode_number<Token>(values.back().value_or(""))) {
       return absl::FailedPreconditionError(fmt::format(
           "table {:?} has a partition key that hashes differently here, such as a user type that ends with null",
           schema_->name));
@@ -225,18 +289,21 @@ absl::StatusOr<std::vector<ImportRow>> SourceTable::read_page(RangeCursor& curso
       }
     };
     if (std::exchange(partition_key, key.partition_key) != key.partition_key) {
-      RecordBuilder builder(now_micros, std::nullopt);
+      RecordBuilder builder(read_micros, std::nullopt);
       add_columns(builder, ColumnKind::kStatic);
-      if (std::string record = builder.finish_record(); !record.empty())
-        rows.push_back({{key.token, key.partition_key}, std::move(record)});
+      std::optional<std::string> record = builder.finish_record();
+      if (!record) return make_duplicate_error(key.token);
+      if (!record->empty()) rows.push_back({{key.token, key.partition_key}, *std::move(record)});
     }
     if (!key.clustering_key) continue;
-    RecordBuilder builder(now_micros, schema_->has_clustering_scales ? std::optional(scales) : std::nullopt);
+    RecordBuilder builder(read_micros, schema_->has_clustering_scales ? std::optional(scales) : std::nullopt);
     add_columns(builder, ColumnKind::kRegular);
     builder.add_row_marker(schema_->default_ttl_seconds);
-    rows.push_back({std::move(key), builder.finish_record()});
+    std::optional<std::string> record = builder.finish_record();
+    if (!record) return make_duplicate_error(key.token);
+    rows.push_back({std::move(key), *std::move(record)});
   }
-  return rows;
+  return absl::OkStatus();
 }
 
 }  // namespace tidemark::cli

@@ -13,6 +13,7 @@ struct RangeCursor {
   Token last_token = 0;  // Inclusive, and in the same shard.
   std::string paging_state;
   bool is_exhausted = false;
+  std::vector<ImportRow> pending_rows;  // Read from the source, but not returned until their partition is complete.
 };
 
 // Reads one table of the source as cells of the table of that name here. Thread-safe.
@@ -25,21 +26,30 @@ class SourceTable {
 
   [[nodiscard]] const cql::TableSchema& get_schema() const { return *schema_; }
 
-  // Returns the next page, in order. Its first static row may repeat the last of the previous page. `now_micros` is the
-  // cluster time, from which the remaining TTLs count.
+  // Repeats the checks of open_table.
+  [[nodiscard]] absl::Status check_schema() const;
+
+  // Returns the next rows, possibly none, in order. The first static row may repeat the last of the previous page.
+  // `now_micros` is the cluster time. Returns FailedPrecondition if the source has keys that cannot be stored here.
   absl::StatusOr<std::vector<ImportRow>> read_page(RangeCursor& cursor, ClockMicros now_micros) const;
 
  private:
   SourceTable(SourceClient& client, std::shared_ptr<const cql::TableSchema> schema, bool reads_collection_ttls);
 
   [[nodiscard]] absl::Status check_columns() const;
-  [[nodiscard]] absl::Status check_types() const;
+  [[nodiscard]] absl::Status check_types(const SourcePage& page) const;
+  // Repeats a slow read of TTLs, since the time from which they count is unknown.
+  [[nodiscard]] absl::StatusOr<SourcePage> read_timely_page(const RangeCursor& cursor) const;
+  [[nodiscard]] absl::Status append_rows(const SourcePage& page, ClockMicros read_micros,
+                                         std::vector<ImportRow>& rows) const;
+  [[nodiscard]] absl::Status make_duplicate_error(Token token) const;
   [[nodiscard]] absl::Status make_mismatch_error(std::string_view column_name) const;
 
   SourceClient* client_;
   std::shared_ptr<const cql::TableSchema> schema_;
-  std::string select_text_;  // Selects every column, then the TTLs.
+  std::string select_text_;  // Selects every column, then the TTLs, then the token.
   std::string token_text_;
+  bool needs_sorting_ = false;       // Normalized clustering keys may be in another order than in the source.
   std::vector<size_t> ttl_indexes_;  // In a result row, by column. Zero: none.
 };
 

@@ -12,6 +12,8 @@ namespace tidemark::cli {
 namespace {
 
 constexpr int kRecheckCount = 8;
+// Most dual writes that are in flight end before this round. An import of one would repeat a change of a list.
+constexpr int kFirstListImportRound = 2;
 constexpr Backoff kRecheckBackoff{std::chrono::milliseconds(50), std::chrono::seconds(1)};
 // Differing rows are checked again in groups of this many, or of this size.
 constexpr size_t kMaxPendingRowCount = 1000;
@@ -82,6 +84,17 @@ class TableComparison {
     return resolve_differences(std::move(differences));
   }
 
+  absl::Status compare_rows(const ImportRowKeys& keys) {
+    for (auto key = keys.begin(); key != keys.end();) {
+      Differences candidates;
+      while (key != keys.end() && candidates.size() < kMaxPendingRowCount) candidates.try_emplace(*key++);
+      TIDEMARK_RETURN_IF_ERROR(resolve_differences(std::move(candidates)));
+    }
+    return absl::OkStatus();
+  }
+
+  ImportRowKeys take_unconfirmed_keys() { return std::move(unconfirmed_keys_); }
+
  private:
   using PairVisitor = absl::FunctionRef<absl::Status(const ImportRowKey& key, RowPair rows)>;
 
@@ -123,14 +136,19 @@ class TableComparison {
     return differences;
   }
 
-  // Imports the rows that have not changed since `previous`. `read_micros` precedes the read of `differences`.
+  // Imports the rows that have not changed since `previous`, and also the others of a table with lists, whose changes
+  // may never pause. `read_micros` precedes the read of `differences`.
   [[nodiscard]] absl::Status import_stable_rows(const Differences& differences, const Differences& previous,
-                                                ClockMicros read_micros) const {
+                                                ClockMicros read_micros) {
     std::vector<std::string> mutations;
     for (auto [key, rows] : differences) {
-      if (!are_same_rows(rows.source, previous.at(key).source) || !are_same_rows(rows.target, previous.at(key).target))
+      if (has_lists_) {
+        if (rows.source && rows.target && !align_list_elements(table_, *rows.source, *rows.target)) continue;
+        unconfirmed_keys_.insert(key);
+      } else if (!are_same_rows(rows.source, previous.at(key).source) ||
+                 !are_same_rows(rows.target, previous.at(key).target)) {
         continue;
-      if (rows.source && rows.target) remove_live_list_elements(table_, *rows.source, *rows.target);
+      }
       if (rows.source) TIDEMARK_RETURN_IF_ERROR(append_row_mutations(table_, *rows.source, mutations));
       mutations.push_back(make_removal_mutation(table_, key, make_import_version(read_micros)));
     }
@@ -144,9 +162,11 @@ class TableComparison {
       const Differences previous = std::move(differences);
       TIDEMARK_ASSIGN_OR_RETURN(differences, read_again(previous));
       if (mode_ == ComparisonMode::kReadOnly || round + 1 == kRecheckCount) continue;
+      if (has_lists_ && round < kFirstListImportRound) continue;
       TIDEMARK_RETURN_IF_ERROR(import_stable_rows(differences, previous, read_micros));
     }
     for (const auto& [key, rows] : differences) {
+      unconfirmed_keys_.erase(key);
       report_row_(fmt::format("table {:?}, token {}: a {} {}", table_.name, key.token,
                               key.clustering_key ? "row" : "static row",
                               !rows.target  ? "is only in the source"
@@ -161,13 +181,25 @@ class TableComparison {
   const ImportTarget& target_;
   ComparisonMode mode_;
   absl::FunctionRef<void(std::string)> report_row_;
+  const bool has_lists_ = has_list_column(table_);
+  ImportRowKeys unconfirmed_keys_;
 };
 
 }  // namespace
 
-absl::Status compare_table(const SourceTable& source, const ImportTarget& target, ComparisonMode mode,
-                           std::atomic<uint64_t>& row_count, absl::FunctionRef<void(std::string)> report_row) {
-  return TableComparison(source, target, mode, report_row).compare_shard(row_count);
+absl::StatusOr<ImportRowKeys> compare_table(const SourceTable& source, const ImportTarget& target, ComparisonMode mode,
+                                            std::atomic<uint64_t>& row_count,
+                                            absl::FunctionRef<void(std::string)> report_row) {
+  TableComparison comparison(source, target, mode, report_row);
+  TIDEMARK_RETURN_IF_ERROR(comparison.compare_shard(row_count));
+  return comparison.take_unconfirmed_keys();
+}
+
+absl::StatusOr<ImportRowKeys> compare_rows(const SourceTable& source, const ImportTarget& target, ComparisonMode mode,
+                                           const ImportRowKeys& keys, absl::FunctionRef<void(std::string)> report_row) {
+  TableComparison comparison(source, target, mode, report_row);
+  TIDEMARK_RETURN_IF_ERROR(comparison.compare_rows(keys));
+  return comparison.take_unconfirmed_keys();
 }
 
 }  // namespace tidemark::cli

@@ -5,6 +5,7 @@
 #include "base/fan_in.h"
 #include "base/status_macros.h"
 #include "catalog/catalog.h"
+#include "catalog/restore_mark.h"
 #include "cql/error.h"
 #include "cql/query/limits.h"
 #include "cql/query/outcome_error.h"
@@ -61,6 +62,17 @@ TermCompiler make_compiler(StatementPlan& plan, size_t table_index) {
   const PlannedTable& table = plan.tables[table_index];
   return {*table.schema, table.cached_table ? &table.cached_table->keyspace->descriptor : nullptr, plan.bind_columns,
           plan.size};
+}
+
+// A keyspace is loading from its creation on, so a cached descriptor that permits writes is never too old for this.
+absl::Status check_writable(const PlannedTable& table) {
+  if (!table.cached_table ||
+      get_restore_mark(table.cached_table->keyspace->descriptor.options()).phase != catalog::RestorePhase::kLoading) {
+    return absl::OkStatus();
+  }
+  return make_unavailable_error(
+      Consistency::kQuorum,
+      fmt::format("Keyspace {} takes no writes until its restore is complete", table.schema->keyspace));
 }
 
 bool have_same_columns(const std::vector<ColumnSpecification>& left, const std::vector<ColumnSpecification>& right) {
@@ -122,7 +134,9 @@ absl::Status StatementPlanner::build_plan(const Statement& statement, StatementP
     append_rows_metadata(plan.result_metadata, plan.result_columns, {}, false);
   }
   for (const WriteSyntax& write : syntax.writes) {
-    TermCompiler compiler = make_compiler(plan, statement.find_access(write.table));
+    const size_t table_index = statement.find_access(write.table);
+    TIDEMARK_RETURN_IF_ERROR(check_writable(plan.tables[table_index]));
+    TermCompiler compiler = make_compiler(plan, table_index);
     TIDEMARK_ASSIGN_OR_RETURN(plan.writes.emplace_back(), plan_write(write, compiler));
   }
   return absl::OkStatus();

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/status_macros.h"
+#include "catalog/restore_mark.h"
 #include "cql/error.h"
 #include "cql/types/wire.h"
 
@@ -197,7 +198,10 @@ absl::Status apply_keyspace_properties(const Properties& properties, const Topol
     if (name == "replication") {
       TIDEMARK_ASSIGN_OR_RETURN(TextMap replication, parse_text_map(name, value));
       TIDEMARK_RETURN_IF_ERROR(check_replication(replication));
+      const catalog::RestoreMark mark = get_restore_mark(options);
       *options.mutable_replication() = {replication.begin(), replication.end()};
+      // A client cannot set a mark, but can abandon a restore in order to write to the incomplete keyspace.
+      set_restore_mark(options, mark.phase == catalog::RestorePhase::kLoading ? catalog::RestoreMark() : mark);
       if (replication["class"] == "NetworkTopologyStrategy") replication["class"] = get_replication(topology)["class"];
       has_no_effect |= replication != get_replication(topology);
     } else if (name == "durable_writes") {

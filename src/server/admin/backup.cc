@@ -10,8 +10,10 @@
 #include "base/status_macros.h"
 #include "catalog/descriptor_records.h"
 #include "catalog/paxos/register_client.h"
+#include "catalog/paxos/register_rows.h"
 #include "server/admin/loop_call.h"
 #include "server/admin/node_snapshot.h"
+#include "storage/rows/page_reader.h"
 
 namespace tidemark::server {
 namespace {
@@ -21,6 +23,8 @@ using replication::ReadLevel;
 
 // A reply ends after the page that reaches this size or backup::kBlockDuration.
 constexpr size_t kBlockBytes = size_t{2} << 20;
+// Distinguishes a record cursor in ScanPosition.resume_position from the position of a node of release 0.3.
+constexpr std::string_view kCursorPrefix = "record_cursor:";
 
 template <typename Request>
 absl::StatusOr<std::shared_ptr<const backup::ShardView>> find_view(const NodeHandles& node, const Request& request) {
@@ -29,13 +33,47 @@ absl::StatusOr<std::shared_ptr<const backup::ShardView>> find_view(const NodeHan
   return snapshot->get_view(shard_id);
 }
 
+// Returns the time of the last drop or truncation, or zero.
+ClockMicros get_removal_micros(const catalog::KeyspaceDescriptor& keyspace) {
+  return keyspace.keyspace_id() != 0 && !catalog::is_visible(keyspace) ? keyspace.change_micros() : 0;
+}
+
+ClockMicros get_removal_micros(const catalog::TableDescriptor& table) {
+  if (table.state() != catalog::OBJECT_STATE_LIVE) return table.generation() == 0 ? 0 : table.change_micros();
+  return table.generation() > 1 ? table.generation_start().clock_micros() : 0;
+}
+
+ClockMicros get_removal_micros(const catalog::RoleDescriptor& /*role*/) { return 0; }
+
 template <typename Descriptor>
-absl::Status append_descriptor(const catalog::RegisterRow& row, DescriptorKind kind,
+absl::Status append_descriptor(const catalog::RegisterRow& row, DescriptorKind kind, ClockMicros& removal_micros,
                                google::protobuf::RepeatedPtrField<Descriptor>& descriptors) {
   if (!catalog::has_kind(row.key.name, kind)) return absl::OkStatus();
   TIDEMARK_ASSIGN_OR_RETURN(Descriptor descriptor, catalog::parse_descriptor<Descriptor>(row.record));
+  removal_micros = get_removal_micros(descriptor);
   if (catalog::is_visible(descriptor)) descriptors.Add(std::move(descriptor));
   return absl::OkStatus();
+}
+
+absl::StatusOr<catalog::RegisterPage> read_registers(const NodeHandles& node, const catalog::RegisterScan& scan,
+                                                     uint64_t snapshot_id) {
+  if (snapshot_id == 0) {
+    const LoopHandles& handles = node.loops[get_loop_index(scan.shard_id, node.loops.size())];
+    return wait_for_callback<absl::StatusOr<catalog::RegisterPage>>(handles.loop, [&](auto on_done) {
+      catalog::RegisterClient(handles.loop, handles.router)
+          .list_registers(scan, ReadLevel::kStrong, std::move(on_done));
+    });
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(const auto snapshot, node.backup_snapshots->renew_snapshot(snapshot_id));
+  TIDEMARK_ASSIGN_OR_RETURN(const auto shard, snapshot->get_schema_shard(scan.shard_id));
+  TIDEMARK_ASSIGN_OR_RETURN(const ReadRequest request,
+                            decode_read_request(catalog::make_scan_request(kDescriptorStore, scan)));
+  absl::StatusOr<std::string> rows;
+  TIDEMARK_RETURN_IF_ERROR(shard->read_records([&](storage::RecordSource& source) {
+    rows = storage::read_page(source, scan.shard_id, request);
+    return rows.status();
+  }));
+  return catalog::decode_register_page(rows);
 }
 
 absl::StatusOr<std::unique_ptr<backup::ShardCopier>> create_copier(const NodeHandles& node,
@@ -73,17 +111,18 @@ absl::StatusOr<backup::SchemaPage> read_schema_page(const NodeHandles& node, con
   TIDEMARK_ASSIGN_OR_RETURN(scan.shard_id, parse_shard_id(request.shard()));
   if (!request.keyspace_name().empty()) scan.partition = request.keyspace_name();
   if (request.reads_only_roles()) scan.names = make_row_range(std::string(1, to_underlying(DescriptorKind::kRole)));
-  const LoopHandles& handles = node.loops[get_loop_index(scan.shard_id, node.loops.size())];
-  const auto registers = wait_for_callback<absl::StatusOr<catalog::RegisterPage>>(handles.loop, [&](auto on_done) {
-    catalog::RegisterClient(handles.loop, handles.router).list_registers(scan, ReadLevel::kStrong, std::move(on_done));
-  });
+  const auto registers = read_registers(node, scan, request.snapshot_id());
   TIDEMARK_RETURN_IF_ERROR(registers.status());
   backup::SchemaPage page;
   backup::Schema& schema = *page.mutable_schema();
   for (const catalog::RegisterRow& row : registers->rows) {
-    TIDEMARK_RETURN_IF_ERROR(append_descriptor(row, DescriptorKind::kKeyspace, *schema.mutable_keyspaces()));
-    TIDEMARK_RETURN_IF_ERROR(append_descriptor(row, DescriptorKind::kTable, *schema.mutable_tables()));
-    TIDEMARK_RETURN_IF_ERROR(append_descriptor(row, DescriptorKind::kRole, *schema.mutable_roles()));
+    ClockMicros removal_micros = 0;
+    TIDEMARK_RETURN_IF_ERROR(
+        append_descriptor(row, DescriptorKind::kKeyspace, removal_micros, *schema.mutable_keyspaces()));
+    TIDEMARK_RETURN_IF_ERROR(append_descriptor(row, DescriptorKind::kTable, removal_micros, *schema.mutable_tables()));
+    TIDEMARK_RETURN_IF_ERROR(append_descriptor(row, DescriptorKind::kRole, removal_micros, *schema.mutable_roles()));
+    if (request.max_removal_micros() != 0 && removal_micros > request.max_removal_micros())
+      page.set_removed_name(catalog::describe_key(row.key));
   }
   page.set_next_cursor(registers->next_cursor);
   TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros now_micros, read_cluster_time(node));
@@ -124,6 +163,8 @@ absl::StatusOr<backup::RowsReply> read_row_block(const NodeHandles& node, const 
   backup::ScanPosition start_position;
   start_position.set_first_token(get_first_token(static_cast<ShardId>(request.shard())));
   backup::ScanPosition position = request.has_position() ? request.position() : start_position;
+  if (position.resume_position().starts_with(kCursorPrefix))
+    position.set_record_cursor(position.resume_position().substr(kCursorPrefix.size()));
   backup::RowBlockWriter writer;
   const MonotonicTime end_time = std::chrono::steady_clock::now() + backup::kBlockDuration;
   backup::RowsReply reply;
@@ -137,8 +178,8 @@ absl::StatusOr<backup::RowsReply> read_row_block(const NodeHandles& node, const 
   int store_index = 0;
   while (store_index < request.stores_size() && preceding_bytes + writer.get_size_bytes() < kBlockBytes &&
          std::chrono::steady_clock::now() < end_time) {
-    const StoreName store_name = backup::get_store_name(request.stores(store_index));
-    TIDEMARK_ASSIGN_OR_RETURN(const bool is_exhausted, view->copy_page(store_name, now_micros, position, writer));
+    TIDEMARK_ASSIGN_OR_RETURN(const bool is_exhausted,
+                              view->copy_page(request.stores(store_index), now_micros, position, writer));
     if (!is_exhausted) continue;
     ++store_index;
     position = start_position;
@@ -148,6 +189,8 @@ absl::StatusOr<backup::RowsReply> read_row_block(const NodeHandles& node, const 
   TIDEMARK_RETURN_IF_ERROR(finish_block(*reply.mutable_block()));
   reply.set_finished_store_count(store_index);
   reply.set_node_id(to_underlying(node.config.node_id));
+  if (!request.separates_tables() && !position.record_cursor().empty())
+    position.set_resume_position(std::string(kCursorPrefix) + position.record_cursor());
   *reply.mutable_position() = std::move(position);
   return reply;
 }

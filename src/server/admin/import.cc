@@ -81,9 +81,11 @@ absl::StatusOr<backup::ImportWriteReply> write_import_mutations(const NodeHandle
   TIDEMARK_RETURN_IF_ERROR(check_store(node, *store_name));
   TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros start_micros, read_cluster_time(node));
   if (store_name != kImportStore) TIDEMARK_RETURN_IF_ERROR(check_hold(node, shard_id, *store_name));
-  TIDEMARK_RETURN_IF_ERROR(write_until_deadline(node, shard_id,
-                                                {request.mutations().begin(), request.mutations().end()},
-                                                start_micros + kImportLeaseSeconds * ClockMicros{1'000'000}));
+  ClockMicros deadline_micros = start_micros + kImportLeaseSeconds * ClockMicros{1'000'000};
+  if (request.deadline_micros() != 0)
+    deadline_micros = std::min<ClockMicros>(deadline_micros, request.deadline_micros());
+  TIDEMARK_RETURN_IF_ERROR(
+      write_until_deadline(node, shard_id, {request.mutations().begin(), request.mutations().end()}, deadline_micros));
   return backup::ImportWriteReply();
 }
 

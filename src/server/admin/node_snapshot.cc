@@ -4,9 +4,11 @@
 #include <fmt/format.h>
 
 #include <set>
+#include <thread>
 
 #include "base/loop_assignment.h"
 #include "base/status_macros.h"
+#include "model/mutation.h"
 #include "server/admin/loop_call.h"
 
 namespace tidemark::server {
@@ -21,6 +23,8 @@ using PinnedPointer = std::unique_ptr<storage::PinnedShard>;
 constexpr int kReadAttemptCount = 2;
 // Of the memory limit.
 constexpr size_t kIntentMemoryDivisor = 8;
+constexpr Duration kVersionWaitTimeout = std::chrono::seconds(5);
+constexpr Duration kVersionPollInterval = std::chrono::milliseconds(5);
 
 // Returns the shards whose replica on this node serves an empty strong read, so that its store holds every
 // acknowledged write.
@@ -70,6 +74,20 @@ std::shared_ptr<ShardView> make_view(PinningReplica& replica) {
   return std::make_shared<ShardView>(replica.status.shard_id, replica.shard.get(), replica.status.closed_micros);
 }
 
+absl::Status wait_for_cluster_time(const NodeHandles& node, ClockMicros clock_micros) {
+  const MonotonicTime deadline = std::chrono::steady_clock::now() + kVersionWaitTimeout;
+  while (node.clock.read_clock().value_or(0) <= clock_micros) {
+    if (std::chrono::steady_clock::now() > deadline)
+      return absl::UnavailableError(fmt::format("the node's clock has not passed the version {}", clock_micros));
+    std::this_thread::sleep_for(kVersionPollInterval);
+  }
+  return absl::OkStatus();
+}
+
+Version get_version(std::string_view mutation) {
+  return read_mutation_header(mutation).value_or(MutationHeader{}).version;
+}
+
 absl::Status make_stale_error(const NodeHandles& node) {
   return absl::UnavailableError(
       fmt::format("node {} has no current replica, or reaches no second one", to_underlying(node.config.node_id)));
@@ -90,15 +108,19 @@ absl::StatusOr<backup::SnapshotReply> NodeSnapshot::run_step(const NodeHandles& 
       break;
     case SnapshotRequest::PIN_SHARDS:
       pin_shards(node);
+      reply.set_max_version_micros(recorder_->get_max_version_micros());
       break;
     case SnapshotRequest::LIST_BATCHES:
-      TIDEMARK_RETURN_IF_ERROR(list_batches(node, reply));
+      TIDEMARK_RETURN_IF_ERROR(list_batches(node, request, reply));
       break;
     default:
+      pin_schema(node);
+      TIDEMARK_RETURN_IF_ERROR(merge_mutations());
       TIDEMARK_RETURN_IF_ERROR(merge_batches(request));
   }
   if (views_.empty()) return make_stale_error(node);
   ++finished_step_;
+  reply.set_clock_micros(node.clock.read_clock().value_or(0));
   for (const auto& [shard_id, view] : views_) reply.add_shards(to_underlying(shard_id));
   return reply;
 }
@@ -107,6 +129,12 @@ absl::StatusOr<std::shared_ptr<const ShardView>> NodeSnapshot::get_view(ShardId 
   const MutexLock lock(mutex_);
   if (finished_step_ == SnapshotRequest::MERGE_BATCHES && views_.contains(shard_id)) return views_.at(shard_id);
   return absl::UnavailableError(fmt::format("the node's snapshot lacks shard {}", to_underlying(shard_id)));
+}
+
+absl::StatusOr<std::shared_ptr<storage::PinnedShard>> NodeSnapshot::get_schema_shard(ShardId shard_id) {
+  TIDEMARK_RETURN_IF_ERROR(get_view(shard_id).status());
+  const MutexLock lock(mutex_);
+  return schema_shards_.at(shard_id);
 }
 
 absl::Status NodeSnapshot::record_intents(const NodeHandles& node) {
@@ -124,6 +152,7 @@ absl::Status NodeSnapshot::record_intents(const NodeHandles& node) {
 
 void NodeSnapshot::pin_shards(const NodeHandles& node) {
   remove_stale_replicas(node);
+  recorder_->start_mutations();
   for (PinningReplica& replica : pin_replicas(node, [this](ShardId shard_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
          return views_.contains(shard_id);
        })) {
@@ -132,13 +161,26 @@ void NodeSnapshot::pin_shards(const NodeHandles& node) {
   std::erase_if(views_, [](const auto& entry) { return entry.second == nullptr; });
 }
 
-absl::Status NodeSnapshot::list_batches(const NodeHandles& node, backup::SnapshotReply& reply) {
+// A write that was acknowledged before one of the snapshot's writes started has a lower version, and the strong reads
+// start after its acknowledgement. It is therefore pinned or recorded.
+absl::Status NodeSnapshot::list_batches(const NodeHandles& node, const SnapshotRequest& request,
+                                        backup::SnapshotReply& reply) {
+  TIDEMARK_RETURN_IF_ERROR(wait_for_cluster_time(node, request.max_version_micros()));
   remove_stale_replicas(node);
-  TIDEMARK_ASSIGN_OR_RETURN(backup::IntentRecorder::Recording recording,
-                            std::exchange(recorder_, nullptr)->take_recording());
-  std::erase_if(views_, [&](const auto& entry) { return recording.incomplete_shards[to_underlying(entry.first)]; });
-  intents_ = std::move(recording.intents);
-  for (const auto& [version, shard_intents] : intents_) {
+  TIDEMARK_ASSIGN_OR_RETURN(recording_, recorder_->take_recording());
+  const auto is_later = [&](const Version& version) { return version.clock_micros > request.max_version_micros(); };
+  for (auto& [shard_id, mutations] : recording_.mutations)
+    std::erase_if(mutations, [&](const std::string& mutation) { return is_later(get_version(mutation)); });
+  if (request.has_max_version_micros())
+    std::erase_if(recording_.intents, [&](const auto& entry) { return is_later(entry.first); });
+  const auto& incomplete_shards = recording_.incomplete_shards;
+  std::erase_if(views_, [&](const auto& entry) { return incomplete_shards[to_underlying(entry.first)]; });
+  for (const auto& [version, shard_intents] : recording_.intents) {
+    for (const auto& [shard_id, intent] : shard_intents) {
+      if (!request.has_max_version_micros() || !recording_.overflowed_shards[to_underlying(shard_id)]) continue;
+      return absl::ResourceExhaustedError(
+          "the writes beside logged batches during the snapshot exceed the node's buffer; raise memory_limit_mib");
+    }
     const std::vector<ShardId>& shard_ids = shard_intents.begin()->second.shard_ids;
     const auto lacks_intent = [this, &recorded = shard_intents](ShardId shard_id) ABSL_EXCLUSIVE_LOCKS_REQUIRED(
                                   mutex_) { return views_.contains(shard_id) && !recorded.contains(shard_id); };
@@ -150,18 +192,42 @@ absl::Status NodeSnapshot::list_batches(const NodeHandles& node, backup::Snapsho
   return absl::OkStatus();
 }
 
+void NodeSnapshot::pin_schema(const NodeHandles& node) {
+  remove_stale_replicas(node);
+  for (PinningReplica& replica : pin_replicas(node, [](ShardId /*shard_id*/) { return true; }))
+    schema_shards_[replica.status.shard_id] = replica.shard.get();
+  std::erase_if(views_, [this](const auto& entry)
+                            ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return !schema_shards_.contains(entry.first); });
+}
+
+// Merges the recorded mutations that are no batch parts. A replica can apply a part before its intent, but has applied
+// the intent by the strong read of pin_schema.
+absl::Status NodeSnapshot::merge_mutations() {
+  TIDEMARK_ASSIGN_OR_RETURN(const auto later_recording, std::exchange(recorder_, nullptr)->take_recording());
+  std::erase_if(views_,
+                [&](const auto& entry) { return later_recording.incomplete_shards[to_underlying(entry.first)]; });
+  for (const auto& [shard_id, view] : views_) {
+    for (const std::string& mutation : std::exchange(recording_.mutations[shard_id], {})) {
+      const Version version = get_version(mutation);
+      if (!recording_.intents.contains(version) && !later_recording.intents.contains(version))
+        TIDEMARK_RETURN_IF_ERROR(view->merge_part(mutation));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status NodeSnapshot::merge_batches(const SnapshotRequest& request) {
   for (const std::string& version : request.batch_versions()) {
     ByteReader reader(version);
-    const auto found = intents_.find(read_version(reader));
-    if (found == intents_.end()) continue;
+    const auto found = recording_.intents.find(read_version(reader));
+    if (found == recording_.intents.end()) continue;
     for (const auto& [shard_id, intent] : found->second) {
       if (!views_.contains(shard_id)) continue;
       for (const batch::Part& part : intent.parts)
         TIDEMARK_RETURN_IF_ERROR(views_.at(shard_id)->merge_part(part.mutation));
     }
   }
-  intents_.clear();
+  recording_ = {};
   return absl::OkStatus();
 }
 

@@ -31,13 +31,18 @@ class NodeSnapshot {
   // Returns Unavailable unless all steps have succeeded for the shard.
   absl::StatusOr<std::shared_ptr<const backup::ShardView>> get_view(ShardId shard_id);
 
+  // Returns the shard as of the last step, whose descriptors define all cells of the views. Fails as get_view does.
+  absl::StatusOr<std::shared_ptr<storage::PinnedShard>> get_schema_shard(ShardId shard_id);
+
   FileJob& get_file_job(ShardId shard_id) { return file_jobs_[to_underlying(shard_id)]; }
 
  private:
   absl::Status record_intents(const NodeHandles& node) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void pin_shards(const NodeHandles& node) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  absl::Status list_batches(const NodeHandles& node, backup::SnapshotReply& reply)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status list_batches(const NodeHandles& node, const backup::SnapshotRequest& request,
+                            backup::SnapshotReply& reply) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void pin_schema(const NodeHandles& node) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status merge_mutations() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status merge_batches(const backup::SnapshotRequest& request) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void remove_stale_replicas(const NodeHandles& node) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
@@ -46,7 +51,8 @@ class NodeSnapshot {
   int finished_step_ ABSL_GUARDED_BY(mutex_) = backup::SnapshotRequest::RENEW;
   std::map<ShardId, std::shared_ptr<backup::ShardView>> views_ ABSL_GUARDED_BY(mutex_);  // Null before PIN_SHARDS.
   std::shared_ptr<backup::IntentRecorder> recorder_ ABSL_GUARDED_BY(mutex_);
-  backup::RecordedIntents intents_ ABSL_GUARDED_BY(mutex_);
+  backup::IntentRecorder::Recording recording_ ABSL_GUARDED_BY(mutex_);  // Taken in LIST_BATCHES.
+  std::map<ShardId, std::shared_ptr<storage::PinnedShard>> schema_shards_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace tidemark::server

@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 #include <thread>
 
 #include "backup/row_block.h"
+#include "backup/timeouts.h"
 #include "base/concurrent_steps.h"
 #include "base/loop_assignment.h"
 #include "base/status_macros.h"
+#include "catalog/restore_mark.h"
 #include "model/mutation.h"
 #include "model/token.h"
 #include "server/admin/backup.h"
@@ -19,13 +22,39 @@ namespace {
 
 using backup::SchemaChange;
 using catalog::Conditional;
+using catalog::RestorePhase;
 using replication::Outcome;
+using std::chrono::steady_clock;
 
 constexpr size_t kConcurrentChangeCount = 16;
 // Per request. More would only queue ahead of the tenants' writes, and time out on a slow disk.
 constexpr size_t kMaxPendingWriteCount = 512;
 constexpr size_t kMaxPendingBytes = size_t{512} << 10;
 constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+// How long writes start with one version. Replicas refuse it once it is older than their closed timestamp lag.
+constexpr Duration kRoundDuration = std::chrono::seconds(2);
+// A request that has made progress returns after this time.
+constexpr Duration kPartialWriteDuration = std::chrono::seconds(5);
+
+constexpr ClockMicros count_micros(Duration duration) { return duration / std::chrono::microseconds(1); }
+
+// Makes the catalog refuse a change that would undo a later DROP, REVOKE or ALTER.
+class RestoreStatement final : public catalog::Statement {
+ public:
+  explicit RestoreStatement(ClockMicros start_micros) : start_micros_(start_micros) {}
+
+  std::optional<ClockMicros> find_start_micros() override { return start_micros_; }
+  [[nodiscard]] Duration get_age() const override { return steady_clock::now() - arrival_time_; }
+  [[nodiscard]] bool is_delayed() const override { return true; }
+  void rule_out_store_writes(const StoreName& /*store_name*/, ClockMicros /*max_micros*/,
+                             Callback<bool> on_done) override {
+    on_done(false);
+  }
+
+ private:
+  ClockMicros start_micros_;
+  MonotonicTime arrival_time_ = steady_clock::now();
+};
 
 absl::Status check_deadline(const NodeHandles& node, ClockMicros deadline_micros) {
   TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros now_micros, read_cluster_time(node));
@@ -39,59 +68,107 @@ absl::Status run_steps_on_loop(net::EventLoop& loop, size_t step_count, size_t m
       loop, [&](StatusCallback on_done) { run_steps(step_count, max_concurrency, step, std::move(on_done)); });
 }
 
-void apply_change(catalog::Catalog& catalog, const SchemaChange& change, catalog::ChangeCallback on_done) {
+absl::Status make_phase_error(const std::string& keyspace_name) {
+  return absl::AbortedError(
+      fmt::format("the keyspace {} was dropped, altered, or completed by another run of this restore", keyspace_name));
+}
+
+// Yields Aborted unless the keyspace is in `phase`.
+void check_guard(catalog::Catalog& catalog, const backup::KeyspaceGuard& guard, RestorePhase phase,
+                 StatusCallback on_done) {
+  catalog.load_keyspace(
+      guard.name(), catalog::Freshness::kStrong,
+      [guard, phase, on_done = std::move(on_done)](const absl::StatusOr<catalog::KeyspacePointer>& keyspace) mutable {
+        if (!keyspace.ok() && !absl::IsNotFound(keyspace.status())) return on_done(keyspace.status());
+        const bool is_in_phase = keyspace.ok() && (*keyspace)->descriptor.keyspace_id() == guard.keyspace_id() &&
+                                 get_restore_mark((*keyspace)->descriptor.options()).phase == phase;
+        on_done(is_in_phase ? absl::OkStatus() : make_phase_error(guard.name()));
+      });
+}
+
+absl::Status advance_phase(const catalog::KeyspaceDescriptor& requested, catalog::KeyspaceOptions& options) {
+  const RestorePhase phase = get_restore_mark(options).phase;
+  catalog::RestoreMark next_mark = get_restore_mark(requested.options());
+  if (phase == RestorePhase::kNone) return make_phase_error(requested.name());
+  // The command of release 0.4 finishes a keyspace by removing its mark.
+  if (next_mark.phase == RestorePhase::kNone) next_mark.phase = RestorePhase::kFinished;
+  if (phase >= next_mark.phase) return absl::OkStatus();
+  set_restore_mark(options, next_mark);
+  if (phase == RestorePhase::kLoading && options.max_table_count() == UINT32_MAX) {
+    options.clear_max_table_count();
+    if (requested.options().has_max_table_count()) options.set_max_table_count(requested.options().max_table_count());
+  }
+  return absl::OkStatus();
+}
+
+void apply_change(catalog::Catalog& catalog, const SchemaChange& change, const catalog::StatementPointer& statement,
+                  catalog::ChangeCallback on_done) {
   switch (change.change_case()) {
     case SchemaChange::kCreateKeyspace:
-      return catalog.create_keyspace(change.create_keyspace(), Conditional::kYes, std::move(on_done));
+      return catalog.create_keyspace(change.create_keyspace(), Conditional::kYes, std::move(on_done), statement);
     case SchemaChange::kReplaceKeyspaceOptions: {
       const catalog::KeyspaceDescriptor& keyspace = change.replace_keyspace_options();
-      auto replace_options = [new_options = keyspace.options()](catalog::KeyspaceOptions& options) {
-        options = new_options;
-        return absl::OkStatus();
-      };
-      return catalog.alter_keyspace(keyspace.name(), keyspace.keyspace_id(), replace_options, std::move(on_done));
+      return catalog.alter_keyspace(keyspace.name(), keyspace.keyspace_id(), std::bind_front(advance_phase, keyspace),
+                                    std::move(on_done));
     }
     case SchemaChange::kCreateTable:
-      return catalog.create_table(change.create_table(), Conditional::kYes, std::move(on_done));
+      return catalog.create_table(change.create_table(), Conditional::kYes, std::move(on_done), statement);
     case SchemaChange::kCreateRole:
-      return catalog.create_role(change.create_role(), Conditional::kYes, std::move(on_done));
+      return catalog.create_role(change.create_role(), Conditional::kYes, std::move(on_done), statement);
     case SchemaChange::kGrantPermissions:
       return catalog.grant_permissions(change.grant_permissions().role_name(), change.grant_permissions().grant(),
-                                       std::move(on_done));
+                                       std::move(on_done), statement);
     case SchemaChange::CHANGE_NOT_SET:
       on_done(absl::InvalidArgumentError("a schema change is empty or of an unknown kind"));
   }
 }
 
-void write_mutation(cql::Database& database, ShardId shard_id, std::string mutation, ClockMicros deadline_micros,
-                    Callback<replication::WriteResult> on_done) {
-  const MutationHeader header = read_mutation_header(mutation).value_or(MutationHeader{});
-  if (!is_system_store(header.store_name)) shard_id = get_partition_shard(header.partition_key);
-  const std::optional<clock::AssignedVersion> assigned = database.assign_current_version();
-  if (!assigned || assigned->version.clock_micros > deadline_micros) return on_done({Outcome::kUnavailable});
-  stamp_mutation(mutation, assigned->version);
-  database.write_mutation(*assigned, shard_id, std::move(mutation), std::move(on_done));
-}
+// Stamps and writes one mutation, on the loop.
+using MutationWriter = absl::FunctionRef<void(std::string mutation, Callback<replication::WriteResult> on_done)>;
 
-// Writes `mutations`, `window_size` at a time, until one fails, and removes those that were acknowledged.
-absl::Status write_mutations(const LoopHandles& handles, ShardId shard_id, std::vector<std::string>& mutations,
-                             size_t window_size, ClockMicros deadline_micros) {
+// Writes the nonempty `mutations`, `window_size` at a time, until one fails or kRoundDuration has passed, and clears
+// those that were acknowledged. A failure halves `window_size`. Returns the number of leading ones that are now empty.
+absl::StatusOr<size_t> write_round(net::EventLoop& loop, std::span<std::string> mutations, size_t& window_size,
+                                   MutationWriter write_mutation) {
+  const MonotonicTime end_time = steady_clock::now() + kRoundDuration;
   bool has_failed = false;
   const auto write_step = [&](size_t index, StatusCallback on_done) {
-    if (has_failed) return on_done(absl::OkStatus());
-    write_mutation(handles.database, shard_id, mutations[index], deadline_micros,
-                   [&, index, on_done = std::move(on_done)](const replication::WriteResult& result) mutable {
-                     const Outcome outcome = result.outcome;
-                     if (outcome == Outcome::kSuccess) mutations[index].clear();
-                     has_failed |= outcome != Outcome::kSuccess;
-                     on_done(outcome == Outcome::kFenced
-                                 ? absl::FailedPreconditionError("a table was dropped or truncated meanwhile")
-                                 : absl::OkStatus());
-                   });
+    if (has_failed || mutations[index].empty() || steady_clock::now() > end_time) return on_done(absl::OkStatus());
+    write_mutation(mutations[index], [&, index,
+                                      on_done = std::move(on_done)](const replication::WriteResult& result) mutable {
+      const Outcome outcome = result.outcome;
+      if (outcome == Outcome::kSuccess) mutations[index].clear();
+      has_failed |= outcome != Outcome::kSuccess;
+      on_done(outcome == Outcome::kFenced ? absl::FailedPreconditionError("a table was dropped or truncated meanwhile")
+                                          : absl::OkStatus());
+    });
   };
-  absl::Status status = run_steps_on_loop(handles.loop, mutations.size(), window_size, write_step);
-  std::erase(mutations, std::string());
-  return status;
+  TIDEMARK_RETURN_IF_ERROR(run_steps_on_loop(loop, mutations.size(), window_size, write_step));
+  if (has_failed) {
+    window_size = (window_size + 1) / 2;
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+  return static_cast<size_t>(std::ranges::find_if_not(mutations, &std::string::empty) - mutations.begin());
+}
+
+absl::StatusOr<backup::WriteReply> make_write_reply(const absl::Status& status) {
+  if (!status.ok() && !absl::IsAborted(status)) return status;
+  backup::WriteReply reply;
+  reply.set_refusal(std::string(status.message()));
+  return reply;
+}
+
+// Returns a version below that of every write that clients can make to the keyspaces of `request`.
+absl::StatusOr<Version> choose_row_version(const NodeHandles& node, const LoopHandles& handles,
+                                           const backup::WriteRequest& request) {
+  TIDEMARK_RETURN_IF_ERROR(check_deadline(node, request.deadline_micros()));
+  TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros now_micros, read_cluster_time(node));
+  TIDEMARK_RETURN_IF_ERROR(run_steps_on_loop(handles.loop, request.guards_size(), kMaxPendingWriteCount,
+                                             [&](size_t index, StatusCallback on_done) {
+                                               check_guard(handles.catalog, request.guards(static_cast<int>(index)),
+                                                           RestorePhase::kLoading, std::move(on_done));
+                                             }));
+  return Version{.clock_micros = now_micros - count_micros(backup::kRestoredVersionAge)};
 }
 
 size_t compute_window_size(const std::vector<std::string>& mutations) {
@@ -104,23 +181,38 @@ size_t compute_window_size(const std::vector<std::string>& mutations) {
 
 absl::StatusOr<backup::WriteReply> apply_schema_changes(const NodeHandles& node, const backup::ChangeRequest& request) {
   const LoopHandles& handles = node.loops.back();
-  TIDEMARK_RETURN_IF_ERROR(run_steps_on_loop(
-      handles.loop, request.changes_size(), kConcurrentChangeCount, [&](size_t index, StatusCallback on_done) {
-        if (absl::Status status = check_deadline(node, request.deadline_micros()); !status.ok()) return on_done(status);
-        apply_change(handles.catalog, request.changes(static_cast<int>(index)), discard_value(std::move(on_done)));
-      }));
-  return backup::WriteReply();
+  TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros now_micros, read_cluster_time(node));
+  const auto statement = std::make_shared<RestoreStatement>(
+      std::min<ClockMicros>(now_micros, request.deadline_micros() - count_micros(backup::kRequestDeadline)));
+  const auto run_change = [&](size_t index, StatusCallback on_done) {
+    const SchemaChange& change = request.changes(static_cast<int>(index));
+    auto on_checked = [&, on_done = std::move(on_done)](absl::Status status) mutable {
+      status.Update(check_deadline(node, request.deadline_micros()));
+      if (!status.ok()) return on_done(status);
+      apply_change(handles.catalog, change, statement, discard_value(std::move(on_done)));
+    };
+    if (!change.has_guard()) return on_checked(absl::OkStatus());
+    check_guard(handles.catalog, change.guard(),
+                change.has_create_table() ? RestorePhase::kLoading : RestorePhase::kLoaded, std::move(on_checked));
+  };
+  return make_write_reply(run_steps_on_loop(handles.loop, request.changes_size(), kConcurrentChangeCount, run_change));
 }
 
 absl::Status write_until_deadline(const NodeHandles& node, ShardId shard_id, std::vector<std::string> mutations,
                                   ClockMicros deadline_micros) {
   const LoopHandles& handles = node.loops[get_loop_index(shard_id, node.loops.size())];
-  for (size_t window_size = compute_window_size(mutations);; window_size = (window_size + 1) / 2) {
+  const auto write_mutation = [&](std::string mutation, Callback<replication::WriteResult> on_done) {
+    const std::optional<clock::AssignedVersion> assigned = handles.database.assign_current_version();
+    if (!assigned || assigned->version.clock_micros > deadline_micros) return on_done({Outcome::kUnavailable});
+    stamp_mutation(mutation, assigned->version);
+    handles.database.write_mutation(*assigned, shard_id, std::move(mutation), std::move(on_done));
+  };
+  size_t window_size = compute_window_size(mutations);
+  for (size_t written_count = 0; written_count < mutations.size();) {
     TIDEMARK_RETURN_IF_ERROR(check_deadline(node, deadline_micros));
-    TIDEMARK_RETURN_IF_ERROR(write_mutations(handles, shard_id, mutations, window_size, deadline_micros));
-    if (mutations.empty()) return absl::OkStatus();
-    std::this_thread::sleep_for(kRetryDelay);
+    TIDEMARK_ASSIGN_OR_RETURN(written_count, write_round(handles.loop, mutations, window_size, write_mutation));
   }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<backup::WriteReply> write_row_block(const NodeHandles& node, const backup::WriteRequest& request) {
@@ -132,9 +224,26 @@ absl::StatusOr<backup::WriteReply> write_row_block(const NodeHandles& node, cons
                                                      request.block().read_time_micros() - now_micros));
   }
   TIDEMARK_ASSIGN_OR_RETURN(backup::BlockMutations block, backup::decode_row_block(request, now_micros));
-  TIDEMARK_RETURN_IF_ERROR(write_until_deadline(node, shard_id, std::move(block.mutations), request.deadline_micros()));
+  const LoopHandles& handles = node.loops[get_loop_index(shard_id, node.loops.size())];
+  const MonotonicTime return_time = steady_clock::now() + kPartialWriteDuration;
   backup::WriteReply reply;
   reply.set_row_count(block.row_count);
+  size_t window_size = compute_window_size(block.mutations);
+  for (size_t written_count = 0; written_count < block.mutations.size();) {
+    if (request.has_start_offset() && written_count > 0 && steady_clock::now() > return_time) {
+      reply.set_next_offset(block.offsets[written_count]);
+      break;
+    }
+    const absl::StatusOr<Version> version = choose_row_version(node, handles, request);
+    if (!version.ok()) return make_write_reply(version.status());
+    const auto write_mutation = [&](std::string mutation, Callback<replication::WriteResult> on_done) {
+      stamp_mutation(mutation, *version);
+      const ShardId row_shard_id =
+          get_partition_shard(read_mutation_header(mutation).value_or(MutationHeader{}).partition_key);
+      handles.router.write_mutation(row_shard_id, {std::move(mutation), version->clock_micros}, std::move(on_done));
+    };
+    TIDEMARK_ASSIGN_OR_RETURN(written_count, write_round(handles.loop, block.mutations, window_size, write_mutation));
+  }
   return reply;
 }
 

@@ -4,8 +4,8 @@
 #include "server/admin/node_handles.h"
 
 // The endpoints of `tidemark restore` (backup/backup.proto). Both block and are idempotent; after an error any part of
-// the request may have taken effect. The request's deadline keeps a node that was paused from applying it after the
-// restore has ended.
+// the request may have taken effect. However long a request stalls, it undoes no later write or statement:
+// the node chooses its version or start time first, and then confirms with a strong read that its phase still lasts.
 namespace tidemark::server {
 
 absl::StatusOr<backup::WriteReply> apply_schema_changes(const NodeHandles& node, const backup::ChangeRequest& request);
@@ -14,7 +14,7 @@ absl::StatusOr<backup::WriteReply> apply_schema_changes(const NodeHandles& node,
 absl::Status write_until_deadline(const NodeHandles& node, ShardId shard_id, std::vector<std::string> mutations,
                                   ClockMicros deadline_micros);
 
-// Writes the rows with fresh versions through the ordinary write path.
+// Writes the rows through the ordinary replication.
 absl::StatusOr<backup::WriteReply> write_row_block(const NodeHandles& node, const backup::WriteRequest& request);
 
 }  // namespace tidemark::server

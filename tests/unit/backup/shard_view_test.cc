@@ -49,7 +49,8 @@ class ShardViewTest : public testing::Test {
     position.set_first_token(get_first_token(shard_id_));
     for (bool is_exhausted = false; !is_exhausted;) {
       RowBlockWriter writer;
-      is_exhausted = view.copy_page(kStore, ++block_count_ * kSecondMicros, position, writer, split_bytes).value();
+      is_exhausted =
+          view.copy_page(make_store(kStore), ++block_count_ * kSecondMicros, position, writer, split_bytes).value();
       WriteRequest request;
       *request.mutable_block() = writer.finish_block(0).value();
       (*request.mutable_targets())[kStore.table_id] = make_store(kStore);
@@ -132,6 +133,23 @@ TEST_F(ShardViewTest, RecorderKeepsStoredAndRemovedIntentsWithinItsLimit) {
   EXPECT_EQ(intents.at({20}).at(shard_id_).parts.at(0).mutation, make_write(20, "a", "v"));
   for (ClockMicros time = 30; time < 40; ++time) recorder.handle_system_mutation(shard_id_, make_intent(time));
   EXPECT_TRUE(absl::IsResourceExhausted(recorder.take_recording().status()));
+}
+
+TEST_F(ShardViewTest, RecorderKeepsMutationsOfItsWindowAndMarksOverflowedShards) {
+  IntentRecorder recorder(2000);
+  const auto other_shard_id = static_cast<ShardId>(to_underlying(shard_id_) ^ 1);
+  recorder.handle_user_mutation(shard_id_, make_write(50, "a", "before"));
+  recorder.start_mutations();
+  recorder.handle_user_mutation(shard_id_, make_write(20, "a", "kept"));
+  for (ClockMicros time = 1; time < 40; ++time)
+    recorder.handle_user_mutation(other_shard_id, make_write(time, "a", "v"));
+  EXPECT_EQ(recorder.get_max_version_micros(), 50);
+  const IntentRecorder::Recording recording = recorder.take_recording().value();
+  EXPECT_THAT(recording.mutations, ElementsAre(testing::Pair(shard_id_, ElementsAre(make_write(20, "a", "kept")))));
+  EXPECT_TRUE(recording.overflowed_shards[to_underlying(other_shard_id)]);
+  EXPECT_EQ(recording.overflowed_shards.count(), 1);
+  recorder.handle_user_mutation(shard_id_, make_write(60, "a", "after"));
+  EXPECT_TRUE(recorder.take_recording().value().mutations.empty());
 }
 
 }  // namespace
