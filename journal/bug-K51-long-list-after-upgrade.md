@@ -18,7 +18,8 @@ The selected cells of a row are limited to 5% of the memory limit, at 64 bytes m
 `l[7]` and `l[100..199]` select list elements at the replica, so every element is readable, before finalization too.
 
 The whole list still gets an error, which names the limit. Reading it in slices inside the coordinator was rejected,
-because a concurrent write shifts the indexes between two reads. A lower charge per cell only moves the threshold. Packing
+because a concurrent write shifts the indexes between two reads. The coordinator really holds
+64 bytes per decoded cell, so the charge cannot be lowered. Packing
 the elements at the replica was not tried.
 
 ## Evidence

@@ -1,5 +1,6 @@
 """K12: a damaged log or a foreign directory on an upgraded node whose peers run release 0.3."""
 
+import json
 import os
 import secrets
 import signal
@@ -20,6 +21,7 @@ from support.item_table import (
     make_select,
     open_calibrated_client,
     run_statement,
+    try_statement,
 )
 from support.promises import check_promise
 from support.release_clusters import insert_items, start_release_cluster, switch_release
@@ -81,11 +83,8 @@ def test_replicas_converge_after_origin_loses_entry_that_old_peer_is_syncing(new
     cluster.verify_replicas()
 
 
-@pytest.mark.parametrize("is_stamped", [False, True])
-def test_node_exits_on_foreign_directory_without_harming_old_peers(
-    new_cluster: LocalCluster, tmp_path: Path, is_stamped: bool
-) -> None:
-    cluster = new_cluster
+def give_foreign_directory(cluster: LocalCluster, tmp_path: Path, is_stamped: bool) -> None:
+    """Founds two clusters with one configuration, and gives node 0 of the second its directory of the first."""
     start_release_cluster(cluster)
     insert_items(cluster, 0, range(10), "foreign")
     if is_stamped:
@@ -99,15 +98,42 @@ def test_node_exits_on_foreign_directory_without_harming_old_peers(
     cluster.verify_replicas()
 
     cluster.restore_disk(0, tmp_path / "foreign")
+
+
+def list_logging_nodes(cluster: LocalCluster, text: str) -> list[int]:
+    return [node.index for node in cluster.nodes if text in node.log_file.read_text()]
+
+
+@pytest.mark.parametrize("is_stamped", [False, True])
+def test_node_exits_on_foreign_directory_without_harming_old_peers(
+    new_cluster: LocalCluster, tmp_path: Path, is_stamped: bool
+) -> None:
+    cluster = new_cluster
+    give_foreign_directory(cluster, tmp_path, is_stamped)
     cluster.run_local("restart", "--node", 0, "--binary", BINARY, check=False)
-
-    def list_logging_nodes(text: str) -> list[int]:
-        return [node.index for node in cluster.nodes if text in node.log_file.read_text()]
-
     with suppress(TimeoutError):
         wait_until(
-            lambda: list_logging_nodes("will be moved to") or cluster.read_status()[0].pid is None, "node 0 exits"
+            lambda: list_logging_nodes(cluster, "will be moved to") or cluster.read_status()[0].pid is None,
+            "node 0 exits",
         )
-    check_promise(list_logging_nodes("will be moved to"), [], "the nodes that discarded their disks")
-    check_promise(list_logging_nodes("belongs to another cluster"), [0], "the nodes that refused their directories")
+    check_promise(list_logging_nodes(cluster, "will be moved to"), [], "the nodes that discarded their disks")
+    check_promise(
+        list_logging_nodes(cluster, "belongs to another cluster"), [0], "the nodes that refused their directories"
+    )
     check_promise(run_statement(cluster, 1, "SELECT value FROM app.items"), [("own",)] * 10, "the rows")
+
+
+def test_stamped_foreign_directory_does_not_harm_old_peers_that_start_later(
+    new_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    cluster = new_cluster
+    give_foreign_directory(cluster, tmp_path, is_stamped=True)
+    cluster.kill_nodes(1, 2)
+    cluster.restart_nodes(0, binary=BINARY, wait=False)
+    wait_until(
+        lambda: json.loads(cluster.fetch_admin_page("/v1/identity"))["is_connected"], "node 0 runs", 60, (OSError,)
+    )
+    cluster.restart_nodes(1, 2, wait=False)
+    rows = try_statement(cluster, 1, "SELECT value FROM app.items", retry_seconds=60)
+    check_promise(list_logging_nodes(cluster, "will be moved to"), [], "the nodes that discarded their disks")
+    check_promise(rows, [("own",)] * 10, "the rows")

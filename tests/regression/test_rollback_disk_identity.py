@@ -1,5 +1,6 @@
 """K48: release 0.3 on a disk whose id a later release has renewed."""
 
+import shutil
 import time
 from pathlib import Path
 
@@ -8,7 +9,13 @@ import pytest
 from support.cluster import BINARY, LocalCluster
 from support.item_table import run_statement
 from support.promises import check_promise
-from support.release_clusters import COUNT_ITEMS, insert_items, start_release_cluster, switch_release
+from support.release_clusters import (
+    COUNT_ITEMS,
+    insert_items,
+    start_release_cluster,
+    switch_release,
+    wait_until_all_replicas_vote,
+)
 from support.releases import get_old_binary, inspect_directory, read_upgrade_status
 from support.waiting import wait_until
 
@@ -106,6 +113,13 @@ def test_old_release_refuses_disk_until_its_outdated_replicas_are_gone(new_clust
         check_promise(read_upgrade_status(cluster)["is_rollback_possible"], is_possible, "is_rollback_possible")
 
     check_rollback(is_possible=False)
+    # A crash between the renewal of the log and the next stamps leaves the previous disk id in them.
+    cluster.kill_nodes(1)
+    for stamp_file in (cluster.directory / "saved").glob("*/stamp"):
+        shutil.copyfile(stamp_file, cluster.nodes[1].data_directory / stamp_file.parent.name / "stamp")
+    cluster.restart_nodes(1, wait=False)
     cluster.heal_partitions()
+    wait_until_all_replicas_vote(cluster)
+    check_promise(list_discarding_nodes(cluster), [], "the nodes that discarded their disks")
     wait_until(lambda: read_upgrade_status(cluster)["is_rollback_possible"], "a rollback is possible")
     check_rollback(is_possible=True)

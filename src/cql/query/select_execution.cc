@@ -285,7 +285,7 @@ class SelectExecution final : public Execution {
     if (has_whole_budget_ && request_.row_cost_limit == max_row_bytes) {
       return fail_execution(make_invalid_error(
           "The selected cells of a row exceed the limit of {} bytes, at {} bytes more for each cell; select fewer "
-          "columns, or elements and slices such as m[1..100]",
+          "columns, or elements and slices of a map, set or list, such as c[1..100]",
           max_row_bytes, kCellOverheadBytes));
     }
     has_large_rows_ |= has_whole_budget_;

@@ -21,15 +21,22 @@ proto::Status upgrade_status(proto::Status status, ClockMicros arrival_micros) {
 }  // namespace
 
 bool PeerTracker::handle_status(NodeId sender_id, const proto::Status& status) {
-  if (status.phase() == 0) return handle_status(sender_id, upgrade_status(status, context_.read_clock().value_or(0)));
+  if (status.phase() == 0) {
+    const bool is_accepted = handle_status(sender_id, upgrade_status(status, context_.read_clock().value_or(0)));
+    if (status.region() < kReplicaCount && is_foreign_[status.region()]) contacts_[sender_id].tolerates_holders = false;
+    return is_accepted;
+  }
   if (status.region() >= kReplicaCount || !check_own_disk(status)) return false;
   is_foreign_[status.region()] = state_.lifecycle.is_joined() &&
                                  have_different_founders(state_.peers.get_holders(), make_holders(status.holders()));
-  if (is_foreign_[status.region()]) return false;
+  if (is_foreign_[status.region()]) {
+    contacts_[sender_id].tolerates_holders = true;
+    return false;
+  }
 
   const bool is_from_this_boot = status.recipient_boot_id() == context_.log.get_boot_id();
-  const Contact contact{status.sender().disk_id(), status.boot_id(), is_from_this_boot, make_vector(status.applied()),
-                        status.log_position() != 0};
+  const Contact contact{status.sender().disk_id(),     status.boot_id(),           is_from_this_boot,
+                        make_vector(status.applied()), status.log_position() != 0, /*tolerates_holders=*/true};
   const Contact previous = std::exchange(contacts_[sender_id], contact);
   if (previous.boot_id != contact.boot_id) defer_statuses_until_sync(sender_id, status.region());
   if (context_.log_writer.record_mark(contact.disk_id, {contact.boot_id, status.log_position()})) {
@@ -204,7 +211,8 @@ void PeerTracker::send_status(NodeId recipient_id, bool is_reply_requested) {
   status.set_is_overloaded(context_.is_disk_overloaded());
   Holders holders = state_.peers.get_durable_holders();
   if (omits_successor()) holders[context_.region] = state_.peers.get_own_holder();
-  if (state_.lifecycle.is_joined()) store_holders(holders, status.mutable_holders());
+  const bool may_send_holders = contact.tolerates_holders || context_.format_gate.is_active(format::kFormat3);
+  if (state_.lifecycle.is_joined() && may_send_holders) store_holders(holders, status.mutable_holders());
   context_.log_writer.store_mark(contact.disk_id, *status.mutable_recipient_mark());
   if (contact.is_mark_checked) status.set_log_position(context_.log.get_end_position());
   store_vector(state_.streams.get_applied(), status.mutable_applied());

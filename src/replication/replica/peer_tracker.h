@@ -34,6 +34,8 @@ class PeerTracker {
     bool is_mark_checked = false;  // Of a status that was created during this boot.
     Vector applied{};
     bool has_mark = false;
+    // Its last status had no other founders, or was not of release 0.3, which discards its disk on foreign holders.
+    bool tolerates_holders = false;
   };
 
   // What a peer had applied at a cluster time.
