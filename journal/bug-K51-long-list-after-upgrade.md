@@ -24,4 +24,4 @@ the elements at the replica was not tried.
 
 ## Evidence
 
-The slices are read in both formats. The test of the whole list fails as expected, and so does the reproduction.
+The slices are read in both formats; that test fails on 0.4. The test of the whole list fails as expected, and so does the reproduction.
