@@ -88,8 +88,8 @@ void update_descriptor(Context& context, RegisterKey key, DescriptorEditor<Descr
     const bool was_visible = is_visible(descriptor);
     TIDEMARK_ASSIGN_OR_RETURN(Edit edit, editor(descriptor, parent));
     if (edit.is_changed) TIDEMARK_RETURN_IF_ERROR(check_statement_times(ordering, times));
-    if (edit.is_changed && ordering.statement != nullptr && ordering.kind != ChangeKind::kRemoval &&
-        descriptor.ByteSizeLong() > current.value().size()) {
+    if (edit.is_changed && ordering.statement != nullptr && ordering.statement->is_size_limited() &&
+        ordering.kind != ChangeKind::kRemoval && descriptor.ByteSizeLong() > current.value().size()) {
       TIDEMARK_RETURN_IF_ERROR(check_definition_size(descriptor.ByteSizeLong()));
     }
     const Duration advance = record_statement(ordering, times);

@@ -22,6 +22,9 @@ class Statement {
   // Whether it was already old when its execution began, so that nothing after its start counts as concurrent.
   [[nodiscard]] virtual bool is_delayed() const = 0;
 
+  // False for a restore, whose definitions may have grown past the limit of a client's statement by assigned fields.
+  [[nodiscard]] virtual bool is_size_limited() const { return true; }
+
   // Yields true if the store certainly has no acknowledged value with a version above `max_micros`.
   virtual void rule_out_store_writes(const StoreName& store_name, ClockMicros max_micros, Callback<bool> on_done) = 0;
 };

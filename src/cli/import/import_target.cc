@@ -1,7 +1,6 @@
 #include "cli/import/import_target.h"
 
 #include "backup/import.pb.h"
-#include "catalog/catalog.h"
 #include "cql/query/limits.h"
 #include "cql/types/wire.h"
 #include "model/import_state.h"
@@ -139,7 +138,7 @@ absl::StatusOr<ImportTarget::Page> ImportTarget::read_large_row(ReadRequest requ
   request.ranges = {make_row_range(key.clustering_key.value_or(""))};
   request.resume_position.clear();
   std::map<ImportRowKey, std::vector<std::string>> pieces;
-  for (std::vector<CellRange> ranges{{"", make_value_range(catalog::kMaxAttributeCount + 1).start}}; !ranges.empty();) {
+  for (std::vector<CellRange> ranges{{"", make_value_range(kRangeTombstoneId).start}}; !ranges.empty();) {
     const CellRange range = std::move(ranges.back());
     ranges.pop_back();
     request.cell_ranges = std::vector{range};

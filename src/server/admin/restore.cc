@@ -46,6 +46,7 @@ class RestoreStatement final : public catalog::Statement {
   std::optional<ClockMicros> find_start_micros() override { return start_micros_; }
   [[nodiscard]] Duration get_age() const override { return steady_clock::now() - arrival_time_; }
   [[nodiscard]] bool is_delayed() const override { return true; }
+  [[nodiscard]] bool is_size_limited() const override { return false; }
   void rule_out_store_writes(const StoreName& /*store_name*/, ClockMicros /*max_micros*/,
                              Callback<bool> on_done) override {
     on_done(false);
