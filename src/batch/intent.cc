@@ -67,7 +67,8 @@ replication::WriteRequest make_intent_write(const Intent& intent) {
 replication::WriteRequest make_intent_removal(const Version& batch_version, const Version& removal_version) {
   MutationBuilder builder = begin_intent_row(batch_version);
   builder.delete_row();
-  return finish_request(builder, removal_version);
+  // The version lead can put the batch ahead of the clock.
+  return finish_request(builder, std::max(removal_version, batch_version));
 }
 
 replication::WriteRequest make_part_probe(const Version& batch_version) {

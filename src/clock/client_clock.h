@@ -1,94 +1,91 @@
 #pragma once
 
-#include <array>
 #include <chrono>
 #include <cstdint>
-#include <deque>
-#include <functional>
-#include <memory>
 #include <optional>
 
 #include "base/ids.h"
 #include "base/scheduler.h"
-#include "clock/backlog_detector.h"
-#include "clock/calibration.h"
 
 namespace tidemark::clock {
 
-// A request of at most this age counts as started when it arrived. With the clock's uncertainty, this is δ of P9.
+// On a healthy node, the version lead covers this age, so a younger write needs no conflict search.
 inline constexpr Duration kMaxTimelyAge = std::chrono::milliseconds(50);
 // An older write is refused.
 inline constexpr Duration kMaxWriteAge = std::chrono::seconds(7);
-static_assert(kMaxTimelyAge < kRecalibrationInterval && kMaxWriteAge < kMinStepAge);
+// A timestamp that lags by less is always taken for a delayed request's, never for a wrong clock's.
+inline constexpr Duration kMinClockLag = std::chrono::minutes(1);
+// A clock that is at most this far ahead of a reference counts as correct.
+inline constexpr Duration kMaxSynchronizationError = std::chrono::milliseconds(10);
+// A connection's offset is raised only after its requests have agreed on the new one for two such intervals.
+inline constexpr Duration kRecalibrationInterval = std::chrono::milliseconds(500);
 
 // Whether a driver timestamp lies between the years 2001 and 2096. Any other is ignored.
 bool is_clock_reading(int64_t timestamp_micros);
 
-// The hardware time at which a client started a request.
+// When a client started a request, if its clock is as ClientClock assumes. Only the arrival is a certain upper bound.
 struct RequestStart {
-  // An upper bound, unless `latest_time` is after it.
-  MonotonicTime time;
-  // Null unless the request is late. `time` then assumes that it was delayed. If the client's clock fell behind
-  // instead, it started no later than this, which decreases as further requests show that clock.
-  std::shared_ptr<const MonotonicTime> latest_time;
-  // Of its connection, if the request is late and a recalibration would adopt its age.
-  std::shared_ptr<LateWriteCounts> late_writes;
-  // The node's references give this late request different starts, so `time` may be too early although the client's
-  // clock is correct. The absence of conflicts does not admit such a write.
-  bool is_ambiguous = false;
-
-  [[nodiscard]] bool is_certain() const { return !latest_time || *latest_time <= time; }
+  MonotonicTime time;      // On the hardware clock.
+  ClockMicros micros = 0;  // On the cluster time. Zero for the node's own writes.
+  MonotonicTime arrival_time = time;
 };
 
-// Translates the driver timestamps of one connection to this node's hardware time (docs/write-order.md). A request's
-// age is the excess of its offset over the calibration.
+// What a node knows of the clocks at the hardware time `time`.
+struct ClockReference {
+  MonotonicTime time;
+  // The last bounds on the cluster time, even if they have expired. Zero before the first synchronization.
+  Duration earliest{};
+  Duration latest{};
+  Duration wall_offset{};  // The cluster time minus the time servers' wall clock.
+  Duration node_wall_time{};
+
+  // Within the bounds, the node's wall clock is usually more precise than their midpoint.
+  [[nodiscard]] Duration estimate_time() const;
+  // The start of a request without a timestamp.
+  [[nodiscard]] RequestStart date_arrival(MonotonicTime arrival_time) const;
+};
+
+// Translates the driver timestamps of one connection to the cluster time by adding an **offset** (docs/write-order.md).
+// For a correct clock, all nodes use the same one. An offset that is too low costs conflict searches and refusals,
+// whereas one that is too high lets a delayed write win, so a delay never raises it.
 class ClientClock {
  public:
-  // The present hardware time, with the timestamp that a correct clock would give it: by this node's wall clock, and
-  // by the cluster time. Either may be wrong. While the cluster time is unknown, both are the wall clock's.
-  using References = std::array<TimestampSample, 2>;
+  explicit ClientClock(MonotonicTime open_time) : open_time_(open_time) {}
 
-  // The connection was opened at `open_time`.
-  ClientClock(MonotonicTime open_time, std::function<References()> read_references)
-      : open_time_(open_time), read_references_(std::move(read_references)) {}
-
-  // Call for each request with a timestamp, in the order of arrival. The result is never after `arrival_time`.
-  // `successor_micros` is the timestamp of a following request that had also arrived by then, or zero.
-  RequestStart estimate_start(int64_t timestamp_micros, MonotonicTime arrival_time, int64_t successor_micros = 0);
-
-  // Whether the first request seemed to precede the connection, and all requests since have been late.
-  [[nodiscard]] bool is_probably_behind() const { return is_probably_behind_; }
+  // Call in the order of arrival. Requires is_clock_reading(timestamp_micros).
+  RequestStart estimate_start(int64_t timestamp_micros, MonotonicTime arrival_time, const ClockReference& reference);
 
  private:
-  struct LateRequest {
-    TimestampSample sample;
-    std::shared_ptr<MonotonicTime> latest_time;
+  enum class Source : uint8_t { kNone, kWallClock, kClusterTime, kMeasurement };
+
+  struct Sample {
+    MonotonicTime arrival_time;
+    Duration timestamp{};
+    Duration offset{};      // With this offset, the request has no age.
+    Duration max_offset{};  // With a higher one, it certainly arrived before it was stamped.
+
+    [[nodiscard]] bool allows_offset(Duration value) const { return value <= max_offset + kMaxSynchronizationError; }
+    [[nodiscard]] bool is_timely(Duration value) const {
+      return allows_offset(value) && offset - value <= kMaxTimelyAge;
+    }
   };
 
-  void start_calibration(const TimestampSample& sample, const TimestampSample& successor);
-  void update_calibration(const TimestampSample& sample);
-  // Dates unreferenced_timestamp_ by the cluster time, once that is known.
-  void redate_first_request();
-  // Replaces the assumed offset if a reference agrees with the late `sample`. Returns true if none does, but one that
-  // contradicts the assumption is consistent with all requests so far. Requires min_unconfirmed_offset_.
-  bool recheck_references(const TimestampSample& sample);
-  [[nodiscard]] TimestampSample read_nearest_reference(Duration offset) const;
-  // Records that the clock offset was at most `max_offset` for the late requests that arrived up to `arrival_time`.
-  void bound_late_requests(Duration max_offset, MonotonicTime arrival_time);
+  // Consecutive requests that suggest a higher offset.
+  struct Series {
+    Sample anchor;  // The request with which a later one must agree.
+    Sample youngest;
+  };
+
+  // Selects the reference that makes `sample` timely, or else oldest but at most `max_age` old, or else measures.
+  void select_offset(const Sample& sample, Duration wall_offset, Duration max_age);
+  void follow_wall_offset(const Sample& sample, Duration wall_offset);
+  void recalibrate_after_step(const Sample& sample, Duration wall_offset);
 
   const MonotonicTime open_time_;
-  const std::function<References()> read_references_;
-  Calibration calibration_;
-  std::shared_ptr<LateWriteCounts> late_writes_ = std::make_shared<LateWriteCounts>();
-  bool is_probably_behind_ = false;
-  // Of the first request, if it disagreed with the wall clock and the cluster time has been unknown since.
-  std::optional<Duration> unreferenced_timestamp_;
-  // The smallest offset of all requests. Absent once one was timely.
-  std::optional<Duration> min_unconfirmed_offset_ = Duration::max();
-  std::optional<BacklogDetector> backlog_;  // Absent until the first request.
-  bool is_constant_ = false;                // All timestamps so far are equal, and are not of a correct clock.
-  Duration calibration_error_{};            // How far the clock may have been behind at the last timely request.
-  std::deque<LateRequest> late_requests_;   // In the order of arrival.
+  Source source_ = Source::kNone;
+  Duration offset_{};
+  Sample previous_;
+  std::optional<Series> series_;
 };
 
 }  // namespace tidemark::clock

@@ -12,6 +12,7 @@
 #include "clock/server_change_tracker.h"
 #include "clock/server_monitor.h"
 #include "clock/time_server.h"
+#include "clock/translation_tracker.h"
 #include "cluster/time_server_set.h"
 
 namespace tidemark::clock {
@@ -133,6 +134,7 @@ class Synchronizer final : public ClockSynchronizer {
 
   void add_direct_reply(NodeId server_id, const ClockReply& reply, MonotonicTime now) {
     samples_.at(server_id).add_reply(reply, now);
+    translation_tracker_.add_direct_reply(server_id, reply, now);
     server_monitor_.record_reply(server_id, /*has_lease=*/get_lease_end(reply) > now);
   }
 
@@ -172,6 +174,7 @@ class Synchronizer final : public ClockSynchronizer {
     // A stop of this node's hardware clock makes its own bounds too low, so lower ones come from a stop of the relay's.
     if (relayed_samples_.is_below_bounds(reply, now)) return;
     relayed_samples_.add_reply(reply, now);
+    translation_tracker_.add_relayed_reply(reply);
     if (get_lease_end(reply) > now + kRelayedMinLeases.back()) relay_selector_.record_bounds(relay_id);
   }
 
@@ -192,6 +195,9 @@ class Synchronizer final : public ClockSynchronizer {
     voting_groups_ = list_voting_groups(servers);
     std::map<NodeId, ClockSamples> previous_samples = std::exchange(samples_, {});
     for (const NodeId node_id : list_time_servers(servers)) samples_[node_id] = std::move(previous_samples[node_id]);
+    for (const auto& [node_id, samples] : previous_samples) {
+      if (!samples_.contains(node_id)) translation_tracker_.remove_server(node_id);
+    }
     for (const uint32_t node_id : servers.next_node_ids()) {
       if (!absl::c_linear_search(servers.node_ids(), node_id)) server_monitor_.reset_timeouts(NodeId{node_id});
     }
@@ -221,6 +227,7 @@ class Synchronizer final : public ClockSynchronizer {
       reply.set_step_micros(bounds->latest - bounds->earliest);
       reply.set_lease_micros(lease_micros - lease_micros / 1000);
     }
+    translation_tracker_.complete_reply(reply);
     return reply;
   }
 
@@ -268,7 +275,11 @@ class Synchronizer final : public ClockSynchronizer {
   }
 
   void publish_bounds(MonotonicTime now) {
-    if (const auto bounds = compute_bounds(now, kMinLeases)) environment_.clock.publish_bounds(*bounds);
+    const std::optional<ClockBounds> bounds = compute_bounds(now, kMinLeases);
+    if (!bounds) return;
+    const bool has_direct_bounds = compute_direct_bounds(now, Duration::zero()).has_value();
+    environment_.clock.publish_translation(translation_tracker_.update_translation(has_direct_bounds));
+    environment_.clock.publish_bounds(*bounds);
   }
 
   ClockEnvironment environment_;
@@ -281,6 +292,7 @@ class Synchronizer final : public ClockSynchronizer {
   std::map<NodeId, ClockSamples> samples_;  // One element for each current or next time server.
   RelaySelector relay_selector_;
   ClockSamples relayed_samples_;
+  TranslationTracker translation_tracker_;
   bool is_small_cluster_ = false;
   MonotonicTime direct_poll_end_time_;
   MonotonicTime next_fallback_poll_time_;

@@ -15,11 +15,8 @@ namespace {
 constexpr int64_t kRateErrorDivisor = 1'000'000 / kMaxRateErrorPpm;
 constexpr size_t kLoopIndexBits = 10;
 
-// A more recent start counts as now, which keeps the counter, and thus the stored version, short.
-constexpr Duration kMinBackdatedAge = std::chrono::milliseconds(2);
-
 // Just after a pause or a partition, the only samples may be delayed ones. Requests then wait for the next polls,
-// rather than win over the writes of the following second. The loss of a region widens the bounds by less.
+// rather than conflict with the writes of the following second. The loss of a region widens the bounds by less.
 constexpr Duration kMaxExcessWidth = std::chrono::milliseconds(100);
 constexpr Duration kMaxLateExcessWidth = std::chrono::milliseconds(25);
 constexpr Duration kMaxSampleWait = std::chrono::milliseconds(700);
@@ -75,6 +72,19 @@ std::optional<Duration> VersionClock::get_uncertainty() const {
   const MonotonicTime now = get_hardware_time();
   if (now >= bounds.expiry_time || is_contradicted()) return std::nullopt;
   return std::chrono::microseconds(bounds.get_latest(now) - bounds.get_earliest(now));
+}
+
+ClockReference VersionClock::read_reference() const {
+  const ClockBounds bounds = get_bounds();
+  const MonotonicTime now = get_hardware_time();
+  if (bounds.latest == 0) return {now};
+  return {now, std::chrono::microseconds(bounds.get_earliest(now)), std::chrono::microseconds(bounds.get_latest(now)),
+          wall_offset_.load(std::memory_order_relaxed)};
+}
+
+void VersionClock::publish_translation(const TimestampTranslation& translation) {
+  wall_offset_.store(translation.wall_offset, std::memory_order_relaxed);
+  version_lead_.store(translation.lead, std::memory_order_relaxed);
 }
 
 ClockBounds VersionClock::get_bounds() const {
@@ -157,12 +167,6 @@ VersionAssigner::VersionAssigner(VersionClock& clock, NodeId node_id, uint32_t b
   last_version_.writer_id = (uint64_t{to_underlying(node_id)} << kLoopIndexBits | loop_index) << 32 | boot_id;
 }
 
-ClockMicros AssignedVersion::get_latest_start_micros() const {
-  if (*start.latest_time > start.time + kMaxWriteAge) return arrival_micros;
-  return std::min<ClockMicros>(arrival_micros,
-                               version.clock_micros + get_max_advance_micros(*start.latest_time - start.time));
-}
-
 void AssignedVersion::prepare_repetition() {
   TIDEMARK_CHECK(version.logical_counter <= UINT32_MAX - kRepetitionCounterStep, "version {} was repeated too often",
                  version.clock_micros);
@@ -178,33 +182,40 @@ std::optional<AssignedVersion> VersionAssigner::assign_version(RequestStart star
   const bool is_contradicted = clock_.is_contradicted();
   const ClockBounds bounds = clock_.get_bounds();
   const MonotonicTime now = clock_.get_hardware_time();
-  if (start.time > now - kMinBackdatedAge) start.time = now;
+  if (start.micros == 0) start = {now};
   if (is_contradicted || now >= bounds.expiry_time || should_await_samples(bounds, now, now - start.time)) {
     clock_.report_use();
     return std::nullopt;
   }
   const ClockMicros latest = bounds.get_latest(now);
-  const ClockMicros age_micros = std::min<ClockMicros>(get_min_advance_micros(now - start.time), latest - 1);
-  ClockMicros start_micros = latest - age_micros;
-  // The version of an older request is never written.
-  if (start.time < clock_.get_continuity_start() && now - start.time <= kMaxWriteAge) [[unlikely]] {
-    const std::optional<ClockMicros> extrapolated_micros = clock_.extrapolate_across_gap(start.time);
-    if (!extrapolated_micros) return AssignedVersion{.is_dated = false};
-    // During the gap, the cluster time may have jumped, so the lower estimate counts (P9). It may also have stood
-    // still, so only the absence of conflicts can vouch for the version (P6).
-    start_micros = std::min(start_micros, *extrapolated_micros);
-    start.latest_time = std::make_shared<MonotonicTime>(MonotonicTime::max());
-  }
-  const ClockMicros version_micros = std::max(start_micros, min_micros);
-  if (start.time < now) {
-    const uint32_t counter =
-        kFirstBackdatedCounter + backdated_count_++ % (kRepetitionCounterStep - kFirstBackdatedCounter);
-    return AssignedVersion{{version_micros, counter, last_version_.writer_id}, std::move(start), latest};
-  }
+  if (start.micros != 0) return assign_client_version(start, min_micros, latest, now);
+  const ClockMicros version_micros = std::max(latest, min_micros);
   // The upper bound decreases when a better sample arrives.
   last_version_.logical_counter = version_micros > last_version_.clock_micros ? 0 : last_version_.logical_counter + 1;
   last_version_.clock_micros = std::max(version_micros, last_version_.clock_micros);
-  return AssignedVersion{last_version_, std::move(start), latest};
+  return AssignedVersion{last_version_, start, latest, /*max_visible_micros=*/0, now};
+}
+
+AssignedVersion VersionAssigner::assign_client_version(RequestStart start, ClockMicros min_micros, ClockMicros latest,
+                                                       MonotonicTime now) {
+  constexpr std::chrono::microseconds kMicrosecond(1);
+  const MonotonicTime continuity_start = clock_.get_continuity_start();
+  // During a gap in the bounds, the cluster time may have stood still.
+  const MonotonicTime arrival_time = std::min(std::max(start.arrival_time, continuity_start), now);
+  const ClockMicros max_visible_micros = latest - get_min_advance_micros(now - arrival_time);
+  ClockMicros max_start_micros = max_visible_micros;
+  // It may also have jumped. The version of an older request is never written.
+  if (start.time < continuity_start && now - start.time <= kMaxWriteAge) [[unlikely]] {
+    const std::optional<ClockMicros> extrapolated_micros = clock_.extrapolate_across_gap(start.time);
+    if (!extrapolated_micros) return AssignedVersion{.is_dated = false};
+    max_start_micros = std::min(max_start_micros, *extrapolated_micros);
+  }
+  start.micros = std::min<ClockMicros>(start.micros, max_start_micros + kMaxSynchronizationError / kMicrosecond);
+  const ClockMicros version_micros =
+      std::max<ClockMicros>(start.micros + clock_.get_version_lead() / kMicrosecond, min_micros);
+  const uint32_t counter =
+      kFirstBackdatedCounter + backdated_count_++ % (kRepetitionCounterStep - kFirstBackdatedCounter);
+  return {{version_micros, counter, last_version_.writer_id}, start, latest, max_visible_micros, now};
 }
 
 bool VersionAssigner::should_await_samples(const ClockBounds& bounds, MonotonicTime now, Duration age) {
@@ -232,9 +243,9 @@ std::optional<Duration> VersionAssigner::get_acknowledgement_delay(AssignedVersi
   const MonotonicTime now = clock_.get_hardware_time();
   const ClockMicros version_micros = assigned.version.clock_micros;
   const ClockMicros earliest = bounds.get_earliest(std::min(now, bounds.expiry_time));
-  const ClockMicros implied_latest = version_micros + get_max_advance_micros(now - assigned.start.time);
+  const ClockMicros implied_latest = assigned.arrival_micros + get_max_advance_micros(now - assigned.assignment_time);
   if (std::max(replica_clock_micros, earliest) > implied_latest) {
-    // The version was no upper bound. The current bounds may already have been corrected.
+    // arrival_micros was no upper bound. The current bounds may already have been corrected.
     if (replica_clock_micros > bounds.get_latest(now)) clock_.report_contradiction();
     return std::nullopt;
   }

@@ -35,6 +35,13 @@ struct ClockBounds {
   [[nodiscard]] ClockMicros get_latest(MonotonicTime now) const;
 };
 
+// A write of a correct client clock has the version timestamp + wall_offset + lead on every node.
+struct TimestampTranslation {
+  Duration wall_offset{};  // The cluster time minus the time servers' wall clock.
+  // The **version lead** puts the version of a timely request above the upper bound at its arrival.
+  Duration lead = kMaxTimelyAge;
+};
+
 // A node's view of the cluster time, which is the median of the time servers' clocks; see docs/clock.md. A write's
 // version is an upper bound on the cluster time at its start, and its acknowledgement waits until a lower bound has
 // passed the version, so a write that starts later on any node gets a higher version (P6).
@@ -59,6 +66,10 @@ class VersionClock {
   // The last published bounds, which may have expired. All members are zero before the first synchronization.
   [[nodiscard]] ClockBounds get_bounds() const;
 
+  // Leaves node_wall_time to the caller.
+  [[nodiscard]] ClockReference read_reference() const;
+  [[nodiscard]] Duration get_version_lead() const { return version_lead_.load(std::memory_order_relaxed); }
+
   // The hardware time since which there have been bounds without a gap.
   [[nodiscard]] MonotonicTime get_continuity_start() const { return continuity_start_.load(); }
   // Extends the upper bound from before that gap to the hardware time `time`. Returns nullopt if there was none.
@@ -77,6 +88,7 @@ class VersionClock {
 
   // For the synchronizer only.
   void publish_bounds(const ClockBounds& bounds);
+  void publish_translation(const TimestampTranslation& translation);
   // For the synchronizer only: expires the bounds and clears the contradiction.
   void revoke_bounds();
 
@@ -105,22 +117,32 @@ class VersionClock {
   ClockMicros previous_limit_ = 0;
   std::atomic<MonotonicTime> continuity_start_;
   std::atomic<int64_t> offset_before_gap_micros_ = 0;
+  std::atomic<Duration> wall_offset_;
+  std::atomic<Duration> version_lead_ = TimestampTranslation().lead;
   std::atomic<bool> is_contradicted_ = false;
   std::atomic<bool> is_used_ = false;
 };
 
 struct AssignedVersion {
   Version version;
-  RequestStart start;              // The version is an upper bound on the cluster time at start.time.
-  ClockMicros arrival_micros = 0;  // An upper bound on the cluster time at the request's arrival.
+  RequestStart start;
+  ClockMicros arrival_micros = 0;  // An upper bound on the cluster time at assignment_time, and thus at the arrival.
+  // No write with a higher version was acknowledged or returned when the request arrived. Zero for the node's own.
+  ClockMicros max_visible_micros = 0;
+  MonotonicTime assignment_time;
   // The hardware clock may have stopped before the assignment. Set by get_acknowledgement_delay.
   bool is_suspect = false;
   // False if the request started before the first synchronization. The cluster time may have jumped since, so the
   // request has no version, and the other members are empty.
   bool is_dated = true;
 
-  // An upper bound on the cluster time at *start.latest_time. Requires a start that is not certain.
-  [[nodiscard]] ClockMicros get_latest_start_micros() const;
+  // Whether the version beats every write that was visible at the arrival, whatever the client's clock says (P6).
+  // Otherwise the request is **late**.
+  [[nodiscard]] bool is_certain() const { return version.clock_micros >= max_visible_micros; }
+  // An upper bound on the cluster time at the start, for comparisons with clock readings, which have no version lead.
+  [[nodiscard]] ClockMicros get_max_start_micros() const {
+    return max_visible_micros == 0 ? version.clock_micros : std::min(version.clock_micros, max_visible_micros);
+  }
 
   // Changes to the next unique version with the same clock reading, for a write that a fence makes the coordinator
   // repeat.
@@ -133,9 +155,9 @@ class VersionAssigner {
   // `boot_id` is Log::get_boot_id(), and `loop_index` is below 1024. `clock` must outlive the assigner.
   VersionAssigner(VersionClock& clock, NodeId node_id, uint32_t boot_id, size_t loop_index);
 
-  // Returns a unique version of at least `min_micros`, which is an upper bound on the cluster time at `start`. The
-  // versions of requests that start now increase strictly. Returns nullopt while no majority of the time servers has
-  // answered recently and promptly: try again shortly, then answer Unavailable.
+  // Returns a unique version of at least `min_micros`: start.micros plus the version lead. If start.micros is zero, it
+  // is an upper bound on the present cluster time instead; those versions increase strictly. Returns nullopt while no
+  // majority of the time servers has answered recently and promptly: try again shortly, then answer Unavailable.
   std::optional<AssignedVersion> assign_version(RequestStart start, ClockMicros min_micros);
   // For a write that starts now. Also calls VersionClock::report_use.
   std::optional<AssignedVersion> assign_version();
@@ -147,9 +169,11 @@ class VersionAssigner {
   std::optional<Duration> get_acknowledgement_delay(AssignedVersion& assigned, ClockMicros replica_clock_micros);
 
  private:
+  AssignedVersion assign_client_version(RequestStart start, ClockMicros min_micros, ClockMicros latest,
+                                        MonotonicTime now);
   // Returns the usual width of the bounds: their minimum, which then rises slowly.
   int64_t update_usual_width_micros(const ClockBounds& bounds, MonotonicTime now);
-  // Whether a request of this `age` should wait for better samples, because its version would be too far ahead.
+  // Whether a request of this `age` should wait for better samples, because the upper bound is too far ahead.
   bool should_await_samples(const ClockBounds& bounds, MonotonicTime now, Duration age);
 
   VersionClock& clock_;

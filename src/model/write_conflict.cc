@@ -143,7 +143,6 @@ void ConflictDetector::add_stored_tombstones(std::string_view record) {
     has_concurrent_write_ = true;
     return;
   }
-  has_other_attempt_ |= deletes_partition_ && may_be_other_attempt(tombstones.get_partition_version());
   if (const Version& version = tombstones.get_partition_version(); version > version_) {
     is_partition_covered_ = true;
     cover_row(static_row_, version);
@@ -162,14 +161,8 @@ void ConflictDetector::add_stored_range(std::string_view start, std::string_view
 
 void ConflictDetector::add_stored_row(WrittenRow& row, bool is_in_deleted_range, std::string_view record) {
   RecordReader reader(record);
-  has_other_attempt_ |= row.is_deleted && may_be_other_attempt(reader.get_delete_version());
   if (reader.get_delete_version() > version_) cover_row(row, reader.get_delete_version());
   for (Cell stored; reader.read_cell(stored);) {
-    if (may_be_other_attempt(stored.version) && stored.attribute_id != kRowMarkerId) {
-      const auto written = std::lower_bound(row.cells.begin(), row.cells.end(), stored, has_lower_key);
-      has_other_attempt_ |=
-          written != row.cells.end() && !has_lower_key(stored, *written) && is_same_change(stored, *written);
-    }
     if (stored.version <= version_) continue;
     if ((row.is_deleted || is_in_deleted_range) && !stored.is_tombstone) record_override(stored.version);
     add_stored_cell(row, stored);
@@ -186,6 +179,11 @@ void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
       row.cells, [](const Cell& left, const Cell& right) { return left.attribute_id < right.attribute_id; });
   if (cells.empty()) return;
   if (stored.is_element) {
+    if (!cells.front().is_element && !cells.front().is_tombstone) {
+      const bool shifts_indexes = stored.is_tombstone || stored.element_key.starts_with('\0');
+      if (shifts_indexes) record_override(stored.version);
+      return;
+    }
     if (!cells.front().is_element && !stored.is_tombstone) record_override(stored.version);
     if (is_added_list_element(stored) && std::ranges::any_of(cells, is_added_list_element)) {
       if (is_conditional_) {
@@ -217,11 +215,6 @@ void ConflictDetector::record_override(const Version& version) {
   has_concurrent_write_ |= !is_successor(version);
   // Replicas apply the writes of one coordinator in the order of logging, so none lacks such a successor.
   may_hide_concurrent_write_ |= version.writer_id != version_.writer_id;
-}
-
-bool ConflictDetector::may_be_other_attempt(const Version& version) const {
-  constexpr int64_t kMaxDistanceMicros = 50'000;  // Between the upper bounds of two nodes.
-  return std::abs(static_cast<int64_t>(version.clock_micros - version_.clock_micros)) < kMaxDistanceMicros;
 }
 
 bool ConflictDetector::is_successor(const Version& version) const {

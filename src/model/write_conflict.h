@@ -20,7 +20,8 @@ struct LaterWrites {
 };
 
 // Decides from the stored records of a partition whether a mutation would give the same data with any higher version up
-// to a limit.
+// to a limit. A live cell in place of a list stands for the indexes of its elements, which removals and prepends
+// change.
 class ConflictDetector {
  public:
   // `mutation` is well-formed and stamped. Of the writes with higher versions, a **successor** was not visible when the
@@ -54,9 +55,6 @@ class ConflictDetector {
   // Whether successors override all of the mutation, so that it has taken effect without being logged.
   [[nodiscard]] bool is_superseded() const;
 
-  // Whether one of its changes is stored with about the same version, as by another attempt of the same call.
-  [[nodiscard]] bool has_other_attempt() const { return has_other_attempt_; }
-
   // Requires the constructor for a conditional write.
   [[nodiscard]] const LaterWrites& get_later_writes() const { return later_writes_; }
 
@@ -79,7 +77,6 @@ class ConflictDetector {
   void cover_row(WrittenRow& row, const Version& version);
   // Records that the write with `version` overrides a different change of the mutation.
   void record_override(const Version& version);
-  [[nodiscard]] bool may_be_other_attempt(const Version& version) const;
   [[nodiscard]] bool is_successor(const Version& version) const;
 
   Version version_;
@@ -94,7 +91,6 @@ class ConflictDetector {
   bool has_concurrent_write_ = false;
   bool may_hide_concurrent_write_ = false;
   bool is_partition_covered_ = false;
-  bool has_other_attempt_ = false;
   LaterWrites later_writes_;
 };
 

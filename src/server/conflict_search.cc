@@ -172,7 +172,6 @@ void search_conflicts(replication::ShardClient& shard_client,
     run_search(shard_client, std::move(search),
                [detector, report, index, on_searched = std::move(on_searched)](const absl::Status& status) mutable {
                  report->has_conflict |= detector->has_conflict();
-                 report->has_other_attempt |= detector->has_other_attempt();
                  report->superseded_parts[index] = detector->is_superseded();
                  on_searched(status);
                });

@@ -13,7 +13,6 @@ struct ConflictReport {
   // Not kSuccess if the replicas could not be read.
   replication::Outcome outcome = replication::Outcome::kSuccess;
   bool has_conflict = false;
-  bool has_other_attempt = false;
   std::vector<bool> superseded_parts;  // By index; see ConflictDetector::is_superseded.
   // The records beyond the requested range. Release 0.3 ignores its end, and always sends a chunk of 256 KiB.
   size_t surplus_bytes = 0;

@@ -38,7 +38,7 @@ void NodeDatabase::write_mutation(const AssignedVersion& assigned, ShardId shard
                                   Callback<WriteResult> on_done) {
   if (refuse_old_version(assigned, on_done)) return;
   on_done = acknowledge_on_success(assigned, std::move(on_done));
-  if (!assigned.start.is_certain()) [[unlikely]] {
+  if (!assigned.is_certain()) [[unlikely]] {
     return write_late_parts(assigned, {{shard_id, std::move(mutation)}}, /*is_batch=*/false, std::move(on_done));
   }
   environment_.shard_client.write_mutation(shard_id, {std::move(mutation), assigned.version.clock_micros},
@@ -49,7 +49,7 @@ void NodeDatabase::write_batch(const AssignedVersion& assigned, std::vector<batc
                                Callback<WriteResult> on_done) {
   if (refuse_old_version(assigned, on_done)) return;
   on_done = acknowledge_on_success(assigned, std::move(on_done));
-  if (!assigned.start.is_certain())
+  if (!assigned.is_certain())
     return write_late_parts(assigned, std::move(parts), /*is_batch=*/true, std::move(on_done));
   batch_writer_.write_batch(assigned.version, std::move(parts), std::move(on_done));
 }
@@ -72,13 +72,11 @@ void NodeDatabase::write_late_parts(const AssignedVersion& assigned, std::vector
 
 void NodeDatabase::discard_write(AssignedVersion assigned, Callback<WriteResult> on_done) {
   if (refuse_old_version(assigned, on_done)) return;
+  // The write may have started after the removal.
+  if (!assigned.is_certain()) return refuse_old_write(std::move(on_done));
   // No replica's clock vouches for the version.
   assigned.is_suspect = true;
-  late_write_gate_.await_certain_start(
-      assigned, [this, assigned, on_done = std::move(on_done)](const LateWriteGate::Admission& admission) mutable {
-        if (admission.outcome != Outcome::kSuccess) return on_done({admission.outcome, Effect::kNone});
-        acknowledge_write(assigned, 0, std::move(on_done));
-      });
+  acknowledge_write(assigned, 0, std::move(on_done));
 }
 
 void NodeDatabase::run_serial_request(const serial::RequestTimes& times, serial::SerialRequest request,

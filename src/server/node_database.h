@@ -44,6 +44,9 @@ class NodeDatabase final : public cql::Database {
                  Callback<replication::ReadResult> on_done) override;
   void discard_write(clock::AssignedVersion assigned, Callback<replication::WriteResult> on_done) override;
   [[nodiscard]] MonotonicTime get_hardware_time() const override { return environment_.clock.get_hardware_time(); }
+  [[nodiscard]] clock::ClockReference read_clock_reference() const override {
+    return environment_.clock.read_reference();
+  }
   std::optional<ClockMicros> read_clock() override { return environment_.clock.read_clock(); }
 
   batch::BatchWriter& get_batch_writer() { return batch_writer_; }

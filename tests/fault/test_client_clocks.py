@@ -12,8 +12,8 @@ from support.order_table import OrderTable, execute_until_success
 
 HOUR = 3600
 # See docs/write-order.md.
-RECALIBRATION_COUNT = 16
-QUICK_RECALIBRATION_COUNT = 3
+RECALIBRATION_COUNT = 3
+VERSION_LEAD_MICROS = 50_000
 
 
 class ClientClock:
@@ -24,12 +24,12 @@ class ClientClock:
         self._rate = rate
         self._is_monotonic = is_monotonic
         self._start_time = time.time()
-        self._last_micros = 0
+        self.last_micros = 0
 
     def __call__(self) -> int:
         micros = int((self._start_time + (time.time() - self._start_time) * self._rate + self.offset_seconds) * 1e6)
-        self._last_micros = max(micros, self._last_micros + 1) if self._is_monotonic else micros
-        return self._last_micros
+        self.last_micros = max(micros, self.last_micros + 1) if self._is_monotonic else micros
+        return self.last_micros
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -60,45 +60,63 @@ def overwrite_rows(table: OrderTable, session: Session, keys: range, interval_se
     return len(keys) - len(acknowledged_keys)
 
 
-@pytest.mark.parametrize(("offset_seconds", "rate"), [(HOUR, 1), (-HOUR, 1), (0, 0.99), (0, 1.5)])
+@pytest.mark.parametrize(("offset_seconds", "rate"), [(HOUR, 1), (-HOUR, 1), (0, 0.9995), (0, 1.5)])
 def test_wrong_or_drifting_clock_causes_no_error(
     shared_cluster: LocalCluster, table: OrderTable, offset_seconds: int, rate: float
 ) -> None:
     session = shared_cluster.connect_node(0, timestamp_generator=ClientClock(offset_seconds, rate))
+    if offset_seconds < 0:
+        assert overwrite_rows(table, session, range(40, 50)) <= RECALIBRATION_COUNT
     assert overwrite_rows(table, session, range(40), interval_seconds=0.2 if rate < 1 else 0) == 0
 
 
-@pytest.mark.parametrize(
-    ("step_seconds", "is_monotonic", "max_timeout_count"),
-    [
-        (HOUR, False, 0),
-        (-HOUR, False, QUICK_RECALIBRATION_COUNT),
-        (-0.5, False, RECALIBRATION_COUNT),
-        (-HOUR, True, RECALIBRATION_COUNT),
-    ],
-)
+@pytest.mark.parametrize(("step_seconds", "max_timeout_count"), [(HOUR, 0), (-HOUR, RECALIBRATION_COUNT)])
 def test_client_is_recalibrated_after_a_step(
-    shared_cluster: LocalCluster, table: OrderTable, step_seconds: float, is_monotonic: bool, max_timeout_count: int
+    shared_cluster: LocalCluster, table: OrderTable, step_seconds: float, max_timeout_count: int
 ) -> None:
-    clock = ClientClock(is_monotonic=is_monotonic)
+    clock = ClientClock()
     session = shared_cluster.connect_node(0, timestamp_generator=clock)
     assert overwrite_rows(table, session, range(5)) == 0
     clock.offset_seconds += step_seconds
     assert overwrite_rows(table, session, range(5, 50), interval_seconds=0.1) <= max_timeout_count
 
 
-def test_clock_that_is_slightly_behind_is_calibrated_quickly(shared_cluster: LocalCluster, table: OrderTable) -> None:
-    session = shared_cluster.connect_node(0, timestamp_generator=ClientClock(-0.3))
-    time.sleep(0.5)
-    assert overwrite_rows(table, session, range(40)) <= QUICK_RECALIBRATION_COUNT
+@pytest.mark.parametrize(
+    ("offset_seconds", "step_seconds", "rate", "is_monotonic"),
+    [(-0.3, 0, 1, False), (0, -0.5, 1, False), (0, -HOUR, 1, True), (0, 0, 0.99, False)],
+)
+def test_lag_that_could_be_a_delay_is_never_adopted(
+    shared_cluster: LocalCluster,
+    table: OrderTable,
+    offset_seconds: float,
+    step_seconds: float,
+    rate: float,
+    is_monotonic: bool,
+) -> None:
+    """An acknowledged write wins, a refused one has no effect, and no version is far ahead of its timestamp."""
+    clock = ClientClock(offset_seconds, rate, is_monotonic)
+    session = shared_cluster.connect_node(0, timestamp_generator=clock)
+    session.execute(f"SELECT key FROM {table.name}")
+    clock.offset_seconds += step_seconds
+    refused_count = overwrite_rows(table, session, range(20), interval_seconds=0.4 if rate < 1 else 0)
+    assert list(table.read_values().values()).count(2) == 20 - refused_count
+    if is_monotonic:
+        assert refused_count == 20
+        return
+    session.execute(table.format_insert(100, 1))
+    timestamp_micros = clock.last_micros
+    [(version_micros,)] = session.execute(f"SELECT WRITETIME(value) FROM {table.name} WHERE key = 100")
+    assert version_micros - timestamp_micros == pytest.approx(VERSION_LEAD_MICROS, abs=10_000)
 
 
-def test_new_client_that_is_seconds_behind_creates_and_fills_a_table(shared_cluster: LocalCluster) -> None:
-    table = OrderTable(shared_cluster.connect_node(0, timestamp_generator=ClientClock(-3)))
-    table.session.execute(f"ALTER TABLE {table.name} ADD note text")
+def test_new_client_that_is_seconds_behind_fills_a_table(shared_cluster: LocalCluster, table: OrderTable) -> None:
+    session = shared_cluster.connect_node(0, timestamp_generator=ClientClock(-3))
     for value in range(20):
-        table.session.execute(table.format_insert(1, value))
+        session.execute(table.format_insert(1, value))
         assert table.read_values() == {1: value}
+    with pytest.raises(WriteTimeout):
+        session.execute(f"TRUNCATE {table.name}")
+    assert table.read_values() == {1: 19}
 
 
 def test_single_ancient_timestamp_is_refused(shared_cluster: LocalCluster, table: OrderTable) -> None:
@@ -109,7 +127,7 @@ def test_single_ancient_timestamp_is_refused(shared_cluster: LocalCluster, table
     insert = session.execute_async(table.format_insert(2, 1))
     clock.offset_seconds = 0
     session.execute(table.format_insert(3, 1))
-    with pytest.raises(WriteTimeout, match="clock stepped back"):
+    with pytest.raises(WriteTimeout, match="clock is behind"):
         insert.result()
     assert table.read_values() == {1: 1, 3: 1}
 

@@ -105,7 +105,7 @@ def test_write_held_in_the_network_loses_to_delete(
 ) -> None:
     session = relay.connect_node(0, timestamp_generator=lambda: int((time.time() + clock_offset_seconds) * 1e6))
     if clock_offset_seconds != 0:
-        session.execute(table.format_delete(-1))  # A wrong clock needs one request for its calibration.
+        execute_until_success(session, table.format_delete(-1))  # A wrong clock needs a calibration.
     with relay.hold_requests(0):
         # Like a heartbeat, this request has no timestamp.
         session.use_client_timestamp = False

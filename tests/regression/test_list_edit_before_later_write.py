@@ -6,13 +6,12 @@ import pytest
 
 from support.cluster import LocalCluster
 from support.item_table import open_calibrated_client, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, get_outcome
 
 ROW_COUNT = 60
 
 
-@mark_open_bug("K142", is_deterministic=False)
 @pytest.mark.parametrize("is_pipelined", [True, False], ids=["one_connection", "two_connections"])
 def test_acknowledged_list_update_survives_later_prepend(new_cluster: LocalCluster, is_pipelined: bool) -> None:
     start_item_cluster(new_cluster, wan="reference")

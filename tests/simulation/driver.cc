@@ -27,8 +27,7 @@ struct ServerRequest : std::enable_shared_from_this<ServerRequest> {
     attempt.version = assigned->version;
     // The version may have been assigned before a pause.
     const ClockMicros earliest_micros = boot.clock.get_bounds().get_earliest(boot.process.get_time());
-    const ClockMicros latest_micros =
-        std::max({assigned->arrival_micros, assigned->version.clock_micros, earliest_micros});
+    const ClockMicros latest_micros = std::max({assigned->arrival_micros, assigned->start.micros, earliest_micros});
     attempt.uncertainty = 1us * static_cast<int64_t>(latest_micros - earliest_micros);
     std::string mutation = call.mutation;
     stamp_mutation(mutation, assigned->version);

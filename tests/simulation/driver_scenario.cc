@@ -17,8 +17,10 @@ using replication::ReadLevel;
 constexpr StoreName kStore{.table_id = kFirstUserTableId};
 constexpr size_t kDriverCount = 4;
 constexpr std::string_view kFirstValue = "first";
-// The delay that goes unnoticed, plus the shortest delay and the allowance for drift.
+// Of a wrong clock: the delay that goes unnoticed, plus the shortest delay and the allowance for drift.
 constexpr Duration kMaxCalibrationError = clock::kMaxTimelyAge + 10ms;
+// Timestamps are whole microseconds, and equal ones on a connection are raised by one each.
+constexpr Duration kTimestampResolution = 5us;
 
 // What the application waits for before it starts the second write.
 enum class Trigger : uint8_t { kAnswer, kRead, kNothing };
@@ -54,14 +56,20 @@ Call make_call(ShardId shard_id, const std::string& key, std::optional<std::stri
   return {shard_id, builder.finish_mutation()};
 }
 
+bool has_correct_clock(const Driver& driver) { return driver.has_steady_clock() && driver.get_clock_error() == 0s; }
+
 // Returns the promise under which the acknowledged second write must beat `attempt` of the first, or an empty string.
-std::string_view find_promise(const Pair& pair, const Attempt& attempt) {
+std::string_view find_promise(const Pair& pair, const Attempt& attempt, bool has_node_faults) {
   if (pair.first.attempts.size() == 1) {
     if (pair.trigger == Trigger::kRead) return "P9, after a read";
     if (pair.trigger == Trigger::kAnswer && pair.first.outcome == Outcome::kSuccess) return "P6";
     if (pair.trigger == Trigger::kNothing && pair.second.attempts.size() == 1 && pair.first_driver.has_steady_clock()) {
       return "P9, on one connection";
     }
+  }
+  if (!has_node_faults && has_correct_clock(pair.first_driver) && has_correct_clock(pair.second_driver) &&
+      pair.second.start_time > attempt.stamp_time + kTimestampResolution) {
+    return "P9, by timestamps";
   }
   const bool is_later = pair.second.start_time > attempt.stamp_time + kMaxCalibrationError + attempt.uncertainty;
   return is_later && pair.first_driver.has_steady_clock() && pair.second_driver.has_steady_clock() ? "P9, after a delay"
@@ -75,10 +83,10 @@ class PairWorkload {
     for (const auto& node : cluster.nodes) node->boot_listeners.emplace_back(attach_scrub_service);
     for (size_t index = 0; index < kDriverCount; ++index) {
       DriverOptions options = draw_driver_options(simulator_);
-      // A clock that is only seconds behind is a fault: its first requests look like resends.
-      if (!has_faults && options.clock_error < 0s && options.clock_error > -clock::kMaxWriteAge) {
+      // A clock that is under a minute behind is a fault: its requests look delayed.
+      if (!has_faults && options.clock_error < 0s && options.clock_error > -clock::kMinClockLag) {
         simulator_.record_event("client clock error increased");
-        options.clock_error -= clock::kMaxWriteAge;
+        options.clock_error -= clock::kMinClockLag;
       }
       if (has_faults && index == 0 && simulator_.draw_chance(0.3)) {
         options.clock_error = {};
@@ -92,11 +100,14 @@ class PairWorkload {
 
   void set_running(bool is_running) { is_running_ = is_running; }
 
+  void record_node_faults() { has_node_faults_ = true; }
+
   void check_final_state() {
     size_t open_read_count = 0;
     for (const Pair& pair : pairs_) {
       if (!has_faults_ && (pair.first.outcome != Outcome::kSuccess || pair.second.outcome != Outcome::kSuccess)) {
-        throw Violation("a write of key {} failed without a fault", pair.key);
+        throw Violation("a write of key {} failed without a fault: {}; {}", pair.key,
+                        describe_call(pair.first, pair.first_driver), describe_call(pair.second, pair.second_driver));
       }
       if (pair.second.outcome != Outcome::kSuccess) continue;
       ++open_read_count;
@@ -127,13 +138,10 @@ class PairWorkload {
                                   simulator_.draw_duration(10ms, simulator_.draw_chance(0.8) ? 1s : 12s));
     }
     if (simulator_.draw_chance(0.2)) reconnect_driver(draw_driver());
-    // Forward steps are long: one that just undoes a backward step looks like the end of a delay
-    // (journal/write-order.md).
     if (simulator_.draw_chance(clock_fault_probability_)) {
       simulator_.record_event("client clock fault");
       const Duration max_step = std::array<Duration, 4>{0s, 200ms, 5s, 1h}.at(simulator_.draw_index(4));
-      const Duration step =
-          simulator_.draw_chance(0.7) ? -simulator_.draw_duration({}, max_step) : simulator_.draw_duration(1min, 1h);
+      const Duration step = simulator_.draw_duration(-max_step, max_step);
       drivers_.front().disturb_clock(
           step, simulator_.draw_chance(0.3) ? static_cast<int64_t>(simulator_.draw_index(100'000)) : 0);
     }
@@ -191,7 +199,7 @@ class PairWorkload {
     std::string_view promise;
     for (const Attempt& attempt : pair.first.attempts) {
       if (!attempt.version) continue;
-      promise = find_promise(pair, attempt);
+      promise = find_promise(pair, attempt, has_node_faults_);
       if (promise.empty())
         return simulator_.record_event(has_first_value ? "concurrent pair, undone" : "concurrent pair");
     }
@@ -202,7 +210,8 @@ class PairWorkload {
   }
 
   static std::string describe_call(const Call& call, const Driver& driver) {
-    std::string text = fmt::format("call has_steady_clock={}", driver.has_steady_clock());
+    std::string text = fmt::format("call has_steady_clock={} clock_error_micros={}", driver.has_steady_clock(),
+                                   driver.get_clock_error() / 1us);
     for (const Attempt& attempt : call.attempts) {
       text += fmt::format(" (stamp_micros={} version={} uncertainty_micros={})", attempt.stamp_time / 1us,
                           attempt.version.value_or(Version{}).clock_micros, attempt.uncertainty / 1us);
@@ -215,6 +224,7 @@ class PairWorkload {
   const bool has_faults_;
   const double clock_fault_probability_ = simulator_.draw_chance(0.5) ? 0.01 : 0.05;
   bool is_running_ = false;
+  bool has_node_faults_ = false;  // Wrong wall clocks and restarts of the cluster time can change the translation.
   std::deque<Driver> drivers_;
   std::deque<Pair> pairs_;
 };
@@ -247,7 +257,12 @@ void run_driver_scenario(Simulator& simulator) {
 
   workload.set_running(true);
   const Duration duration = simulator.draw_duration(5s, 30s);
-  has_faults&& simulator.draw_chance(0.7) ? fault_injector.inject_faults(duration) : simulator.run_for(duration);
+  if (has_faults && simulator.draw_chance(0.7)) {
+    workload.record_node_faults();
+    fault_injector.inject_faults(duration);
+  } else {
+    simulator.run_for(duration);
+  }
   if (has_faults) fault_injector.heal_cluster();
   workload.set_running(false);
   // Held requests and delayed messages are still arriving.

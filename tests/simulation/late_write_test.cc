@@ -15,11 +15,11 @@ class LateWriteTest : public ScriptedCluster {
     ScriptedCluster::SetUp();
   }
 
-  Outcome send_late_delete(const std::string& key, bool is_ambiguous) {
+  Outcome send_late_delete(const std::string& key) {
     Boot& boot = *get_node(4).get_boot();
     const MonotonicTime now = boot.process.get_time();
-    const clock::RequestStart start{
-        .time = now - 300ms, .latest_time = std::make_shared<MonotonicTime>(now), .is_ambiguous = is_ambiguous};
+    clock::RequestStart start = boot.database->read_clock_reference().date_arrival(now - 500ms);
+    start.arrival_time = now;
     const clock::AssignedVersion assigned = boot.database->assign_version(start, 0).value();
     MutationBuilder builder(kStore, key);
     builder.delete_partition();
@@ -33,12 +33,11 @@ class LateWriteTest : public ScriptedCluster {
   }
 };
 
-TEST_F(LateWriteTest, RefusesAmbiguousStartWithoutAConflict) {
+TEST_F(LateWriteTest, AdmitsLateWriteOnlyWithoutAConflict) {
   ASSERT_EQ(write_value(4, "key", "value").outcome, Outcome::kSuccess);
-  simulator_.run_for(1s);
-  EXPECT_EQ(send_late_delete("key", /*is_ambiguous=*/true), Outcome::kTimeout);
+  EXPECT_EQ(send_late_delete("key"), Outcome::kTimeout);
   EXPECT_EQ(read_value(4, "key", ReadLevel::kStrong).value, "value");
-  EXPECT_EQ(send_late_delete("key", /*is_ambiguous=*/false), Outcome::kSuccess);
+  EXPECT_EQ(send_late_delete("key"), Outcome::kSuccess);
   EXPECT_EQ(read_value(4, "key", ReadLevel::kStrong).value, std::nullopt);
 }
 

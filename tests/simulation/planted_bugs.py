@@ -458,8 +458,8 @@ PLANTED_BUGS = [
     PlantedBug(
         "ignoring the driver's timestamp",
         "src/cql/session/request_stamper.cc",
-        "if (timestamp_micros) {",
-        "if (false) {",
+        "if (!timestamp_micros) return",
+        "return",
         "driver",
     ),
     PlantedBug(
@@ -471,9 +471,9 @@ PLANTED_BUGS = [
     ),
     PlantedBug(
         "taking a clock step for a delay",
-        "src/clock/client_clock.cc",
-        "std::make_shared<MonotonicTime>(arrival_time)",
-        "std::make_shared<MonotonicTime>(stamp_time)",
+        "src/clock/version_clock.cc",
+        "std::max(start.arrival_time, continuity_start)",
+        "std::max(start.time, continuity_start)",
         "driver",
     ),
     PlantedBug(
@@ -485,9 +485,9 @@ PLANTED_BUGS = [
     ),
     PlantedBug(
         "recalibrating on a burst of held requests",
-        "src/clock/calibration.cc",
-        "if (age <= Duration::zero()) best_ = sample;",
-        "if (age <= Duration::zero() || *window_start_time_ == now) best_ = sample;",
+        "src/clock/client_clock.cc",
+        "previous_ = sample;",
+        "if (arrival_time > previous_.arrival_time + 500ms) offset_ = sample.offset;\n  previous_ = sample;",
         "driver",
     ),
     PlantedBug(

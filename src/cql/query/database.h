@@ -21,6 +21,9 @@ class Database {
   // The clock of RequestStart.
   [[nodiscard]] virtual MonotonicTime get_hardware_time() const = 0;
 
+  // As VersionClock::read_reference.
+  [[nodiscard]] virtual clock::ClockReference read_clock_reference() const = 0;
+
   // As VersionAssigner::assign_version.
   virtual std::optional<clock::AssignedVersion> assign_version(const clock::RequestStart& start,
                                                                ClockMicros min_micros) = 0;

@@ -3,16 +3,36 @@
 #include "cql/error.h"
 #include "cql/query/limits.h"
 #include "cql/types/json.h"
+#include "model/token.h"
 
 namespace tidemark::cql {
 namespace {
 
 constexpr size_t kWorkBytesPerRow = 64;
+// A write with more counts as one access to all partitions, which bounds the cost of comparing two writes.
+constexpr size_t kMaxListAccessCount = 32;
 
 size_t estimate_work_bytes(const EvaluatedOperation& evaluated) {
   const size_t value_bytes = evaluated.key.bytes.size() + evaluated.value.bytes.size();
   const bool is_copied = !evaluated.operation->column->type->is_multi_cell();
   return Evaluator::kWorkBytesPerValue + (is_copied ? value_bytes / Evaluator::kCopiedBytesPerWorkByte : value_bytes);
+}
+
+ListAccess::Kind combine_kinds(ListAccess::Kind left, ListAccess::Kind right) {
+  return left == right ? left : ListAccess::Kind::kOtherEdit;
+}
+
+std::optional<ListAccess::Kind> classify_list_access(absl::Span<const EvaluatedOperation> operations) {
+  std::optional<ListAccess::Kind> combined;
+  for (const EvaluatedOperation& evaluated : operations) {
+    const ColumnOperation& operation = *evaluated.operation;
+    if (operation.column->type->kind != TypeKind::kList) continue;
+    ListAccess::Kind kind = ListAccess::Kind::kBlindWrite;
+    if (operation.kind == ColumnOperation::Kind::kRemove) kind = ListAccess::Kind::kRemovalByValue;
+    if (operation.kind == ColumnOperation::Kind::kSetElement) kind = ListAccess::Kind::kOtherEdit;
+    combined = combine_kinds(combined.value_or(kind), kind);
+  }
+  return combined;
 }
 
 }  // namespace
@@ -105,7 +125,7 @@ PartitionWrite& MutationSet::find_partition(const StoreName& store_name, std::st
     evaluator_.record_error(make_invalid_error("The write changes more than {} partitions", kMaxWritePartitionCount));
   }
   MutationBuilder builder(store_name, key);
-  return partitions_.emplace_back(PartitionWrite{store_name, std::move(key), std::move(builder)});
+  return partitions_.emplace_back(PartitionWrite{store_name, std::move(key), std::move(builder), version_});
 }
 
 bool MutationSet::update_size(PartitionWrite& partition) {
@@ -122,17 +142,30 @@ bool MutationSet::update_size(PartitionWrite& partition) {
 void MutationSet::add_deletion(const EvaluatedWrite& write, PartitionWrite& partition) {
   const Restrictions& restrictions = write.plan.restrictions;
   const bool selects_rows = restrictions.clustering_prefix_size == write.plan.schema->clustering_count;
+  if (!selects_rows) add_list_access(ListAccess::Kind::kBlindWrite, partition, std::nullopt);
   if (!selects_rows && !restrictions.has_clustering_key_condition()) return partition.builder.delete_partition();
   for (const ClusteringRange& range : write.ranges) {
     evaluator_.charge_work(kWorkBytesPerRow + range.start.size() + range.end.size());
     if (!update_size(partition)) return;
     if (selects_rows) {
+      add_list_access(ListAccess::Kind::kBlindWrite, partition, range.start);
       partition.builder.begin_row(range.start);
       partition.builder.delete_row();
     } else {
       partition.builder.delete_range(range);
     }
   }
+}
+
+void MutationSet::add_list_access(ListAccess::Kind kind, const PartitionWrite& partition,
+                                  std::optional<std::string_view> clustering_key) {
+  if (list_accesses_.size() == kMaxListAccessCount || (!list_accesses_.empty() && !list_accesses_[0].partition)) {
+    for (const ListAccess& access : list_accesses_) kind = combine_kinds(kind, access.kind);
+    list_accesses_ = {ListAccess{kind}};
+    return;
+  }
+  list_accesses_.push_back({kind, compute_token(partition.key),
+                            clustering_key ? std::optional(compute_token(*clustering_key)) : std::nullopt});
 }
 
 void MutationSet::add_rows(const EvaluatedWrite& write, PartitionWrite& partition) {
@@ -147,16 +180,19 @@ void MutationSet::add_rows(const EvaluatedWrite& write, PartitionWrite& partitio
     writer.finish_row();
   };
   if (static_count > 0) {
+    if (const auto kind = classify_list_access(operations.first(static_count))) add_list_access(*kind, partition, "");
     partition.builder.begin_static_row();
     RowWriter writer(partition, nullptr, nullptr, write.ttl_seconds, evaluator_, list_rows_);
     apply_operations(writer, operations.first(static_count));
   }
   if (write.plan.is_static_only) return;
+  const std::optional<ListAccess::Kind> list_access_kind = classify_list_access(operations.subspan(static_count));
   for (size_t index = 0; index < write.clustering_keys.size(); ++index) {
     const std::string& key = write.clustering_keys[index];
     check_clustering_size(key, evaluator_);
     evaluator_.charge_work(kWorkBytesPerRow + key.size());
     if (!update_size(partition)) return;
+    if (list_access_kind) add_list_access(*list_access_kind, partition, key);
     partition.builder.begin_row(key);
     const std::string* scales = write.clustering_scales.empty() ? nullptr : &write.clustering_scales[index];
     RowWriter writer(partition, &key, scales, write.ttl_seconds, evaluator_, list_rows_);

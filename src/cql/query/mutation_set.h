@@ -5,6 +5,7 @@
 
 #include <string>
 
+#include "cql/query/list_access.h"
 #include "cql/query/row_selection.h"
 #include "cql/query/row_writer.h"
 
@@ -20,12 +21,15 @@ class MutationSet {
   // Expiry counts from the version. For a version that precedes the arrival, this lets TTLs count from the arrival.
   void set_ttl_extension(uint32_t extension_seconds) { ttl_extension_seconds_ = extension_seconds; }
 
+  void set_version(const Version& version) { version_ = version; }
+
   // Uses evaluator.values.
   void add_write(const WritePlan& plan);
 
   absl::InlinedVector<PartitionWrite, 1>& get_partitions() { return partitions_; }
   [[nodiscard]] size_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] size_t get_row_count() const { return row_count_; }
+  [[nodiscard]] const ListAccesses& get_list_accesses() const { return list_accesses_; }
 
   // Returns the values of an INSERT JSON by column index, to which the plan's markers refer. Uses evaluator.values.
   ValueList evaluate_json_columns(const WritePlan& plan);
@@ -47,11 +51,16 @@ class MutationSet {
   bool update_size(PartitionWrite& partition);
   void add_deletion(const EvaluatedWrite& write, PartitionWrite& partition);
   void add_rows(const EvaluatedWrite& write, PartitionWrite& partition);
+  // `clustering_key` is empty for the static row, and absent for all rows.
+  void add_list_access(ListAccess::Kind kind, const PartitionWrite& partition,
+                       std::optional<std::string_view> clustering_key);
 
   Evaluator& evaluator_;
   ListRows& list_rows_;
   absl::InlinedVector<PartitionWrite, 1> partitions_;
   absl::flat_hash_map<std::pair<StoreName, std::string>, size_t> partition_indexes_;  // Omits the first partition.
+  ListAccesses list_accesses_;
+  std::optional<Version> version_;
   uint32_t ttl_extension_seconds_ = 0;
   size_t size_bytes_ = 0;
   size_t row_count_ = 0;

@@ -6,11 +6,34 @@
 #include "cql/error.h"
 #include "cql/query/limits.h"
 #include "cql/types/ordered_encoding.h"
+#include "model/big_endian.h"
 #include "model/read_request.h"
+#include "model/token.h"
 
 namespace tidemark::cql {
+namespace {
 
 using OperationKind = ColumnOperation::Kind;
+
+// The key does not depend on the version, so an edit of the element also applies to every other attempt of the
+// assignment. It lies between the keys of prepended and appended elements (docs/formats/records.md).
+std::string make_assigned_element_key(uint32_t index, int64_t list_hash) {
+  std::string key(1, '\1');
+  append_big_endian(key, ClockMicros{0});
+  append_big_endian(key, index);
+  append_big_endian(key, static_cast<uint64_t>(list_hash));
+  return key;
+}
+
+bool is_prepended_after(std::string_view element_key, const Version& version) {
+  std::string bound(1, '\0');
+  append_big_endian(bound, ~version.clock_micros);
+  append_big_endian(bound, ~version.logical_counter);
+  append_big_endian(bound, ~version.writer_id);
+  return element_key < bound;
+}
+
+}  // namespace
 
 void RowWriter::set_row_marker() {
   clustering_scales_ == nullptr ? builder_.set_row_marker(ttl_seconds_)
@@ -48,6 +71,9 @@ void RowWriter::apply_operation(const EvaluatedOperation& evaluated) {
       !evaluator_.charge_written_cells(kCellOverheadBytes * count_components(*operation.value.type, value.bytes))) {
     return;
   }
+  if (operation.kind == OperationKind::kSet && column.type->kind == TypeKind::kList) {
+    lists_[column.attribute_id].assigned_value_hash = compute_token(value.bytes);
+  }
   const ValueList components = split_value(*operation.value.type, value.bytes);
   operation.kind == OperationKind::kRemove
       ? remove_elements(column, components)
@@ -60,9 +86,18 @@ void RowWriter::finish_row() {
       if (element->state == ElementState::kPrepended)
         builder_.prepend_list_element(attribute_id, prefix_scales(element->value), ttl_seconds_);
     }
+    // An assignment that follows an append in a batch must keep its elements behind the appended ones.
+    const bool is_assigned = list.assigned_value_hash && !partition_.appended_lists.contains(attribute_id);
     for (const ListElement& element : list.elements) {
-      if (element.state == ElementState::kAppended)
+      if (element.state != ElementState::kAppended) continue;
+      if (is_assigned) {
+        builder_.set_element(attribute_id,
+                             make_assigned_element_key(partition_.assigned_element_count++, *list.assigned_value_hash),
+                             prefix_scales(element.value), ttl_seconds_);
+      } else {
+        partition_.appended_lists.insert(attribute_id);
         builder_.append_list_element(attribute_id, prefix_scales(element.value), ttl_seconds_);
+      }
     }
   }
 }
@@ -146,6 +181,7 @@ void RowWriter::set_list_element(const Column& column, int32_t index, const Valu
                          : make_invalid_error("List index {} out of bound, list has size {}", index, elements.size()));
     return;
   }
+  add_index_probe(column);
   ListElement& element = elements[index];
   if (value.is_null()) {
     if (!element.key.empty()) builder_.delete_element(column.attribute_id, element.key);
@@ -157,6 +193,13 @@ void RowWriter::set_list_element(const Column& column, int32_t index, const Valu
   if (element.key.empty()) return;
   element.state = ElementState::kUpdated;
   builder_.set_element(column.attribute_id, element.key, prefix_scales(value.bytes), ttl_seconds_);
+}
+
+void RowWriter::add_index_probe(const Column& column) {
+  std::optional<MutationBuilder>& probe = partition_.index_probe;
+  if (!probe) probe.emplace(partition_.store_name, partition_.key);
+  clustering_key_ != nullptr ? probe->begin_row(*clustering_key_) : probe->begin_static_row();
+  probe->set_cell(column.attribute_id, "");
 }
 
 RowWriter::List* RowWriter::read_list(const Column& column) {
@@ -175,6 +218,7 @@ RowWriter::List* RowWriter::read_list(const Column& column) {
   RecordReader reader(*record);
   for (Cell cell; reader.read_cell(cell);) {
     if (cell.attribute_id != column.attribute_id) continue;
+    if (partition_.version && is_prepended_after(cell.element_key, *partition_.version)) continue;
     if (clustering_scales_ != nullptr) take_scales(cell.value);
     stored.push_back({ElementState::kStored, cell.value, cell.element_key});
   }

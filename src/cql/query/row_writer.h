@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cql/query/plan.h"
@@ -27,7 +28,15 @@ struct PartitionWrite {
   StoreName store_name;
   std::string key;
   MutationBuilder builder;
+  // A list edit cannot change an element that a higher version has prepended, so its indexes do not count those. Absent
+  // for a conditional write, which is stored above everything that it reads.
+  std::optional<Version> version;
   size_t counted_bytes = 0;  // The part of the builder's size that the limit of the write has seen.
+  // The lists with elements that the mutation appends, in any row. See RowWriter::finish_row.
+  std::set<AttributeId> appended_lists;
+  uint32_t assigned_element_count = 0;
+  // Sets a whole cell for each list that the mutation addresses by index; see ConflictDetector.
+  std::optional<MutationBuilder> index_probe;
 };
 
 struct EvaluatedOperation {
@@ -68,6 +77,7 @@ class RowWriter {
   struct List {
     std::deque<ListElement> elements;
     bool has_stored_elements = false;
+    std::optional<int64_t> assigned_value_hash;  // Set if the statement assigns the whole list.
   };
 
   // Returns the cell value for `value`, valid until the next call. `key_type` is null unless `element_key` has scales.
@@ -78,10 +88,11 @@ class RowWriter {
   void set_element(const ColumnOperation& operation, const Value& key, const Value& value);
   void set_keyed_element(const Column& column, std::string_view key, std::string_view value);
   void set_list_element(const Column& column, int32_t index, const Value& value, bool is_deletion);
+  void add_index_probe(const Column& column);
   // Returns null if the row has not been read yet.
   List* read_list(const Column& column);
 
-  const PartitionWrite& partition_;
+  PartitionWrite& partition_;
   MutationBuilder& builder_;
   const std::string* clustering_key_;
   const std::string* clustering_scales_;

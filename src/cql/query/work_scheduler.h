@@ -7,6 +7,7 @@
 
 #include "base/scheduler.h"
 #include "clock/version_clock.h"
+#include "cql/query/list_access.h"
 #include "model/revision_floor.h"
 
 namespace tidemark::cql {
@@ -34,6 +35,10 @@ class WorkScheduler {
 
   // As RequestStamp::get_version.
   virtual std::optional<clock::AssignedVersion> get_version() = 0;
+
+  // Returns false if `accesses` depend on an unanswered, earlier request of the connection. `retry` then runs as a
+  // step.
+  virtual bool try_start_list_accesses(const ListAccesses& accesses, Task retry) = 0;
 
   // The revision of the role that authorized the request. Its object id is zero if the catalog holds no such role.
   [[nodiscard]] virtual ObjectRevision get_role_revision() const = 0;

@@ -105,10 +105,11 @@ class WriteExecution final : public Execution {
   }
 
   void add_writes(absl::Span<const BoundStatement> statements, Attempt& attempt) {
+    attempt.mutations.set_version(attempt.assigned.version);
     for (const BoundStatement& bound : statements) {
       attempt.evaluator.values = bound.values;
       for (const WritePlan& write : bound.plan->writes) {
-        if (precedes_generation(attempt.assigned.version, *write.schema)) [[unlikely]] {
+        if (precedes_generation(attempt.assigned, *write.schema)) [[unlikely]] {
           attempt.has_discarded_write = true;
           // Success needs a removal that overlapped the write. A DROP may have finished before it started.
           if (!write.schema->is_truncated && !written_tables_.contains({write.schema->keyspace, write.schema->name})) {
@@ -124,8 +125,9 @@ class WriteExecution final : public Execution {
   }
 
   // Whether the write is ordered before the TRUNCATE or DROP that ended the table's previous generation.
-  [[nodiscard]] bool precedes_generation(const Version& version, const TableSchema& table) const {
-    if (table.store_name.generation > 1 && version.clock_micros <= table.generation_start_micros) return true;
+  [[nodiscard]] bool precedes_generation(const clock::AssignedVersion& assigned, const TableSchema& table) const {
+    if (table.store_name.generation > 1 && assigned.get_max_start_micros() <= table.generation_start_micros)
+      return true;
     if (written_tables_.empty()) return false;
     const auto written = written_tables_.find({table.keyspace, table.name});
     return written != written_tables_.end() && written->second != table.store_name;
@@ -151,9 +153,14 @@ class WriteExecution final : public Execution {
           make_unsupported_error("A logged batch across partitions or tables in format 1",
                                  "run 'tidemark upgrade finalize', or use an UNLOGGED batch for independent writes"));
     }
+    if (!work_.try_start_list_accesses(mutations.get_list_accesses(),
+                                       [self = share_as<WriteExecution>()] { self->resume_after_predecessor(); })) {
+      return;
+    }
     if (std::any_of(list_rows_.begin(), list_rows_.end(), [](const auto& row) { return !row.second; })) {
       return read_list_rows(attempt.assigned.arrival_micros);
     }
+    if (std::exchange(has_unchecked_indexes_, false) && start_index_checks(attempt)) return;
     mutation_bytes_ = estimate_held_bytes(mutations);
     if (!reservation_.try_resize(list_bytes_ + mutation_bytes_)) return wait_for_memory();
     if (const size_t count = mutations.get_partitions().size(); count > 1)
@@ -164,6 +171,41 @@ class WriteExecution final : public Execution {
       context_.database.discard_write(attempt.assigned, await_write(std::nullopt));
     if (!is_batch_committed_) needs_intents ? write_logged_batch(attempt) : write_mutations(attempt);
     finish_write();
+  }
+
+  // An old write fails at once, so that a long series of dependent writes ends soon after clock::kMaxWriteAge.
+  void resume_after_predecessor() {
+    const bool is_old =
+        assigned_ && context_.database.get_hardware_time() - assigned_->start.time > clock::kMaxWriteAge;
+    is_old ? fail_execution(describe_timeout(Effect::kNone)) : run_attempt();
+  }
+
+  // The indexes were resolved in the present lists. They are wrong if elements were shifted by a write that started
+  // after another attempt of this one could be acknowledged, or that may have preceded this late one. Returns false if
+  // the reads cannot have seen such a write.
+  bool start_index_checks(Attempt& attempt) {
+    const ClockMicros version_micros = attempt.assigned.version.clock_micros;
+    const ClockMicros lead_micros = version_micros - attempt.assigned.start.micros;
+    const Version max_concurrent_version{version_micros + (attempt.assigned.is_certain() ? lead_micros : 0)};
+    const ClockMicros latest_micros = context_.database.read_clock_reference().latest / std::chrono::microseconds(1);
+    if (latest_micros <= max_concurrent_version.clock_micros) return false;
+    for (PartitionWrite& partition : attempt.mutations.get_partitions()) {
+      if (!partition.index_probe) continue;
+      batch::Part probe{get_partition_shard(partition.key), partition.index_probe->finish_mutation()};
+      stamp_mutation(probe.mutation, max_concurrent_version);
+      operations_.add_operation();
+      context_.database.rule_out_overwrites(std::move(probe), [self = share_as<WriteExecution>()](bool is_unchanged) {
+        self->has_shifted_index_ |= !is_unchanged;
+        self->finish_index_check();
+      });
+    }
+    finish_index_check();
+    return true;
+  }
+
+  void finish_index_check() {
+    if (!operations_.finish_operation()) return;
+    has_shifted_index_ ? fail_execution(describe_timeout(Effect::kNone)) : run_attempt();
   }
 
   // The mutations are built again once their memory is reserved.
@@ -241,6 +283,7 @@ class WriteExecution final : public Execution {
           "The lists of a row that are changed by index or value exceed the limit of {} bytes", get_list_row_limit()));
     }
     const Outcome outcome = std::exchange(read_outcome_, Outcome::kSuccess);
+    has_unchecked_indexes_ = outcome == Outcome::kSuccess;
     if (outcome == Outcome::kSuccess) return run_attempt();
     list_rows_.clear();
     outcome == Outcome::kFenced ? refresh_plans() : fail_execution(make_outcome_error(consistency_, outcome));
@@ -320,7 +363,7 @@ class WriteExecution final : public Execution {
     }
     if (effect == Effect::kNone) {
       return make_timeout_error(fmt::format(
-          "The request was delayed, or the client's clock stepped back: it conflicts with a newer write, or is more "
+          "The request was delayed, or the client's clock is behind: it conflicts with a newer write, or is more "
           "than {} s old. It was not executed, but an earlier attempt may have been",
           clock::kMaxWriteAge / std::chrono::seconds(1)));
     }
@@ -343,6 +386,8 @@ class WriteExecution final : public Execution {
   size_t list_bytes_ = 0;
   size_t mutation_bytes_ = 0;
   bool has_oversized_list_ = false;
+  bool has_unchecked_indexes_ = false;
+  bool has_shifted_index_ = false;
   MemoryReservation reservation_{context_.memory};
   std::vector<BoundStatement> fenced_statements_;  // With the plans of a fenced attempt that may have taken effect.
   bool is_batch_committed_ = false;                // That attempt was a logged batch, and has taken effect.

@@ -17,6 +17,7 @@ ClientRequest::ClientRequest(std::shared_ptr<ClientState> client_state, const Fr
       stream_id(header.stream_id),
       opcode(header.opcode),
       stamp(client->stamper, peek_timestamp(opcode, body), client->arrival_time),
+      sequence_id_(client->list_sequencer.add_request()),
       type_reservation_(client->loop.node.admission.statement_memory) {
   may_be_write = opcode != Opcode::kPrepare;
   client->pending_bytes += get_size_bytes();
@@ -27,6 +28,12 @@ void ClientRequest::set_statement(CompiledPointer compiled) {
   statement = std::move(compiled);
   profile = &statement->profile;
   may_be_write = statement->dml != nullptr && !statement->dml->is_select();
+  if (!may_be_write) client->list_sequencer.remove_request(sequence_id_);
+}
+
+bool ClientRequest::try_start_list_accesses(const ListAccesses& accesses, Task retry) {
+  return client->list_sequencer.try_start_accesses(
+      sequence_id_, accesses, [this, retry = std::move(retry)]() mutable { schedule_step(std::move(retry)); });
 }
 
 void ClientRequest::handle_enqueue() { client->add_queued_request(get_size_bytes()); }
@@ -104,6 +111,7 @@ void ClientRequest::finish_request(const absl::Status& status, size_t response_b
   }
   if (tenant != nullptr) record_request(*this, status, now - arrival_time, loop.statistics);
   client->pending_bytes -= get_size_bytes();
+  client->list_sequencer.remove_request(sequence_id_);
 }
 
 void ClientRequest::send_response(Opcode response_opcode, std::string_view body,

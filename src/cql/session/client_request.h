@@ -10,6 +10,7 @@
 #include "cql/protocol/frame.h"
 #include "cql/scheduling/scheduled_request.h"
 #include "cql/session/compiled_statement.h"
+#include "cql/session/list_sequencer.h"
 #include "cql/session/request_stamper.h"
 
 namespace tidemark::cql {
@@ -46,6 +47,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
   void run_on_worker(Task computation, Task on_done) override;
   [[nodiscard]] bool is_expired() const override { return worker_delay_ > kMaxQueueDelay; }
   std::optional<clock::AssignedVersion> get_version() override { return stamp.get_version(); }
+  bool try_start_list_accesses(const ListAccesses& accesses, Task retry) override;
 
   [[nodiscard]] ObjectRevision get_role_revision() const override { return role_revision_; }
   void renew_authorization(std::set<uint64_t> keyspace_ids, uint32_t permissions,
@@ -63,6 +65,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
 
   void finish_request(const absl::Status& status, size_t response_bytes);
 
+  const ListSequencer::RequestId sequence_id_;
   int retry_count_ = 0;
   ObjectRevision role_revision_;  // At most the revision that authorized the request.
   Duration worker_delay_{};       // The total wait of its computations, without the time that they ran.

@@ -8,6 +8,7 @@
 
 #include "cql/protocol/frame.h"
 #include "cql/scheduling/connection_backlog.h"
+#include "cql/session/list_sequencer.h"
 #include "cql/session/loop_state.h"
 #include "cql/session/request_stamper.h"
 #include "cql/session/stale_id_tracker.h"
@@ -73,6 +74,7 @@ class ClientState : public std::enable_shared_from_this<ClientState> {
 
   LoopState& loop;
   RequestStamper stamper{loop.hot_key_sampler, clock::read_wall_clock};
+  ListSequencer list_sequencer;
   MonotonicTime arrival_time;  // Of the bytes that are being handled, on the hardware clock.
   HandshakeState handshake_state = HandshakeState::kAwaitingStartup;
   std::string address;

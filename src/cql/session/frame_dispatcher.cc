@@ -149,7 +149,7 @@ void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std:
       return handle_register(*request);
     default:
       if (client->backlog.was_recently_full(request->arrival_time))
-        client->backlog.record_age(request->stamp.get_age(), request->arrival_time);
+        client->backlog.record_age(request->stamp.get_queue_delay(), request->arrival_time);
       if (admission == Admission::kAccept) return submit_statement_request(request);
       request->tenant = client->select_tenant(nullptr);
       request->send_error(make_refusal_error(admission));
@@ -213,25 +213,9 @@ void continue_frame(const ClientPointer& client, std::string_view bytes, Admissi
   client->discarded_bytes -= std::min(client->discarded_bytes, frame.size() - consumed_bytes);
 }
 
-// Returns the timestamp of the last complete frame in `bytes`, which start with a frame, or zero.
-int64_t peek_last_timestamp(std::string_view bytes) {
-  FrameHeader last_header{};
-  std::string_view last_body;
-  while (bytes.size() >= kFrameHeaderBytes) {
-    const FrameHeader header = decode_frame_header(bytes);
-    if (header.body_bytes > bytes.size() - kFrameHeaderBytes) break;
-    last_header = header;
-    last_body = bytes.substr(kFrameHeaderBytes, header.body_bytes);
-    bytes.remove_prefix(kFrameHeaderBytes + header.body_bytes);
-  }
-  return last_header.flags == 0 ? peek_timestamp(last_header.opcode, last_body).value_or(0) : 0;
-}
-
 }  // namespace
 
 void dispatch_bytes(const ClientPointer& client, std::string_view bytes, Admission admission) {
-  const bool starts_with_frame = client->partial_frame.empty() && client->discarded_bytes == 0;
-  client->stamper.set_successor(starts_with_frame ? peek_last_timestamp(bytes) : 0);
   // With TLS, a full read yields somewhat fewer bytes.
   client->backlog.begin_input(bytes.size() >= std::min(client->get_input_limit(), kFullReadBytes) / 4 * 3);
   size_t& missing_bytes = client->missing_bytes;

@@ -1,30 +1,6 @@
 #include "cql/session/request_stamper.h"
 
-#include <numeric>
-
 namespace tidemark::cql {
-namespace {
-
-std::optional<clock::TimestampSample> sample_cluster_time(Database& database) {
-  const std::optional<ClockMicros> earliest_micros = database.read_clock();
-  if (!earliest_micros) return std::nullopt;
-  const std::optional<clock::AssignedVersion> latest = database.assign_current_version();
-  const ClockMicros micros = latest ? std::midpoint(*earliest_micros, latest->arrival_micros) : *earliest_micros;
-  return clock::TimestampSample{database.get_hardware_time(), std::chrono::microseconds(micros)};
-}
-
-// Just after a pause the cluster time is unknown, so the result keeps its last sample.
-auto make_reference_reader(Database& database, std::function<ClockMicros()> read_wall_clock) {
-  return [&database, read_wall_clock = std::move(read_wall_clock),
-          cluster_sample = sample_cluster_time(database)]() mutable {
-    if (const std::optional<clock::TimestampSample> sample = sample_cluster_time(database)) cluster_sample = sample;
-    const clock::TimestampSample wall_sample{database.get_hardware_time(),
-                                             std::chrono::microseconds(read_wall_clock())};
-    return clock::ClientClock::References{wall_sample, cluster_sample.value_or(wall_sample)};
-  };
-}
-
-}  // namespace
 
 RequestStamp::RequestStamp(RequestStamper& stamper, std::optional<int64_t> timestamp_micros, MonotonicTime arrival_time)
     : stamper_(stamper), start_{arrival_time} {
@@ -37,27 +13,50 @@ RequestStamp::~RequestStamp() {
 
 std::optional<clock::AssignedVersion> RequestStamp::get_version() {
   if (!version_) stamper_.assign_waiting_versions();
-  // Only writes ask for their versions.
-  if (version_ && start_.late_writes) ++start_.late_writes->count;
   return version_ && version_->is_dated ? version_ : std::nullopt;
 }
 
-Duration RequestStamp::get_age() const { return stamper_.database_.get_hardware_time() - probable_start_time_; }
+Duration RequestStamp::get_age() const { return stamper_.database_.get_hardware_time() - start_.time; }
+
+Duration RequestStamp::get_queue_delay() const {
+  return get_age() - (has_timestamp_ ? stamper_.min_age_ : Duration::zero());
+}
 
 RequestStamper::RequestStamper(Database& database, std::function<ClockMicros()> read_wall_clock)
-    : database_(database),
-      client_clock_(database.get_hardware_time(), make_reference_reader(database, std::move(read_wall_clock))) {}
+    : database_(database), read_wall_clock_(std::move(read_wall_clock)), client_clock_(database.get_hardware_time()) {}
+
+clock::RequestStart RequestStamper::estimate_start(std::optional<int64_t> timestamp_micros,
+                                                   MonotonicTime arrival_time) {
+  // Read first, so that a pause between the two readings cannot make a request without a timestamp younger.
+  const std::chrono::microseconds wall_time(read_wall_clock_());
+  clock::ClockReference reference = database_.read_clock_reference();
+  reference.node_wall_time = wall_time;
+  const bool is_synchronized = reference.latest != Duration::zero();
+  if (!is_synchronized) reference.earliest = reference.latest = wall_time;
+  if (!timestamp_micros) return reference.date_arrival(arrival_time);
+  if (!is_synchronized) {
+    // The request gets an age but no version. The node's wall clock must not determine the connection's offset.
+    if (!unsynchronized_request_) unsynchronized_request_ = {*timestamp_micros, arrival_time};
+    return clock::ClientClock(client_clock_).estimate_start(*timestamp_micros, arrival_time, reference);
+  }
+  if (const auto first = std::exchange(unsynchronized_request_, std::nullopt)) {
+    client_clock_.estimate_start(first->first, first->second, reference);
+  }
+  return client_clock_.estimate_start(*timestamp_micros, arrival_time, reference);
+}
 
 void RequestStamper::add_request(RequestStamp& stamp, std::optional<int64_t> timestamp_micros) {
   if (!clock::is_clock_reading(timestamp_micros.value_or(0))) timestamp_micros.reset();
+  stamp.start_ = estimate_start(timestamp_micros, stamp.start_.arrival_time);
   if (timestamp_micros) {
     stamp.has_timestamp_ = true;
-    const MonotonicTime arrival_time = stamp.start_.time;
-    stamp.start_ = client_clock_.estimate_start(*timestamp_micros, arrival_time, successor_micros_);
-    if (!client_clock_.is_probably_behind()) stamp.probable_start_time_ = stamp.start_.time;
-    // A late request that was stamped before its predecessor is a resend, and keeps its earlier position.
-    stamp.is_first_attempt_ = stamp.start_.time == arrival_time || *timestamp_micros >= last_timestamp_micros_;
-    if (stamp.is_first_attempt_) last_timestamp_micros_ = *timestamp_micros;
+    min_age_ = std::min(min_age_, stamp.start_.arrival_time - stamp.start_.time);
+    // A request that was stamped before its predecessor may be a resend, and keeps its earlier position.
+    stamp.is_first_attempt_ = stamp.start_.micros > last_start_micros_ || *timestamp_micros >= last_timestamp_micros_;
+    if (stamp.is_first_attempt_) {
+      last_timestamp_micros_ = *timestamp_micros;
+      last_start_micros_ = stamp.start_.micros;
+    }
   }
   if (assign_waiting_versions() && assign_version(stamp)) return;
   stamp.waiting_position_ = waiting_stamps_.insert(waiting_stamps_.end(), &stamp);

@@ -25,16 +25,16 @@ class RequestStamp {
   // before the first synchronization never has one.
   std::optional<clock::AssignedVersion> get_version();
 
-  // The probable time since the client started the request. Unlike the version, it does not take the first requests of
-  // a clock that is behind for resends.
+  // The time since the client stamped the request, plus the lag of its clock.
   [[nodiscard]] Duration get_age() const;
+  // The excess of the age over the connection's lowest, which leaves out a constant lag.
+  [[nodiscard]] Duration get_queue_delay() const;
 
  private:
   friend class RequestStamper;
 
   RequestStamper& stamper_;
   clock::RequestStart start_;
-  MonotonicTime probable_start_time_ = start_.time;
   bool has_timestamp_ = false;
   bool is_first_attempt_ = true;
   std::optional<clock::AssignedVersion> version_;
@@ -48,21 +48,23 @@ class RequestStamper {
   // `read_wall_clock` reads this node's wall clock. `database` must outlive the stamper.
   RequestStamper(Database& database, std::function<ClockMicros()> read_wall_clock);
 
-  // Announces the timestamp of the last of the requests that arrive together next, or zero.
-  void set_successor(int64_t timestamp_micros) { successor_micros_ = timestamp_micros; }
-
  private:
   friend class RequestStamp;
 
+  clock::RequestStart estimate_start(std::optional<int64_t> timestamp_micros, MonotonicTime arrival_time);
   void add_request(RequestStamp& stamp, std::optional<int64_t> timestamp_micros);
   // Both return false if the version clock is not synchronized.
   bool assign_version(RequestStamp& stamp);
   bool assign_waiting_versions();
 
   Database& database_;
+  const std::function<ClockMicros()> read_wall_clock_;
   clock::ClientClock client_clock_;
-  int64_t successor_micros_ = 0;
-  int64_t last_timestamp_micros_ = 0;  // These two are of the last first attempt with a timestamp.
+  // The timestamp and arrival of the first request, until the first synchronization lets client_clock_ take it.
+  std::optional<std::pair<int64_t, MonotonicTime>> unsynchronized_request_;
+  Duration min_age_ = Duration::max();  // Of the requests with a timestamp, at their arrival.
+  int64_t last_timestamp_micros_ = 0;   // These three are of the last first attempt with a timestamp.
+  ClockMicros last_start_micros_ = 0;
   ClockMicros last_version_micros_ = 0;
   ClockMicros max_version_micros_ = 0;
   std::list<RequestStamp*> waiting_stamps_;  // Those without a version, in the order of arrival.

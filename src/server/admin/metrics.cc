@@ -71,7 +71,7 @@ void add_node_metrics(const NodeReport& report, MetricList& metrics) {
                       report.certificate_expiry_time());
   }
   if (report.has_clock_uncertainty_micros()) {
-    metrics.add_gauge("clock_uncertainty_seconds", "The shortest time from a write's arrival to its acknowledgement.",
+    metrics.add_gauge("clock_uncertainty_seconds", "The distance between the bounds on the cluster time.",
                       report.clock_uncertainty_micros() / 1e6);
     metrics.add_gauge("wall_clock_offset_seconds", "The wall clock minus the cluster time.",
                       report.wall_clock_offset_seconds());

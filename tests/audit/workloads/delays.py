@@ -12,8 +12,6 @@ from audit.workloads.schema import ChooseClient
 DEFINITION = "(id int, leg int, value int, owner int STATIC, tags set<int>, PRIMARY KEY (id, leg))"
 # The clock's uncertainty can reach 2 s during a fault. Writes of more than 7 s take another path.
 DELAY_RANGE_SECONDS = (2.5, 8)
-# Only a timely request ends a recalibration, during which a delay is taken for a clock error.
-MAX_TIMELY_AGE_SECONDS = 0.05
 ROW = "WHERE id = {id} AND leg = 0"
 INSERT = "INSERT INTO {table} (id, leg, value, tags) VALUES ({id}, 0, {value}, {{{value}}})"
 # The delayed statement and the later one, which leaves no trace of the first.
@@ -59,7 +57,7 @@ def delay_writes(
             continue
         read_partition(choose_client(), table, partition)
         calibration = calibrate_connection(client)
-        if calibration.is_success and calibration.end - calibration.start < MAX_TIMELY_AGE_SECONDS:
+        if calibration.is_success:
             with client.override_stamp_time(stamp_time):
                 text = delayed_text.format(table=table, id=partition, value=1)
                 latest_stamp_time = stamp_time + calibration.end - calibration.start

@@ -9,7 +9,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from fault.write_pairs.trial import COMMANDS, DELTA_MICROS, MODES, PairReport, run_pairs
+from fault.write_pairs.trial import COMMANDS, MODES, PairReport, run_pairs
 from support.cluster import open_cluster
 
 
@@ -35,8 +35,8 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.getrandbits(32))
     arguments = parser.parse_args()
     cases = list(itertools.product(arguments.drivers, arguments.modes))
-    print(f"seed {arguments.seed}, δ = {DELTA_MICROS // 1000} ms\n")
-    print("| Driver | Settings | Pairs | Faults | Resends | Errors | Undone | Stamped within δ | Of those, undone |")
+    print(f"seed {arguments.seed}\n")
+    print("| Driver | Settings | Pairs | Faults | Resends | Errors | Undone | Close pairs | Undone by a later stamp |")
     print("| --- " * 9 + "|", flush=True)
     reports = []
     with ProcessPoolExecutor(arguments.clusters) as executor:

@@ -35,8 +35,8 @@ COMMANDS = {
 # "one_timestamp" is "retries" with the same timestamp for all attempts of a call.
 MODES = ("defaults", "retries", "one_timestamp")
 FAULT_KINDS = ("pause", "delay", "partition", "pause", "delay", "disconnect")
-# The age up to which a request is timely, plus the difference between the regions' upper bounds on the reference WAN.
-DELTA_MICROS = 60_000
+# A pair counts as close if an attempt of its first write was stamped at most this long before the second write.
+CLOSE_GAP_MICROS = 60_000
 
 
 @dataclass
@@ -44,14 +44,13 @@ class PairReport:
     pair_count: int = 0
     fault_count: int = 0
     resend_count: int = 0  # Further attempts of first writes.
-    # Pairs in which the driver stamped an attempt of the first write within δ of the second write's start.
     close_count: int = 0
     # For each undone pair: the time from that last stamp to the second write's start.
     undone_gaps_micros: list[int] = field(default_factory=list)
     errors: Counter[str] = field(default_factory=Counter)
 
     def count_violations(self) -> int:
-        return sum(gap_micros > DELTA_MICROS for gap_micros in self.undone_gaps_micros)
+        return sum(gap_micros > 0 for gap_micros in self.undone_gaps_micros)
 
 
 def normalize_error(message: str) -> str:
@@ -97,7 +96,7 @@ def check_pairs(
             gap_micros = start_micros - max(stamps_by_key[key], default=0)
             report.pair_count += 1
             report.resend_count += len(stamps_by_key[key][1:])
-            report.close_count += gap_micros <= DELTA_MICROS
+            report.close_count += gap_micros <= CLOSE_GAP_MICROS
             if values_by_key.get(key) == 1:
                 report.undone_gaps_micros.append(gap_micros)
             else:

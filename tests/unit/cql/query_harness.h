@@ -44,6 +44,7 @@ class QueryHarness : public Scheduler, public Database, public catalog::TableLoo
   void defer_task(Task task) override { schedule_task({}, std::move(task)); }
   uint64_t generate_random() override { return ++random_count_ * 0x9e3779b97f4a7c15; }
 
+  [[nodiscard]] clock::ClockReference read_clock_reference() const override { return {now_}; }
   std::optional<clock::AssignedVersion> assign_version(const clock::RequestStart& start,
                                                        ClockMicros min_micros) override;
   [[nodiscard]] MonotonicTime get_hardware_time() const override { return now_; }
@@ -83,6 +84,7 @@ class QueryHarness : public Scheduler, public Database, public catalog::TableLoo
   void schedule_step(Task step) override { defer_task(std::move(step)); }
   void run_on_worker(Task computation, Task on_done) override;
   [[nodiscard]] bool is_expired() const override { return false; }
+  bool try_start_list_accesses(const ListAccesses& /*accesses*/, Task /*retry*/) override { return true; }
   std::optional<clock::AssignedVersion> get_version() override { return assign_version({now_ - request_age}, 0); }
 
   // Runs the next task, which must exist.

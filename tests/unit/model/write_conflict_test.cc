@@ -105,16 +105,6 @@ TEST(WriteConflictTest, WriteThatTheSameLoopAssignedLaterIsNotConcurrent) {
   EXPECT_TRUE(has_conflict(late, other, Version{kArrivalMicros, 0, 1}));
 }
 
-TEST(WriteConflictTest, RecognizesAnotherAttempt) {
-  const Change late = set_cells("b", {1}, "late");
-  ConflictDetector detector(make_mutation(late, kLateVersion), kArrivalMicros);
-  add_stored_write(detector, set_cells("b", {1}, "other"), {kLateMicros - 1, 0, 2});
-  add_stored_write(detector, late, {kLateMicros + 100'000, 0, 2});
-  EXPECT_FALSE(detector.has_other_attempt());
-  add_stored_write(detector, late, {kLateMicros - 1, 0, 2});
-  EXPECT_TRUE(detector.has_other_attempt());
-}
-
 TEST(WriteConflictTest, DifferentElementsConflictOnlyInLists) {
   const auto add_element = [](const std::string& key) -> Change {
     return [=](MutationBuilder& builder) {

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "clock/clock.pb.h"
+#include "clock/version_clock.h"
+
+namespace tidemark::clock {
+
+// Derives the TimestampTranslation from the time servers' replies. Each value is a median over the servers' last
+// replies, and contains no delay of this node's links, so all nodes get the same one.
+class TranslationTracker {
+ public:
+  void add_direct_reply(NodeId server_id, const ClockReply& reply, MonotonicTime now);
+  void add_relayed_reply(const ClockReply& reply);
+  void remove_server(NodeId server_id) { servers_.erase(server_id); }
+
+  // Unless a majority of the servers has answered recently, the result is a relay's or the previous one.
+  TimestampTranslation update_translation(bool has_direct_bounds);
+
+  // Adds this time server's proposal to `reply`, or the translation if the request is for relayed bounds.
+  void complete_reply(ClockReply& reply) const;
+
+ private:
+  struct Server {
+    Duration min_round_trip = Duration::max();  // Since this boot, so that slow links do not change the lead.
+    std::optional<Duration> wall_offset;
+    std::optional<Duration> proposed_lead;  // Releases before 0.5 propose none.
+  };
+
+  [[nodiscard]] TimestampTranslation compute_medians() const;
+  [[nodiscard]] Duration propose_lead() const;
+
+  std::map<NodeId, Server> servers_;
+  TimestampTranslation translation_;
+  std::optional<TimestampTranslation> relayed_;  // Absent while this node polls the servers.
+  std::optional<Duration> min_relayed_width_;
+};
+
+}  // namespace tidemark::clock

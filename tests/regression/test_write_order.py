@@ -1,0 +1,197 @@
+"""A delayed write neither undoes a later one, nor is acknowledged if it may have started after it (P6, P9)."""
+
+import struct
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack
+
+import pytest
+from cassandra import ConsistencyLevel
+
+from support.cluster import LocalCluster, open_cluster
+from support.item_table import (
+    make_delete,
+    make_insert,
+    make_select,
+    open_calibrated_client,
+    run_statement,
+    start_item_cluster,
+)
+from support.native_client import Opcode, encode_long_string
+from support.promises import check_promise, mark_open_bug
+from support.release_clusters import start_release_cluster, switch_release
+from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome, get_wall_micros
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    with open_cluster(tmp_path_factory.mktemp("order") / "cluster") as cluster:
+        start_item_cluster(cluster, wan="reference")
+        time.sleep(4)  # A node refuses every write that was stamped before it started.
+        yield cluster
+
+
+def send_read(client: StampedClient, timestamp_micros: int | None = None) -> None:
+    client.send_statement(make_select(-1), ConsistencyLevel.LOCAL_ONE, timestamp_micros)
+
+
+def check_insert_loses(cluster: LocalCluster, client: StampedClient, key: int, delay_seconds: float) -> None:
+    """Stamps an INSERT, has the row deleted, and sends the INSERT when it is `delay_seconds` old."""
+    send_time = time.monotonic() + delay_seconds
+    frame, insertion = client.stamp_statement(make_insert(key, "old"))
+    run_statement(cluster, 1, make_delete(key))
+    time.sleep(max(0, send_time - time.monotonic()))
+    client.send_bytes(frame)
+    get_outcome(insertion)
+    check_promise(run_statement(cluster, 1, make_select(key)), [], "the deleted row")
+
+
+@pytest.mark.parametrize("wan", ["none", "reference"])
+def test_attempt_that_is_stamped_just_before_a_delete_loses(new_cluster: LocalCluster, wan: str) -> None:
+    """K1."""
+    start_item_cluster(new_cluster, wan=wan)
+    time.sleep(2)
+    with ExitStack() as stack:
+        clients = [stack.enter_context(open_calibrated_client(new_cluster, index)) for index in range(3)]
+        for key in range(18):
+            inserter, deleter = clients[key % 3], clients[key // 3 % 3]
+            frame, insertion = inserter.stamp_statement(make_insert(key, "old"))
+            time.sleep(0.002)
+            deletion = deleter.send_statement(make_delete(key))
+            time.sleep(0.03)
+            inserter.send_bytes(frame)
+            get_outcome(insertion)
+            if get_outcome(deletion) != ACKNOWLEDGED:
+                run_statement(new_cluster, 0, make_delete(key))
+    check_promise(run_statement(new_cluster, 0, "SELECT id FROM app.items"), [], "the deleted rows")
+
+
+@pytest.mark.parametrize("delay_seconds", [3, 9])
+def test_lasting_delay_undoes_no_delete(shared_cluster: LocalCluster, delay_seconds: int) -> None:
+    """K2."""
+    with open_calibrated_client(shared_cluster, 0) as client:
+        for _ in range(100):
+            send_read(client, get_wall_micros(-delay_seconds))
+            time.sleep(0.1)
+        check_insert_loses(shared_cluster, client, delay_seconds, delay_seconds)
+
+
+@mark_open_bug("K2", is_deterministic=False)
+def test_constant_delay_of_minutes_undoes_no_delete(shared_cluster: LocalCluster) -> None:
+    run_statement(shared_cluster, 1, make_delete(19))
+    with open_calibrated_client(shared_cluster, 0) as client:
+        for _ in range(40):
+            send_read(client, get_wall_micros(-120))
+            time.sleep(0.1)
+        get_outcome(client.send_statement(make_insert(19, "old"), timestamp_micros=get_wall_micros(-120)))
+    check_promise(run_statement(shared_cluster, 1, make_select(19)), [], "the deleted row")
+
+
+def test_growing_delay_undoes_no_delete(shared_cluster: LocalCluster) -> None:
+    """K2."""
+    with open_calibrated_client(shared_cluster, 0) as client:
+        for index in range(200):
+            send_read(client, get_wall_micros(-0.002 * index))
+            time.sleep(0.1)
+        check_insert_loses(shared_cluster, client, 10, 0.4)
+
+
+@pytest.mark.parametrize(
+    ("resent_statement", "later_statement", "expected_rows"),
+    [(make_insert(11, "old"), make_delete(11), []), ("TRUNCATE app.items", make_insert(11, "new"), [("new",)])],
+    ids=["insert", "truncate"],
+)
+@pytest.mark.parametrize("age_seconds", [8, 40, 3600])
+def test_resend_on_new_connection_has_no_effect(
+    shared_cluster: LocalCluster, resent_statement: str, later_statement: str, expected_rows: object, age_seconds: int
+) -> None:
+    """K3."""
+    run_statement(shared_cluster, 0, later_statement)
+    with StampedClient(shared_cluster.nodes[1]) as client:
+        get_outcome(client.send_statement(resent_statement, timestamp_micros=get_wall_micros(-age_seconds)))
+    check_promise(run_statement(shared_cluster, 0, make_select(11)), expected_rows, "the row after the resend")
+
+
+@pytest.mark.parametrize("is_in_burst", [False, True])
+def test_write_after_backward_step_wins_or_fails(shared_cluster: LocalCluster, is_in_burst: bool) -> None:
+    """K4. The clock returns while the write waits, or the step is as long as the pause between two bursts."""
+    with open_calibrated_client(shared_cluster, 0) as client:
+        for _ in range(30):
+            time.sleep(0.002)
+            send_read(client, last_micros := get_wall_micros())
+        time.sleep(0.1)
+        run_statement(shared_cluster, 1, make_insert(12, "first"))
+        write = client.send_statement(make_insert(12, "second"), timestamp_micros=last_micros + 1000)
+        for index in range(2, 20):
+            send_read(client, last_micros + 1000 * index if is_in_burst else None)
+            time.sleep(0.001)
+        expected_value = "second" if get_outcome(write) == ACKNOWLEDGED else "first"
+    check_promise(run_statement(shared_cluster, 1, make_select(12)), [(expected_value,)], "the last acknowledged value")
+
+
+def test_idle_time_hides_no_delay(shared_cluster: LocalCluster) -> None:
+    """K60. An allowance for drift of 200 ppm would move the second version by 2 ms."""
+    leads_micros = []
+    with open_calibrated_client(shared_cluster, 0) as client:
+        for key, idle_seconds in ((13, 0), (14, 10)):
+            time.sleep(idle_seconds + 0.5)
+            timestamp_micros = get_wall_micros(-0.2)
+            client.execute_statement(make_insert(key, "late"), timestamp_micros=timestamp_micros)
+            [(version_micros,)] = client.execute_statement(f"SELECT WRITETIME(value) FROM app.items WHERE id = {key}")
+            leads_micros.append(version_micros - timestamp_micros)
+    check_promise(leads_micros[1] - leads_micros[0] < 1500, True, f"versions minus timestamps {leads_micros} agree")
+
+
+@mark_open_bug("K63", is_deterministic=False)
+@pytest.mark.parametrize("has_timestamp", [False, True])
+def test_attempt_without_its_original_timestamp_loses(shared_cluster: LocalCluster, has_timestamp: bool) -> None:
+    """The further attempt of an acknowledged INSERT has no timestamp, or one that its driver took after the DELETE."""
+    insert = make_insert(15, "old")
+    with open_calibrated_client(shared_cluster, 0) as client:
+        body = encode_long_string(insert) + struct.pack(">HB", ConsistencyLevel.QUORUM, 0)
+        frame, attempt = client.make_frame(Opcode.QUERY, body)
+        run_statement(shared_cluster, 1, insert)
+        run_statement(shared_cluster, 1, make_delete(15))
+        if has_timestamp:
+            frame, attempt = client.stamp_statement(insert)
+        client.send_bytes(frame)
+        get_outcome(attempt)
+    check_promise(run_statement(shared_cluster, 1, make_select(15)), [], "the deleted row")
+
+
+@mark_open_bug("K37")
+def test_clock_that_is_behind_overwrites_recent_value(shared_cluster: LocalCluster) -> None:
+    with StampedClient(shared_cluster.nodes[0]) as client:
+        timestamp_micros = get_wall_micros(-0.3)
+        run_statement(shared_cluster, 1, make_insert(16, "first"))
+        outcome = get_outcome(client.send_statement(make_insert(16, "second"), timestamp_micros=timestamp_micros))
+    check_promise(outcome, ACKNOWLEDGED, "the answer to the overwrite")
+
+
+@mark_open_bug("K133")
+def test_stalled_write_to_contended_cell_succeeds(shared_cluster: LocalCluster) -> None:
+    with open_calibrated_client(shared_cluster, 0) as client:
+        frame, write = client.stamp_statement(make_insert(17, "stalled"))
+        time.sleep(0.1)
+        run_statement(shared_cluster, 1, make_insert(17, "other"))
+        client.send_bytes(frame)
+        check_promise(get_outcome(write), ACKNOWLEDGED, "the answer to the stalled write")
+
+
+@mark_open_bug("K124", is_deterministic=False)
+def test_write_that_is_delayed_at_release_0_3_loses(new_cluster: LocalCluster) -> None:
+    start_release_cluster(new_cluster, "0.3")
+    switch_release(new_cluster, 1)
+    with open_calibrated_client(new_cluster, 0) as client:
+        check_insert_loses(new_cluster, client, 1, delay_seconds=1)
+
+
+def test_write_from_before_a_restart_gets_a_true_error(shared_cluster: LocalCluster) -> None:
+    """K122. After a slow restart, the write is refused for its age instead."""
+    shared_cluster.kill_nodes(2)
+    timestamp_micros = get_wall_micros()
+    shared_cluster.restart_nodes(2)
+    run_statement(shared_cluster, 2, make_delete(-1))
+    with StampedClient(shared_cluster.nodes[2]) as client:
+        outcome = get_outcome(client.send_statement(make_insert(18, "old"), timestamp_micros=timestamp_micros))
+    check_promise("was delayed" in str(outcome), True, f"the error {outcome} names the cause")
