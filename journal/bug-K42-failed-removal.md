@@ -30,6 +30,8 @@ that prepare, so they settle the revision without the third.
 Two leads were fixed with it. A local read could cache a descriptor in the state `TRUNCATING`, and a removal that another node
 had finished returned before the caches were notified.
 
+Testers found four faults in the first version: K161, K162, K165 and K166.
+
 Rejected without building them: a deadline in the value is unsafe, since a value that may be decided must be completed. Settling
 on prepare alone leaves the 12 s. Truncation by version needs a new store format, and does not help `DROP`.
 
@@ -37,7 +39,7 @@ on prepare alone leaves the 12 s. Truncation by version needs a new store format
 
 A removal takes a third Paxos update and a second write to all shards. Requests for the table wait during that time, and for
 2 s if its coordinator fails. A removal that cannot reach every shard is now cancelled; it used to be finished later. A slow removal of a table
-with continuing writes or over about 128 MiB gets `WriteTimeout`. Each request and logged write carries about 11 more bytes, and a
+with continuing writes gets `WriteTimeout`. Each request and logged write carries about 11 more bytes, and a
 dropped keyspace keeps one floor row per shard. `ALTER TYPE` makes the requests of all tables in its keyspace plan again.
 
 It needs no new format. It protects the writes and statements that nodes of 0.5 coordinate; older nodes ignore blocks.

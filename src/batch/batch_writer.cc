@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/concurrent_steps.h"
+#include "model/guard_read.h"
 #include "model/mutation.h"
 #include "model/mutation_extensions.h"
 #include "model/revision_floor.h"
@@ -91,11 +92,7 @@ void BatchWriter::write_batch(const Version& version, std::vector<Part> parts, C
   }
   const auto check_store = [this](const auto& element, Callback<WriteResult> on_checked) {
     const auto& [store_name, part] = element;
-    // No user table has the empty partition key, so the read returns no data.
-    const ReadRequest request{.store_name = store_name,
-                              .partition_key = "",
-                              .ranges = {make_row_range("")},
-                              .revision_guards = part.revision_guards};
+    const ReadRequest request = make_guard_read(store_name, part.revision_guards);
     shard_client_.read_rows(part.shard_id, replication::ReadLevel::kStrong, encode_read_request(request),
                             [on_checked = std::move(on_checked)](const replication::ReadResult& result) mutable {
                               on_checked({result.outcome});
@@ -159,28 +156,40 @@ void BatchWriter::finish_stale_batch(const Version& version, std::vector<Part> p
       shard_client_, version, std::move(sent_parts), {},
       [this, version, parts = std::move(parts), on_done = std::move(on_done)](const ResultSet& writes) mutable {
         if (writes.get_combined().outcome != Outcome::kSuccess) return on_done({Outcome::kTimeout});
-        commit_batch(version, std::move(parts), [on_done = std::move(on_done)](const WriteResult& result) mutable {
-          on_done(result.outcome == Outcome::kSuccess ? WriteResult{Outcome::kFenced, Effect::kCommitted} : result);
-        });
+        commit_stale_batch(version, std::move(parts), std::move(on_done));
       });
 }
 
+void BatchWriter::commit_stale_batch(const Version& version, std::vector<Part> parts, Callback<WriteResult> on_done) {
+  for (Part& part : parts) part.revision_guards.clear();
+  commit_batch(version, std::move(parts), [on_done = std::move(on_done)](const WriteResult& result) mutable {
+    on_done(result.outcome == Outcome::kSuccess ? WriteResult{Outcome::kFenced, Effect::kCommitted} : result);
+  });
+}
+
+// The parts carry their guards at first, so that no batch is acknowledged after a write block has stopped its table.
 void BatchWriter::commit_batch(const Version& version, std::vector<Part> parts, Callback<WriteResult> on_done) {
+  const bool has_guards = std::ranges::any_of(parts, [](const Part& part) { return !part.revision_guards.empty(); });
   const auto write_part = [&](Part& part, Callback<WriteResult> on_written) {
-    shard_client_.write_mutation(part.shard_id, {std::move(part.mutation), version.clock_micros, true},
+    std::string mutation = has_guards ? part.mutation : std::move(part.mutation);
+    add_revision_guards(mutation, part.revision_guards);
+    shard_client_.write_mutation(part.shard_id, {std::move(mutation), version.clock_micros, true},
                                  std::move(on_written));
   };
-  send_requests(
-      parts, write_part,
-      [this, version, shard_ids = list_shards(parts), on_done = std::move(on_done)](const ResultSet& writes) mutable {
-        const WriteResult combined = writes.get_combined();
-        const bool is_finished = combined.outcome == Outcome::kSuccess || combined.outcome == Outcome::kFenced;
-        if (!is_finished) return on_done({Outcome::kTimeout, Effect::kCommitted});
-        remove_intents(version, shard_ids);
-        // Even if these writes had no effect, an IntentResolver may have written the parts before the fences.
-        if (!writes.has_any(Outcome::kSuccess)) return on_done({Outcome::kFenced, Effect::kUnknown});
-        on_done({Outcome::kSuccess, Effect::kCommitted, combined.replica_clock_micros});
-      });
+  const auto sent_parts = std::make_shared<std::vector<Part>>(std::move(parts));
+  send_requests(*sent_parts, write_part,
+                [this, version, sent_parts, has_guards, on_done = std::move(on_done)](const ResultSet& writes) mutable {
+                  const WriteResult combined = writes.get_combined();
+                  const bool is_finished =
+                      combined.outcome == Outcome::kSuccess || combined.outcome == Outcome::kFenced;
+                  if (!is_finished) return on_done({Outcome::kTimeout, Effect::kCommitted});
+                  if (has_guards && combined.outcome == Outcome::kFenced)
+                    return commit_stale_batch(version, std::move(*sent_parts), std::move(on_done));
+                  remove_intents(version, list_shards(*sent_parts));
+                  // Even if these writes had no effect, an IntentResolver may have written the parts before the fences.
+                  if (!writes.has_any(Outcome::kSuccess)) return on_done({Outcome::kFenced, Effect::kUnknown});
+                  on_done({Outcome::kSuccess, Effect::kCommitted, combined.replica_clock_micros});
+                });
 }
 
 void BatchWriter::recover_batch(const Version& version, std::vector<Part> parts, Callback<WriteResult> on_done) {

@@ -39,6 +39,7 @@ class BatchWriter {
  private:
   void resolve_stale_batch(const Version& version, std::vector<Part> parts, Callback<replication::WriteResult> on_done);
   void finish_stale_batch(const Version& version, std::vector<Part> parts, Callback<replication::WriteResult> on_done);
+  void commit_stale_batch(const Version& version, std::vector<Part> parts, Callback<replication::WriteResult> on_done);
   void write_intents(const Version& version, std::vector<Part> parts, std::string_view revision_guards,
                      Callback<replication::WriteResult> on_done);
 

@@ -82,7 +82,8 @@ void alter_role(Context& context, const std::string& role_name, Editor<RoleDescr
     role.set_state(previous.state());
     return make_role_edit(make_restriction(role));
   };
-  change_role(context, role_name, Conditional::kNo, std::move(edit_role), {statement, ChangeKind::kReplacement},
+  change_role(context, role_name, Conditional::kNo, std::move(edit_role),
+              {.statement = statement, .kind = ChangeKind::kReplacement, .subject_id = kOptionsSubject},
               std::move(on_done));
 }
 
@@ -105,20 +106,18 @@ void grant_permissions(Context& context, const std::string& role_name, Grant gra
   }
   change_role(
       context, role_name, Conditional::kNo,
-      [grant = std::move(grant)](RoleDescriptor& role) {
-        return edit_permissions(role, grant, grant.permissions(), 0);
-      },
-      {statement, ChangeKind::kAddition}, std::move(on_done));
+      [grant](RoleDescriptor& role) { return edit_permissions(role, grant, grant.permissions(), 0); },
+      {.statement = statement, .kind = ChangeKind::kAddition, .subject_id = get_grant_subject(grant)},
+      std::move(on_done));
 }
 
 void revoke_permissions(Context& context, const std::string& role_name, Grant grant, const StatementPointer& statement,
                         ChangeCallback on_done) {
   change_role(
       context, role_name, Conditional::kNo,
-      [grant = std::move(grant)](RoleDescriptor& role) {
-        return edit_permissions(role, grant, 0, grant.permissions());
-      },
-      {statement, ChangeKind::kRemoval}, std::move(on_done));
+      [grant](RoleDescriptor& role) { return edit_permissions(role, grant, 0, grant.permissions()); },
+      {.statement = statement, .kind = ChangeKind::kRemoval, .subject_id = get_grant_subject(grant)},
+      std::move(on_done));
 }
 
 void reserve_keyspace_id(Context& context, const RolePointer& creator, const std::string& keyspace_name,

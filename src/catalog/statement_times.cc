@@ -2,7 +2,53 @@
 
 #include <algorithm>
 
+#include "model/token.h"
+
 namespace tidemark::catalog {
+namespace {
+
+constexpr int kMaxSubjectCount = 64;
+
+// `Times` is StatementTimes or SubjectTimes.
+template <typename Times>
+ClockMicros get_conflict_time(ChangeKind kind, const Times& times) {
+  return std::max(kind == ChangeKind::kAddition ? 0 : times.addition_micros(),
+                  kind == ChangeKind::kRemoval ? 0 : times.removal_micros());
+}
+
+// Returns the larger of the two increases.
+template <typename Times>
+Duration raise_times(ClockMicros addition_micros, ClockMicros removal_micros, Times& times) {
+  addition_micros = std::max(addition_micros, times.addition_micros());
+  removal_micros = std::max(removal_micros, times.removal_micros());
+  const std::chrono::microseconds advance(
+      std::max(addition_micros - times.addition_micros(), removal_micros - times.removal_micros()));
+  times.set_addition_micros(addition_micros);
+  times.set_removal_micros(removal_micros);
+  return advance;
+}
+
+SubjectTimes& find_or_add_subject(uint64_t subject_id, StatementTimes& times) {
+  auto& subjects = *times.mutable_subjects();
+  for (SubjectTimes& subject : subjects) {
+    if (subject.subject_id() == subject_id) return subject;
+  }
+  if (subjects.size() >= kMaxSubjectCount) {
+    const auto oldest =
+        std::min_element(subjects.begin(), subjects.end(), [](const SubjectTimes& left, const SubjectTimes& right) {
+          return get_conflict_time(ChangeKind::kReplacement, left) < get_conflict_time(ChangeKind::kReplacement, right);
+        });
+    raise_times(oldest->addition_micros(), oldest->removal_micros(), times);
+    subjects.erase(oldest);
+  }
+  SubjectTimes& added = *subjects.Add();
+  added.set_subject_id(subject_id);
+  return added;
+}
+
+}  // namespace
+
+uint64_t get_type_subject(const std::string& type_name) { return static_cast<uint64_t>(compute_token(type_name)); }
 
 absl::Status check_statement_order(const StatementPointer& statement, ClockMicros other_micros, Duration tolerance) {
   if (statement == nullptr || other_micros == 0) return absl::OkStatus();
@@ -17,32 +63,36 @@ absl::Status check_statement_order(const StatementPointer& statement, ClockMicro
 }
 
 absl::Status check_statement_times(const Ordering& ordering, const StatementTimes& times) {
-  return check_statement_order(ordering.statement,
-                               std::max(ordering.kind == ChangeKind::kAddition ? 0 : times.addition_micros(),
-                                        ordering.kind == ChangeKind::kRemoval ? 0 : times.removal_micros()),
-                               ordering.tolerance);
+  ClockMicros conflict_micros = get_conflict_time(ordering.kind, times);
+  for (const SubjectTimes& subject : times.subjects()) {
+    if (ordering.subject_id != kWholeObject && ordering.subject_id != subject.subject_id()) continue;
+    conflict_micros = std::max(conflict_micros, get_conflict_time(ordering.kind, subject));
+  }
+  return check_statement_order(ordering.statement, conflict_micros, ordering.tolerance);
+}
+
+bool has_recent_addition(const StatementPointer& statement, const StatementTimes& times) {
+  ClockMicros addition_micros = times.addition_micros();
+  for (const SubjectTimes& subject : times.subjects())
+    addition_micros = std::max(addition_micros, subject.addition_micros());
+  return statement != nullptr &&
+         statement->find_start_micros() <= addition_micros + kCreationRecordingInterval / std::chrono::microseconds(1);
 }
 
 StatementTimes complete_statement_times(StatementTimes times, ClockMicros change_micros) {
   if (times.change_micros() == change_micros) return times;
   if (times.change_micros() == 0) times.set_creation_micros(change_micros);
-  times.set_addition_micros(std::max(times.addition_micros(), change_micros));
-  times.set_removal_micros(std::max(times.removal_micros(), change_micros));
+  raise_times(change_micros, change_micros, times);
   return times;
 }
 
 Duration record_statement(const Ordering& ordering, StatementTimes& times) {
   const ClockMicros start_micros = ordering.statement ? ordering.statement->find_start_micros().value_or(0) : 0;
-  ClockMicros advance_micros = 0;
-  if (ordering.kind != ChangeKind::kRemoval && start_micros > times.addition_micros()) {
-    advance_micros = start_micros - times.addition_micros();
-    times.set_addition_micros(start_micros);
-  }
-  if (ordering.kind != ChangeKind::kAddition && start_micros > times.removal_micros()) {
-    advance_micros = std::max(advance_micros, start_micros - times.removal_micros());
-    times.set_removal_micros(start_micros);
-  }
-  return std::chrono::microseconds(advance_micros);
+  if (start_micros == 0) return {};
+  const ClockMicros addition_micros = ordering.kind == ChangeKind::kRemoval ? 0 : start_micros;
+  const ClockMicros removal_micros = ordering.kind == ChangeKind::kAddition ? 0 : start_micros;
+  if (ordering.subject_id == kWholeObject) return raise_times(addition_micros, removal_micros, times);
+  return raise_times(addition_micros, removal_micros, find_or_add_subject(ordering.subject_id, times));
 }
 
 }  // namespace tidemark::catalog

@@ -13,10 +13,22 @@ namespace tidemark::catalog {
 // Two additions commute, and so do two removals. A replacement counts as both.
 enum class ChangeKind : uint8_t { kAddition, kRemoval, kReplacement };
 
+// The part of an object that a statement changes. Statements on different parts commute.
+inline constexpr uint64_t kWholeObject = 0;
+inline constexpr uint64_t kOptionsSubject = 1;
+inline constexpr uint64_t kColumnsSubject = 2;
+inline constexpr uint64_t kAllKeyspacesSubject = 3;
+
+inline uint64_t get_grant_subject(const Grant& grant) {
+  return grant.keyspace_id() == 0 ? kAllKeyspacesSubject : grant.keyspace_id();
+}
+uint64_t get_type_subject(const std::string& type_name);
+
 struct Ordering {
   StatementPointer statement;  // Null: the update is neither checked nor recorded.
   ChangeKind kind{};
   Duration tolerance = kStatementTolerance;  // A statement that started at most this much later is concurrent.
+  uint64_t subject_id = kWholeObject;
 };
 
 // Returns DeadlineExceeded if `other_micros` may be more than `tolerance` after the start of `statement`.
@@ -25,6 +37,9 @@ absl::Status check_statement_order(const StatementPointer& statement, ClockMicro
 
 // As check_statement_order, for the statements in `times` with which the change does not commute.
 absl::Status check_statement_times(const Ordering& ordering, const StatementTimes& times);
+
+// Whether `times` has an addition, of any subject, that started at most kCreationRecordingInterval before `statement`.
+bool has_recent_addition(const StatementPointer& statement, const StatementTimes& times);
 
 // Raises the times to `change_micros` if a release that does not maintain them made the descriptor's last change.
 StatementTimes complete_statement_times(StatementTimes times, ClockMicros change_micros);

@@ -24,6 +24,14 @@ void SubscriptionService::handle_call(replication::LocalReplica& replica, NodeId
     replica.request_closed_timestamp();
     return reply({});
   }
+  if (request.has_written_after_micros()) {
+    WrittenTables tables;
+    if (const auto table_ids = replica.list_tables_written_after(request.written_after_micros())) {
+      tables.set_is_known(true);
+      tables.mutable_table_ids()->Add(table_ids->begin(), table_ids->end());
+    }
+    return reply(tables.SerializeAsString());
+  }
   if (!request.has_notify()) return;
 
   const Notification& notification = request.notify();

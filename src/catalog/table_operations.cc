@@ -150,6 +150,14 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   return edit;
 }
 
+// Returns the id of the keyspace's write block if its drop may have checked the tables and then stalled, or else zero.
+uint64_t find_stalled_block(const Environment& environment, const RegisterRecord& parent) {
+  const KeyspaceDescriptor keyspace = parse_descriptor<KeyspaceDescriptor>(parent).value_or(KeyspaceDescriptor());
+  if (get_block_id(keyspace) == 0) return 0;
+  const std::optional<Duration> age = find_block_age(environment, keyspace.write_block());
+  return age && *age > kRemovalTolerance ? get_block_id(keyspace) : 0;
+}
+
 // One TRUNCATE or DROP TABLE.
 struct Removal {
   TableReference reference;
@@ -257,16 +265,29 @@ void create_table(Context& context, TableDescriptor table, Conditional condition
                   ChangeCallback on_done) {
   const auto definition = std::make_shared<const TableDescriptor>(std::move(table));
   const auto is_name_taken = std::make_shared<bool>();
+  const auto keyspace_block_id = std::make_shared<uint64_t>();
   update_descriptor<TableDescriptor>(
       context, make_table_key(*definition),
-      [&context, definition, conditional, is_name_taken](TableDescriptor& current, const RegisterRecord& parent) {
+      [&context, definition, conditional, is_name_taken, keyspace_block_id](
+          TableDescriptor& current, const RegisterRecord& parent) -> absl::StatusOr<Edit> {
+        *keyspace_block_id = find_stalled_block(context.environment, parent);
+        if (*keyspace_block_id != 0) return Edit{};
         *is_name_taken =
             is_visible(current) && parse_keyspace(parent, definition->keyspace_name(), current.keyspace_id()).ok();
         return edit_new_table(context, *definition, conditional, current, parent);
       },
-      [&context, definition, conditional, is_name_taken, statement,
+      [&context, definition, conditional, is_name_taken, keyspace_block_id, statement,
        on_done = std::move(on_done)](const UpdatedTable& result) mutable {
         if (!result.ok()) return on_done(result.status());
+        if (!result->is_changed && *keyspace_block_id != 0) {
+          return cancel_write_block<KeyspaceDescriptor>(
+              context, make_descriptor_key(DescriptorKind::kKeyspace, definition->keyspace_name()), *keyspace_block_id,
+              [&context, definition, conditional, statement,
+               on_done = std::move(on_done)](const absl::Status& status) mutable {
+                status.ok() ? create_table(context, *definition, conditional, statement, std::move(on_done))
+                            : on_done(status);
+              });
+        }
         if (result->is_changed || *is_name_taken) return on_done(result->is_changed);
         finish_table_operation(
             context, result->descriptor,
@@ -296,21 +317,21 @@ void add_attributes(Context& context, const TableReference& reference, std::vect
         table.set_keyspace_revision(parent.revision());
         return make_alteration_edit(table, /*changes_mutations=*/false);
       },
-      std::move(on_done), {statement, ChangeKind::kAddition});
+      std::move(on_done), {.statement = statement, .kind = ChangeKind::kAddition, .subject_id = kColumnsSubject});
 }
 
 void alter_table(Context& context, const TableReference& reference, Editor<TableOptions> editor,
                  const StatementPointer& statement, ChangeCallback on_done) {
-  change_descriptor<TableDescriptor>(context, make_table_key(reference),
-                                     [reference, editor = std::move(editor)](
-                                         TableDescriptor& table, const RegisterRecord& parent) -> absl::StatusOr<Edit> {
-                                       TIDEMARK_RETURN_IF_ERROR(resolve_reference(reference, table, parent).status());
-                                       const uint32_t previous_ttl_seconds = table.options().default_ttl_seconds();
-                                       TIDEMARK_RETURN_IF_ERROR(editor(*table.mutable_options()));
-                                       return make_alteration_edit(
-                                           table, table.options().default_ttl_seconds() != previous_ttl_seconds);
-                                     },
-                                     std::move(on_done), {statement, ChangeKind::kReplacement});
+  change_descriptor<TableDescriptor>(
+      context, make_table_key(reference),
+      [reference, editor = std::move(editor)](TableDescriptor& table,
+                                              const RegisterRecord& parent) -> absl::StatusOr<Edit> {
+        TIDEMARK_RETURN_IF_ERROR(resolve_reference(reference, table, parent).status());
+        const uint32_t previous_ttl_seconds = table.options().default_ttl_seconds();
+        TIDEMARK_RETURN_IF_ERROR(editor(*table.mutable_options()));
+        return make_alteration_edit(table, table.options().default_ttl_seconds() != previous_ttl_seconds);
+      },
+      std::move(on_done), {.statement = statement, .kind = ChangeKind::kReplacement, .subject_id = kOptionsSubject});
 }
 
 void truncate_table(Context& context, const TableReference& reference, const StatementPointer& statement,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "catalog/paxos/paxos_timeouts.h"
 
@@ -17,17 +18,57 @@ absl::Status make_cancellation_error(const absl::Status& cause) {
       "The statement was cancelled: {}; an earlier attempt may have taken effect", std::string(cause.message())));
 }
 
+absl::Status make_later_write_error() { return absl::AbortedError("it was delayed and could undo a later change"); }
+
+void collect_written_tables(replication::ShardClient& shard_client, ShardId shard_id, ClockMicros max_micros,
+                            const std::shared_ptr<std::set<uint64_t>>& table_ids, StatusCallback on_done) {
+  auto handle_reply = [table_ids,
+                       on_done = std::move(on_done)](const absl::StatusOr<replication::CallReply>& reply) mutable {
+    WrittenTables tables;
+    if (!reply.ok() || !tables.ParseFromString(reply->payload) || !tables.is_known())
+      return on_done(absl::UnavailableError("a replica does not know its latest writes"));
+    table_ids->insert(tables.table_ids().begin(), tables.table_ids().end());
+    on_done(absl::OkStatus());
+  };
+  // The replica that answers an empty strong read has applied every acknowledged write.
+  shard_client.read_rows(shard_id, replication::ReadLevel::kStrong, {},
+                         [&shard_client, shard_id, max_micros,
+                          handle_reply = std::move(handle_reply)](const replication::ReadResult& result) mutable {
+                           if (result.outcome != replication::Outcome::kSuccess)
+                             return handle_reply(replication::make_unsent_call_error());
+                           CatalogRequest request;
+                           request.set_written_after_micros(max_micros);
+                           shard_client.call_replica(shard_id,
+                                                     {result.replica_region, replication::ServiceId::kCatalog,
+                                                      request.SerializeAsString(), kNotifyTimeout},
+                                                     std::move(handle_reply));
+                         });
+}
+
 void search_stores(const StatementPointer& statement, const std::vector<StoreName>& store_names, ClockMicros max_micros,
                    StatusCallback on_done) {
   const auto search_store = [statement, store_names, max_micros](size_t index, StatusCallback on_searched) {
     if (statement->get_age() > kUpdateTimeout) return on_searched(absl::DeadlineExceededError("it timed out"));
-    statement->rule_out_store_writes(
-        store_names[index], max_micros, [on_searched = std::move(on_searched)](bool is_ruled_out) mutable {
-          on_searched(is_ruled_out ? absl::OkStatus()
-                                   : absl::AbortedError("it was delayed and could undo a later change"));
-        });
+    statement->rule_out_store_writes(store_names[index], max_micros,
+                                     [on_searched = std::move(on_searched)](bool is_ruled_out) mutable {
+                                       on_searched(is_ruled_out ? absl::OkStatus() : make_later_write_error());
+                                     });
   };
   run_steps(store_names.size(), kMaxConcurrentSearchCount, search_store, std::move(on_done));
+}
+
+// Asks the replicas for their latest writes. Only if one does not know them, it searches the stores.
+void rule_out_writes(replication::ShardClient& shard_client, const StatementPointer& statement,
+                     const std::vector<StoreName>& store_names, ClockMicros max_micros, StatusCallback on_done) {
+  const auto table_ids = std::make_shared<std::set<uint64_t>>();
+  const auto ask_shard = [&shard_client, max_micros, table_ids](size_t index, StatusCallback on_answered) {
+    collect_written_tables(shard_client, static_cast<ShardId>(index), max_micros, table_ids, std::move(on_answered));
+  };
+  run_steps(kShardCount, kShardCount, ask_shard, [=, on_done = std::move(on_done)](const absl::Status& status) mutable {
+    const auto is_written = [&](const StoreName& store_name) { return table_ids->contains(store_name.table_id); };
+    if (std::ranges::any_of(store_names, is_written)) return on_done(make_later_write_error());
+    status.ok() ? on_done(status) : search_stores(statement, store_names, max_micros, std::move(on_done));
+  });
 }
 
 // Yields EnforcedBlock::removal_micros. The writes have stopped, so the search misses none that is acknowledged.
@@ -39,16 +80,23 @@ void choose_removal_time(const Environment& environment, const StatementPointer&
   if (!statement->is_delayed() && statement->get_age() <= kRemovalTolerance) {
     return on_done(now_micros == 0 ? 0 : std::max(now_micros, start_micros.value_or(0)));
   }
+  if (statement->get_age() > kUpdateTimeout) return on_done(absl::DeadlineExceededError("it timed out"));
   if (!start_micros) return on_done(absl::UnavailableError("the clock is not synchronized"));
   const ClockMicros max_micros =
       *start_micros + (statement->is_delayed() ? 0 : kRemovalTolerance / std::chrono::microseconds(1));
-  list_stores([statement, max_micros,
-               on_done = std::move(on_done)](const absl::StatusOr<std::vector<StoreName>>& store_names) mutable {
-    if (!store_names.ok()) return on_done(store_names.status());
-    search_stores(statement, *store_names, max_micros,
-                  [max_micros, on_done = std::move(on_done)](const absl::Status& status) mutable {
-                    status.ok() ? on_done(max_micros) : on_done(status);
-                  });
+  StatusCallback report_result = [max_micros, on_done = std::move(on_done)](const absl::Status& status) mutable {
+    status.ok() ? on_done(max_micros) : on_done(status);
+  };
+  // A conditional write may have passed its guards just before the floor. The margin allows for clock drift.
+  const MonotonicTime drain_time = environment.scheduler.get_time() + replication::kMaxUnguardedTime * 11 / 10;
+  list_stores([=, &environment,
+               report_result = std::move(report_result)](absl::StatusOr<std::vector<StoreName>> store_names) mutable {
+    if (!store_names.ok()) return report_result(store_names.status());
+    environment.scheduler.schedule_task(
+        std::max(drain_time - environment.scheduler.get_time(), Duration::zero()),
+        [=, &environment, store_names = *std::move(store_names), report_result = std::move(report_result)]() mutable {
+          rule_out_writes(environment.shard_client, statement, store_names, max_micros, std::move(report_result));
+        });
   });
 }
 

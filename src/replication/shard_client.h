@@ -2,13 +2,18 @@
 
 #include <absl/status/statusor.h>
 
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/scheduler.h"
 #include "replication/write_result.h"
 
 namespace tidemark::replication {
+
+// A write whose mutation has no revision guards checks them again, unless it is durable this soon after their check.
+inline constexpr Duration kMaxUnguardedTime = std::chrono::milliseconds(500);
 
 struct WriteRequest {
   std::string mutation;
@@ -90,6 +95,11 @@ class LocalReplica {
 
   // Makes this replica's closed timestamp pass the present, as it does after a write.
   virtual void request_closed_timestamp() = 0;
+
+  // Returns the ids of the tables in which this replica holds a version above `max_micros`, or nullopt if that time is
+  // too old or precedes a restart or snapshot.
+  [[nodiscard]] virtual std::optional<std::vector<uint64_t>> list_tables_written_after(
+      ClockMicros max_micros) const = 0;
 
   // Reads this replica's store, without a read floor.
   virtual void read_local(std::string_view request, Callback<absl::StatusOr<std::string>> on_done) = 0;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/check.h"
+#include "model/guard_read.h"
 #include "model/mutation.h"
 #include "model/read_result.h"
 #include "serial/instance_rows.h"
@@ -18,8 +19,13 @@ using replication::Outcome;
 // Sends one operation to the home replica, and on to other replicas after a failure or under contention.
 class OperationCall : public std::enable_shared_from_this<OperationCall> {
  public:
-  OperationCall(const SerialClient& client, ShardId shard_id, Request request, Callback<SerialResult> on_done)
-      : client_(client), shard_id_(shard_id), request_(std::move(request)), on_done_(std::move(on_done)) {}
+  OperationCall(const SerialClient& client, ShardId shard_id, Request request, ReadRequest guard_read,
+                Callback<SerialResult> on_done)
+      : client_(client),
+        shard_id_(shard_id),
+        request_(std::move(request)),
+        guard_read_(std::move(guard_read)),
+        on_done_(std::move(on_done)) {}
 
   void call_proposer(RegionIndex region) {
     request_.mutable_operation()->set_leader_region(get_leader_region());
@@ -132,13 +138,22 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
         });
   }
 
+  // The commit has no guards. If it was slow, a delayed TRUNCATE or DROP may have missed it and will remove it.
   void report_applied(const Version& version) {
-    on_done_({.outcome = Outcome::kSuccess, .is_applied = true, .version = version});
+    SerialResult result{.outcome = Outcome::kSuccess, .is_applied = true, .version = version};
+    if (guard_read_.revision_guards.empty() || get_age() <= replication::kMaxUnguardedTime)
+      return on_done_(std::move(result));
+    client_.shard_client.read_rows(shard_id_, replication::ReadLevel::kStrong, encode_read_request(guard_read_),
+                                   [self = shared_from_this(), result](const replication::ReadResult& read) {
+                                     read.outcome == Outcome::kSuccess ? self->on_done_(result)
+                                                                       : self->refuse_operation({Outcome::kTimeout});
+                                   });
   }
 
   const SerialClient client_;
   const ShardId shard_id_;
   Request request_;
+  const ReadRequest guard_read_;
   Callback<SerialResult> on_done_;
   const MonotonicTime start_time_ = client_.scheduler.get_time();
   std::bitset<kReplicaCount> failed_regions_;  // Never all during a call.
@@ -169,7 +184,9 @@ void SerialClient::run_request(ShardId shard_id, SerialRequest request, const Re
   operation.set_fence_micros(request.fence_micros);
   operation.set_min_micros(std::max({times.start_micros, times.arrival_micros, request.fence_micros}));
   operation.set_max_micros(times.start_micros + kOperationLifetime.count());
-  std::make_shared<OperationCall>(*this, shard_id, std::move(call), std::move(on_done))->call_proposer(region);
+  std::make_shared<OperationCall>(*this, shard_id, std::move(call),
+                                  make_guard_read(read.store_name, std::move(read.revision_guards)), std::move(on_done))
+      ->call_proposer(region);
 }
 
 }  // namespace tidemark::serial

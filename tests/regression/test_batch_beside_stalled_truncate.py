@@ -4,7 +4,7 @@ import time
 
 from support.cluster import LocalCluster
 from support.item_table import open_calibrated_client, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, get_outcome
 
 PAUSED_INDEX, SLOW_INDEX = 2, 3
@@ -39,7 +39,6 @@ def count_rows(cluster: LocalCluster, key: int) -> list[int]:
     return [len(run_statement(cluster, SLOW_INDEX, f"SELECT id FROM {table} WHERE id = {key}")) for table in TABLES]
 
 
-@mark_open_bug("K165", is_deterministic=False)
 def test_stalled_truncate_keeps_later_logged_batch(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, node_count=4, wan="reference")
     run_statement(new_cluster, 0, "CREATE TABLE IF NOT EXISTS app.copies (id int PRIMARY KEY, value text)")

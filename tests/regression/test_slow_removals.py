@@ -18,7 +18,6 @@ SLOW_LINK_MILLISECONDS = 300
 VALUE_BYTES = 70_000
 
 
-@mark_open_bug("K161", is_deterministic=False)
 def test_idle_table_can_be_truncated_through_slow_node(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, wan="reference")
     for key in find_shard_keys(3, 10):

@@ -5,13 +5,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 from support.cluster import LocalCluster
 from support.item_table import open_calibrated_client, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import get_outcome
 
 CLIENT_COUNT = 12
 
 
-@mark_open_bug("K166", is_deterministic=False)
 def test_statements_on_different_types_do_not_conflict(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, wan="reference")
 

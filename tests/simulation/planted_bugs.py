@@ -577,8 +577,8 @@ PLANTED_BUGS = [
     PlantedBug(
         "returning a remote proposer's rows above the read floor",
         "src/serial/serial_client.cc",
-        "ReadLevel::kStrong",
-        "ReadLevel::kUnprobed",
+        ": replication::ReadLevel::kStrong",
+        ": replication::ReadLevel::kUnprobed",
         "serial",
     ),
     PlantedBug(

@@ -22,6 +22,9 @@ class ReplicaSlot final : public LocalReplica {
   [[nodiscard]] ShardId get_shard_id() const override { return shard_id_; }
   [[nodiscard]] ClockMicros get_closed_micros() const override { return get_state().get_closed_micros(); }
   void request_closed_timestamp() override { get_state().streams.request_closed_timestamp(); }
+  [[nodiscard]] std::optional<std::vector<uint64_t>> list_tables_written_after(ClockMicros max_micros) const override {
+    return get_state().streams.list_tables_written_after(max_micros);
+  }
   void write_local(std::string mutation, Task on_done) override { replica_->write_local(mutation, std::move(on_done)); }
   void read_local(std::string_view request, Callback<absl::StatusOr<std::string>> on_done) override {
     context_.store.read_rows(shard_id_, request, std::move(on_done));

@@ -43,9 +43,19 @@ ApplyResult StreamSet::apply_entry(const Entry& entry) {
 void StreamSet::record_version(std::string_view mutation) {
   const std::optional<MutationHeader> header = read_mutation_header(mutation);
   const ClockMicros version_micros = get_row_version_micros(header);
+  if (version_micros != 0) latest_versions_.add_version(header->store_name.table_id, version_micros);
   if (!has_clock_passed(version_micros)) {
     future_versions_.add_version(hash_written_partition(*header), version_micros, clock_micros_);
   }
+}
+
+void StreamSet::bound_untracked_versions() {
+  const std::optional<ClockMicros> now_micros = environment_.read_clock();
+  if (!now_micros) return;
+  // Twice the lead allows for the difference between the origin's clock and this one.
+  latest_versions_.add_untracked_versions(*now_micros +
+                                          2 * environment_.options.max_version_lead / std::chrono::microseconds(1));
+  has_untracked_rows_ = false;
 }
 
 ClockMicros StreamSet::find_future_version(PartitionHash partition) {
@@ -82,6 +92,7 @@ ApplyResult StreamSet::hold_entry(const Entry& entry) {
 }
 
 std::optional<Duration> StreamSet::apply_due_entries() {
+  if (has_untracked_rows_) bound_untracked_versions();
   if (!may_have_unapplied_entries_) return std::nullopt;
   for (const RegionIndex stream : get_other_regions(environment_.region)) settle_unconfirmed_entries(stream);
   std::optional<Duration> shortest;
@@ -135,6 +146,7 @@ void StreamSet::report_progress() {
 }
 
 void StreamSet::merge_state(const proto::ShardState& state) {
+  has_untracked_rows_ = true;
   for (const proto::EntryRange& jump : state.jumps()) {
     if (jump.stream() < kReplicaCount) record_jump(jump.stream(), {jump.after(), jump.through()});
   }

@@ -9,6 +9,7 @@
 #include "replication/repair/entry_archive.h"
 #include "replication/replica/future_versions.h"
 #include "replication/replica/held_entries.h"
+#include "replication/replica/latest_versions.h"
 #include "replication/replica/recent_entries.h"
 #include "replication/replica/stream.h"
 #include "replication/replica/unconfirmed_entries.h"
@@ -139,11 +140,17 @@ class StreamSet {
   // See Stream::has_skipped.
   [[nodiscard]] bool has_skipped(const Vector& vector) const;
 
+  // See LocalReplica.
+  [[nodiscard]] std::optional<std::vector<uint64_t>> list_tables_written_after(ClockMicros max_micros) const {
+    return has_untracked_rows_ ? std::nullopt : latest_versions_.list_tables_after(max_micros);
+  }
+
  private:
   void record_jump(RegionIndex stream, SequenceRange range);
   [[nodiscard]] ApplyResult check_fence(const Entry& entry) const;
   [[nodiscard]] bool has_clock_passed(ClockMicros version_micros);
   void record_version(std::string_view mutation);
+  void bound_untracked_versions();
   std::optional<Duration> apply_due_entries(HeldEntries& held_entries);
   [[nodiscard]] Duration get_hold_duration(ClockMicros version_micros);
   void settle_unconfirmed_entries(RegionIndex stream);
@@ -162,7 +169,9 @@ class StreamSet {
   Sequence closed_tail_fence_ = 0;
   bool is_fetching_own_entries_ = false;
   FutureVersions future_versions_;
-  ClockMicros clock_micros_ = 0;  // The latest reading, which saves another for any version up to it.
+  LatestVersions latest_versions_;
+  bool has_untracked_rows_ = true;  // From a restart or a snapshot, and not yet bounded in latest_versions_.
+  ClockMicros clock_micros_ = 0;    // The latest reading, which saves another for any version up to it.
   Vector fork_counts_{};
   Sequence own_logged_sequence_ = 0;
   Vector flushed_applied_{};

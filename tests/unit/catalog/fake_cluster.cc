@@ -38,6 +38,10 @@ class FakeCluster::Replica final : public replication::LocalReplica {
   [[nodiscard]] ShardId get_shard_id() const override { return shard_id_; }
   [[nodiscard]] ClockMicros get_closed_micros() const override { return 0; }
   void request_closed_timestamp() override {}
+  [[nodiscard]] std::optional<std::vector<uint64_t>> list_tables_written_after(
+      ClockMicros /*max_micros*/) const override {
+    return std::nullopt;
+  }
 
   void write_local(std::string mutation, Task on_done) override {
     scheduler_.schedule_task(kSyncDelay,
@@ -133,7 +137,7 @@ class FakeCluster::Node final : public Scheduler,
     // The rows are taken at the earliest moment that the contract allows.
     ReplicaStore& store = is_strong ? cluster_.committed_store_ : *cluster_.replica_stores_[home_index];
     store.read_rows(shard_id, request, [&](absl::StatusOr<std::string> rows) {
-      schedule_task(*delay, [rows = *std::move(rows), on_done = std::move(on_done)]() mutable {
+      schedule_task(*delay, [rows = request.empty() ? "" : *std::move(rows), on_done = std::move(on_done)]() mutable {
         on_done({Outcome::kSuccess, std::move(rows)});
       });
     });
