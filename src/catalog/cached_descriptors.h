@@ -14,6 +14,7 @@ namespace tidemark::catalog {
 struct CachedDescriptor {
   // Grows with every change of the name, also across a drop and a re-creation.
   uint64_t revision = 0;
+  size_t size_bytes = 0;  // The estimated memory.
   // Set once the cache holds a later revision or has evicted this one.
   mutable std::atomic<bool> is_superseded = false;
 

@@ -4,6 +4,7 @@
 
 #include "base/fan_in.h"
 #include "catalog/table_operations.h"
+#include "catalog/type_usage.h"
 #include "catalog/write_block.h"
 
 namespace tidemark::catalog {
@@ -67,7 +68,8 @@ absl::StatusOr<std::shared_ptr<const Cached>> DescriptorLoader::cache_record(con
   built->revision = record.revision();
   built->cache_key = std::move(cache_key);
   extend_lifetime(*built);
-  context_.cache.store_descriptor(built, kMemoryFactor * record.value().size());
+  built->size_bytes += kMemoryFactor * record.value().size();
+  context_.cache.store_descriptor(built, built->size_bytes);
   return built;
 }
 
@@ -162,6 +164,7 @@ void DescriptorLoader::finish_table_read(const std::shared_ptr<TableRead>& read)
   absl::StatusOr<TablePointer> cached =
       cache_record<CachedTable>(read->key, record, read->read_time, [&](CachedTable& built) -> absl::Status {
         built.keyspace = keyspace;
+        built.size_bytes = kMemoryFactor * measure_used_types(keyspace->descriptor, *table);
         TIDEMARK_ASSIGN_OR_RETURN(built.compiled_schema,
                                   context_.environment.compile_table(keyspace->descriptor, *table));
         return absl::OkStatus();

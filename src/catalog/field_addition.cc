@@ -145,24 +145,29 @@ void finish_field_addition(Context& context, const KeyspaceDescriptor& keyspace,
                            ChangeCallback on_done) {
   TIDEMARK_CHECK(keyspace.has_pending_field(), "keyspace {} has no pending field at revision={}", keyspace.name(),
                  revision);
-  list_settled_tables(context, keyspace, revision,
-                      [&context, keyspace, on_done = std::move(on_done)](
-                          const absl::StatusOr<std::vector<TableDescriptor>>& tables) mutable {
-                        if (!tables.ok()) return on_done(tables.status());
-                        const absl::Status verdict = validate_against_tables(context.environment, keyspace, *tables);
-                        const PendingField& pending = keyspace.pending_field();
-                        update_descriptor<KeyspaceDescriptor>(
-                            context, make_descriptor_key(DescriptorKind::kKeyspace, keyspace.name()),
-                            [&context, pending, is_valid = verdict.ok()](KeyspaceDescriptor& current,
-                                                                         const RegisterRecord& /*parent*/) {
-                              return apply_verdict(context.environment, pending, is_valid, current);
-                            },
-                            [pending, verdict, on_done = std::move(on_done)](const UpdatedKeyspace& result) mutable {
-                              if (!result.ok()) return on_done(result.status());
-                              const bool is_added = is_field_added(result->descriptor, pending);
-                              is_added || verdict.ok() ? on_done(is_added) : on_done(verdict);
-                            });
-                      });
+  const auto table_status = std::make_shared<absl::Status>();
+  list_settled_tables(
+      context, keyspace, revision,
+      [&context, table_status,
+       definition = std::make_shared<const KeyspaceDescriptor>(keyspace)](const std::vector<TableDescriptor>& tables) {
+        if (table_status->ok()) *table_status = validate_against_tables(context.environment, *definition, tables);
+      },
+      [&context, keyspace, table_status, on_done = std::move(on_done)](const absl::Status& status) mutable {
+        if (!status.ok()) return on_done(status);
+        const absl::Status verdict = *table_status;
+        const PendingField& pending = keyspace.pending_field();
+        update_descriptor<KeyspaceDescriptor>(
+            context, make_descriptor_key(DescriptorKind::kKeyspace, keyspace.name()),
+            [&context, pending, is_valid = verdict.ok()](KeyspaceDescriptor& current,
+                                                         const RegisterRecord& /*parent*/) {
+              return apply_verdict(context.environment, pending, is_valid, current);
+            },
+            [pending, verdict, on_done = std::move(on_done)](const UpdatedKeyspace& result) mutable {
+              if (!result.ok()) return on_done(result.status());
+              const bool is_added = is_field_added(result->descriptor, pending);
+              is_added || verdict.ok() ? on_done(is_added) : on_done(verdict);
+            });
+      });
 }
 
 }  // namespace tidemark::catalog

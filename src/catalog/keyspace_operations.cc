@@ -112,13 +112,14 @@ struct KeyspaceDrop {
 
 StoreLister make_store_lister(Context& context, const Updated<KeyspaceDescriptor>& keyspace) {
   return [&context, keyspace](ResultCallback<std::vector<StoreName>> on_done) {
+    const auto store_names = std::make_shared<std::vector<StoreName>>();
     list_settled_tables(
         context, keyspace.descriptor, keyspace.revision,
-        [on_done = std::move(on_done)](const absl::StatusOr<std::vector<TableDescriptor>>& tables) mutable {
-          if (!tables.ok()) return on_done(tables.status());
-          std::vector<StoreName> store_names;
-          for (const TableDescriptor& table : *tables) store_names.push_back(get_store_name(table));
-          on_done(std::move(store_names));
+        [store_names](const std::vector<TableDescriptor>& tables) {
+          for (const TableDescriptor& table : tables) store_names->push_back(get_store_name(table));
+        },
+        [store_names, on_done = std::move(on_done)](const absl::Status& status) mutable {
+          status.ok() ? on_done(std::move(*store_names)) : on_done(status);
         });
   };
 }
@@ -197,22 +198,21 @@ void drop_keyspace(Context& context, const std::string& keyspace_name, uint64_t 
 }
 
 void list_settled_tables(Context& context, const KeyspaceDescriptor& keyspace, uint64_t revision,
-                         ResultCallback<std::vector<TableDescriptor>> on_done) {
-  context.registers.settle_children(make_keyspace_key(keyspace.name()), revision,
-                                    [keyspace_id = keyspace.keyspace_id(), on_done = std::move(on_done)](
-                                        const absl::StatusOr<RegisterRecords>& records) mutable {
-                                      if (!records.ok()) return on_done(records.status());
-                                      std::vector<TableDescriptor> tables;
-                                      for (const auto& [name, record] : *records) {
-                                        if (!has_kind(name, DescriptorKind::kTable)) continue;
-                                        absl::StatusOr<TableDescriptor> table =
-                                            parse_descriptor<TableDescriptor>(record);
-                                        if (!table.ok()) return on_done(table.status());
-                                        if (is_visible(*table) && table->keyspace_id() == keyspace_id)
-                                          tables.push_back(*std::move(table));
-                                      }
-                                      on_done(std::move(tables));
-                                    });
+                         std::function<void(const std::vector<TableDescriptor>&)> visit_tables,
+                         StatusCallback on_done) {
+  auto visit_records = [keyspace_id = keyspace.keyspace_id(),
+                        visit_tables = std::move(visit_tables)](const RegisterRecords& records) -> absl::Status {
+    std::vector<TableDescriptor> tables;
+    for (const auto& [name, record] : records) {
+      if (!has_kind(name, DescriptorKind::kTable)) continue;
+      TIDEMARK_ASSIGN_OR_RETURN(TableDescriptor table, parse_descriptor<TableDescriptor>(record));
+      if (is_visible(table) && table.keyspace_id() == keyspace_id) tables.push_back(std::move(table));
+    }
+    visit_tables(tables);
+    return absl::OkStatus();
+  };
+  context.registers.settle_children(make_keyspace_key(keyspace.name()), revision, std::move(visit_records),
+                                    std::move(on_done));
 }
 
 void finish_keyspace_drop(Context& context, const KeyspaceDescriptor& keyspace, uint64_t revision,

@@ -25,9 +25,10 @@ void finish_keyspace_drop(Context& context, const KeyspaceDescriptor& keyspace, 
 DescriptorEditor<KeyspaceDescriptor> require_keyspace(const std::string& keyspace_name, uint64_t keyspace_id,
                                                       std::function<absl::StatusOr<Edit>(KeyspaceDescriptor&)> editor);
 
-// Yields the visible tables of `keyspace`, whose `revision` is published. No change of a table that assumed an earlier
-// revision of the keyspace can take effect afterwards.
+// Passes the visible tables of `keyspace`, whose `revision` is published, to `visit_tables` a page at a time, because
+// together they may exceed the memory. No change of a table that assumed an earlier revision of the keyspace can take
+// effect afterwards.
 void list_settled_tables(Context& context, const KeyspaceDescriptor& keyspace, uint64_t revision,
-                         ResultCallback<std::vector<TableDescriptor>> on_done);
+                         std::function<void(const std::vector<TableDescriptor>&)> visit_tables, StatusCallback on_done);
 
 }  // namespace tidemark::catalog

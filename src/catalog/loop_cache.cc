@@ -8,6 +8,7 @@ namespace {
 using replication::ReadLevel;
 
 constexpr Duration kRoleIdleTimeout = std::chrono::minutes(30);
+constexpr size_t kSweepIntervalBytes = size_t{2} << 20;
 
 ReadLevel get_read_level(Freshness freshness) {
   return freshness == Freshness::kStrong ? ReadLevel::kStrong : ReadLevel::kLocal;
@@ -24,6 +25,15 @@ const std::shared_ptr<const Cached>* LoopCache::find_slot(std::vector<std::share
   }
   std::shared_ptr<const Cached> cached = find_servable<Cached>(context_.cache, key_buffer_, now);
   if (cached == nullptr) return nullptr;
+  // The node's cache no longer counts a superseded descriptor, so the slots must not retain many.
+  size_t& added_bytes = std::is_same_v<Cached, CachedTable> ? added_table_bytes_ : added_role_bytes_;
+  added_bytes += cached->size_bytes;
+  if (added_bytes > kSweepIntervalBytes) {
+    added_bytes = 0;
+    for (std::shared_ptr<const Cached>& other : slots) {
+      if (other != nullptr && !is_servable(*other, now)) other = nullptr;
+    }
+  }
   slot = std::move(cached);
   return &slot;
 }

@@ -42,6 +42,9 @@ class LoopCache {
   std::string key_buffer_;
   std::vector<TablePointer> table_slots_ = std::vector<TablePointer>(kTableSlotCount);
   std::vector<RolePointer> role_slots_ = std::vector<RolePointer>(kRoleSlotCount);
+  // Of the descriptors that the slots have received since their last sweep.
+  size_t added_table_bytes_ = 0;
+  size_t added_role_bytes_ = 0;
   std::map<std::string, MonotonicTime, std::less<>> role_use_times_;
 };
 

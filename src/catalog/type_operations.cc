@@ -118,14 +118,15 @@ void finish_type_drop(Context& context, const KeyspaceDescriptor& keyspace, uint
   };
   list_settled_tables(
       context, keyspace, revision,
-      [&context, key = make_descriptor_key(DescriptorKind::kKeyspace, keyspace.name()), type_name = type.name(),
-       apply_verdict, verdict,
-       on_done = std::move(on_done)](const absl::StatusOr<std::vector<TableDescriptor>>& tables) mutable {
-        if (!tables.ok()) return on_done(tables.status());
-        for (const TableDescriptor& table : *tables) {
+      [verdict, type_name = type.name()](const std::vector<TableDescriptor>& tables) {
+        for (const TableDescriptor& table : tables) {
           if (!uses_type(table.attributes(), type_name)) continue;
           verdict->Update(make_type_in_use_error(table.keyspace_name(), type_name, "table " + table.name()));
         }
+      },
+      [&context, key = make_descriptor_key(DescriptorKind::kKeyspace, keyspace.name()), apply_verdict, verdict,
+       on_done = std::move(on_done)](const absl::Status& status) mutable {
+        if (!status.ok()) return on_done(status);
         change_descriptor<KeyspaceDescriptor>(
             context, key, apply_verdict,
             [verdict, on_done = std::move(on_done)](const absl::StatusOr<bool>& result) mutable {

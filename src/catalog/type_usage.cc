@@ -36,6 +36,25 @@ std::set<std::string> list_containing_types(const KeyspaceDescriptor& keyspace, 
   return names;
 }
 
+size_t measure_used_types(const KeyspaceDescriptor& keyspace, const TableDescriptor& table) {
+  constexpr int kMaxLevelCount = 32;
+  std::set<std::string_view> names;
+  for (const Attribute& attribute : table.attributes())
+    names.insert(attribute.user_type_names().begin(), attribute.user_type_names().end());
+  size_t size_bytes = 0;
+  for (int level = 0; level < kMaxLevelCount && !names.empty(); ++level) {
+    std::set<std::string_view> nested_names;
+    for (const UserType& type : keyspace.user_types()) {
+      if (!names.contains(type.name())) continue;
+      size_bytes += type.ByteSizeLong();
+      for (const TypeField& field : type.fields())
+        nested_names.insert(field.user_type_names().begin(), field.user_type_names().end());
+    }
+    names = std::move(nested_names);
+  }
+  return size_bytes;
+}
+
 absl::Status check_types_usable(const KeyspaceDescriptor& keyspace, const TypeNames& type_names) {
   for (const std::string& type_name : type_names) {
     const int index = find_type_index(keyspace, type_name);

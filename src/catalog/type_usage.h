@@ -27,6 +27,10 @@ bool uses_type(const Members& members, const std::string& type_name) {
 // Returns `type_name` and the types that contain it, directly or through other types.
 std::set<std::string> list_containing_types(const KeyspaceDescriptor& keyspace, const std::string& type_name);
 
+// Returns the serialized size of the types that `table` uses. Each counts once for every nesting level at which it
+// occurs, as a compiled table holds it.
+size_t measure_used_types(const KeyspaceDescriptor& keyspace, const TableDescriptor& table);
+
 // Returns InvalidArgument unless each of `type_names` exists in `keyspace` and is not being dropped.
 absl::Status check_types_usable(const KeyspaceDescriptor& keyspace, const TypeNames& type_names);
 

@@ -10,7 +10,6 @@ namespace tidemark::catalog {
 namespace {
 
 using RevisionsCallback = Callback<absl::StatusOr<ProposedRevisions>>;
-using RecordsCallback = Callback<absl::StatusOr<RegisterRecords>>;
 
 constexpr size_t kMaxConcurrentSettlements = 64;
 
@@ -52,41 +51,47 @@ void list_children_from(const RegisterClient& client, PaxosRequest request, Prop
       });
 }
 
-// Adds the remaining pages of a strong `scan` to `records`.
-void read_partition(const RegisterClient& client, const RegisterScan& scan, RegisterRecords records,
-                    RecordsCallback on_done) {
-  client.list_registers(scan, replication::ReadLevel::kStrong,
-                        [client, scan = scan, records = std::move(records),
-                         on_done = std::move(on_done)](absl::StatusOr<RegisterPage> page) mutable {
-                          if (!page.ok()) return on_done(page.status());
-                          for (RegisterRow& row : page->rows) records[row.key.name] = std::move(row.record);
-                          if (page->next_cursor.empty()) return on_done(std::move(records));
-                          scan.cursor = std::move(page->next_cursor);
-                          read_partition(client, scan, std::move(records), std::move(on_done));
-                        });
-}
-
-// Decides those of `proposals` that are above `published`, and yields the resulting records.
+// Decides `proposals`, and visits the resulting records.
 void settle_proposals(const RegisterClient& client, const std::string& partition, const ProposedRevisions& proposals,
-                      RegisterRecords published, RecordsCallback on_done) {
-  const auto records = std::make_shared<RegisterRecords>(std::move(published));
+                      const RecordsVisitor& visit_records, StatusCallback on_done) {
   std::vector<std::pair<std::string, uint64_t>> open_proposals;
   for (const auto& [name, revision] : proposals) {
-    if (revision > (*records)[name].revision()) open_proposals.emplace_back(name, revision);
+    if (revision > 0) open_proposals.emplace_back(name, revision);
   }
-  const auto settle_proposal = [client, partition, open_proposals, records](size_t index, StatusCallback on_settled) {
-    const auto& [name, revision] = open_proposals[index];
+  const auto settle_proposal = [client, partition, open_proposals, visit_records](size_t index,
+                                                                                  StatusCallback on_settled) {
+    const std::string& name = open_proposals[index].first;
     client.settle_revision(
-        {partition, name}, revision,
-        [&record = records->at(name), on_settled = std::move(on_settled)](absl::StatusOr<UpdateResult> result) mutable {
-          if (result.ok()) record = std::move(result->record);
-          on_settled(result.status());
+        {partition, name}, open_proposals[index].second,
+        [name, visit_records, on_settled = std::move(on_settled)](const absl::StatusOr<UpdateResult>& result) mutable {
+          on_settled(result.ok() ? visit_records({{name, result->record}}) : result.status());
         });
   };
-  run_steps(open_proposals.size(), kMaxConcurrentSettlements, settle_proposal,
-            [records, on_done = std::move(on_done)](const absl::Status& status) mutable {
-              status.ok() ? on_done(std::move(*records)) : on_done(status);
-            });
+  run_steps(open_proposals.size(), kMaxConcurrentSettlements, settle_proposal, std::move(on_done));
+}
+
+// Strongly reads the pages of the parent's partition from `cursor` on. Visits the records that have reached their
+// revision in `proposals`, and finally settles the other proposals.
+void read_partition(const RegisterClient& client, const RegisterKey& parent_key, std::string cursor,
+                    ProposedRevisions proposals, RecordsVisitor visit_records, StatusCallback on_done) {
+  client.list_registers(
+      {.shard_id = get_register_shard(parent_key), .partition = parent_key.partition, .cursor = std::move(cursor)},
+      replication::ReadLevel::kStrong,
+      [client, parent_key, proposals = std::move(proposals), visit_records = std::move(visit_records),
+       on_done = std::move(on_done)](absl::StatusOr<RegisterPage> page) mutable {
+        if (!page.ok()) return on_done(page.status());
+        RegisterRecords records;
+        for (RegisterRow& row : page->rows) {
+          if (proposals[row.key.name] > row.record.revision()) continue;
+          proposals.erase(row.key.name);
+          records[row.key.name] = std::move(row.record);
+        }
+        if (absl::Status status = visit_records(records); !status.ok()) return on_done(std::move(status));
+        if (page->next_cursor.empty())
+          return settle_proposals(client, parent_key.partition, proposals, visit_records, std::move(on_done));
+        read_partition(client, parent_key, std::move(page->next_cursor), std::move(proposals), std::move(visit_records),
+                       std::move(on_done));
+      });
 }
 
 }  // namespace
@@ -126,18 +131,14 @@ void RegisterClient::list_children(const RegisterKey& parent_key, uint64_t paren
 }
 
 void RegisterClient::settle_children(const RegisterKey& parent_key, uint64_t parent_revision,
-                                     RecordsCallback on_done) const {
-  list_children(
-      parent_key, parent_revision,
-      [client = *this, parent_key, on_done = std::move(on_done)](absl::StatusOr<ProposedRevisions> proposals) mutable {
-        if (!proposals.ok()) return on_done(proposals.status());
-        read_partition(client, {get_register_shard(parent_key), parent_key.partition}, {},
-                       [client, partition = parent_key.partition, proposals = *std::move(proposals),
-                        on_done = std::move(on_done)](absl::StatusOr<RegisterRecords> records) mutable {
-                         if (!records.ok()) return on_done(records.status());
-                         settle_proposals(client, partition, proposals, *std::move(records), std::move(on_done));
-                       });
-      });
+                                     RecordsVisitor visit_records, StatusCallback on_done) const {
+  list_children(parent_key, parent_revision,
+                [client = *this, parent_key, visit_records = std::move(visit_records),
+                 on_done = std::move(on_done)](absl::StatusOr<ProposedRevisions> proposals) mutable {
+                  if (!proposals.ok()) return on_done(proposals.status());
+                  read_partition(client, parent_key, {}, *std::move(proposals), std::move(visit_records),
+                                 std::move(on_done));
+                });
 }
 
 void RegisterClient::list_proposals(const RegisterKey& parent_key, uint64_t count_ballot,

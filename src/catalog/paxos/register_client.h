@@ -65,6 +65,7 @@ struct RegisterPage {
 using ProposedRevisions = std::map<std::string, uint64_t>;
 
 using RegisterRecords = std::map<std::string, RegisterRecord>;  // By register name.
+using RecordsVisitor = std::function<absl::Status(const RegisterRecords&)>;
 using RecordCallback = Callback<absl::StatusOr<RegisterRecord>>;
 using PageCallback = Callback<absl::StatusOr<RegisterPage>>;
 using UpdateCallback = Callback<absl::StatusOr<UpdateResult>>;
@@ -100,10 +101,11 @@ class RegisterClient {
   void list_children(const RegisterKey& parent_key, uint64_t parent_revision,
                      Callback<absl::StatusOr<ProposedRevisions>> on_done) const;
 
-  // Yields the registers of the parent's partition, once every update that depends on a revision of the parent before
-  // the published `parent_revision` has taken effect or never will. Writes only to registers with an open proposal.
-  void settle_children(const RegisterKey& parent_key, uint64_t parent_revision,
-                       Callback<absl::StatusOr<RegisterRecords>> on_done) const;
+  // Passes the registers of the parent's partition to `visit_records` a page at a time, each once every update of it
+  // that depends on a revision of the parent before the published `parent_revision` has taken effect or never will.
+  // Writes only to registers with an open proposal. Ends with the first error of `visit_records`.
+  void settle_children(const RegisterKey& parent_key, uint64_t parent_revision, RecordsVisitor visit_records,
+                       Callback<absl::Status> on_done) const;
 
   // Records `count_ballot` for the parent, and lists the other registers of its partition that were ever proposed. A
   // prepare that names the parent either is listed, or reports at least that ballot.

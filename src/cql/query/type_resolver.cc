@@ -4,6 +4,7 @@
 
 #include "base/status_macros.h"
 #include "catalog/descriptors.pb.h"
+#include "cql/error.h"
 #include "cql/syntax/text.h"
 #include "cql/syntax/token_cursor.h"
 
@@ -17,14 +18,25 @@ constexpr size_t kMaxStoredNodeCount = 65535;
 }  // namespace
 
 absl::StatusOr<TypePtr> TypeResolver::resolve_column_type(std::string_view cql_type) {
+  if (const auto known = column_types_.find(cql_type); known != column_types_.end()) return known->second;
   for (int level_count = kMaxLevelCount;; --level_count) {
     TIDEMARK_ASSIGN_OR_RETURN(TypePtr type, resolve_text(cql_type, /*is_frozen=*/false, level_count));
-    if (level_count == 1 || count_nodes(type) <= kMaxStoredNodeCount) return type;
+    if (level_count == 1 || count_nodes(type) <= kMaxStoredNodeCount)
+      return column_types_[std::string(cql_type)] = type;
   }
 }
 
 absl::StatusOr<TypePtr> TypeResolver::find_user_type(std::string_view name) {
   return resolve_column_type(fmt::format("frozen<{}>", quote_identifier(name)));
+}
+
+absl::StatusOr<TypePtr> TypeResolver::resolve_new_type(const TypeSyntax& syntax, bool is_frozen) {
+  const auto resolve_name = [this](const QualifiedName& name) -> absl::StatusOr<TypePtr> {
+    if (name.keyspace.empty() || name.keyspace == keyspace_.name()) return find_user_type(name.name);
+    return make_invalid_error("Statement on keyspace {} cannot refer to a user type in keyspace {}", keyspace_.name(),
+                              name.keyspace);
+  };
+  return resolve_type(syntax, resolve_name, is_frozen);
 }
 
 absl::StatusOr<TypePtr> TypeResolver::resolve_text(std::string_view cql_type, bool is_frozen, int level_count) {

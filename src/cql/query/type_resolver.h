@@ -31,6 +31,9 @@ class TypeResolver {
   // Returns the frozen user type `name`, or NotFound.
   absl::StatusOr<TypePtr> find_user_type(std::string_view name);
 
+  // As resolve_type, for a type in a schema statement. All results share one copy of each user type.
+  absl::StatusOr<TypePtr> resolve_new_type(const TypeSyntax& syntax, bool is_frozen);
+
  private:
   // `level_count` is the number of nested user types that may still be expanded.
   absl::StatusOr<TypePtr> resolve_text(std::string_view cql_type, bool is_frozen, int level_count);
@@ -42,6 +45,7 @@ class TypeResolver {
   const TypeRules rules_;
   std::map<std::string_view, const catalog::UserType*> definitions_;  // Filled on first use.
   std::map<std::pair<std::string, int>, TypePtr> user_types_;         // By name and level_count.
+  std::map<std::string, TypePtr, std::less<>> column_types_;  // By `cql_type`. A non-frozen user type is a copy.
   std::map<TypePtr, size_t> node_counts_;
 };
 

@@ -10,6 +10,7 @@
 #include "catalog/catalog.h"
 #include "cql/error.h"
 #include "cql/query/table_schema.h"
+#include "cql/query/type_resolver.h"
 
 namespace tidemark::cql {
 namespace {
@@ -51,6 +52,7 @@ absl::Status check_definitions(const std::vector<ColumnDefinition>& columns) {
 
 absl::Status assign_key(const std::vector<std::string>& key, catalog::AttributeKind kind, const CreateTable& statement,
                         const catalog::KeyspaceDescriptor& keyspace, std::vector<catalog::Attribute>& attributes) {
+  TypeResolver resolver(keyspace, TypeRules::kStored);
   for (size_t key_index = 0; key_index < key.size(); ++key_index) {
     const std::string& name = key[key_index];
     const auto is_named = [&](const catalog::Attribute& attribute) { return attribute.name() == name; };
@@ -67,7 +69,7 @@ absl::Status assign_key(const std::vector<std::string>& key, catalog::AttributeK
                                 statement.table.name);
     }
     const ColumnDefinition& column = statement.columns[attribute - attributes.begin()];
-    TIDEMARK_ASSIGN_OR_RETURN(const TypePtr type, resolve_keyspace_type(keyspace, column.type));
+    TIDEMARK_ASSIGN_OR_RETURN(const TypePtr type, resolver.resolve_new_type(column.type, /*is_frozen=*/false));
     TIDEMARK_RETURN_IF_ERROR(check_key_type(*type, name));
     attribute->set_kind(kind);
     attribute->set_key_index(static_cast<uint32_t>(key_index));
@@ -113,20 +115,16 @@ absl::Status validate_object_name(std::string_view object_kind, std::string_view
 
 absl::StatusOr<TypePtr> resolve_keyspace_type(const catalog::KeyspaceDescriptor& keyspace, const TypeSyntax& syntax,
                                               bool is_frozen) {
-  const auto resolve_user_type = [&](const QualifiedName& name) -> absl::StatusOr<TypePtr> {
-    if (name.keyspace.empty() || name.keyspace == keyspace.name()) return find_user_type(keyspace, name.name);
-    return make_invalid_error("Statement on keyspace {} cannot refer to a user type in keyspace {}", keyspace.name(),
-                              name.keyspace);
-  };
-  return resolve_type(syntax, resolve_user_type, is_frozen);
+  return TypeResolver(keyspace, TypeRules::kStored).resolve_new_type(syntax, is_frozen);
 }
 
 absl::StatusOr<std::vector<catalog::Attribute>> build_attributes(const std::vector<ColumnDefinition>& columns,
                                                                  const catalog::KeyspaceDescriptor& keyspace) {
   TIDEMARK_RETURN_IF_ERROR(check_definitions(columns));
   std::vector<catalog::Attribute> attributes;
+  TypeResolver resolver(keyspace, TypeRules::kStored);
   for (const ColumnDefinition& column : columns) {
-    TIDEMARK_ASSIGN_OR_RETURN(const TypePtr type, resolve_keyspace_type(keyspace, column.type));
+    TIDEMARK_ASSIGN_OR_RETURN(const TypePtr type, resolver.resolve_new_type(column.type, /*is_frozen=*/false));
     attributes.push_back(make_member<catalog::Attribute>(column.name, *type));
     if (column.is_static) attributes.back().set_kind(catalog::ATTRIBUTE_KIND_STATIC);
   }
@@ -169,8 +167,9 @@ absl::StatusOr<catalog::UserType> build_user_type(const std::string& name, const
   TIDEMARK_RETURN_IF_ERROR(check_definitions(fields));
   catalog::UserType user_type;
   user_type.set_name(name);
+  TypeResolver resolver(keyspace, TypeRules::kStored);
   for (const ColumnDefinition& field : fields) {
-    TIDEMARK_ASSIGN_OR_RETURN(const TypePtr type, resolve_keyspace_type(keyspace, field.type, /*is_frozen=*/true));
+    TIDEMARK_ASSIGN_OR_RETURN(const TypePtr type, resolver.resolve_new_type(field.type, /*is_frozen=*/true));
     *user_type.add_fields() = make_member<catalog::TypeField>(field.name, *type);
   }
   return user_type;
