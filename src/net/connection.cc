@@ -148,6 +148,7 @@ void Connection::write_output() {
   if (get_unsent_bytes() > 0) return;
   reset_buffer(output_, handler_->get_retention_limit());
   sent_bytes_ = 0;
+  handler_->handle_output_sent();
 }
 
 void Connection::update_events() {

@@ -36,6 +36,9 @@ class ConnectionHandler {
   // Swaps the empty `buffer` with the pending output. Called after request_flush, once all earlier output is written.
   virtual void take_output(std::string& buffer) = 0;
 
+  // All output that was taken has been passed to the kernel.
+  virtual void handle_output_sent() {}
+
   // Whether take_output has left a part of the output, which a later loop iteration then takes.
   [[nodiscard]] virtual bool has_more_output() const { return false; }
 

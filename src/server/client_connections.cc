@@ -83,6 +83,8 @@ class ClientConnections::Client final : private net::ConnectionHandler {
     if (session_.is_finished()) start_closing();
   }
 
+  void handle_output_sent() override { session_.release_output(); }
+
   void handle_close(const absl::Status& /*reason*/) override { owner_.clients_.erase(uint64_t{client_id_}); }
 
   [[nodiscard]] cql::Admission select_admission() const {

@@ -33,7 +33,7 @@ MemoryPlan::MemoryPlan(size_t limit_bytes, size_t loop_count) {
   admission = {.max_request_bytes = std::min(cql::kMaxRequestBytes, 4 * percent_bytes),
                .max_running_bytes = 2 * percent_bytes,
                .max_input_bytes = 4 * percent_bytes,
-               .max_loop_output_bytes = 10 * percent_bytes / loop_count};
+               .max_output_bytes = 10 * percent_bytes};
   // A row that one request wrote can be read, and a page of results has room for it behind its other rows.
   cql::StatementLimits& statements = admission.statements;
   statements.max_row_bytes = std::min(statements.max_row_bytes, 5 * percent_bytes);

@@ -7,11 +7,11 @@ from cassandra import ConsistencyLevel
 from cassandra.protocol import OverloadedErrorMessage
 
 from support.cluster import LocalCluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.tenants import create_tenant
 
 
-@pytest.mark.parametrize("result_mib", [10, pytest.param(64, marks=mark_open_bug("K154"))])
+@pytest.mark.parametrize("result_mib", [10, 64])
 def test_query_after_large_result_admits_other_tenants(new_cluster: LocalCluster, result_mib: int) -> None:
     new_cluster.start(auth=True, wan="reference", memory_mib=1024)
     superuser = new_cluster.connect_node(0)

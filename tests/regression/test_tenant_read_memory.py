@@ -8,7 +8,7 @@ from cassandra.cluster import Session
 from cassandra.protocol import OverloadedErrorMessage
 
 from support.cluster import LocalCluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.tenants import create_tenant
 
 ABSENT_KEY_COUNT = 10_000
@@ -22,7 +22,7 @@ def is_read_overloaded(session: Session) -> bool:
     return False
 
 
-@pytest.mark.parametrize("result_mib", [2, pytest.param(24, marks=mark_open_bug("K146"))])
+@pytest.mark.parametrize("result_mib", [2, 24])
 def test_slow_query_leaves_memory_for_other_tenants(new_cluster: LocalCluster, result_mib: int) -> None:
     new_cluster.start(auth=True, wan="reference")
     superuser = new_cluster.connect_node(0)

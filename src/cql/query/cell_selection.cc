@@ -24,10 +24,15 @@ bool selects_stored_elements(const Expression& expression) {
          std::none_of(expression.arguments.begin() + 1, expression.arguments.end(), depends_on_row);
 }
 
+// The scales of a clustering key are those of the row's newest cell. A user type has none until it gains a decimal.
+bool needs_newest_cell(const Column& column) {
+  return column.is_primary_key() && column.has_key_scales && contains_kind(*column.type, TypeKind::kDecimal);
+}
+
 void add_used_cells(const Expression& expression, CellSelection& selection) {
   if (selects_stored_elements(expression)) return selection.element_selections.push_back(expression);
   if (const Column* column = expression.column; column != nullptr && column->is_primary_key()) {
-    selection.selects_all_cells |= column->has_key_scales;  // The scales are those of the row's newest cell.
+    selection.selects_all_cells |= needs_newest_cell(*column);
   } else if (column != nullptr) {
     selection.column_ranges.push_back(make_column_range(*column));
   }
@@ -75,7 +80,8 @@ void append_list_ranges(const WritePlan& write, std::vector<CellRange>& ranges) 
 CellSelection plan_cell_selection(const SelectPlan& plan) {
   // SELECT * also has to see the attributes that its schema lacks.
   if (plan.is_wildcard || plan.schema->is_virtual) return {};
-  CellSelection selection{.selects_all_cells = plan.group_column_count && plan.schema->has_clustering_scales};
+  CellSelection selection{.selects_all_cells =
+                              plan.group_column_count && std::ranges::any_of(plan.schema->columns, needs_newest_cell)};
   for (const Expression& selector : plan.selectors) add_used_cells(selector, selection);
   for (const Aggregate& aggregate : plan.aggregates) add_used_cells(aggregate.argument, selection);
   for (const Condition& filter : plan.restrictions.filters) add_used_cells(filter.left, selection);

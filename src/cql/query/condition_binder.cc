@@ -45,7 +45,7 @@ void ConditionBinder::add_write(const WritePlan& write) {
   }
   writes_rows_ |= !write.is_static_only;
   if (!write.if_clause) return;
-  writes_static_row_ |= !write.static_operations.empty();
+  writes_static_row_ |= write.writes_static_columns();
   const ConditionPlan& clause = *write.if_clause;
   test_count_ += std::max<size_t>(clause.conditions.size(), 1);
   if (test_count_ > kMaxTestCount)

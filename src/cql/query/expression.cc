@@ -74,6 +74,7 @@ bool Evaluator::charge_json(const Type& type, size_t text_bytes) {
 
 void Evaluator::record_excess_work() {
   has_excess_work_ = true;
+  work_bytes_ = std::min(work_bytes_, kMaxLoopWorkBytes);  // The tenant does not pay for work that is not done.
   record_error(absl::AbortedError("the evaluation exceeds kMaxLoopWorkBytes"));
 }
 
@@ -107,6 +108,12 @@ Value Evaluator::store_value(absl::StatusOr<std::string> bytes) {
   if (!charge_memory(bytes->size())) return Value::make_null();
   work_bytes_ += bytes->size() / 2;
   return {stored_values_.emplace_front(*std::move(bytes))};
+}
+
+Value Evaluator::store_generated_value(std::string bytes) {
+  if (generated_values == nullptr) return store_value(std::move(bytes));
+  if (generated_count_ == generated_values->size()) generated_values->push_back(std::move(bytes));
+  return store_value((*generated_values)[generated_count_++]);
 }
 
 Value Evaluator::record_error(absl::Status error) {

@@ -100,9 +100,13 @@ absl::StatusOr<Expression> make_collection_aggregate(AggregateKind kind, Express
 ValueList select_by_key(const Type& type, const ValueList& components, const Value& lower, const Value& upper) {
   const size_t stride = type.parameters.size();
   ValueList selected;
+  const Type& key_type = *type.parameters[0];
+  const std::string lower_key = lower.is_present() ? encode_ordered(key_type, lower.bytes) : "";
+  const std::string upper_key = upper.is_present() ? encode_ordered(key_type, upper.bytes) : "";
   for (size_t index = 0; index < components.size(); index += stride) {
-    if (lower.is_present() && compare_values(*type.parameters[0], components[index].bytes, lower.bytes) < 0) continue;
-    if (upper.is_present() && compare_values(*type.parameters[0], components[index].bytes, upper.bytes) > 0) break;
+    const std::string key = encode_ordered(key_type, components[index].bytes);
+    if (key < lower_key) continue;
+    if (upper.is_present() && key > upper_key) break;
     selected.insert(selected.end(), components.begin() + index, components.begin() + index + stride);
   }
   return selected;

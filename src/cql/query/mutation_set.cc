@@ -37,7 +37,7 @@ std::optional<ListAccess::Kind> classify_list_access(absl::Span<const EvaluatedO
 
 }  // namespace
 
-void MutationSet::add_write(const WritePlan& plan) {
+void MutationSet::add_write(const WritePlan& plan, const TableSchema* earlier_schema) {
   EvaluatedWrite write{.plan = plan, .ttl_seconds = evaluate_ttl(plan)};
   if (write.ttl_seconds != 0) write.ttl_seconds += ttl_extension_seconds_;
   const Arguments bound_values = evaluator_.values;
@@ -61,6 +61,16 @@ void MutationSet::add_write(const WritePlan& plan) {
     }
   }
   evaluator_.values = bound_values;
+  write.static_operation_count = plan.static_operations.size();
+  std::vector<ColumnOperation> json_operations(json_values.size());
+  for (size_t index = plan.schema->get_key_count(); index < json_values.size(); ++index) {
+    const Column& column = plan.schema->columns[index];
+    if (earlier_schema != nullptr && earlier_schema->find_column(column.name) == nullptr) continue;
+    json_operations[index].column = &column;
+    json_operations[index].value.type = column.type;
+    write.operations.push_back({&json_operations[index], json_values[index]});
+    write.static_operation_count += column.kind == ColumnKind::kStatic;
+  }
   const size_t row_count = write.ranges.size() + write.clustering_keys.size();
   row_count_ += partition_keys.size() * row_count;
   operation_count_ += partition_keys.size() * row_count * write.operations.size();
@@ -170,7 +180,7 @@ void MutationSet::add_list_access(ListAccess::Kind kind, const PartitionWrite& p
 
 void MutationSet::add_rows(const EvaluatedWrite& write, PartitionWrite& partition) {
   const absl::Span<const EvaluatedOperation> operations = write.operations;
-  const size_t static_count = write.plan.static_operations.size();
+  const size_t static_count = write.static_operation_count;
   const auto apply_operations = [&](RowWriter& writer, absl::Span<const EvaluatedOperation> selected) {
     for (const EvaluatedOperation& operation : selected) {
       evaluator_.charge_work(estimate_work_bytes(operation));

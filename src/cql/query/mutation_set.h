@@ -23,8 +23,8 @@ class MutationSet {
 
   void set_version(const Version& version) { version_ = version; }
 
-  // Uses evaluator.values.
-  void add_write(const WritePlan& plan);
+  // Uses evaluator.values. With `earlier_schema`, an INSERT JSON omits the columns that have been added since.
+  void add_write(const WritePlan& plan, const TableSchema* earlier_schema = nullptr);
 
   absl::InlinedVector<PartitionWrite, 1>& get_partitions() { return partitions_; }
   [[nodiscard]] size_t get_size_bytes() const { return size_bytes_; }
@@ -43,6 +43,7 @@ class MutationSet {
     KeyList clustering_keys;
     KeyList clustering_scales;                               // Per key, if the table has_clustering_scales.
     absl::InlinedVector<EvaluatedOperation, 16> operations;  // Those on static columns come first.
+    size_t static_operation_count = 0;
   };
 
   uint32_t evaluate_ttl(const WritePlan& plan);

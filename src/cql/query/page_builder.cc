@@ -16,6 +16,8 @@ constexpr int32_t kRowsResultKind = 2;
 constexpr size_t kInitialBodyBytes = 1000;
 // The number of rows to read at a time if the number of result rows does not follow from it.
 constexpr uint32_t kFilteredReadRowCount = 5000;
+// Rows to sort are reduced to the LIMIT whenever they exceed it by this fraction.
+constexpr uint32_t kExcessRowDivisor = 4;
 
 }  // namespace
 
@@ -73,6 +75,7 @@ uint32_t PageBuilder::get_read_row_limit() const {
 }
 
 uint32_t PageBuilder::get_read_partition_limit() const {
+  if (select_.sorts_partitions && returns_every_row()) return std::min(partition_limit_, limit_);
   return select_.is_distinct || returns_every_row() ? partition_limit_ : kUnlimited;
 }
 
@@ -174,6 +177,10 @@ void PageBuilder::append_result_row(std::string sort_key) {
     sorted_bytes_ += sort_key.size() + body_.size() - header_bytes_ + sizeof(sorted_rows_[0]);
     sorted_rows_.emplace_back(std::move(sort_key), body_.substr(header_bytes_));
     body_.resize(header_bytes_);
+    if (sorted_rows_.size() > size_t{limit_} + limit_ / kExcessRowDivisor &&
+        evaluator_.charge_work(sorted_bytes_ * kMaxLoopWorkBytes / kMaxLoopResultBytes)) {
+      keep_first_rows();
+    }
   } else {
     ++row_count_;
     ++state_.returned_count;
@@ -234,12 +241,17 @@ void PageBuilder::finish_rows() {
   if (select_.sorts_partitions) sort_rows();
 }
 
-void PageBuilder::sort_rows() {
+void PageBuilder::keep_first_rows() {
   std::stable_sort(sorted_rows_.begin(), sorted_rows_.end(), [&](const auto& left, const auto& right) {
     return select_.is_reversed ? right.first < left.first : left.first < right.first;
   });
-  for (; row_count_ < std::min<size_t>(sorted_rows_.size(), limit_); ++row_count_)
-    body_ += sorted_rows_[row_count_].second;
+  for (; sorted_rows_.size() > limit_; sorted_rows_.pop_back())
+    sorted_bytes_ -= sorted_rows_.back().first.size() + sorted_rows_.back().second.size() + sizeof(sorted_rows_[0]);
+}
+
+void PageBuilder::sort_rows() {
+  keep_first_rows();
+  for (; row_count_ < sorted_rows_.size(); ++row_count_) body_ += sorted_rows_[row_count_].second;
 }
 
 std::string PageBuilder::build_body(bool has_more_rows) {

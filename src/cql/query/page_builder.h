@@ -72,6 +72,8 @@ class PageBuilder {
   void append_values(absl::Span<const Value> values);
   [[nodiscard]] bool is_page_complete() const;
   void save_position(const ResultRow& row, size_t source_index);
+  // Sorts sorted_rows_, and discards those beyond the LIMIT.
+  void keep_first_rows();
   void sort_rows();
 
   const StatementPlan& plan_;

@@ -54,10 +54,18 @@ struct WritePlan {
   std::vector<ColumnOperation> row_operations;
   bool is_static_only = false;
   std::optional<Expression> ttl;
-  // For INSERT JSON. The restrictions and operations then use a column's index as the index of its marker.
+  // For INSERT JSON. The restrictions then use a column's index as the index of its marker. The plan has no operations,
+  // because their size would depend on the table and not on the statement: it assigns every other column.
   std::optional<Expression> json;
   bool is_default_unset = false;
   std::optional<ConditionPlan> if_clause;
+
+  [[nodiscard]] bool writes_static_columns() const {
+    return json ? schema->static_count > 0 : !static_operations.empty();
+  }
+  [[nodiscard]] bool writes_regular_columns() const {
+    return json ? schema->columns.size() > schema->get_key_count() + schema->static_count : !row_operations.empty();
+  }
 };
 
 struct PlannedTable {

@@ -10,6 +10,7 @@
 #include "base/mutex.h"
 #include "base/scheduler.h"
 #include "cql/query/database.h"
+#include "cql/query/planned_schemas.h"
 #include "cql/query/statement_memory.h"
 #include "cql/query/table_schema.h"
 
@@ -35,6 +36,7 @@ struct QueryContext {
   StatementMemory& memory;
   // By keyspace name, then table name.
   absl::flat_hash_map<std::string, absl::flat_hash_map<std::string, std::shared_ptr<const TableSchema>>> virtual_tables;
+  PlannedSchemas planned_schemas;
   UuidSource uuid_source;  // With `memory`, the only member that worker threads use.
 };
 

@@ -37,6 +37,10 @@ QueryEngine::~QueryEngine() = default;
 
 const StatementLimits& QueryEngine::get_limits() const { return context_->memory.limits; }
 
+size_t QueryEngine::get_planned_schema_bytes() const { return context_->planned_schemas.get_size_bytes(); }
+
+void QueryEngine::reset_planned_schemas() { context_->planned_schemas = {}; }
+
 void QueryEngine::register_virtual_table(std::shared_ptr<const TableSchema> table) {
   auto& slot = context_->virtual_tables[table->keyspace][table->name];
   slot = std::move(table);

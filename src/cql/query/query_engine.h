@@ -32,6 +32,10 @@ class QueryEngine {
 
   [[nodiscard]] const StatementLimits& get_limits() const;
 
+  // The size of the cached descriptors that plans have referred to since reset_planned_schemas.
+  [[nodiscard]] size_t get_planned_schema_bytes() const;
+  void reset_planned_schemas();
+
   // Makes `table` readable through QueryOptions::virtual_rows. Its keyspace is then never looked up in the catalog.
   void register_virtual_table(std::shared_ptr<const TableSchema> table);
 

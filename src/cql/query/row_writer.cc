@@ -120,13 +120,13 @@ void RowWriter::add_elements(const Column& column, const ValueList& components, 
 }
 
 void RowWriter::remove_elements(const Column& column, const ValueList& elements) {
+  if (column.type->kind != TypeKind::kList) {
+    for (const Value& element : elements) delete_keyed_element(column, element.bytes);
+    return;
+  }
   const Type& element_type = *column.type->parameters[0];
   std::set<std::string> keys;
   for (const Value& element : elements) keys.insert(encode_ordered(element_type, element.bytes));
-  if (column.type->kind != TypeKind::kList) {
-    for (const std::string& key : keys) builder_.delete_element(column.attribute_id, key);
-    return;
-  }
   List* list = read_list(column);
   if (list == nullptr) return;
   std::erase_if(list->elements, [&](const ListElement& element) {
@@ -155,16 +155,23 @@ void RowWriter::set_element(const ColumnOperation& operation, const Value& key, 
                ? builder_.delete_element(column.attribute_id, key.bytes)
                : builder_.set_element(column.attribute_id, key.bytes, prefix_scales(value.bytes), ttl_seconds_);
   }
-  value.is_null() ? builder_.delete_element(column.attribute_id, encode_ordered(*column.type->parameters[0], key.bytes))
-                  : set_keyed_element(column, key.bytes, value.bytes);
+  value.is_null() ? delete_keyed_element(column, key.bytes) : set_keyed_element(column, key.bytes, value.bytes);
+}
+
+bool RowWriter::check_key_size(const Column& column, std::string_view key) {
+  if (key.size() <= kMaxKeyValueBytes) return true;
+  evaluator_.record_error(make_invalid_error("A set element or map key of column {} has {} bytes; the limit is {}",
+                                             column.name, key.size(), kMaxKeyValueBytes));
+  return false;
+}
+
+void RowWriter::delete_keyed_element(const Column& column, std::string_view key) {
+  if (!check_key_size(column, key)) return;
+  builder_.delete_element(column.attribute_id, encode_ordered(*column.type->parameters[0], key));
 }
 
 void RowWriter::set_keyed_element(const Column& column, std::string_view key, std::string_view value) {
-  if (key.size() > kMaxKeyValueBytes) {
-    evaluator_.record_error(make_invalid_error("A set element or map key of column {} has {} bytes; the limit is {}",
-                                               column.name, key.size(), kMaxKeyValueBytes));
-    return;
-  }
+  if (!check_key_size(column, key)) return;
   const Type& key_type = *column.type->parameters[0];
   builder_.set_element(column.attribute_id, encode_ordered(key_type, key),
                        prefix_scales(value, column.has_key_scales ? &key_type : nullptr, key), ttl_seconds_);

@@ -86,6 +86,9 @@ class RowWriter {
   void add_elements(const Column& column, const ValueList& components, bool is_prepend);
   void remove_elements(const Column& column, const ValueList& elements);
   void set_element(const ColumnOperation& operation, const Value& key, const Value& value);
+  // Records an error and returns false if `key` exceeds kMaxKeyValueBytes.
+  bool check_key_size(const Column& column, std::string_view key);
+  void delete_keyed_element(const Column& column, std::string_view key);
   void set_keyed_element(const Column& column, std::string_view key, std::string_view value);
   void set_list_element(const Column& column, int32_t index, const Value& value, bool is_deletion);
   void add_index_probe(const Column& column);

@@ -78,7 +78,8 @@ Function make_clock_function(TypeKind kind) {
     UuidSource& source = evaluator.context.uuid_source;
     const MutexLock lock(source.mutex);
     source.last_timeuuid_ticks = std::max(source.last_timeuuid_ticks + 1, micros * 10);
-    return evaluator.store_value(make_timeuuid(source.last_timeuuid_ticks, set_uuid_variant(source.timeuuid_low_bits)));
+    return evaluator.store_generated_value(
+        make_timeuuid(source.last_timeuuid_ticks, set_uuid_variant(source.timeuuid_low_bits)));
   };
 }
 
@@ -87,7 +88,7 @@ Value generate_uuid(Arguments /*arguments*/, Evaluator& evaluator) {
   const MutexLock lock(source.mutex);
   std::string uuid = encode_number((source.random() & ~uint64_t{0xf000}) | 0x4000);
   append_big_endian(uuid, set_uuid_variant(source.random()));
-  return evaluator.store_value(std::move(uuid));
+  return evaluator.store_generated_value(std::move(uuid));
 }
 
 void add_time_functions(OverloadTable& table) {

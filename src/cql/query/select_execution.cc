@@ -85,6 +85,7 @@ class SelectExecution final : public Execution {
     is_page_complete_ = false;
     start_time_ = context_.scheduler.get_time();
     if (source_index_ >= sources_.get_count()) return finish_page(false);
+    if (!try_reserving(0)) return wait_for_memory();
     if (state_.parallel_read_count != 0) return read_sources(state_.parallel_read_count);
     read_sources(estimates_shard_count() ? 1 : kFirstParallelReadCount);
   }
@@ -297,7 +298,8 @@ class SelectExecution final : public Execution {
   bool try_reserving(size_t extra_bytes) {
     if (get_select().schema->is_virtual) return true;  // Drivers do not retry their reads of the schema.
     const size_t size_bytes = result_bytes_ + current_rows_.size() + builder_->get_size_bytes();
-    max_held_bytes_ = std::max(max_held_bytes_, size_bytes);
+    max_held_bytes_ = std::max(max_held_bytes_, size_bytes + sources_.get_key_bytes());
+    extra_bytes += sources_.get_key_bytes();
     if (reservation_.try_resize(std::max(min_reserved_bytes_, size_bytes + extra_bytes))) return true;
     // Twice as much, so that a growing result is not started again for each read.
     min_reserved_bytes_ = std::max(min_reserved_bytes_, 2 * size_bytes + extra_bytes);
@@ -310,6 +312,9 @@ class SelectExecution final : public Execution {
     row_reader_.reset();
     results_.clear();
     builder_.reset();
+    // Unlike an assignment, these also free the capacity.
+    static_cast<void>(std::exchange(sources_, {}));
+    static_cast<void>(std::exchange(request_, {}));
     evaluator_->clear_values();
     std::string().swap(current_rows_);
     reservation_.release_bytes();
@@ -509,7 +514,7 @@ class SelectExecution final : public Execution {
   size_t read_source_count_ = 0;  // The sources below this index have returned a result.
   ClockMicros fence_micros_ = 0;  // See serial::SerialRequest.
 
-  MemoryReservation reservation_{context_.memory};
+  MemoryReservation reservation_{context_.memory, &work_};
   size_t result_bytes_ = 0;  // Of results_.
   size_t max_held_bytes_ = 0;
   size_t min_reserved_bytes_ = 0;  // What an earlier attempt has lacked.

@@ -29,6 +29,9 @@ SelectSources::SelectSources(const SelectPlan& select, Evaluator& evaluator, Rea
     request.ranges = evaluate_clustering_ranges(restrictions, *select.schema, evaluator);
     if (request.ranges.empty()) count_ = 0;
   }
+  for (const std::string& key : partition_keys_) key_bytes_ += sizeof(std::string) + key.size();
+  for (const ClusteringRange& range : request.ranges)
+    key_bytes_ += sizeof(range) + range.start.size() + range.end.size();
 }
 
 ShardId SelectSources::get_shard(size_t index) const {

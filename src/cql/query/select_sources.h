@@ -17,6 +17,8 @@ class SelectSources {
 
   [[nodiscard]] size_t get_count() const { return count_; }
   [[nodiscard]] bool is_scan() const { return is_scan_; }
+  // The memory of the partition keys and clustering ranges, which IN multiplies.
+  [[nodiscard]] size_t get_key_bytes() const { return key_bytes_; }
   [[nodiscard]] ShardId get_shard(size_t index) const;
 
   // Requires !is_scan().
@@ -31,6 +33,7 @@ class SelectSources {
   TokenRange tokens_;
   KeyList partition_keys_;
   size_t count_ = 0;
+  size_t key_bytes_ = 0;
   bool is_scan_ = false;
   bool is_virtual_ = false;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status_macros.h"
+#include "catalog/cached_descriptors.h"
 #include "cql/error.h"
 #include "cql/query/limits.h"
 #include "cql/query/plan.h"
@@ -109,6 +110,14 @@ void Statement::append_prepared_metadata(std::string& output) const {
 }
 
 const std::vector<ColumnSpecification>& Statement::get_bind_columns() const { return prepared_plan_->bind_columns; }
+
+bool Statement::retains_superseded_schema() const {
+  const auto is_superseded = [](const PlannedTable& table) {
+    return table.cached_table && (table.cached_table->is_superseded || table.cached_table->keyspace->is_superseded);
+  };
+  return std::ranges::any_of(plan_->tables, is_superseded) ||
+         std::ranges::any_of(prepared_plan_->tables, is_superseded);
+}
 
 size_t Statement::get_type_bytes() const { return prepared_plan_->size.type_bytes; }
 

@@ -71,6 +71,8 @@ class Statement {
   [[nodiscard]] const std::vector<ColumnSpecification>& get_bind_columns() const;
   [[nodiscard]] const std::vector<ColumnSpecification>& get_result_columns() const;
   [[nodiscard]] size_t get_type_bytes() const;  // PlanSize::type_bytes
+  // Whether a plan refers to a descriptor that the catalog cache has replaced or evicted, and so no longer counts.
+  [[nodiscard]] bool retains_superseded_schema() const;
 
  private:
   friend class StatementPlanner;

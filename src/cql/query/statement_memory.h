@@ -1,7 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstddef>
+#include <memory>
+#include <utility>
 
 namespace tidemark::cql {
 
@@ -22,12 +25,24 @@ struct StatementLimits {
 struct StatementMemory {
   const StatementLimits limits{};
   alignas(64) std::atomic<size_t> reserved_bytes = 0;
+  // While that pool is full, tenants that hold at most half of its limit use this one, which has half the limit.
+  std::atomic<size_t> fallback_bytes = 0;
+};
+
+class MemoryOwner {
+ public:
+  virtual ~MemoryOwner() = default;
+
+  // Returns what the owner's tenant holds of one StatementMemory, or null if it has no tenant.
+  [[nodiscard]] virtual std::shared_ptr<std::atomic<size_t>> get_tenant_bytes() const { return nullptr; }
 };
 
 // One statement's part of a StatementMemory, which must outlive it. Used by one thread at a time.
 class MemoryReservation {
  public:
-  explicit MemoryReservation(StatementMemory& memory) : memory_(memory) {}
+  // `owner` must be valid whenever the reservation grows. Without one, it has no access to the fallback pool.
+  explicit MemoryReservation(StatementMemory& memory, const MemoryOwner* owner = nullptr)
+      : memory_(memory), owner_(owner) {}
   MemoryReservation(const MemoryReservation&) = delete;
   MemoryReservation& operator=(const MemoryReservation&) = delete;
   ~MemoryReservation() { release_bytes(); }
@@ -35,23 +50,59 @@ class MemoryReservation {
   // Returns false, having changed nothing, if the reservation would grow while the others have reached the limit. The
   // caller then frees what it holds before it waits, so that statements never wait for each other in a cycle.
   [[nodiscard]] bool try_resize(size_t size_bytes) {
-    if (size_bytes <= kUncountedBytes) size_bytes = 0;
-    if (size_bytes == size_bytes_) return true;
-    size_t total_bytes = memory_.reserved_bytes.load(std::memory_order_relaxed);
-    do {
-      if (size_bytes > size_bytes_ && total_bytes - size_bytes_ >= memory_.limits.max_reserved_bytes) return false;
-    } while (!memory_.reserved_bytes.compare_exchange_weak(total_bytes, total_bytes - size_bytes_ + size_bytes));
-    size_bytes_ = size_bytes;
+    if (size_bytes <= std::max(kUncountedBytes, get_size_bytes())) {
+      force_resize(size_bytes);
+      return true;
+    }
+    const size_t max_bytes = memory_.limits.max_reserved_bytes;
+    const size_t added_bytes = size_bytes - get_size_bytes();
+    select_tenant();
+    if (!try_add_bytes(memory_.reserved_bytes, reserved_bytes_, added_bytes, max_bytes) &&
+        (tenant_bytes_ == nullptr || *tenant_bytes_ + added_bytes > max_bytes / 2 ||
+         !try_add_bytes(memory_.fallback_bytes, fallback_bytes_, added_bytes, max_bytes / 2))) {
+      return false;
+    }
+    if (tenant_bytes_ != nullptr) *tenant_bytes_ += added_bytes;
     return true;
   }
 
-  void release_bytes() { static_cast<void>(try_resize(0)); }
+  // Ignores the limit. For memory that is already allocated.
+  void force_resize(size_t size_bytes) {
+    if (size_bytes <= kUncountedBytes) size_bytes = 0;
+    if (size_bytes == get_size_bytes()) return;
+    select_tenant();
+    if (tenant_bytes_ != nullptr) *tenant_bytes_ += size_bytes - get_size_bytes();
+    const size_t fallback_bytes = std::min(fallback_bytes_, size_bytes);
+    const size_t reserved_bytes = size_bytes - fallback_bytes;
+    memory_.fallback_bytes += fallback_bytes - std::exchange(fallback_bytes_, fallback_bytes);
+    memory_.reserved_bytes += reserved_bytes - std::exchange(reserved_bytes_, reserved_bytes);
+  }
+
+  void release_bytes() { force_resize(0); }
 
  private:
   static constexpr size_t kUncountedBytes = size_t{64} << 10;
 
+  static bool try_add_bytes(std::atomic<size_t>& pool_bytes, size_t& own_bytes, size_t added_bytes, size_t max_bytes) {
+    size_t total_bytes = pool_bytes.load(std::memory_order_relaxed);
+    do {
+      if (total_bytes - own_bytes >= max_bytes) return false;
+    } while (!pool_bytes.compare_exchange_weak(total_bytes, total_bytes + added_bytes));
+    own_bytes += added_bytes;
+    return true;
+  }
+
+  [[nodiscard]] size_t get_size_bytes() const { return reserved_bytes_ + fallback_bytes_; }
+
+  void select_tenant() {
+    if (get_size_bytes() == 0 && owner_ != nullptr) tenant_bytes_ = owner_->get_tenant_bytes();
+  }
+
   StatementMemory& memory_;
-  size_t size_bytes_ = 0;
+  const MemoryOwner* owner_;
+  std::shared_ptr<std::atomic<size_t>> tenant_bytes_;
+  size_t reserved_bytes_ = 0;
+  size_t fallback_bytes_ = 0;
 };
 
 }  // namespace tidemark::cql

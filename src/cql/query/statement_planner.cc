@@ -46,16 +46,18 @@ void load_table(QueryContext& context, const QualifiedName& name, size_t index, 
     return;
   }
   loads->fan_in.add_operation();
-  context.catalog.load_table(name.keyspace, name.name,
-                             is_strong ? catalog::Freshness::kStrong : catalog::Freshness::kCached,
-                             [loads, index](absl::StatusOr<catalog::TablePointer> table) {
-                               if (table.ok()) {
-                                 auto schema = std::static_pointer_cast<const TableSchema>((*table)->compiled_schema);
-                                 loads->plan->tables[index] = {std::move(schema), *table};
-                               }
-                               loads->status.Update(convert_load_error(table.status()));
-                               loads->finish_load();
-                             });
+  context.catalog.load_table(
+      name.keyspace, name.name, is_strong ? catalog::Freshness::kStrong : catalog::Freshness::kCached,
+      [&context, loads, index](absl::StatusOr<catalog::TablePointer> table) {
+        if (table.ok()) {
+          auto schema = std::static_pointer_cast<const TableSchema>((*table)->compiled_schema);
+          loads->plan->tables[index] = {std::move(schema), *table};
+          context.planned_schemas.add_descriptor(table->get(), (*table)->size_bytes);
+          context.planned_schemas.add_descriptor((*table)->keyspace.get(), (*table)->keyspace->size_bytes);
+        }
+        loads->status.Update(convert_load_error(table.status()));
+        loads->finish_load();
+      });
 }
 
 TermCompiler make_compiler(StatementPlan& plan, size_t table_index) {

@@ -39,6 +39,7 @@ class TermCompiler {
 
   [[nodiscard]] absl::StatusOr<const Column*> find_column(std::string_view name) const;
   [[nodiscard]] const TableSchema& get_schema() const { return schema_; }
+  PlanSize& get_plan_size() { return plan_size_; }
 
  private:
   using Result = absl::StatusOr<Expression>;

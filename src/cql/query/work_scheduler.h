@@ -8,16 +8,15 @@
 #include "base/scheduler.h"
 #include "clock/version_clock.h"
 #include "cql/query/list_access.h"
+#include "cql/query/statement_memory.h"
 #include "model/revision_floor.h"
 
 namespace tidemark::cql {
 
 // Decides when and where the work of one request runs, so that a costly request cannot occupy its event loop. Called
 // on that loop. A cost unit is about the work of one small write.
-class WorkScheduler {
+class WorkScheduler : public MemoryOwner {
  public:
-  virtual ~WorkScheduler() = default;
-
   // Debits the request's tenant for work that the sizes of the request and of its response do not show.
   virtual void charge_cost(int64_t cost) = 0;
 

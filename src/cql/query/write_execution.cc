@@ -51,7 +51,9 @@ class WriteExecution final : public Execution {
     Attempt(WriteExecution& execution, const clock::AssignedVersion& assigned_version)
         : assigned(assigned_version),
           evaluator(execution.context_, {}, assigned.arrival_micros, !execution.uses_worker_),
-          mutations(evaluator, execution.list_rows_) {}
+          mutations(evaluator, execution.list_rows_) {
+      evaluator.generated_values = &execution.generated_values_;
+    }
 
     const clock::AssignedVersion assigned;
     Evaluator evaluator;
@@ -94,17 +96,20 @@ class WriteExecution final : public Execution {
     for (PartitionWrite& partition : earlier.mutations.get_partitions()) {
       earlier_mutations[partition.store_name].insert(partition.builder.finish_mutation());
     }
-    for (const PartitionWrite& partition : attempt.mutations.get_partitions()) {
+    // The nulls that an INSERT JSON gains for added columns conflict with nothing, if they can still be written.
+    Attempt repeated(*this, attempt.assigned);
+    add_writes(statements_, repeated, /*omits_added_columns=*/!is_batch_committed_);
+    attempt.evaluator.record_error(repeated.evaluator.get_status());
+    for (PartitionWrite& partition : repeated.mutations.get_partitions()) {
       const auto mutations = earlier_mutations.find(partition.store_name);
-      if (mutations == earlier_mutations.end()
-              ? is_batch_committed_
-              : !mutations->second.contains(MutationBuilder(partition.builder).finish_mutation())) {
+      if (mutations == earlier_mutations.end() ? is_batch_committed_
+                                               : !mutations->second.contains(partition.builder.finish_mutation())) {
         attempt.evaluator.record_error(absl::AbortedError("the schema or the role changed during the write"));
       }
     }
   }
 
-  void add_writes(absl::Span<const BoundStatement> statements, Attempt& attempt) {
+  void add_writes(absl::Span<const BoundStatement> statements, Attempt& attempt, bool omits_added_columns = false) {
     attempt.mutations.set_version(attempt.assigned.version);
     for (const BoundStatement& bound : statements) {
       attempt.evaluator.values = bound.values;
@@ -118,7 +123,12 @@ class WriteExecution final : public Execution {
           }
           continue;
         }
-        attempt.mutations.add_write(write);
+        const TableSchema* earlier_schema = nullptr;
+        if (omits_added_columns) {
+          const StatementPlan& earlier_plan = *fenced_statements_[&bound - statements.data()].plan;
+          earlier_schema = earlier_plan.writes[&write - bound.plan->writes.data()].schema;
+        }
+        attempt.mutations.add_write(write, earlier_schema);
         if (!attempt.evaluator.get_status().ok()) return;
       }
     }
@@ -382,13 +392,14 @@ class WriteExecution final : public Execution {
   Effect effect_ = Effect::kNone;  // Of all attempts so far.
   std::set<StoreName> written_stores_;
   std::map<std::pair<std::string, std::string>, StoreName> written_tables_;  // By keyspace and name; set at a fence.
+  std::vector<std::string> generated_values_;
   ListRows list_rows_;
   size_t list_bytes_ = 0;
   size_t mutation_bytes_ = 0;
   bool has_oversized_list_ = false;
   bool has_unchecked_indexes_ = false;
   bool has_shifted_index_ = false;
-  MemoryReservation reservation_{context_.memory};
+  MemoryReservation reservation_{context_.memory, &work_};
   std::vector<BoundStatement> fenced_statements_;  // With the plans of a fenced attempt that may have taken effect.
   bool is_batch_committed_ = false;                // That attempt was a logged batch, and has taken effect.
 

@@ -9,6 +9,11 @@ namespace {
 
 using OperationKind = ColumnOperation::Kind;
 
+// The condition on a key column of an INSERT JSON takes about as much memory as this many scalar types in PlanSize. The
+// fixed size of a statement covers the first few.
+constexpr size_t kJsonKeyWeight = 128;
+constexpr size_t kUncountedJsonKeyCount = 8;
+
 class WritePlanner {
  public:
   WritePlanner(const WriteSyntax& syntax, TermCompiler& compiler)
@@ -62,7 +67,10 @@ class WritePlanner {
     TIDEMARK_ASSIGN_OR_RETURN(plan_.json,
                               compiler_.compile_value(*syntax_.json, get_scalar_type(TypeKind::kText), "[json]"));
     plan_.is_default_unset = syntax_.is_default_unset;
-    for (const Column& column : schema_.columns) {
+    for (const Column& column : absl::MakeSpan(schema_.columns).first(schema_.get_key_count())) {
+      if (column.index >= kUncountedJsonKeyCount)
+        TIDEMARK_RETURN_IF_ERROR(
+            compiler_.get_plan_size().add_type(*get_scalar_type(TypeKind::kInt), {}, kJsonKeyWeight));
       add_operation({OperationKind::kSet,
                      &column,
                      {.kind = Expression::Kind::kMarker, .type = column.type, .index = column.index}});
@@ -189,7 +197,7 @@ class WritePlanner {
     const bool has_condition =
         restrictions.has_clustering_key_condition() || restrictions.has_filter(ColumnKind::kClustering);
     const bool has_only_static_operations =
-        plan_.row_operations.empty() && !plan_.static_operations.empty() && !has_regular_condition(syntax_, schema_);
+        !plan_.writes_regular_columns() && plan_.writes_static_columns() && !has_regular_condition(syntax_, schema_);
     if (has_only_static_operations && has_condition && syntax_.kind != WriteKind::kInsert) {
       return make_invalid_error(
           "Invalid restrictions on clustering columns since the {} statement modifies only static columns", get_verb());

@@ -20,6 +20,8 @@ constexpr size_t kInitialWindowBytes = size_t{4} << 20;
 
 // A tenant or frame that holds no more than this is not held back for the sake of larger ones.
 constexpr size_t kSmallShareBytes = size_t{64} << 10;
+// Smaller requests count only for their tenant's loop, which spares them an update of a shared counter.
+constexpr size_t kMinLargeRequestBytes = size_t{8} << 10;
 // The connection limit bounds the incomplete frames up to this size.
 constexpr size_t kUncountedFrameBytes = size_t{4} << 10;
 
@@ -42,7 +44,15 @@ size_t estimate_syntax_bytes(const ScheduledRequest& request) {
   constexpr size_t kBytesPerTerm = 256 / 8;
   const std::string_view body = request.get_body();
   if (request.profile != nullptr || body.size() <= kMinWeightedBodyBytes) return 0;
-  return kBytesPerTerm * std::count_if(body.begin(), body.end(), [](char byte) { return byte == ',' || byte == '='; });
+  if (!request.syntax_bytes)
+    request.syntax_bytes =
+        kBytesPerTerm * std::ranges::count_if(body, [](char byte) { return byte == ',' || byte == '='; });
+  return *request.syntax_bytes;
+}
+
+bool is_within_small_share(const ScheduledRequest& request) {
+  return request.tenant->running_bytes + request.get_size_bytes() + get_response_estimate(request).size_bytes <=
+         kSmallShareBytes;
 }
 
 }  // namespace
@@ -73,15 +83,30 @@ bool AdmissionControl::may_start_request(const ScheduledRequest& request, Monoto
   }
   const size_t max_bytes = node_.limits.max_running_bytes;
   const size_t running_bytes = running_.get_node_bytes();
-  if (tenant.running_bytes + request.get_size_bytes() + get_response_estimate(request).size_bytes <= kSmallShareBytes) {
+  if (is_within_small_share(request)) {
     if (is_write && small_write_bytes_ >= std::max(kInitialWindowBytes, node_.write_window.get_limit_bytes()))
       return false;
     // Beyond the limit by one request of the largest size, small ones still start.
-    return running_bytes < 2 * max_bytes + node_.limits.max_request_bytes;
+    return running_bytes < 2 * max_bytes + get_max_charged_bytes();
   }
-  const bool is_memory_scarce = node_.is_memory_scarce.load(std::memory_order_relaxed);
-  return running_bytes < (is_memory_scarce ? std::min(max_bytes, DelayWindow::kMinBytes) : max_bytes) &&
-         (!is_write || writes_.get_node_bytes() < node_.write_window.get_limit_bytes());
+  if (is_write && writes_.get_node_bytes() >= node_.write_window.get_limit_bytes()) return false;
+  if (node_.is_memory_scarce.load(std::memory_order_relaxed))
+    return running_bytes < std::min(max_bytes, DelayWindow::kMinBytes);
+  return running_bytes < max_bytes || may_use_fallback(request);
+}
+
+size_t AdmissionControl::get_max_charged_bytes() const {
+  // The other loops see up to two steps less than this one.
+  return std::max(node_.limits.max_request_bytes + ScheduledRequest::kOverheadBytes,
+                  node_.limits.max_running_bytes + 2 * kPublicationStepBytes);
+}
+
+bool AdmissionControl::may_use_fallback(const ScheduledRequest& request) const {
+  const size_t max_bytes = node_.limits.max_running_bytes;
+  const Tenant& tenant = *request.tenant;
+  const size_t tenant_bytes = std::max(tenant.running_bytes, tenant.account->large_request_bytes.load());
+  return node_.fallback_bytes < max_bytes &&
+         tenant_bytes + request.get_size_bytes() + estimate_syntax_bytes(request) <= max_bytes / 2;
 }
 
 void AdmissionControl::update_write_rate(MonotonicTime now) {
@@ -96,12 +121,23 @@ void AdmissionControl::update_write_rate(MonotonicTime now) {
 void AdmissionControl::start_request(ScheduledRequest& request) {
   Tenant& tenant = *request.tenant;
   ResponseEstimate& estimate = get_response_estimate(request);
-  request.running_bytes = request.get_size_bytes() + estimate_syntax_bytes(request) + estimate.size_bytes;
+  const size_t max_bytes = node_.limits.max_running_bytes;
+  request.uses_fallback =
+      running_.get_node_bytes() >= max_bytes && !is_within_small_share(request) && may_use_fallback(request);
+  // StatementMemory bounds a response that exceeds what is counted here.
+  request.running_bytes = std::min(request.get_size_bytes() + estimate_syntax_bytes(request) + estimate.size_bytes,
+                                   request.uses_fallback ? max_bytes / 2 : get_max_charged_bytes());
+  request.is_large = request.uses_fallback || request.running_bytes > kMinLargeRequestBytes;
+  if (request.is_large) tenant.account->large_request_bytes += request.running_bytes;
   request.was_unprepared = request.profile == nullptr;
   // Until the first execution of a query has finished, further ones are expected to return a full page.
   if (!estimate.is_measured && !request.was_unprepared && !request.may_be_write) estimate.size_bytes = kPageBytes;
   tenant.running_bytes += request.running_bytes;
-  running_.add_bytes(request.running_bytes);
+  if (request.uses_fallback) {
+    node_.fallback_bytes += request.running_bytes;
+  } else {
+    running_.add_bytes(request.running_bytes);
+  }
   if (!request.may_be_write) return;
   writes_.add_bytes(request.running_bytes);
   request.is_small_write = tenant.running_bytes <= kSmallShareBytes;
@@ -113,17 +149,30 @@ void AdmissionControl::start_request(ScheduledRequest& request) {
   max_tenant_position_ = std::max(max_tenant_position_, tenant.write_position);
 }
 
+void AdmissionControl::remove_write(const ScheduledRequest& request) {
+  writes_.remove_bytes(request.running_bytes);
+  if (request.is_small_write) small_write_bytes_ -= request.running_bytes;
+}
+
+void AdmissionControl::release_write_window(ScheduledRequest& request) {
+  if (std::exchange(request.start_write_bytes, 0) != 0) remove_write(request);
+}
+
 void AdmissionControl::finish_request(const ScheduledRequest& request, const absl::Status& status,
                                       size_t response_bytes, MonotonicTime now) {
   request.tenant->running_bytes -= request.running_bytes;
-  running_.remove_bytes(request.running_bytes);
+  if (request.is_large) request.tenant->account->large_request_bytes -= request.running_bytes;
+  if (request.uses_fallback) {
+    node_.fallback_bytes -= request.running_bytes;
+  } else {
+    running_.remove_bytes(request.running_bytes);
+  }
   ResponseEstimate& estimate = get_response_estimate(request);
   const size_t decayed_bytes =
       estimate.is_measured ? estimate.size_bytes - estimate.size_bytes / kEstimateDecayDivisor : 0;
   estimate = {.size_bytes = std::max(response_bytes, decayed_bytes), .is_measured = true};
   if (request.start_write_bytes == 0) return;
-  writes_.remove_bytes(request.running_bytes);
-  if (request.is_small_write) small_write_bytes_ -= request.running_bytes;
+  remove_write(request);
   if (!request.may_be_write) return;
   if (status.ok() || get_error_code(status) == ErrorCode::kWriteTimeout) {
     node_.write_window.record_latency(request.start_write_bytes, now - request.start_time);
@@ -138,10 +187,16 @@ bool AdmissionControl::may_grow_queue(size_t own_bytes) const {
   return input_.get_node_bytes() < node_.limits.max_input_bytes + slack_bytes;
 }
 
-bool AdmissionControl::may_grow_frame(size_t own_bytes, size_t added_bytes) const {
+bool AdmissionControl::may_grow_frame(size_t own_bytes, size_t added_bytes, size_t tenant_bytes) const {
+  const AdmissionLimits& limits = node_.limits;
   const size_t frame_bytes = own_bytes + added_bytes;
-  if (frame_bytes <= kSmallShareBytes) return frame_bytes <= kUncountedFrameBytes || may_grow_queue(frame_bytes);
-  return input_.get_node_bytes() < node_.limits.max_input_bytes + own_bytes;
+  const size_t max_tenant_bytes = limits.max_input_bytes + limits.max_request_bytes;
+  if (frame_bytes <= kUncountedFrameBytes) return true;
+  if (frame_bytes <= kSmallShareBytes) return tenant_bytes < max_tenant_bytes && may_grow_queue(frame_bytes);
+  // A tenant with few incomplete frames has room beyond all that one other tenant can hold.
+  const size_t share_bytes = limits.max_request_bytes / 2;
+  return input_.get_node_bytes() < (tenant_bytes + added_bytes <= share_bytes ? max_tenant_bytes + share_bytes
+                                                                              : limits.max_input_bytes + own_bytes);
 }
 
 }  // namespace tidemark::cql

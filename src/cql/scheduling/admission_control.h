@@ -45,6 +45,7 @@ struct NodeAdmission {
   DelayWindow write_window;
   std::atomic<bool> is_memory_scarce = false;
   alignas(64) std::atomic<size_t> running_bytes = 0;
+  std::atomic<size_t> fallback_bytes = 0;  // Of the requests that started although running_bytes was at its limit.
   std::atomic<size_t> write_bytes = 0;
   std::atomic<size_t> input_bytes = 0;
 };
@@ -54,6 +55,7 @@ struct NodeAdmission {
 // apply, and a tenant with little in progress is affected by the first two only if very many are like it:
 //
 // - The bodies and expected responses of all running requests stay within AdmissionLimits::max_running_bytes.
+//   Once that is used up, tenants that hold at most half as much start from a fallback budget of the same size.
 // - Running writes stay within a window that shrinks when they become slow.
 // - While flushes or compactions are behind, each tenant's writes are paced, more strongly the further behind they are.
 //
@@ -65,6 +67,8 @@ class AdmissionControl {
   // Whether `request`, whose tenant is set, may start now.
   [[nodiscard]] bool may_start_request(const ScheduledRequest& request, MonotonicTime now);
   void start_request(ScheduledRequest& request);
+  // Releases the write window of a started request that has turned out not to be a write.
+  void release_write_window(ScheduledRequest& request);
   void finish_request(const ScheduledRequest& request, const absl::Status& status, size_t response_bytes,
                       MonotonicTime now);
 
@@ -76,9 +80,14 @@ class AdmissionControl {
 
   // Whether a tenant's queue or a frame that already holds `own_bytes` of the input may grow.
   [[nodiscard]] bool may_grow_queue(size_t own_bytes) const;
-  [[nodiscard]] bool may_grow_frame(size_t own_bytes, size_t added_bytes) const;
+  // `tenant_bytes` is the size of all incomplete frames of the frame's tenant.
+  [[nodiscard]] bool may_grow_frame(size_t own_bytes, size_t added_bytes, size_t tenant_bytes) const;
 
  private:
+  // The most that one request counts. It suffices to hold back all large requests, and leaves room for small ones.
+  [[nodiscard]] size_t get_max_charged_bytes() const;
+  [[nodiscard]] bool may_use_fallback(const ScheduledRequest& request) const;
+  void remove_write(const ScheduledRequest& request);
   void update_write_rate(MonotonicTime now);
 
   NodeAdmission& node_;

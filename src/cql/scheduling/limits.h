@@ -18,10 +18,10 @@ struct TenantQuotas {
 
 // Bounds the memory of a node's requests. A request of any permitted size starts while the others are below a limit.
 struct AdmissionLimits {
-  size_t max_request_bytes = kMaxRequestBytes;       // The body of one frame.
-  size_t max_running_bytes = size_t{256} << 20;      // Bodies and expected responses of the started requests.
-  size_t max_input_bytes = size_t{64} << 20;         // Incomplete frames and queued requests.
-  size_t max_loop_output_bytes = size_t{256} << 20;  // Responses that one loop's clients have not read.
+  size_t max_request_bytes = kMaxRequestBytes;   // The body of one frame.
+  size_t max_running_bytes = size_t{256} << 20;  // Bodies and expected responses of the started requests.
+  size_t max_input_bytes = size_t{64} << 20;     // Incomplete frames and queued requests.
+  size_t max_output_bytes = size_t{256} << 20;   // Responses that clients have not read.
   StatementLimits statements;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -53,8 +54,12 @@ class ScheduledRequest {
   size_t weight = 1;         // Its share of the tenant's concurrency limit.
   int64_t prepaid_cost = 0;  // What the tenant was charged in advance for the response.
 
+  mutable std::optional<size_t> syntax_bytes;  // Cached by AdmissionControl.
+
   // Set by AdmissionControl at the start; the last two only for a write.
   bool was_unprepared = false;
+  bool is_large = false;        // Counted in TenantAccount::large_request_bytes.
+  bool uses_fallback = false;   // Counted in NodeAdmission::fallback_bytes.
   bool is_small_write = false;  // Its tenant had little in progress.
   size_t running_bytes = 0;
   size_t start_write_bytes = 0;

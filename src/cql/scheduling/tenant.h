@@ -29,6 +29,11 @@ class TenantAccount {
 
   std::atomic<uint32_t> connection_count = 0;
   std::atomic<MonotonicTime> last_request_time{};  // Coarse, so that loops rarely write it.
+  // Its parts of the node's memory budgets.
+  alignas(64) std::atomic<size_t> large_request_bytes = 0;
+  std::atomic<size_t> partial_frame_bytes = 0;
+  std::atomic<size_t> statement_bytes = 0;
+  std::atomic<size_t> output_bytes = 0;
 
  private:
   std::atomic<MonotonicTime> bucket_full_time_{};

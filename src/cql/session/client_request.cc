@@ -18,7 +18,7 @@ ClientRequest::ClientRequest(std::shared_ptr<ClientState> client_state, const Fr
       opcode(header.opcode),
       stamp(client->stamper, peek_timestamp(opcode, body), client->arrival_time),
       sequence_id_(client->list_sequencer.add_request()),
-      type_reservation_(client->loop.node.admission.statement_memory) {
+      type_reservation_(client->loop.node.admission.statement_memory, this) {
   may_be_write = opcode != Opcode::kPrepare;
   client->pending_bytes += get_size_bytes();
   if (client->role != nullptr) role_revision_ = {client->role->descriptor.role_id(), client->role->revision};
@@ -46,6 +46,10 @@ void ClientRequest::send_refusal() {
                  "The tenant exceeds its request rate quota or its share of the node; the request was not executed");
   static const std::string kBody = encode_error(kError);
   send_encoded_error(kError, kBody);
+}
+
+std::shared_ptr<std::atomic<size_t>> ClientRequest::get_tenant_bytes() const {
+  return {tenant->account, &tenant->account->statement_bytes};
 }
 
 void ClientRequest::charge_cost(int64_t cost) { client->loop.tenant_scheduler.charge_cost(*tenant, cost); }
@@ -131,9 +135,9 @@ void ClientRequest::send_result(const absl::StatusOr<QueryResult>& result) {
   if (!result.ok()) return send_error(result.status());
   held_bytes_ = result->held_bytes;
   // Only a read has a large result, so refusing it loses nothing.
-  if (!client->has_output_capacity(result->body.size())) {
-    return send_error(
-        make_error(ErrorCode::kOverloaded, "The client has not read the responses to its earlier requests"));
+  if (!client->try_reserve_output(result->body.size())) {
+    return send_error(make_error(ErrorCode::kOverloaded,
+                                 "The responses that clients have not read yet exceed the node's memory for them"));
   }
   send_response(Opcode::kResult, result->body, result->warnings);
 }

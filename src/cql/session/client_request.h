@@ -41,6 +41,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
   void send_result(const absl::StatusOr<QueryResult>& result);
 
   // These require that the request has started.
+  [[nodiscard]] std::shared_ptr<std::atomic<size_t>> get_tenant_bytes() const override;
   void charge_cost(int64_t cost) override;
   [[nodiscard]] bool has_credit() const override;
   void schedule_step(Task step) override;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cql/error.h"
 #include "cql/protocol/response.h"
 #include "cql/schema/authorization.h"
 
@@ -14,6 +15,12 @@ constexpr size_t kPacedReadBytes = size_t{32} << 10;
 constexpr size_t kPacedFrameReadBytes = size_t{64} << 10;
 constexpr size_t kBacklogBytes = size_t{4} << 20;
 constexpr size_t kSmallResponseBytes = 1024;
+// While is_output_restricted. Tiny requests have responses of about ten times their size, which cannot be refused.
+constexpr size_t kRestrictedBacklogBytes = 1024;
+constexpr size_t kRestrictedReadBytes = 1024;
+// An incomplete frame above this size is refused once none of its bytes have arrived for this time.
+constexpr size_t kMaxStalledFrameBytes = size_t{64} << 10;
+constexpr Duration kStalledFrameTimeout = std::chrono::seconds(15);
 
 }  // namespace
 
@@ -24,7 +31,7 @@ void ClientState::send_frame(StreamId stream_id, Opcode opcode, std::string_view
   if (!warnings.empty()) append_string_list(output_, warnings);
   output_.append(body);
   finish_frame(output_, frame_offset, is_lz4_enabled);
-  loop.output_bytes += output_.size() - frame_offset;
+  output_reservation_.force_resize(unsent_bytes_ + output_.size());
   if (frame_offset == 0) on_change_();
 }
 
@@ -34,19 +41,26 @@ void ClientState::send_prebuilt_frame(StreamId stream_id, std::string_view frame
   output_.append(frame);
   output_[frame_offset + kStreamIdOffset] = static_cast<char>(stream_id >> 8);
   output_[frame_offset + kStreamIdOffset + 1] = static_cast<char>(stream_id);
-  loop.output_bytes += frame.size();
+  output_reservation_.force_resize(unsent_bytes_ + output_.size());
   if (frame_offset == 0) on_change_();
 }
 
 void ClientState::take_output(std::string& buffer) {
-  loop.output_bytes -= output_.size();
+  unsent_bytes_ = output_.size();
+  output_reservation_.force_resize(unsent_bytes_);
   buffer.clear();
   buffer.swap(output_);
+}
+
+void ClientState::release_output() {
+  unsent_bytes_ = 0;
+  output_reservation_.force_resize(output_.size());
 }
 
 void ClientState::close_connection() {
   std::string discarded;
   take_output(discarded);
+  release_output();
   take_partial_frame();
   on_change_ = nullptr;
   loop.event_publisher.remove_subscription(*this);
@@ -109,30 +123,66 @@ void ClientState::remove_queued_request(size_t size_bytes) {
   if (was_paused && !backlog.should_pause() && !is_closed()) on_change_();
 }
 
+bool ClientState::may_grow_frame(size_t added_bytes) const {
+  const size_t tenant_bytes = role == nullptr ? 0 : select_tenant(nullptr)->account->partial_frame_bytes.load();
+  return loop.admission.may_grow_frame(partial_frame.size(), added_bytes, tenant_bytes);
+}
+
 void ClientState::extend_partial_frame(std::string_view bytes) {
+  if (partial_frame.empty() && role != nullptr) frame_account_ = select_tenant(nullptr)->account;
+  if (frame_account_ != nullptr) frame_account_->partial_frame_bytes += bytes.size();
   partial_frame.append(bytes);
   loop.admission.add_input(bytes.size());
+  if (partial_frame.size() > kMaxStalledFrameBytes) frame_timer_.start_timer(kStalledFrameTimeout);
 }
 
 std::string ClientState::take_partial_frame() {
+  frame_timer_.cancel_timer();
+  if (frame_account_ != nullptr) frame_account_->partial_frame_bytes -= partial_frame.size();
   loop.admission.remove_input(partial_frame.size());
   return std::exchange(partial_frame, {});
 }
 
+void ClientState::refuse_stalled_frame() {
+  discarded_bytes = missing_bytes;
+  send_frame(std::max<StreamId>(decode_frame_header(take_partial_frame()).stream_id, 0), Opcode::kError,
+             encode_error(make_error(ErrorCode::kOverloaded,
+                                     "The rest of the request did not arrive in time; the request was not executed")));
+}
+
 size_t ClientState::get_input_limit() const {
-  if (role == nullptr || !loop.tenant_scheduler.is_paced(*select_tenant(nullptr))) return SIZE_MAX;
+  if (is_output_restricted()) [[unlikely]] {
+    return std::clamp(partial_frame.empty() ? discarded_bytes : missing_bytes, kRestrictedReadBytes,
+                      kPacedFrameReadBytes);
+  }
+  if (!loop.tenant_scheduler.is_paced(*select_tenant(nullptr))) return SIZE_MAX;
   return std::clamp(partial_frame.empty() ? discarded_bytes : missing_bytes, kPacedReadBytes, kPacedFrameReadBytes);
 }
 
 bool ClientState::is_accepting_input() const {
-  return !has_failed && pending_bytes < kMaxPendingBytes && !backlog.should_pause() && !is_output_backlogged();
+  return !has_failed && pending_bytes < kMaxPendingBytes && !backlog.should_pause() && !is_output_backlogged() &&
+         (output_.size() <= kRestrictedBacklogBytes || !is_output_restricted());
 }
 
 bool ClientState::is_output_backlogged() const { return output_.size() > kBacklogBytes; }
 
-bool ClientState::has_output_capacity(size_t size_bytes) const {
-  return size_bytes <= kSmallResponseBytes || !is_output_backlogged() ||
-         loop.output_bytes <= loop.node.options.admission.max_loop_output_bytes;
+bool ClientState::is_output_restricted() const {
+  const StatementMemory& memory = loop.node.output_memory;
+  const size_t max_bytes = memory.limits.max_reserved_bytes;
+  return role == nullptr || (memory.reserved_bytes.load(std::memory_order_relaxed) >= max_bytes &&
+                             (unsent_bytes_ > 0 || select_tenant(nullptr)->account->output_bytes > max_bytes / 2));
+}
+
+std::shared_ptr<std::atomic<size_t>> ClientState::get_tenant_bytes() const {
+  if (role == nullptr) return nullptr;
+  const std::shared_ptr<TenantAccount>& account = select_tenant(nullptr)->account;
+  return {account, &account->output_bytes};
+}
+
+bool ClientState::try_reserve_output(size_t size_bytes) {
+  const size_t held_bytes = unsent_bytes_ + output_.size();
+  return size_bytes <= kSmallResponseBytes || (held_bytes < loop.node.output_memory.limits.max_reserved_bytes &&
+                                               output_reservation_.try_resize(held_bytes + size_bytes));
 }
 
 }  // namespace tidemark::cql

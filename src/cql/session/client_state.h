@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/timer.h"
 #include "cql/protocol/frame.h"
 #include "cql/scheduling/connection_backlog.h"
 #include "cql/session/list_sequencer.h"
@@ -18,7 +19,7 @@ namespace tidemark::cql {
 enum class HandshakeState : uint8_t { kAwaitingStartup, kAwaitingCredentials, kVerifyingCredentials, kReady };
 
 // The state of one connection. Pending requests keep it alive after its Session is destroyed.
-class ClientState : public std::enable_shared_from_this<ClientState> {
+class ClientState final : public std::enable_shared_from_this<ClientState>, private MemoryOwner {
  public:
   ClientState(LoopState& loop_state, Task on_change) : loop(loop_state), on_change_(std::move(on_change)) {}
 
@@ -27,7 +28,9 @@ class ClientState : public std::enable_shared_from_this<ClientState> {
                   absl::Span<const std::string> warnings = {});
   // Appends a complete `frame` whose stream id is replaced.
   void send_prebuilt_frame(StreamId stream_id, std::string_view frame);
+  // As those of Session.
   void take_output(std::string& buffer);
+  void release_output();
 
   // Releases everything that the connection holds on its loop and node.
   void close_connection();
@@ -60,6 +63,7 @@ class ClientState : public std::enable_shared_from_this<ClientState> {
   void add_queued_request(size_t size_bytes);
   void remove_queued_request(size_t size_bytes);
 
+  [[nodiscard]] bool may_grow_frame(size_t added_bytes) const;
   // All changes of partial_frame go through these, which account for its memory.
   void extend_partial_frame(std::string_view bytes);
   std::string take_partial_frame();
@@ -69,8 +73,8 @@ class ClientState : public std::enable_shared_from_this<ClientState> {
   [[nodiscard]] bool is_closed() const { return on_change_ == nullptr; }
   [[nodiscard]] bool has_output() const { return !output_.empty(); }
   [[nodiscard]] bool is_output_backlogged() const;
-  // False if a response of `size_bytes` would add to a backlog for which the loop has no more memory.
-  [[nodiscard]] bool has_output_capacity(size_t size_bytes) const;
+  // Returns false if the node has no memory for a response of `size_bytes`. Otherwise the caller sends it at once.
+  [[nodiscard]] bool try_reserve_output(size_t size_bytes);
 
   LoopState& loop;
   RequestStamper stamper{loop.hot_key_sampler, clock::read_wall_clock};
@@ -97,8 +101,17 @@ class ClientState : public std::enable_shared_from_this<ClientState> {
   std::shared_ptr<Tenant> recent_tenant;
 
  private:
+  [[nodiscard]] std::shared_ptr<std::atomic<size_t>> get_tenant_bytes() const override;
+  // Whether the connection may accumulate only a few unread responses.
+  [[nodiscard]] bool is_output_restricted() const;
+  void refuse_stalled_frame();
+
   Task on_change_;
   std::string output_;
+  size_t unsent_bytes_ = 0;  // Of the output that was taken, until release_output.
+  MemoryReservation output_reservation_{loop.node.output_memory, this};
+  std::shared_ptr<TenantAccount> frame_account_;  // Pays for partial_frame. Null if it began before the login.
+  Timer frame_timer_{loop.scheduler, [this] { refuse_stalled_frame(); }};
   std::shared_ptr<TenantAccount> connection_account_;
 };
 

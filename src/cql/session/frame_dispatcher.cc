@@ -192,14 +192,13 @@ void refuse_partial_frame(ClientState& client, std::string_view frame_start, siz
 }
 
 void begin_partial_frame(ClientState& client, std::string_view bytes) {
-  if (!client.loop.admission.may_grow_frame(0, bytes.size()))
-    return refuse_partial_frame(client, bytes, client.missing_bytes);
+  if (!client.may_grow_frame(bytes.size())) return refuse_partial_frame(client, bytes, client.missing_bytes);
   client.extend_partial_frame(bytes);
 }
 
 // Adds `bytes` to the client's incomplete frame, and handles the frame if they complete it.
 void continue_frame(const ClientPointer& client, std::string_view bytes, Admission admission) {
-  if (!client->loop.admission.may_grow_frame(client->partial_frame.size(), bytes.size())) {
+  if (!client->may_grow_frame(bytes.size())) {
     return refuse_partial_frame(*client, client->take_partial_frame(), client->missing_bytes - bytes.size());
   }
   client->extend_partial_frame(bytes);

@@ -30,6 +30,8 @@ struct NodeState {
   // Of running schema listings. The minimum admits the four that a driver sends when it connects.
   StatementMemory listing_memory{
       {.max_reserved_bytes = std::max(admission.statement_memory.limits.max_reserved_bytes, size_t{8} << 20)}};
+  // Of the responses that have not been written to a socket.
+  StatementMemory output_memory{{.max_reserved_bytes = options.admission.max_output_bytes}};
   std::atomic<size_t> loop_count = 0;
   TenantAccounts tenant_accounts;
   // Lets every loop execute a statement that was prepared on one.
@@ -84,7 +86,6 @@ struct LoopState {
   EventPublisher event_publisher;
   TrafficSampler traffic_sampler;
   SessionStatistics statistics;  // Without the parts that the members above keep.
-  size_t output_bytes = 0;       // Of all sessions together.
   std::unique_ptr<ListingQueue> listing_queue = std::make_unique<ListingQueue>(scheduler, node.listing_memory);
 };
 

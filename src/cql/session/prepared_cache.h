@@ -64,6 +64,14 @@ class PreparedCache {
     if (entry.owner->second.keys.empty()) usage_by_owner_.erase(entry.owner);
   }
 
+  template <typename Predicate>
+  void remove_entries(Predicate is_removed) {
+    for (auto position = total_.keys.begin(); position != total_.keys.end();) {
+      const PreparedKey key = *position++;
+      if (is_removed(entries_.at(key).value)) remove_entry(key);
+    }
+  }
+
   [[nodiscard]] size_t get_size_bytes() const { return total_.size_bytes; }
 
  private:

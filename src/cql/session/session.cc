@@ -97,6 +97,8 @@ void Session::receive_bytes(std::string_view bytes, Admission admission, Monoton
 
 void Session::take_output(std::string& buffer) { client_->take_output(buffer); }
 
+void Session::release_output() { client_->release_output(); }
+
 bool Session::has_output() const { return client_->has_output(); }
 
 bool Session::is_accepting_input() const { return client_->is_accepting_input(); }

@@ -107,6 +107,8 @@ class Session {
   // Clears `buffer` and swaps it with the pending output. Call it only when the previous output has been written, so
   // that a client that does not read is subject to backpressure.
   void take_output(std::string& buffer);
+  // Call when that output has been written. Until then, or until the next take_output, it counts as unread.
+  void release_output();
 
   [[nodiscard]] bool has_output() const;
 
@@ -114,7 +116,8 @@ class Session {
   // reading from the socket.
   [[nodiscard]] bool is_accepting_input() const;
 
-  // How many bytes the caller should pass to the next receive_bytes at most. Small while the tenant is paced.
+  // How many bytes the caller should pass to the next receive_bytes at most. Small before the login, and while the
+  // tenant is paced or has too many unread responses.
   [[nodiscard]] size_t get_input_limit() const;
 
   // Whether the connection has no backlog, and its tenant does not dominate the loop.

@@ -147,6 +147,8 @@ catalog::ResultCallback<CompiledPointer> execute_when_compiled(const RequestPoin
   return [request](absl::StatusOr<CompiledPointer> statement) {
     if (!statement.ok()) return request->send_error(statement.status());
     request->set_statement(*std::move(statement));
+    if (request->statement->dml != nullptr && !request->may_be_write)
+      request->client->loop.admission.release_write_window(*request);
     request->client->record_statement(*request->statement);
     execute_statement(request);
   };
@@ -169,7 +171,7 @@ void handle_prepare(const RequestPointer& request) {
   if (!text.ok()) return request->send_error(text.status());
   prepare_for_client(*request, *text, [request](const absl::StatusOr<std::string>& body) {
     if (!body.ok()) return request->send_error(body.status());
-    request->send_response(Opcode::kResult, *body);
+    request->send_result(QueryResult{.body = *body});
   });
 }
 
@@ -203,9 +205,15 @@ void submit_statement_request(const RequestPointer& request) {
   if (client.is_role_current()) [[likely]] {
     return submit_with_current_role(request);
   }
-  request->retain_body();
+  // Until the role is loaded, the request counts as queued.
   request->tenant = client.select_tenant(nullptr);
+  if (!client.loop.admission.may_grow_queue(request->tenant->queued_bytes)) return request->send_refusal();
+  request->retain_body();
+  request->tenant->queued_bytes += request->get_size_bytes();
+  request->handle_enqueue();
   client.refresh_role([request](const absl::Status& status) {
+    request->tenant->queued_bytes -= request->get_size_bytes();
+    request->handle_dequeue();
     if (!status.ok()) return request->send_error(convert_catalog_error(status));
     submit_with_current_role(request);
   });
@@ -213,6 +221,7 @@ void submit_statement_request(const RequestPointer& request) {
 
 void run_statement_request(ScheduledPointer scheduled) {
   const RequestPointer request = std::static_pointer_cast<ClientRequest>(std::move(scheduled));
+  release_superseded_schemas(request->client->loop);
   switch (request->opcode) {
     case Opcode::kExecute:
       return handle_execute(request);

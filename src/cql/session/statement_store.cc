@@ -14,6 +14,8 @@ using SourcePointer = std::shared_ptr<const StatementSource>;
 // The node's texts get this fraction of SessionOptions::max_prepared_bytes, and the loops share the rest.
 constexpr size_t kSourceBudgetDivisor = 4;
 constexpr size_t kSourceOverheadBytes = 320;
+// Plans may come to retain this further fraction in table definitions before the superseded ones are released.
+constexpr size_t kSchemaBudgetDivisor = 2;
 
 CacheOwner get_cache_owner(const ClientState& client, const CompiledStatement& statement) {
   const Tenant& tenant = *client.select_tenant(&statement);
@@ -112,6 +114,15 @@ const CompiledPointer* find_prepared_statement(ClientState& client, const Prepar
 
 void remove_prepared_statement(ClientState& client, const PreparedId& id) {
   client.loop.prepared_statements.remove_entry(get_cache_key(client, id));
+}
+
+void release_superseded_schemas(LoopState& loop) {
+  const size_t max_bytes = loop.node.options.max_prepared_bytes / kSchemaBudgetDivisor;
+  if (loop.engine.get_planned_schema_bytes() * loop.node.loop_count <= max_bytes) return;
+  loop.engine.reset_planned_schemas();
+  loop.prepared_statements.remove_entries([](const CompiledPointer& statement) {
+    return statement->dml != nullptr && statement->dml->retains_superseded_schema();
+  });
 }
 
 void load_prepared_statement(ClientRequest& request, std::string_view id_bytes,

@@ -22,6 +22,10 @@ const CompiledPointer* find_prepared_statement(ClientState& client, const Prepar
 // Removes a stale statement from this loop's cache.
 void remove_prepared_statement(ClientState& client, const PreparedId& id);
 
+// Bounds the memory of old table definitions: once enough definitions have been planned for, removes the statements
+// that retain a superseded one from this loop's cache. Their next execution compiles them again.
+void release_superseded_schemas(LoopState& loop);
+
 // Also compiles a statement that the client's role prepared on another loop. Fails with kUnprepared if the id is
 // unknown or stale, or if the role may no longer execute the statement.
 void load_prepared_statement(ClientRequest& request, std::string_view id_bytes,

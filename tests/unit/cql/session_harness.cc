@@ -79,6 +79,7 @@ std::unique_ptr<Session> SessionHarness::open_session(std::string_view compressi
 std::vector<TestFrame> SessionHarness::take_frames(Session& session) {
   std::string output;
   session.take_output(output);
+  session.release_output();
   std::vector<TestFrame> frames;
   for (ByteReader reader(output); !reader.is_at_end();) {
     const std::string_view header_bytes = reader.read_bytes(kFrameHeaderBytes);

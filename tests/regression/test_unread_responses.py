@@ -1,0 +1,50 @@
+"""Connections that do not read stay within the memory limit (P13.1), and spare other tenants (P8.3): K28."""
+
+import os
+import socket
+import time
+from contextlib import suppress
+
+from support.cluster import LocalCluster
+from support.memory_watchdog import check_memory_limit
+from support.native_client import ErrorCode, Opcode, encode_frame
+from support.tenant_client import TenantCluster, encode_options, get_error_code
+
+
+def test_unread_pages_are_counted(new_cluster: LocalCluster) -> None:
+    # Half of the limit, because spilling would hide the growth near it.
+    with TenantCluster(new_cluster) as tenants, check_memory_limit(new_cluster, 256):
+        client, other_client = tenants.connect_node(0), tenants.connect_node(0, "light")
+        other_client.execute_query("INSERT INTO light.rows (k, v) VALUES (1, ?)", os.urandom(1_000_000))
+        client.execute_query("CREATE TABLE IF NOT EXISTS heavy.t (k int, c int, v blob, PRIMARY KEY (k, c))")
+        for index in range(50):
+            client.execute_query(f"INSERT INTO heavy.t (k, c, v) VALUES (1, {index}, ?)", os.urandom(100_000))
+        query = "SELECT * FROM heavy.t WHERE k = 1"
+        readers = []
+        for _ in range(200):
+            readers.append(reader := tenants.connect_node(0))
+            for stream_id in range(3):
+                reader.send_query(query, encode_options(page_size=5000), stream_id)
+            time.sleep(0.05)
+
+        other_client.execute_query("SELECT * FROM light.rows WHERE k = 1")
+        codes = {get_error_code(reader.read_response()) for reader in readers for _ in range(3)}
+        assert codes >= {None, ErrorCode.OVERLOADED}
+        client.execute_query(query)
+
+
+def test_unread_responses_before_login_are_bounded(new_cluster: LocalCluster) -> None:
+    # Half of the limit, because spilling would hide the growth near it.
+    with TenantCluster(new_cluster) as tenants, check_memory_limit(new_cluster, 256):
+        node = new_cluster.nodes[1]
+        frames = encode_frame(Opcode.OPTIONS) * 1000
+        for _ in range(150):
+            connection = tenants.enter_context(socket.socket())
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+            connection.connect((node.cql_host, node.cql_port))
+            connection.settimeout(0.05)
+            with suppress(TimeoutError):
+                for _ in range(100):
+                    connection.sendall(frames)
+        time.sleep(5)
+        tenants.connect_node(1, "light").execute_query("SELECT * FROM light.rows WHERE k = 1")
