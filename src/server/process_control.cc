@@ -62,8 +62,9 @@ absl::Status restart_process() {
   for (std::string argument; std::getline(command_line, argument, '\0');) arguments.push_back(argument);
   std::vector<char*> pointers(arguments.size() + 1, nullptr);
   for (size_t index = 0; index < arguments.size(); ++index) pointers[index] = arguments[index].data();
-  // Libraries open descriptors without O_CLOEXEC, which would keep ports and locks.
-  if (::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC) == 0) {
+  // Libraries open descriptors without O_CLOEXEC, which would keep ports and locks. Other threads go on opening
+  // them until execv, so this one first takes its own copy of the descriptor table.
+  if (::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC) == 0) {
     // The running binary, even if an upgrade has replaced the file at its path.
     ::execv("/proc/self/exe", pointers.data());
   }
