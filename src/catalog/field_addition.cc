@@ -127,7 +127,10 @@ void run_addition(Context& context, const Addition& addition, ChangeCallback on_
   update_descriptor<KeyspaceDescriptor>(
       context, make_descriptor_key(DescriptorKind::kKeyspace, addition.keyspace_name),
       require_keyspace(addition.keyspace_name, addition.keyspace_id, std::move(record_field)),
-      std::move(finish_pending_field), {addition.statement, ChangeKind::kAddition});
+      std::move(finish_pending_field),
+      {.statement = addition.statement,
+       .kind = ChangeKind::kAddition,
+       .subject_id = get_type_subject(addition.pending.type_name())});
 }
 
 }  // namespace

@@ -110,16 +110,25 @@ struct KeyspaceDrop {
   uint64_t enforced_block_id = 0;
 };
 
-StoreLister make_store_lister(Context& context, const Updated<KeyspaceDescriptor>& keyspace) {
-  return [&context, keyspace](ResultCallback<std::vector<StoreName>> on_done) {
+// The listing fails if a table has a statement that started after `statement`.
+StoreLister make_store_lister(Context& context, const Updated<KeyspaceDescriptor>& keyspace,
+                              const StatementPointer& statement) {
+  return [&context, keyspace, statement](ResultCallback<std::vector<StoreName>> on_done) {
     const auto store_names = std::make_shared<std::vector<StoreName>>();
+    const auto order_status = std::make_shared<absl::Status>();
+    const Ordering ordering{statement, ChangeKind::kRemoval, kRemovalTolerance};
     list_settled_tables(
         context, keyspace.descriptor, keyspace.revision,
-        [store_names](const std::vector<TableDescriptor>& tables) {
-          for (const TableDescriptor& table : tables) store_names->push_back(get_store_name(table));
+        [store_names, order_status, ordering](const std::vector<TableDescriptor>& tables) {
+          for (const TableDescriptor& table : tables) {
+            store_names->push_back(get_store_name(table));
+            order_status->Update(check_statement_times(
+                ordering, complete_statement_times(table.statement_times(), table.change_micros())));
+          }
         },
-        [store_names, on_done = std::move(on_done)](const absl::Status& status) mutable {
-          status.ok() ? on_done(std::move(*store_names)) : on_done(status);
+        [store_names, order_status, on_done = std::move(on_done)](const absl::Status& status) mutable {
+          order_status->Update(status);
+          order_status->ok() ? on_done(std::move(*store_names)) : on_done(*order_status);
         });
   };
 }
@@ -153,7 +162,7 @@ void run_drop(Context& context, const KeyspaceDrop& drop, ChangeCallback on_done
         if (get_block_id(keyspace) == 0) return run_drop(context, drop, std::move(on_done));
         enforce_write_block(
             context, keyspace.keyspace_id(), {keyspace.keyspace_id(), result->revision}, get_block_id(keyspace),
-            drop.statement, make_store_lister(context, *result),
+            drop.statement, make_store_lister(context, *result, drop.statement),
             [&context, drop = drop, on_done = std::move(on_done)](const absl::StatusOr<EnforcedBlock>& block) mutable {
               if (!block.ok()) return on_done(block.status());
               drop.enforced_block_id = block->block_id;

@@ -46,9 +46,13 @@ absl::StatusOr<Edit> mark_type(KeyspaceDescriptor& keyspace, const std::string& 
 void create_type(Context& context, const std::string& keyspace_name, uint64_t keyspace_id, UserType type,
                  Conditional conditional, const StatementPointer& statement, ChangeCallback on_done) {
   type.clear_drop_id();
-  auto add_type = [&context, type = std::move(type),
+  const Ordering ordering{
+      .statement = statement, .kind = ChangeKind::kAddition, .subject_id = get_type_subject(type.name())};
+  auto add_type = [&context, statement, type = std::move(type),
                    conditional](KeyspaceDescriptor& keyspace) -> absl::StatusOr<Edit> {
     if (find_type_index(keyspace, type.name()) >= 0) {
+      // Each revision of the keyspace delays the creation of its tables.
+      if (conditional == Conditional::kYes && has_recent_addition(statement, keyspace.statement_times())) return Edit{};
       return skip_or_fail(
           conditional, absl::AlreadyExistsError(fmt::format("A user type with name '{}' already exists", type.name())),
           kCreationRecordingInterval);
@@ -62,7 +66,7 @@ void create_type(Context& context, const std::string& keyspace_name, uint64_t ke
   };
   change_descriptor<KeyspaceDescriptor>(context, make_descriptor_key(DescriptorKind::kKeyspace, keyspace_name),
                                         require_keyspace(keyspace_name, keyspace_id, std::move(add_type)),
-                                        std::move(on_done), {statement, ChangeKind::kAddition});
+                                        std::move(on_done), ordering);
 }
 
 void drop_type(Context& context, const std::string& keyspace_name, uint64_t keyspace_id, const std::string& type_name,
@@ -88,7 +92,7 @@ void drop_type(Context& context, const std::string& keyspace_name, uint64_t keys
                            report_completion(true, std::move(on_done))(status);
                          });
       },
-      {statement, ChangeKind::kRemoval});
+      {.statement = statement, .kind = ChangeKind::kRemoval, .subject_id = get_type_subject(type_name)});
 }
 
 const UserType* find_marked_type(const KeyspaceDescriptor& keyspace) {

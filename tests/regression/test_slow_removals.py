@@ -11,7 +11,7 @@ from support.item_table import (
     start_item_cluster,
     try_statement,
 )
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, get_outcome
 
 SLOW_LINK_MILLISECONDS = 300
@@ -30,7 +30,6 @@ def test_idle_table_can_be_truncated_through_slow_node(new_cluster: LocalCluster
     check_promise(outcome, ACKNOWLEDGED, "the result of TRUNCATE through a node with slow links")
 
 
-@mark_open_bug("K162", is_deterministic=False)
 def test_stalled_keyspace_drop_keeps_later_table(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, wan="reference")
     run_statement(new_cluster, 0, f"CREATE KEYSPACE IF NOT EXISTS tenant WITH replication = {REPLICATION}")

@@ -451,7 +451,7 @@ PLANTED_BUGS = [
         "writing late parts with a newer version",
         "src/batch/batch_writer.cc",
         "    shard_client_.write_mutation(part.shard_id,",
-        "    stamp_mutation(part.mutation, assign_version_().value_or(version));\n"
+        "    stamp_mutation(mutation, assign_version_().value_or(version));\n"
         "    shard_client_.write_mutation(part.shard_id,",
         "batch",
     ),
