@@ -1,0 +1,19 @@
+# K172: In formats 1 and 2, a process restart beside a failed node stops writes
+
+- **State:** open, not reached
+- **Found by:** a model tester of upgrades
+- **Test:** `tests/regression/test_format_2_availability.py::test_process_restart_needs_one_peer`
+- **Known issue:** In formats 1 and 2, a node that restarts while another replica is down or has lost its disk does not vote, so their shards refuse writes. Start the other node, or run `tidemark recover`.
+
+## Symptom
+
+All nodes ran 0.5 in format 2. One was down or had an empty disk, and the process of a second restarted. All 256 shards
+refused writes although two intact replicas ran (P7.2). After a lost disk, only `recover` ends that. Release 0.4 continues.
+
+## Cause
+
+The fix of K49 ignores the boot record and the shutdown token whenever 0.3 can open the directory, even if it has not run.
+
+## Evidence
+
+Both cases of the test fail on 0.5, and pass on 0.4 in the same format.
