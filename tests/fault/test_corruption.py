@@ -59,15 +59,10 @@ def truncate_row_store_manifest(directory: Path, _key: int) -> None:
     os.truncate(path, path.stat().st_size // 4)
 
 
-def wait_for_lost_disk_report(cluster: LocalCluster, index: int) -> None:
-    log_file = cluster.nodes[index].log_file
-    wait_until(lambda: "will be moved to" in log_file.read_text(), "the node reports the damage")
-
-
 @pytest.mark.parametrize(
     "damage_files", [truncate_log_at_record_boundary, delete_last_log_segment], ids=lambda f: f.__name__
 )
-def test_node_rebuilds_after_losing_the_end_of_its_log(
+def test_node_recovers_after_losing_the_end_of_its_log(
     cluster: LocalCluster, damage_files: Callable[[Path, int], None]
 ) -> None:
     session = cluster.connect_node(0)
@@ -83,9 +78,10 @@ def test_node_rebuilds_after_losing_the_end_of_its_log(
 
     cluster.restart_nodes(0, wait=False)
     writer.check_rows(cluster, 0)
-    wait_for_lost_disk_report(cluster, 0)
     cluster.wait_until_serving()
     cluster.verify_replicas()
+    assert "a log segment is truncated or missing" in cluster.nodes[0].log_file.read_text()
+    assert_disks_kept(cluster)
 
 
 @pytest.mark.parametrize(

@@ -144,5 +144,28 @@ TEST_F(OrphanedEntryTest, RecoveryWithoutClocksDoesNotConfirmEntryOfAbsentCopy) 
   expect_writable_shard(std::nullopt);
 }
 
+class DamagedMoveSourceTest : public OrphanedEntryTest {
+ protected:
+  void SetUp() override { ScriptedCluster::SetUp(); }  // NOLINT(bugprone-parent-virtual-call): the disk must be fast.
+};
+
+TEST_F(DamagedMoveSourceTest, DoesNotCommitEntryThatItsSuccessorSkipped) {
+  ASSERT_EQ(write_value(2, "damaged-key", "value").outcome, Outcome::kSuccess);
+  simulator_.run_for(200ms);
+  set_isolated(1, true);
+  start_write(1, "pending-key", "value", [](const Answer&) {});
+  simulator_.run_for(10ms);
+  damage_entry(1, "damaged-key");
+  cluster_.start_move(kShardId, NodeId{4});
+  simulator_.run_for(20s);
+  ASSERT_EQ(write_value(4, "key", "value").outcome, Outcome::kSuccess);
+  get_node(1).is_record_frozen = true;
+  start_nodes({1});
+  simulator_.run_for(3s);
+  get_node(1).is_record_frozen = false;
+  simulator_.run_for(10s);
+  EXPECT_FALSE(get_node(1).find_replica_status(kShardId).has_value()) << cluster_.find_divergence();
+}
+
 }  // namespace
 }  // namespace tidemark::simulation

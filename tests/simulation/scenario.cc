@@ -131,7 +131,7 @@ void run_replication_scenario(Simulator& simulator) {
   check_convergence(cluster);
   check_digests(cluster);
   check_lifecycle_journals(cluster);
-  check_no_fork(cluster);
+  if (!fault_injector.has_damaged_old_format_log()) check_no_fork(cluster);
   record_snapshots(cluster);
   row_workload.check_final_state();
   if (simulator.draw_chance(0.25)) {

@@ -6,6 +6,8 @@
 namespace tidemark::replication {
 
 bool LogRepair::advance_repair() {
+  // The peers' vectors then count the entries of the successor, which may have skipped those that are pending here.
+  if (!state_.peers.is_own_holder_current()) return false;
   const RegionIndex own_region = state_.context.region;
   StreamSet& streams = state_.streams;
   streams.record_past_commits(state_.log_losses.get_possible_commits());

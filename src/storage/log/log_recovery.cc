@@ -13,27 +13,38 @@ namespace {
 
 constexpr size_t kMaxWindowBytes = size_t{1} << 20;
 
-absl::Status make_data_loss(const std::string& directory, const Segment& segment, std::string_view problem) {
-  return absl::DataLossError(fmt::format("{}/{}: {}", directory, get_segment_name(segment.base_position), problem));
-}
-
 absl::Status make_damaged_record_error(const std::string& directory, const Segment& segment, LogPosition position) {
-  return make_data_loss(directory, segment,
-                        fmt::format("checksum mismatch at offset {}", position - segment.base_position));
+  return absl::DataLossError(fmt::format("{}/{}: checksum mismatch at offset {}", directory,
+                                         get_segment_name(segment.base_position), position - segment.base_position));
 }
 
-absl::StatusOr<std::unique_ptr<File>> open_segment(FileSystem& file_system, const std::string& directory,
-                                                   const Segment& segment) {
+struct SegmentFile {
+  std::unique_ptr<File> file;    // Null if it is missing.
+  LogPosition end_position = 0;  // Of the bytes that the file still has.
+};
+
+absl::StatusOr<SegmentFile> open_segment(FileSystem& file_system, const std::string& directory,
+                                         const Segment& segment) {
   auto file = file_system.open_file(directory + "/" + get_segment_name(segment.base_position), OpenMode::kDirectRead);
-  if (absl::IsNotFound(file.status())) return make_data_loss(directory, segment, "the file is missing");
-  return file;
+  if (absl::IsNotFound(file.status())) return SegmentFile{nullptr, segment.base_position};
+  TIDEMARK_RETURN_IF_ERROR(file.status());
+  TIDEMARK_ASSIGN_OR_RETURN(const uint64_t size_bytes, (*file)->get_size());
+  return SegmentFile{*std::move(file), segment.base_position + std::min(size_bytes, segment.capacity_bytes)};
+}
+
+// Whether the truncated last segment, whose intact records end at `end_position`, may have had further records.
+absl::StatusOr<bool> may_lack_records(SegmentReader& reader, LogPosition end_position, LogPosition file_end_position) {
+  if (end_position % kBlockBytes != 0 || end_position + kBlockBytes > file_end_position) return true;
+  // Groups are contiguous, so the next one would have started in the remaining part.
+  TIDEMARK_ASSIGN_OR_RETURN(const std::optional<LogPosition> next_group, reader.find_continuation(end_position - 1));
+  return next_group.has_value();
 }
 
 absl::Status find_log_end(FileSystem& file_system, const std::string& directory, ScannedLog& log) {
   Segment& segment = log.control.segments.back();
-  TIDEMARK_ASSIGN_OR_RETURN(auto file, open_segment(file_system, directory, segment));
-  SegmentReader reader(std::move(file), log.control.disk_id, segment.base_position,
-                       segment.base_position + segment.capacity_bytes, kMaxWindowBytes);
+  TIDEMARK_ASSIGN_OR_RETURN(SegmentFile opened, open_segment(file_system, directory, segment));
+  SegmentReader reader(std::move(opened.file), log.control.disk_id, segment.base_position, opened.end_position,
+                       kMaxWindowBytes);
   while (true) {
     TIDEMARK_ASSIGN_OR_RETURN(const std::optional<LogRecord> record, reader.read_record(segment.end_position));
     if (record) {
@@ -42,9 +53,18 @@ absl::Status find_log_end(FileSystem& file_system, const std::string& directory,
       continue;
     }
     TIDEMARK_ASSIGN_OR_RETURN(const std::optional<LogPosition> next, reader.find_continuation(segment.end_position));
-    if (!next) return absl::OkStatus();
+    if (!next) break;
     log.synced_position = segment.end_position = *next;
   }
+  const LogPosition capacity_position = segment.base_position + segment.capacity_bytes;
+  if (opened.end_position == capacity_position) return absl::OkStatus();
+  TIDEMARK_ASSIGN_OR_RETURN(const bool is_tail_lost,
+                            may_lack_records(reader, segment.end_position, opened.end_position));
+  if (is_tail_lost) {
+    log.lost_tail_position = std::min(segment.end_position, opened.end_position);
+    log.synced_position = segment.end_position = capacity_position;
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -60,12 +80,8 @@ absl::StatusOr<ScannedLog> scan_log(FileSystem& file_system, const std::string& 
   TIDEMARK_ASSIGN_OR_RETURN(control, control_file.load_control());
   log.synced_position = get_end_position(control);
   for (const Segment& segment : control.segments) {
-    TIDEMARK_ASSIGN_OR_RETURN(const auto file, open_segment(file_system, directory, segment));
-    TIDEMARK_ASSIGN_OR_RETURN(const uint64_t size_bytes, file->get_size());
-    if (size_bytes < segment.capacity_bytes) {
-      return make_data_loss(directory, segment,
-                            fmt::format("truncated from {} to {} bytes", segment.capacity_bytes, size_bytes));
-    }
+    TIDEMARK_ASSIGN_OR_RETURN(const SegmentFile opened, open_segment(file_system, directory, segment));
+    if (opened.end_position < segment.base_position + segment.capacity_bytes) log.short_segments.push_back(segment);
   }
   if (!control.segments.empty()) {
     TIDEMARK_RETURN_IF_ERROR(find_log_end(file_system, directory, log));
@@ -76,10 +92,11 @@ absl::StatusOr<ScannedLog> scan_log(FileSystem& file_system, const std::string& 
 
 absl::Status read_segment(FileSystem& file_system, const std::string& directory, uint64_t disk_id,
                           const Segment& segment, size_t max_bytes, LogChunk& chunk) {
-  TIDEMARK_ASSIGN_OR_RETURN(auto file, open_segment(file_system, directory, segment));
+  TIDEMARK_ASSIGN_OR_RETURN(SegmentFile opened, open_segment(file_system, directory, segment));
   // The last record usually extends past `max_bytes`, and must not cost a second window.
   const size_t window_bytes = std::clamp(max_bytes, kBlockBytes, kMaxWindowBytes) * 9 / 8;
-  SegmentReader reader(std::move(file), disk_id, segment.base_position, segment.end_position, window_bytes);
+  const LogPosition limit_position = std::min(segment.end_position, opened.end_position);
+  SegmentReader reader(std::move(opened.file), disk_id, segment.base_position, limit_position, window_bytes);
   const LogPosition start = std::max(chunk.next_position, segment.base_position);
   LogPosition& position = chunk.next_position;
   position = start;
@@ -87,7 +104,8 @@ absl::Status read_segment(FileSystem& file_system, const std::string& directory,
     TIDEMARK_ASSIGN_OR_RETURN(const std::optional<LogRecord> record, reader.read_record(position));
     if (!record) {
       chunk.damage.Update(make_damaged_record_error(directory, segment, position));
-      TIDEMARK_ASSIGN_OR_RETURN(const LogPosition next_position, reader.find_next_record(position));
+      TIDEMARK_ASSIGN_OR_RETURN(LogPosition next_position, reader.find_next_record(position));
+      if (next_position >= limit_position) next_position = segment.end_position;
       chunk.gaps.push_back({.start_position = std::exchange(position, next_position), .end_position = next_position});
       continue;
     }
@@ -105,9 +123,10 @@ absl::Status read_gap_index(FileSystem& file_system, const std::string& director
   std::optional<LogPosition> next_group_position;
   for (const Segment& segment : control.segments) {
     if (segment.end_position <= gap.end_position) continue;
-    TIDEMARK_ASSIGN_OR_RETURN(auto file, open_segment(file_system, directory, segment));
-    SegmentReader reader(std::move(file), control.disk_id, segment.base_position, segment.end_position, kBlockBytes);
-    for (LogPosition position = std::max(gap.end_position, segment.base_position); position < segment.end_position;) {
+    TIDEMARK_ASSIGN_OR_RETURN(SegmentFile opened, open_segment(file_system, directory, segment));
+    const LogPosition limit_position = std::min(segment.end_position, opened.end_position);
+    SegmentReader reader(std::move(opened.file), control.disk_id, segment.base_position, limit_position, kBlockBytes);
+    for (LogPosition position = std::max(gap.end_position, segment.base_position); position < limit_position;) {
       TIDEMARK_ASSIGN_OR_RETURN(const std::optional<LogRecord> record, reader.read_record(position));
       if (!record) {
         TIDEMARK_ASSIGN_OR_RETURN(position, reader.find_next_record(position));

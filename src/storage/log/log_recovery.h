@@ -3,7 +3,9 @@
 #include <absl/status/statusor.h>
 
 #include <functional>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "storage/log/log_control.h"
 
@@ -16,17 +18,19 @@ LogPosition get_end_position(const LogControl& control);
 
 struct ScannedLog {
   LogControl control;
-  LogPosition synced_position = 0;  // The records from here to the end are intact, but may not be durable.
+  LogPosition synced_position = 0;      // The records from here to the end are intact, but may not be durable.
+  std::vector<Segment> short_segments;  // Their files are truncated or missing.
+  // Set if the last segment may have lost records from here on. The log then ends at that segment's capacity.
+  std::optional<LogPosition> lost_tail_position;
 };
 
-// Loads the control file, checks that every segment exists at its full size, and advances the end positions over the
-// records of the last segment. Reads no other segment and changes nothing. Returns DataLoss if a file is missing
-// or truncated.
+// Loads the control file, and advances the end positions over the records of the last segment. Reads no other segment
+// and changes nothing. Returns DataLoss if no control file is intact.
 absl::StatusOr<ScannedLog> scan_log(FileSystem& file_system, const std::string& directory,
                                     LogControlFile& control_file);
 
 // Reads the batches of `segment` from chunk.next_position into `chunk`, until it has one and has advanced by
-// `max_bytes`, or to the segment's end. Returns DataLoss if the file is missing.
+// `max_bytes`, or to the segment's end. The records that a truncated or missing file lacks are a gap.
 absl::Status read_segment(FileSystem& file_system, const std::string& directory, uint64_t disk_id,
                           const Segment& segment, size_t max_bytes, LogChunk& chunk);
 

@@ -1,5 +1,7 @@
 #include "storage/log/segmented_log.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <set>
@@ -46,9 +48,28 @@ absl::Status SegmentedLog::recover_log(uint32_t boot_id) {
   }
   TIDEMARK_RETURN_IF_ERROR(control_file_.sync_loaded_copy());
 
+  if (scanned.lost_tail_position) {
+    // A mark in the lost tail must expose the disk as an old copy. The added byte assigns the gap to its boot.
+    for (DurableMark& boot : control_.boots) boot.position = std::min(boot.position, *scanned.lost_tail_position + 1);
+  }
   control_.boots.push_back({.boot_id = boot_id, .position = end_position_});
   TIDEMARK_RETURN_IF_ERROR(control_file_.store_control(control_));
+  // Only after the control file has the end position, since appended zeros would look like a torn write.
+  for (const Segment& segment : scanned.short_segments) {
+    spdlog::error("a log segment is truncated or missing, and is extended with zeros: path={}",
+                  get_segment_path(segment.base_position));
+    TIDEMARK_RETURN_IF_ERROR(allocate_segment(segment).status());
+  }
   return remove_unlisted_segments();
+}
+
+absl::StatusOr<std::unique_ptr<File>> SegmentedLog::allocate_segment(const Segment& segment) {
+  TIDEMARK_ASSIGN_OR_RETURN(auto file,
+                            file_system_.open_file(get_segment_path(segment.base_position), OpenMode::kDirectWrite));
+  TIDEMARK_RETURN_IF_ERROR(file->allocate_space(segment.capacity_bytes));
+  TIDEMARK_RETURN_IF_ERROR(file->sync_contents());
+  TIDEMARK_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
+  return file;
 }
 
 absl::Status SegmentedLog::remove_unlisted_segments() {
@@ -112,12 +133,7 @@ absl::Status SegmentedLog::start_segment(uint64_t group_bytes) {
     if (spare->capacity_bytes >= std::max(target_bytes / 2, group_bytes))
       segment.capacity_bytes = spare->capacity_bytes;
   }
-  TIDEMARK_ASSIGN_OR_RETURN(auto file, file_system_.open_file(path, OpenMode::kDirectWrite));
-  TIDEMARK_RETURN_IF_ERROR(file->allocate_space(segment.capacity_bytes));
-  TIDEMARK_RETURN_IF_ERROR(file->sync_contents());
-  TIDEMARK_RETURN_IF_ERROR(file_system_.sync_directory(directory_));
-
-  active_file_ = std::move(file);
+  TIDEMARK_ASSIGN_OR_RETURN(active_file_, allocate_segment(segment));
   written_bytes_ = written_bytes;
   is_control_changed_ = true;
   const MutexLock lock(mutex_);

@@ -74,6 +74,7 @@ class SegmentedLog {
 
   absl::Status recover_log(uint32_t boot_id);
   absl::Status remove_unlisted_segments();
+  absl::StatusOr<std::unique_ptr<File>> allocate_segment(const Segment& segment);
   absl::Status start_segment(uint64_t group_bytes);
   absl::Status store_changed_control();
   std::optional<Segment> take_newest_spare();

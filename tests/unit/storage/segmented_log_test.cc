@@ -231,15 +231,38 @@ TEST_F(SegmentedLogTest, FailureOfAllReadsIsNoDamage) {
 
 TEST_F(SegmentedLogTest, DetectsEveryMissingOrTruncatedSegment) {
   append_groups(15);
+  const DurableMark mark{boot_id, log->get_end_position()};
   const auto intact = disk.clone_disk();
-  for (const std::string& path : list_segment_paths()) {
-    disk.restore_disk(*intact);
-    ASSERT_TRUE(disk.remove_entry(path).ok());
-    EXPECT_TRUE(absl::IsDataLoss(reopen_log())) << path;
-    disk.restore_disk(*intact);
-    disk.truncate_file(path, kBlockBytes);  // A record boundary.
-    EXPECT_TRUE(absl::IsDataLoss(reopen_log())) << path;
+  const std::vector<std::string> paths = list_segment_paths();
+  for (const std::string& path : paths) {
+    for (const uint64_t size_bytes : {size_t{0}, kBlockBytes, kBlockBytes + 100}) {
+      SCOPED_TRACE(testing::Message() << path << " size_bytes=" << size_bytes);
+      disk.restore_disk(*intact);
+      disk.truncate_file(path, size_bytes);
+      ASSERT_TRUE(size_bytes != 0 || disk.remove_entry(path).ok());
+      for (int boot_index = 0; boot_index < 3; ++boot_index) {
+        ASSERT_TRUE(reopen_log().ok());
+        EXPECT_TRUE(absl::IsDataLoss(read_all(*log).status()));
+        EXPECT_EQ(log->contains_mark(mark), path != paths.back());
+      }
+    }
   }
+}
+
+TEST_F(SegmentedLogTest, TruncatedPaddingIsNoDamage) {
+  append_groups(2);
+  const DurableMark mark{boot_id, log->get_end_position()};
+  disk.truncate_file(list_segment_paths().back(), 3 * kBlockBytes);
+  ASSERT_TRUE(reopen_log().ok());
+  EXPECT_EQ(read_all(*log).value(), expected);
+  EXPECT_TRUE(log->contains_mark(mark));
+}
+
+TEST_F(SegmentedLogTest, TruncationWithinLargeRecordIsNoTornWrite) {
+  append_groups(1, 3 * kBlockBytes);
+  disk.truncate_file(list_segment_paths().back(), 2 * kBlockBytes);
+  ASSERT_TRUE(reopen_log().ok());
+  EXPECT_FALSE(log->read_batches(0, SIZE_MAX).value().gaps.at(0).is_index_complete);
 }
 
 TEST_F(SegmentedLogTest, ToleratesOneCorruptControlFileButNotTwo) {
