@@ -21,7 +21,7 @@ history-client: packages
 	cd tests/fault/history/client && go build -buildvcs=false -o ../../../../build/linearizability ./linearizability
 
 fault-tools: build history-client python-environment
-	ninja -C build/release disk_faults plant_row wall_offset slow_disk wan_redirect
+	ninja -C build/release disk_faults plant_row wall_offset clock_stop slow_disk wan_redirect
 
 run: build loadgen python-environment
 	@scripts/run_demo.sh

@@ -9,6 +9,7 @@
 
 #include "base/scheduler.h"
 #include "base/transport.h"
+#include "clock/boot_time.h"
 #include "clock/start_time.h"
 #include "clock/version_clock.h"
 #include "cluster/cluster_record.h"
@@ -29,6 +30,7 @@ struct ClockEnvironment {
   // Durably stores the bytes, then calls the task on this loop. Calls complete in order.
   std::function<void(std::string, Task)> persist_ceiling;
   std::function<ClockMicros()> read_wall_time = read_wall_clock;
+  std::function<BootTime()> read_boot_time = [] { return BootTime{}; };
 };
 
 struct ClockStatus {

@@ -8,8 +8,11 @@ namespace {
 constexpr ClockMicros kMinuteMicros = 60'000'000;
 // The last known time includes the lead of the ceilings, and the cluster time may have been ahead of the wall clocks.
 constexpr ClockMicros kMaxPlausibleLagMicros = kMinuteMicros;
-constexpr ClockMicros kMaxMajorityJumpMicros = 10 * kMinuteMicros;
-constexpr ClockMicros kMaxUnanimousJumpMicros = ClockMicros{24} * 60 * kMinuteMicros;
+constexpr ClockMicros kMaxUnconfirmedJumpMicros = 10 * kMinuteMicros;
+// Wall clocks that lead the measured time by at most the first amount are right. Above the second, the operator
+// decides.
+constexpr ClockMicros kMaxMeasurementErrorMicros = 1'000'000;
+constexpr ClockMicros kMaxIgnoredLeadMicros = ClockMicros{24} * 60 * kMinuteMicros;
 
 }  // namespace
 
@@ -21,18 +24,19 @@ std::variant<ClockMicros, TimeJump> choose_start_time(StartEvidence evidence) {
   const ClockMicros median_micros = compute_median(region_times).low;
   if (evidence.last_known_micros == 0) return median_micros;
 
-  const bool have_all_answered = region_times.size() == kReplicaCount;
   const size_t behind_count = std::erase_if(
       region_times, [&](ClockMicros time) { return time + kMaxPlausibleLagMicros < evidence.last_known_micros; });
   // The time server raises a start time to its floor.
   if (behind_count > region_times.size()) return median_micros;
 
   const ClockMicros earliest_micros = *std::min_element(region_times.begin(), region_times.end());
-  const ClockMicros max_jump_micros = have_all_answered ? kMaxUnanimousJumpMicros : kMaxMajorityJumpMicros;
-  if (earliest_micros <= evidence.last_known_micros + max_jump_micros ||
-      earliest_micros <= evidence.confirmed_micros + kMaxMajorityJumpMicros) {
-    return earliest_micros;
+  if (earliest_micros <= evidence.confirmed_micros + kMaxUnconfirmedJumpMicros) return earliest_micros;
+  // A measurement behind the last known time has missed a jump, or a stop of the machine.
+  if (evidence.measured_micros + kMaxPlausibleLagMicros >= evidence.last_known_micros) {
+    if (earliest_micros <= evidence.measured_micros + kMaxMeasurementErrorMicros) return earliest_micros;
+    if (earliest_micros <= evidence.measured_micros + kMaxIgnoredLeadMicros) return evidence.measured_micros;
   }
+  if (earliest_micros <= evidence.last_known_micros + kMaxUnconfirmedJumpMicros) return earliest_micros;
   return TimeJump{.last_known_micros = evidence.last_known_micros, .wall_micros = earliest_micros};
 }
 

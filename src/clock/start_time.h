@@ -9,7 +9,7 @@
 // Where the cluster time starts when no time server runs. It can never return from the future, and rows expire by it.
 namespace tidemark::clock {
 
-// A start that needs the operator's confirmation, or more regions.
+// A start that needs the operator's confirmation.
 struct TimeJump {
   ClockMicros last_known_micros = 0;
   ClockMicros wall_micros = 0;
@@ -24,11 +24,14 @@ struct StartEvidence {
   ClockMicros last_known_micros = 0;
   // The operator has confirmed that the true time is at least this.
   ClockMicros confirmed_micros = 0;
+  // The present time according to this machine's uptime. Zero if it has rebooted since it last served time.
+  ClockMicros measured_micros = 0;
 };
 
 // A region's wall clock is the median of its servers'. A new cluster starts at the median of the regions. Any other
-// starts at the earliest one that is not behind the last known time, provided that the jump is at most 10 minutes, or
-// at most a day and all regions have answered. If two regions are behind, it resumes from the last known time.
+// starts at the earliest one that is not behind the last known time, provided that the jump is confirmed or at most 10
+// minutes. A measured time replaces an unconfirmed wall clock that is ahead of it by up to a day. If two regions are
+// behind, it resumes from the last known time.
 std::variant<ClockMicros, TimeJump> choose_start_time(StartEvidence evidence);
 
 }  // namespace tidemark::clock

@@ -134,7 +134,7 @@ bool TimeServer::has_start_quorum(const std::vector<NodeId>& group, const Server
 void TimeServer::start_clock(const cluster::TimeServerSet& servers, const ServerObservations& peers,
                              MonotonicTime now) {
   const ClockMicros wall_time = environment_.read_wall_time();
-  StartEvidence evidence{.confirmed_micros = confirmed_micros_};
+  StartEvidence evidence{.confirmed_micros = confirmed_micros_, .measured_micros = file_.measure_time()};
   evidence.wall_times[regions_[environment_.node_id]].push_back(wall_time);
   std::vector<ClockMicros> peer_times;
   const bool is_founding = is_new_cluster(servers, peers);
@@ -152,8 +152,8 @@ void TimeServer::start_clock(const cluster::TimeServerSet& servers, const Server
   if (const auto* jump = std::get_if<TimeJump>(&start_time)) {
     if (std::exchange(time_jump_, *jump)) return;
     return spdlog::error(
-        "the clock does not start, because the wall clocks are far ahead of the last known time; correct them, start "
-        "all regions, or confirm the time with `tidemark recover`: jump_seconds={}",
+        "the clock does not start, because the wall clocks are far ahead of the last known time; correct them, "
+        "or confirm the time with `tidemark recover`: jump_seconds={}",
         (jump->wall_micros - jump->last_known_micros) / 1'000'000);
   }
   time_jump_.reset();
@@ -198,6 +198,7 @@ void TimeServer::renew_ceiling(MonotonicTime now) {
   const ClockMicros lease_end = get_time(now) + step_micros_ + kLeaseMicros;
   if (is_persisting_ || ceiling_ >= lease_end) return;
   is_persisting_ = true;
+  file_.record_time(get_time(now) + step_micros_);
   file_.ceiling = lease_end + kCeilingSlackMicros;
   file_.persist_values([this] {
     ceiling_ = file_.ceiling;

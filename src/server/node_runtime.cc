@@ -175,7 +175,8 @@ absl::Status NodeRuntime::create_cluster_services(const cluster::ClusterRecord& 
        .transport = network_->get_transport(loops_.size()),
        .clock = clock_,
        .stored_ceiling = std::move(stored_ceiling),
-       .persist_ceiling = make_file_writer(clock::kCeilingFileName, *control_loop_)},
+       .persist_ceiling = make_file_writer(clock::kCeilingFileName, *control_loop_),
+       .read_boot_time = clock::read_boot_time},
       record);
   server_replacer_ = std::make_unique<clock::ServerReplacer>(
       clock::ServerReplacerEnvironment{.node_id = config_.node_id,

@@ -142,7 +142,7 @@ TEST(ClockTest, CheckerDetectsMissingJointEpoch) {
       }
       start_and_settle(cluster);
       for (size_t index = 0; index < 9; ++index) {
-        cluster.machines[index + 9].wall_offset = 1h;
+        cluster.machines[index + 9].wall_offset = 5min;
         cluster.toggle_membership(index);
       }
       cluster.run_writes(8s, 5ms);
@@ -423,9 +423,9 @@ TEST(ClockTest, ColdStartWaitsUntilWrongWallClocksAreCorrected) {
   EXPECT_LT(std::chrono::abs(cluster.get_clock_error(0)), 1s);
 }
 
-TEST(ClockTest, LongOutageNeedsAllRegionsOrConfirmation) {
+TEST(ClockTest, LongOutageNeedsConfirmation) {
   for (const auto& [outage, started_count, needs_confirmation] :
-       {std::tuple{5min, 6, false}, {60min, 6, true}, {60min, 9, false}, {48 * 60min, 9, true}}) {
+       {std::tuple{5min, 6, false}, {60min, 6, true}, {60min, 9, true}, {48 * 60min, 9, true}}) {
     ClockCluster cluster(8, {.node_count = 9});
     restart_with_wrong_regions(cluster, 0, started_count, outage);
     const std::optional<TimeJump> jump = cluster.get_synchronizer(0).get_status().time_jump;

@@ -1,0 +1,39 @@
+#include "clock/start_time.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemark::clock {
+namespace {
+
+using StartTime = std::variant<ClockMicros, TimeJump>;
+
+constexpr ClockMicros kHourMicros = 3'600'000'000;
+constexpr ClockMicros kStopMicros = 1000 * kHourMicros;
+
+StartTime choose_time(ClockMicros wall_micros, ClockMicros measured_micros, ClockMicros confirmed_micros = 0) {
+  StartEvidence evidence{
+      .last_known_micros = kStopMicros, .confirmed_micros = confirmed_micros, .measured_micros = measured_micros};
+  evidence.wall_times.fill({wall_micros});
+  return choose_start_time(evidence);
+}
+
+TEST(StartTimeTest, MeasuredOutageNeedsNoConfirmation) {
+  constexpr ClockMicros kWallMicros = kStopMicros + 100 * kHourMicros;
+  EXPECT_EQ(choose_time(kWallMicros, kWallMicros - 1000), StartTime(kWallMicros));
+}
+
+TEST(StartTimeTest, MeasurementReplacesUnconfirmedWallClocks) {
+  constexpr ClockMicros kWallMicros = kStopMicros + kHourMicros / 12;
+  EXPECT_EQ(choose_time(kWallMicros, kStopMicros), StartTime(kStopMicros));
+  EXPECT_EQ(choose_time(kWallMicros, kStopMicros, kWallMicros), StartTime(kWallMicros));
+}
+
+TEST(StartTimeTest, MissingOrOutdatedMeasurementNeedsConfirmation) {
+  constexpr ClockMicros kWallMicros = kStopMicros + kHourMicros;
+  for (const ClockMicros measured_micros : {ClockMicros{0}, kStopMicros - kHourMicros}) {
+    EXPECT_EQ(choose_time(kWallMicros, measured_micros), StartTime(TimeJump{kStopMicros, kWallMicros}));
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::clock
