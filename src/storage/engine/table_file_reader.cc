@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <rocksdb/compression_type.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <system_error>
 #include <thread>
@@ -59,7 +60,10 @@ bool is_table_read_error(const rocksdb::Status& status) {
 }
 
 TableFileReader::TableFileReader(EngineFileSystem& file_system, std::string path, net::FileDescriptor descriptor)
-    : file_system_(file_system), path_(std::move(path)), descriptor_(std::move(descriptor)) {
+    : file_system_(file_system),
+      path_(std::move(path)),
+      descriptor_(std::move(descriptor)),
+      opened_size_bytes_(std::max<off_t>(0, ::lseek(descriptor_.get_value(), 0, SEEK_END))) {
   file_system_.add_reader(*this);
 }
 
@@ -79,6 +83,10 @@ IOStatus TableFileReader::Read(uint64_t offset, size_t size_bytes, const rocksdb
     if (retry_count >= (is_background_read ? kMaxBackgroundRetryCount : kMaxReadRetryCount)) break;
     std::this_thread::sleep_for(kReadBackoff.get_delay(retry_count));
     status = read_range(offset, size_bytes, result, scratch);
+  }
+  // RocksDB reads ahead past the end of a file, but its FilePrefetchBuffer asserts that no block is cut short.
+  if (status.ok() && result->size() < size_bytes && offset + result->size() < opened_size_bytes_) {
+    status = IOStatus::Corruption("truncated table file", path_);
   }
   const rocksdb::Status block_status = BlockCheckScope::check_read(path_, offset, status, result->ToStringView());
   if (block_status.IsCorruption()) file_system_.report_read_failure(path_, block_status);

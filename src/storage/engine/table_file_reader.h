@@ -35,6 +35,7 @@ class TableFileReader final : public rocksdb::FSRandomAccessFile {
   EngineFileSystem& file_system_;
   const std::string path_;
   const net::FileDescriptor descriptor_;
+  const uint64_t opened_size_bytes_;
 };
 
 rocksdb::IOStatus make_io_error(const std::string& path, int error_number);
