@@ -6,6 +6,8 @@ namespace tidemark::cluster {
 namespace {
 
 constexpr size_t kRangeBytes = size_t{4} << 20;
+// A changing range is compared again in parts of this size. Those that change too are merged.
+constexpr size_t kPartBytes = size_t{512} << 10;
 
 }  // namespace
 
@@ -19,6 +21,7 @@ Scrubber::Scrubber(ScrubEnvironment environment, RegionIndex region, ScrubOption
 }
 
 void Scrubber::schedule_shard() {
+  split_end_cursor_.reset();
   std::vector<ShardId> shard_ids;
   for (size_t index = region_; index < kShardCount; index += kReplicaCount) {
     const auto shard_id = static_cast<ShardId>(index);
@@ -34,7 +37,10 @@ void Scrubber::schedule_shard() {
 void Scrubber::scrub_range(ShardId shard_id, std::string cursor) {
   KeyRange range;
   range.set_start_cursor(std::move(cursor));
-  compare_range(environment_, shard_id, std::move(range), kRangeBytes, [this, shard_id](RangeComparison comparison) {
+  range.set_end_cursor(split_end_cursor_.value_or(""));
+  const size_t max_bytes = split_end_cursor_ ? kPartBytes : kRangeBytes;
+  compare_range(environment_, shard_id, std::move(range), max_bytes, [this, shard_id](RangeComparison comparison) {
+    if (comparison.verdict == Verdict::kChanging) return handle_changing_range(shard_id, std::move(comparison));
     if (comparison.verdict == Verdict::kDifferent) {
       ++statistics_.different_range_count;
       spdlog::warn("repairing replicas that differ: shard={} row_counts={},{},{}", to_underlying(shard_id),
@@ -46,6 +52,17 @@ void Scrubber::scrub_range(ShardId shard_id, std::string cursor) {
     if (comparison.verdict == Verdict::kUnavailable) return schedule_shard();
     schedule_range(shard_id, comparison.range.end_cursor());
   });
+}
+
+void Scrubber::handle_changing_range(ShardId shard_id, RangeComparison comparison) {
+  if (!split_end_cursor_) {
+    split_end_cursor_ = comparison.range.end_cursor();
+    return scrub_range(shard_id, comparison.range.start_cursor());
+  }
+  // The writes may hide a difference in every pass. Merging equal replicas changes nothing.
+  ++statistics_.skipped_range_count;
+  spdlog::info("merging a range that changes too fast for a comparison: shard={}", to_underlying(shard_id));
+  repair_range(shard_id, std::move(comparison), 0);
 }
 
 void Scrubber::repair_range(ShardId shard_id, RangeComparison comparison, size_t pair_index) {
@@ -72,6 +89,7 @@ void Scrubber::repair_range(ShardId shard_id, RangeComparison comparison, size_t
 
 void Scrubber::schedule_range(ShardId shard_id, std::string cursor) {
   if (cursor.empty()) return schedule_shard();
+  if (cursor == split_end_cursor_) split_end_cursor_.reset();
   environment_.scheduler.schedule_task(options_.range_interval, [this, shard_id, cursor = std::move(cursor)]() mutable {
     scrub_range(shard_id, std::move(cursor));
   });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "cluster/scrub/damage_repairer.h"
@@ -18,7 +19,7 @@ struct ScrubOptions {
 struct ScrubStatistics {
   uint64_t equal_range_count = 0;
   uint64_t different_range_count = 0;
-  uint64_t skipped_range_count = 0;  // Being written, or a replica was unavailable.
+  uint64_t skipped_range_count = 0;  // Merged without a comparison, or a replica was unavailable.
 };
 
 // Compares and repairs the shards of one event loop in the background, one range at a time. Each shard is scrubbed by
@@ -39,6 +40,7 @@ class Scrubber {
  private:
   void schedule_shard();
   void scrub_range(ShardId shard_id, std::string cursor);
+  void handle_changing_range(ShardId shard_id, RangeComparison comparison);
   // `pair_index` enumerates the pairs (receiver, source).
   void repair_range(ShardId shard_id, RangeComparison comparison, size_t pair_index);
   void schedule_range(ShardId shard_id, std::string cursor);
@@ -49,7 +51,8 @@ class Scrubber {
   ScrubService service_;
   DamageRepairer damage_repairer_{environment_, region_};
   ScrubStatistics statistics_;
-  uint32_t shard_counter_;  // Starts at random, so that frequent restarts starve no shard.
+  std::optional<std::string> split_end_cursor_;  // Of the changing range that is being compared in parts.
+  uint32_t shard_counter_;                       // Starts at random, so that frequent restarts starve no shard.
 };
 
 }  // namespace tidemark::cluster
