@@ -58,6 +58,11 @@ class RangeFetch : public std::enable_shared_from_this<RangeFetch> {
                                                                      : ScrubRequest::DAMAGE_HANDLING_EXPORT);
     call_scrub_service(environment_.shard_client, request_.shard_id, request_.source, request,
                        [self = shared_from_this()](absl::StatusOr<ScrubReply> reply) {
+                         if (absl::IsNotFound(reply.status()) && self->request_.mode == FetchMode::kReplace) {
+                           // A source that is being rebuilt lacks the whole range.
+                           reply.emplace().set_is_damaged(true);
+                           reply->set_next_cursor(self->request_.range.end);
+                         }
                          if (!reply.ok()) return self->finish_fetch(reply.status());
                          self->reply_ = *std::move(reply);
                          self->handle_reply();

@@ -60,7 +60,12 @@ void ScrubService::handle_request(ShardId shard_id, ScrubRequest request, Callba
   const auto get_status =
       request.damage_handling() == ScrubRequest::DAMAGE_HANDLING_FAIL ? get_comparable_status : get_replicating_status;
   const absl::StatusOr<replication::ReplicaStatus> before = get_status(environment_, shard_id);
-  if (!before.ok()) return on_done(make_error_reply(before.status()));
+  if (!before.ok()) {
+    const std::optional<replication::ReplicaStatus> status = environment_.find_replica_status(shard_id);
+    ScrubReply reply = make_error_reply(before.status());
+    reply.set_has_no_copy(status && status->phase == replication::ReplicaPhase::kJoining);
+    return on_done(std::move(reply));
+  }
   ScrubCallback add_vectors = [this, get_status, shard_id, applied = before->applied,
                                on_done = std::move(on_done)](absl::StatusOr<ScrubReply> reply) mutable {
     const absl::StatusOr<replication::ReplicaStatus> after = get_status(environment_, shard_id);

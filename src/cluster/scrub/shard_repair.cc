@@ -106,8 +106,9 @@ class ShardRepair : public std::enable_shared_from_this<ShardRepair> {
   }
 
   void handle_merge(Step step, const FetchResult& fetch) {
-    // The scrub merges what a lagging source could not provide.
-    if (!fetch.status.ok() && !(accepts_loss_ && absl::IsDeadlineExceeded(fetch.status))) {
+    // A lagging or empty source may wait for a snapshot. The scrub merges what it could not provide.
+    const bool needs_this_replica = absl::IsDeadlineExceeded(fetch.status) || absl::IsNotFound(fetch.status);
+    if (!fetch.status.ok() && !(accepts_loss_ && needs_this_replica)) {
       return result_.status.Update(fetch.status);
     }
     if (++step.source_index < sources_.size()) return steps_.push_front(std::move(step));

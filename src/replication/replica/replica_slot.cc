@@ -27,9 +27,11 @@ void ReplicaSlot::create_replica() {
 }
 
 void ReplicaSlot::handle_call(NodeId sender_id, const CallRequestMessage& call) {
-  // The snapshots of a resynchronization may depend on the repair of a damaged range.
+  // The snapshots of a resynchronization or a rebuild may depend on the repair of a damaged range.
   const auto can_answer = [this, service_id = call.service_id] {
-    return service_id == ServiceId::kScrub ? get_state().lifecycle.is_replicating() : get_state().lifecycle.is_active();
+    const Lifecycle& lifecycle = get_state().lifecycle;
+    if (service_id != ServiceId::kScrub) return lifecycle.is_active();
+    return lifecycle.is_replicating() || lifecycle.get_phase() == ReplicaPhase::kJoining;
   };
   const auto send_reply = [this, can_answer, sender_id, request_id = call.request_id,
                            epoch = get_state().peers.get_epoch()](bool is_refused, std::string_view payload) {
