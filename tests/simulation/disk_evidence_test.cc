@@ -279,6 +279,27 @@ TEST_F(ForgottenVoteTest, OldDiskRegainsVoteThatNoPeerSaw) {
   EXPECT_EQ(call_acceptor(0, "0"), "7");
 }
 
+TEST_F(ForgottenVoteTest, OldDiskRegainsVoteWhoseQuorumCompletesAfterItsRestart) {
+  set_isolated(1, true);
+  simulator_.run_for(1s);
+  Disk old_disk = get_node(1).copy_disk();
+  std::vector<uint64_t> vote_epochs;
+  const auto request_vote = [&](RegionIndex region) {
+    get_node(4).get_boot()->host->call_replica(kShardId, {region, replication::ServiceId::kCatalog, "7", 1s},
+                                               [&](const auto& reply) { vote_epochs.push_back(reply.value().epoch); });
+  };
+  request_vote(0);
+  simulator_.schedule_event(1400ms, [&] { request_vote(1); });  // As if the network had delayed the request.
+  ASSERT_TRUE(simulator_.run_until([&] { return !vote_epochs.empty(); }, 1s));
+  get_node(1).crash_node(true);
+  get_node(1).restore_disk(std::move(old_disk));
+  set_isolated(1, false);
+  start_nodes({1});
+  ASSERT_EQ(lost_disk_count_, 0);
+  ASSERT_EQ(vote_epochs, std::vector(2, vote_epochs.front()));
+  EXPECT_EQ(call_acceptor(0, "0"), "7");
+}
+
 class ShutdownTokenTest : public DiskEvidenceTest {
  protected:
   ShutdownTokenTest() : DiskEvidenceTest(6) {}

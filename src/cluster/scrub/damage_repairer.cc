@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/scrub/scrub_timeouts.h"
+#include "replication/lost_vote_timeout.h"
 
 namespace tidemark::cluster {
 namespace {
@@ -31,10 +32,10 @@ void DamageRepairer::start_round() {
 }
 
 void DamageRepairer::repair_next_shard() {
-  ShardRepairRequest request{
-      .region = region_,
-      .includes_acceptor_state = environment_.scheduler.get_time() - last_addition_time_ >= kLostVoteTimeout,
-      .accepts_loss = accepted_addition_count_ == damage_.addition_count};
+  ShardRepairRequest request{.region = region_,
+                             .includes_acceptor_state = environment_.scheduler.get_time() - last_addition_time_ >=
+                                                        replication::kLostVoteTimeout,
+                             .accepts_loss = accepted_addition_count_ == damage_.addition_count};
   for (; request.damaged_ranges.empty() && !remaining_shard_ids_.empty(); remaining_shard_ids_.pop_back()) {
     request.shard_id = remaining_shard_ids_.back();
     request.damaged_ranges = damage_.ranges->intersect_range(storage::get_shard_range(request.shard_id));
@@ -59,7 +60,7 @@ void DamageRepairer::finish_round() {
     next_warning_time_ = now + kWarningInterval;
     spdlog::warn("damaged ranges await repair: reason={:?}",
                  lost_ranges_.empty() ? std::string(result.status.message())
-                                      : "all three replicas are damaged in one range; see `tidemark repair`");
+                                      : "no replica has an intact copy of one range; see `tidemark repair`");
   }
   if (result.repaired_ranges.empty()) return round_timer_.start_timer(kDamagePollInterval);
   spdlog::info("repaired damaged ranges: range_count={}", result.repaired_ranges.size());

@@ -13,8 +13,4 @@ static_assert(kCatchUpPollInterval < kCatchUpTimeout && kCatchUpTimeout < kScrub
 
 inline constexpr Duration kDamagePollInterval = std::chrono::milliseconds(250);
 
-// Exceeds the timeout of every call to a Paxos acceptor. After it, no proposer still counts a lost vote, and a quorum
-// that included the vote has left it with a peer.
-inline constexpr Duration kLostVoteTimeout = std::chrono::seconds(4);
-
 }  // namespace tidemark::cluster

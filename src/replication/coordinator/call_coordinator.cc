@@ -20,7 +20,8 @@ void CallCoordinator::start_call(ShardId shard_id, const CallRequest& request,
 
 void CallCoordinator::handle_reply(NodeId sender_id, ShardId shard_id, const CallReplyMessage& reply) {
   Call* call = calls_.find_request(reply.request_id);
-  if (call == nullptr) return;
+  // After a pause, a reply can be handled before the overdue timer. kLostVoteTimeout relies on the timeout.
+  if (call == nullptr || context_.scheduler.get_time() > call->timer_time) return;
   if (reply.is_refused) shards_[to_underlying(shard_id)].avoid_node(sender_id);
   if (reply.is_refused)
     return finish_call(reply.request_id, *call, absl::UnavailableError("the replica does not vote"));

@@ -24,6 +24,7 @@ void SnapshotReceiver::start_transfers() {
     transfers_[source] = Transfer{.id = context_.allocate_request_id(),
                                   .source_holder = state_.peers.get_holder(source),
                                   .is_local_only = is_local_only,
+                                  .start_time = context_.scheduler.get_time(),
                                   .request_id = context_.allocate_request_id(),
                                   .import_id = context_.allocate_request_id()};
     request_chunks(source);
@@ -212,7 +213,7 @@ void SnapshotReceiver::finish_transfer(RegionIndex source) {
     state_.log_state([] {});
   }
   state_.snapshot_demand.clear_request(source);
-  on_complete(source, {*std::move(transfer.first_reply), transfer.is_local_only});
+  on_complete(source, {*std::move(transfer.first_reply), transfer.is_local_only, transfer.start_time});
 }
 
 void SnapshotReceiver::check_timeouts() {

@@ -12,6 +12,7 @@ namespace tidemark::replication {
 struct CompletedSnapshot {
   proto::SnapshotReply first_reply;  // Without its data.
   bool is_local_only = false;
+  MonotonicTime start_time;  // The source has read every chunk after it.
 };
 
 // Merges another replica's store into this one's, chunk by chunk, while both keep applying entries. The result contains
@@ -42,6 +43,7 @@ class SnapshotReceiver {
     uint64_t id = 0;
     Holder source_holder;
     bool is_local_only = false;
+    MonotonicTime start_time;
     std::optional<proto::SnapshotReply> first_reply;
 
     std::string cursor;                                   // Of the next chunk to import.

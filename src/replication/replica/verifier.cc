@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "replication/lease/lease_timeouts.h"
+#include "replication/lost_vote_timeout.h"
 
 namespace tidemark::replication {
 
@@ -20,7 +21,7 @@ void Verifier::handle_status(const proto::Status& status) {
   const Vector logged = make_vector(status.logged());
   if (std::exchange(progress.holder, sender) != sender) {
     progress.logged = logged;
-    progress.has_local_records = false;
+    progress.has_first_snapshot = progress.has_local_records = false;
   } else if (status.is_active()) {
     // Log damage may have taken uncommitted entries from the peer since its first status.
     std::ranges::transform(progress.logged, logged, progress.logged.begin(), std::ranges::min);
@@ -29,7 +30,14 @@ void Verifier::handle_status(const proto::Status& status) {
 
 void Verifier::handle_snapshot(RegionIndex source, const CompletedSnapshot& snapshot) {
   Progress& progress = progress_[source];
-  progress.has_local_records |= make_holder(snapshot.first_reply.state().own_holder()) == progress.holder;
+  if (make_holder(snapshot.first_reply.state().own_holder()) != progress.holder) return;
+  progress.has_first_snapshot = true;
+  progress.has_local_records |= are_lost_votes_settled(snapshot.start_time);
+}
+
+// A recovery changes the epoch, so no earlier vote counts after it.
+bool Verifier::are_lost_votes_settled(MonotonicTime time) const {
+  return cause_ == Cause::kRecovery || time >= start_time_ + kLostVoteTimeout;
 }
 
 std::optional<ReplicaPhase> Verifier::find_next_phase() const {
@@ -65,7 +73,11 @@ bool Verifier::advance_resynchronization() {
   bool is_complete = cause_ != Cause::kRecovery ||
                      state_.context.scheduler.get_time() >= start_time_ + add_drift_allowance(kMaxLeaseDuration);
   for (const RegionIndex region : get_other_regions(state_.context.region)) {
-    if (state_.can_copy_from(region)) state_.snapshot_demand.request_snapshot(region, get_missing_records(region));
+    const SnapshotScope scope = get_missing_records(region);
+    // The first snapshot is not delayed, because a move may replace the peer meanwhile.
+    const bool is_due = !progress_[region].has_first_snapshot || scope == SnapshotScope::kAllRecords ||
+                        are_lost_votes_settled(state_.context.scheduler.get_time());
+    if (is_due && state_.can_copy_from(region)) state_.snapshot_demand.request_snapshot(region, scope);
     is_complete &= is_resynchronized(region);
   }
   return is_complete;

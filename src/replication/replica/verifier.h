@@ -39,9 +39,12 @@ class Verifier {
     uint64_t joining_replica_id = 0;  // Of the last replica of the region that reported that it has not joined.
     Holder holder;                    // To which the other fields refer.
     Vector logged{};                  // In its first status, as far as it still holds those entries.
-    bool has_local_records = false;
+    bool has_first_snapshot = false;
+    bool has_local_records = false;  // As of a time when the lost votes were settled.
   };
 
+  // Whether the peers hold, at `time`, every vote that has formed a quorum with one that this disk has forgotten.
+  [[nodiscard]] bool are_lost_votes_settled(MonotonicTime time) const;
   // Also true if the holder has forgotten its claim in a restart.
   [[nodiscard]] bool is_holder_joining(RegionIndex region) const;
   [[nodiscard]] bool has_confirmed(RegionIndex region) const;
