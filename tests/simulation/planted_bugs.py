@@ -178,8 +178,8 @@ PLANTED_BUGS = [
     PlantedBug(
         "skipping fsync",
         "src/storage/log/segmented_log.cc",
-        "open_file(path, OpenMode::kDirectWrite)",
-        "open_file(path, OpenMode::kWrite)",
+        "OpenMode::kDirectWrite",
+        "OpenMode::kWrite",
     ),
     PlantedBug(
         "whole-record overwrite",
