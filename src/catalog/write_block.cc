@@ -18,8 +18,6 @@ absl::Status make_cancellation_error(const absl::Status& cause) {
       "The statement was cancelled: {}; an earlier attempt may have taken effect", std::string(cause.message())));
 }
 
-absl::Status make_later_write_error() { return absl::AbortedError("it was delayed and could undo a later change"); }
-
 void collect_written_tables(replication::ShardClient& shard_client, ShardId shard_id, ClockMicros max_micros,
                             const std::shared_ptr<std::set<uint64_t>>& table_ids, StatusCallback on_done) {
   auto handle_reply = [table_ids,
@@ -49,15 +47,17 @@ void search_stores(const StatementPointer& statement, const std::vector<StoreNam
                    StatusCallback on_done) {
   const auto search_store = [statement, store_names, max_micros](size_t index, StatusCallback on_searched) {
     if (statement->get_age() > kUpdateTimeout) return on_searched(absl::DeadlineExceededError("it timed out"));
-    statement->rule_out_store_writes(store_names[index], max_micros,
-                                     [on_searched = std::move(on_searched)](bool is_ruled_out) mutable {
-                                       on_searched(is_ruled_out ? absl::OkStatus() : make_later_write_error());
-                                     });
+    statement->rule_out_store_writes(
+        store_names[index], max_micros, [on_searched = std::move(on_searched)](bool is_ruled_out) mutable {
+          on_searched(is_ruled_out ? absl::OkStatus()
+                                   : absl::AbortedError("it was delayed and could undo a later change"));
+        });
   };
   run_steps(store_names.size(), kMaxConcurrentSearchCount, search_store, std::move(on_done));
 }
 
-// Asks the replicas for their latest writes. Only if one does not know them, it searches the stores.
+// Asks the replicas for their latest writes. Searches the stores if one does not know them, or if it reports a later
+// write, which may have been only a delete.
 void rule_out_writes(replication::ShardClient& shard_client, const StatementPointer& statement,
                      const std::vector<StoreName>& store_names, ClockMicros max_micros, StatusCallback on_done) {
   const auto table_ids = std::make_shared<std::set<uint64_t>>();
@@ -66,8 +66,8 @@ void rule_out_writes(replication::ShardClient& shard_client, const StatementPoin
   };
   run_steps(kShardCount, kShardCount, ask_shard, [=, on_done = std::move(on_done)](const absl::Status& status) mutable {
     const auto is_written = [&](const StoreName& store_name) { return table_ids->contains(store_name.table_id); };
-    if (std::ranges::any_of(store_names, is_written)) return on_done(make_later_write_error());
-    status.ok() ? on_done(status) : search_stores(statement, store_names, max_micros, std::move(on_done));
+    if (status.ok() && std::ranges::none_of(store_names, is_written)) return on_done(status);
+    search_stores(statement, store_names, max_micros, std::move(on_done));
   });
 }
 
