@@ -57,6 +57,27 @@ def test_later_truncate_and_drop_beside_paused_node_keep_rows(new_cluster: Local
     check_promise(counts, [[(ROW_COUNT,)], [(1,)]], "BACKUP.3: the rows of the truncated and of the dropped table")
 
 
+def test_delayed_snapshot_that_misses_truncated_rows_fails(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster = new_cluster
+    start_item_cluster(cluster)
+    insert_items(cluster, 1, range(10))
+    cluster.pause_nodes(0)
+    with start_admin_command(cluster, "backup", "--dir", tmp_path / "backup") as backup:
+        descriptors = Path(f"/proc/{backup.pid}/fd")
+        wait_until(
+            lambda: any("socket" in os.readlink(path) for path in descriptors.iterdir()),
+            "the command connects",
+            ignored_errors=(OSError,),
+        )
+        backup.send_signal(signal.SIGSTOP)
+        cluster.resume_nodes(0)
+        time.sleep(7)
+        run_statement(cluster, 1, "TRUNCATE app.items")
+        backup.send_signal(signal.SIGCONT)
+        output = backup.communicate(timeout=300)[0]
+    check_promise(backup.returncode, 1, f"BACKUP.3: the exit code after {output!r}")
+
+
 def test_partition_holds_the_writes_before_its_logged_batches(new_cluster: LocalCluster, tmp_path: Path) -> None:
     cluster = new_cluster
     start_item_cluster(cluster, wan="reference", loop_count=2, memory_mib=512)

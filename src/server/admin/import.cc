@@ -79,13 +79,13 @@ absl::StatusOr<backup::ImportWriteReply> write_import_mutations(const NodeHandle
   }
   if (!store_name) return backup::ImportWriteReply();
   TIDEMARK_RETURN_IF_ERROR(check_store(node, *store_name));
-  TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros start_micros, read_cluster_time(node));
+  // A change of the holds is ordered by the time at which it was sent, so that a delayed one undoes no later one.
+  TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros start_micros,
+                            get_send_time(node, store_name == kImportStore ? request.deadline_micros() : 0));
   if (store_name != kImportStore) TIDEMARK_RETURN_IF_ERROR(check_hold(node, shard_id, *store_name));
-  ClockMicros deadline_micros = start_micros + kImportLeaseSeconds * ClockMicros{1'000'000};
-  if (request.deadline_micros() != 0)
-    deadline_micros = std::min<ClockMicros>(deadline_micros, request.deadline_micros());
-  TIDEMARK_RETURN_IF_ERROR(
-      write_until_deadline(node, shard_id, {request.mutations().begin(), request.mutations().end()}, deadline_micros));
+  TIDEMARK_RETURN_IF_ERROR(write_until_deadline(
+      node, shard_id, {request.mutations().begin(), request.mutations().end()}, {.clock_micros = start_micros},
+      start_micros + kImportLeaseSeconds * ClockMicros{1'000'000}));
   return backup::ImportWriteReply();
 }
 

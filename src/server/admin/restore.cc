@@ -124,27 +124,29 @@ void apply_change(catalog::Catalog& catalog, const SchemaChange& change, const c
   }
 }
 
-// Stamps and writes one mutation, on the loop.
-using MutationWriter = absl::FunctionRef<void(std::string mutation, Callback<replication::WriteResult> on_done)>;
-
 // Writes the nonempty `mutations`, `window_size` at a time, until one fails or kRoundDuration has passed, and clears
 // those that were acknowledged. A failure halves `window_size`. Returns the number of leading ones that are now empty.
-absl::StatusOr<size_t> write_round(net::EventLoop& loop, std::span<std::string> mutations, size_t& window_size,
-                                   MutationWriter write_mutation) {
+absl::StatusOr<size_t> write_round(const LoopHandles& handles, ShardId shard_id, std::span<std::string> mutations,
+                                   const Version& version, size_t& window_size) {
   const MonotonicTime end_time = steady_clock::now() + kRoundDuration;
   bool has_failed = false;
   const auto write_step = [&](size_t index, StatusCallback on_done) {
     if (has_failed || mutations[index].empty() || steady_clock::now() > end_time) return on_done(absl::OkStatus());
-    write_mutation(mutations[index], [&, index,
-                                      on_done = std::move(on_done)](const replication::WriteResult& result) mutable {
-      const Outcome outcome = result.outcome;
-      if (outcome == Outcome::kSuccess) mutations[index].clear();
-      has_failed |= outcome != Outcome::kSuccess;
-      on_done(outcome == Outcome::kFenced ? absl::FailedPreconditionError("a table was dropped or truncated meanwhile")
-                                          : absl::OkStatus());
-    });
+    stamp_mutation(mutations[index], version);
+    const MutationHeader header = read_mutation_header(mutations[index]).value_or(MutationHeader{});
+    handles.router.write_mutation(
+        is_system_store(header.store_name) ? shard_id : get_partition_shard(header.partition_key),
+        {mutations[index], version.clock_micros},
+        [&, index, on_done = std::move(on_done)](const replication::WriteResult& result) mutable {
+          const Outcome outcome = result.outcome;
+          if (outcome == Outcome::kSuccess) mutations[index].clear();
+          has_failed |= outcome != Outcome::kSuccess;
+          on_done(outcome == Outcome::kFenced
+                      ? absl::FailedPreconditionError("a table was dropped or truncated meanwhile")
+                      : absl::OkStatus());
+        });
   };
-  TIDEMARK_RETURN_IF_ERROR(run_steps_on_loop(loop, mutations.size(), window_size, write_step));
+  TIDEMARK_RETURN_IF_ERROR(run_steps_on_loop(handles.loop, mutations.size(), window_size, write_step));
   if (has_failed) {
     window_size = (window_size + 1) / 2;
     std::this_thread::sleep_for(kRetryDelay);
@@ -180,11 +182,16 @@ size_t compute_window_size(const std::vector<std::string>& mutations) {
 
 }  // namespace
 
+absl::StatusOr<ClockMicros> get_send_time(const NodeHandles& node, ClockMicros deadline_micros) {
+  TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros now_micros, read_cluster_time(node));
+  if (deadline_micros <= count_micros(backup::kRequestDeadline)) return now_micros;
+  return std::min(now_micros, deadline_micros - count_micros(backup::kRequestDeadline));
+}
+
 absl::StatusOr<backup::WriteReply> apply_schema_changes(const NodeHandles& node, const backup::ChangeRequest& request) {
   const LoopHandles& handles = node.loops.back();
-  TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros now_micros, read_cluster_time(node));
-  const auto statement = std::make_shared<RestoreStatement>(
-      std::min<ClockMicros>(now_micros, request.deadline_micros() - count_micros(backup::kRequestDeadline)));
+  TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros send_micros, get_send_time(node, request.deadline_micros()));
+  const auto statement = std::make_shared<RestoreStatement>(send_micros);
   const auto run_change = [&](size_t index, StatusCallback on_done) {
     const SchemaChange& change = request.changes(static_cast<int>(index));
     auto on_checked = [&, on_done = std::move(on_done)](absl::Status status) mutable {
@@ -200,18 +207,12 @@ absl::StatusOr<backup::WriteReply> apply_schema_changes(const NodeHandles& node,
 }
 
 absl::Status write_until_deadline(const NodeHandles& node, ShardId shard_id, std::vector<std::string> mutations,
-                                  ClockMicros deadline_micros) {
+                                  const Version& version, ClockMicros deadline_micros) {
   const LoopHandles& handles = node.loops[get_loop_index(shard_id, node.loops.size())];
-  const auto write_mutation = [&](std::string mutation, Callback<replication::WriteResult> on_done) {
-    const std::optional<clock::AssignedVersion> assigned = handles.database.assign_current_version();
-    if (!assigned || assigned->version.clock_micros > deadline_micros) return on_done({Outcome::kUnavailable});
-    stamp_mutation(mutation, assigned->version);
-    handles.database.write_mutation(*assigned, shard_id, std::move(mutation), std::move(on_done));
-  };
   size_t window_size = compute_window_size(mutations);
   for (size_t written_count = 0; written_count < mutations.size();) {
     TIDEMARK_RETURN_IF_ERROR(check_deadline(node, deadline_micros));
-    TIDEMARK_ASSIGN_OR_RETURN(written_count, write_round(handles.loop, mutations, window_size, write_mutation));
+    TIDEMARK_ASSIGN_OR_RETURN(written_count, write_round(handles, shard_id, mutations, version, window_size));
   }
   return absl::OkStatus();
 }
@@ -237,13 +238,7 @@ absl::StatusOr<backup::WriteReply> write_row_block(const NodeHandles& node, cons
     }
     const absl::StatusOr<Version> version = choose_row_version(node, handles, request);
     if (!version.ok()) return make_write_reply(version.status());
-    const auto write_mutation = [&](std::string mutation, Callback<replication::WriteResult> on_done) {
-      stamp_mutation(mutation, *version);
-      const ShardId row_shard_id =
-          get_partition_shard(read_mutation_header(mutation).value_or(MutationHeader{}).partition_key);
-      handles.router.write_mutation(row_shard_id, {std::move(mutation), version->clock_micros}, std::move(on_done));
-    };
-    TIDEMARK_ASSIGN_OR_RETURN(written_count, write_round(handles.loop, block.mutations, window_size, write_mutation));
+    TIDEMARK_ASSIGN_OR_RETURN(written_count, write_round(handles, shard_id, block.mutations, *version, window_size));
   }
   return reply;
 }

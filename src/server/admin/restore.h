@@ -10,9 +10,13 @@ namespace tidemark::server {
 
 absl::StatusOr<backup::WriteReply> apply_schema_changes(const NodeHandles& node, const backup::ChangeRequest& request);
 
-// Stamps `mutations` with fresh versions up to `deadline_micros` and writes them, repeating those that fail.
+// Returns the cluster time at which a command sent a request with `deadline_micros`, or the present time if that is
+// zero.
+absl::StatusOr<ClockMicros> get_send_time(const NodeHandles& node, ClockMicros deadline_micros);
+
+// Stamps `mutations` with `version` and writes them, repeating those that fail.
 absl::Status write_until_deadline(const NodeHandles& node, ShardId shard_id, std::vector<std::string> mutations,
-                                  ClockMicros deadline_micros);
+                                  const Version& version, ClockMicros deadline_micros);
 
 // Writes the rows through the ordinary replication.
 absl::StatusOr<backup::WriteReply> write_row_block(const NodeHandles& node, const backup::WriteRequest& request);
