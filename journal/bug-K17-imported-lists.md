@@ -21,6 +21,9 @@ A repeated copy skips the rows that have imported list keys. The comparison find
 the source's list, and gives the other elements keys between theirs. It begins 10 s after the copy, and compares every
 row with lists that it imported again 10 s later, up to four times.
 
+The first version also took the keys of an assigned list for imported ones, and left that row's other cells to the
+comparison. `tests/fault/test_import.py` caught it.
+
 Open: a half that arrives after the last comparison. To Tidemark it is a new append, and the source shows nothing that
 links it to the copied element. A longer wait only moves that limit.
 

@@ -94,7 +94,8 @@ class Migration:
     def check_equal_rows(self) -> None:
         for table in ("orders", '"Types"', "sessions"):
             select = f"SELECT JSON * FROM shop.{table}"
-            assert read_rows(self.target, select) == read_rows(self.source, select)
+            actual, expected = read_rows(self.target, select), read_rows(self.source, select)
+            assert actual == expected, f"extra: {set(actual) - set(expected)}, missing: {set(expected) - set(actual)}"
 
     def check_ttls(self) -> None:
         # As JSON, since the driver cannot decode a list with a null element.

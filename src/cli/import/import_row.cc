@@ -72,8 +72,10 @@ bool has_list_column(const cql::TableSchema& table) {
 
 bool has_imported_list(const cql::TableSchema& table, const ImportRow& target) {
   return std::ranges::any_of(list_cells(target), [&](const Cell& cell) {
-    return is_list_cell(table, cell) && cell.element_key.starts_with('\1') &&
-           is_import_version({cql::decode_number<ClockMicros>(cell.element_key.substr(1, sizeof(ClockMicros)))});
+    if (!is_list_cell(table, cell) || !cell.element_key.starts_with('\1')) return false;
+    // The time is zero in the keys of a list that a live write has assigned.
+    const auto key_micros = cql::decode_number<ClockMicros>(cell.element_key.substr(1, sizeof(ClockMicros)));
+    return key_micros != 0 && is_import_version({key_micros});
   });
 }
 

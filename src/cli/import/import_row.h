@@ -34,7 +34,7 @@ bool have_same_cells(const cql::TableSchema& table, const ImportRow& left, const
 
 bool has_list_column(const cql::TableSchema& table);
 
-// Whether `target` has a list element that was imported, even if a live write has replaced its value since.
+// Whether `target` has a list element that the copy wrote, even if a live write has replaced its value since.
 bool has_imported_list(const cql::TableSchema& table, const ImportRow& target);
 
 // An import cannot replace the list elements that live writes have stored in `target`. This removes them from `source`,
