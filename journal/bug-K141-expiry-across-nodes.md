@@ -1,19 +1,26 @@
 # K141: A QUORUM read returns a row that another node reported as expired
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of the core
 - **Test:** `tests/regression/test_expiry_across_nodes.py::test_quorum_read_does_not_return_expired_row`
-- **Known issue:** Nodes see a TTL end at slightly different times, so a `QUORUM` read can return a row just after another node reported it as expired. The window is at most the clock's uncertainty.
 
 ## Symptom
 
-Without a fault, a read in east finds a row expired, and a later `QUORUM` read in europe returns it. That breaks P5.2.
+Without a fault, a read in east found a row expired, and a later `QUORUM` read in europe returned it. That breaks P5.2.
 
 ## Cause
 
-`SelectExecution::run_attempt` evaluates TTLs at the coordinator's lower bound of the cluster time, at every consistency level.
-The lower bounds of two regions differ.
+Every read evaluated TTLs at its coordinator's lower bound of the cluster time, and the bounds of two regions differ.
+
+## Fix
+
+A strong read evaluates them at the upper bound, and answers once the lower bound has passed that. It leads by at most 1 s,
+so that reads continue without a clock majority (P14.4). A node with wider bounds can be wrong by the excess.
+
+## Cost
+
+A page of a strong read takes at least the clock's uncertainty, which overlaps with its probe.
 
 ## Evidence
 
-All 8 rows returned in 3 of 3 runs. The test passed with both reads through one node.
+All 8 rows returned in 3 of 3 runs before the fix.

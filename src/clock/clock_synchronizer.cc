@@ -23,8 +23,6 @@ constexpr int kMaxSmallClusterSize = 18;
 // Without bounds, the reading limit is stored this far ahead whenever the reading comes within the margin of it.
 constexpr ClockMicros kReadingLimitLeadMicros = 2'000'000;
 constexpr ClockMicros kReadingLimitMarginMicros = 500'000;
-// After this many polls, the disk counts as full, and reads go on without a durable limit.
-constexpr int kMaxLimitWritePollCount = 5;
 
 class Synchronizer final : public ClockSynchronizer {
  public:
@@ -34,6 +32,7 @@ class Synchronizer final : public ClockSynchronizer {
         boot_time_(environment_.clock.get_hardware_time()),
         time_server_(environment_, file_, boot_nonce_) {
     environment_.clock.set_previous_limit(file_.reading_limit);
+    file_.persist_values([] {});  // Only the first write needs free space.
     update_servers(record);
   }
 
@@ -261,15 +260,11 @@ class Synchronizer final : public ClockSynchronizer {
   void extend_reading_limit() {
     VersionClock& clock = environment_.clock;
     const ClockMicros reading = clock.get_raw_reading();
-    if (limit_write_poll_count_) {
-      if (++*limit_write_poll_count_ > kMaxLimitWritePollCount) clock.raise_limit(reading + kReadingLimitLeadMicros);
-      return;
-    }
-    if (reading == 0 || reading + kReadingLimitMarginMicros < clock.get_limit()) return;
-    limit_write_poll_count_ = 0;
+    if (is_writing_limit_ || reading == 0 || reading + kReadingLimitMarginMicros < clock.get_limit()) return;
+    is_writing_limit_ = true;
     file_.reading_limit = std::max(file_.reading_limit, reading + kReadingLimitLeadMicros);
     file_.persist_values([this] {
-      limit_write_poll_count_.reset();
+      is_writing_limit_ = false;
       environment_.clock.raise_limit(file_.reading_limit);
     });
   }
@@ -297,8 +292,7 @@ class Synchronizer final : public ClockSynchronizer {
   MonotonicTime direct_poll_end_time_;
   MonotonicTime next_fallback_poll_time_;
   ClockFile file_{environment_};
-  // The polls since the reading limit began to be written, if that has not finished.
-  std::optional<int> limit_write_poll_count_;
+  bool is_writing_limit_ = false;
   TimeServer time_server_;
   ServerChangeTracker change_tracker_;
   ServerMonitor server_monitor_;

@@ -8,6 +8,7 @@ import signal
 import struct
 import time
 
+import pytest
 from cassandra import ConsistencyLevel
 
 from support.cluster import ROOT_DIRECTORY, LocalCluster
@@ -58,7 +59,6 @@ def test_cold_start_with_wall_clocks_ahead_expires_no_row(new_cluster: LocalClus
     check_promise(row_counts, [20, 20], "the row counts with wrong and with corrected wall clocks")
 
 
-@mark_open_bug("K18")
 def test_expired_row_does_not_return_after_a_full_disk(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     index, shards = start_four_nodes(cluster)
@@ -80,7 +80,11 @@ def test_expired_row_does_not_return_after_a_full_disk(new_cluster: LocalCluster
 
 
 @mark_open_bug("K14", is_deterministic=False)
-def test_delete_wins_after_a_short_stop_of_the_hardware_clock(new_cluster: LocalCluster) -> None:
+@pytest.mark.parametrize(("delay_seconds", "key_count"), [(0, 40), (0.4, 15)])
+def test_delete_wins_after_a_short_stop_of_the_hardware_clock(
+    new_cluster: LocalCluster, delay_seconds: float, key_count: int
+) -> None:
+    """The stop lasts `delay_seconds` longer, and a second pause delays the replica's answer by more than that."""
     cluster = new_cluster
     index, shards = start_four_nodes(cluster, "reference")
     keys = (key for key in itertools.count() if compute_shard(key) not in shards)
@@ -97,19 +101,24 @@ def test_delete_wins_after_a_short_stop_of_the_hardware_clock(new_cluster: Local
         open_calibrated_client(cluster, index) as stopped_client,
         open_calibrated_client(cluster, 3 - index) as other_client,
     ):
-        for key in itertools.islice(keys, 40):
+        for key in itertools.islice(keys, key_count):
             time.sleep(random.uniform(0.5, 0.7))
             run_statement(cluster, index, make_insert(-1, "value"))
             os.kill(pid, signal.SIGSTOP)
             try:
                 time.sleep(0.005)
                 start_nanos = time.monotonic_ns()
-                time.sleep(random.uniform(0, 0.01))
+                time.sleep(delay_seconds + random.uniform(0, 0.01))
                 insertion = get_outcome(other_client.send_statement(make_insert(key, "old")))
                 deletion = stopped_client.send_statement(make_delete(key))
                 stopped_nanos += time.monotonic_ns() - start_nanos
                 offset[:] = struct.pack("q", stopped_nanos)
             finally:
+                os.kill(pid, signal.SIGCONT)
+            if delay_seconds:
+                time.sleep(0.02)
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(2 * delay_seconds)
                 os.kill(pid, signal.SIGCONT)
             if insertion == get_outcome(deletion) == ACKNOWLEDGED and run_statement(cluster, 1, make_select(key)):
                 lost_keys.append(key)

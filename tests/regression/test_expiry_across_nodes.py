@@ -6,14 +6,13 @@ from cassandra import ConsistencyLevel
 
 from support.cluster import LocalCluster
 from support.item_table import make_insert, make_select, open_calibrated_client, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import get_outcome
 
 ROW_COUNT = 8
 EAST_INDEX, EUROPE_INDEX = 0, 2
 
 
-@mark_open_bug("K141", is_deterministic=False)
 def test_quorum_read_does_not_return_expired_row(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, wan="reference")
     returned_keys = []

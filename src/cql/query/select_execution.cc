@@ -34,6 +34,8 @@ constexpr size_t kReadWorkBytesPerRow = 256;
 constexpr auto kTargetPageDuration = std::chrono::milliseconds(700);
 // For results that cannot be split: aggregates, reads without paging, and the search for a page's first row.
 constexpr auto kMaxPageDuration = std::chrono::seconds(60);
+// The bounds of a node without a clock majority widen without limit, but its reads continue.
+constexpr Duration kMaxClockLead = std::chrono::seconds(1);
 // While other statements hold the node's memory.
 constexpr auto kMemoryPollInterval = std::chrono::milliseconds(10);
 constexpr int kMaxMemoryPollCount = 150;
@@ -65,9 +67,17 @@ class SelectExecution final : public Execution {
     if (skips_metadata_ && get_plan().has_new_result_columns) {
       return fail_execution(make_error(ErrorCode::kUnprepared, "The result columns have changed"));
     }
-    evaluator_.emplace(context_, statements_[0].values, now_micros.value_or(0), !uses_worker_);
+    // Another node may already have reported an expiry up to the upper bound of the cluster time.
+    lead_micros_ =
+        !is_virtual && get_read_level() == replication::ReadLevel::kStrong ? get_clock_lead_micros(*now_micros) : 0;
+    evaluator_.emplace(context_, statements_[0].values, now_micros.value_or(0) + lead_micros_, !uses_worker_);
     run_computation(
         uses_worker_, [this] { evaluator_->record_error(select_sources()); }, [this] { start_reading(); });
+  }
+
+  [[nodiscard]] ClockMicros get_clock_lead_micros(ClockMicros now_micros) const {
+    const Duration lead = context_.database.read_clock_reference().latest - std::chrono::microseconds(now_micros);
+    return std::clamp(lead, Duration::zero(), kMaxClockLead) / std::chrono::microseconds(1);
   }
 
   void start_reading() {
@@ -476,6 +486,16 @@ class SelectExecution final : public Execution {
   }
 
   void send_page(bool has_more_rows) {
+    if (lead_micros_ != 0) {
+      // No later read may evaluate expiry at an earlier time.
+      const std::optional<ClockMicros> now_micros = context_.database.read_clock();
+      if (!now_micros) return wait_for_clock();
+      if (*now_micros < evaluator_->now_micros) {
+        return context_.scheduler.schedule_task(
+            std::chrono::microseconds(evaluator_->now_micros - *now_micros),
+            [self = share_as<SelectExecution>(), has_more_rows] { self->send_page(has_more_rows); });
+      }
+    }
     // The next page probably spans as many sources as this one.
     state_.parallel_read_count = state_.source_index - first_source_index_ + 1;
     finish_execution(QueryResult{.body = builder_->build_body(has_more_rows), .held_bytes = max_held_bytes_});
@@ -512,6 +532,7 @@ class SelectExecution final : public Execution {
   bool is_source_done_ = false;  // The result of add_rows on a worker.
   MonotonicTime start_time_;
   size_t read_source_count_ = 0;  // The sources below this index have returned a result.
+  ClockMicros lead_micros_ = 0;   // Of the evaluation time over the clock reading at the start.
   ClockMicros fence_micros_ = 0;  // See serial::SerialRequest.
 
   MemoryReservation reservation_{context_.memory, &work_};

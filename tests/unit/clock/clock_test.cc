@@ -76,7 +76,16 @@ size_t run_faults(uint64_t seed, PlantedBug planted_bug, bool changes_servers = 
   }
   cluster.start_stopped_nodes();
   for (ClockCluster::Machine& machine : cluster.machines) machine.is_isolated = false;
-  cluster.run_writes(15s);
+  cluster.run_writes(5s);
+  // A cold start waits for the operator if every region's wall clock is over 10 minutes ahead.
+  for (size_t index = 0; index < cluster.machines.size(); ++index) {
+    ClockSynchronizer& synchronizer = cluster.get_synchronizer(index);
+    if (const auto jump = synchronizer.get_status().time_jump) {
+      EXPECT_GT(std::chrono::microseconds(jump->wall_micros - jump->last_known_micros), 10min) << "seed " << seed;
+      synchronizer.confirm_time(jump->wall_micros);
+    }
+  }
+  cluster.run_writes(10s);
   if (planted_bug != PlantedBug::kNone) return cluster.results.order_violation_count;
 
   EXPECT_EQ(cluster.results.reading_violation_count, 0) << "seed " << seed;
