@@ -19,6 +19,9 @@ constexpr size_t kMemoryFactor = 4;
 constexpr uint32_t kMaxTruncationPolls = 10;
 constexpr Duration kTruncationPollInterval = std::chrono::milliseconds(50);
 
+const CachedDescriptor* get_parent(const CachedDescriptor& /*descriptor*/) { return nullptr; }
+const CachedDescriptor* get_parent(const CachedTable& table) { return table.keyspace.get(); }
+
 bool is_reusable(const CachedDescriptor& /*descriptor*/) { return true; }
 bool is_reusable(const CachedTable& table) { return !table.keyspace->is_superseded; }
 
@@ -69,7 +72,7 @@ absl::StatusOr<std::shared_ptr<const Cached>> DescriptorLoader::cache_record(con
   built->cache_key = std::move(cache_key);
   extend_lifetime(*built);
   built->size_bytes += kMemoryFactor * record.value().size();
-  context_.cache.store_descriptor(built, built->size_bytes);
+  context_.cache.store_descriptor(built, built->size_bytes, get_parent(*built));
   return built;
 }
 

@@ -28,6 +28,10 @@ const std::shared_ptr<const Cached>* LoopCache::find_slot(std::vector<std::share
   // The node's cache no longer counts a superseded descriptor, so the slots must not retain many.
   size_t& added_bytes = std::is_same_v<Cached, CachedTable> ? added_table_bytes_ : added_role_bytes_;
   added_bytes += cached->size_bytes;
+  if constexpr (std::is_same_v<Cached, CachedTable>) {
+    const CachedKeyspace* keyspace = cached->keyspace.get();
+    if (std::exchange(counted_keyspace_, keyspace) != keyspace) added_bytes += keyspace->size_bytes;
+  }
   if (added_bytes > kSweepIntervalBytes) {
     added_bytes = 0;
     for (std::shared_ptr<const Cached>& other : slots) {

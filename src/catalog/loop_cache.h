@@ -45,6 +45,7 @@ class LoopCache {
   // Of the descriptors that the slots have received since their last sweep.
   size_t added_table_bytes_ = 0;
   size_t added_role_bytes_ = 0;
+  const void* counted_keyspace_ = nullptr;  // That of the table that was added last.
   std::map<std::string, MonotonicTime, std::less<>> role_use_times_;
 };
 

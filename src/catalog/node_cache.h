@@ -30,8 +30,10 @@ class NodeCache {
   DescriptorPointer find_descriptor(std::string_view cache_key) const;
 
   // Stores `descriptor` unless a later revision is known, in which case it marks `descriptor` as superseded. Evicts
-  // the least recently stored or renewed descriptors beyond the size limit.
-  void store_descriptor(const DescriptorPointer& descriptor, size_t size_bytes);
+  // the least recently stored or renewed descriptors beyond the size limit. `parent` is a descriptor that `descriptor`
+  // retains, if any. Some time after that is superseded, `descriptor` is evicted too.
+  void store_descriptor(const DescriptorPointer& descriptor, size_t size_bytes,
+                        const CachedDescriptor* parent = nullptr);
 
   // Postpones the eviction of a descriptor that is in use.
   void renew_descriptor(std::string_view cache_key);
@@ -43,16 +45,20 @@ class NodeCache {
   struct Entry {
     DescriptorPointer descriptor;
     size_t size_bytes = 0;
+    const CachedDescriptor* parent = nullptr;
   };
   using Entries = std::list<Entry>;
 
-  void replace_entry(const DescriptorPointer& descriptor, size_t size_bytes, bool replaces_equal_revision);
+  void replace_entry(const DescriptorPointer& descriptor, size_t size_bytes, bool replaces_equal_revision,
+                     const CachedDescriptor* parent = nullptr);
+  void release_superseded_parents() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void erase_entry(Entries::iterator entry) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const size_t max_bytes_;
   mutable Mutex mutex_;
   size_t size_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
-  Entries entries_ ABSL_GUARDED_BY(mutex_);  // In eviction order.
+  size_t erased_bytes_ ABSL_GUARDED_BY(mutex_) = 0;  // Since release_superseded_parents.
+  Entries entries_ ABSL_GUARDED_BY(mutex_);          // In eviction order.
   absl::flat_hash_map<std::string_view, Entries::iterator, std::hash<std::string_view>, std::equal_to<>> index_
       ABSL_GUARDED_BY(mutex_);
 };

@@ -1,4 +1,4 @@
-"""Schema statements and table definitions stay within the memory limit (P13.1): K87 and K89."""
+"""Schema statements and table definitions stay within the memory limit (P13.1): K87, K89 and K174."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -62,3 +62,13 @@ def test_catalog_cache_counts_user_types_of_tables(new_cluster: LocalCluster) ->
         for index in range(300):
             client.execute_query(f"CREATE TABLE IF NOT EXISTS heavy.t{index} (k int PRIMARY KEY, v u)")
             client.execute_query(f"SELECT k FROM heavy.t{index} WHERE k = 1")
+
+
+def test_cached_tables_release_old_keyspace_definitions(new_cluster: LocalCluster) -> None:
+    with TenantCluster(new_cluster, 160) as tenants, check_memory_limit(new_cluster, 160):
+        client = tenants.connect_node(0)
+        client.execute_query(CREATE_LARGE_TYPE)
+        for index in range(160):
+            client.execute_query(f"CREATE TABLE IF NOT EXISTS heavy.t{index} (k int PRIMARY KEY)")
+            client.execute_query(f"SELECT k FROM heavy.t{index} WHERE k = 1")
+            client.execute_query(f"CREATE TYPE IF NOT EXISTS heavy.u{index} (a int)")
