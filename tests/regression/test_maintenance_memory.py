@@ -6,16 +6,15 @@ import struct
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from pathlib import Path
 
+import pytest
 from cassandra.murmur3 import murmur3
 
 from support.cluster import REQUEST_TIMEOUT_SECONDS, LocalCluster
 from support.file_damage import flip_byte, read_metric
 from support.large_rows import create_keyspace, execute_with_retries
 from support.memory_watchdog import check_memory_limit
-from support.promises import mark_open_bug
 from support.row_writer import make_value
 from support.split_rows import wait_until_flushed
 from support.waiting import wait_until
@@ -75,17 +74,20 @@ def test_block_repair_of_large_row(new_cluster: LocalCluster) -> None:
             new_cluster.verify_replicas(60)
 
 
-@mark_open_bug("K28", is_deterministic=False)
 def test_concurrent_restore_bodies(new_cluster: LocalCluster) -> None:
     new_cluster.start(memory_mib=MEMORY_MIB)
     body = b" " * (12 << 20) + b"{}"
 
-    def post_body(_: int) -> None:
+    def post_body() -> bool:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         url = new_cluster.nodes[0].admin_url + "/v1/restore/rows"
         request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
-        with suppress(urllib.error.HTTPError):  # The body holds no rows.
+        with pytest.raises(urllib.error.HTTPError):  # The body holds no rows.
             opener.open(request, timeout=REQUEST_TIMEOUT_SECONDS).close()
+        return True
+
+    def post_with_retries(_: int) -> None:
+        wait_until(post_body, "the node reads the body", 120, (OSError,))
 
     with check_memory_limit(new_cluster, MEMORY_MIB), ThreadPoolExecutor(64) as executor:
-        list(executor.map(post_body, range(128)))
+        list(executor.map(post_with_retries, range(128)))

@@ -27,6 +27,10 @@ using boost::system::error_code;
 constexpr size_t kMaxConnectionCount = 256;
 constexpr Duration kTransferTimeout = std::chrono::seconds(10);
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(50);
+// A body above the first size stays in its socket while those of the unanswered requests have reached the second.
+constexpr size_t kUncountedBodyBytes = size_t{64} << 10;
+constexpr size_t kMaxTotalBodyBytes = size_t{16} << 20;
+constexpr Duration kBodyPollInterval = std::chrono::milliseconds(5);
 
 // What the connections of a server share.
 struct ServerState {
@@ -34,6 +38,7 @@ struct ServerState {
   BodyLimiter body_limiter;
   const net::TlsContext* tls_context = nullptr;
   std::atomic<size_t> connection_count = 0;
+  size_t body_bytes = 0;  // Used only on the server's thread.
 };
 
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -70,6 +75,27 @@ class Connection : public std::enable_shared_from_this<Connection> {
     const size_t limit_bytes = state_.body_limiter(request_);
     if (parser_.content_length().value_or(0) > limit_bytes) return handle_request(http::error::body_limit);
     parser_.body_limit(limit_bytes);  // For a chunked body.
+    reserve_body(parser_.chunked() ? limit_bytes : parser_.content_length().value_or(0),
+                 std::chrono::steady_clock::now() + kTransferTimeout);
+  }
+
+  void reserve_body(size_t size_bytes, MonotonicTime deadline) {
+    if (size_bytes <= kUncountedBodyBytes) return receive_body();
+    if (state_.body_bytes < kMaxTotalBodyBytes) {
+      body_bytes_ = size_bytes;
+      state_.body_bytes += size_bytes;
+      stream_.get_tcp_stream().expires_after(kTransferTimeout);
+      return receive_body();
+    }
+    if (std::chrono::steady_clock::now() >= deadline)
+      return write_response({503, "other requests hold the node's memory for request bodies\n"});
+    poll_timer_.expires_after(kBodyPollInterval);
+    poll_timer_.async_wait([self = shared_from_this(), size_bytes, deadline](error_code /*error*/) {
+      self->reserve_body(size_bytes, deadline);
+    });
+  }
+
+  void receive_body() {
     buffer_.reserve(kHttpReadBytes);
     http::async_read(stream_, buffer_, parser_, [self = shared_from_this()](error_code error, size_t /*size_bytes*/) {
       self->handle_request(error);
@@ -88,6 +114,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void write_response(HttpResponse response) {
+    state_.body_bytes -= std::exchange(body_bytes_, 0);
     response_.result(response.status_code);
     response_.set(http::field::content_type, response.content_type);
     response_.set(http::field::cache_control, "no-store");
@@ -106,6 +133,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ServerState& state_;
   std::optional<asio::ssl::context> tls_context_;
   HttpStream stream_;
+  asio::steady_timer poll_timer_{stream_.get_executor()};
+  size_t body_bytes_ = 0;  // This request's part of ServerState::body_bytes.
   boost::beast::flat_buffer buffer_;
   http::request_parser<http::string_body> parser_;
   HttpRequest request_;

@@ -89,6 +89,21 @@ TEST_F(AdmissionControlTest, ReadsCountWithTheSizeOfRecentResponses) {
   EXPECT_EQ(database.read_count, 16);
 }
 
+TEST_F(AdmissionControlTest, LargeWritesOfAnotherTenantStartBesideSlowUnpreparedReads) {
+  heavy_->receive_bytes(encode_inserts("heavy", 1, kLargeBytes));
+  await_frames(*heavy_);
+  const std::string body = encode_query_body("SELECT name FROM heavy.items WHERE id = 1");
+  run_request(*heavy_, Opcode::kQuery, body);
+  database.read_delay = 1s;
+  for (StreamId id = 0; id < 40; ++id) heavy_->receive_bytes(encode_request(id, Opcode::kQuery, body));
+  cluster.run_for(100ms);
+  database.holds_writes = true;
+  light_->receive_bytes(encode_inserts("light", 16, kLargeBytes));
+  cluster.run_for(100ms);
+  EXPECT_EQ(database.held_writes.size(), 7);  // Within half of max_running_bytes.
+  finish_writes(replication::Outcome::kSuccess);
+}
+
 TEST_F(AdmissionControlTest, ScarceMemoryLimitsRunningRequests) {
   service.set_memory_scarce(true);
   EXPECT_EQ(start_large_writes(16), 3);

@@ -1,0 +1,20 @@
+# K121: Without userfaultfd, resident memory can briefly pass the limit
+
+- **State:** open, not reached
+- **Found by:** a test of rows above the memory limit
+- **Test:** `tests/regression/test_spilling_in_sandbox.py::test_row_above_the_memory_limit_is_read_without_userfaultfd`
+- **Known issue:** Before Linux 6.7, or where a sandbox forbids `userfaultfd`, spilled buffers can take resident memory past `memory_limit_mib` for a scheduler tick. The excess is page cache, which the kernel reclaims before it kills a process.
+
+## Symptom
+
+The peak resident memory exceeded the limit (P13.1) while [spilling](memory-limit.md) was developed.
+
+## Cause
+
+Without a `userfaultfd` registration, the kernel maps the pages around each fault, which can be faster than the node unmaps
+them.
+
+## Evidence
+
+The test forbids the system call with a seccomp filter, and reads from a row of 140 MB at a limit of 120 MiB. In two runs it
+did not show the bug: the peaks were at most 89 MiB. The cause remains, so the test is marked as failing by chance.

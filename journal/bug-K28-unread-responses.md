@@ -1,0 +1,36 @@
+# K28: Connections that do not read, and restore bodies, exceed the memory limit
+
+- **State:** partly fixed
+- **Found by:** a model tester of limits
+- **Test:** `tests/regression/test_unread_responses.py::test_unread_pages_are_counted`, `tests/regression/test_unread_responses.py::test_unread_responses_before_login_are_bounded`, `tests/regression/test_maintenance_memory.py::test_concurrent_restore_bodies`
+- **Known issue:** By a reading of the code, drop fences and lifecycle entries have no memory bound; this was never reproduced. Thousands of logged-in connections that do not read can each hold 64 KiB outside every budget.
+
+## Symptom
+
+200 connections that did not read their pages, or 150 that sent `OPTIONS` without a login, took a node past 768 MiB at a
+limit of 512 (P13.1, LIMIT.1). So did concurrent restore requests.
+
+## Cause
+
+The budget exempted each connection's first 4 MiB, and the buffer that was being written to its socket. The admin server had
+a limit for one body, and none for all.
+
+## Fix
+
+A connection's output is reserved in one budget of the node until the kernel has all of it. Large results beyond it get
+`Overloaded`, except that tenants with little unread output keep a fallback share. Before its login, and while its tenant
+fills the budget, a connection is read 1 KiB at a time, and not at all once 1 KiB of responses waits. The admin server leaves
+large bodies in their sockets while it holds 16 MiB of them.
+
+Up to 64 KiB of a logged-in connection's output stay uncounted, and the connection limits bound those. A reading of the code
+also found that drop fences and lifecycle entries have no bound. That was neither reproduced nor changed.
+
+## Cost
+
+A tenant whose slow connections hold 10% of a node's memory in results now gets `Overloaded`, as documented. Restores and
+imports have at most about 16 MiB in flight per node; the effect on their speed was not measured.
+
+## Evidence
+
+Without the fix the first two tests reached 422 and 434 MiB, where spilling held them, and with it 145 and 48. The third
+reached 396 MiB at a limit of 256 on release 0.4, and 105 with the fix. The tester's script held in 3 of 3 runs.
