@@ -17,6 +17,11 @@ constexpr std::array<int, 3> kNeighborDistances = {1, 8, 47};
 // is disputed at once, and each probe needs a new TLS connection.
 constexpr size_t kMaxDisputedDownCount = 12;
 constexpr size_t kMaxDisputedLiveCount = 6;
+constexpr size_t kMaxWitnessesPerRegion = 3;
+// After more unanswered probes, a witness's report is outdated.
+constexpr int kMaxWitnessProbeCount = 3;
+// A node exits after its departure even if its disk is too full for that record. Its peers refuse a later start.
+constexpr Duration kDeparturePersistTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -94,17 +99,54 @@ std::set<NodeId> Membership::take_disputed_members() {
   return selected_ids;
 }
 
+void Membership::select_witnesses() {
+  auto previous_reports = std::exchange(witness_reports_, {});
+  const auto is_down = [](const auto& entry) { return entry.second.is_down; };
+  if (!polls_witnesses_ || std::ranges::none_of(suspicions_, is_down)) return;
+  std::array<size_t, kReplicaCount> witness_counts{};
+  for (const Member& member : record_.members()) {
+    const NodeId node_id{member.node_id()};
+    if (node_id == environment_.node_id || member.state() == Member::DEPARTED || !is_live(node_id)) continue;
+    if (witness_counts[member.region()]++ < kMaxWitnessesPerRegion)
+      witness_reports_[node_id] = std::move(previous_reports[node_id]);
+  }
+}
+
+// Every witness must answer and agree, and one must be in another region than this node.
+bool Membership::is_failure_confirmed(NodeId node_id) const {
+  const Member* own_member = find_member(record_, environment_.node_id);
+  bool has_remote_witness = false;
+  for (const auto& [witness_id, silent_ids] : witness_reports_) {
+    const auto suspicion = suspicions_.find(witness_id);
+    if (!silent_ids.contains(node_id) ||
+        (suspicion != suspicions_.end() && suspicion->second.unanswered_probe_count > kMaxWitnessProbeCount))
+      return false;
+    const Member* witness = find_member(record_, witness_id);
+    has_remote_witness |= witness != nullptr && own_member != nullptr && witness->region() != own_member->region();
+  }
+  return has_remote_witness;
+}
+
+Duration Membership::get_confirmed_downtime(NodeId node_id) const {
+  return !is_live(node_id) && is_failure_confirmed(node_id) ? suspicions_.at(node_id).confirmed_downtime : Duration{};
+}
+
 void Membership::run_round() {
   environment_.scheduler.schedule_task(kRoundInterval, [this] { run_round(); });
   std::set<NodeId> target_ids = select_neighbors();
   target_ids.merge(take_disputed_members());
   bool has_changed = false;
   for (auto& [node_id, suspicion] : suspicions_) {
-    if (suspicion.is_down) continue;
+    if (suspicion.is_down) {
+      if (is_failure_confirmed(node_id)) suspicion.confirmed_downtime += kRoundInterval;
+      continue;
+    }
     suspicion.is_down = suspicion.unanswered_probe_count >= kProbeCountUntilDown;
     has_changed |= suspicion.is_down;
     target_ids.insert(node_id);
   }
+  select_witnesses();
+  for (const auto& [witness_id, silent_ids] : witness_reports_) target_ids.insert(witness_id);
   for (const NodeId node_id : target_ids) {
     if (is_live(node_id)) ++suspicions_[node_id].unanswered_probe_count;
   }
@@ -119,8 +161,7 @@ void Membership::send_gossip(NodeId node_id, bool is_reply, bool includes_record
   gossip.set_is_reply(is_reply);
   if (includes_record) *gossip.mutable_record() = record_;
   for (const auto& [silent_id, suspicion] : suspicions_) {
-    // The first probe may still be in flight.
-    if (suspicion.unanswered_probe_count > 1) gossip.add_silent_node_ids(to_underlying(silent_id));
+    if (suspicion.is_silent()) gossip.add_silent_node_ids(to_underlying(silent_id));
   }
   environment_.transport.send_message({.node_id = node_id, .protocol = Protocol::kGossip}, gossip.SerializeAsString());
 }
@@ -133,14 +174,14 @@ void Membership::handle_message(NodeId sender_id, std::string_view message) {
 
   const bool was_down = !is_live(sender_id);
   suspicions_.erase(sender_id);
-  compare_silent_members(gossip);
+  compare_silent_members(sender_id, gossip);
   if (gossip.has_record()) adopt_record(std::move(*gossip.mutable_record()));
   const bool is_sender_behind = gossip.record_revision() < record_.revision();
   if (!gossip.is_reply() || is_sender_behind) send_gossip(sender_id, /*is_reply=*/true, is_sender_behind);
   if (was_down) environment_.on_change();
 }
 
-void Membership::compare_silent_members(const GossipMessage& gossip) {
+void Membership::compare_silent_members(NodeId sender_id, const GossipMessage& gossip) {
   std::set<NodeId> silent_ids;
   for (const uint32_t node_id : gossip.silent_node_ids()) silent_ids.insert(NodeId{node_id});
   for (const NodeId node_id : silent_ids) {
@@ -151,6 +192,8 @@ void Membership::compare_silent_members(const GossipMessage& gossip) {
   for (const auto& [node_id, suspicion] : suspicions_) {
     if (suspicion.is_down && !silent_ids.contains(node_id)) disputed_ids_.insert(node_id);
   }
+  if (const auto report = witness_reports_.find(sender_id); report != witness_reports_.end())
+    report->second = std::move(silent_ids);
 }
 
 void Membership::adopt_record(ClusterRecord record) {
@@ -163,14 +206,23 @@ void Membership::adopt_record(ClusterRecord record) {
   if (!validate_record(record).ok()) return;
   adopted_revision_ = record.revision();
   std::string bytes = record.SerializeAsString();
-  environment_.persist_record(std::move(bytes), [this, record = std::move(record)]() mutable {
-    record_ = std::move(record);
-    const auto is_former_member = [this](NodeId node_id) { return find_member(record_, node_id) == nullptr; };
-    std::erase_if(suspicions_, [&](const auto& entry) { return is_former_member(entry.first); });
-    std::erase_if(disputed_ids_, is_former_member);
-    environment_.on_change();
-    for (const NodeId node_id : select_neighbors()) send_gossip(node_id, /*is_reply=*/false, /*includes_record=*/false);
-  });
+  if (const Member* member = find_member(record, environment_.node_id);
+      member == nullptr || member->state() == Member::DEPARTED) {
+    environment_.scheduler.schedule_task(kDeparturePersistTimeout,
+                                         [this, record]() mutable { install_record(std::move(record)); });
+  }
+  environment_.persist_record(std::move(bytes),
+                              [this, record = std::move(record)]() mutable { install_record(std::move(record)); });
+}
+
+void Membership::install_record(ClusterRecord record) {
+  if (record.revision() <= record_.revision()) return;
+  record_ = std::move(record);
+  const auto is_former_member = [this](NodeId node_id) { return find_member(record_, node_id) == nullptr; };
+  std::erase_if(suspicions_, [&](const auto& entry) { return is_former_member(entry.first); });
+  std::erase_if(disputed_ids_, is_former_member);
+  environment_.on_change();
+  for (const NodeId node_id : select_neighbors()) send_gossip(node_id, /*is_reply=*/false, /*includes_record=*/false);
 }
 
 }  // namespace tidemark::cluster

@@ -25,7 +25,7 @@ struct MembershipEnvironment {
   Transport& transport;
   // Durably stores the serialized record, then calls the task on this loop. Calls complete in order.
   std::function<void(std::string, Task)> persist_record;
-  // The record (then already durable) or the set of live members has changed. The record may lack this node.
+  // The record or the set of live members has changed. The record is durable unless this node has departed from it.
   std::function<void()> on_change;
   // The cluster has activated a format that this binary does not support. The node must exit with this error.
   std::function<void(const absl::Status&)> on_unsupported_format;
@@ -64,18 +64,31 @@ class Membership {
   // False once `node_id` has left several consecutive probes unanswered. Members count as live at start-up.
   [[nodiscard]] bool is_live(NodeId node_id) const;
 
+  // While this is enabled and a member is down, the node also probes witnesses: a few live members of each region.
+  void set_polls_witnesses(bool polls_witnesses) { polls_witnesses_ = polls_witnesses; }
+
+  // For how long the witnesses have confirmed the current failure of `node_id`. Zero unless they still do.
+  [[nodiscard]] Duration get_confirmed_downtime(NodeId node_id) const;
+
  private:
   struct Suspicion {
     int unanswered_probe_count = 0;
     bool is_down = false;
+    Duration confirmed_downtime{};
+
+    // The first probe may still be in flight.
+    [[nodiscard]] bool is_silent() const { return unanswered_probe_count > 1; }
   };
 
+  void install_record(ClusterRecord record);
   void run_round();
   [[nodiscard]] std::set<NodeId> select_neighbors() const;
   std::set<NodeId> take_disputed_members();
+  void select_witnesses();
+  [[nodiscard]] bool is_failure_confirmed(NodeId node_id) const;
   void send_gossip(NodeId node_id, bool is_reply, bool includes_record);
   void spread_start_notice(const StartNotice& notice);
-  void compare_silent_members(const GossipMessage& gossip);
+  void compare_silent_members(NodeId sender_id, const GossipMessage& gossip);
 
   MembershipEnvironment environment_;
   ClusterRecord record_;
@@ -83,6 +96,9 @@ class Membership {
   std::map<NodeId, Suspicion> suspicions_;  // The members that have not answered since their last probe.
   std::set<NodeId> disputed_ids_;           // Candidates for the probes of the next round.
   std::deque<uint64_t> seen_start_nonces_;
+  bool polls_witnesses_ = false;
+  // For each witness, the members that its latest message named as silent.
+  std::map<NodeId, std::set<NodeId>> witness_reports_;
 };
 
 }  // namespace tidemark::cluster

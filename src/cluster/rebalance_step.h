@@ -10,7 +10,7 @@ namespace tidemark::cluster {
 // What the coordinator knows besides the record. It may be outdated, which costs time or moves but never data.
 struct ClusterObservation {
   std::set<NodeId> down_ids;
-  std::set<NodeId> expired_ids;  // The members that have been down for the replacement delay.
+  std::set<NodeId> expired_ids;  // Witnesses have confirmed their failure for the replacement delay.
   // The move_count under which a target reported that its replica of a shard votes.
   std::map<std::pair<ShardId, NodeId>, uint32_t> ready_moves;
 };

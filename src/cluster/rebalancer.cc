@@ -22,7 +22,9 @@ void Rebalancer::start_rounds() {
     return absl::c_linear_search(shard.incoming_ids(), to_underlying(environment_.node_id));
   });
   if (is_target) environment_.visit_replica_statuses([this](const auto& statuses) { report_ready_moves(statuses); });
-  if (find_coordinator() == environment_.node_id) return propose_step();
+  const bool is_coordinator = find_coordinator() == environment_.node_id;
+  environment_.membership.set_polls_witnesses(is_coordinator);
+  if (is_coordinator) return propose_step();
   down_times_.clear();
 }
 
@@ -77,7 +79,8 @@ ClusterObservation Rebalancer::observe_cluster() {
     if (environment_.membership.is_live(node_id)) continue;
     observation.down_ids.insert(node_id);
     const MonotonicTime down_time = down_times_.try_emplace(node_id, now).first->second;
-    if (delay != Duration::zero() && now - down_time >= delay) observation.expired_ids.insert(node_id);
+    const Duration downtime = std::min(now - down_time, environment_.membership.get_confirmed_downtime(node_id));
+    if (delay != Duration::zero() && downtime >= delay) observation.expired_ids.insert(node_id);
   }
   // When an outage ends, the members are found live one by one. The last one gets a whole delay, too.
   const bool has_member_returned = absl::c_any_of(down_times_, [&](const auto& entry) {
@@ -102,7 +105,12 @@ void Rebalancer::propose_step() {
   const RecordEditor editor = [this, limits, observation = observe_cluster()](ClusterRecord& record) {
     // The observation of a node that has been removed meanwhile is worthless.
     if (check_not_removed(record, environment_.node_id).ok()) {
-      apply_rebalance_step(record, observation, limits);
+      // A proposal may wait until an expired member has returned.
+      ClusterObservation current = observation;
+      std::erase_if(current.expired_ids, [this](NodeId node_id) {
+        return environment_.membership.get_confirmed_downtime(node_id) < environment_.options.replacement_delay;
+      });
+      apply_rebalance_step(record, current, limits);
     }
     return absl::OkStatus();
   };

@@ -37,14 +37,18 @@ void RelayTransport::add_nodes(const Placement& placement) {
 }
 
 bool RelayTransport::send_message(const Route& route, std::string_view message) {
-  const RemoteNode* node = find_remote_node(route.node_id);
+  RemoteNode* node = find_remote_node(route.node_id);
   if (node == nullptr) return environment_.transport.send_message(route, message);
   const auto type = static_cast<MessageType>(message.front());
+  if (type == MessageType::kStatus)
+    own_relay_expiry_time_ = node->status_expiry_time = environment_.scheduler.get_time() + kRelayExpiry;
+  end_obsolete_relays(route.node_id, *node);
   const bool has_own_relay = own_relay_id_ != NodeId{};
   if (!silence_timer_.is_running()) {
     if (is_request(type) && !has_own_relay) {
       silence_timer_.start_timer(std::max(kMinSilenceTimeout, std::ranges::max(round_trips_) + kSilenceMargin));
-    } else if (type == MessageType::kStatus && get_link_status(route.node_id).state == LinkState::kDown) {
+    } else if (is_request(type) ||
+               (type == MessageType::kStatus && get_link_status(route.node_id).state == LinkState::kDown)) {
       silence_timer_.start_timer(kNeighborTimeout);
     }
   }
@@ -87,7 +91,7 @@ bool RelayTransport::handle_envelope(NodeId sender_id, ShardId shard_id, const R
     RemoteNode& node = remote_nodes_[envelope.source_id];
     // The links return one by one. Once a node is heard directly, its messages in flight must not restore the detour.
     if (own_relay_id_ != NodeId{} || node.relay_id != NodeId{} || !is_neighbor(sender_id)) {
-      node = {envelope.source_region, sender_id, environment_.scheduler.get_time()};
+      node = {envelope.source_region, sender_id, environment_.scheduler.get_time(), node.status_expiry_time};
     }
     if (sender_id == own_relay_id_) silence_timer_.cancel_timer();
     return true;
@@ -113,6 +117,22 @@ bool RelayTransport::has_live_relay(const RemoteNode& node) const {
 
 bool RelayTransport::is_neighbor(NodeId node_id) const { return std::ranges::count(neighbor_ids_, node_id) > 0; }
 
+LinkState RelayTransport::get_direct_state(NodeId node_id) const {
+  return environment_.transport.get_link_status(node_id).state;
+}
+
+// The replies to relayed requests are relayed too, so without statuses no direct message would end a relay.
+void RelayTransport::end_obsolete_relays(NodeId node_id, RemoteNode& node) {
+  if (own_relay_id_ == NodeId{} && !has_live_relay(node)) return;
+  if (has_live_relay(node) && get_direct_state(node.relay_id) == LinkState::kDown) node.relay_id = {};
+  const MonotonicTime now = environment_.scheduler.get_time();
+  if (now >= node.status_expiry_time && get_direct_state(node_id) != LinkState::kDown) {
+    if (now >= own_relay_expiry_time_) own_relay_id_ = {};
+    if (own_relay_id_ == NodeId{} && is_neighbor(node.relay_id)) node.relay_id = {};
+  }
+  if (own_relay_id_ != NodeId{} && get_direct_state(own_relay_id_) == LinkState::kDown) select_neighbor();
+}
+
 void RelayTransport::select_neighbor() {
   if (!environment_.format_gate.is_active(format::kFormat3)) return;
   const size_t first_index = own_relay_id_ == NodeId{}
@@ -121,8 +141,9 @@ void RelayTransport::select_neighbor() {
   own_relay_id_ = {};
   for (size_t offset = 0; offset < neighbor_ids_.size() && own_relay_id_ == NodeId{}; ++offset) {
     const NodeId neighbor_id = neighbor_ids_[(first_index + offset) % neighbor_ids_.size()];
-    if (environment_.transport.get_link_status(neighbor_id).state != LinkState::kDown) own_relay_id_ = neighbor_id;
+    if (get_direct_state(neighbor_id) != LinkState::kDown) own_relay_id_ = neighbor_id;
   }
+  own_relay_expiry_time_ = environment_.scheduler.get_time() + kRelayExpiry;
 }
 
 }  // namespace tidemark::replication

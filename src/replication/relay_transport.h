@@ -12,7 +12,7 @@ namespace tidemark::replication {
 
 // Keeps a node that has lost its WAN links in its shards, since format 3. When no other region answers, its replication
 // messages travel through a neighbor, and the recipients answer the same way. Only a status takes both paths, which
-// shows when the direct one works again.
+// shows when the direct one works again. Where no status is sent, as on a loop without replicas, the link's state does.
 class RelayTransport final : public Transport {
  public:
   explicit RelayTransport(const Environment& environment);
@@ -37,18 +37,22 @@ class RelayTransport final : public Transport {
     RegionIndex region = 0;
     NodeId relay_id{};  // Through which its latest message came, if any.
     MonotonicTime relay_time;
+    MonotonicTime status_expiry_time;  // Until then, a recent status to it tests the direct path.
   };
 
   [[nodiscard]] RemoteNode* find_remote_node(NodeId node_id);
   [[nodiscard]] bool has_live_relay(const RemoteNode& node) const;
   [[nodiscard]] bool is_neighbor(NodeId node_id) const;
+  [[nodiscard]] LinkState get_direct_state(NodeId node_id) const;
   void select_neighbor();
+  void end_obsolete_relays(NodeId node_id, RemoteNode& node);
 
   const Environment& environment_;
   absl::flat_hash_map<NodeId, RemoteNode> remote_nodes_;
   std::vector<NodeId> neighbor_ids_;
   std::array<Duration, kReplicaCount> round_trips_{};  // By region.
   NodeId own_relay_id_{};                              // Set while no other region answers directly.
+  MonotonicTime own_relay_expiry_time_;                // Extended by each status.
   Timer silence_timer_;                                // Runs from a request to another region until any answer.
 };
 

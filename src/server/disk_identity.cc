@@ -45,7 +45,7 @@ void remove_oldest_records(const std::string& prefix) {
   }
 }
 
-// The name identifies the node, whichever directory it runs on. A change of BootRecord's layout needs another prefix.
+// The name identifies the node, whichever directory it runs on. Moving a field of BootRecord needs another prefix.
 std::shared_ptr<BootRecord> map_boot_record(const Config& config, uint64_t cluster_id) {
   const std::string prefix = fmt::format("/tidemark-boot1-{}-", geteuid());
   const std::string name = fmt::format(
@@ -77,16 +77,39 @@ uint64_t generate_id() {
   return std::uniform_int_distribution<uint64_t>(uint64_t{1} << 32, UINT64_MAX)(random);
 }
 
-// Changes with the kernel's boot, the mount, and the directory's inode.
-uint64_t compute_directory_id(const std::string& path) {
+// A file system such as ext4 or XFS creates /sys/fs/TYPE/DEVICE at its first mount, and sysfs does not reuse inode
+// numbers. Unlike a mount id, that number is the same in every mount namespace.
+std::optional<uint64_t> find_superblock_id(const struct statx& status) {
+  std::error_code error;
+  const std::filesystem::path device = std::filesystem::read_symlink(
+      fmt::format("/sys/dev/block/{}:{}", status.stx_dev_major, status.stx_dev_minor), error);
+  if (error) return std::nullopt;
+  for (const auto& type : std::filesystem::directory_iterator("/sys/fs", error)) {
+    struct stat entry {};
+    if (stat((type.path() / device.filename()).c_str(), &entry) == 0) return entry.st_ino;
+  }
+  return std::nullopt;
+}
+
+// Returns an id that changes with the kernel's boot, the mount, and the directory's inode. Stores it in `record` if
+// only the mount namespace has changed since the previous process.
+uint64_t update_directory_id(const std::string& path, BootRecord& record) {
   std::string kernel_boot_id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> kernel_boot_id;
   struct statx status {};
   if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME | STATX_MNT_ID, &status) != 0) return generate_id();
   if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
-  return compute_hash(fmt::format("{} {} {}:{} {} {}.{}", kernel_boot_id, status.stx_mnt_id, status.stx_dev_major,
-                                  status.stx_dev_minor, status.stx_ino, status.stx_btime.tv_sec,
-                                  status.stx_btime.tv_nsec));
+  const std::string inode = fmt::format("{}:{} {} {}.{}", status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
+                                        status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+  const uint64_t directory_id = compute_hash(fmt::format("{} {} {}", kernel_boot_id, status.stx_mnt_id, inode));
+  if (const std::optional<uint64_t> superblock_id = find_superblock_id(status)) {
+    const auto hash_file_system = [&](uint64_t id) {
+      return compute_hash(fmt::format("{} {} {} {}", kernel_boot_id, *superblock_id, inode, id));
+    };
+    if (record.file_system_hash == hash_file_system(record.directory_id)) record.directory_id = directory_id;
+    record.file_system_hash = hash_file_system(directory_id);
+  }
+  return directory_id;
 }
 
 }  // namespace
@@ -96,7 +119,7 @@ DiskIdentity::DiskIdentity(const Config& config, uint64_t cluster_id, uint64_t d
     : directory_(directory),
       stop_signal_(stop_signal),
       record_(map_boot_record(config, cluster_id)),
-      evidence_(*record_, compute_directory_id(config.data_directory), disk_id, directory.get_log(0)),
+      evidence_(*record_, update_directory_id(config.data_directory, *record_), disk_id, directory.get_log(0)),
       trusts_earlier_boots_(format::get_required_format(directory.get_manifest()) >= format::kFormat3) {
   if (!trusts_earlier_boots_) std::ranges::fill(record_->is_current, false);
 }

@@ -6,7 +6,7 @@ import time
 from support.cluster import LocalCluster
 from support.faulty_disk import FaultyDisk
 from support.item_table import make_insert, start_item_cluster, try_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.row_writer import SMALL_MEMORY_MIB
 from support.stamped_client import ACKNOWLEDGED
 from support.waiting import wait_until
@@ -21,7 +21,6 @@ def is_healthy(cluster: LocalCluster) -> bool:
     return bool(cluster.read_cluster_status()["health"] == "healthy")
 
 
-@mark_open_bug("K157")
 def test_healthy_cluster_with_link_down_between_time_servers_survives_region_loss(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster, node_count=6)
@@ -38,7 +37,6 @@ def test_healthy_cluster_with_link_down_between_time_servers_survives_region_los
     check_promise(result, ACKNOWLEDGED, "OPS.1: a write after a healthy cluster lost one region")
 
 
-@mark_open_bug("K158", is_deterministic=False)
 def test_cluster_whose_row_stores_refuse_writes_is_not_healthy(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster, memory_mib=SMALL_MEMORY_MIB)

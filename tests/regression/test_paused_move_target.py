@@ -3,9 +3,11 @@
 import os
 import time
 
+import pytest
+
 from support.cluster import LocalCluster
 from support.item_table import find_shard_keys, make_insert, run_statement, start_item_cluster, try_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED
 from support.waiting import wait_until
 
@@ -23,8 +25,8 @@ def count_voting_replicas(cluster: LocalCluster, index: int) -> int:
     return cluster.read_cluster_status()["nodes"][index]["voting_replica_count"]
 
 
-@mark_open_bug("K134", is_deterministic=False)
-def test_source_keeps_vote_after_pause_of_target(new_cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("fault", ["pause", "link to source"])
+def test_source_keeps_vote_after_pause_of_target(new_cluster: LocalCluster, fault: str) -> None:
     cluster = new_cluster
     start_item_cluster(cluster, config={"rebalance.move_mib_per_second": 1, "rebalance.max_moves_per_node": 256})
     keys = find_shard_keys(SHARD, SHARD_MIB)
@@ -37,9 +39,13 @@ def test_source_keeps_vote_after_pause_of_target(new_cluster: LocalCluster) -> N
     cluster.degrade_nodes(TARGET_INDEX, delay=400)
     assert is_replica_voting(cluster, SOURCE_INDEX)
 
-    cluster.pause_nodes(TARGET_INDEX)
-    time.sleep(PAUSE_SECONDS)
-    cluster.resume_nodes(TARGET_INDEX)
+    if fault == "pause":
+        cluster.pause_nodes(TARGET_INDEX)
+        time.sleep(PAUSE_SECONDS)
+        cluster.resume_nodes(TARGET_INDEX)
+    else:
+        cluster.partition_nodes(TARGET_INDEX, peers=(SOURCE_INDEX,))
+        time.sleep(PAUSE_SECONDS)
     time.sleep(5)
     is_east_voting = is_replica_voting(cluster, SOURCE_INDEX) or is_replica_voting(cluster, TARGET_INDEX)
     cluster.kill_nodes(PEER_INDEX)

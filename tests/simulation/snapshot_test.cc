@@ -110,7 +110,7 @@ TEST_F(SnapshotTest, ImportsChunkThatArrivedWhileItsTransferWasNotNeeded) {
   store_holder(state.peers.get_holder(0), *status.mutable_sender());
   status.set_is_joined(true);
   status.set_is_active(true);
-  state.peers.record_status(status);
+  state.peers.record_status(status, context.scheduler.get_time());
   replication::SnapshotReceiver receiver(state);
   bool is_complete = false;
   receiver.on_capacity = [] {};

@@ -4,6 +4,23 @@
 #include <span>
 
 namespace tidemark::replication {
+namespace {
+
+// After a partition, a replica can vouch for the read floor of each neighbor that started this long before it.
+constexpr Duration kIdleProbeInterval = std::chrono::seconds(2);
+
+}  // namespace
+
+void start_peer_probe(ReplicaState& replica) {
+  HostContext& context = replica.context;
+  const RequestId request_id = context.allocate_request_id();
+  replica.read_lease.start_renewal(request_id, replica.peers.get_epoch(), replica.streams.get_logged(),
+                                   context.scheduler.get_time(), Duration{});
+  for (const RegionIndex region : get_other_regions(context.region)) {
+    context.send_message(replica.peers.get_holder(region).node_id, replica.shard_id, MessageType::kProbeRequest,
+                         ProbeRequestMessage{request_id});
+  }
+}
 
 LeaseKeeper::LeaseKeeper(HostContext& context)
     : context_(context), renewal_timer_(context.scheduler, [this] { renew_leases(); }) {
@@ -18,6 +35,12 @@ void LeaseKeeper::handle_tick() {
   }
   // The renewals of an idle loop share their packets with the statuses.
   if (!renewal_timer_.is_running()) renew_leases();
+  if (!context_.format_gate.is_active(format::kFormat3)) return;
+  for (ReplicaState* replica : context_.replicas) {
+    if (replica == nullptr || !replica->lifecycle.is_active()) continue;
+    replica->read_lease.retain_complete_renewal(replica->streams.get_applied());
+    if (replica->read_lease.get_renewal_time() <= now - kIdleProbeInterval) start_peer_probe(*replica);
+  }
 }
 
 void LeaseKeeper::renew_leases() {

@@ -7,6 +7,9 @@
 
 namespace tidemark::replication {
 
+// Starts a renewal that requests no lease, and serves only ReadLease::covers_time.
+void start_peer_probe(ReplicaState& replica);
+
 // Renews the read leases of one loop's replicas, and grants those of their peers. All renewals of a loop start
 // together, so they cost one packet for each peer node. See journal/read-leases.md.
 class LeaseKeeper {

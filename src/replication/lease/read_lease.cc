@@ -35,9 +35,17 @@ bool ReadLease::was_last_renewal_granted() const {
          std::ranges::any_of(renewals_.back().targets, [](const auto& target) { return target.has_value(); });
 }
 
+void ReadLease::retain_complete_renewal(const Vector& applied) {
+  for (const Renewal& renewal : renewals_) {
+    if (renewal.start_time > retained_renewal_.start_time && renewal.is_complete(applied)) retained_renewal_ = renewal;
+  }
+}
+
 bool ReadLease::covers_time(MonotonicTime time, const Vector& applied) const {
-  return std::ranges::any_of(
-      renewals_, [&](const Renewal& renewal) { return renewal.start_time >= time && renewal.is_complete(applied); });
+  const auto is_proof = [&](const Renewal& renewal) {
+    return renewal.start_time >= time && renewal.is_complete(applied);
+  };
+  return is_proof(retained_renewal_) || std::ranges::any_of(renewals_, is_proof);
 }
 
 bool ReadLease::is_valid(MonotonicTime now, const Vector& applied) {

@@ -22,6 +22,9 @@ class ReadLease {
 
   [[nodiscard]] bool is_valid(MonotonicTime now, const Vector& applied);
 
+  // Keeps the latest complete renewal for covers_time, however many unanswered ones follow it.
+  void retain_complete_renewal(const Vector& applied);
+
   // Whether `applied` covers every entry that was committed at `time`. An expired renewal shows that too.
   [[nodiscard]] bool covers_time(MonotonicTime time, const Vector& applied) const;
   [[nodiscard]] bool was_last_renewal_granted() const;
@@ -41,6 +44,7 @@ class ReadLease {
     [[nodiscard]] bool is_complete(const Vector& applied) const;
   };
 
+  Renewal retained_renewal_;
   std::vector<Renewal> renewals_;  // Oldest first.
   MonotonicTime expiry_time_;      // Of the renewals that are known to be complete.
 };

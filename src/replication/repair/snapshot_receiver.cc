@@ -10,6 +10,19 @@ namespace {
 // A snapshot of the local records usually has one small chunk, so only the round trip limits their rate.
 constexpr size_t kLocalSnapshotFactor = 8;
 
+// Whether abandoning a transfer would only lose its progress: `state` reaches no source, and no other replica of the
+// loop could use the transfer's capacity.
+bool is_waiting_for_links(const ReplicaState& state) {
+  for (RegionIndex source = 0; source < kReplicaCount; ++source) {
+    const auto needs_capacity = [source](const ReplicaState* other) {
+      return other != nullptr && other->snapshot_demand.is_requested(source) &&
+             !other->snapshot_demand.has_transfer() && other->can_copy_from(source);
+    };
+    if (state.can_reach_peer(source) || std::ranges::any_of(state.context.replicas, needs_capacity)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 void SnapshotReceiver::start_transfers() {
@@ -227,7 +240,7 @@ void SnapshotReceiver::check_timeouts() {
       }
       const MonotonicTime now = context_.scheduler.get_time();
       if (!context_.is_transfer_lost(transfer->source_holder.node_id, transfer->request_time)) continue;
-      if (!transfer->first_timeout_time) transfer->first_timeout_time = now;
+      if (!transfer->first_timeout_time || is_waiting_for_links(state_)) transfer->first_timeout_time = now;
       if (now - *transfer->first_timeout_time < kSnapshotAbandonTimeout &&
           transfer->source_holder == state_.peers.get_holder(source)) {
         request_chunks(source);  // With the same id, so that a slow reply still counts.

@@ -11,7 +11,7 @@ bool is_peer_active(const ReplicaState& state, RegionIndex region) {
 
 bool are_both_peers_active(const ReplicaState& state) {
   return absl::c_all_of(get_other_regions(state.context.region),
-                        [&state](RegionIndex region) { return is_peer_active(state, region); });
+                        [&state](RegionIndex region) { return state.is_peer_voting(region); });
 }
 
 bool is_voting(const ReplicaState& outdated, RegionIndex region) {
@@ -35,12 +35,10 @@ std::optional<std::string_view> find_displacement(const ReplicaState& state) {
   const uint32_t move_count = assignment.move_counts[region];
   const bool is_assignee = assignment.get_assignee(region) == context.node_id;
   if (own_holder.move_count < move_count) {
-    // A move that was redirected to its own source is a rebuild, because the lost target may have claimed the replica.
-    const bool is_own_source = assignment.is_moving(region) && assignment.placement[region] == context.node_id;
-    if (is_assignee ? has_successor || is_own_source : !assignment.is_moving(region)) return "the replica has moved";
-    // A recovery can keep a copy on a node other than the assigned one. A move to that node ends only with a new copy,
-    // for which the kept one yields once the shard has a quorum without it.
-    if (is_assignee && are_both_peers_active(state)) return "a move targets the node of a copy that a recovery kept";
+    if (is_assignee ? has_successor : !assignment.is_moving(region)) return "the replica has moved";
+    // A move can be redirected to its own source, and a recovery can keep a copy on a node other than the assigned one.
+    // A move to such a node ends only with a new copy, for which the old one yields once both peers vote.
+    if (is_assignee && are_both_peers_active(state)) return "a move targets the node of this copy";
   } else if (has_successor && holder.move_count == move_count && (is_assignee || !assignment.is_moving(region))) {
     return "a recovery kept a copy on a node other than the assigned one";
   }

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMaxFinalRoundDuration = std::chrono::seconds(1);
 // Replaces Options::handover_timeout if the outgoing replica has been unreachable since the move began.
 constexpr Duration kDeadSourceTimeout = std::chrono::milliseconds(500);
+// An outgoing replica that refuses writes for this long, as on a full disk, cannot store the move or its fence either.
+constexpr Duration kOverloadedSourceTimeout = std::chrono::seconds(10);
 // Stands for the source's work, so that round trips far below it do not decide between sources.
 constexpr Duration kSourceDelay = std::chrono::milliseconds(20);
 
@@ -29,7 +31,9 @@ void Join::handle_status(const proto::Status& status) {
       reports_[status.region()].emplace(Report{status, make_holder(status.sender()), make_holders(status.holders()),
                                                recoveries.is_only_copy(status.sender().generation())});
   record_kept_copy(report, recoveries);
+  const MonotonicTime now = context_.scheduler.get_time();
   if (status.region() != own_region_) {
+    peer_contact_time_ = now;
     Vector fork_counts{};
     fork_counts[own_region_] = make_vector(status.fork_counts())[own_region_];
     state_.streams.raise_fork_counts(fork_counts);
@@ -38,7 +42,11 @@ void Join::handle_status(const proto::Status& status) {
   if (!report.status.is_active() || !is_latest_holder(report.sender)) return;
   if (state_.peers.get_holder(own_region_).disk_id == 0) state_.peers.adopt_holder(own_region_, report.sender);
   if (!is_source(own_region_)) return;
-  outgoing_contact_time_ = context_.scheduler.get_time();
+  const bool can_rebuild = std::ranges::all_of(get_other_regions(own_region_), [this](RegionIndex region) {
+    return state_.can_copy_from(region) && state_.peers[region].accepts_entries();
+  });
+  if (!status.is_overloaded() || !can_rebuild) overload_start_time_ = now;
+  if (now - overload_start_time_ < kOverloadedSourceTimeout) outgoing_contact_time_ = now;
   if (std::exchange(outgoing_boot_id_, status.boot_id()) != status.boot_id()) invalidate_handover_snapshot();
 }
 
@@ -95,7 +103,26 @@ void Join::handle_snapshot(RegionIndex source, const CompletedSnapshot& snapshot
   if (std::exchange(is_outgoing_transfer_stale_, false)) fenced_snapshots_[source].reset();
 }
 
+// A claim ends the outgoing replica's vote for good. Its silence is no evidence while this node is stalled or hears no
+// peer either, or while a peer hears it over another link.
+void Join::discount_unconfirmed_silence() {
+  const MonotonicTime now = context_.scheduler.get_time();
+  const Duration elapsed = now - std::exchange(advance_time_, now);
+  if (state_.peers.get_own_holder().generation != 0 || !state_.assignment.is_moving(own_region_)) return;
+  const NodeId outgoing_id = state_.assignment.placement[own_region_];
+  const auto hears_outgoing = [&](RegionIndex region) {
+    return is_source(region) && state_.is_peer_voting(region) &&
+           reports_[region]->holders[own_region_].node_id == outgoing_id &&
+           (reports_[region]->status.voting_peer_mask() & (1U << own_region_)) != 0;
+  };
+  if (std::max(elapsed, now - peer_contact_time_) > state_.get_status_timeout() ||
+      (!context_.is_reachable(outgoing_id) && std::ranges::any_of(get_other_regions(own_region_), hears_outgoing))) {
+    outgoing_contact_time_ = std::min(now, outgoing_contact_time_ + elapsed);
+  }
+}
+
 Join::Step Join::advance_join() {
+  discount_unconfirmed_silence();
   if (!is_outgoing_responsive()) state_.peers.forget_report(own_region_);
   const bool has_claim = state_.peers.get_own_holder().generation != 0;
   if (!has_claim && try_founding()) return Step::kJoined;

@@ -56,6 +56,7 @@ class Join {
   void record_kept_copy(const Report& report, const RecoveryHistory& recoveries);
   [[nodiscard]] bool is_kept_copy_being_merged() const;
   void invalidate_handover_snapshot();
+  void discount_unconfirmed_silence();
   [[nodiscard]] bool try_founding();
   [[nodiscard]] bool is_precopy_running();
   [[nodiscard]] Step advance_claim();
@@ -79,6 +80,9 @@ class Join {
   std::array<std::optional<Report>, kReplicaCount> reports_;
   std::optional<KeptCopy> kept_copy_;
   MonotonicTime outgoing_contact_time_;
+  MonotonicTime overload_start_time_ = outgoing_contact_time_;  // Since when only the outgoing replica refuses writes.
+  MonotonicTime peer_contact_time_ = outgoing_contact_time_;    // Of the latest status from another region.
+  MonotonicTime advance_time_ = outgoing_contact_time_;
   uint32_t outgoing_boot_id_ = 0;
   // The running snapshot of the outgoing replica may have started before the boot `outgoing_boot_id_`.
   bool is_outgoing_transfer_stale_ = false;

@@ -54,13 +54,14 @@ bool PeerSet::adopt_holder(RegionIndex region, const Holder& holder) {
   return true;
 }
 
-void PeerSet::record_status(const proto::Status& status) {
+void PeerSet::record_status(const proto::Status& status, MonotonicTime now) {
   TIDEMARK_CHECK(status.region() < kReplicaCount && make_holder(status.sender()) == holders_[status.region()],
                  "shard={}: node={} is not the holder of region={}", to_underlying(shard_id_),
                  status.sender().node_id(), status.region());
   Peer& peer = peers_[status.region()];
   if (std::exchange(peer.boot_id, status.boot_id()) != status.boot_id()) peer.applied = {};
   raise_vector(peer.applied, make_vector(status.applied()));
+  peer.status_time = now;
   peer.logged = make_vector(status.logged());
   peer.tail_fences = make_vector(status.tail_fences());
   peer.backlog_runs = {};

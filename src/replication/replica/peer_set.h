@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/scheduler.h"
 #include "replication/holder.h"
 #include "replication/replica_phase.h"
 #include "replication/vector.h"
@@ -17,6 +18,7 @@ struct Peer {
   bool has_skipped_own_entries = false;  // A jump of its streams passed over entries that this replica has applied.
   bool has_checked_mark = false;         // Its log contains the disk mark that this replica remembers of it.
   bool is_overloaded = false;
+  MonotonicTime status_time;
   Vector applied{};
   Vector logged{};
   Vector tail_fences{};                                     // Durable when it reported `logged`.
@@ -48,7 +50,7 @@ class PeerSet {
   void mark_durable(const Holders& holders) { durable_holders_ = holders; }
 
   // `status` is from the holder of its region, and was created during this boot.
-  void record_status(const proto::Status& status);
+  void record_status(const proto::Status& status, MonotonicTime now);
   // An entry from the region's holder carried this commit index.
   void record_commit_index(RegionIndex region, Sequence sequence) {
     peers_[region].applied[region] = std::max(peers_[region].applied[region], sequence);

@@ -129,7 +129,7 @@ void PeerTracker::update_peer(NodeId sender_id, const proto::Status& status) {
   }
   const bool was_ready = peer.boot_id == status.boot_id() && peer.accepts_entries();
   if (!peer.is_verified) state_.streams.mark_overdue(make_vector(status.applied()));
-  state_.peers.record_status(status);
+  state_.peers.record_status(status, context_.scheduler.get_time());
   if (peer.is_verified && region != context_.region) state_.streams.confirm_entries(peer.logged);
   if (peer.is_verified && state_.recoveries.mark_replicated(state_.peers.get_own_holder().generation))
     state_.log_state([] {});
@@ -209,6 +209,9 @@ void PeerTracker::send_status(NodeId recipient_id, bool is_reply_requested) {
   state_.recoveries.store_recoveries(*status.mutable_recoveries());
   status.set_has_skipped_recipient_entries(state_.streams.has_skipped(contact.applied));
   status.set_is_overloaded(context_.is_disk_overloaded());
+  for (const RegionIndex region : get_other_regions(context_.region)) {
+    if (state_.is_peer_voting(region)) status.set_voting_peer_mask(status.voting_peer_mask() | (1U << region));
+  }
   Holders holders = state_.peers.get_durable_holders();
   if (omits_successor()) holders[context_.region] = state_.peers.get_own_holder();
   const bool may_send_holders = contact.tolerates_holders || context_.format_gate.is_active(format::kFormat3);

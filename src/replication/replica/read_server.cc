@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "replication/lease/lease_keeper.h"
+
 namespace tidemark::replication {
 namespace {
 
@@ -44,13 +46,7 @@ void ReadServer::handle_read(NodeId sender_id, ReadRequestMessage read) {
 // One probe serves all coordinators that started before it, none of which then connects to another region.
 void ReadServer::probe_peers(MonotonicTime floor_time, MonotonicTime now) {
   check_again_after(kProbePollInterval);
-  if (state_.read_lease.get_renewal_time() >= std::max(floor_time, now - kProbeTimeout)) return;
-  const RequestId request_id = context_.allocate_request_id();
-  state_.read_lease.start_renewal(request_id, state_.peers.get_epoch(), state_.streams.get_logged(), now, Duration{});
-  for (const RegionIndex region : get_other_regions(context_.region)) {
-    context_.send_message(state_.peers.get_holder(region).node_id, state_.shard_id, MessageType::kProbeRequest,
-                          ProbeRequestMessage{request_id});
-  }
+  if (state_.read_lease.get_renewal_time() < std::max(floor_time, now - kProbeTimeout)) start_peer_probe(state_);
 }
 
 void ReadServer::check_again_after(Duration delay) {

@@ -73,6 +73,12 @@ bool ReplicaState::can_reach_peer(RegionIndex peer_region) const {
   return peers[peer_region].is_verified && context.is_reachable(peers.get_holder(peer_region).node_id);
 }
 
+bool ReplicaState::is_peer_voting(RegionIndex peer_region) const {
+  const Peer& peer = peers[peer_region];
+  return peer.phase == ReplicaPhase::kActive && can_reach_peer(peer_region) &&
+         context.scheduler.get_time() - peer.status_time <= get_status_timeout();
+}
+
 bool ReplicaState::is_outgoing() const {
   const RegionIndex region = context.region;
   return assignment.is_moving(region) && (peers.get_own_holder().move_count < assignment.move_counts[region] ||

@@ -37,6 +37,9 @@ class ReplicaState {
 
   // Whether entries may be exchanged with that region's replica.
   [[nodiscard]] bool can_reach_peer(RegionIndex peer_region) const;
+  // Whether that region's replica is reachable, and has reported within get_status_timeout that it votes.
+  [[nodiscard]] bool is_peer_voting(RegionIndex peer_region) const;
+  [[nodiscard]] Duration get_status_timeout() const { return 3 * context.options.status_interval; }
   // Whether that region's replica can serve a snapshot.
   [[nodiscard]] bool can_copy_from(RegionIndex source) const {
     return peers[source].is_active && can_reach_peer(source);

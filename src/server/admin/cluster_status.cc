@@ -9,6 +9,7 @@
 #include <set>
 
 #include "cluster/move_planner.h"
+#include "server/status/clock_quorum.h"
 #include "server/status/diagnosis.h"
 #include "server/status/stop_check.h"
 #include "server/status/traffic.h"
@@ -38,6 +39,7 @@ void copy_report(const NodeReport& report, bool is_node_isolated, NodeStatus& no
   node.set_required_format(report.required_format());
   node.set_is_journal_damaged(report.is_journal_damaged());
   node.set_is_disk_renewing(report.is_disk_renewing());
+  node.set_is_time_service_failing(report.is_time_service_failing());
 }
 
 void add_nodes(const cluster::ClusterRecord& record, const std::vector<absl::StatusOr<NodeReport>>& reports,
@@ -125,6 +127,13 @@ void add_down_links(const ReportIndex& index, ClusterStatus& status) {
       }
     }
   }
+  for (const NodeStatus& server : status.nodes()) {
+    if (!server.is_time_server()) continue;
+    for (const NodeStatus& node : status.nodes()) {
+      if (node.node_id() != server.node_id() && (node.is_time_server() || node.region() == server.region()))
+        links.emplace(std::min(server.node_id(), node.node_id()), std::max(server.node_id(), node.node_id()));
+    }
+  }
   for (const auto& [lower_id, higher_id] : links) {
     const bool are_running = index.find_report(lower_id) != nullptr && index.find_report(higher_id) != nullptr;
     if (!are_running || index.are_connected(lower_id, higher_id)) continue;
@@ -133,15 +142,6 @@ void add_down_links(const ReportIndex& index, ClusterStatus& status) {
     link.set_higher_node_id(higher_id);
     link.set_has_isolated_end(index.is_isolated(lower_id) || index.is_isolated(higher_id));
   }
-}
-
-// Every write needs a majority of the time servers.
-int count_spare_time_servers(const cluster::ClusterRecord& record, const ClusterStatus& status) {
-  const auto is_counted = [](const NodeStatus& node) {
-    return node.is_time_server() && node.has_clock_uncertainty_micros() && node.state() != kIsolatedState;
-  };
-  return static_cast<int>(absl::c_count_if(status.nodes(), is_counted)) -
-         (record.time_servers().node_ids_size() / 2 + 1);
 }
 
 // A node that is down reports nothing. It blocks no rollback, which may be what lets it start.
@@ -199,7 +199,7 @@ ClusterStatus summarize_cluster(const cluster::ClusterRecord& record, NodeId rep
   add_shards(index, status);
   add_down_links(index, status);
   status.set_tolerated_failure_count(
-      std::min(status.tolerated_failure_count(), count_spare_time_servers(record, status)));
+      std::min(status.tolerated_failure_count(), count_tolerated_clock_failures(record, index, status)));
 
   const auto is_live = [&index](NodeId node_id) { return index.find_report(to_underlying(node_id)) != nullptr; };
   status.set_running_move_count(cluster::count_running_moves(record));

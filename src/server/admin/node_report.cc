@@ -32,6 +32,17 @@ void add_clock(const clock::VersionClock& clock, NodeReport& report) {
                                        1e6);
 }
 
+bool refuses_writes(const NodeHandles& node) {
+  lifecycle::DataDirectory& directory = node.data_directory;
+  for (size_t index = 0; index < node.loops.size(); ++index) {
+    const auto is_overloaded = [&] {
+      return directory.get_log(index).is_overloaded() || directory.get_replica_store(index).is_overloaded();
+    };
+    if (call_on_loop(node.loops[index].loop, is_overloaded)) return true;
+  }
+  return false;
+}
+
 std::string describe_waiting_replicas(const NodeReport& report) {
   size_t waiting_count = 0;
   std::set<std::string_view> phases;
@@ -93,10 +104,10 @@ NodeReport collect_node_report(const NodeHandles& node) {
   if (const auto time = node.security.get_certificate_expiry_time())
     report.set_certificate_expiry_time(static_cast<double>(*time));
   report.set_damaged_range_count(node.data_directory.get_row_store().get_statistics().damaged_range_count);
+  report.set_is_log_overloaded(refuses_writes(node));
   add_clock(node.clock, report);
   const bool is_clock_ready = call_on_loop(node.loops.front().loop, [&] {
     report.set_cluster_id(node.membership.get_record().cluster_id());
-    report.set_is_log_overloaded(node.data_directory.get_log(0).is_overloaded());
     report.set_is_log_damaged(node.data_directory.get_log(0).has_damage());
     for (const cluster::Member& member : node.membership.get_record().members()) {
       if (!node.membership.is_live(NodeId{member.node_id()})) report.add_silent_node_ids(member.node_id());

@@ -99,7 +99,12 @@ void add_problems(ClusterStatus& status) {
     return has_frequent_failures(node.traffic()) ? describe_failures(node.traffic()) : "";
   });
   add_node_problems(status, "Disk full or too slow", [](const NodeStatus& node) -> std::string {
-    return node.is_log_overloaded() ? "its log refuses writes" : "";
+    return node.is_log_overloaded() ? "its log or row store refuses writes" : "";
+  });
+  add_node_problems(status, "Failing time server", [](const NodeStatus& node) -> std::string {
+    return node.is_time_server() && node.is_time_service_failing() && node.state() == kServingState
+               ? "its leases lapse; check its disk"
+               : "";
   });
   add_node_problems(status, "Damaged data", [](const NodeStatus& node) {
     return node.damaged_range_count() > 0

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "replication/vector.h"
+#include "server/status/clock_quorum.h"
 #include "server/status/node_states.h"
 #include "server/status/traffic.h"
 
@@ -57,7 +58,7 @@ void check_time_servers(const google::protobuf::RepeatedField<uint32_t>& server_
     if (observer->state() != kServingState) continue;
     std::vector<NodeStatus*> servers;
     for (const uint32_t server_id : server_ids) {
-      if (index.are_connected(observer_id, server_id) && nodes.at(server_id)->has_clock_uncertainty_micros()) {
+      if (grants_leases_to(*nodes.at(server_id), observer_id, index)) {
         servers.push_back(nodes.at(server_id));
       }
     }

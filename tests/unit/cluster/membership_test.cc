@@ -112,6 +112,21 @@ TEST(MembershipTest, EveryNodeDetectsFailureAndReturn) {
   }
 }
 
+TEST(MembershipTest, WitnessesConfirmOnlyFailureThatTheyObserve) {
+  for (const uint32_t node_count : {3, 9, 30}) {
+    GossipCluster cluster(node_count);
+    Membership& coordinator = cluster.nodes[0]->membership;
+    coordinator.set_polls_witnesses(true);
+    cluster.network.set_blocked(NodeId{2}, NodeId{1}, true);
+    cluster.simulator.run_for(120s);
+    ASSERT_FALSE(coordinator.is_live(NodeId{2}));
+    cluster.stop_node(1);
+    const auto is_expired = [&] { return coordinator.get_confirmed_downtime(NodeId{2}) >= 60s; };
+    EXPECT_FALSE(cluster.simulator.run_until(is_expired, 40s)) << node_count;
+    EXPECT_TRUE(cluster.simulator.run_until(is_expired, 50s)) << node_count;
+  }
+}
+
 TEST(MembershipTest, DetectsLossOfConsecutiveThirdOfNodes) {
   GossipCluster cluster(150);
   for (size_t index = 50; index < 100; ++index) cluster.stop_node(index);

@@ -91,6 +91,23 @@ TEST(ClusterStatusTest, NodeCannotStopIfTimeServersWouldLoseMajority) {
   EXPECT_TRUE(status.nodes(9).can_stop());
 }
 
+TEST(ClusterStatusTest, FailingTimeServerCountsTowardNoMajority) {
+  Reports cluster(3);
+  cluster.reports[2]->set_is_time_service_failing(true);
+  const ClusterStatus status = cluster.get_status();
+  EXPECT_EQ(status.health(), kDegraded);
+  EXPECT_THAT(status.problems(), testing::ElementsAre(HasSubstr("Failing time server: node 3")));
+  EXPECT_FALSE(status.nodes(1).can_stop());
+  EXPECT_TRUE(status.nodes(2).can_stop());
+}
+
+TEST(ClusterStatusTest, DownLinkBetweenTimeServersDegradesCluster) {
+  Reports cluster(6);
+  cluster.reports[0]->add_silent_node_ids(4);
+  EXPECT_EQ(cluster.get_status().health(), kDegraded);
+  EXPECT_THAT(cluster.get_status().problems(), testing::ElementsAre(HasSubstr("nodes 1-4")));
+}
+
 TEST(ClusterStatusTest, IsolatedNodeDoesNotVote) {
   Reports cluster(3);
   cluster.reports[0]->add_silent_node_ids(2);

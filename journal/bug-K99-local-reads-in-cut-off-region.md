@@ -1,0 +1,32 @@
+# K99: LOCAL_ONE reads fail in a region that is cut off
+
+- **State:** partly fixed
+- **Found by:** model testers of replication and of client histories
+- **Test:** `tests/regression/test_cut_off_region_reads.py`
+- **Known issue:** Until an upgrade from 0.3 is finalized, `LOCAL_ONE` reads in a cut-off region fail for shards that their node neither holds nor has read since its start. Token-aware drivers avoid this.
+
+## Symptom
+
+In a cut-off region, half of the point reads and all scans through one node got `Unavailable`. That breaks P5.3.
+
+## Cause
+
+A node's first read of a shard needs proof that the replica holds all that the node's previous boot returned: a probe of a
+peer that began after the boot. An idle replica had none, and the unanswered probes of the partition evicted those of a busy
+one.
+
+## Fix
+
+A replica keeps its latest complete probe, and probes its peers if it has not done so for 2 s. Restoring the floors of all
+shards at each start was rejected: it would connect every node to every other node of its region.
+
+Before format 3, a node cannot leave the probe to the replica, so that part is open. A node that starts during the partition,
+or up to about 3 s before it, still refuses these reads, since nothing proves that they would not go back (P5.1).
+
+## Cost
+
+Two small requests and replies per idle replica every 2 s, on existing connections.
+
+## Evidence
+
+Both cases of the newest format failed without the fix and pass with it.
