@@ -247,3 +247,35 @@ All 24 cases of these tests fail with `TIDEMARK_BINARY=build/releases/0.3/tidema
 | A stale schema | `test_change_reaches_a_node_whose_catalog_replica_restarted` |
 | Dropped schema events | `test_driver_learns_of_every_table_of_a_burst` |
 | Routing to an added node | `test_running_drivers_route_to_added_nodes` |
+
+## The third design
+
+Both earlier designs guessed whether a timestamp was old because of a delay or a wrong clock, and acknowledged on the guess. Each
+rule had a counterexample (K1 to K4, K59, K60). Release 0.5 separates the two promises:
+
+- P9 rests on the version, which is the timestamp plus a constant that all nodes share.
+- P6 rests on the arrival alone. Either the version is above the upper bound at the arrival, or a search shows that no write in
+  between conflicts. A wrong estimate of the client's clock can cost a refusal, but no longer an acknowledged write.
+
+The windows, the loss rate, the burst detector, the recognition of speculation and the evidence of later requests are deleted.
+
+| Option | Result |
+| --- | --- |
+| Each node's own half uncertainty as the lead | Regions differ by 10 ms, and a slow node by far more (K59). |
+| One lead of 100 ms for every cluster | Simplest, but doubles the wait on one machine. |
+| A lead of a few milliseconds without a WAN | Not built: stalls of 5 to 20 ms are normal, and each could refuse a write to a hot key. |
+| **50, 100 or 150 ms, as the median of the time servers' proposals** | Chosen. Requests of up to 50 ms need no search, as before. |
+| Keep the evidence of a later timely request | Its bytes are those of a clock that steps back and returns (K4). |
+
+The `driver` scenario, with short forward steps restored, rejected these parts of the first implementation:
+
+| Part | Failure | Now |
+| --- | --- | --- |
+| Ignore requests before the node's first synchronization | The first measured request of a wrong clock was a held one. | The first one is measured later. |
+| Date a clock that stands still by arrival | Two close timestamps, of which the second is held for seconds, look the same. | Such a clock is refused. |
+| Follow every decrease of the wall offset, because a low version is checked | The search cannot see an earlier attempt in flight, which then wins. | Only jumps of the cluster time are followed. |
+| Cap the version of a request that waited across such a jump | The same, in seed 5003. | It is refused. |
+| Leave the older reference only after a second | The same, in seed 9146. | The first timely request decides. |
+
+A late write keeps the version of its timestamp. The write of a client that is behind can therefore still lose to an unacknowledged
+one that started up to that lag earlier, and the audit keeps its allowance for the versions of erratic clocks.

@@ -45,14 +45,18 @@ RequestStart ClientClock::estimate_start(int64_t timestamp_micros, MonotonicTime
       offset_ = min_offset;
     }
   } else if (source_ == Source::kMeasurement) {
+    follow_wall_offset(sample, reference.wall_offset);
     offset_ += std::min((arrival_time - previous_.arrival_time) / kDriftDivisor, kMaxDriftPerRequest);
     if (offset_ > sample.max_offset) select_offset(sample, reference.wall_offset, kMinClockLag);
   } else {
-    if (source_ == Source::kWallClock) follow_wall_offset(sample, reference.wall_offset);
-    if (!sample.allows_offset(offset_)) select_offset(sample, reference.wall_offset, kMinClockLag);
+    follow_wall_offset(sample, reference.wall_offset);
+    const bool is_first_timely = !has_timely_request_ && sample.is_timely(reference.wall_offset);
+    if (is_first_timely || !sample.allows_offset(offset_)) select_offset(sample, reference.wall_offset, kMinClockLag);
   }
   recalibrate_after_step(sample, reference.wall_offset);
   previous_ = sample;
+  previous_wall_offset_ = reference.wall_offset;
+  has_timely_request_ = has_timely_request_ || sample.is_timely(offset_);
   return {arrival_time - std::max(sample.offset - offset_, 0ns), to_clock_micros(timestamp + offset_), arrival_time};
 }
 
@@ -76,13 +80,14 @@ void ClientClock::select_offset(const Sample& sample, Duration wall_offset, Dura
 // A jump of the wall offset is followed only if the cluster time has made it, rather than the servers' wall clocks.
 void ClientClock::follow_wall_offset(const Sample& sample, Duration wall_offset) {
   const Duration elapsed = sample.arrival_time - previous_.arrival_time;
-  const Duration change = wall_offset - offset_;
+  const Duration change = wall_offset - previous_wall_offset_;
   const Duration cluster_change =
       (sample.timestamp + sample.offset) - (previous_.timestamp + previous_.offset) - elapsed;
-  if (std::chrono::abs(change) <= kMaxSynchronizationError + elapsed / kDriftDivisor ||
-      std::chrono::abs(change - cluster_change) < std::chrono::abs(cluster_change)) {
-    offset_ = wall_offset;
-  } else {
+  if (std::chrono::abs(change) <= kMaxSynchronizationError + elapsed / kDriftDivisor) {
+    if (source_ == Source::kWallClock) offset_ = wall_offset;
+  } else if (std::chrono::abs(change - cluster_change) < std::chrono::abs(cluster_change)) {
+    offset_ += change;
+  } else if (source_ == Source::kWallClock) {
     source_ = Source::kClusterTime;
   }
 }

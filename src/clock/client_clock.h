@@ -85,6 +85,8 @@ class ClientClock {
   Source source_ = Source::kNone;
   Duration offset_{};
   Sample previous_;
+  Duration previous_wall_offset_{};
+  bool has_timely_request_ = false;
   std::optional<Series> series_;
 };
 

@@ -199,18 +199,21 @@ std::optional<AssignedVersion> VersionAssigner::assign_version(RequestStart star
 AssignedVersion VersionAssigner::assign_client_version(RequestStart start, ClockMicros min_micros, ClockMicros latest,
                                                        MonotonicTime now) {
   constexpr std::chrono::microseconds kMicrosecond(1);
+  constexpr ClockMicros kToleranceMicros = kMaxSynchronizationError / kMicrosecond;
   const MonotonicTime continuity_start = clock_.get_continuity_start();
   // During a gap in the bounds, the cluster time may have stood still.
   const MonotonicTime arrival_time = std::min(std::max(start.arrival_time, continuity_start), now);
   const ClockMicros max_visible_micros = latest - get_min_advance_micros(now - arrival_time);
-  ClockMicros max_start_micros = max_visible_micros;
-  // It may also have jumped. The version of an older request is never written.
+  // The version of an older request is never written.
   if (start.time < continuity_start && now - start.time <= kMaxWriteAge) [[unlikely]] {
-    const std::optional<ClockMicros> extrapolated_micros = clock_.extrapolate_across_gap(start.time);
-    if (!extrapolated_micros) return AssignedVersion{.is_dated = false};
-    max_start_micros = std::min(max_start_micros, *extrapolated_micros);
+    // If the cluster time has jumped, other nodes may have dated later requests by the time before the jump, and
+    // earlier ones by the time after it.
+    const std::optional<ClockMicros> extrapolated_micros = clock_.extrapolate_across_gap(now);
+    if (!extrapolated_micros || clock_.get_bounds().get_earliest(now) > *extrapolated_micros + kToleranceMicros) {
+      return AssignedVersion{.is_dated = false};
+    }
   }
-  start.micros = std::min<ClockMicros>(start.micros, max_start_micros + kMaxSynchronizationError / kMicrosecond);
+  start.micros = std::min(start.micros, max_visible_micros + kToleranceMicros);
   const ClockMicros version_micros =
       std::max<ClockMicros>(start.micros + clock_.get_version_lead() / kMicrosecond, min_micros);
   const uint32_t counter =

@@ -147,8 +147,8 @@ void Execution::wait_for_clock() {
   if (context_.database.assign_current_version() && context_.database.read_clock() && !work_.get_version()) {
     return fail_execution(
         make_unavailable_error(consistency_,
-                               "The request was stamped before this node started, so the node cannot order it and did "
-                               "not execute it. It was delayed, or the client's clock is behind"));
+                               "The request was stamped before this node started or the cluster time jumped, so the "
+                               "node did not execute it. It was delayed, or the client's clock is behind"));
   }
   if (++clock_wait_count_ > kMaxClockWaitCount) {
     return fail_execution(make_unavailable_error(consistency_, "The node's clock is not synchronized with its peers"));

@@ -105,6 +105,19 @@ TEST_F(ClientClockTest, FollowsJumpOfTheClusterTime) {
   }
 }
 
+TEST_F(ClientClockTest, WrongClockFollowsJumpOfTheClusterTime) {
+  client_error_ = 1h;
+  measure_start_error(0s);
+  cluster_error_ = 1s;
+  EXPECT_LE(std::chrono::abs(measure_start_error(0s)), 1ms);
+}
+
+TEST_F(ClientClockTest, FirstTimelyRequestDecidesBetweenTheReferences) {
+  cluster_error_ = 1s;
+  EXPECT_EQ(measure_start_error(300ms), -1s);
+  EXPECT_EQ(measure_start_error(0s), 0s);
+}
+
 TEST_F(ClientClockTest, FollowsClusterTimeThatSlewsTowardTheWallClocks) {
   for (cluster_error_ = 2s; cluster_error_ > 0s; cluster_error_ -= 100ms) {
     EXPECT_EQ(measure_start_error(30ms, 1000s), 0s);

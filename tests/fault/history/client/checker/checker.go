@@ -47,8 +47,10 @@ type checker struct {
 	// writeTimes holds the WRITETIME of each write that a read returned.
 	writeTimes map[*history.Operation]int64
 	// readTimes holds the end of the first read that returned each write.
-	readTimes  map[*history.Operation]int64
-	violations []Violation
+	readTimes map[*history.Operation]int64
+	// wallClockFaultTime is the start of the first fault that changed a node's wall clock.
+	wallClockFaultTime int64
+	violations         []Violation
 }
 
 func (c *checker) reportViolation(rule Rule, cell string, operations ...*history.Operation) {
@@ -75,10 +77,10 @@ func (c *checker) getSettledTime(write *history.Operation) int64 {
 	return times[0]
 }
 
-// mayBeBackdated reports whether write had a timestamp, which a wrong clock of its client or its node makes look old. P6
-// then orders it only against conflicting writes.
-func mayBeBackdated(write *history.Operation) bool {
-	return write.HasFaultyClock || len(write.Attempts) > 0
+// mayBeBackdated reports whether write had a timestamp that a wrong clock of its client or of the time servers can make
+// look old. P6 then orders it only against conflicting writes.
+func (c *checker) mayBeBackdated(write *history.Operation) bool {
+	return write.HasFaultyClock || len(write.Attempts) > 0 && write.Attempts[0].End >= c.wallClockFaultTime
 }
 
 // isOlder reports whether second certainly wins over first.
@@ -134,7 +136,7 @@ func (c *checker) checkVersionOrder(operations []*history.Operation) {
 	var newest *history.Operation
 	for _, event := range sortEvents(timedWrites, c.getSettledTime) {
 		write := event.operation
-		if !event.isEnd && !mayBeBackdated(write) && c.writeTimes[write] < c.writeTimes[newest] {
+		if !event.isEnd && !c.mayBeBackdated(write) && c.writeTimes[write] < c.writeTimes[newest] {
 			c.reportViolation(VersionOrder, "", write, newest)
 		}
 		if event.isEnd && c.writeTimes[write] > c.writeTimes[newest] {
@@ -161,8 +163,12 @@ func (c *checker) checkConvergence(operations []*history.Operation) {
 // CheckHistory returns all violations, ordered by the start of their first operation.
 func CheckHistory(operations []*history.Operation) []Violation {
 	c := &checker{writes: map[int64]*history.Operation{},
-		writeTimes: map[*history.Operation]int64{}, readTimes: map[*history.Operation]int64{}}
+		writeTimes: map[*history.Operation]int64{}, readTimes: map[*history.Operation]int64{},
+		wallClockFaultTime: math.MaxInt64}
 	for _, operation := range operations {
+		if operation.Kind == history.NoteKind && strings.Contains(operation.Message, "clock") && operation.Start < c.wallClockFaultTime {
+			c.wallClockFaultTime = operation.Start
+		}
 		if operation.IsWrite() {
 			c.writes[operation.ID] = operation
 		}

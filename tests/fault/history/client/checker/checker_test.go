@@ -86,6 +86,11 @@ func TestCheckHistory(t *testing.T) {
 			h[13].Cells["2.a"] = history.Cell{WriteID: 12, WriteTime: 1}
 			h[14].Cells = h[13].Cells
 		}, VersionOrder, 12},
+		{"version of a driver with a correct clock goes back", func(h []*operation) {
+			h[12].Attempts = []*history.Attempt{{StampTime: h[12].Start}}
+			h[13].Cells["2.a"] = history.Cell{WriteID: 12, WriteTime: 1}
+			h[14].Cells = h[13].Cells
+		}, VersionOrder, 12},
 		{"write after a read loses", func(h []*operation) {
 			h[1].Outcome, h[5].Cells = history.Unknown, h[3].Cells
 		}, LostWrite, 5},

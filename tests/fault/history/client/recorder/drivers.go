@@ -57,8 +57,7 @@ func (r *Recorder) startDrivers(target *node) {
 	var clockError atomic.Int64
 	r.startWorkers(target, 2, 40*time.Millisecond, func(target *node) {
 		if rand.Intn(100) == 0 {
-			// Forward steps are long: one that just undoes a backward step looks like the end of a delay.
-			maxStep := []time.Duration{-200 * time.Millisecond, -5 * time.Second, -time.Hour, time.Hour}[rand.Intn(4)]
+			maxStep := []time.Duration{-200 * time.Millisecond, -5 * time.Second, -time.Hour, 200 * time.Millisecond, 5 * time.Second, time.Hour}[rand.Intn(6)]
 			clockError.Add(int64(rand.Float64() * float64(maxStep)))
 		}
 		var requestError time.Duration

@@ -1,0 +1,23 @@
+# K133: A stalled write to a contended cell is refused without a fault
+
+- **State:** impossible
+- **Found by:** the busy clients test
+- **Test:** `tests/regression/test_write_order.py::test_stalled_write_to_contended_cell_succeeds`
+- **Known issue:** If a client stalls for over 50 ms between stamping and sending a write, and a newer write of the same cell overtakes it, it can get `WriteTimeout`, without effect, on a healthy cluster. Execute it again.
+
+## Symptom
+
+Saturated clients on 20 keys had 44 of 50,503 writes refused.
+
+## Fix
+
+None exists beside that of K4. Execution 1: the client stalls for 0.3 s after stamping. Execution 2: its clock steps
+back by 0.3 s, it stamps and sends at once, and the clock returns. The bytes and arrival times are equal, and a write
+that was acknowledged in between must win in the first and lose in the second. A longer version lead would only move the
+limit.
+
+## Evidence
+
+`fault.write_pairs.busy_clients`, 15 s per case, with and without the WAN, at a load average of about 80: no refusal
+among 510,322 single writes of processes, threads and bursts on 20 keys, and 24 among 3,122 overlapping logged batches
+of 1 MB.

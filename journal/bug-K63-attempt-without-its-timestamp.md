@@ -1,0 +1,26 @@
+# K63: An attempt without its original timestamp undoes a later delete
+
+- **State:** impossible
+- **Found by:** a model tester of write order
+- **Test:** `tests/regression/test_write_order.py::test_attempt_without_its_original_timestamp_loses`
+- **Known issue:** A delayed attempt without a timestamp (the Rust driver's default), or one that its driver stamps after the application's next write, can undo that write. Give all attempts of a call one timestamp.
+
+## Symptom
+
+A deleted row returns (P9.2).
+
+## Cause
+
+Nothing in the request says when its call started.
+
+## Fix
+
+None exists. Execution 1: a client sends an `INSERT` without a timestamp, the network holds it, the client times out and
+has the row deleted through another node, and the `INSERT` arrives. Execution 2: the client has the row deleted, and
+then sends that `INSERT`, which arrives at once. All nodes receive the same bytes at the same times. P9 requires that
+the row is absent in the first, and P6 that it exists in the second. Refusing both would refuse every insert after a
+delete. The same holds for an attempt that is stamped after the delete: it has the bytes of a new call.
+
+## Evidence
+
+Both cases of the test fail as expected.
