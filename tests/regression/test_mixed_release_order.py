@@ -1,0 +1,35 @@
+"""K176: the order of overlapping writes whose coordinators run different releases."""
+
+import time
+
+import pytest
+
+from support.cluster import LocalCluster
+from support.item_table import make_delete, make_insert, make_select, open_calibrated_client, run_statement
+from support.promises import check_promise, mark_open_bug
+from support.release_clusters import start_release_cluster, switch_release
+from support.stamped_client import ACKNOWLEDGED, get_outcome
+
+GAP_SECONDS = 0.12  # Twice the δ of P9 in release 0.4.
+LEAD_ADJUSTMENT_SECONDS = 10
+
+
+@pytest.mark.parametrize("upgraded_count", [0, pytest.param(2, marks=mark_open_bug("K176", is_deterministic=False)), 3])
+def test_insert_does_not_undo_later_delete(new_cluster: LocalCluster, upgraded_count: int) -> None:
+    cluster = new_cluster
+    start_release_cluster(cluster, "0.4")
+    cluster.degrade_nodes(2, delay=250)
+    if upgraded_count > 0:
+        switch_release(cluster, *(0, 2, 1)[:upgraded_count])
+    time.sleep(LEAD_ADJUSTMENT_SECONDS)
+    deleted_keys = []
+    with open_calibrated_client(cluster, 0) as writer, open_calibrated_client(cluster, 1) as deleter:
+        for key in range(20):
+            insert = writer.send_statement(make_insert(key, "value"))
+            time.sleep(GAP_SECONDS)
+            if get_outcome(deleter.send_statement(make_delete(key))) == ACKNOWLEDGED:
+                deleted_keys.append(key)
+            get_outcome(insert)
+    assert deleted_keys
+    remaining_keys = [key for key in deleted_keys if run_statement(cluster, 1, make_select(key))]
+    check_promise(remaining_keys, [], "the rows that survived their deletes")
