@@ -2,7 +2,7 @@
 
 - **State:** open, not reached
 - **Found by:** a model tester of upgrades
-- **Test:** `tests/regression/test_mixed_release_order.py`
+- **Test:** `tests/regression/test_mixed_release_order.py::test_insert_does_not_undo_later_delete`
 - **Known issue:** While releases are mixed, an unacknowledged write through a node of 0.5 beats a write that starts up to 150 ms later through an older node. Wait for the first write's answer.
 
 ## Symptom

@@ -1,13 +1,14 @@
-"""K176: the order of overlapping writes whose coordinators run different releases."""
+"""K176 and K180: the order of overlapping writes whose coordinators run different releases."""
 
 import time
 
 import pytest
 
-from support.cluster import LocalCluster
+from support.cluster import BINARY, LocalCluster
 from support.item_table import make_delete, make_insert, make_select, open_calibrated_client, run_statement
 from support.promises import check_promise, mark_open_bug
 from support.release_clusters import start_release_cluster, switch_release
+from support.releases import NEW_RELEASE, get_old_binary
 from support.stamped_client import ACKNOWLEDGED, get_outcome
 
 GAP_SECONDS = 0.12  # Twice the δ of P9 in release 0.4.
@@ -33,3 +34,23 @@ def test_insert_does_not_undo_later_delete(new_cluster: LocalCluster, upgraded_c
     assert deleted_keys
     remaining_keys = [key for key in deleted_keys if run_statement(cluster, 1, make_select(key))]
     check_promise(remaining_keys, [], "the rows that survived their deletes")
+
+
+@pytest.mark.parametrize(
+    "release", ["0.4", pytest.param(NEW_RELEASE, marks=mark_open_bug("K180", is_deterministic=False))]
+)
+def test_delete_through_release_0_3_removes_the_row_that_it_read(new_cluster: LocalCluster, release: str) -> None:
+    cluster = new_cluster
+    start_release_cluster(cluster)
+    switch_release(cluster, 0, binary=BINARY if release == NEW_RELEASE else get_old_binary(release))
+    deleted_keys = []
+    with open_calibrated_client(cluster, 0) as writer, open_calibrated_client(cluster, 1) as deleter:
+        for key in range(50):
+            insert = writer.send_statement(make_insert(key, "value"))
+            time.sleep(0.02)
+            is_read = get_outcome(deleter.send_statement(make_select(key))) == [("value",)]
+            if is_read and get_outcome(deleter.send_statement(make_delete(key))) == ACKNOWLEDGED:
+                deleted_keys.append(key)
+            get_outcome(insert)
+    remaining_keys = [key for key in deleted_keys if run_statement(cluster, 1, make_select(key))]
+    check_promise(remaining_keys, [], f"the remaining rows, of {len(deleted_keys)} that were read and then deleted")
