@@ -1,0 +1,24 @@
+# K181: A queued conditional write undoes a delete that started 290 ms later
+
+- **State:** open, not reached
+- **Found by:** a model tester of write order
+- **Test:** `tests/regression/test_queued_conditional_write.py::test_queued_conditional_write_keeps_later_delete`
+- **Known issue:** A conditional write that waits behind others of its partition can undo another region's plain write or delete that started 0.3 s later. Await its answer first, or make both writes conditional.
+
+## Symptom
+
+On a healthy cluster with the reference WAN, clients in the west run conditional writes on different rows of one partition. A
+delete through Europe starts 130 to 290 ms after one of them. Both succeed, and the deleted cell keeps its value (P9.1,
+P9.2). `docs/conditional-writes.md` gives a limit of 50 ms.
+
+## Cause
+
+The ballot is at least the version of the round's newest operation, so it can exceed that of a delete in flight.
+`Round::check_write_order` (`serial/round.cc`) searches only after the first strong read, which misses the delete. After
+the second read, `validate_conditions` checks the conditions again, but not the order.
+
+## Evidence
+
+It occurred in 3 of 493 trials on a shared partition with random pairs of regions, and in 0 of 413 with one partition per
+trial.
+The test found 6, 2 and 3 undone deletes of 982 in three runs.

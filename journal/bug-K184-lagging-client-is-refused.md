@@ -1,0 +1,21 @@
+# K184: A client whose clock is 2 s behind cannot create a table, and one 10 s behind cannot write
+
+- **State:** open, not reached
+- **Found by:** a model tester of write order
+- **Test:** `tests/regression/test_clock_offsets.py::test_lagging_client_executes_statement_without_conflict`
+- **Known issue:** A client whose clock is 2 s behind has all schema statements and conditional writes refused, and from 7 s to a minute all writes. Release 0.4 accepted them. Run NTP on clients before upgrading.
+
+## Symptom
+
+The statements get `WriteTimeout` on every attempt, although nothing conflicts with them (DRIVER.1, P4.3).
+`docs/write-order.md` states the limits for plain writes and schema statements, but not for conditional writes.
+
+## Cause
+
+`ClientClock` takes any lag below `kMinClockLag` for a delay. The test in `tests/fault/test_client_clocks.py` in which a
+client 3 s behind created and altered a table now expects its `TRUNCATE` to fail instead.
+
+## Evidence
+
+With a lag of 2 s, `CREATE TABLE` and a conditional write failed in 3 of 3 trials. They succeeded in 3 of 3 on release 0.4,
+and with a lag of 0.45 s.
