@@ -276,6 +276,7 @@ The `driver` scenario, with short forward steps restored, rejected these parts o
 | Follow every decrease of the wall offset, because a low version is checked | The search cannot see an earlier attempt in flight, which then wins. | Only jumps of the cluster time are followed. |
 | Cap the version of a request that waited across such a jump | The same, in seed 5003. | It is refused. |
 | Leave the older reference only after a second | The same, in seed 9146. | The first timely request decides. |
+| Keep the last wall offset of a silent server | One node missed a jump, in seed 4815. | Only replies within a lease count. |
 
 A late write keeps the version of its timestamp. The write of a client that is behind can therefore still lose to an unacknowledged
 one that started up to that lag earlier, and the audit keeps its allowance for the versions of erratic clocks.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "clock/timeouts.h"
+
 namespace tidemark::clock {
 namespace {
 
@@ -32,6 +34,7 @@ void TranslationTracker::add_direct_reply(NodeId server_id, const ClockReply& re
   server.min_round_trip = std::min(server.min_round_trip, round_trip);
   if (reply.time_micros() == 0) return;
   server.wall_offset = microseconds(reply.time_micros()) - microseconds(reply.wall_micros());
+  server.wall_offset_time = last_reply_time_ = now;
   if (reply.lead_micros() != 0) server.proposed_lead = microseconds(reply.lead_micros());
 }
 
@@ -58,7 +61,9 @@ TimestampTranslation TranslationTracker::compute_medians() const {
   std::vector<Duration> wall_offsets;
   std::vector<Duration> leads;
   for (const auto& [server_id, server] : servers_) {
-    if (server.wall_offset) wall_offsets.push_back(*server.wall_offset);
+    // The cluster time may have jumped since an older reply.
+    if (server.wall_offset && last_reply_time_ - server.wall_offset_time < kClockLease)
+      wall_offsets.push_back(*server.wall_offset);
     if (server.proposed_lead) leads.push_back(*server.proposed_lead);
   }
   const Duration wall_offset = select_median(std::move(wall_offsets), 0ns);

@@ -26,6 +26,7 @@ class TranslationTracker {
   struct Server {
     Duration min_round_trip = Duration::max();  // Since this boot, so that slow links do not change the lead.
     std::optional<Duration> wall_offset;
+    MonotonicTime wall_offset_time;
     std::optional<Duration> proposed_lead;  // Releases before 0.5 propose none.
   };
 
@@ -33,6 +34,7 @@ class TranslationTracker {
   [[nodiscard]] Duration propose_lead() const;
 
   std::map<NodeId, Server> servers_;
+  MonotonicTime last_reply_time_;
   TimestampTranslation translation_;
   std::optional<TimestampTranslation> relayed_;  // Absent while this node polls the servers.
   std::optional<Duration> min_relayed_width_;
