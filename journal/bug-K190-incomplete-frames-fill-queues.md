@@ -1,0 +1,21 @@
+# K190: Two incomplete frames still make other tenants' pipelined writes fail
+
+- **State:** open, not reached
+- **Found by:** a model tester of limits
+- **Test:** `tests/regression/test_shared_budgets.py::test_incomplete_frames_leave_queue_memory_for_other_tenants`
+- **Known issue:** While one tenant's incomplete large requests hold 4% of a node's memory, other tenants can queue only 64 KiB of requests there, and the rest get `Overloaded`.
+
+## Symptom
+
+On a node with 512 MiB, two connections of one tenant stop after 12 MB of a frame. Of another tenant's 500 pipelined writes
+of 1 KB, 387 get `Overloaded` at once (P8.3, P13.3).
+
+## Cause
+
+The fix of K93 gave tenants a share in `may_grow_frame`, but not in `may_grow_queue`
+(`src/cql/scheduling/admission_control.cc:184`), which counts the same input. By the code, one byte every 15 s also restarts
+the timeout of a stalled frame.
+
+## Evidence
+
+It repeated in 3 of 3 runs, and on release 0.4. Before the incomplete frames, the same writes succeeded.
