@@ -1,9 +1,8 @@
 # K104: `recover` waits for a day, or reports success too early
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
 - **Test:** `tests/regression/test_recover_completion.py`, `tests/regression/test_recovery_without_clock.py`
-- **Known issue:** `recover` can wait until its timeout although the shards serve, or report success while the clock is stopped or a node's reads time out. Run it again, and restart that node.
 
 ## Symptom
 
@@ -14,3 +13,13 @@ reads timed out (RECOVER.1, RECOVER.2, P14.4).
 
 It diagnosed only once, and waited until the planner had no plan. Without a clock, it sealed the streams below that node's
 read floor.
+
+## Fix
+
+The command waits only for shards that are being copied. It then diagnoses again, until there is a clock and no problem.
+Streams are sealed at the highest estimate of the time on any running node.
+
+## Evidence
+
+Three tests failed before the fix. `test_node_that_read_lost_entries_reads_again` failed on release 0.4, but had already
+passed once just before the fix. All four pass with it.

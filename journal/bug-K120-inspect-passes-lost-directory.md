@@ -1,9 +1,8 @@
 # K120: `inspect` passes a directory that start-up discards
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
 - **Test:** `tests/regression/test_inspect_of_damaged_manifest.py`
-- **Known issue:** `inspect` exits with 0 although both copies of the row store's `MANIFEST` are damaged, and the node then moves the disk to `lost/`.
 
 ## Symptom
 
@@ -12,3 +11,12 @@
 ## Cause
 
 It read only `CURRENT`, not the `MANIFEST`.
+
+## Fix
+
+`inspect` checks the records of the `MANIFEST` and its mirror with the code that a start uses to restore them. It does not
+notice if both are truncated at the same record boundary.
+
+## Evidence
+
+The tests failed before the fix, and pass with it.

@@ -14,3 +14,8 @@ current copy was merged (RECOVER.3).
 
 The merge is a union. A record that the newer copy lacks, and that is older than its purge horizon, is not treated as
 deleted.
+
+## Fix
+
+None was implemented. The newer copy could write a tombstone for each cell that it lacks below its closed timestamp. But
+imports, restores and merges add cells with old versions after a recovery, which that rule would delete.

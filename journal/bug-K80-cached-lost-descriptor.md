@@ -1,9 +1,8 @@
 # K80: Running nodes keep a lost descriptor
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
 - **Test:** `tests/regression/test_recovery_of_tables.py`, `tests/regression/test_recovery_of_roles.py`
-- **Known issue:** After `recover` has lost a table or role that is then created again, running nodes keep using the lost one. Restart all nodes after a recovery that may lack writes.
 
 ## Symptom
 
@@ -12,3 +11,12 @@ A node acknowledged writes into a lost table, and accepted a lost role's passwor
 ## Cause
 
 The cache took an equal revision for an equal descriptor, and a recovery cleared no cache.
+
+## Fix
+
+Every running node clears its cache when it receives the plans, and again once all have them. For a node that misses both, a
+revalidation now also compares the id of the last update.
+
+## Evidence
+
+The tests failed before the fix, and pass with it.

@@ -1,9 +1,8 @@
 # K82: A table repair erases the returning copy's further writes
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
 - **Test:** `tests/regression/test_recovery_with_damage.py`
-- **Known issue:** If a copy that `recover` merges has a damaged table file, its repair can erase intact rows that only this copy holds.
 
 ## Symptom
 
@@ -12,3 +11,16 @@ With one old table file of the returning copy truncated, its 300 further rows we
 ## Cause
 
 The repair replaced the range from a peer whose sealed vector covers entries that it never had.
+
+## Fix
+
+A merge takes what remains of known damage ([K83](bug-K83-planner-ignores-damage.md)). For damage that is found later, a
+repair merges instead of replacing until its source has merged all forks of this replica.
+
+## Cost
+
+Such a repair can restore a deleted row that the damage uncovered.
+
+## Evidence
+
+The test failed before the fix, and passes with it. No test isolates the second half.

@@ -1,9 +1,8 @@
 # K83: The recovery planner ignores damaged table files
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
 - **Test:** `tests/regression/test_recovery_with_damage.py`
-- **Known issue:** With a bad block in the only current copy, `recover` never finishes, and may delete an older copy that holds the row intact.
 
 ## Symptom
 
@@ -13,3 +12,21 @@ One flipped bit in the survivor left its shard without a quorum for good, and an
 ## Cause
 
 Copy reports omitted damage. A snapshot fails on a damaged range, whose repair needs a voting peer, which needs the snapshot.
+
+## Fix
+
+Copies report damage, and a damaged copy no longer makes an older one redundant. Where no voting peer can repair it, the
+operator confirms that the remains are merged. The recovery then records that it kept nothing, so every copy that returns is
+merged too. Before the command deletes the second-last copy, it reads the last one. Damage that a snapshot finds leads to
+another plan.
+
+Passing the damaged ranges on with the snapshot would keep their reads failing until a copy returns, but changes the
+protocol, and was not attempted.
+
+## Cost
+
+One full read of the last copy. Until an intact copy is merged, a damaged row reads as absent; the command says so.
+
+## Evidence
+
+The tests failed before the fix, and pass with it.

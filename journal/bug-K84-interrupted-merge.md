@@ -1,9 +1,8 @@
 # K84: Repeating an interrupted merge leaves two voters different
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
 - **Test:** `tests/regression/test_merge_of_rows.py`
-- **Known issue:** If the returning node fails during a merge and `recover` is repeated without it, the two remaining replicas can return different rows.
 
 ## Symptom
 
@@ -12,3 +11,12 @@
 ## Cause
 
 Both copies had the sealed vectors, so the planner took them for equal.
+
+## Fix
+
+The planner merges the kept copies whenever their fork counts differ, or an earlier merge is incomplete. In the latter case
+it also reports that writes may be missing.
+
+## Evidence
+
+The tests failed before the fix, and pass with it.

@@ -1,9 +1,8 @@
 # K85: An absent copy is given up without confirmation
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
 - **Test:** `tests/regression/test_returning_copy.py`
-- **Known issue:** A node that `recover` left out loses its further writes if it is replaced automatically, or returns on release 0.3. Turn automatic replacement off, and start it on the new release.
 
 ## Symptom
 
@@ -12,3 +11,19 @@ The node exited as removed, or discarded its disk, with the only copy of acknowl
 ## Cause
 
 The rebalancer knew nothing of recoveries. Release 0.3 takes a vacant holder for a replaced disk.
+
+## Fix
+
+Nodes report to the rebalancer the down members that their replicas wait for, or that a recovery with loss has fenced, and it
+does not replace those. If the removal began earlier, `recover` says so before the confirmation.
+
+A replica sends no status to a fenced copy on release 0.3, which then neither votes nor discards its disk.
+
+## Cost
+
+The shards of such a node keep two replicas until it returns or the operator removes it. A rebalancer or peer of an earlier
+release does not protect it.
+
+## Evidence
+
+The tests failed before the fix, and pass with it.

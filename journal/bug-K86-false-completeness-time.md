@@ -1,9 +1,8 @@
 # K86: `recover` prints a false time of completeness
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
 - **Test:** `tests/regression/test_returning_copy.py`
-- **Known issue:** `recover --discard-conflicts` reports that no write is lost, although it deletes the only copy of earlier writes.
 
 ## Symptom
 
@@ -12,3 +11,12 @@ The command said "lose no write", and deleted 100 rows from before the printed t
 ## Cause
 
 The time is the closed timestamp, which advances over the entries that an earlier recovery skipped.
+
+## Fix
+
+A plan that discards a conflicting copy says that it loses writes, and its time is unknown, as are those of the copies beside
+a conflicting one. The confirmed summary also names the nodes whose copies are deleted.
+
+## Evidence
+
+The tests failed before the fix, and pass with it.

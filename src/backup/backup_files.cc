@@ -6,6 +6,7 @@
 
 #include "backup/store.h"
 #include "base/status_macros.h"
+#include "catalog/recovery_ids.h"
 #include "storage/file_system.h"
 
 namespace tidemark::backup {
@@ -14,6 +15,8 @@ namespace {
 using storage::get_posix_file_system;
 
 constexpr uint32_t kFormatVersion = 1;
+// Release 0.4 would restore the columns with derived ids as empty.
+constexpr uint32_t kDerivedIdFormatVersion = 2;
 constexpr const char* kManifestName = "manifest";
 constexpr const char* kPlanName = "plan";
 
@@ -89,7 +92,8 @@ std::string get_staging_directory(const std::string& directory, uint32_t node_id
 }
 
 absl::Status write_manifest(const std::string& directory, Manifest manifest) {
-  manifest.set_format_version(kFormatVersion);
+  const bool has_derived_ids = std::ranges::any_of(manifest.schema().tables(), catalog::has_derived_attribute_ids);
+  manifest.set_format_version(has_derived_ids ? kDerivedIdFormatVersion : kFormatVersion);
   TIDEMARK_RETURN_IF_ERROR(get_posix_file_system().sync_directory(directory));
   return write_message(directory, kManifestName, manifest);
 }
@@ -105,9 +109,11 @@ absl::StatusOr<Manifest> read_manifest(const std::string& directory) {
         fmt::format("{:?} has no manifest: it is not a backup, or the backup was interrupted", directory));
   }
   TIDEMARK_ASSIGN_OR_RETURN(Manifest manifest, read_message<Manifest>(directory + "/" + kManifestName));
-  if (manifest.format_version() == kFormatVersion) return manifest;
-  return absl::FailedPreconditionError(fmt::format("the backup has format version {}, but this release reads only {}",
-                                                   manifest.format_version(), kFormatVersion));
+  if (manifest.format_version() == kFormatVersion || manifest.format_version() == kDerivedIdFormatVersion)
+    return manifest;
+  return absl::FailedPreconditionError(
+      fmt::format("the backup has format version {}, but this release reads only {} and {}", manifest.format_version(),
+                  kFormatVersion, kDerivedIdFormatVersion));
 }
 
 }  // namespace tidemark::backup

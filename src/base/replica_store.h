@@ -99,6 +99,12 @@ class ReplicaStore {
   // write.
   [[nodiscard]] virtual bool may_lack_fences(ShardId shard_id) const = 0;
 
+  // Whether a key range of the shard awaits repair.
+  [[nodiscard]] virtual bool is_shard_damaged(ShardId shard_id) const = 0;
+
+  // Durably treats what remains of the shard's damaged ranges as intact, unless further damage is found meanwhile.
+  virtual void accept_damage(ShardId shard_id, Task on_done) = 0;
+
   // True while flushes or compactions are too far behind or the disk is full; the caller then refuses new writes.
   [[nodiscard]] virtual bool is_overloaded() const = 0;
 

@@ -20,6 +20,7 @@ struct CachedDescriptor {
 
   // The remaining members are private to the cache.
   std::string cache_key;
+  uint64_t update_id = 0;                                // A name that a recovery has lost starts again at revision 1.
   mutable std::atomic<MonotonicTime> revalidation_time;  // The next hit from this time on starts a read.
   mutable std::atomic<MonotonicTime> expiry_time;        // Not served from this time on.
 };

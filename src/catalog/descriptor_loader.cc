@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fan_in.h"
+#include "catalog/history_merge.h"
 #include "catalog/table_operations.h"
 #include "catalog/type_usage.h"
 #include "catalog/write_block.h"
@@ -58,7 +59,8 @@ absl::StatusOr<std::shared_ptr<const Cached>> DescriptorLoader::cache_record(con
   };
   std::string cache_key = make_cache_key(key);
   const DescriptorPointer known = context_.cache.find_descriptor(cache_key);
-  if (known != nullptr && !known->is_superseded && known->revision == record.revision()) {
+  if (known != nullptr && !known->is_superseded && known->revision == record.revision() &&
+      known->update_id == get_last_update_id(record)) {
     auto cached = std::static_pointer_cast<const Cached>(known);
     if (is_reusable(*cached)) {
       extend_lifetime(*cached);
@@ -69,6 +71,7 @@ absl::StatusOr<std::shared_ptr<const Cached>> DescriptorLoader::cache_record(con
   auto built = std::make_shared<Cached>();
   TIDEMARK_RETURN_IF_ERROR(build_descriptor(*built));
   built->revision = record.revision();
+  built->update_id = get_last_update_id(record);
   built->cache_key = std::move(cache_key);
   extend_lifetime(*built);
   built->size_bytes += kMemoryFactor * record.value().size();

@@ -53,6 +53,11 @@ void NodeCache::invalidate_descriptor(std::string cache_key, uint64_t revision) 
   replace_entry(make_marker(std::move(cache_key), revision), 0, /*replaces_equal_revision=*/false);
 }
 
+void NodeCache::clear_descriptors() {
+  const MutexLock lock(mutex_);
+  while (!entries_.empty()) erase_entry(entries_.begin());
+}
+
 void NodeCache::replace_entry(const DescriptorPointer& descriptor, size_t size_bytes, bool replaces_equal_revision,
                               const CachedDescriptor* parent) {
   const MutexLock lock(mutex_);

@@ -41,6 +41,9 @@ class NodeCache {
   // Records that `revision` exists, which supersedes earlier ones, including those that a read is about to store.
   void invalidate_descriptor(std::string cache_key, uint64_t revision);
 
+  // Forgets every descriptor and revision, since a recovery may have ended their history.
+  void clear_descriptors();
+
  private:
   struct Entry {
     DescriptorPointer descriptor;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "catalog/recovery_ids.h"
 #include "catalog/type_usage.h"
 #include "catalog/write_block.h"
 #include "model/mutation.h"
@@ -90,7 +91,8 @@ Edit make_alteration_edit(const TableDescriptor& table, bool changes_mutations) 
 }
 
 // A restore passes the descriptor of a backed-up table, and writes cell values in that table's encoding.
-absl::Status copy_value_encodings(const TableDescriptor& source, TableDescriptor& table) {
+absl::Status copy_value_encodings(const Environment& environment, const TableDescriptor& source,
+                                  TableDescriptor& table) {
   for (int index = 0; index < table.attributes_size(); ++index) {
     const bool keeps_decimal_scales = source.attributes(index).keeps_decimal_scales();
     if (keeps_decimal_scales && !table.attributes(index).keeps_decimal_scales()) {
@@ -98,6 +100,13 @@ absl::Status copy_value_encodings(const TableDescriptor& source, TableDescriptor
           fmt::format("table {} was written in format 2; run 'tidemark upgrade finalize' first", source.name()));
     }
     table.mutable_attributes(index)->set_keeps_decimal_scales(keeps_decimal_scales);
+    const uint32_t attribute_id = source.attributes(index).attribute_id();
+    if (attribute_id < kFirstDerivedId) continue;
+    if (!environment.format_gate.is_active(format::kFormat4)) {
+      return absl::FailedPreconditionError(
+          fmt::format("table {} was altered in format 4; run 'tidemark upgrade finalize' first", source.name()));
+    }
+    table.mutable_attributes(index)->set_attribute_id(attribute_id);
   }
   return absl::OkStatus();
 }
@@ -137,7 +146,7 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   TIDEMARK_RETURN_IF_ERROR(
       append_attributes(context.environment, table, definition.attributes(), keyspace, Conditional::kNo));
   const bool is_restored = definition.table_id() != 0;
-  TIDEMARK_RETURN_IF_ERROR(is_restored ? copy_value_encodings(definition, table)
+  TIDEMARK_RETURN_IF_ERROR(is_restored ? copy_value_encodings(context.environment, definition, table)
                                        : validate_attributes(context.environment, keyspace, table, 0));
   table.set_table_id(generate_object_id(context));
   table.set_keyspace_id(keyspace.keyspace_id());
@@ -174,7 +183,7 @@ struct Removal {
 // Returns the time at which the truncation of `table` is ordered, or nullopt if that is the time at which it ends.
 std::optional<ClockMicros> find_truncation_time(const TableDescriptor& table) {
   const GenerationStart& start = table.next_generation_start();
-  if (start.generation() != table.generation() + 1 || start.clock_micros() == 0) return std::nullopt;
+  if (start.generation() <= table.generation() || start.clock_micros() == 0) return std::nullopt;
   return start.clock_micros();
 }
 
@@ -187,7 +196,8 @@ Edit join_truncation(std::optional<ClockMicros> start_micros, TableDescriptor& t
 }
 
 // Adds a write block, or moves the table to removal.state if its writes have stopped.
-absl::StatusOr<Edit> advance_removal(Context& context, Removal& removal, TableDescriptor& table) {
+absl::StatusOr<Edit> advance_removal(Context& context, Removal& removal, TableDescriptor& table,
+                                     uint64_t keyspace_revision) {
   const bool is_blocked_store = removal.block && removal.blocked_store == get_store_name(table);
   if (removal.state == OBJECT_STATE_TRUNCATING) {
     const auto start_micros = removal.statement ? removal.statement->find_start_micros() : std::nullopt;
@@ -200,7 +210,9 @@ absl::StatusOr<Edit> advance_removal(Context& context, Removal& removal, TableDe
   if (table.state() == OBJECT_STATE_LIVE) {
     removal.needs_block = !is_blocked_store || get_block_id(table) != removal.block->block_id;
     if (removal.needs_block) return add_write_block(context, table);
-    table.mutable_next_generation_start()->set_generation(table.generation() + 1);
+    const bool can_jump = context.environment.format_gate.is_active(format::kFormat4);
+    table.mutable_next_generation_start()->set_generation(
+        compute_next_generation(table.generation(), can_jump ? keyspace_revision : 0));
     table.mutable_next_generation_start()->set_clock_micros(removal.block->removal_micros);
   }
   table.clear_write_block();
@@ -213,7 +225,7 @@ absl::StatusOr<Edit> edit_removed_table(Context& context, Removal& removal, Tabl
   const absl::Status status = resolve_reference(removal.reference, table, parent).status();
   removal.outcome = true;
   removal.needs_block = false;
-  if (status.ok()) return advance_removal(context, removal, table);
+  if (status.ok()) return advance_removal(context, removal, table, parent.revision());
   if (removal.state == OBJECT_STATE_DROPPING && is_hidden_table(table, parent)) {
     table.set_state(OBJECT_STATE_DROPPING);
     return make_silent_edit();
@@ -311,6 +323,11 @@ void add_attributes(Context& context, const TableReference& reference, std::vect
         TIDEMARK_RETURN_IF_ERROR(append_attributes(context.environment, table, attributes, keyspace, conditional));
         if (table.attributes_size() == previous_count) return Edit{.enforcement = {table.table_id()}};
         TIDEMARK_RETURN_IF_ERROR(validate_attributes(context.environment, keyspace, table, previous_count));
+        if (context.environment.format_gate.is_active(format::kFormat4)) {
+          for (int index = previous_count; index < table.attributes_size(); ++index) {
+            table.mutable_attributes(index)->set_attribute_id(derive_attribute_id(table, table.attributes(index)));
+          }
+        }
         if (has_attribute_kind(table, ATTRIBUTE_KIND_STATIC) && !has_attribute_kind(table, ATTRIBUTE_KIND_CLUSTERING)) {
           return absl::InvalidArgumentError("Static columns are only allowed in a table with a clustering column");
         }
@@ -361,7 +378,8 @@ void finish_table_operation(Context& context, const TableDescriptor& table, Stat
     }
     if (current.state() == OBJECT_STATE_TRUNCATING) {
       const std::optional<ClockMicros> truncation_micros = find_truncation_time(current);
-      begin_generation(context.environment, current.generation() + 1, current);
+      begin_generation(context.environment,
+                       std::max(current.generation() + 1, current.next_generation_start().generation()), current);
       if (truncation_micros) {
         current.mutable_generation_start()->set_generation(current.generation());
         current.mutable_generation_start()->set_clock_micros(*truncation_micros);

@@ -9,6 +9,7 @@
 #include "lifecycle/directory_layout.h"
 #include "lifecycle/directory_survey.h"
 #include "lifecycle/lifecycle_journal.h"
+#include "storage/engine/manifest_mirror.h"
 #include "storage/log/log_recovery.h"
 
 namespace tidemark::cli {
@@ -54,7 +55,7 @@ absl::StatusOr<Json> describe_stores(storage::FileSystem& file_system, const std
 }
 
 absl::StatusOr<Json> describe_rows(storage::FileSystem& file_system, const std::string& path) {
-  TIDEMARK_RETURN_IF_ERROR(storage::read_file(file_system, path + "/CURRENT").status());
+  TIDEMARK_RETURN_IF_ERROR(storage::check_manifest_copies(file_system, path));
   TIDEMARK_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(path));
   return Json{{"file_count", names.size()}};
 }

@@ -3,15 +3,20 @@
 #include <fmt/format.h>
 
 #include <iostream>
+#include <list>
 #include <memory>
 
 #include "base/status_macros.h"
 #include "cli/command.h"
 #include "cli/progress_wait.h"
 #include "cli/recover/problem.h"
+#include "cli/recover/shard_copies.h"
 
 namespace tidemark::cli {
 namespace {
+
+// A remedy can reveal a further problem, such as a time jump, damage or a conflicting copy.
+constexpr size_t kMaxRoundCount = 10;
 
 struct Options {
   AdminOptions admin;
@@ -27,7 +32,9 @@ struct Diagnosis {
 };
 
 // Waits for nodes that are still starting, but not for the node of `client`.
-absl::Status diagnose_cluster(const AdminClient& client, const Options& options, Diagnosis& diagnosis) {
+// With `awaits_clock`, it also waits until there is a clock or a problem.
+absl::Status diagnose_cluster(const AdminClient& client, const Options& options, Diagnosis& diagnosis,
+                              bool awaits_clock = false) {
   return retry_with_progress(std::chrono::seconds(options.timeout_seconds), [&]() -> absl::Status {
     diagnosis.problems.clear();
     absl::StatusOr<ClusterSurvey> survey = survey_cluster(client);
@@ -39,7 +46,9 @@ absl::Status diagnose_cluster(const AdminClient& client, const Options& options,
       TIDEMARK_ASSIGN_OR_RETURN(std::vector<Problem> problems, find_problems(diagnosis.survey, options.recovery));
       absl::c_move(problems, std::back_inserter(diagnosis.problems));
     }
-    return absl::OkStatus();
+    if (!awaits_clock || !diagnosis.problems.empty()) return absl::OkStatus();
+    TIDEMARK_ASSIGN_OR_RETURN(const ShardCopies copies, fetch_shard_copies(diagnosis.survey));
+    return copies.has_clock ? absl::OkStatus() : absl::UnavailableError("the clock is starting");
   });
 }
 
@@ -56,16 +65,19 @@ void print_diagnosis(const Diagnosis& diagnosis) {
   std::fflush(stdout);
 }
 
-void print_json_report(const Diagnosis& diagnosis, bool is_applied) {
+void print_json_report(const std::list<Diagnosis>& rounds, bool is_applied) {
+  const Diagnosis& diagnosis = rounds.front();
   nlohmann::ordered_json report{{"cluster_name", diagnosis.survey.record.cluster_name()},
                                 {"absent_node_ids", diagnosis.survey.absent_node_ids},
                                 {"is_applied", is_applied},
                                 {"problems", nlohmann::ordered_json::array()}};
-  for (const Problem& problem : diagnosis.problems) {
-    report["problems"].push_back({{"kind", problem.kind},
-                                  {"summary", problem.summary},
-                                  {"has_remedy", problem.apply_remedy != nullptr},
-                                  {"details", problem.details}});
+  for (const Diagnosis& round : rounds) {
+    for (const Problem& problem : round.problems) {
+      report["problems"].push_back({{"kind", problem.kind},
+                                    {"summary", problem.summary},
+                                    {"has_remedy", problem.apply_remedy != nullptr},
+                                    {"details", problem.details}});
+    }
   }
   fmt::print("{}\n", report.dump(2));
 }
@@ -103,18 +115,38 @@ absl::Status resolve_problems(const AdminClient& client, const Options& options,
     TIDEMARK_RETURN_IF_ERROR(
         retry_with_progress(std::chrono::seconds(options.timeout_seconds), problem.check_progress));
   }
+  return absl::OkStatus();
+}
+
+// Resolves the problems that the first round's remedies reveal. The options that give up data do not extend to them.
+absl::Status run_later_rounds(const AdminClient& client, Options options, std::list<Diagnosis>& rounds) {
+  const bool forbids_merge = std::exchange(options.recovery, {}).discards_conflicting_copies;
+  while (true) {
+    Diagnosis& diagnosis = rounds.emplace_back();
+    TIDEMARK_RETURN_IF_ERROR(diagnose_cluster(client, options, diagnosis, /*awaits_clock=*/true));
+    if (diagnosis.problems.empty()) break;
+    if (!options.admin.prints_json) print_diagnosis(diagnosis);
+    const bool has_shard_problem = std::ranges::count(diagnosis.problems, "blocked_shards", &Problem::kind) > 0;
+    if (rounds.size() > kMaxRoundCount || (forbids_merge && has_shard_problem)) {
+      return absl::AbortedError("further problems have appeared; run the command again");
+    }
+    bool is_applied = false;
+    TIDEMARK_RETURN_IF_ERROR(resolve_problems(client, options, diagnosis, is_applied));
+  }
   if (!options.admin.prints_json) fmt::print("\nThe cluster has recovered.\n");
   return absl::OkStatus();
 }
 
 absl::Status recover_cluster(const Options& options) {
   TIDEMARK_ASSIGN_OR_RETURN(const AdminClient client, AdminClient::create_client(options.admin));
-  Diagnosis diagnosis;
+  std::list<Diagnosis> rounds;
+  Diagnosis& diagnosis = rounds.emplace_back();
   TIDEMARK_RETURN_IF_ERROR(diagnose_cluster(client, options, diagnosis));
   if (!options.admin.prints_json) print_diagnosis(diagnosis);
   bool is_applied = false;
   absl::Status status = resolve_problems(client, options, diagnosis, is_applied);
-  if (options.admin.prints_json) print_json_report(diagnosis, is_applied);
+  if (status.ok() && is_applied) status = run_later_rounds(client, options, rounds);
+  if (options.admin.prints_json) print_json_report(rounds, is_applied);
   return status;
 }
 

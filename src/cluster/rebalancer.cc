@@ -13,6 +13,17 @@ constexpr size_t kMaxIdleRoundCount = 60;
 constexpr uint64_t kMaxSmallReplicaBytes = uint64_t{2} << 20;
 // Shards are hash ranges of similar size, so two predict the others.
 constexpr size_t kMinSmallMoveCount = 2;
+// Allows for the restart of the nodes that report a retained member.
+constexpr Duration kRetentionTimeout = std::chrono::seconds(60);
+
+// The nodes whose copies the replica's shard may still need.
+std::vector<NodeId> list_retained_nodes(const replication::ReplicaStatus& status, bool is_move_target) {
+  using enum replication::ReplicaPhase;
+  const bool is_blocked = !is_move_target && (status.phase == kJoining || status.phase == kVerifying);
+  std::vector<NodeId> node_ids = status.fenced_node_ids;
+  if (is_blocked) absl::c_copy(status.awaited_node_ids, std::back_inserter(node_ids));
+  return node_ids;
+}
 
 }  // namespace
 
@@ -21,7 +32,11 @@ void Rebalancer::start_rounds() {
   const bool is_target = absl::c_any_of(environment_.membership.get_record().shards(), [this](const auto& shard) {
     return absl::c_linear_search(shard.incoming_ids(), to_underlying(environment_.node_id));
   });
-  if (is_target) environment_.visit_replica_statuses([this](const auto& statuses) { report_ready_moves(statuses); });
+  const bool has_down_member = absl::c_any_of(
+      environment_.membership.get_record().members(),
+      [this](const Member& member) { return !environment_.membership.is_live(NodeId{member.node_id()}); });
+  if (is_target || has_down_member)
+    environment_.visit_replica_statuses([this](const auto& statuses) { report_ready_moves(statuses); });
   const bool is_coordinator = find_coordinator() == environment_.node_id;
   environment_.membership.set_polls_witnesses(is_coordinator);
   if (is_coordinator) return propose_step();
@@ -45,16 +60,21 @@ void Rebalancer::report_ready_moves(const std::vector<replication::ReplicaStatus
   for (const replication::ReplicaStatus& status : statuses) {
     const replication::Placement incoming =
         get_assignment(environment_.membership.get_record(), status.shard_id).incoming;
-    if (status.phase != replication::ReplicaPhase::kActive || !absl::c_linear_search(incoming, environment_.node_id)) {
-      continue;
+    const bool is_move_target = absl::c_linear_search(incoming, environment_.node_id);
+    for (const NodeId node_id : list_retained_nodes(status, is_move_target)) {
+      if (environment_.membership.is_live(node_id) ||
+          absl::c_linear_search(report.retained_node_ids(), to_underlying(node_id)))
+        continue;
+      report.add_retained_node_ids(to_underlying(node_id));
     }
+    if (status.phase != replication::ReplicaPhase::kActive || !is_move_target) continue;
     MoveReport::Replica& replica = *report.add_replicas();
     replica.set_shard(to_underlying(status.shard_id));
     replica.set_move_count(status.move_count);
     // The count restarts at zero with the process.
     replica.set_is_small(status.snapshot_bytes > 0 && status.snapshot_bytes <= kMaxSmallReplicaBytes);
   }
-  if (report.replicas().empty()) return;
+  if (report.replicas().empty() && report.retained_node_ids().empty()) return;
   environment_.transport.send_message({.node_id = find_coordinator(), .protocol = Protocol::kRebalance},
                                       report.SerializeAsString());
 }
@@ -63,6 +83,9 @@ void Rebalancer::handle_message(NodeId sender_id, std::string_view message) {
   MoveReport report;
   if (!report.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
   if (find_coordinator() != environment_.node_id) return;
+  for (const uint32_t node_id : report.retained_node_ids()) {
+    retention_deadlines_[NodeId{node_id}] = environment_.scheduler.get_time() + kRetentionTimeout;
+  }
   for (const MoveReport::Replica& replica : report.replicas()) {
     if (replica.shard() >= kShardCount) continue;
     ready_moves_[{static_cast<ShardId>(replica.shard()), sender_id}] = replica.move_count();
@@ -74,6 +97,8 @@ ClusterObservation Rebalancer::observe_cluster() {
   ClusterObservation observation{.ready_moves = std::exchange(ready_moves_, {})};
   const MonotonicTime now = environment_.scheduler.get_time();
   const Duration delay = environment_.options.replacement_delay;
+  std::erase_if(retention_deadlines_,
+                [&](const auto& entry) { return entry.second <= now || environment_.membership.is_live(entry.first); });
   for (const Member& member : environment_.membership.get_record().members()) {
     const NodeId node_id{member.node_id()};
     if (environment_.membership.is_live(node_id)) continue;
@@ -105,10 +130,11 @@ void Rebalancer::propose_step() {
   const RecordEditor editor = [this, limits, observation = observe_cluster()](ClusterRecord& record) {
     // The observation of a node that has been removed meanwhile is worthless.
     if (check_not_removed(record, environment_.node_id).ok()) {
-      // A proposal may wait until an expired member has returned.
+      // A proposal may wait until an expired member has returned, or for the recovery that fences it.
       ClusterObservation current = observation;
       std::erase_if(current.expired_ids, [this](NodeId node_id) {
-        return environment_.membership.get_confirmed_downtime(node_id) < environment_.options.replacement_delay;
+        return retention_deadlines_.contains(node_id) ||
+               environment_.membership.get_confirmed_downtime(node_id) < environment_.options.replacement_delay;
       });
       apply_rebalance_step(record, current, limits);
     }

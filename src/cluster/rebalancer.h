@@ -52,8 +52,9 @@ class Rebalancer {
 
   RebalancerEnvironment environment_;
   decltype(ClusterObservation::ready_moves) ready_moves_;
-  std::map<NodeId, MonotonicTime> down_times_;  // When this coordinator first found each member down.
-  size_t small_move_count_ = 0;                 // Consecutive reported moves of small replicas.
+  std::map<NodeId, MonotonicTime> down_times_;           // When this coordinator first found each member down.
+  size_t small_move_count_ = 0;                          // Consecutive reported moves of small replicas.
+  std::map<NodeId, MonotonicTime> retention_deadlines_;  // See MoveReport.retained_node_ids.
   size_t idle_round_count_ = 0;
   bool is_proposing_ = false;
 };

@@ -58,6 +58,11 @@ class JournaledStore final : public storage::StoreHandle {
   [[nodiscard]] bool is_overloaded() const override { return store_.is_overloaded(); }
   [[nodiscard]] bool is_congested() const override { return store_.is_congested(); }
   [[nodiscard]] bool may_lack_fences(ShardId shard_id) const override { return store_.may_lack_fences(shard_id); }
+  [[nodiscard]] bool is_shard_damaged(ShardId shard_id) const override { return store_.is_shard_damaged(shard_id); }
+  void accept_damage(ShardId shard_id, Task on_done) override { store_.accept_damage(shard_id, std::move(on_done)); }
+  void remove_fence(ShardId shard_id, const StoreName& store_name) override {
+    store_.remove_fence(shard_id, store_name);
+  }
   storage::DamageRepair& get_damage_repair() override { return store_.get_damage_repair(); }
   bool is_store_fenced(ShardId shard_id, const StoreName& store_name) override {
     return store_.is_store_fenced(shard_id, store_name);

@@ -9,6 +9,7 @@ bool RecoveryHistory::merge_recovery(const proto::Recovery& recovery) {
   Recovery& merged = found->second;
   const Recovery previous = merged;
   raise_vector(merged.kept, make_vector(recovery.kept()));
+  raise_vector(merged.fork_counts, make_vector(recovery.fork_counts()));
   merged.is_replicated |= recovery.is_replicated();
   merged.may_lack_writes |= recovery.may_lack_writes();
   return is_new || merged != previous;
@@ -37,6 +38,7 @@ void RecoveryHistory::store_recoveries(Recoveries& recoveries) const {
     proto::Recovery& stored = *recoveries.Add();
     stored.set_generation(generation);
     store_vector(recovery.kept, stored.mutable_kept());
+    if (recovery.fork_counts != Vector{}) store_vector(recovery.fork_counts, stored.mutable_fork_counts());
     stored.set_is_replicated(recovery.is_replicated);
     stored.set_may_lack_writes(recovery.may_lack_writes);
   }
@@ -52,6 +54,30 @@ bool RecoveryHistory::excludes_entries(uint64_t generation, const Vector& commit
     const Recovery& recovery = entry.second;
     return !covers_vector(recovery.kept, recovery.may_lack_writes ? logged : committed);
   });
+}
+
+bool RecoveryHistory::has_unmerged_copy(uint64_t generation, const Vector& fork_counts) const {
+  return std::any_of(recoveries_.upper_bound(generation), recoveries_.end(),
+                     [&](const auto& entry) { return !covers_vector(fork_counts, entry.second.fork_counts); });
+}
+
+bool RecoveryHistory::may_lack_writes(uint64_t generation) const {
+  return std::any_of(recoveries_.upper_bound(generation), recoveries_.end(),
+                     [](const auto& entry) { return entry.second.may_lack_writes; });
+}
+
+bool RecoveryHistory::has_left_out_region(uint64_t generation, RegionIndex region) const {
+  return std::any_of(recoveries_.upper_bound(generation), recoveries_.end(), [region](const auto& entry) {
+    return entry.second.may_lack_writes && entry.second.fork_counts[region] == 0;
+  });
+}
+
+Vector RecoveryHistory::get_last_fork_counts() const {
+  Vector fork_counts{};
+  for (const auto& [generation, recovery] : recoveries_) {
+    if (recovery.fork_counts != Vector{}) fork_counts = recovery.fork_counts;
+  }
+  return fork_counts;
 }
 
 }  // namespace tidemark::replication

@@ -29,10 +29,19 @@ class RecoveryHistory {
   // Whether the shard continued without a copy of `generation`, and without entries of it that may be acknowledged. A
   // copy does not log every commit, so only two current copies can prove that its further `logged` entries were not.
   [[nodiscard]] bool excludes_entries(uint64_t generation, const Vector& committed, const Vector& logged) const;
+  // Whether a recovery after `generation` kept a copy whose records a replica with `fork_counts` has not merged.
+  [[nodiscard]] bool has_unmerged_copy(uint64_t generation, const Vector& fork_counts) const;
+  // Whether a recovery after `generation` may have left out acknowledged writes.
+  [[nodiscard]] bool may_lack_writes(uint64_t generation = 0) const;
+  // Whether such a recovery kept no copy in `region`.
+  [[nodiscard]] bool has_left_out_region(uint64_t generation, RegionIndex region) const;
+  // Returns the fork counts of the latest recovery that merged copies.
+  [[nodiscard]] Vector get_last_fork_counts() const;
 
  private:
   struct Recovery {
     Vector kept{};
+    Vector fork_counts{};
     bool is_replicated = false;
     bool may_lack_writes = false;
 

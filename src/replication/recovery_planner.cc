@@ -25,7 +25,8 @@ struct Copy {
         holder(make_holder(source.holder())),
         holders(make_holders(source.holders())),
         applied(make_vector(source.applied())),
-        logged(make_vector(source.logged())) {}
+        logged(make_vector(source.logged())),
+        fork_counts(make_vector(source.fork_counts())) {}
 
   const proto::CopyReport* report;
   RegionIndex region;
@@ -34,6 +35,7 @@ struct Copy {
   Holders holders;
   Vector applied;
   Vector logged;
+  Vector fork_counts;
   CopyKind kind = CopyKind::kIncomplete;
 };
 
@@ -60,6 +62,7 @@ class Planner {
     const bool has_quorum = absl::c_count_if(copies_, votes) >= 2;
     if (has_quorum && count_copies(CopyKind::kConflicting) == 0) return std::nullopt;
     plan_.set_shard_id(to_underlying(shard_id));
+    plan_.set_has_quorum(has_quorum);
     select_kept_copies();
     select_discarded_copies();
     describe_loss();
@@ -68,7 +71,14 @@ class Planner {
       plan_streams();
       plan_.mutable_recovery()->set_may_lack_writes(plan_.may_lack_writes());
       // With a zero `kept` vector, every other copy that has entries becomes conflicting instead of being deleted.
-      if (has_incomplete_merge()) store_vector(Vector{}, plan_.mutable_recovery()->mutable_kept());
+      if (has_incomplete_merge() || plan_.accepts_damage())
+        store_vector(Vector{}, plan_.mutable_recovery()->mutable_kept());
+      if (plan_.fork_count() != 0) list_returning_copies();
+    }
+    // The closed timestamps of the kept copies have passed the writes that only a conflicting copy holds.
+    if (discards_conflicting_copy_) {
+      plan_.set_may_lack_writes(true);
+      plan_.clear_complete_through_micros();
     }
     return std::move(plan_);
   }
@@ -78,8 +88,7 @@ class Planner {
   [[nodiscard]] bool has_missed_plan(const Copy& copy) const {
     const Holder& latest = latest_[copy.region];
     const auto is_merged = [&](const Copy& other) {
-      return make_vector(other.report->fork_counts())[other.region] <=
-             make_vector(copy.report->fork_counts())[other.region];
+      return other.fork_counts[other.region] <= copy.fork_counts[other.region];
     };
     return latest.supersedes(copy.holder) && latest.disk_id == copy.holder.disk_id &&
            history_.contains_generation(latest.generation) && absl::c_all_of(copies_, is_merged);
@@ -126,12 +135,15 @@ class Planner {
     }
     return absl::c_none_of(kept_, [&](const Copy* kept) {
       return kept->holder.get_replica_id() == source.get_replica_id() ||
-             make_vector(kept->report->fork_counts())[region] >= make_vector(copy.report->fork_counts())[copy.region];
+             kept->fork_counts[region] >= copy.fork_counts[copy.region];
     });
   }
 
   // Whether a kept copy's sealed vector may cover entries that the history counts as kept, but that it never received.
   [[nodiscard]] bool has_incomplete_merge() const {
+    Vector fork_counts{};
+    for (const Copy* copy : kept_) raise_vector(fork_counts, copy->fork_counts);
+    if (!covers_vector(fork_counts, history_.get_last_fork_counts())) return true;
     return absl::c_any_of(kept_, [this](const Copy* copy) {
       return absl::c_any_of(get_other_regions(copy->region),
                             [&](RegionIndex region) { return is_merge_source_lost(*copy, region); });
@@ -141,8 +153,9 @@ class Planner {
   [[nodiscard]] bool is_covered(const Copy& copy) const {
     if (has_incomplete_merge()) return false;
     return absl::c_any_of(kept_, [&](const Copy* kept) {
-      return covers_vector(kept->applied, copy.logged) && !have_different_founders(kept->holders, copy.holders) &&
-             covers_vector(make_vector(kept->report->fork_counts()), make_vector(copy.report->fork_counts()));
+      return !kept->report->has_damaged_ranges() && covers_vector(kept->applied, copy.logged) &&
+             !have_different_founders(kept->holders, copy.holders) &&
+             covers_vector(kept->fork_counts, copy.fork_counts);
     });
   }
 
@@ -173,12 +186,47 @@ class Planner {
       const bool is_discarded = copy.kind == CopyKind::kConflicting && policy_ == ConflictPolicy::kDiscard &&
                                 find_kept_copy(copy.region) != &copy;
       if (is_discarded) plan_.add_discarded_node_ids(to_underlying(copy.holder.node_id));
+      discards_conflicting_copy_ |= is_discarded;
       has_second_replica |= is_rebuild_target(copy) && (is_discarded || copy.kind == CopyKind::kIncomplete);
     }
     // An outdated copy waits for two voting replicas, so the oldest one must become the second.
     for (auto copy = copies_.rbegin(); copy != copies_.rend() && !has_second_replica; ++copy) {
       has_second_replica = copy->kind == CopyKind::kOutdated && is_rebuild_target(*copy);
       if (has_second_replica) plan_.add_discarded_node_ids(to_underlying(copy->holder.node_id));
+    }
+  }
+
+  // Whether a kept copy has damage that no voting peer can repair. Two current copies first try to resynchronize.
+  [[nodiscard]] bool has_blocking_damage() const {
+    const auto can_vote = [](const Copy* copy) {
+      return copy->kind == CopyKind::kCurrent && copy->phase != ReplicaPhase::kResynchronizing;
+    };
+    return absl::c_any_of(kept_, [](const Copy* copy) { return copy->report->has_damaged_ranges(); }) &&
+           (kept_.size() < 2 || !absl::c_all_of(kept_, can_vote));
+  }
+
+  // Whether the shard may have taken writes without `copy`. That is not so after a merge whose plan it merely missed.
+  [[nodiscard]] bool was_left_out(const Copy& copy) const {
+    const Holder& latest = latest_[copy.region];
+    if (latest.supersedes(copy.holder) && latest.disk_id == copy.holder.disk_id) {
+      return history_.has_left_out_region(copy.holder.generation, copy.region);
+    }
+    return copy.kind == CopyKind::kConflicting || history_.may_lack_writes(copy.holder.generation);
+  }
+
+  void list_returning_copies() {
+    const auto get_rank = [this](const Copy* copy) {
+      // Two copies that missed its plan may have kept voting.
+      const auto is_earlier_voter = [&](const Copy* other) {
+        return other->holder.generation < copy->holder.generation && latest_[other->region].supersedes(other->holder) &&
+               latest_[other->region].generation == copy->holder.generation && !was_left_out(*other);
+      };
+      const bool is_returning = was_left_out(*copy) || absl::c_count_if(kept_, is_earlier_voter) >= 2;
+      return std::pair(!is_returning, is_returning ? copy->holder.generation : 0);
+    };
+    const auto highest_rank = get_rank(std::ranges::max(kept_, {}, get_rank));
+    for (const Copy* copy : kept_) {
+      if (get_rank(copy) < highest_rank) plan_.add_returning_node_ids(to_underlying(copy->holder.node_id));
     }
   }
 
@@ -189,8 +237,9 @@ class Planner {
       if (copy->kind == CopyKind::kCurrent) ++current_count;
       if (copy->kind != CopyKind::kIncomplete) closed_micros = std::max(closed_micros, copy->report->closed_micros());
     }
-    plan_.set_may_lack_writes(current_count < 2);
-    plan_.set_complete_through_micros(closed_micros);
+    plan_.set_accepts_damage(has_blocking_damage());
+    plan_.set_may_lack_writes(current_count < 2 || plan_.accepts_damage() || has_incomplete_merge());
+    plan_.set_complete_through_micros(plan_.accepts_damage() || has_incomplete_merge() ? 0 : closed_micros);
     plan_.set_may_restore_deleted_rows(current_count < kept_.size());
     for (const NodeId node_id : assignment_.placement) {
       const auto is_on_node = [node_id](const Copy& copy) { return copy.holder.node_id == node_id; };
@@ -240,6 +289,8 @@ class Planner {
       raise_vector(missing, make_vector(copy->report->missing()));
       has_lost_entries |= !can_catch_up(*copy);
       needs_merge |= have_different_founders(copy->holders, kept_.front()->holders);
+      // Sealed vectors are equal although only one of the copies has merged a third.
+      needs_merge |= copy->fork_counts != kept_.front()->fork_counts;
     }
     if (!needs_merge && !has_lost_entries) return;
     if (has_lost_entries && kept_.size() == kReplicaCount) plan_.set_may_lack_writes(true);
@@ -256,7 +307,10 @@ class Planner {
       for (const uint64_t count : copy.report->fork_counts()) fork_count = std::max(fork_count, count);
     }
     store_vector(sealed, plan_.mutable_sealed());
-    plan_.set_fork_count(fork_count + 1);
+    plan_.set_fork_count(std::max(fork_count, std::ranges::max(history_.get_last_fork_counts())) + 1);
+    Vector fork_counts{};
+    for (const Copy* copy : kept_) fork_counts[copy->region] = plan_.fork_count();
+    store_vector(fork_counts, plan_.mutable_recovery()->mutable_fork_counts());
   }
 
   const ShardAssignment& assignment_;
@@ -265,6 +319,7 @@ class Planner {
   Holders latest_{};
   RecoveryHistory history_;
   std::vector<const Copy*> kept_;  // At most one per region.
+  bool discards_conflicting_copy_ = false;
   proto::RecoveryPlan plan_;
 };
 

@@ -122,6 +122,14 @@ class LoopShardHost final : public ShardHost {
     return slots_[plan.shard_id()]->get_replica().apply_plan(plan);
   }
 
+  [[nodiscard]] std::vector<std::string> list_unapplied_mutations(ShardId shard_id) const override {
+    return slots_[to_underlying(shard_id)]->get_replica().list_unapplied_mutations();
+  }
+
+  absl::Status settle_displaced_copy(ShardId shard_id) override {
+    return slots_[to_underlying(shard_id)]->get_replica().settle_displaced_copy();
+  }
+
  private:
   void unpack_message(NodeId sender_id, ShardId shard_id, std::string_view message) {
     if (!message.starts_with(static_cast<char>(MessageType::kCompressed))) {

@@ -35,6 +35,10 @@ struct ReplicaStatus {
   bool is_receiving_snapshot = false;
   ClockMicros purge_horizon = 0;
   ClockMicros closed_micros = 0;  // Every write with a version up to this one is applied. At least purge_horizon.
+  // By region: that replica is not known to have merged this one's forks, whose records no vector describes.
+  std::array<bool, kReplicaCount> may_peer_lack_forks{};
+  // The nodes that may hold acknowledged writes without which `tidemark recover` has continued the shard.
+  std::vector<NodeId> fenced_node_ids;
 };
 
 // Runs replication for the shards that one event loop owns: the coordinator's side for all of them, and the replica's
@@ -77,6 +81,14 @@ class ShardHost : public ShardClient {
   // Starts this node's part of `plan`, whose shard this loop owns. Idempotent. Returns FailedPrecondition if the
   // replica has changed since its report.
   virtual absl::Status recover_replica(const proto::RecoveryPlan& plan) = 0;
+
+  // The mutations that the copy has logged, and whose commit it has not seen. A recovery that merges the copy applies
+  // them.
+  [[nodiscard]] virtual std::vector<std::string> list_unapplied_mutations(ShardId shard_id) const = 0;
+
+  // Applies them now, and stores a checkpoint, so that no replay repeats an entry after the store's next flush. Returns
+  // FailedPrecondition unless the copy is outdated or conflicting.
+  virtual absl::Status settle_displaced_copy(ShardId shard_id) = 0;
 };
 
 }  // namespace tidemark::replication

@@ -128,20 +128,20 @@ absl::Status NodeRuntime::create_loop_services(const cluster::ClusterRecord& rec
                             lifecycle::load_disk_id(*data_directory_, data_directory_->get_log(0).get_disk_id()));
   disk_identity_ =
       std::make_unique<DiskIdentity>(config_, record.cluster_id(), disk_id, *data_directory_, stop_signal_);
-  const SharedServices shared{
-      .config = config_,
-      .memory_plan = memory_plan_,
-      .stop_signal = stop_signal_,
-      .data_directory = *data_directory_,
-      .disk_identity = *disk_identity_,
-      .network = *network_,
-      .clock = clock_,
-      .session_service = session_service_,
-      .shard_owners = shard_owners_,
-      .catalog_cache = catalog::create_node_cache({.max_cache_bytes = memory_plan_.catalog_cache_bytes}),
-      .client_tls_context = security_->get_client_context(),
-      // Clients must not exhaust the descriptors that storage and peers need.
-      .max_client_count = raise_descriptor_limit() / 2 / loops_.size()};
+  catalog_cache_ = catalog::create_node_cache({.max_cache_bytes = memory_plan_.catalog_cache_bytes});
+  const SharedServices shared{.config = config_,
+                              .memory_plan = memory_plan_,
+                              .stop_signal = stop_signal_,
+                              .data_directory = *data_directory_,
+                              .disk_identity = *disk_identity_,
+                              .network = *network_,
+                              .clock = clock_,
+                              .session_service = session_service_,
+                              .shard_owners = shard_owners_,
+                              .catalog_cache = catalog_cache_,
+                              .client_tls_context = security_->get_client_context(),
+                              // Clients must not exhaust the descriptors that storage and peers need.
+                              .max_client_count = raise_descriptor_limit() / 2 / loops_.size()};
   for (const auto& loop : loops_) {
     services_.push_back(std::make_unique<LoopServices>(shared, *loop, services_.size(), record));
     shard_owners_.push_back({.loop = loop.get(), .client = services_.back()->shard_host.get()});
@@ -225,7 +225,8 @@ absl::Status NodeRuntime::start_admin_server() {
                       .security = *security_,
                       .member_tokens = *member_tokens_,
                       .is_accepting_clients = [this] { return is_accepting_clients_.load(); },
-                      .is_connected = [this] { return is_connected_.load(); }};
+                      .is_connected = [this] { return is_connected_.load(); },
+                      .catalog_cache = catalog_cache_};
   for (size_t index = 0; index < services_.size(); ++index) {
     LoopServices& services = *services_[index];
     handles.loops.push_back({.loop = services.loop,

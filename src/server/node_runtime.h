@@ -108,6 +108,7 @@ class NodeRuntime {
   std::unique_ptr<cluster::Membership> membership_;
   std::unique_ptr<clock::ServerReplacer> server_replacer_;
   std::unique_ptr<cluster::Rebalancer> rebalancer_;
+  std::shared_ptr<catalog::NodeCache> catalog_cache_;
   std::shared_ptr<const cql::Topology> topology_;  // The latest that was shown to drivers.
   std::unique_ptr<cluster::MarkExchange> mark_exchange_;
   std::unique_ptr<cluster::TokenExchange> token_exchange_;

@@ -4,13 +4,11 @@ import pytest
 
 from support.cluster import LocalCluster, run_tidemark
 from support.file_damage import flip_byte
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.recovery import write_sample_rows
 
 
-@pytest.mark.parametrize(
-    ("pattern", "is_lost"), [pytest.param("*MANIFEST-*", True, marks=mark_open_bug("K120")), ("MANIFEST-*", False)]
-)
+@pytest.mark.parametrize(("pattern", "is_lost"), [("*MANIFEST-*", True), ("MANIFEST-*", False)])
 def test_inspect_agrees_with_start(new_cluster: LocalCluster, pattern: str, is_lost: bool) -> None:
     cluster = new_cluster
     cluster.start(loop_count=1, memory_mib=256)

@@ -32,7 +32,6 @@ from support.release_clusters import COUNT_ITEMS
 from support.waiting import wait_until
 
 
-@mark_open_bug("K84", is_deterministic=False)
 def test_repeating_interrupted_merge_makes_voters_equal(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster)

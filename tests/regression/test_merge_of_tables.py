@@ -4,7 +4,7 @@ import json
 
 from support.cluster import LocalCluster
 from support.item_table import run_statement, start_item_cluster, try_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.recovery_accidents import (
     count_items,
     merge_returning_node,
@@ -22,7 +22,6 @@ def fill_tables(cluster: LocalCluster, index: int, tables: list[str], keys: rang
     run_concurrently(cluster, index, [f"INSERT INTO {table} (id) VALUES ({key})" for table in tables for key in keys])
 
 
-@mark_open_bug("K79")
 def test_lost_truncate_keeps_later_rows(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster)
@@ -33,9 +32,16 @@ def test_lost_truncate_keeps_later_rows(new_cluster: LocalCluster) -> None:
     write_items(cluster, 0, range(1000, 1200), "after")
     merge_returning_node(cluster)
     check_promise([count_items(cluster, index, "after") for index in range(3)], [200] * 3, "later rows by node")
+    check_promise(count_items(cluster, 0, "before"), 50, "rows that followed the TRUNCATE")
+    cluster.verify_replicas()
+    cluster.kill_nodes(1)
+    cluster.restart_nodes(1)
+    cluster.verify_replicas()
+    check_promise(count_items(cluster, 1, "after"), 200, "later rows after a replay of the log")
+    run_statement(cluster, 0, "TRUNCATE app.items")
+    check_promise(run_statement(cluster, 1, "SELECT id FROM app.items"), [], "rows after another TRUNCATE")
 
 
-@mark_open_bug("K79")
 def test_table_created_on_both_sides_keeps_all_rows(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     tables = [f"app.t{number}" for number in range(10)]
@@ -48,9 +54,9 @@ def test_table_created_on_both_sides_keeps_all_rows(new_cluster: LocalCluster) -
     keys = [key for table in tables for (key,) in run_statement(cluster, 1, f"SELECT id FROM {table}")]
     row_counts = [sum(key < 100 for key in keys), sum(key >= 100 for key in keys)]
     check_promise(row_counts, [100, 100], "rows of the returning copy, and rows since the recovery")
+    cluster.verify_replicas()
 
 
-@mark_open_bug("K79", is_deterministic=False)
 def test_keyspace_created_on_both_sides_keeps_its_tables(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     tables = [f"acme.t{number}" for number in range(16)]
@@ -68,7 +74,6 @@ def test_keyspace_created_on_both_sides_keeps_its_tables(new_cluster: LocalClust
     check_promise(try_statement(cluster, 1, creation, retry_seconds=30), ACKNOWLEDGED, creation)
 
 
-@mark_open_bug("K79")
 def test_columns_added_on_both_sides_keep_their_values(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from support.cluster import LocalCluster
 from support.item_table import start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.recovery_accidents import (
     count_items,
     lose_current_copies,
@@ -17,7 +17,6 @@ from support.recovery_accidents import (
 from support.waiting import wait_until
 
 
-@mark_open_bug("K104", is_deterministic=False)
 def test_merge_ends_if_first_recovery_kept_old_copy(new_cluster: LocalCluster, tmp_path: Path) -> None:
     cluster = new_cluster
     start_item_cluster(cluster)
@@ -36,7 +35,6 @@ def test_merge_ends_if_first_recovery_kept_old_copy(new_cluster: LocalCluster, t
     check_promise(count_items(cluster, 1, "further"), 20, "row count")
 
 
-@mark_open_bug("K104", is_deterministic=False)
 def test_recover_ends_if_absent_node_returns_meanwhile(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster, wan="reference")

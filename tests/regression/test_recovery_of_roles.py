@@ -2,7 +2,7 @@
 
 from support.cluster import LocalCluster
 from support.item_table import make_select, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.recovery_accidents import (
     CACHE_EXPIRY_SECONDS,
     FAILED_INDEXES,
@@ -25,7 +25,6 @@ def get_access_by_password(cluster: LocalCluster, index: int, role: str, stateme
     return {password: get_access(cluster, index, (role, password), statement) for password in EXPECTED_ACCESS}
 
 
-@mark_open_bug("K79")
 def test_merge_keeps_later_password_and_revocation(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster, auth=True)
@@ -45,7 +44,6 @@ def test_merge_keeps_later_password_and_revocation(new_cluster: LocalCluster) ->
         check_promise(access, EXPECTED_ACCESS, f"access through node {index}")
 
 
-@mark_open_bug("K80")
 def test_cached_role_ends_with_its_shard(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     cluster.start(node_count=6, loop_count=1, memory_mib=256, auth=True)

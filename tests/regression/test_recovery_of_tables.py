@@ -3,7 +3,7 @@
 from typing import Any
 
 from support.cluster import LocalCluster
-from support.item_table import run_statement
+from support.item_table import run_statement, try_statement
 from support.promises import check_promise, mark_open_bug
 from support.recovery_accidents import (
     CACHE_EXPIRY_SECONDS,
@@ -28,7 +28,6 @@ def start_cluster_with_keyspace(cluster: LocalCluster, auth: bool = False) -> st
     return keyspace
 
 
-@mark_open_bug("K80")
 def test_cached_descriptor_of_lost_table_takes_no_writes(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     table = start_cluster_with_keyspace(cluster) + ".orders"
@@ -48,7 +47,6 @@ def test_cached_descriptor_of_lost_table_takes_no_writes(new_cluster: LocalClust
     check_promise(count_rows_by_node(), [100] * 6, "new rows by node after a restart")
 
 
-@mark_open_bug("K81")
 def test_floors_and_fences_of_lost_changes_block_nothing(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     keyspace = start_cluster_with_keyspace(cluster, auth=True)
@@ -78,9 +76,25 @@ def test_floors_and_fences_of_lost_changes_block_nothing(new_cluster: LocalClust
         check_promise(poll_result(select_column, expected, CACHE_EXPIRY_SECONDS), expected, f"{table}.{column}")
 
     check_column("altered", "value", [("x",)])
+    check_column("altered", "*", [(key, "x")])
     check_column("truncated", "value", [("x",)])
     check_column("unchanged", "value", [("x",)], (role, "password1"))
     run_statement(cluster, 0, f"ALTER TABLE {keyspace}.altered ADD IF NOT EXISTS comment text")
     run_statement(cluster, 0, f"TRUNCATE {keyspace}.truncated")
     check_column("altered", "comment", [(None,)])
     check_column("truncated", "value", [])
+
+
+@mark_open_bug("K81")
+def test_value_with_lost_type_field_is_readable(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    keyspace = start_cluster_with_keyspace(cluster)
+    key = select_partition_keys(cluster, range(1000), INTACT_INDEXES)[0]
+    run_statement(cluster, 1, f"CREATE TYPE IF NOT EXISTS {keyspace}.address (city text)")
+    run_statement(cluster, 1, f"CREATE TABLE IF NOT EXISTS {keyspace}.t (id int PRIMARY KEY, home frozen<address>)")
+    stop_lagging_node(cluster)
+    run_statement(cluster, 1, f"ALTER TYPE {keyspace}.address ADD IF NOT EXISTS street text")
+    run_statement(cluster, 1, f"INSERT INTO {keyspace}.t (id, home) VALUES ({key}, {{city: 'a', street: 'b'}})")
+    recover_after_two_lost_disks(cluster)
+    result = try_statement(cluster, 0, f"SELECT home.city FROM {keyspace}.t WHERE id = {key}", retry_seconds=10)
+    check_promise(result, [("a",)], "the field that precedes the lost one")

@@ -6,7 +6,7 @@ from pathlib import Path
 from support.cluster import LocalCluster
 from support.file_damage import TABLE_FILES, VALUE_BYTES, find_rows, flip_byte
 from support.item_table import start_item_cluster, try_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.recovery_accidents import (
     count_items,
     recover_cluster,
@@ -40,7 +40,6 @@ def damage_row(cluster: LocalCluster, index: int) -> None:
     flip_byte(*find_rows(cluster.nodes[index].data_directory, TABLE_FILES, DAMAGED_KEY)[-1])
 
 
-@mark_open_bug("K82", is_deterministic=False)
 def test_repair_of_returning_copy_keeps_its_further_rows(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster)
@@ -58,7 +57,6 @@ def test_repair_of_returning_copy_keeps_its_further_rows(new_cluster: LocalClust
     check_promise([count_items(cluster, 1, value) for value in ("replicated", "further")], [300, 300], "row counts")
 
 
-@mark_open_bug("K83")
 def test_old_copy_supplies_row_that_is_damaged_in_current_copy(new_cluster: LocalCluster, tmp_path: Path) -> None:
     cluster = new_cluster
     writer = start_cluster_with_table_files(cluster)
@@ -79,7 +77,6 @@ def test_old_copy_supplies_row_that_is_damaged_in_current_copy(new_cluster: Loca
     check_promise(try_statement(cluster, 0, SELECT_DAMAGED_ROW, retry_seconds=10), [(DAMAGED_KEY,)], "the damaged row")
 
 
-@mark_open_bug("K83")
 def test_bad_block_in_only_copy_does_not_block_its_shard(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_cluster_with_table_files(cluster)

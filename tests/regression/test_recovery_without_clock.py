@@ -7,7 +7,7 @@ from cassandra import ConsistencyLevel
 
 from support.cluster import LocalCluster
 from support.item_table import make_insert, run_statement, start_item_cluster, try_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.recovery_accidents import (
     FAILED_INDEXES,
     INTACT_INDEXES,
@@ -21,7 +21,6 @@ from support.stamped_statements import CREATE_KEYSPACE
 from support.wall_clock import WallClock
 
 
-@mark_open_bug("K104", is_deterministic=False)
 def test_one_run_also_resolves_time_jump_that_its_remedy_reveals(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster)
@@ -36,7 +35,6 @@ def test_one_run_also_resolves_time_jump_that_its_remedy_reveals(new_cluster: Lo
     check_promise(result, ACKNOWLEDGED, "a write after the recovery")
 
 
-@mark_open_bug("K104", is_deterministic=False)
 def test_node_that_read_lost_entries_reads_again(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     cluster.start(node_count=6, loop_count=1, memory_mib=256)

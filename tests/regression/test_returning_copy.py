@@ -6,7 +6,7 @@ from pathlib import Path
 
 from support.cluster import BINARY, LocalCluster
 from support.item_table import compute_shard, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.recovery_accidents import (
     count_items,
     poll_result,
@@ -22,7 +22,6 @@ from support.releases import get_old_binary
 from support.stamped_client import get_wall_micros
 
 
-@mark_open_bug("K85", is_deterministic=False)
 def test_fenced_node_is_not_replaced_automatically(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster, node_count=6, config={"rebalance.replacement_delay_seconds": 20})
@@ -35,7 +34,6 @@ def test_fenced_node_is_not_replaced_automatically(new_cluster: LocalCluster) ->
     check_promise(count_items(cluster, 0, "further"), 200, "row count")
 
 
-@mark_open_bug("K85", is_deterministic=False)
 def test_copy_that_returns_on_old_release_is_kept(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_release_cluster(cluster)
@@ -51,7 +49,6 @@ def test_copy_that_returns_on_old_release_is_kept(new_cluster: LocalCluster) -> 
     check_promise(count_items(cluster, 0, "further"), 100, "row count")
 
 
-@mark_open_bug("K86")
 def test_printed_time_precedes_discarded_writes(new_cluster: LocalCluster, tmp_path: Path) -> None:
     cluster = new_cluster
     start_item_cluster(cluster)

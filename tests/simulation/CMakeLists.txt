@@ -13,6 +13,7 @@ target_link_libraries(simulation_test PRIVATE tidemark_simulation GTest::gmock_m
 add_test(NAME simulation_test COMMAND simulation_test)
 add_test(NAME simulation_seeds COMMAND simulate --first-seed 1 --seed-count 3000)
 add_test(NAME simulation_accident_seeds COMMAND simulate --scenario accident --first-seed 1 --seed-count 200)
+add_test(NAME simulation_schema_accident_seeds COMMAND simulate --scenario schema_accident --first-seed 1 --seed-count 500)
 add_test(NAME simulation_batch_seeds COMMAND simulate --scenario batch --first-seed 1 --seed-count 500)
 add_test(NAME simulation_damage_seeds COMMAND simulate --scenario damage --first-seed 1 --seed-count 500)
 add_test(NAME simulation_unsynced_peer_entries COMMAND simulate --scenario damage --first-seed 104601224)

@@ -8,10 +8,35 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class InterruptedMergeTest : public ScriptedCluster {
+class MergeTest : public ScriptedCluster {
+ protected:
+  void restart_with_empty_disk(uint32_t node_id) {
+    get_node(node_id).crash_node(/*loses_power=*/true);
+    get_node(node_id).erase_disk();
+    get_node(node_id).start_node();
+    simulator_.run_for(2s);
+  }
+
+  void recover_shard() {
+    if (const auto plan = plan_recovery(cluster_, kShardId)) apply_plan(cluster_, *plan);
+    simulator_.run_for(20s);
+  }
+
+  void recover_with_node_1_and_expect_write() {
+    get_node(1).start_node();
+    simulator_.run_for(5s);
+    recover_shard();
+    check_convergence(cluster_);
+    for (const uint32_t node_id : {1, 2, 3}) {
+      EXPECT_EQ(read_value(node_id, "key", replication::ReadLevel::kStrong).value, "value") << "node " << node_id;
+    }
+  }
+};
+
+class InterruptedMergeTest : public MergeTest {
  protected:
   void SetUp() override {
-    ScriptedCluster::SetUp();
+    MergeTest::SetUp();
     // An uncommitted entry makes the first recovery keep node 3's disk, which an empty disk's claim makes outdated.
     set_isolated(3, true);
     start_write(3, "uncommitted", "value", [](const Answer&) {});
@@ -37,28 +62,6 @@ class InterruptedMergeTest : public ScriptedCluster {
     restart_with_empty_disk(2);
     cluster_.network.blocks_bulk_channel_to = NodeId{};
   }
-
-  void restart_with_empty_disk(uint32_t node_id) {
-    get_node(node_id).crash_node(/*loses_power=*/true);
-    get_node(node_id).erase_disk();
-    get_node(node_id).start_node();
-    simulator_.run_for(2s);
-  }
-
-  void recover_shard() {
-    if (const auto plan = plan_recovery(cluster_, kShardId)) apply_plan(cluster_, *plan);
-    simulator_.run_for(20s);
-  }
-
-  void recover_with_node_1_and_expect_write() {
-    get_node(1).start_node();
-    simulator_.run_for(5s);
-    recover_shard();
-    check_convergence(cluster_);
-    for (const uint32_t node_id : {1, 2, 3}) {
-      EXPECT_EQ(read_value(node_id, "key", replication::ReadLevel::kStrong).value, "value") << "node " << node_id;
-    }
-  }
 };
 
 TEST_F(InterruptedMergeTest, NextRecoveryKeepsOutdatedCopy) { recover_with_node_1_and_expect_write(); }
@@ -66,6 +69,69 @@ TEST_F(InterruptedMergeTest, NextRecoveryKeepsOutdatedCopy) { recover_with_node_
 TEST_F(InterruptedMergeTest, CopyThatMissesNextRecoveryIsNotDeleted) {
   recover_shard();
   recover_with_node_1_and_expect_write();
+}
+
+TEST_F(MergeTest, ImageIsKeptAfterNewDiskHasReplacedUnmergedCopy) {
+  std::array old_disks{get_node(2).copy_disk(), get_node(3).copy_disk()};
+  ASSERT_EQ(write_value(1, "key", "value").outcome, replication::Outcome::kSuccess);
+  simulator_.run_for(20s);
+  Disk image = get_node(1).copy_disk();
+  for (const uint32_t node_id : {2, 3}) {
+    get_node(node_id).crash_node(/*loses_power=*/false);
+    get_node(node_id).restore_disk(std::move(old_disks[node_id - 2]));
+  }
+  cluster_.start_nodes();
+  simulator_.run_for(2s);
+  // Reported damage yields a plan that keeps all three copies, as diverged disks do. Its other effects are removed.
+  auto reports = collect_reports(cluster_, kShardId);
+  for (auto& report : reports) report.set_has_damaged_ranges(true);
+  auto plan = replication::plan_recovery(kShardId, cluster_.assignments.at(kShardId), reports).value();
+  plan.clear_accepts_damage();
+  plan.mutable_recovery()->clear_kept();
+  ASSERT_EQ(plan.kept_node_ids_size(), 3);
+  cluster_.network.blocks_bulk_channel_to = NodeId{2};
+  cut_link(1, 3);
+  apply_plan(cluster_, plan);
+  simulator_.run_for(200ms);
+  restart_with_empty_disk(1);
+  cluster_.network.blocks_bulk_channel_to = NodeId{};
+  cluster_.network.unblock_all();
+  simulator_.run_for(30s);
+  check_convergence(cluster_);
+  ASSERT_EQ(read_value(2, "key", replication::ReadLevel::kStrong).value, std::nullopt);
+
+  get_node(1).crash_node(/*loses_power=*/true);
+  get_node(1).restore_disk(std::move(image));
+  recover_with_node_1_and_expect_write();
+}
+
+TEST_F(MergeTest, NewReplicaWaitsForSlowMergeOfCopyOutsidePlacement) {
+  get_node(2).crash_node(/*loses_power=*/false);
+  simulator_.run_for(2s);
+  ASSERT_EQ(write_value(1, "key", "value").outcome, replication::Outcome::kSuccess);
+  get_node(1).crash_node(/*loses_power=*/false);
+  restart_with_empty_disk(3);
+  get_node(2).start_node();
+  simulator_.run_for(2s);
+  recover_shard();
+  cluster_.start_move(kShardId, NodeId{4});
+  ASSERT_TRUE(simulator_.run_until([this] { return cluster_.is_fully_replicated(); }, 30s));
+  get_node(1).start_node();
+  simulator_.run_for(10s);
+
+  get_node(4).crash_node(/*loses_power=*/true);
+  const replication::proto::RecoveryPlan plan = plan_recovery(cluster_, kShardId).value();
+  ASSERT_EQ(plan.holders(0).node_id(), 1);
+  cluster_.network.blocks_bulk_channel_to = NodeId{2};
+  cut_link(1, 3);
+  apply_plan(cluster_, plan);
+  restart_with_empty_disk(4);
+  simulator_.run_for(12s);  // Exceeds handover_timeout.
+  cluster_.network.blocks_bulk_channel_to = NodeId{};
+  cluster_.network.unblock_all();
+  simulator_.run_for(30s);
+  check_convergence(cluster_);
+  EXPECT_EQ(read_value(4, "key", replication::ReadLevel::kStrong).value, "value");
 }
 
 }  // namespace

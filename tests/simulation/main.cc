@@ -15,6 +15,7 @@
 #include "simulation/driver_scenario.h"
 #include "simulation/membership_scenario.h"
 #include "simulation/scenario.h"
+#include "simulation/schema_accident_scenario.h"
 #include "simulation/serial_scenario.h"
 
 namespace tidemark::simulation {
@@ -25,7 +26,7 @@ const std::map<std::string, void (*)(Simulator&)> kScenarios{
     {"damage", run_damage_scenario},           {"batch", run_batch_scenario},
     {"driver", run_driver_scenario},           {"catalog", run_catalog_scenario},
     {"serial", run_serial_scenario},           {"membership", run_membership_scenario},
-    {"directory", run_directory_scenario}};
+    {"directory", run_directory_scenario},     {"schema_accident", run_schema_accident_scenario}};
 
 struct Arguments {
   std::string scenario = "replication";

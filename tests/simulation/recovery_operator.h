@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "replication/recovery_planner.h"
@@ -15,5 +16,8 @@ std::optional<replication::proto::RecoveryPlan> plan_recovery(
 
 // Each node misses the plan with `loss_probability`.
 void apply_plan(Cluster& cluster, const replication::proto::RecoveryPlan& plan, double loss_probability = 0);
+
+// Recovers all shards together with their catalog. Returns the conflicts; if there is one, it changes nothing.
+std::set<std::string> recover_with_catalog(Cluster& cluster, double loss_probability = 0);
 
 }  // namespace tidemark::simulation

@@ -21,8 +21,8 @@ constexpr ClockMicros kImportedExpiryToleranceMicros = (kMaxTtlReadLatency.count
 constexpr size_t kMutationBytes = size_t{64} << 10;
 
 bool is_list_cell(const cql::TableSchema& table, const Cell& cell) {
-  return cell.is_element && cell.attribute_id - 1 < table.indexes_by_attribute_id.size() &&
-         table.columns[table.indexes_by_attribute_id[cell.attribute_id - 1]].type->kind == cql::TypeKind::kList;
+  const cql::Column* column = table.find_attribute(cell.attribute_id);
+  return cell.is_element && column != nullptr && column->type->kind == cql::TypeKind::kList;
 }
 
 bool are_same_cells(const cql::TableSchema& table, const Cell& first, const Cell& second) {

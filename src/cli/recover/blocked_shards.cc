@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "cli/recover/copy_requests.h"
 #include "cli/recover/shard_copies.h"
 #include "cli/recover/shard_report.h"
 #include "replication/recovery_planner.h"
@@ -63,6 +64,26 @@ std::string find_obstacles(const ClusterSurvey& survey, const RecoveryOptions& o
   return obstacles;
 }
 
+std::vector<replication::proto::RecoveryPlan> list_plans(const ShardSurvey& shards) {
+  std::vector<replication::proto::RecoveryPlan> plans;
+  std::ranges::transform(shards.blocked_shards, std::back_inserter(plans), &BlockedShard::plan);
+  return plans;
+}
+
+// Names the absent nodes whose copies cannot return, because their removal has begun.
+std::string describe_leaving_nodes(const ClusterSurvey& survey, const ShardSurvey& shards) {
+  std::set<uint32_t> node_ids;
+  for (const auto& [copies, plan] : shards.blocked_shards) {
+    for (const uint32_t node_id : plan.absent_node_ids()) {
+      const cluster::Member* member = find_member(survey.record, NodeId{node_id});
+      if (plan.may_lack_writes() && member != nullptr && member->state() == cluster::Member::LEAVING)
+        node_ids.insert(node_id);
+    }
+  }
+  if (node_ids.empty()) return {};
+  return fmt::format("\nNodes {} are being removed, so THEIR COPIES CAN NEVER BE MERGED.", fmt::join(node_ids, ", "));
+}
+
 // Whether `current` loses nothing that the operator has not accepted with `confirmed`.
 bool is_confirmed(const BlockedShard& current, const std::vector<BlockedShard>& confirmed) {
   return absl::c_any_of(confirmed, [&](const BlockedShard& shard) {
@@ -81,12 +102,7 @@ absl::Status make_change_error(const BlockedShard& shard) {
 
 // A copy may also have changed because the other two applied the plan first, which is harmless.
 absl::Status check_plans_were_applied(const ClusterSurvey& survey, const RecoveryOptions& options,
-                                      const std::vector<std::string>& replies) {
-  std::set<uint32_t> changed_ids;
-  for (const std::string& reply : replies) {
-    TIDEMARK_ASSIGN_OR_RETURN(const auto reports, server::decode_json<server::CopyReports>(reply));
-    changed_ids.insert(reports.changed_shard_ids().begin(), reports.changed_shard_ids().end());
-  }
+                                      const std::set<uint32_t>& changed_ids) {
   if (changed_ids.empty()) return absl::OkStatus();
   std::this_thread::sleep_for(kSettlingDelay);
   TIDEMARK_ASSIGN_OR_RETURN(const ShardSurvey shards, survey_shards(survey, options));
@@ -100,22 +116,39 @@ absl::Status check_plans_were_applied(const ClusterSurvey& survey, const Recover
 absl::Status continue_shards(const AdminClient& client, const RecoveryOptions& options, const ShardSurvey& confirmed) {
   TIDEMARK_ASSIGN_OR_RETURN(const ClusterSurvey survey, survey_cluster(client));
   TIDEMARK_ASSIGN_OR_RETURN(const ShardSurvey current, survey_shards(survey, options));
-  server::RecoveryPlans request;
   for (const BlockedShard& shard : current.blocked_shards) {
     if (!is_confirmed(shard, confirmed.blocked_shards)) return make_change_error(shard);
-    *request.add_plans() = shard.plan;
   }
-  TIDEMARK_ASSIGN_OR_RETURN(
-      const auto replies,
-      survey.post_to_members(survey.list_running_nodes(), "/v1/node/recover-copies", server::encode_json(request)));
-  return check_plans_were_applied(survey, options, replies);
+  std::vector<replication::proto::RecoveryPlan> plans = list_plans(current);
+  // The next diagnosis reports the damage, and plans those shards again.
+  TIDEMARK_ASSIGN_OR_RETURN(std::set<uint32_t> damaged_ids, scan_last_copies(survey, plans));
+  for (const replication::proto::RecoveryPlan& plan : plans) {
+    const bool is_damage_confirmed = absl::c_any_of(confirmed.blocked_shards, [&](const BlockedShard& shard) {
+      return shard.plan.shard_id() == plan.shard_id() && shard.plan.accepts_damage();
+    });
+    if (plan.accepts_damage() && !is_damage_confirmed) damaged_ids.insert(plan.shard_id());
+  }
+  TIDEMARK_RETURN_IF_ERROR(prepare_catalog(survey, plans));
+  std::erase_if(plans, [&](const auto& plan) { return damaged_ids.contains(plan.shard_id()); });
+  TIDEMARK_ASSIGN_OR_RETURN(const std::set<uint32_t> changed_ids, send_plans(survey, plans));
+  return check_plans_were_applied(survey, options, changed_ids);
+}
+
+// Otherwise the shard has its quorum, or needs another plan.
+bool is_being_copied(const BlockedShard& shard) {
+  const auto displaced_count = absl::c_count_if(shard.copies, [](const replication::proto::CopyReport& copy) {
+    return is_displaced(static_cast<replication::ReplicaPhase>(copy.phase()));
+  });
+  const bool lacks_replicas = displaced_count > 0 && std::ssize(shard.copies) - displaced_count < 2;
+  return !shard.plan.has_quorum() && !shard.plan.accepts_damage() && !lacks_replicas;
 }
 
 absl::Status check_shards_continue(const AdminClient& client, const RecoveryOptions& options) {
   TIDEMARK_ASSIGN_OR_RETURN(const ClusterSurvey survey, survey_cluster(client));
   TIDEMARK_ASSIGN_OR_RETURN(const ShardSurvey shards, survey_shards(survey, options));
-  if (shards.blocked_shards.empty()) return absl::OkStatus();
-  return absl::UnavailableError(fmt::format("{} shards are still being copied", shards.blocked_shards.size()));
+  const auto copied_count = absl::c_count_if(shards.blocked_shards, is_being_copied);
+  if (copied_count == 0) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format("{} shards are still being copied", copied_count));
 }
 
 }  // namespace
@@ -133,7 +166,17 @@ absl::StatusOr<std::vector<Problem>> find_blocked_shards(const ClusterSurvey& su
     problem.summary += fmt::format("\nNodes {} also have data in lost/, which is neither used nor deleted.",
                                    fmt::join(shards.lost_data_node_ids, ", "));
   }
-  const std::string obstacles = find_obstacles(survey, options, shards);
+  std::vector<replication::proto::RecoveryPlan> plans = list_plans(shards);
+  if (!survey.old_release_reports.empty() && merges_copies(plans)) {
+    return std::vector{
+        std::move(problem),
+        make_upgrade_problem("A recovery that may change schemas and roles needs this release on every running node.",
+                             survey.list_old_release_nodes())};
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(const server::CatalogPlan catalog_plan, survey_catalog(survey, plans));
+  problem.summary += describe_leaving_nodes(survey, shards);
+  for (const std::string& note : catalog_plan.notes) problem.summary += "\n" + note;
+  const std::string obstacles = find_obstacles(survey, options, shards) + describe_conflicts(catalog_plan);
   problem.summary += obstacles;
   if (obstacles.empty()) {
     problem.apply_remedy = [&survey, options, shards] { return continue_shards(survey.client, options, shards); };

@@ -42,6 +42,13 @@ absl::Status accept_lost_ceilings(const AdminClient& client) {
   return survey.post_to_members(survey.list_running_nodes(), kCeilingPath, server::encode_json(request)).status();
 }
 
+absl::Status check_ceilings_are_stored(const AdminClient& client) {
+  TIDEMARK_ASSIGN_OR_RETURN(const ClusterSurvey survey, survey_cluster(client));
+  TIDEMARK_ASSIGN_OR_RETURN(const std::vector<Problem> remaining, find_lost_ceilings(survey, {}));
+  TIDEMARK_ASSIGN_OR_RETURN(const std::vector<Problem> jumps, find_time_jump(survey, {}));
+  return remaining.empty() || !jumps.empty() ? absl::OkStatus() : absl::UnavailableError("the clock is starting");
+}
+
 }  // namespace
 
 absl::StatusOr<std::vector<Problem>> find_lost_ceilings(const ClusterSurvey& survey,
@@ -59,7 +66,8 @@ absl::StatusOr<std::vector<Problem>> find_lost_ceilings(const ClusterSurvey& sur
        .summary = "Too few time servers remember the cluster time. The clock will start from the wall clocks; if those "
                   "are behind, new writes can lose to earlier ones.",
        .details = nlohmann::ordered_json::object(),
-       .apply_remedy = [&survey] { return accept_lost_ceilings(survey.client); }}};
+       .apply_remedy = [&survey] { return accept_lost_ceilings(survey.client); },
+       .check_progress = [&survey] { return check_ceilings_are_stored(survey.client); }}};
 }
 
 }  // namespace tidemark::cli

@@ -15,6 +15,7 @@ inline constexpr Duration kSettlingDelay = std::chrono::seconds(2);
 struct ShardCopies {
   std::array<std::vector<replication::proto::CopyReport>, kShardCount> by_shard;
   std::vector<uint32_t> lost_data_node_ids;  // They have data in lost/.
+  bool has_clock = false;                    // One of the nodes can assign versions.
 };
 
 absl::StatusOr<ShardCopies> fetch_shard_copies(const ClusterSurvey& survey);

@@ -19,6 +19,15 @@ std::string get_state_name(const CopyReport& copy) {
   return std::string(get_phase_name(static_cast<replication::ReplicaPhase>(copy.phase())));
 }
 
+// A closed timestamp also passes the writes that only a conflicting copy holds, and those in damaged ranges.
+uint64_t get_complete_micros(const BlockedShard& shard, const CopyReport& copy) {
+  const bool has_other_conflict = absl::c_any_of(shard.copies, [&](const CopyReport& other) {
+    return &other != &copy && (other.phase() == to_underlying(replication::ReplicaPhase::kConflicting) ||
+                               absl::c_linear_search(shard.plan.returning_node_ids(), other.holder().node_id()));
+  });
+  return has_other_conflict ? 0 : std::min(copy.closed_micros(), shard.plan.complete_through_micros());
+}
+
 std::string get_action_name(const CopyReport& copy, const RecoveryPlan& plan) {
   if (absl::c_linear_search(plan.kept_node_ids(), copy.holder().node_id())) return "keep";
   return absl::c_linear_search(plan.discarded_node_ids(), copy.holder().node_id()) ? "delete" : "rebuild";
@@ -37,7 +46,8 @@ Json make_details(const BlockedShard& shard) {
                       {"state", get_state_name(copy)},
                       {"awaited_node_ids", copy.awaited_node_ids()},
                       {"applied_sequences", copy.applied()},
-                      {"complete_through_micros", copy.closed_micros()},
+                      {"complete_through_micros", get_complete_micros(shard, copy)},
+                      {"has_damaged_ranges", copy.has_damaged_ranges()},
                       {"action", get_action_name(copy, plan)}});
   }
   return {{"shard", plan.shard_id()},
@@ -67,7 +77,9 @@ std::vector<Row> describe_copies(const BlockedShard& shard) {
 std::string describe_completeness(const std::vector<const BlockedShard*>& group, size_t copy_index) {
   const std::vector<CopyReport>& copies = group.front()->copies;
   if (copy_index >= copies.size() || !copies[copy_index].is_joined()) return "-";
-  const auto get_time = [&](const BlockedShard* shard) { return shard->copies[copy_index].closed_micros(); };
+  const auto get_time = [&](const BlockedShard* shard) {
+    return get_complete_micros(*shard, shard->copies[copy_index]);
+  };
   const auto [first, last] = std::ranges::minmax(group, {}, get_time);
   const std::string earliest = format_time(get_time(first));
   const std::string latest = format_time(get_time(last));
@@ -93,23 +105,34 @@ std::string make_summary(const std::vector<BlockedShard>& shards) {
   size_t incomplete_count = 0;
   size_t merged_count = 0;
   size_t discarding_count = 0;
+  size_t conflict_count = 0;
+  size_t damaged_count = 0;
+  std::set<uint32_t> discarded_ids;
   for (const auto& [copies, plan] : shards) {
     const bool has_copy = !plan.kept_node_ids().empty();
     empty_count += has_copy ? 0 : 1;
-    incomplete_count += has_copy && plan.may_lack_writes() ? 1 : 0;
+    const bool only_discards = plan.holders().empty() && !plan.discarded_node_ids().empty();
+    conflict_count += only_discards ? 1 : 0;
+    incomplete_count += has_copy && plan.may_lack_writes() && !only_discards ? 1 : 0;
+    damaged_count += plan.accepts_damage() ? 1 : 0;
+    discarded_ids.insert(plan.discarded_node_ids().begin(), plan.discarded_node_ids().end());
     merged_count += has_copy && plan.may_restore_deleted_rows() ? 1 : 0;
     discarding_count += plan.discarded_node_ids().empty() ? 0 : 1;
   }
   std::string summary = fmt::format("{} shards have no quorum, or copies that conflict.", shards.size());
   for (const auto& [count, consequence] :
-       {std::pair{shards.size() - empty_count - incomplete_count,
+       {std::pair{shards.size() - empty_count - incomplete_count - conflict_count,
                   "keep two current copies, and lose no write unless one of those disks is an old copy"},
         {incomplete_count, "keep fewer than two current, intact copies, and MAY LACK WRITES after the time below"},
         {merged_count, "merge an outdated or conflicting copy, so DELETED ROWS MAY RETURN"},
+        {damaged_count, "keep what remains of damaged key ranges, whose ROWS MAY BE LOST, OUTDATED OR UNDELETED"},
+        {conflict_count, "LOSE THE WRITES that only their conflicting copy holds"},
         {discarding_count, "delete a copy"},
         {empty_count, "have no copy, and LOSE ALL THEIR DATA"}}) {
     if (count > 0) summary += fmt::format("\n- {} {}.", count, consequence);
   }
+  if (!discarded_ids.empty())
+    summary += fmt::format("\nThe deleted copies are on nodes {}.", fmt::join(discarded_ids, ", "));
   return summary;
 }
 

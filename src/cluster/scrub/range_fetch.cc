@@ -34,6 +34,7 @@ class RangeFetch : public std::enable_shared_from_this<RangeFetch> {
     if (!status.ok()) return finish_fetch(status.status());
     required_vector_ = status->visible;
     poll_count_ = 0;
+    keeps_records_ |= status->may_peer_lack_forks[request_.source];
     store_.begin_replacement(request_.shard_id, get_removed_range(end_cursor_));
     request_chunk();
   }
@@ -45,7 +46,7 @@ class RangeFetch : public std::enable_shared_from_this<RangeFetch> {
 
   // A record is removed before its first piece is imported.
   [[nodiscard]] storage::KeyRange get_removed_range(const std::string& end) const {
-    if (request_.mode != FetchMode::kReplace) return {};
+    if (request_.mode != FetchMode::kReplace || keeps_records_) return {};
     return {.start = get_first_whole_key(cursor_), .end = get_first_whole_key(end)};
   }
 
@@ -133,6 +134,7 @@ class RangeFetch : public std::enable_shared_from_this<RangeFetch> {
   std::string cursor_;
   Callback<FetchResult> on_done_;
   size_t fetched_bytes_ = 0;
+  bool keeps_records_ = false;  // Some may have no other copy, although the source's vector covers them.
 
   // Of the current chunk.
   std::array<uint64_t, kReplicaCount> required_vector_{};

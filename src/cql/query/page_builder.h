@@ -52,8 +52,9 @@ class PageBuilder {
     if (page_size_ != kUnlimited && is_grouped()) page_size_ = row_count_ + 1;
   }
   [[nodiscard]] bool has_rows() const { return row_count_ > 0; }
-  [[nodiscard]] bool has_stale_schema() const {
-    return row_.has_unknown_field() || (select_.is_wildcard && row_.has_unknown_attribute());
+  [[nodiscard]] bool has_stale_schema(bool ignores_unknown_attributes) const {
+    return row_.has_unknown_field() ||
+           (select_.is_wildcard && !ignores_unknown_attributes && row_.has_unknown_attribute());
   }
 
  private:

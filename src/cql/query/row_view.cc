@@ -45,11 +45,12 @@ void RowView::load_cells(std::string_view record) {
   // Decodes in place, because copying a cell that was just written field by field stalls the CPU.
   while (reader.read_cell(cells_.emplace_back())) {
     const AttributeId attribute_id = cells_.back().attribute_id;
-    if (attribute_id - 1 >= schema_.indexes_by_attribute_id.size()) {
+    const Column* column = schema_.find_attribute(attribute_id);
+    if (column == nullptr) {
       has_unknown_attribute_ |= attribute_id != kScaledRowMarkerId;
       continue;
     }
-    Slot& slot = slots_[schema_.indexes_by_attribute_id[attribute_id - 1]];
+    Slot& slot = slots_[column->index];
     if (slot.cell_count++ == 0) slot.first_cell = static_cast<uint32_t>(cells_.size() - 1);
   }
 }

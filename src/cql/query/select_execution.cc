@@ -400,7 +400,9 @@ class SelectExecution final : public Execution {
     const ReadResultReader reader = *std::exchange(row_reader_, std::nullopt);
     if (!reader.is_ok()) evaluator_->record_error(absl::InternalError("a replica returned a malformed read result"));
     request_.resume_position = reader.get_resume_position();
-    if (builder_->has_stale_schema()) {
+    // An attribute that a strong read of the schema does not reveal was lost in a recovery, or added during this
+    // request.
+    if (builder_->has_stale_schema(has_refreshed_plans())) {
       refresh_plans();
     } else if (!evaluator_->get_status().ok()) {
       handle_row_error();

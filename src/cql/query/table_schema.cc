@@ -7,6 +7,7 @@
 #include "base/status_macros.h"
 #include "catalog/descriptor_records.h"
 #include "catalog/descriptors.pb.h"
+#include "catalog/recovery_ids.h"
 #include "cql/error.h"
 #include "cql/query/type_resolver.h"
 
@@ -40,18 +41,22 @@ bool can_have_decimal_key(const Type& type, ColumnKind kind) {
   return contains_kind(key_type, TypeKind::kDecimal) || contains_kind(key_type, TypeKind::kUserType);
 }
 
-// Derives the counts and indexes from schema.columns, whose attribute ids are in [1, columns.size()].
+// Derives the counts and indexes from schema.columns.
 std::shared_ptr<const TableSchema> index_columns(TableSchema schema) {
   std::vector<Column>& columns = schema.columns;
   schema.indexes_by_attribute_id.resize(columns.size());
   for (size_t index = 0; index < columns.size(); ++index) {
     Column& column = columns[index];
     column.index = static_cast<uint16_t>(index);
-    schema.indexes_by_attribute_id[column.attribute_id - 1] = column.index;
+    schema.indexes_by_attribute_id[index] = column.index;
     schema.partition_key_count += column.kind == ColumnKind::kPartitionKey;
     schema.clustering_count += column.kind == ColumnKind::kClustering;
     schema.has_clustering_scales |= column.kind == ColumnKind::kClustering && column.has_key_scales;
     schema.static_count += column.kind == ColumnKind::kStatic;
+  }
+  std::ranges::sort(schema.indexes_by_attribute_id, {}, [&](uint16_t index) { return columns[index].attribute_id; });
+  for (const uint16_t index : schema.indexes_by_attribute_id) {
+    if (columns[index].attribute_id == schema.dense_attribute_count + 1) ++schema.dense_attribute_count;
   }
   schema.indexes_by_name = schema.indexes_by_attribute_id;
   std::sort(schema.indexes_by_name.begin(), schema.indexes_by_name.end(),
@@ -76,7 +81,7 @@ absl::StatusOr<std::shared_ptr<const TableSchema>> TableSchema::create_schema(
     // Release 0.3 accepted more, and could not write to such a table afterwards.
     if (attributes.size() == std::numeric_limits<uint16_t>::max()) break;
     attributes.push_back(&attribute);
-    if (attribute.attribute_id() != attributes.size()) {
+    if (attribute.attribute_id() != attributes.size() && attribute.attribute_id() < catalog::kFirstDerivedId) {
       return absl::DataLossError(fmt::format("table {}.{}: attribute {} has the unexpected id {}", schema.keyspace,
                                              schema.name, attribute.name(), attribute.attribute_id()));
     }
@@ -110,6 +115,14 @@ const Column* TableSchema::find_column(std::string_view column_name) const {
   const auto found = std::partition_point(indexes_by_name.begin(), indexes_by_name.end(),
                                           [&](uint16_t index) { return columns[index].name < column_name; });
   return found != indexes_by_name.end() && columns[*found].name == column_name ? &columns[*found] : nullptr;
+}
+
+const Column* TableSchema::find_derived_attribute(uint32_t attribute_id) const {
+  const auto found = std::partition_point(
+      indexes_by_attribute_id.begin() + static_cast<ptrdiff_t>(dense_attribute_count), indexes_by_attribute_id.end(),
+      [&](uint16_t index) { return columns[index].attribute_id < attribute_id; });
+  return found != indexes_by_attribute_id.end() && columns[*found].attribute_id == attribute_id ? &columns[*found]
+                                                                                                : nullptr;
 }
 
 absl::StatusOr<TypePtr> find_user_type(const catalog::KeyspaceDescriptor& keyspace, std::string_view name) {

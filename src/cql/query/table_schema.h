@@ -55,7 +55,8 @@ struct TableSchema {
   size_t clustering_count = 0;
   size_t static_count = 0;
   std::vector<uint16_t> indexes_by_name;          // The column indexes, sorted by column name.
-  std::vector<uint16_t> indexes_by_attribute_id;  // Element i belongs to attribute id i + 1.
+  std::vector<uint16_t> indexes_by_attribute_id;  // The same, sorted by attribute id.
+  size_t dense_attribute_count = 0;               // The ids from 1 to this count all exist.
 
   // Static and regular columns are sorted by name.
   static absl::StatusOr<std::shared_ptr<const TableSchema>> create_schema(const catalog::KeyspaceDescriptor& keyspace,
@@ -67,6 +68,11 @@ struct TableSchema {
 
   // Returns null if there is no such column.
   [[nodiscard]] const Column* find_column(std::string_view column_name) const;
+  [[nodiscard]] const Column* find_attribute(uint32_t attribute_id) const {
+    if (attribute_id - 1 < dense_attribute_count) return &columns[indexes_by_attribute_id[attribute_id - 1]];
+    return find_derived_attribute(attribute_id);
+  }
+  [[nodiscard]] const Column* find_derived_attribute(uint32_t attribute_id) const;
   [[nodiscard]] size_t get_key_count() const { return partition_key_count + clustering_count; }
 };
 

@@ -30,6 +30,7 @@ proto::CopyReport make_copy_report(const ReplicaState& state, const std::vector<
   store_vector(streams.get_fork_counts(), report.mutable_fork_counts());
   state.recoveries.store_recoveries(*report.mutable_recoveries());
   report.set_is_log_damaged(streams.is_log_damaged());
+  report.set_has_damaged_ranges(state.context.store.is_shard_damaged(state.shard_id));
   report.set_is_disk_old(state.peers.get_own_holder().disk_id != report.holder().disk_id());
   report.set_closed_micros(streams.get_closed_micros());
   report.set_clock_micros(state.context.read_clock().value_or(0));

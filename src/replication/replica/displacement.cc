@@ -57,16 +57,19 @@ Redundancy get_redundancy(const ReplicaState& outdated) {
   const bool is_excluded = outdated.recoveries.excludes_entries(
       outdated.peers.get_own_holder().generation, outdated.streams.get_committed(), outdated.streams.get_logged());
   bool is_unique = false;
+  Vector merged_counts{};
   for (RegionIndex region = 0; region < kReplicaCount; ++region) {
     if (is_voting(outdated, region)) ++voting_count;
     if (!is_covered_by(outdated, region)) continue;
     ++covering_count;
     const Peer& peer = outdated.peers[region];
+    raise_vector(merged_counts, peer.fork_counts);
     is_unique |=
         peer.has_skipped_own_entries || peer.fork_counts[own_region] < outdated.streams.get_fork_counts()[own_region];
   }
   if (is_excluded && voting_count >= 2) return Redundancy::kUnique;
   if (covering_count < 2) return Redundancy::kUnknown;
+  is_unique |= outdated.recoveries.has_unmerged_copy(outdated.peers.get_own_holder().generation, merged_counts);
   return is_unique ? Redundancy::kUnique : Redundancy::kRedundant;
 }
 

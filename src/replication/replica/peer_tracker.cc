@@ -21,6 +21,9 @@ proto::Status upgrade_status(proto::Status status, ClockMicros arrival_micros) {
 }  // namespace
 
 bool PeerTracker::handle_status(NodeId sender_id, const proto::Status& status) {
+  // Release 0.3 discards its disk when it learns of a recovery. Without a status, it neither does that nor votes.
+  if (status.phase() == 0 && status.is_joined() && state_.recoveries.may_lack_writes(status.sender().generation()))
+    return false;
   if (status.phase() == 0) {
     const bool is_accepted = handle_status(sender_id, upgrade_status(status, context_.read_clock().value_or(0)));
     if (status.region() < kReplicaCount && is_foreign_[status.region()]) contacts_[sender_id].tolerates_holders = false;
@@ -172,10 +175,18 @@ void PeerTracker::broadcast_status() {
   for (RegionIndex region = 0; region < kReplicaCount; ++region) {
     const Holder& holder = state_.peers.get_holder(region);
     const NodeId assigned_id = state_.assignment.placement[region];
+    // A fenced node may run release 0.3, so it gets only replies.
+    if (holder.is_vacant() && !context_.format_gate.is_active(format::kFormat3)) continue;
     if (holder.disk_id != 0 && holder.node_id != context_.node_id) send_status(holder.node_id);
     // This replica may have missed a move, or may not know the holders yet.
     const bool is_holder_outdated = holder.disk_id == 0 || holder.move_count < state_.assignment.move_counts[region];
-    if (is_holder_outdated && assigned_id != holder.node_id && assigned_id != context_.node_id) {
+    // A new replica of this region waits for a recovery's merge only while it hears from the merged copy.
+    const bool is_being_merged =
+        region == context_.region && state_.lifecycle.is_verified() &&
+        std::ranges::any_of(get_other_regions(region), [&](RegionIndex other) {
+          return state_.peers[other].fork_counts[region] < state_.streams.get_fork_counts()[region];
+        });
+    if ((is_holder_outdated || is_being_merged) && assigned_id != holder.node_id && assigned_id != context_.node_id) {
       send_status(assigned_id);
     }
   }

@@ -182,16 +182,46 @@ void PhaseController::promote_copy(const proto::RecoveryPlan& plan) {
   state_.snapshot_demand.clear_requests();
   peer_tracker_.forget_conflicts();
   if (join_) state_.lifecycle.mark_joined();
-  state_.log_state([this] {
-    const auto finish_promotion = [this] {
-      state_.lifecycle.end_holder_change();
-      start_verifying(Verifier::Cause::kRecovery, "recover keeps the copy");
-    };
-    if (!state_.streams.is_log_damaged() || state_.lifecycle.is_removing()) return finish_promotion();
-    // A replay trusts no logged vector after the damage, and would wait for the lost entries again.
-    context_.store.put_checkpoint(state_.shard_id, state_.capture_state().SerializeAsString());
-    context_.store.wait_for_flush(FlushUrgency::kImmediate, state_.lifetime.guard_callback(finish_promotion));
+  context_.log_writer.append_atomically([&] {
+    for (const std::string& mutation : plan.mutations()) {
+      context_.log_writer.append_record(RecordType::kLocal, state_.shard_id, LocalRecord{mutation},
+                                        [this, mutation](LogPosition, std::string_view) {
+                                          context_.store.apply_mutation(state_.shard_id, mutation);
+                                        });
+    }
+    state_.log_state([this, accepts_damage = plan.accepts_damage()] { finish_promotion(accepts_damage); });
   });
+}
+
+void PhaseController::finish_promotion(bool accepts_damage) {
+  if (accepts_damage && !state_.lifecycle.is_removing() && context_.store.is_shard_damaged(state_.shard_id)) {
+    return context_.store.accept_damage(
+        state_.shard_id, state_.lifetime.guard_callback([this] { finish_promotion(/*accepts_damage=*/false); }));
+  }
+  const auto resume_replica = [this] {
+    state_.lifecycle.end_holder_change();
+    start_verifying(Verifier::Cause::kRecovery, "recover keeps the copy");
+  };
+  if (!state_.streams.is_log_damaged() || state_.lifecycle.is_removing()) return resume_replica();
+  // A replay trusts no logged vector after the damage, and would wait for the lost entries again.
+  context_.store.put_checkpoint(state_.shard_id, state_.capture_state().SerializeAsString());
+  context_.store.wait_for_flush(FlushUrgency::kImmediate, state_.lifetime.guard_callback(resume_replica));
+}
+
+absl::Status PhaseController::settle_displaced_copy() {
+  if (!is_displaced(state_.lifecycle.get_phase())) {
+    return absl::FailedPreconditionError(fmt::format("the copy of shard {} is {}; run recover again",
+                                                     to_underlying(state_.shard_id),
+                                                     get_phase_name(state_.lifecycle.get_phase())));
+  }
+  StreamSet& streams = state_.streams;
+  for (const RegionIndex stream : get_other_regions(context_.region)) {
+    streams.confirm_entries(stream, streams.get_logged()[stream]);
+    streams.apply_held_entries(stream);
+  }
+  origin_.apply_pending();
+  context_.store.put_checkpoint(state_.shard_id, state_.capture_state().SerializeAsString());
+  return absl::OkStatus();
 }
 
 std::optional<NodeId> PhaseController::find_awaited_node(RegionIndex region) const {

@@ -38,6 +38,9 @@ class PhaseController {
   // See ShardHost::recover_replica.
   [[nodiscard]] absl::Status apply_plan(const proto::RecoveryPlan& plan);
 
+  // See ShardHost::settle_displaced_copy.
+  [[nodiscard]] absl::Status settle_displaced_copy();
+
   // The nodes without which the replica cannot leave its phase.
   [[nodiscard]] std::vector<NodeId> list_awaited_nodes() const;
 
@@ -48,6 +51,7 @@ class PhaseController {
   void advance_displacement();
   void enter_phase(ReplicaPhase phase, std::string_view reason);
   void promote_copy(const proto::RecoveryPlan& plan);
+  void finish_promotion(bool accepts_damage);
   [[nodiscard]] std::optional<NodeId> find_awaited_node(RegionIndex region) const;
 
   ReplicaState& state_;

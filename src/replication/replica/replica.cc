@@ -221,7 +221,12 @@ void Replica::apply_local_record(const LocalRecord& record) {
 std::optional<ReplicaStatus> Replica::get_status() const {
   if (!state_.exists() && state_.assignment.get_assignee(context_.region) != context_.node_id) return std::nullopt;
   std::array<std::optional<Vector>, kReplicaCount> peer_applied;
+  std::array<bool, kReplicaCount> may_peer_lack_forks{};
+  std::vector<NodeId> fenced_node_ids;
   for (const RegionIndex region : get_other_regions(context_.region)) {
+    may_peer_lack_forks[region] = !covers_vector(state_.peers[region].fork_counts, state_.streams.get_fork_counts());
+    const Holder& holder = state_.peers.get_holder(region);
+    if (holder.is_vacant() && state_.recoveries.may_lack_writes()) fenced_node_ids.push_back(holder.node_id);
     if (state_.peers[region].boot_id != 0) peer_applied[region] = state_.peers[region].applied;
   }
   return ReplicaStatus{
@@ -241,7 +246,19 @@ std::optional<ReplicaStatus> Replica::get_status() const {
       .lag = state_.streams.get_lag(),
       .is_receiving_snapshot = state_.snapshot_demand.has_request(),
       .purge_horizon = state_.get_purge_horizon(),
-      .closed_micros = std::max(state_.get_closed_micros(), state_.streams.get_flushed_closed_micros())};
+      .closed_micros = std::max(state_.get_closed_micros(), state_.streams.get_flushed_closed_micros()),
+      .may_peer_lack_forks = may_peer_lack_forks,
+      .fenced_node_ids = std::move(fenced_node_ids)};
+}
+
+std::vector<std::string> Replica::list_unapplied_mutations() const {
+  google::protobuf::RepeatedPtrField<std::string> encoded_entries;
+  origin_.export_pending(encoded_entries);
+  std::vector<std::string> mutations;
+  for (const std::string& encoded_entry : encoded_entries) {
+    if (Entry entry; decode_body(encoded_entry, entry)) mutations.emplace_back(entry.mutation);
+  }
+  return mutations;
 }
 
 std::optional<proto::CopyReport> Replica::get_copy_report() const {

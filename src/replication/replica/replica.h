@@ -42,7 +42,9 @@ class Replica {
   [[nodiscard]] std::optional<ReplicaStatus> get_status() const;
   [[nodiscard]] std::optional<proto::CopyReport> get_copy_report() const;
 
-  // See ShardHost::recover_replica.
+  // See ShardHost.
+  [[nodiscard]] std::vector<std::string> list_unapplied_mutations() const;
+  [[nodiscard]] absl::Status settle_displaced_copy() { return phase_controller_.settle_displaced_copy(); }
   [[nodiscard]] absl::Status apply_plan(const proto::RecoveryPlan& plan) { return phase_controller_.apply_plan(plan); }
 
   // See LocalReplica.

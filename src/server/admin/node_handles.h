@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/node_cache.h"
 #include "clock/clock_synchronizer.h"
 #include "cluster/membership.h"
 #include "cluster/scrub/scrubber.h"
@@ -50,6 +51,7 @@ struct NodeHandles {
   std::function<bool()> is_accepting_clients;
   // Thread-safe. False until the node may exchange messages with its peers; see check_lineage.
   std::function<bool()> is_connected;
+  std::shared_ptr<catalog::NodeCache> catalog_cache;
   // The new nodes whose registration has not succeeded, by id, for `tidemark recover`. Used on loops[0].
   std::shared_ptr<std::map<uint32_t, cluster::Member>> applicants =
       std::make_shared<std::map<uint32_t, cluster::Member>>();

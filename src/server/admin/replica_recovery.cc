@@ -6,6 +6,7 @@
 #include "base/status_macros.h"
 #include "server/admin/loop_call.h"
 #include "server/admin/node_report.h"
+#include "server/recovery/copy_access.h"
 
 namespace tidemark::server {
 namespace {
@@ -14,8 +15,72 @@ using cluster::ClusterRecord;
 
 // Far above the number of decisions that every running member can have missed.
 constexpr uint64_t kForcedRevisionStep = 100'000;
+// Well below the command's request timeout.
+constexpr Duration kTaskSliceDuration = std::chrono::seconds(5);
+
+CopyAccess get_copy_access(const NodeHandles& node, size_t loop_index) {
+  const LoopHandles& handles = node.loops[loop_index];
+  return {handles.shard_host, node.data_directory.get_replica_store(loop_index), [&handles](Callback<Task> operation) {
+            wait_for_callback<bool>(handles.loop, [operation = std::move(operation)](Callback<bool> on_done) mutable {
+              operation([on_done = std::move(on_done)]() mutable { on_done(true); });
+            });
+          }};
+}
+
+absl::StatusOr<size_t> find_loop_index(const NodeHandles& node, uint32_t shard_id) {
+  if (shard_id >= kShardCount) return absl::InvalidArgumentError(fmt::format("shard_id={} does not exist", shard_id));
+  return get_loop_index(static_cast<ShardId>(shard_id), node.loops.size());
+}
+
+// Passes each loop's tasks to `run_tasks` until kTaskSliceDuration has elapsed, and returns the remaining ones.
+absl::StatusOr<CopyTasks> run_task_slice(
+    const NodeHandles& node, const CopyTasks& request,
+    absl::FunctionRef<absl::Status(const CopyAccess&, CopyTasks&, const DeadlineCheck&)> run_tasks) {
+  std::map<size_t, CopyTasks> tasks_by_loop;
+  for (const CopyTasks::CopyTask& task : request.tasks()) {
+    TIDEMARK_ASSIGN_OR_RETURN(const size_t loop_index, find_loop_index(node, task.shard_id()));
+    *tasks_by_loop[loop_index].add_tasks() = task;
+  }
+  const DeadlineCheck is_expired = [deadline = std::chrono::steady_clock::now() + kTaskSliceDuration] {
+    return std::chrono::steady_clock::now() >= deadline;
+  };
+  CopyTasks remaining;
+  for (auto& [loop_index, tasks] : tasks_by_loop) {
+    if (!is_expired()) TIDEMARK_RETURN_IF_ERROR(run_tasks(get_copy_access(node, loop_index), tasks, is_expired));
+    remaining.MergeFrom(tasks);
+  }
+  return remaining;
+}
 
 }  // namespace
+
+absl::StatusOr<CopyCatalogs> report_copy_catalogs(const NodeHandles& node, const CopyCatalogRequest& request) {
+  CopyCatalogs catalogs;
+  for (const uint32_t shard_number : request.shard_ids()) {
+    TIDEMARK_ASSIGN_OR_RETURN(const size_t loop_index, find_loop_index(node, shard_number));
+    const CopyAccess access = get_copy_access(node, loop_index);
+    const auto shard_id = static_cast<ShardId>(shard_number);
+    const auto status =
+        call_on_loop(node.loops[loop_index].loop, [&] { return access.shard_host.find_replica_status(shard_id); });
+    if (!status) continue;
+    absl::StatusOr<CopyCatalog> catalog =
+        read_copy_catalog(access, shard_id, std::ranges::count(request.register_shard_ids(), shard_number) > 0);
+    if (!catalog.ok()) return absl::UnavailableError(catalog.status().message());
+    *catalogs.add_catalogs() = *std::move(catalog);
+  }
+  return catalogs;
+}
+
+absl::StatusOr<CopyTasks> handle_scan_request(const NodeHandles& node, const CopyTasks& request) {
+  return run_task_slice(node, request, [](const CopyAccess& access, CopyTasks& tasks, const DeadlineCheck& is_expired) {
+    scan_copies(access, tasks, is_expired);
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<CopyTasks> handle_rewrite_request(const NodeHandles& node, const CopyTasks& request) {
+  return run_task_slice(node, request, rewrite_copies);
+}
 
 absl::StatusOr<CopyReports> report_copies(const NodeHandles& node, const google::protobuf::Empty& /*request*/) {
   CopyReports reports;
@@ -26,6 +91,8 @@ absl::StatusOr<CopyReports> report_copies(const NodeHandles& node, const google:
   }
   TIDEMARK_ASSIGN_OR_RETURN(const bool has_lost_data, node.data_directory.has_lost_data());
   reports.set_has_lost_data(has_lost_data);
+  reports.set_clock_micros(node.clock.get_raw_reading());
+  reports.set_has_clock(node.clock.get_uncertainty().has_value());
   return reports;
 }
 
@@ -40,6 +107,7 @@ absl::StatusOr<CopyReports> recover_copies(const NodeHandles& node, const Recove
       reports.add_changed_shard_ids(copy.shard_id());
     }
   }
+  node.catalog_cache->clear_descriptors();
   return reports;
 }
 

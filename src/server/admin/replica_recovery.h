@@ -18,4 +18,9 @@ absl::StatusOr<CopyReports> recover_copies(const NodeHandles& node, const Recove
 // this node adopts it under a revision above any that the shard may have decided, and gossip spreads it.
 absl::StatusOr<cluster::ClusterRecord> replace_record(const NodeHandles& node, const cluster::ClusterRecord& record);
 
+// POST /v1/node/copy-catalogs, /v1/node/scan-copies and /v1/node/rewrite-copies.
+absl::StatusOr<CopyCatalogs> report_copy_catalogs(const NodeHandles& node, const CopyCatalogRequest& request);
+absl::StatusOr<CopyTasks> handle_scan_request(const NodeHandles& node, const CopyTasks& request);
+absl::StatusOr<CopyTasks> handle_rewrite_request(const NodeHandles& node, const CopyTasks& request);
+
 }  // namespace tidemark::server

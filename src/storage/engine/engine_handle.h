@@ -54,6 +54,7 @@ class EngineHandle final : public MergingStore {
     return growth_limiter_.grows_oversized_row(shard_id, mutation);
   }
   [[nodiscard]] bool is_congested() const override { return pipeline_.is_congested(); }
+  void remove_fence(ShardId shard_id, const StoreName& store_name) override;
   [[nodiscard]] bool is_store_fenced(ShardId shard_id, const StoreName& store_name) override;
   void list_stores(ShardId shard_id, Callback<absl::StatusOr<std::vector<StoreName>>> on_done) override;
   void reclaim_store(ShardId shard_id, const StoreName& store_name) override;

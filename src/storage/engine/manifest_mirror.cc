@@ -79,7 +79,37 @@ absl::Status restore_from_mirror(FileSystem& file_system, const std::filesystem:
   return replace_file(file_system, path.parent_path(), path.filename(), mirror);
 }
 
+std::set<std::string> list_manifest_names(const std::vector<std::string>& file_names) {
+  std::set<std::string> manifest_names;
+  for (std::string_view name : file_names) {
+    if (name.starts_with(kMirrorPrefix)) name.remove_prefix(kMirrorPrefix.size());
+    if (name.starts_with(kManifestPrefix) && !name.ends_with(".tmp")) manifest_names.emplace(name);
+  }
+  return manifest_names;
+}
+
+std::string read_current_name(FileSystem& file_system, const std::filesystem::path& directory) {
+  std::string name = read_file(file_system, directory / kCurrentFileName).value_or("");
+  name.resize(name.ends_with('\n') ? name.size() - 1 : 0);
+  return name;
+}
+
 }  // namespace
+
+absl::Status check_manifest_copies(FileSystem& file_system, const std::filesystem::path& directory) {
+  TIDEMARK_ASSIGN_OR_RETURN(const std::vector<std::string> names, file_system.list_directory(directory));
+  const std::set<std::string> manifest_names = list_manifest_names(names);
+  const std::string name =
+      manifest_names.size() == 1 ? *manifest_names.begin() : read_current_name(file_system, directory);
+  if (!manifest_names.contains(name)) return absl::DataLossError(directory.string() + " has no current MANIFEST");
+  const std::string path = directory / name;
+  const std::string mirror = read_file(file_system, get_mirror_path(path).value_or("")).value_or("");
+  const size_t intact_bytes =
+      std::max(measure_intact_records(mirror), measure_intact_records(read_file(file_system, path).value_or("")));
+  // The mirror receives only synced records, so a crash leaves at least its size intact in the MANIFEST.
+  if (intact_bytes > 0 && intact_bytes >= mirror.size()) return absl::OkStatus();
+  return absl::DataLossError(fmt::format("no copy of {} is intact beyond offset {}", path, intact_bytes));
+}
 
 std::optional<std::string> get_mirror_path(const std::filesystem::path& path) {
   const std::string name = path.filename();
@@ -96,13 +126,8 @@ absl::Status restore_manifest(FileSystem& file_system, const std::filesystem::pa
                               absl::Status& mirror_read_error) {
   const absl::StatusOr<std::vector<std::string>> names = file_system.list_directory(directory);
   if (!names.ok()) return absl::IsNotFound(names.status()) ? absl::OkStatus() : names.status();
-  std::set<std::string> manifest_names;
-  for (std::string_view name : *names) {
-    if (name.starts_with(kMirrorPrefix)) name.remove_prefix(kMirrorPrefix.size());
-    if (name.starts_with(kManifestPrefix) && !name.ends_with(".tmp")) manifest_names.emplace(name);
-  }
-  std::string current_name = read_file(file_system, directory / kCurrentFileName).value_or("");
-  current_name.resize(current_name.ends_with('\n') ? current_name.size() - 1 : 0);
+  const std::set<std::string> manifest_names = list_manifest_names(*names);
+  std::string current_name = read_current_name(file_system, directory);
   if (!manifest_names.contains(current_name)) {
     if (manifest_names.size() != 1) return absl::OkStatus();
     current_name = *manifest_names.begin();

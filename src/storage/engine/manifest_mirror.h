@@ -18,6 +18,9 @@ std::optional<std::string> get_mirror_path(const std::filesystem::path& path);
 std::unique_ptr<rocksdb::FSWritableFile> make_mirrored_file(std::unique_ptr<rocksdb::FSWritableFile> manifest,
                                                             std::unique_ptr<rocksdb::FSWritableFile> mirror);
 
+// Returns DataLoss if restore_manifest could not yield an intact MANIFEST. Changes nothing.
+absl::Status check_manifest_copies(FileSystem& file_system, const std::filesystem::path& directory);
+
 // For a closed store: replaces each MANIFEST whose mirror has more intact records, restores a damaged CURRENT if only
 // one MANIFEST exists, and removes obsolete mirrors.
 // An unreadable mirror only sets `mirror_read_error`, since the MANIFEST may be intact.

@@ -26,6 +26,9 @@ class MergingStore : public StoreHandle, protected DamageRepair {
   void commit_chunks(ShardId shard_id, ImportId import_id, Callback<absl::Status> on_done) override;
   void discard_chunks(ImportId import_id) override;
   [[nodiscard]] bool may_lack_fences(ShardId shard_id) const override;
+  [[nodiscard]] bool is_shard_damaged(ShardId shard_id) const override;
+  void accept_damage(ShardId shard_id, Task on_done) override;
+  void remove_fence(ShardId shard_id, const StoreName& store_name) override;
   DamageRepair& get_damage_repair() override { return *this; }
 
  protected:
@@ -41,7 +44,6 @@ class MergingStore : public StoreHandle, protected DamageRepair {
   // Whether the store has a drop fence, or one of `revision_guards` is below a floor.
   [[nodiscard]] bool is_request_fenced(ShardId shard_id, const StoreName& store_name, std::string_view revision_guards);
 
-  [[nodiscard]] bool is_shard_damaged(ShardId shard_id) const;
   void begin_replacement(ShardId shard_id, KeyRange range) override;
   [[nodiscard]] bool remove_replaced_records(ShardId shard_id, const KeyRange& range) override;
   void cancel_replacement(ShardId shard_id) override { captures_.erase(shard_id); }

@@ -95,6 +95,19 @@ absl::StatusOr<std::vector<ChunkRecord>> decode_chunk(ShardId shard_id, std::str
   return records;
 }
 
+absl::StatusOr<std::string> replace_chunk_store(ShardId shard_id, std::string_view chunk_data,
+                                                const StoreName& target_store) {
+  std::string result(chunk_data.substr(0, kShardOffset + sizeof(ShardId)));
+  const std::string prefix = make_store_prefix(shard_id, target_store);
+  TIDEMARK_RETURN_IF_ERROR(visit_chunk(shard_id, chunk_data, [&](const ChunkRecord& record) {
+    append_sized(result, std::string(prefix).append(record.key.substr(kStorePrefixBytes)));
+    append_sized(result, record.record);
+    return true;
+  }));
+  append_fixed<uint64_t>(result, XXH3_64bits(result.data(), result.size()));
+  return result;
+}
+
 IndexedRecords list_indexed_records(const std::vector<ChunkRecord>& records, ClockMicros purge_interval_micros) {
   IndexedRecords indexed_records;
   for (const auto& [key, parsed_key, record] : records) {

@@ -1,0 +1,62 @@
+#include "catalog/role_merge.h"
+
+#include <xxhash.h>
+
+#include <map>
+
+#include "catalog/descriptor_records.h"
+
+namespace tidemark::catalog {
+namespace {
+
+using Grants = std::map<uint64_t, Grant>;  // By keyspace id.
+
+Grants index_grants(const RoleDescriptor& role) {
+  Grants grants;
+  for (const Grant& grant : role.grants()) grants[grant.keyspace_id()] = grant;
+  return grants;
+}
+
+}  // namespace
+
+RoleDescriptor make_base_role(RoleDescriptor role) {
+  role.set_password_hash(std::to_string(XXH3_64bits(role.password_hash().data(), role.password_hash().size())));
+  return role;
+}
+
+RoleDescriptor merge_roles(const RoleDescriptor& current, const RoleDescriptor& returning,
+                           const std::optional<RoleDescriptor>& base) {
+  if (!is_visible(current) || current.role_id() != (base ? *base : returning).role_id()) return current;
+  if (!is_visible(returning)) return returning;
+  RoleDescriptor merged = current;
+  const bool is_returning_later = returning.change_micros() > current.change_micros();
+  if (base ? make_base_role(current).password_hash() == base->password_hash() : is_returning_later) {
+    merged.set_password_hash(returning.password_hash());
+  }
+  if (base ? current.quotas().SerializeAsString() == base->quotas().SerializeAsString() : is_returning_later) {
+    *merged.mutable_quotas() = returning.quotas();
+  }
+  // `current` may have revoked what only `returning` has granted, which leaves no trace in its value.
+  const auto merge_bits = [&](uint32_t current_bits, uint32_t returning_bits, uint32_t base_bits) {
+    const uint32_t added_bits = base ? current_bits & ~base_bits : 0;
+    return (current_bits & returning_bits) | added_bits;
+  };
+  const auto merge_flag = [&](bool (RoleDescriptor::*is_set)() const) {
+    return merge_bits((current.*is_set)() ? 1 : 0, (returning.*is_set)() ? 1 : 0, base && (*base.*is_set)() ? 1 : 0) !=
+           0;
+  };
+  merged.set_can_login(merge_flag(&RoleDescriptor::can_login));
+  merged.set_is_superuser(merge_flag(&RoleDescriptor::is_superuser));
+  Grants returning_grants = index_grants(returning);
+  Grants base_grants = base ? index_grants(*base) : Grants();
+  merged.clear_grants();
+  for (Grant grant : current.grants()) {
+    const uint64_t id = grant.keyspace_id();
+    grant.set_permissions(
+        merge_bits(grant.permissions(), returning_grants[id].permissions(), base_grants[id].permissions()));
+    if (grant.permissions() != 0) *merged.add_grants() = grant;
+  }
+  return merged;
+}
+
+}  // namespace tidemark::catalog

@@ -1,0 +1,338 @@
+#include "simulation/schema_accident_scenario.h"
+
+#include "catalog/descriptor_records.h"
+#include "model/mutation.h"
+#include "model/read_request.h"
+#include "model/read_result.h"
+#include "model/revision_floor.h"
+#include "simulation/catalog_node.h"
+#include "simulation/recovery_operator.h"
+#include "simulation/scenario.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using catalog::Conditional;
+using catalog::Freshness;
+using catalog::TableDescriptor;
+using std::chrono::seconds;
+
+constexpr const char* kKeyspace = "tenant";
+constexpr const char* kRole = "clerk";
+constexpr size_t kTableCount = 3;
+
+// The unique keys of the rows, by table name. The value of each cell is the name of its column.
+using Rows = std::map<std::string, std::set<std::string>>;
+
+// What the statements of one side of the recovery have done.
+struct Changes {
+  std::set<std::string> emptied_tables;
+  bool has_dropped_keyspace = false;
+  std::string password;
+  uint32_t granted_bits = 0;  // These two hold the last statement on each permission.
+  uint32_t revoked_bits = 0;
+};
+
+class SchemaAccidentScenario {
+ public:
+  explicit SchemaAccidentScenario(Simulator& simulator) : simulator_(simulator) {
+    for (const auto& node : cluster_.nodes) {
+      node->boot_listeners.emplace_back([this](Node& booted) {
+        auto catalog_node = std::make_shared<CatalogNode>(cluster_, booted, catalog::Options());
+        catalog_nodes_[booted.get_id()] = catalog_node.get();
+        booted.get_boot()->attachments.push_back(std::move(catalog_node));
+      });
+    }
+  }
+
+  void run_scenario() {
+    Node& survivor = *cluster_.nodes[0];
+    cluster_.start_nodes();
+    check_convergence(cluster_);
+    simulator_.run_for(seconds(3));
+    catalog::RoleDescriptor role;
+    role.set_name(kRole);
+    run_statement([&](auto on_done) { get_catalog().create_role(role, Conditional::kYes, std::move(on_done)); });
+    const Changes common_changes = run_statements();
+    check_convergence(cluster_);
+    survivor.crash_node(/*loses_power=*/false);
+    simulator_.run_for(seconds(3));
+    const Changes lost_changes = run_statements();
+    const Rows lost_rows = read_tables();
+
+    cluster_.nodes[1]->crash_node(simulator_.draw_chance(0.5));
+    cluster_.nodes[2]->crash_node(/*loses_power=*/true);
+    cluster_.nodes[2]->erase_disk();
+    cluster_.nodes[2]->start_node();
+    survivor.start_node();
+    simulator_.run_for(seconds(3));
+    for (size_t count = simulator_.draw_index(12); count > 0; --count) damage_rows(survivor);
+    if (!recover_with_catalog(cluster_).empty()) throw Violation("the first recovery has a conflict");
+    for (const size_t index : {0, 2}) cluster_.nodes[index]->get_boot()->synchronizer->accept_lost_ceilings();
+    simulator_.run_for(seconds(30));
+    coordinator_id_ = survivor.get_id();
+    const Changes later_changes = run_statements();
+    const Rows later_rows = read_tables();
+
+    if (!merge_returning_node()) {
+      if (common_changes.has_dropped_keyspace || lost_changes.has_dropped_keyspace ||
+          later_changes.has_dropped_keyspace)
+        return check_rows(later_rows, read_tables(), false);
+      throw Violation("the merge is refused without a cause");
+    }
+    const Rows merged_rows = read_tables();
+    check_rows(later_rows, merged_rows, /*may_be_renamed=*/false);
+    Rows remaining_rows = lost_rows;
+    std::erase_if(remaining_rows, [&](const auto& entry) {
+      return later_changes.has_dropped_keyspace || later_changes.emptied_tables.contains(entry.first);
+    });
+    check_rows(remaining_rows, merged_rows, /*may_be_renamed=*/true);
+    for (const std::string& name : later_changes.emptied_tables) {
+      if (!merged_rows.contains(name)) continue;
+      if (!later_rows.contains(name) || merged_rows.at(name) != later_rows.at(name))
+        throw Violation("the merge undoes a TRUNCATE or DROP of {}", name);
+    }
+    check_role(lost_changes, later_changes);
+    check_truncations(merged_rows);
+  }
+
+ private:
+  catalog::Catalog& get_catalog() { return catalog_nodes_.at(coordinator_id_)->get_catalog(); }
+  Boot& get_boot() { return *cluster_.get_node(coordinator_id_).get_boot(); }
+
+  template <typename Result, typename Start>
+  Result await_result(Start start) {
+    const auto result = std::make_shared<std::optional<Result>>();
+    start([result](Result value) { *result = std::move(value); });
+    simulator_.run_until([&] { return result->has_value(); }, seconds(30));
+    if (const std::optional<Result>& value = *result) return *value;
+    throw Violation("a request has no answer");
+  }
+
+  // Returns false if the object does not exist.
+  template <typename Start>
+  bool run_statement(Start start) {
+    const absl::Status status = await_result<absl::StatusOr<bool>>(start).status();
+    if (!status.ok() && !absl::IsNotFound(status)) throw Violation("a statement failed: {}", status.ToString());
+    return status.ok();
+  }
+
+  Changes run_statements() {
+    Changes changes;
+    for (size_t count = simulator_.draw_index(10); count > 0; --count) {
+      simulator_.draw_chance(0.3) ? change_role(changes)
+                                  : change_schema(fmt::format("t{}", simulator_.draw_index(kTableCount)), changes);
+      for (const std::string& name : list_tables()) insert_row(name);
+    }
+    return changes;
+  }
+
+  void change_schema(const std::string& name, Changes& changes) {
+    const catalog::Catalog::TableReference reference{kKeyspace, 0, name};
+    catalog::Attribute attribute;
+    attribute.set_name(fmt::format("c{}", simulator_.draw_index(3)));
+    const size_t choice = simulator_.draw_index(20);
+    simulator_.record_event("schema statement",
+                            fmt::format("choice={} table={} column={}", choice, name, attribute.name()));
+    if (choice < 9) return create_table(name);
+    if (choice < 13) {
+      run_statement([&](auto on_done) {
+        get_catalog().add_attributes(reference, {attribute}, Conditional::kYes, std::move(on_done));
+      });
+    } else if (choice < 17) {
+      if (run_statement([&](auto on_done) { get_catalog().truncate_table(reference, std::move(on_done)); }))
+        changes.emptied_tables.insert(name);
+    } else if (choice < 19) {
+      if (run_statement(
+              [&](auto on_done) { get_catalog().drop_table(reference, Conditional::kNo, std::move(on_done)); }))
+        changes.emptied_tables.insert(name);
+    } else {
+      changes.has_dropped_keyspace |= run_statement(
+          [&](auto on_done) { get_catalog().drop_keyspace(kKeyspace, 0, Conditional::kNo, std::move(on_done)); });
+    }
+  }
+
+  void create_table(const std::string& name) {
+    catalog::KeyspaceDescriptor keyspace;
+    keyspace.set_name(kKeyspace);
+    run_statement(
+        [&](auto on_done) { get_catalog().create_keyspace(keyspace, Conditional::kYes, std::move(on_done)); });
+    TableDescriptor table;
+    table.set_keyspace_name(kKeyspace);
+    table.set_name(name);
+    table.add_attributes()->set_name(simulator_.draw_chance(0.8) ? "value" : "other");
+    run_statement([&](auto on_done) { get_catalog().create_table(table, Conditional::kYes, std::move(on_done)); });
+  }
+
+  void change_role(Changes& changes) {
+    catalog::Grant grant;
+    grant.set_permissions(1U << simulator_.draw_index(3));
+    const size_t choice = simulator_.draw_index(5);
+    simulator_.record_event("role statement", fmt::format("choice={} permissions={}", choice, grant.permissions()));
+    if (choice == 0) {
+      changes.password = std::to_string(++unique_number_);
+      const auto set_password = [password = changes.password](catalog::RoleDescriptor& role) {
+        role.set_password_hash(password);
+        return absl::OkStatus();
+      };
+      run_statement([&](auto on_done) { get_catalog().alter_role(kRole, set_password, std::move(on_done)); });
+    } else if (choice < 3) {
+      run_statement([&](auto on_done) { get_catalog().grant_permissions(kRole, grant, std::move(on_done)); });
+      changes.granted_bits |= grant.permissions();
+      changes.revoked_bits &= ~grant.permissions();
+    } else {
+      run_statement([&](auto on_done) { get_catalog().revoke_permissions(kRole, grant, std::move(on_done)); });
+      changes.revoked_bits |= grant.permissions();
+      changes.granted_bits &= ~grant.permissions();
+    }
+  }
+
+  std::vector<std::string> list_tables() {
+    const auto page = await_result<absl::StatusOr<catalog::Page<TableDescriptor>>>(
+        [&](auto on_done) { get_catalog().list_tables(kKeyspace, {}, std::move(on_done)); });
+    if (!page.ok()) throw Violation("the tables cannot be listed: {}", page.status().ToString());
+    std::vector<std::string> names;
+    for (const TableDescriptor& table : page->descriptors) names.push_back(table.name());
+    return names;
+  }
+
+  catalog::TablePointer load_table(const std::string& name) {
+    const auto table = await_result<absl::StatusOr<catalog::TablePointer>>(
+        [&](auto on_done) { get_catalog().load_table(kKeyspace, name, Freshness::kStrong, std::move(on_done)); });
+    if (!table.ok()) throw Violation("table {} cannot be loaded: {}", name, table.status().ToString());
+    return *table;
+  }
+
+  static const TableDescriptor& get_descriptor(const catalog::TablePointer& table) {
+    return *static_cast<const TableDescriptor*>(table->compiled_schema.get());
+  }
+
+  void insert_row(const std::string& name) {
+    const TableDescriptor table = get_descriptor(load_table(name));
+    const catalog::Attribute& attribute =
+        table.attributes(static_cast<int>(simulator_.draw_index(table.attributes_size())));
+    MutationBuilder builder(get_store_name(table), std::to_string(++unique_number_));
+    builder.begin_row("");
+    builder.set_cell(attribute.attribute_id(), attribute.name());
+    std::string mutation = builder.finish_mutation();
+    const ClockMicros now_micros = get_boot().clock.read_clock().value_or(0);
+    stamp_mutation(mutation, {.clock_micros = now_micros, .writer_id = 1});
+    const auto result = await_result<replication::WriteResult>([&](auto on_done) {
+      get_boot().host->write_mutation(cluster_.draw_shard(), {mutation, now_micros}, std::move(on_done));
+    });
+    if (result.outcome != replication::Outcome::kSuccess) throw Violation("table {} refuses a write", name);
+  }
+
+  Rows read_tables() {
+    Rows rows;
+    for (const std::string& name : list_tables()) {
+      const catalog::TablePointer cached = load_table(name);
+      const TableDescriptor& table = get_descriptor(cached);
+      ReadRequest request{.store_name = get_store_name(table), .row_limit = 1000};
+      append_revision_guard(request.revision_guards, request.store_name, {table.table_id(), cached->revision});
+      append_revision_guard(request.revision_guards, request.store_name,
+                            {table.keyspace_id(), cached->keyspace->revision});
+      for (const auto& [shard_id, assignment] : cluster_.assignments) {
+        const auto result = await_result<replication::ReadResult>([&, shard_id = shard_id](auto on_done) {
+          get_boot().host->read_rows(shard_id, replication::ReadLevel::kStrong, encode_read_request(request),
+                                     std::move(on_done));
+        });
+        if (result.outcome != replication::Outcome::kSuccess) throw Violation("table {} refuses a read", name);
+        add_rows(table, result.rows, rows[name]);
+      }
+    }
+    return rows;
+  }
+
+  static void add_rows(const TableDescriptor& table, std::string_view result, std::set<std::string>& keys) {
+    ReadResultReader reader(result);
+    for (ResultRow row; reader.read_row(row);) {
+      Cell cell;
+      if (!RecordReader(row.cells).read_cell(cell)) continue;
+      const auto attribute =
+          std::ranges::find(table.attributes(), cell.attribute_id, &catalog::Attribute::attribute_id);
+      if (attribute == table.attributes().end() || attribute->name() != cell.value)
+        throw Violation("column {} of table {} is missing or has another name", cell.value, table.name());
+      keys.emplace(row.partition_key);
+    }
+  }
+
+  void damage_rows(Node& node) {
+    const ShardId shard_id = cluster_.draw_shard();
+    node.get_boot()->store->lose_block(shard_id, 1 + simulator_.draw_index(8), [&](const storage::KeyRange& range) {
+      if (range.start < storage::make_store_prefix(shard_id, {.table_id = kFirstUserTableId})) return false;
+      simulator_.record_event("lost block on the survivor");
+      return true;
+    });
+  }
+
+  // Returns false if the operator's command refuses. The first attempt may be interrupted.
+  bool merge_returning_node() {
+    cluster_.start_nodes();
+    simulator_.run_for(seconds(5));
+    if (simulator_.draw_chance(0.5)) {
+      if (!recover_with_catalog(cluster_, /*loss_probability=*/0.3).empty()) return false;
+      simulator_.run_for(simulator_.draw_duration({}, seconds(2)));
+      cluster_.draw_node().crash_node(/*loses_power=*/false);
+      cluster_.start_nodes();
+      simulator_.run_for(seconds(5));
+    }
+    for (int round = 0; round < 3; ++round) {
+      if (!recover_with_catalog(cluster_).empty()) return false;
+      simulator_.run_for(seconds(10));
+    }
+    check_convergence(cluster_);
+    check_digests(cluster_);
+    return true;
+  }
+
+  static void check_rows(const Rows& expected, Rows actual, bool may_be_renamed) {
+    for (const auto& [name, keys] : expected) {
+      for (const std::string& key : keys) {
+        if (actual[name].contains(key) || (may_be_renamed && actual[name + "_recovered"].contains(key))) continue;
+        throw Violation("the merge loses row {} of table {}", key, name);
+      }
+    }
+  }
+
+  void check_role(const Changes& lost, const Changes& later) {
+    const auto role = await_result<absl::StatusOr<catalog::RolePointer>>(
+        [&](auto on_done) { get_catalog().load_role(kRole, Freshness::kStrong, std::move(on_done)); });
+    if (!role.ok()) throw Violation("the role cannot be loaded: {}", role.status().ToString());
+    const std::string& password = later.password.empty() ? lost.password : later.password;
+    if (!password.empty() && (*role)->descriptor.password_hash() != password)
+      throw Violation("the merge restores a password");
+    const uint32_t permissions = get_permissions((*role)->descriptor, 0);
+    if ((permissions & (later.revoked_bits | (lost.revoked_bits & ~later.granted_bits))) != 0)
+      throw Violation("the merge restores a revoked permission");
+    if ((later.granted_bits & ~lost.revoked_bits & ~permissions) != 0) throw Violation("the merge loses a grant");
+  }
+
+  // No fence or row of the other side may wait in a later generation.
+  void check_truncations(const Rows& rows) {
+    for (const auto& [name, keys] : rows) {
+      run_statement([&, name = name](auto on_done) {
+        get_catalog().truncate_table({kKeyspace, 0, name}, std::move(on_done));
+      });
+      insert_row(name);
+    }
+    for (const auto& [name, keys] : read_tables()) {
+      if (keys.size() != 1) throw Violation("table {} has {} rows after a TRUNCATE and one insert", name, keys.size());
+    }
+  }
+
+  Simulator& simulator_;
+  Cluster cluster_{simulator_,
+                   {.shard_count = 1 + simulator_.draw_index(3),
+                    .has_fixed_placement = true,
+                    .max_finalization_time = Duration::zero()}};
+  std::map<NodeId, CatalogNode*> catalog_nodes_;  // Of each node's latest boot.
+  NodeId coordinator_id_{2};
+  uint64_t unique_number_ = 0;
+};
+
+}  // namespace
+
+void run_schema_accident_scenario(Simulator& simulator) { SchemaAccidentScenario(simulator).run_scenario(); }
+
+}  // namespace tidemark::simulation
