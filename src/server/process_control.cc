@@ -1,6 +1,7 @@
 #include "server/process_control.h"
 
 #include <pthread.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -62,6 +63,9 @@ absl::Status restart_process() {
   for (std::string argument; std::getline(command_line, argument, '\0');) arguments.push_back(argument);
   std::vector<char*> pointers(arguments.size() + 1, nullptr);
   for (size_t index = 0; index < arguments.size(); ++index) pointers[index] = arguments[index].data();
+  // During execv, Linux refuses new threads to those that share this thread's file system state, and std::thread
+  // then aborts the process. A sandbox may forbid this call, which leaves only that race.
+  ::unshare(CLONE_FS);
   // Libraries open descriptors without O_CLOEXEC, which would keep ports and locks. Other threads go on opening
   // them until execv, so this one first takes its own copy of the descriptor table.
   if (::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC) == 0) {
