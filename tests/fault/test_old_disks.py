@@ -61,10 +61,10 @@ def test_intact_directories_return_after_two_nodes_ran_on_empty_ones(new_cluster
 def test_old_disk_does_not_vote_while_the_only_peer_with_its_mark_is_down(
     cluster: LocalCluster, tmp_path: Path
 ) -> None:
+    cluster.kill_nodes(2)  # Before the copy, so that it learns no later mark.
     cluster.pause_nodes(0)
     cluster.copy_disk(0, tmp_path / "copy")
     cluster.resume_nodes(0)
-    cluster.kill_nodes(2)
     session = cluster.connect_node(0)
     writer = RowWriter(session)
     writer.write_rows(session, 100)

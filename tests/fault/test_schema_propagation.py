@@ -45,9 +45,11 @@ def test_change_reaches_a_node_whose_catalog_replica_restarted(new_cluster: Loca
     writer = new_cluster.connect_node(other_index, schema_metadata_enabled=False)
     watcher = new_cluster.connect_node(other_index)
     admin.execute(f"CREATE KEYSPACE shop WITH replication = {REPLICATION}")
+    metadata = watcher.cluster.metadata
+    # The driver handles events concurrently, and discards a table whose keyspace it has not read yet.
+    wait_until(lambda: "shop" in metadata.keyspaces, "the driver knows the keyspace")
     admin.execute("CREATE TABLE shop.items (id int PRIMARY KEY, value int) WITH default_time_to_live = 1000")
     writer.execute("INSERT INTO shop.items (id, value) VALUES (0, 0)")
-    metadata = watcher.cluster.metadata
     wait_until(lambda: metadata.keyspaces["shop"].tables, "the driver knows the table", ignored_errors=(KeyError,))
 
     new_cluster.restart_nodes(replica_index)
