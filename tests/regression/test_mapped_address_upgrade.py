@@ -1,0 +1,30 @@
+"""Keys of type inet that an application writes as IPv4-mapped literals, as a dual-stack socket reports them."""
+
+from support.cluster import LocalCluster
+from support.item_table import run_statement
+from support.promises import check_promise, mark_open_bug
+from support.release_clusters import start_release_cluster, switch_release
+from support.releases import get_old_binary
+
+
+@mark_open_bug("K196")
+def test_mapped_address_keys_survive_upgrade_and_rollback(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    start_release_cluster(cluster, "0.4")
+    run_statement(cluster, 0, "CREATE TABLE IF NOT EXISTS app.hosts (address inet PRIMARY KEY, value int)")
+    run_statement(cluster, 0, "INSERT INTO app.hosts (address, value) VALUES ('::ffff:10.0.0.1', 1)")
+    select = "SELECT value FROM app.hosts WHERE address = '::ffff:10.0.0.{}'"
+    assert run_statement(cluster, 0, select.format(1)) == [(1,)]
+
+    switch_release(cluster, 0, 1, 2)
+    upgraded_rows = run_statement(cluster, 0, select.format(1))
+    run_statement(cluster, 0, "DELETE FROM app.hosts WHERE address = '::ffff:10.0.0.1'")
+    remaining_rows = run_statement(cluster, 0, "SELECT value FROM app.hosts")
+    run_statement(cluster, 0, "INSERT INTO app.hosts (address, value) VALUES ('::ffff:10.0.0.2', 2)")
+
+    switch_release(cluster, 0, 1, 2, binary=get_old_binary("0.4"))
+    check_promise(
+        (upgraded_rows, remaining_rows, run_statement(cluster, 0, select.format(2))),
+        ([(1,)], [], [(2,)]),
+        "BRIEF.8: the old row after the upgrade, the table after its delete, and the new row after the rollback",
+    )
