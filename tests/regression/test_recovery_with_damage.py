@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 from support.cluster import LocalCluster
-from support.file_damage import TABLE_FILES, VALUE_BYTES, find_rows, flip_byte
+from support.file_damage import TABLE_FILES, VALUE_BYTES, find_rows, flip_byte, read_metric, wait_until_repaired
 from support.item_table import start_item_cluster, try_statement
 from support.promises import check_promise
 from support.recovery_accidents import (
@@ -16,6 +16,7 @@ from support.recovery_accidents import (
     try_recover,
     write_items,
 )
+from support.release_clusters import insert_items
 from support.row_writer import KEYSPACE, RowWriter
 from support.stamped_client import ACKNOWLEDGED
 from support.waiting import wait_until
@@ -47,7 +48,7 @@ def test_repair_of_returning_copy_keeps_its_further_rows(new_cluster: LocalClust
     stop_lagging_node(cluster)
     cluster.run_admin("compact", index=1)
     table_file = max(cluster.nodes[1].data_directory.glob(TABLE_FILES), key=lambda path: path.stat().st_size)
-    write_items(cluster, 1, range(1000, 1300), "further")
+    insert_items(cluster, 1, range(1000, 1300), "further")  # One batch, so that no flush replaces table_file.
     recover_from_lagging_node(cluster)
     os.truncate(table_file, table_file.stat().st_size // 2)
     start_returning_node(cluster)
@@ -91,3 +92,23 @@ def test_bad_block_in_only_copy_does_not_block_its_shard(new_cluster: LocalClust
     check_promise(cluster.read_cluster_status()["unavailable_shard_count"], 0, "shards without a quorum")
     check_promise(try_statement(cluster, 0, SELECT_DAMAGED_ROW, retry_seconds=30), [(DAMAGED_KEY,)], "the damaged row")
     check_promise(try_statement(cluster, 0, f"TRUNCATE {KEYSPACE}.rows", retry_seconds=30), ACKNOWLEDGED, "TRUNCATE")
+
+
+def test_two_current_copies_repair_damage_without_accepting_loss(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster = new_cluster
+    start_cluster_with_table_files(cluster)
+    cluster.kill_nodes(0, 1, 2)
+    for index in (0, 1):  # As after a power loss, nothing proves that a copied directory is current.
+        cluster.copy_disk(index, tmp_path / str(index))
+        cluster.restore_disk(index, tmp_path / str(index))
+    damage_row(cluster, 0)
+    cluster.restart_nodes(0, 1, wait=False)
+
+    def is_damage_known() -> bool:
+        cluster.run_admin("compact", check=False)
+        return read_metric(cluster, 0, "damaged_ranges") > 0
+
+    wait_until(is_damage_known, "node 0 has found the bad block", ignored_errors=(OSError,))
+    check_promise("damaged key ranges" in recover_cluster(cluster), False, "recover accepted the damage")
+    wait_until_repaired(cluster, 0)
+    check_promise(try_statement(cluster, 0, SELECT_DAMAGED_ROW, retry_seconds=30), [(DAMAGED_KEY,)], "the damaged row")

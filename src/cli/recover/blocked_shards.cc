@@ -15,6 +15,9 @@
 namespace tidemark::cli {
 namespace {
 
+// Two current copies that resynchronize within this time repair their damage without loss.
+constexpr Duration kResynchronizationTimeout = std::chrono::seconds(30);
+
 struct ShardSurvey {
   std::vector<BlockedShard> blocked_shards;
   std::vector<uint32_t> lost_data_node_ids;
@@ -135,18 +138,21 @@ absl::Status continue_shards(const AdminClient& client, const RecoveryOptions& o
 }
 
 // Otherwise the shard has its quorum, or needs another plan.
-bool is_being_copied(const BlockedShard& shard) {
+bool is_being_copied(const BlockedShard& shard, Duration elapsed) {
   const auto displaced_count = absl::c_count_if(shard.copies, [](const replication::proto::CopyReport& copy) {
     return is_displaced(static_cast<replication::ReplicaPhase>(copy.phase()));
   });
   const bool lacks_replicas = displaced_count > 0 && std::ssize(shard.copies) - displaced_count < 2;
-  return !shard.plan.has_quorum() && !shard.plan.accepts_damage() && !lacks_replicas;
+  const bool may_repair_damage = shard.plan.kept_node_ids_size() >= 2 && !shard.plan.may_restore_deleted_rows() &&
+                                 elapsed < kResynchronizationTimeout;
+  return !shard.plan.has_quorum() && (!shard.plan.accepts_damage() || may_repair_damage) && !lacks_replicas;
 }
 
-absl::Status check_shards_continue(const AdminClient& client, const RecoveryOptions& options) {
+absl::Status check_shards_continue(const AdminClient& client, const RecoveryOptions& options, Duration elapsed) {
   TIDEMARK_ASSIGN_OR_RETURN(const ClusterSurvey survey, survey_cluster(client));
   TIDEMARK_ASSIGN_OR_RETURN(const ShardSurvey shards, survey_shards(survey, options));
-  const auto copied_count = absl::c_count_if(shards.blocked_shards, is_being_copied);
+  const auto copied_count = absl::c_count_if(
+      shards.blocked_shards, [elapsed](const BlockedShard& shard) { return is_being_copied(shard, elapsed); });
   if (copied_count == 0) return absl::OkStatus();
   return absl::UnavailableError(fmt::format("{} shards are still being copied", copied_count));
 }
@@ -181,7 +187,11 @@ absl::StatusOr<std::vector<Problem>> find_blocked_shards(const ClusterSurvey& su
   if (obstacles.empty()) {
     problem.apply_remedy = [&survey, options, shards] { return continue_shards(survey.client, options, shards); };
   }
-  problem.check_progress = [&survey, options] { return check_shards_continue(survey.client, options); };
+  problem.check_progress = [&survey, options, start_time = MonotonicTime()]() mutable {
+    const MonotonicTime now = std::chrono::steady_clock::now();
+    if (start_time == MonotonicTime()) start_time = now;
+    return check_shards_continue(survey.client, options, now - start_time);
+  };
   return std::vector<Problem>{std::move(problem)};
 }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/loop_assignment.h"
 #include "base/status_macros.h"
 #include "server/admin/loop_call.h"
@@ -17,6 +19,17 @@ using cluster::ClusterRecord;
 constexpr uint64_t kForcedRevisionStep = 100'000;
 // Well below the command's request timeout.
 constexpr Duration kTaskSliceDuration = std::chrono::seconds(5);
+
+// Every read fails that runs while the store finds or records damage.
+absl::Status retry_store_reads(absl::FunctionRef<absl::Status()> attempt) {
+  constexpr int kMaxAttemptCount = 100;
+  for (int attempt_count = 1;; ++attempt_count) {
+    absl::Status status = attempt();
+    const bool is_transient = absl::IsUnavailable(status) || absl::IsDataLoss(status);
+    if (!is_transient || attempt_count == kMaxAttemptCount) return status;
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+}
 
 CopyAccess get_copy_access(const NodeHandles& node, size_t loop_index) {
   const LoopHandles& handles = node.loops[loop_index];
@@ -46,7 +59,9 @@ absl::StatusOr<CopyTasks> run_task_slice(
   };
   CopyTasks remaining;
   for (auto& [loop_index, tasks] : tasks_by_loop) {
-    if (!is_expired()) TIDEMARK_RETURN_IF_ERROR(run_tasks(get_copy_access(node, loop_index), tasks, is_expired));
+    const auto run_loop_tasks =
+        std::bind_front(run_tasks, get_copy_access(node, loop_index), std::ref(tasks), is_expired);
+    if (!is_expired()) TIDEMARK_RETURN_IF_ERROR(retry_store_reads(run_loop_tasks));
     remaining.MergeFrom(tasks);
   }
   return remaining;
@@ -63,19 +78,18 @@ absl::StatusOr<CopyCatalogs> report_copy_catalogs(const NodeHandles& node, const
     const auto status =
         call_on_loop(node.loops[loop_index].loop, [&] { return access.shard_host.find_replica_status(shard_id); });
     if (!status) continue;
-    absl::StatusOr<CopyCatalog> catalog =
-        read_copy_catalog(access, shard_id, std::ranges::count(request.register_shard_ids(), shard_number) > 0);
-    if (!catalog.ok()) return absl::UnavailableError(catalog.status().message());
-    *catalogs.add_catalogs() = *std::move(catalog);
+    const bool includes_registers = std::ranges::count(request.register_shard_ids(), shard_number) > 0;
+    TIDEMARK_RETURN_IF_ERROR(retry_store_reads([&] {
+      const absl::StatusOr<CopyCatalog> catalog = read_copy_catalog(access, shard_id, includes_registers);
+      if (catalog.ok()) *catalogs.add_catalogs() = *catalog;
+      return catalog.status();
+    }));
   }
   return catalogs;
 }
 
 absl::StatusOr<CopyTasks> handle_scan_request(const NodeHandles& node, const CopyTasks& request) {
-  return run_task_slice(node, request, [](const CopyAccess& access, CopyTasks& tasks, const DeadlineCheck& is_expired) {
-    scan_copies(access, tasks, is_expired);
-    return absl::OkStatus();
-  });
+  return run_task_slice(node, request, scan_copies);
 }
 
 absl::StatusOr<CopyTasks> handle_rewrite_request(const NodeHandles& node, const CopyTasks& request) {

@@ -160,18 +160,24 @@ absl::StatusOr<CopyCatalog> read_copy_catalog(const CopyAccess& access, ShardId 
   return catalog;
 }
 
-void scan_copies(const CopyAccess& access, CopyTasks& tasks, const DeadlineCheck& is_expired) {
+absl::Status scan_copies(const CopyAccess& access, CopyTasks& tasks, const DeadlineCheck& is_expired) {
   while (!tasks.tasks().empty()) {
     CopyTask& task = *tasks.mutable_tasks()->rbegin();
     const auto digest = await_result<absl::StatusOr<storage::DigestResult>>(access, [&](auto on_done) {
       access.store.compute_digest(static_cast<ShardId>(task.shard_id()),
                                   {.start_cursor = task.cursor(), .max_bytes = kScanStepBytes}, std::move(on_done));
     });
-    if (!digest.ok()) tasks.add_unreadable_shard_ids(task.shard_id());
+    if (!digest.ok()) {
+      bool is_damaged = false;
+      run_on_loop(access, [&] { is_damaged = access.store.is_shard_damaged(static_cast<ShardId>(task.shard_id())); });
+      if (!is_damaged) return absl::UnavailableError(digest.status().message());
+      tasks.add_unreadable_shard_ids(task.shard_id());
+    }
     task.set_cursor(digest.ok() ? digest->next_cursor : "");
     if (task.cursor().empty()) tasks.mutable_tasks()->RemoveLast();
-    if (is_expired()) return;
+    if (is_expired()) break;
   }
+  return absl::OkStatus();
 }
 
 absl::Status rewrite_copies(const CopyAccess& access, CopyTasks& tasks, const DeadlineCheck& is_expired) {

@@ -24,7 +24,7 @@ absl::StatusOr<CopyCatalog> read_copy_catalog(const CopyAccess& access, ShardId 
 using DeadlineCheck = std::function<bool()>;
 
 // These run the `tasks` of one loop until `is_expired`, and leave the remaining ones. They always make progress.
-void scan_copies(const CopyAccess& access, CopyTasks& tasks, const DeadlineCheck& is_expired);
+absl::Status scan_copies(const CopyAccess& access, CopyTasks& tasks, const DeadlineCheck& is_expired);
 absl::Status rewrite_copies(const CopyAccess& access, CopyTasks& tasks, const DeadlineCheck& is_expired);
 
 }  // namespace tidemark::server
