@@ -15,3 +15,7 @@ Neither file had a second source.
 ## Fix
 
 The manifest is restored from the cluster record, and the flush mark has a checksummed copy.
+
+## Evidence
+
+The tests of a changed flush mark and of a damaged manifest fail on release 0.4, and pass now.

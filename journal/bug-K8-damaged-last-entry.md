@@ -22,3 +22,7 @@ that a tail erased after a power loss of all replicas cannot be detected.
 ## Cost
 
 12 bytes per entry. Two replicas with unindexed gaps wait for `recover`, even if they have lost nothing.
+
+## Evidence
+
+The test returns the previous value on release 0.4, and passes now.

@@ -5,10 +5,6 @@
 namespace tidemark::clock {
 namespace {
 
-MonotonicTime get_origin_time(const ClockReply& reply) {
-  return MonotonicTime(Duration(static_cast<int64_t>(reply.request().origin_time())));
-}
-
 // Bounds a clock that read `micros`, rounded down, while `reply` was written. The reply arrived at `arrival_time`.
 ClockBounds make_sample(const ClockReply& reply, ClockMicros micros, MonotonicTime arrival_time) {
   const ClockBounds at_origin{.anchor_time = get_origin_time(reply), .latest = micros + 1};
@@ -20,6 +16,10 @@ ClockBounds move_anchor(const ClockBounds& bounds, MonotonicTime now) {
 }
 
 }  // namespace
+
+MonotonicTime get_origin_time(const ClockReply& reply) {
+  return MonotonicTime(Duration(static_cast<int64_t>(reply.request().origin_time())));
+}
 
 MonotonicTime get_lease_end(const ClockReply& reply) {
   return get_origin_time(reply) + std::chrono::microseconds(std::min<uint64_t>(reply.lease_micros(), INT32_MAX));

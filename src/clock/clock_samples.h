@@ -11,6 +11,9 @@
 
 namespace tidemark::clock {
 
+// The hardware time at which this node sent the request.
+MonotonicTime get_origin_time(const ClockReply& reply);
+
 // A recent reply of a time server, extrapolated to the present.
 struct ServerObservation {
   std::optional<ClockBounds> time;  // Absent while the server is starting.

@@ -112,6 +112,7 @@ class Synchronizer final : public ClockSynchronizer {
       add_direct_reply(sender_id, reply, now);
     }
     publish_bounds(now);
+    if (get_lease_end(reply) > now) environment_.clock.record_poll(get_origin_time(reply), reply.time_micros());
   }
 
  private:

@@ -153,6 +153,21 @@ void VersionClock::advance_reading(const ClockBounds& bounds, bool has_run_unbou
   }
 }
 
+void VersionClock::record_poll(MonotonicTime poll_time, ClockMicros time_micros) {
+  const int64_t offset_micros =
+      static_cast<int64_t>(time_micros) - poll_time.time_since_epoch() / std::chrono::microseconds(1);
+  const MonotonicTime last_poll_time = last_poll_time_;
+  if (poll_time < last_poll_time || (poll_time == last_poll_time && offset_micros > last_poll_offset_micros_)) return;
+  last_poll_offset_micros_ = offset_micros;
+  last_poll_time_ = poll_time;
+}
+
+bool VersionClock::is_upper_bound_confirmed(MonotonicTime time, ClockMicros max_micros) const {
+  if (last_poll_time_.load() < time) return false;
+  return last_poll_offset_micros_ + time.time_since_epoch() / std::chrono::microseconds(1) <=
+         static_cast<int64_t>(max_micros);
+}
+
 void VersionClock::revoke_bounds() {
   ClockBounds bounds = get_bounds();
   bounds.expiry_time = bounds.anchor_time;
@@ -256,9 +271,15 @@ std::optional<Duration> VersionAssigner::get_acknowledgement_delay(AssignedVersi
   // trails by at least the width of the bounds. If it trails by less, only new samples can tell a stop from a faster
   // network (docs/clock.md).
   const int64_t width_micros = update_usual_width_micros(bounds, now);
-  assigned.is_suspect |=
+  assigned.awaits_new_samples |=
       width_micros >= kMinSuspicionWidthMicros && replica_clock_micros + width_micros * 9 / 10 > implied_latest;
-  assigned.is_suspect &= bounds.expiry_time - kClockLease < assigned.start.time;
+  assigned.awaits_new_samples &= bounds.expiry_time - kClockLease < assigned.start.time;
+  // A delayed answer hides a stop as long as that delay. The version lead covers a stop up to its own length.
+  const ClockMicros max_micros = assigned.arrival_micros + get_min_advance_micros(clock_.get_version_lead());
+  const bool awaits_poll = (assigned.is_suspect || replica_clock_micros > max_micros) &&
+                           !clock_.is_upper_bound_confirmed(assigned.assignment_time, max_micros);
+  if (awaits_poll && now - assigned.assignment_time > kMaxWriteAge) return std::nullopt;
+  assigned.is_suspect = assigned.awaits_new_samples || awaits_poll;
   if (assigned.is_suspect) return now < bounds.expiry_time ? std::optional(kSuspectRecheckInterval) : std::nullopt;
   if (earliest > version_micros) return Duration::zero();
   Duration delay = std::chrono::microseconds(version_micros - earliest + 2);

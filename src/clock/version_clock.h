@@ -89,6 +89,10 @@ class VersionClock {
   // For the synchronizer only.
   void publish_bounds(const ClockBounds& bounds);
   void publish_translation(const TimestampTranslation& translation);
+  // For the synchronizer only: another node's clock read `time_micros` after the hardware time `poll_time`.
+  void record_poll(MonotonicTime poll_time, ClockMicros time_micros);
+  // Whether a later poll shows that the cluster time was at most `max_micros` at the hardware time `time`.
+  [[nodiscard]] bool is_upper_bound_confirmed(MonotonicTime time, ClockMicros max_micros) const;
   // For the synchronizer only: expires the bounds and clears the contradiction.
   void revoke_bounds();
 
@@ -116,6 +120,8 @@ class VersionClock {
   bool has_started_reading_ = false;
   ClockMicros previous_limit_ = 0;
   std::atomic<MonotonicTime> continuity_start_;
+  std::atomic<MonotonicTime> last_poll_time_;
+  std::atomic<int64_t> last_poll_offset_micros_ = 0;  // Its lowest answer minus last_poll_time_.
   std::atomic<int64_t> offset_before_gap_micros_ = 0;
   std::atomic<Duration> wall_offset_;
   std::atomic<Duration> version_lead_ = TimestampTranslation().lead;
@@ -132,6 +138,7 @@ struct AssignedVersion {
   MonotonicTime assignment_time;
   // The hardware clock may have stopped before the assignment. Set by get_acknowledgement_delay.
   bool is_suspect = false;
+  bool awaits_new_samples = false;  // It stays suspect until all samples of the bounds follow its start.
   // False if the request started before the first synchronization. The cluster time may have jumped since, so the
   // request has no version, and the other members are empty.
   bool is_dated = true;

@@ -22,7 +22,7 @@ from support.item_table import (
     run_statement,
     start_item_cluster,
 )
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, get_outcome
 from support.time_servers import list_time_servers
 from support.waiting import wait_until
@@ -79,7 +79,6 @@ def test_expired_row_does_not_return_after_a_full_disk(new_cluster: LocalCluster
     check_promise(run_statement(cluster, index, make_select(key), ConsistencyLevel.LOCAL_ONE), [], "the expired row")
 
 
-@mark_open_bug("K14", is_deterministic=False)
 @pytest.mark.parametrize(("delay_seconds", "key_count"), [(0, 40), (0.4, 15)])
 def test_delete_wins_after_a_short_stop_of_the_hardware_clock(
     new_cluster: LocalCluster, delay_seconds: float, key_count: int

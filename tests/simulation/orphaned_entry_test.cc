@@ -1,4 +1,5 @@
 // Log damage takes the first of several entries that their origin sent before its sync, and then lost.
+#include "simulation/acceptor_workload.h"
 #include "simulation/log_damage.h"
 #include "simulation/recovery_operator.h"
 #include "simulation/scripted_cluster.h"
@@ -165,6 +166,44 @@ TEST_F(DamagedMoveSourceTest, DoesNotCommitEntryThatItsSuccessorSkipped) {
   get_node(1).is_record_frozen = false;
   simulator_.run_for(10s);
   EXPECT_FALSE(get_node(1).find_replica_status(kShardId).has_value()) << cluster_.find_divergence();
+}
+
+class DamagedVoteTest : public DamagedMoveSourceTest {
+ protected:
+  // Returns an empty string if the replica does not vote.
+  std::string call_acceptor(RegionIndex region, const std::string& payload) {
+    std::string answer;
+    get_node(5).get_boot()->host->call_replica(kShardId, {region, replication::ServiceId::kCatalog, payload, 1s},
+                                               [&](const auto& reply) { answer = reply.ok() ? reply->payload : ""; });
+    simulator_.run_for(1100ms);
+    return answer;
+  }
+
+  AcceptorWorkload acceptor_workload_{cluster_};
+};
+
+TEST_F(DamagedVoteTest, MoveDoesNotDiscardTheOnlyOtherCopyOfTheVote) {
+  const std::string vote = "987654321";
+  ASSERT_EQ(call_acceptor(0, vote), vote);
+  Disk unflushed_disk = get_node(2).copy_disk();
+  ASSERT_EQ(call_acceptor(1, vote), vote);
+  for (const char* key : {"first", "second"}) ASSERT_EQ(write_value(2, key, "value").outcome, Outcome::kSuccess);
+  std::string encoded_vote;
+  append_fixed<uint64_t>(encoded_vote, std::stoull(vote));
+  damage_entry(2, encoded_vote);
+  get_node(2).get_disk().store = std::move(unflushed_disk.store);
+  start_nodes({2});
+  cluster_.network.blocks_bulk_channel_to = NodeId{2};
+  simulator_.run_for(2s);
+  ASSERT_EQ(get_node(2).find_replica_status(kShardId).value().phase, replication::ReplicaPhase::kResynchronizing);
+  get_node(1).crash_node(/*loses_power=*/false);
+  cluster_.start_move(kShardId, NodeId{4});
+  cluster_.network.blocks_bulk_channel_to = {};
+  simulator_.run_for(20s);
+  start_nodes({1});
+  simulator_.run_for(20s);
+  check_convergence(cluster_);
+  EXPECT_EQ(call_acceptor(1, "0"), vote);
 }
 
 }  // namespace

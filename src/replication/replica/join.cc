@@ -75,6 +75,21 @@ bool Join::is_kept_copy_being_merged() const {
   });
 }
 
+// The outgoing replica may hold the only other copy of a vote that a resynchronizing peer has forgotten.
+bool Join::does_peer_need_outgoing() const {
+  const NodeId outgoing_id = state_.assignment.placement[own_region_];
+  if (outgoing_id == context_.node_id) return false;
+  return std::ranges::any_of(get_other_regions(own_region_), [&](RegionIndex region) {
+    if (!is_source(region)) return false;
+    const Holder& holder = reports_[region]->holders[own_region_];
+    const proto::Status& status = reports_[region]->status;
+    // is_kept_copy_being_merged limits the wait for the merge of a recovery.
+    const bool is_merging = kept_copy_ && make_vector(status.fork_counts())[own_region_] < kept_copy_->fork_count;
+    return status.phase() == to_underlying(ReplicaPhase::kResynchronizing) && !is_merging &&
+           holder.node_id == outgoing_id && !holder.is_vacant();
+  });
+}
+
 // Confirmations are not durable. After a restart, the outgoing replica may hold an entry as unconfirmed that its
 // earlier snapshot counted as confirmed. Catch-up does not serve that entry, so only a new snapshot transfers it.
 void Join::invalidate_handover_snapshot() {
@@ -200,7 +215,9 @@ Join::Step Join::advance_claim() {
     }
   }
   const auto [first, second] = get_rebuild_sources();
-  if ((source_count < 2 && first != second) || !is_contested || is_kept_copy_being_merged()) return Step::kWait;
+  if ((source_count < 2 && first != second) || !is_contested || is_kept_copy_being_merged() ||
+      does_peer_need_outgoing())
+    return Step::kWait;
   state_.peers.claim_generation(std::max(highest_generation, claim.generation) + 1);
   fenced_snapshots_ = {};
   rebuild_target_.reset();

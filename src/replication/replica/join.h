@@ -54,6 +54,7 @@ class Join {
   };
 
   void record_kept_copy(const Report& report, const RecoveryHistory& recoveries);
+  [[nodiscard]] bool does_peer_need_outgoing() const;
   [[nodiscard]] bool is_kept_copy_being_merged() const;
   void invalidate_handover_snapshot();
   void discount_unconfirmed_silence();

@@ -91,6 +91,12 @@ SnapshotScope Verifier::get_missing_records(RegionIndex region) const {
 bool Verifier::is_resynchronized(RegionIndex region) const {
   const Peer& peer = state_.peers[region];
   const Holder& holder = state_.peers.get_holder(region);
+  // A vote that log damage has taken may be with the outgoing replica, and arrives only through its successor.
+  const Holder& stored_holder = stored_holders_[region];
+  if (cause_ == Cause::kLogDamage && is_holder_joining(region) && !stored_holder.is_vacant() &&
+      stored_holder.node_id != holder.node_id) {
+    return false;
+  }
   if (holder.is_vacant() || is_holder_joining(region) || is_displaced(peer.phase)) return true;
   // Of an entry that its origin has not applied, this disk may have held the second copy.
   Vector replicated = state_.streams.get_logged();
