@@ -112,6 +112,23 @@ absl::Status settle_copy(replication::ShardHost& shard_host, const CopyTask& tas
                   task.shard_id()));
 }
 
+// False for a copy that an interrupted merge has rewritten, and that may vote by now.
+absl::StatusOr<bool> needs_rewrite(const CopyAccess& access, const CopyTask& task) {
+  const auto shard_id = static_cast<ShardId>(task.shard_id());
+  bool is_needed = !task.unfenced_stores().empty();
+  run_on_loop(access, [&] {
+    is_needed |= absl::c_any_of(access.shard_host.list_unapplied_mutations(shard_id),
+                                [](const std::string& mutation) { return !mutation.empty(); });
+  });
+  for (const CopyTasks::StoreMove& move : task.moves()) {
+    TIDEMARK_ASSIGN_OR_RETURN(const SnapshotChunk chunk,
+                              export_store_chunk(access, shard_id, get_store_name(move.source()), ""));
+    TIDEMARK_ASSIGN_OR_RETURN(const auto records, storage::decode_chunk(shard_id, chunk.data));
+    is_needed |= !records.empty();
+  }
+  return is_needed;
+}
+
 absl::Status move_next_chunk(const CopyAccess& access, CopyTask& task) {
   const auto shard_id = static_cast<ShardId>(task.shard_id());
   const CopyTasks::StoreMove& move = task.moves(task.finished_move_count());
@@ -183,8 +200,9 @@ absl::Status scan_copies(const CopyAccess& access, CopyTasks& tasks, const Deadl
 absl::Status rewrite_copies(const CopyAccess& access, CopyTasks& tasks, const DeadlineCheck& is_expired) {
   for (const CopyTask& task : tasks.tasks()) {
     TIDEMARK_RETURN_IF_ERROR(validate_rewrite(task));
-    TIDEMARK_RETURN_IF_ERROR(
-        await_result<absl::Status>(access, [&](auto on_done) { on_done(settle_copy(access.shard_host, task)); }));
+    auto status =
+        await_result<absl::Status>(access, [&](auto on_done) { on_done(settle_copy(access.shard_host, task)); });
+    if (!status.ok() && needs_rewrite(access, task).value_or(true)) return status;
   }
   flush_store(access);  // Afterwards neither the log nor the lifecycle journal repeats a fence.
   for (CopyTask& task : *tasks.mutable_tasks()) {
