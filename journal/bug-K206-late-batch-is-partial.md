@@ -1,0 +1,22 @@
+# K206: A logged batch of a lagging client is applied in part after a TRUNCATE
+
+- **State:** open, not reached
+- **Found by:** a model tester of write order
+- **Test:** `tests/regression/test_late_batch_after_truncate.py::test_batch_of_lagging_client_is_atomic_after_truncate`
+- **Known issue:** If a client's clock is behind, its logged batch just after a `TRUNCATE` gets `WriteTimeout`, and is applied only to the other tables. Run NTP on clients, and repeat the batch.
+
+## Symptom
+
+`TRUNCATE a` returns. A client whose clock is 1 s behind then sends a logged batch for the tables `a` and `b`. It gets
+`WriteTimeout`, and only the row of `b` is stored (BATCH.2).
+
+## Cause
+
+`WriteExecution::submit_mutations` (`cql/query/write_execution.cc`) calls `discard_write` for the part that seems to precede
+the truncation, and writes the other parts at once. `discard_write` refuses a late write because it may have started after
+the removal, but that does not stop the other parts.
+
+## Evidence
+
+On the reference WAN it occurred in 3 of 3 trials with lags of 1 and 1.4 s, and not with 0 or 0.5 s. Release 0.4 applied both
+parts in all five.
