@@ -1,0 +1,29 @@
+"""A removal by value must not remove an element with another value (CQL.1, P1.5)."""
+
+import time
+
+from support.cluster import LocalCluster
+from support.item_table import open_calibrated_client, run_statement, start_item_cluster
+from support.promises import check_promise, mark_open_bug
+from support.stamped_client import ACKNOWLEDGED, get_outcome
+
+
+def make_update(key: int, assignment: str) -> str:
+    return f"UPDATE app.lists SET {assignment} WHERE id = {key}"
+
+
+@mark_open_bug("K208", is_deterministic=False)
+def test_removal_spares_other_values_of_concurrent_assignment(new_cluster: LocalCluster) -> None:
+    start_item_cluster(new_cluster, wan="reference")
+    run_statement(new_cluster, 0, "CREATE TABLE IF NOT EXISTS app.lists (id int PRIMARY KEY, items list<int>)")
+    lists = []
+    with open_calibrated_client(new_cluster, 1) as west, open_calibrated_client(new_cluster, 2) as europe:
+        for key in range(10):
+            for assignment in ("items = [1, 2]", "items[0] = 5"):
+                run_statement(new_cluster, 1, make_update(key, assignment))
+            reassignment = europe.send_statement(make_update(key, "items = [1, 2]"))
+            time.sleep(0.001)
+            get_outcome(west.send_statement(make_update(key, "items = items - [5]")))
+            if get_outcome(reassignment) == ACKNOWLEDGED:
+                lists.append(run_statement(new_cluster, 0, f"SELECT items FROM app.lists WHERE id = {key}")[0][0])
+    check_promise(lists, [[1, 2]] * len(lists), "the lists, which are equal in both orders")
