@@ -178,6 +178,7 @@ struct Removal {
   // As of the editor's last run: the statement's result, and whether it has yet to enforce a block.
   absl::StatusOr<bool> outcome = false;
   bool needs_block = false;
+  StoreName proposed_block_store;  // Of the last block that any run of the editor proposed.
 };
 
 // Returns the time at which the truncation of `table` is ordered, or nullopt if that is the time at which it ends.
@@ -209,7 +210,10 @@ absl::StatusOr<Edit> advance_removal(Context& context, Removal& removal, TableDe
   }
   if (table.state() == OBJECT_STATE_LIVE) {
     removal.needs_block = !is_blocked_store || get_block_id(table) != removal.block->block_id;
-    if (removal.needs_block) return add_write_block(context, table);
+    if (removal.needs_block) {
+      removal.proposed_block_store = get_store_name(table);
+      return add_write_block(context, table);
+    }
     const bool can_jump = context.environment.format_gate.is_active(format::kFormat4);
     table.mutable_next_generation_start()->set_generation(
         compute_next_generation(table.generation(), can_jump ? keyspace_revision : 0));
@@ -252,6 +256,11 @@ void run_fenced_operation(Context& context, const std::shared_ptr<Removal>& remo
         if (!result.ok()) return on_done(result.status());
         const TableDescriptor& table = result->descriptor;
         if (!removal->needs_block) {
+          // An earlier run's block was decided instead of the last run's edit.
+          if (result->is_changed && table.state() == OBJECT_STATE_LIVE &&
+              get_store_name(table) == std::exchange(removal->proposed_block_store, {})) {
+            return run_fenced_operation(context, removal, std::move(on_done));
+          }
           // A concurrent drop is finished too, so that "does not exist" implies that no write is acknowledged any more.
           return finish_table_operation(context, table, report_completion(removal->outcome, std::move(on_done)));
         }
