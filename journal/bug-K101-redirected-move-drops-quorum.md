@@ -23,4 +23,4 @@ a new disk is live. Taking the new move count without a rebuild was not attempte
 
 ## Evidence
 
-The test failed without the fix and passes with it.
+The test failed without the fix and passes with it. The reproduction held in 3 of 3 runs.

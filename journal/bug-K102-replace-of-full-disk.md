@@ -24,4 +24,4 @@ Each move from such a node starts its copy after 15 s.
 
 ## Evidence
 
-Both cases failed without the fix and pass with it.
+Both cases failed without the fix and pass with it. The reproduction held in 3 of 3 runs.

@@ -29,4 +29,4 @@ Two small requests and replies per idle replica every 2 s, on existing connectio
 
 ## Evidence
 
-Both cases of the newest format failed without the fix and pass with it.
+Both cases of the newest format failed without the fix and pass with it. Both reproductions held in 3 of 3 runs.

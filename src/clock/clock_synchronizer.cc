@@ -123,11 +123,19 @@ class Synchronizer final : public ClockSynchronizer {
   }
 
   void publish_status() {
-    ClockStatus status{.is_ready = is_ready(),
-                       .completed_epoch = change_tracker_.get_completed_epoch(),
-                       .failed_server_ids = server_monitor_.list_failed_servers(),
-                       .time_jump = time_server_.get_time_jump(),
-                       .has_ceiling = time_server_.has_ceiling()};
+    const MonotonicTime now = environment_.clock.get_hardware_time();
+    // A shorter lease can expire before its holder has polled again.
+    const bool grants_leases = time_server_.is_serving(now) && time_server_.is_serving(now + 2 * kPollInterval);
+    has_granted_leases_ |= grants_leases;
+    if (has_granted_leases_ && !grants_leases) lapse_report_end_time_ = now + kServerLeaseTimeout;
+    const bool is_current_server = absl::c_linear_search(servers_.node_ids(), to_underlying(environment_.node_id));
+    ClockStatus status{
+        .is_ready = is_ready(),
+        .is_time_service_failing = has_granted_leases_ ? now < lapse_report_end_time_ : is_current_server,
+        .completed_epoch = change_tracker_.get_completed_epoch(),
+        .failed_server_ids = server_monitor_.list_failed_servers(),
+        .time_jump = time_server_.get_time_jump(),
+        .has_ceiling = time_server_.has_ceiling()};
     const MutexLock lock(status_mutex_);
     status_ = std::move(status);
   }
@@ -204,6 +212,7 @@ class Synchronizer final : public ClockSynchronizer {
     if (is_time_server()) return;
     time_server_.stop_clock(environment_.clock.get_hardware_time());
     server_monitor_ = {};
+    has_granted_leases_ = false;
   }
 
   [[nodiscard]] ServerObservations observe_servers(MonotonicTime now) const {
@@ -295,6 +304,8 @@ class Synchronizer final : public ClockSynchronizer {
   ClockFile file_{environment_};
   bool is_writing_limit_ = false;
   TimeServer time_server_;
+  bool has_granted_leases_ = false;  // Since this node last became a time server.
+  MonotonicTime lapse_report_end_time_;
   ServerChangeTracker change_tracker_;
   ServerMonitor server_monitor_;
 

@@ -36,6 +36,8 @@ struct ClockEnvironment {
 struct ClockStatus {
   // The clock assigns versions and, on a time server, also counts toward the other nodes' majorities.
   bool is_ready = false;
+  // This time server grants no leases, or has recently let them lapse, as a slow disk makes it do periodically.
+  bool is_time_service_failing = false;
   // The latest epoch that this node has found ready for the next step of a change: the next servers serve, or, in a
   // joint epoch, their clocks have passed every version that was acknowledged without them.
   uint64_t completed_epoch = 0;

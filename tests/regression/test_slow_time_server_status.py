@@ -4,12 +4,11 @@ import time
 
 from support.cluster import LocalCluster
 from support.faulty_disk import FaultyDisk
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.releases import wait_until_stoppable
 from support.shard_requests import wait_until_healthy
 
 
-@mark_open_bug("K97", is_deterministic=False)
 def test_slow_time_server_disk_degrades_status_and_blocks_stop(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     cluster.start(loop_count=1, memory_mib=256)
