@@ -1,9 +1,8 @@
 # K175: After the repair of its manifest, an old copy votes on release 0.3
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of upgrades
 - **Test:** `tests/regression/test_lost_renewal_feature.py`
-- **Known issue:** In formats 1 and 2, if the manifest of an old disk copy is damaged before its rebuild, a rollback to 0.3 lets that copy vote, and reads miss acknowledged rows. Roll back only while all replicas vote.
 
 ## Symptom
 
@@ -15,6 +14,16 @@ A node ran on an old copy while another was down. One bit of its manifest flippe
 Since the fix of K48, the log takes the renewed disk id, so only the manifest's feature `disk_renewal` keeps 0.3 from using the
 outdated replicas. A restored manifest lacks that feature, and a start adds it only if the log still has the previous id.
 
+## Fix
+
+Before format 3, a manifest that replaces a damaged one gets the feature if `state/` records any renewal
+(`DirectoryLayout::write_manifest`). That covers the repairs at the start and at the exit. A running node removes the feature once
+it has no outdated replica.
+
+## Cost
+
+If the renewal had finished and the manifest is repaired at the exit, older releases refuse the directory until 0.5 has run once more.
+
 ## Evidence
 
-The test failed in 3 of 3 runs. Without the flipped bit, it passed in 3 of 3.
+Without the fix, the test counts 0 rows after either repair. It passes with the fix.

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/status_macros.h"
+#include "lifecycle/renewed_disk_id.h"
 #include "storage/log/segmented_log.h"
 
 namespace tidemark::lifecycle {
@@ -28,6 +29,10 @@ constexpr const char* kInitializingMarkerName = "initializing";
 constexpr const char* kProtectionMarkerName = "keep";
 
 format::Feature make_renewal_feature() { return {.name = "disk_renewal", .first_release = "0.5"}; }
+
+bool has_renewal_feature(const std::optional<format::Manifest>& manifest) {
+  return manifest && std::ranges::count(manifest->features, make_renewal_feature()) > 0;
+}
 
 bool is_allowed_without_manifest(const std::string& name) {
   return name == kInitializingMarkerName || name == "manifest.json.tmp" || name == "lost+found";
@@ -77,8 +82,12 @@ absl::StatusOr<std::optional<format::Manifest>> DirectoryLayout::read_supported_
 }
 
 absl::Status DirectoryLayout::write_manifest(const format::Manifest& manifest) {
-  TIDEMARK_ASSIGN_OR_RETURN(const bool is_renewing, is_disk_renewing());
-  return set_disk_renewing(manifest, is_renewing);
+  const absl::StatusOr<std::optional<format::Manifest>> stored = read_manifest_file();
+  if (stored.ok()) return set_disk_renewing(manifest, has_renewal_feature(*stored));
+  if (!absl::IsDataLoss(stored.status())) return stored.status();
+  // The damaged file may have had the mark. The node removes it again once it has no outdated replica.
+  TIDEMARK_ASSIGN_OR_RETURN(const bool was_renewed, has_renewed_disk_id(file_system_, get_state_path()));
+  return set_disk_renewing(manifest, was_renewed && manifest.active_format < format::kFormat3);
 }
 
 absl::Status DirectoryLayout::set_disk_renewing(format::Manifest manifest, bool is_renewing) {
@@ -90,7 +99,7 @@ absl::StatusOr<bool> DirectoryLayout::is_disk_renewing() const {
   const absl::StatusOr<std::optional<format::Manifest>> manifest = read_manifest_file();
   if (absl::IsDataLoss(manifest.status())) return false;
   TIDEMARK_RETURN_IF_ERROR(manifest.status());
-  return *manifest && std::ranges::count((*manifest)->features, make_renewal_feature()) > 0;
+  return has_renewal_feature(*manifest);
 }
 
 absl::Status DirectoryLayout::begin_initialization(const format::Manifest& manifest) {

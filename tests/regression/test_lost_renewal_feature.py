@@ -8,7 +8,7 @@ import pytest
 from support.cluster import LocalCluster
 from support.file_damage import flip_byte
 from support.item_table import try_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.release_clusters import COUNT_ITEMS, insert_items, start_release_cluster, switch_release
 from support.releases import get_old_binary
 from support.waiting import wait_until
@@ -23,8 +23,8 @@ def restart_old_copy(cluster: LocalCluster) -> None:
     wait_until(lambda: "outdated" in cluster.fetch_admin_page("/v1/node", 1), "node 1 is outdated", 60, (OSError,))
 
 
-@pytest.mark.parametrize("is_manifest_damaged", [False, pytest.param(True, marks=mark_open_bug("K175"))])
-def test_old_copy_does_not_vote_after_rollback(new_cluster: LocalCluster, is_manifest_damaged: bool) -> None:
+@pytest.mark.parametrize("repair_time", [None, "start", "exit"])
+def test_old_copy_does_not_vote_after_rollback(new_cluster: LocalCluster, repair_time: str | None) -> None:
     cluster = new_cluster
     start_release_cluster(cluster)
     switch_release(cluster, 0, 1, 2)
@@ -40,10 +40,12 @@ def test_old_copy_does_not_vote_after_rollback(new_cluster: LocalCluster, is_man
     cluster.restore_disk(1, cluster.directory / "saved")
     restart_old_copy(cluster)
 
-    cluster.kill_nodes(1)
-    if is_manifest_damaged:
+    if repair_time != "exit":
+        cluster.kill_nodes(1)
+    if repair_time is not None:
         flip_byte(cluster.nodes[1].data_directory / "manifest.json", 0)
-    restart_old_copy(cluster)
+    if repair_time != "exit":
+        restart_old_copy(cluster)
     with suppress(RuntimeError):  # Release 0.3 refuses the directory.
         cluster.restart_nodes(1, binary=get_old_binary(), wait=False)
     result = try_statement(cluster, 2, COUNT_ITEMS, retry_seconds=15)
