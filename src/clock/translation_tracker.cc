@@ -35,6 +35,7 @@ void TranslationTracker::add_direct_reply(NodeId server_id, const ClockReply& re
   if (reply.time_micros() == 0) return;
   server.wall_offset = microseconds(reply.time_micros()) - microseconds(reply.wall_micros());
   server.wall_offset_time = last_reply_time_ = now;
+  server.proposed_lead.reset();  // The server may have been rolled back.
   if (reply.lead_micros() != 0) server.proposed_lead = microseconds(reply.lead_micros());
 }
 
@@ -66,6 +67,7 @@ TimestampTranslation TranslationTracker::compute_medians() const {
       wall_offsets.push_back(*server.wall_offset);
     if (server.proposed_lead) leads.push_back(*server.proposed_lead);
   }
+  if (has_server_without_lead() && !leads.empty()) leads = {std::ranges::min(leads)};
   const Duration wall_offset = select_median(std::move(wall_offsets), 0ns);
   return {wall_offset - std::clamp(wall_offset, -kWallOffsetTolerance, kWallOffsetTolerance),
           select_median(std::move(leads), propose_lead())};
@@ -77,9 +79,19 @@ void TranslationTracker::complete_reply(ClockReply& reply) const {
   reply.set_wall_offset_micros(translation_.wall_offset / 1us);
 }
 
+bool TranslationTracker::has_server_without_lead() const {
+  return std::ranges::any_of(servers_,
+                             [](const auto& entry) { return entry.second.wall_offset && !entry.second.proposed_lead; });
+}
+
 Duration TranslationTracker::propose_lead() const {
-  Duration round_trip = servers_.empty() ? min_relayed_width_.value_or(0ns) : 0ns;
-  for (const auto& [server_id, server] : servers_) round_trip = std::max(round_trip, server.min_round_trip);
+  std::vector<Duration> round_trips;
+  round_trips.reserve(servers_.size());
+  for (const auto& [server_id, server] : servers_) round_trips.push_back(server.min_round_trip);
+  std::ranges::sort(round_trips);
+  Duration round_trip = round_trips.empty() ? min_relayed_width_.value_or(0ns) : round_trips.back();
+  // An older release adds only half its round trip to a majority of the servers, and any further lead adds to δ.
+  if (has_server_without_lead()) round_trip = round_trips[round_trips.size() / 2];
   if (round_trip <= kMaxLocalRoundTrip) return kMaxTimelyAge;
   return kMaxTimelyAge + (round_trip <= kMaxContinentalRoundTrip ? kLeadStep : 2 * kLeadStep);
 }

@@ -31,6 +31,8 @@ class TranslationTracker {
   };
 
   [[nodiscard]] TimestampTranslation compute_medians() const;
+  // Whether a server's last reply came from a release before 0.5. The lowest proposal then replaces the median.
+  [[nodiscard]] bool has_server_without_lead() const;
   [[nodiscard]] Duration propose_lead() const;
 
   std::map<NodeId, Server> servers_;

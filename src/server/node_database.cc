@@ -37,6 +37,13 @@ std::optional<Version> NodeDatabase::assign_removal_version() {
 void NodeDatabase::write_mutation(const AssignedVersion& assigned, ShardId shard_id, std::string mutation,
                                   Callback<WriteResult> on_done) {
   if (refuse_old_version(assigned, on_done)) return;
+  if (const Duration delay = get_logging_delay(assigned); delay > Duration::zero()) [[unlikely]] {
+    environment_.scheduler.schedule_task(
+        delay, [this, assigned, shard_id, mutation = std::move(mutation), on_done = std::move(on_done)]() mutable {
+          write_mutation(assigned, shard_id, std::move(mutation), std::move(on_done));
+        });
+    return;
+  }
   on_done = acknowledge_on_success(assigned, std::move(on_done));
   if (!assigned.is_certain()) [[unlikely]] {
     return write_late_parts(assigned, {{shard_id, std::move(mutation)}}, /*is_batch=*/false, std::move(on_done));
@@ -48,10 +55,26 @@ void NodeDatabase::write_mutation(const AssignedVersion& assigned, ShardId shard
 void NodeDatabase::write_batch(const AssignedVersion& assigned, std::vector<batch::Part> parts,
                                Callback<WriteResult> on_done) {
   if (refuse_old_version(assigned, on_done)) return;
+  if (const Duration delay = get_logging_delay(assigned); delay > Duration::zero()) {
+    environment_.scheduler.schedule_task(
+        delay, [this, assigned, parts = std::move(parts), on_done = std::move(on_done)]() mutable {
+          write_batch(assigned, std::move(parts), std::move(on_done));
+        });
+    return;
+  }
   on_done = acknowledge_on_success(assigned, std::move(on_done));
   if (!assigned.is_certain())
     return write_late_parts(assigned, std::move(parts), /*is_batch=*/true, std::move(on_done));
   batch_writer_.write_batch(assigned.version, std::move(parts), std::move(on_done));
+}
+
+Duration NodeDatabase::get_logging_delay(const AssignedVersion& assigned) const {
+  // The node's own versions have no lead.
+  if (environment_.format_gate.is_active(format::kFormat3) || assigned.max_visible_micros == 0) return {};
+  const ClockMicros earliest_micros = environment_.clock.get_bounds().get_earliest(get_hardware_time());
+  if (earliest_micros > assigned.version.clock_micros) return {};
+  const Duration delay = std::chrono::microseconds(assigned.version.clock_micros - earliest_micros + 2);
+  return delay + delay / (1'000'000 / clock::kMaxRateErrorPpm) * 2;
 }
 
 void NodeDatabase::write_late_parts(const AssignedVersion& assigned, std::vector<batch::Part> parts, bool is_batch,

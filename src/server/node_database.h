@@ -61,6 +61,9 @@ class NodeDatabase final : public cql::Database {
   // Returns true, and consumes `on_done`, if the request or its version is too old to be written.
   bool refuse_old_version(const clock::AssignedVersion& assigned, Callback<replication::WriteResult>& on_done);
   void refuse_old_write(Callback<replication::WriteResult> on_done);
+  // How long a write must wait before any replica gets it. Release 0.3 returns a row whose version is ahead of the
+  // cluster time, and the reader's next write would lose to it. Zero from format 3.
+  [[nodiscard]] Duration get_logging_delay(const clock::AssignedVersion& assigned) const;
   // Writes `parts` once their order is certain: as a logged batch, or else as one mutation.
   void write_late_parts(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts, bool is_batch,
                         Callback<replication::WriteResult> on_done);

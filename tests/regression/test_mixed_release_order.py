@@ -15,16 +15,27 @@ GAP_SECONDS = 0.12  # Twice the δ of P9 in release 0.4.
 LEAD_ADJUSTMENT_SECONDS = 10
 
 
-@pytest.mark.parametrize("upgraded_count", [0, pytest.param(2, marks=mark_open_bug("K176", is_deterministic=False)), 3])
-def test_insert_does_not_undo_later_delete(new_cluster: LocalCluster, upgraded_count: int) -> None:
+@pytest.mark.parametrize(
+    ("upgraded_indexes", "writer_index"),
+    [
+        ((), 0),
+        ((0, 2), 0),
+        ((0, 2), 2),
+        ((0, 2, 1), 0),
+        pytest.param((2,), 2, marks=mark_open_bug("K176", is_deterministic=False)),
+    ],
+)
+def test_insert_does_not_undo_later_delete(
+    new_cluster: LocalCluster, upgraded_indexes: tuple[int, ...], writer_index: int
+) -> None:
     cluster = new_cluster
     start_release_cluster(cluster, "0.4")
     cluster.degrade_nodes(2, delay=250)
-    if upgraded_count > 0:
-        switch_release(cluster, *(0, 2, 1)[:upgraded_count])
+    if upgraded_indexes:
+        switch_release(cluster, *upgraded_indexes)
     time.sleep(LEAD_ADJUSTMENT_SECONDS)
     deleted_keys = []
-    with open_calibrated_client(cluster, 0) as writer, open_calibrated_client(cluster, 1) as deleter:
+    with open_calibrated_client(cluster, writer_index) as writer, open_calibrated_client(cluster, 1) as deleter:
         for key in range(20):
             insert = writer.send_statement(make_insert(key, "value"))
             time.sleep(GAP_SECONDS)
@@ -36,21 +47,27 @@ def test_insert_does_not_undo_later_delete(new_cluster: LocalCluster, upgraded_c
     check_promise(remaining_keys, [], "the rows that survived their deletes")
 
 
-@pytest.mark.parametrize(
-    "release", ["0.4", pytest.param(NEW_RELEASE, marks=mark_open_bug("K180", is_deterministic=False))]
-)
-def test_delete_through_release_0_3_removes_the_row_that_it_read(new_cluster: LocalCluster, release: str) -> None:
+@pytest.mark.parametrize(("release", "is_batch"), [("0.4", False), (NEW_RELEASE, False), (NEW_RELEASE, True)])
+def test_delete_through_release_0_3_removes_the_row_that_it_read(
+    new_cluster: LocalCluster, release: str, is_batch: bool
+) -> None:
     cluster = new_cluster
     start_release_cluster(cluster)
     switch_release(cluster, 0, binary=BINARY if release == NEW_RELEASE else get_old_binary(release))
     deleted_keys = []
     with open_calibrated_client(cluster, 0) as writer, open_calibrated_client(cluster, 1) as deleter:
         for key in range(50):
-            insert = writer.send_statement(make_insert(key, "value"))
-            time.sleep(0.02)
-            is_read = get_outcome(deleter.send_statement(make_select(key))) == [("value",)]
+            statement = make_insert(key, "value")
+            if is_batch:
+                statement = f"BEGIN BATCH {statement}; {make_insert(key + 1000, 'value')}; APPLY BATCH"
+            insert = writer.send_statement(statement)
+            is_read = is_answered = False
+            while not is_read and not is_answered:
+                is_answered = insert.done()
+                is_read = get_outcome(deleter.send_statement(make_select(key))) == [("value",)]
             if is_read and get_outcome(deleter.send_statement(make_delete(key))) == ACKNOWLEDGED:
                 deleted_keys.append(key)
             get_outcome(insert)
+    assert deleted_keys
     remaining_keys = [key for key in deleted_keys if run_statement(cluster, 1, make_select(key))]
     check_promise(remaining_keys, [], f"the remaining rows, of {len(deleted_keys)} that were read and then deleted")

@@ -28,5 +28,27 @@ TEST(TranslationTrackerTest, IgnoresSlowLinksAndOffsetsFromBeforeAJump) {
   EXPECT_GT(tracker.update_translation(true).wall_offset, 590ms);
 }
 
+TEST(TranslationTrackerTest, UsesLowestLeadWhileAServerRunsAnOlderRelease) {
+  TranslationTracker tracker;
+  const MonotonicTime now(1h);
+  const auto add_reply = [&](uint32_t node_id, Duration round_trip, Duration lead) {
+    ClockReply reply = make_reply(now - round_trip, 0s);
+    reply.set_lead_micros(lead / 1us);
+    tracker.add_direct_reply(NodeId{node_id}, reply, now);
+  };
+  const auto get_proposal = [&] {
+    ClockReply reply;
+    tracker.complete_reply(reply);
+    return std::chrono::microseconds(reply.lead_micros());
+  };
+  add_reply(1, 0ms, 50ms);
+  add_reply(3, 250ms, 150ms);
+  for (const bool is_upgraded : {false, true, false}) {
+    add_reply(2, 1ms, is_upgraded ? 150ms : 0ms);
+    add_reply(1, 0ms, get_proposal());
+    EXPECT_EQ(tracker.update_translation(true).lead, is_upgraded ? 150ms : 50ms);
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::clock
