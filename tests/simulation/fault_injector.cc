@@ -239,7 +239,6 @@ void FaultInjector::corrupt_log() {
   if (!names.ok() || names->empty()) return node.start_node();
   const std::string path = directory + "/" + (*names)[simulator_.draw_index(names->size())];
   is_damage_latent_ = true;
-  has_damaged_old_format_log_ |= !node.format_gate.is_active(format::kFormat3);
   if (simulator_.draw_chance(0.5)) {
     const uint64_t size_bytes =
         node.get_files().open_file(path, storage::OpenMode::kDirectRead).value()->get_size().value();

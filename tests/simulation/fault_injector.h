@@ -19,9 +19,6 @@ class FaultInjector {
   // Ends every fault and starts every node. The operator then recovers the shards that wait for a lost disk.
   void heal_cluster();
 
-  // Before format 3, Origin::close_gaps forks a stream on purpose, so that the replicas merge their records.
-  [[nodiscard]] bool has_damaged_old_format_log() const { return has_damaged_old_format_log_; }
-
  private:
   using Fault = void (FaultInjector::*)();
 
@@ -59,7 +56,6 @@ class FaultInjector {
   std::map<NodeId, Disk> disk_copies_;
   std::optional<NodeId> damaged_node_id_;  // Its disk is lost, or may yet be found old or corrupt.
   bool is_damage_latent_ = false;
-  bool has_damaged_old_format_log_ = false;
   uint64_t heal_count_ = 0;
 };
 
