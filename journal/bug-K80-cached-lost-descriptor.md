@@ -20,3 +20,4 @@ revalidation now also compares the id of the last update.
 ## Evidence
 
 The tests failed before the fix, and pass with it.
+The original reproductions held in 3 of 3 runs.

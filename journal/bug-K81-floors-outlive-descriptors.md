@@ -28,3 +28,4 @@ return a lost one's values.
 
 `test_floors_and_fences_of_lost_changes_block_nothing` failed before the fix, and passes with it.
 `test_value_with_lost_type_field_is_readable` is expected to fail.
+The original reproductions held in 3 of 3 runs.

@@ -24,3 +24,4 @@ Such a repair can restore a deleted row that the damage uncovered.
 ## Evidence
 
 The test failed before the fix, and passes with it. No test isolates the second half.
+The original reproduction held twice; twice more its set-up failed, because a compaction had replaced the file.

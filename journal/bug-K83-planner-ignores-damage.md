@@ -30,3 +30,6 @@ One full read of the last copy. Until an intact copy is merged, a damaged row re
 ## Evidence
 
 The tests failed before the fix, and pass with it.
+The reproduction of the deletion held in 3 of 3 runs. That of the hang failed once on a read that raced with the discovery of
+the damage, which is now repeated. It failed once more when 15 shards exceeded its 20 s, probably waiting to share the
+stalled snapshot's flush. A stalled transfer now flushes, and it held in the 4 runs since.

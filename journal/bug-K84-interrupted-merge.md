@@ -20,3 +20,4 @@ it also reports that writes may be missing.
 ## Evidence
 
 The tests failed before the fix, and pass with it.
+The original reproductions held in 3 of 3 runs.

@@ -27,3 +27,5 @@ release does not protect it.
 ## Evidence
 
 The tests failed before the fix, and pass with it.
+The reproduction on 0.3 held in 3 of 3 runs. The other one waits for the replacement as part of its set-up, which now times
+out.

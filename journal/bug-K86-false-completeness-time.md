@@ -20,3 +20,4 @@ a conflicting one. The confirmed summary also names the nodes whose copies are d
 ## Evidence
 
 The tests failed before the fix, and pass with it.
+The original reproductions held in 3 of 3 runs.

@@ -240,6 +240,9 @@ void SnapshotReceiver::check_timeouts() {
       }
       const MonotonicTime now = context_.scheduler.get_time();
       if (!context_.is_transfer_lost(transfer->source_holder.node_id, transfer->request_time)) continue;
+      // The loop's finished transfers may be waiting to share this one's flush.
+      if (!state_.lifecycle.is_joined() && !state_.recoveries.is_empty())
+        context_.store.wait_for_flush(FlushUrgency::kImmediate, [] {});
       if (!transfer->first_timeout_time || is_waiting_for_links(state_)) transfer->first_timeout_time = now;
       if (now - *transfer->first_timeout_time < kSnapshotAbandonTimeout &&
           transfer->source_holder == state_.peers.get_holder(source)) {
