@@ -9,6 +9,7 @@ from cassandra.cluster import Session
 
 from support.cluster import LocalCluster
 from support.order_table import OrderTable, execute_until_success
+from support.promises import check_promise, mark_open_bug
 
 HOUR = 3600
 # See docs/write-order.md.
@@ -60,6 +61,18 @@ def overwrite_rows(table: OrderTable, session: Session, keys: range, interval_se
     return len(keys) - len(acknowledged_keys)
 
 
+def check_refusal_limit(
+    table: OrderTable, session: Session, keys: range, max_refused_count: int, interval_seconds: float = 0
+) -> None:
+    """Runs overwrite_rows, and fails as soon as more than `max_refused_count` writes have been refused."""
+    refused_count = 0
+    for key in keys:
+        refused_count += overwrite_rows(table, session, range(key, key + 1), interval_seconds)
+        check_promise(
+            refused_count <= max_refused_count, True, f"whether at most {max_refused_count} writes were refused"
+        )
+
+
 @pytest.mark.parametrize(("offset_seconds", "rate"), [(HOUR, 1), (-HOUR, 1), (0, 0.9995), (0, 1.5)])
 def test_wrong_or_drifting_clock_causes_no_error(
     shared_cluster: LocalCluster, table: OrderTable, offset_seconds: int, rate: float
@@ -107,6 +120,53 @@ def test_lag_that_could_be_a_delay_is_never_adopted(
     timestamp_micros = clock.last_micros
     [(version_micros,)] = session.execute(f"SELECT WRITETIME(value) FROM {table.name} WHERE key = 100")
     assert version_micros - timestamp_micros == pytest.approx(VERSION_LEAD_MICROS, abs=10_000)
+
+
+@mark_open_bug("K37", is_deterministic=False)
+@pytest.mark.parametrize(("offset_seconds", "rate"), [(-HOUR, 1), (0, 0.99)])
+def test_lagging_or_slow_clock_causes_no_error(
+    shared_cluster: LocalCluster, table: OrderTable, offset_seconds: int, rate: float
+) -> None:
+    session = shared_cluster.connect_node(0, timestamp_generator=ClientClock(offset_seconds, rate))
+    refused_count = overwrite_rows(table, session, range(40), interval_seconds=0.2 if rate < 1 else 0)
+    check_promise(refused_count, 0, "the number of refused writes")
+
+
+@mark_open_bug("K37", is_deterministic=False)
+@pytest.mark.parametrize(("step_seconds", "is_monotonic"), [(-0.5, False), (-HOUR, True)])
+def test_client_is_recalibrated_after_a_small_step_or_with_a_monotonic_generator(
+    shared_cluster: LocalCluster, table: OrderTable, step_seconds: float, is_monotonic: bool
+) -> None:
+    clock = ClientClock(is_monotonic=is_monotonic)
+    session = shared_cluster.connect_node(0, timestamp_generator=clock)
+    assert overwrite_rows(table, session, range(5)) == 0
+    clock.offset_seconds += step_seconds
+    check_refusal_limit(table, session, range(5, 50), max_refused_count=16, interval_seconds=0.1)
+
+
+@mark_open_bug("K37", is_deterministic=False)
+def test_clock_that_is_slightly_behind_is_calibrated_quickly(shared_cluster: LocalCluster, table: OrderTable) -> None:
+    session = shared_cluster.connect_node(0, timestamp_generator=ClientClock(-0.3))
+    time.sleep(0.5)
+    check_refusal_limit(table, session, range(40), max_refused_count=RECALIBRATION_COUNT)
+
+
+@mark_open_bug("K184")
+def test_new_client_that_is_seconds_behind_creates_and_alters_a_table(
+    shared_cluster: LocalCluster, table: OrderTable
+) -> None:
+    session = shared_cluster.connect_node(0, timestamp_generator=ClientClock(-3))
+    refused_statements = []
+    for statement in (
+        f"CREATE TABLE {table.name}_new (key int PRIMARY KEY)",
+        f"ALTER TABLE {table.name}_new ADD note text",
+    ):
+        try:
+            session.execute(statement)
+        except WriteTimeout:
+            refused_statements.append(statement)
+            break
+    check_promise(refused_statements, [], "the refused statements")
 
 
 def test_new_client_that_is_seconds_behind_fills_a_table(shared_cluster: LocalCluster, table: OrderTable) -> None:
