@@ -1,9 +1,8 @@
 # K177: An acknowledged list removal misses an acknowledged prepend
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of write order
 - **Test:** `tests/regression/test_list_edits.py::test_acknowledged_removal_removes_prepended_element`
-- **Known issue:** If a client's clock is behind, its `l = l - [x]` succeeds without removing an element that another client has just prepended. Run NTP on clients.
 
 ## Symptom
 
@@ -16,7 +15,14 @@ no effect (P6.1, P10.2). Its `l[2] = 9` on the same three elements gets `Invalid
 for a late write. The mutation then has no tombstone, so the conflict search finds nothing. An index error precedes the index
 check.
 
+## Fix
+
+A late edit skips only the prepends that were not visible at its arrival. It addresses the others, so the conflict search or the
+index check refuses it.
+
 ## Evidence
 
 It repeated in every trial, with lags of 0.2 and 0.5 s. Without a lag, and on release 0.4, the element is removed. After an
 append instead of a prepend, the removal is correctly refused.
+
+Those runs preceded the fix. With it, the tester's test passes.

@@ -1,9 +1,9 @@
 # K178: Concurrent list edits run one at a time and fail, even on different partitions
 
-- **State:** open, not reached
+- **State:** partly fixed
 - **Found by:** a model tester of write order
-- **Test:** `tests/regression/test_list_edits.py::test_concurrent_edits_of_different_partitions_succeed`
-- **Known issue:** A connection runs about five list edits by index per second if they share a row or each change over 32 rows. Those that wait 7 s get `WriteTimeout`. Keep fewer than 30 in flight.
+- **Test:** `tests/regression/test_list_edits.py`
+- **Known issue:** On one connection, list edits of one row run in turn, as do edits of over 32 rows in several partitions; those that wait for 7 s get `WriteTimeout`, without effect. Send fewer at once.
 
 ## Symptom
 
@@ -18,6 +18,13 @@ partitions of all tables. `ListSequencer` then runs each statement after the pre
 `resume_after_predecessor` refuses it at an age of 7 s. Assignments to indexes shift no element, but also wait for each
 other.
 
+## Fix
+
+More than 32 accesses to one partition become one access to that partition. Edits of one row still run in turn, because each
+reads the result of the previous one.
+
 ## Evidence
 
 With 32 rows per statement, all 200 succeed in 0.4 s. Release 0.4 runs both loads in under 0.4 s without an error.
+
+Those runs preceded the fix. With it, the tester's test passes. The test of 100 edits in one row fails as expected.

@@ -1,9 +1,8 @@
 # K182: A committed logged batch is reported as not executed
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of write order
 - **Test:** `tests/regression/test_late_batch_answer.py::test_batch_that_is_reported_as_not_executed_has_no_effect`
-- **Known issue:** A logged batch that arrives over 50 ms old during `ALTER TABLE` can take effect although its `WriteTimeout` says "It was not executed". Do not repeat list appends on that message.
 
 ## Symptom
 
@@ -17,7 +16,14 @@ again, which doubles its appends.
 `NodeDatabase::discard_write` (`server/node_database.cc`). That refuses every late write with `Effect::kNone`, and
 `finish_write` describes only this last result.
 
+## Fix
+
+A committed batch has passed its conflict search, so it is acknowledged like a timely one. A timeout says "not executed" only if
+no part of any attempt may have taken effect.
+
 ## Evidence
 
 It occurred in 6 of 6 column additions, for 2 to 6 batches each. Timely batches and late single writes of the same load all
 succeeded.
+
+Those runs preceded the fix. With it, the tester's test passes.

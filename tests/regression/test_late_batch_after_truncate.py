@@ -4,13 +4,12 @@ import time
 
 from support.cluster import LocalCluster
 from support.item_table import make_insert, open_calibrated_client, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import get_outcome, get_wall_micros
 
 CLOCK_LAG_SECONDS = 1
 
 
-@mark_open_bug("K206", is_deterministic=False)
 def test_batch_of_lagging_client_is_atomic_after_truncate(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster)
     run_statement(new_cluster, 0, "CREATE TABLE IF NOT EXISTS app.orders (id int PRIMARY KEY)")

@@ -7,13 +7,12 @@ from typing import Any
 
 from support.cluster import LocalCluster
 from support.item_table import make_insert, open_calibrated_client, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import get_outcome, get_wall_micros
 
 BATCH_AGE_SECONDS = 0.15
 
 
-@mark_open_bug("K182", is_deterministic=False)
 def test_batch_that_is_reported_as_not_executed_has_no_effect(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, wan="reference")
     keys = itertools.count(1)

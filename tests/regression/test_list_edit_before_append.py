@@ -4,11 +4,10 @@ import time
 
 from support.cluster import LocalCluster
 from support.item_table import open_calibrated_client, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, get_outcome
 
 
-@mark_open_bug("K203", is_deterministic=False)
 def test_acknowledged_list_update_survives_later_append(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, wan="reference")
     run_statement(new_cluster, 0, "CREATE TABLE IF NOT EXISTS app.lists (id int PRIMARY KEY, items list<int>)")

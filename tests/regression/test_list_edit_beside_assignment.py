@@ -12,7 +12,6 @@ def make_update(key: int, assignment: str) -> str:
     return f"UPDATE app.lists SET {assignment} WHERE id = {key}"
 
 
-@mark_open_bug("K208", is_deterministic=False)
 def test_removal_spares_other_values_of_concurrent_assignment(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, wan="reference")
     run_statement(new_cluster, 0, "CREATE TABLE IF NOT EXISTS app.lists (id int PRIMARY KEY, items list<int>)")
@@ -27,3 +26,22 @@ def test_removal_spares_other_values_of_concurrent_assignment(new_cluster: Local
             if get_outcome(reassignment) == ACKNOWLEDGED:
                 lists.append(run_statement(new_cluster, 0, f"SELECT items FROM app.lists WHERE id = {key}")[0][0])
     check_promise(lists, [[1, 2]] * len(lists), "the lists, which are equal in both orders")
+
+
+@mark_open_bug("K208", is_deterministic=False)
+def test_removal_spares_other_values_of_slowly_replicated_assignment(new_cluster: LocalCluster) -> None:
+    start_item_cluster(new_cluster, wan="reference")
+    run_statement(
+        new_cluster, 0, "CREATE TABLE IF NOT EXISTS app.lists (id int PRIMARY KEY, items list<int>, marker int)"
+    )
+    with open_calibrated_client(new_cluster, 1) as west, open_calibrated_client(new_cluster, 2) as europe:
+        for assignment in ("items = [1, 2]", "items[0] = 5"):
+            run_statement(new_cluster, 2, make_update(1, assignment))
+        new_cluster.degrade_nodes(2, delay=1000)
+        reassignment = europe.send_statement(make_update(1, "items = [1, 2], marker = 1"))
+        time.sleep(0.001)
+        get_outcome(west.send_statement(make_update(1, "items = items - [5]")))
+        get_outcome(reassignment)
+    [(items, marker)] = run_statement(new_cluster, 0, "SELECT items, marker FROM app.lists WHERE id = 1")
+    if marker is not None:
+        check_promise(items, [1, 2], "the list, which is equal in both orders")

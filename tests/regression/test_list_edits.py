@@ -32,7 +32,6 @@ def read_list(cluster: LocalCluster, key: int) -> object:
     return run_statement(cluster, 0, f"SELECT items FROM app.lists WHERE id = {key} AND leg = 0")[0][0]
 
 
-@mark_open_bug("K177", is_deterministic=False)
 def test_acknowledged_removal_removes_prepended_element(list_cluster: LocalCluster) -> None:
     run_statement(list_cluster, 0, make_update(1, "items = [1, 2]"))
     time.sleep(CLOCK_LAG_SECONDS)
@@ -44,7 +43,6 @@ def test_acknowledged_removal_removes_prepended_element(list_cluster: LocalClust
     check_promise(read_list(list_cluster, 1), expected_items, f"the list after the outcome '{outcome}'")
 
 
-@mark_open_bug("K178", is_deterministic=False)
 def test_concurrent_edits_of_different_partitions_succeed(list_cluster: LocalCluster) -> None:
     session = list_cluster.connect_node(0)
     legs = ", ".join(map(str, range(40)))
@@ -55,10 +53,19 @@ def test_concurrent_edits_of_different_partitions_succeed(list_cluster: LocalClu
         check_promise(sum(not result.success for result in results), 0, f"failures of '{assignment}'")
 
 
-@mark_open_bug("K179")
 def test_removal_in_batch_spares_assigned_elements(list_cluster: LocalCluster) -> None:
     assignment = make_update(2, "items = [1, 2]")
     run_statement(list_cluster, 0, assignment)
     with open_calibrated_client(list_cluster, 0) as client:
         client.execute_statement(f"BEGIN BATCH {make_update(2, 'items = items - [1]')}; {assignment}; APPLY BATCH")
     check_promise(read_list(list_cluster, 2), [1, 2], "the list after a removal and an assignment")
+
+
+@mark_open_bug("K178", is_deterministic=False)
+def test_concurrent_edits_of_different_indexes_succeed(list_cluster: LocalCluster) -> None:
+    run_statement(list_cluster, 0, make_update(3, f"items = {list(range(100))}"))
+    session = list_cluster.connect_node(0)
+    statement = session.prepare(make_update(3, "items[?] = -1"))
+    indexes = [(index,) for index in range(100)]
+    results = execute_concurrent_with_args(session, statement, indexes, raise_on_first_error=False)
+    check_promise(sum(not result.success for result in results), 0, "the number of failed edits")

@@ -170,8 +170,12 @@ void MutationSet::add_deletion(const EvaluatedWrite& write, PartitionWrite& part
 void MutationSet::add_list_access(ListAccess::Kind kind, const PartitionWrite& partition,
                                   std::optional<std::string_view> clustering_key) {
   if (list_accesses_.size() == kMaxListAccessCount || (!list_accesses_.empty() && !list_accesses_[0].partition)) {
-    for (const ListAccess& access : list_accesses_) kind = combine_kinds(kind, access.kind);
-    list_accesses_ = {ListAccess{kind}};
+    ListAccess combined{kind, compute_token(partition.key)};
+    for (const ListAccess& access : list_accesses_) {
+      combined.kind = combine_kinds(combined.kind, access.kind);
+      if (access.partition != combined.partition) combined.partition.reset();
+    }
+    list_accesses_ = {combined};
     return;
   }
   list_accesses_.push_back({kind, compute_token(partition.key),

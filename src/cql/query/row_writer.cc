@@ -15,14 +15,32 @@ namespace {
 
 using OperationKind = ColumnOperation::Kind;
 
+uint32_t hash_element(std::string_view value) { return static_cast<uint32_t>(compute_token(value)); }
+
 // The key does not depend on the version, so an edit of the element also applies to every other attempt of the
 // assignment. It lies between the keys of prepended and appended elements (docs/formats/records.md).
-std::string make_assigned_element_key(uint32_t index, int64_t list_hash) {
+std::string make_assigned_element_key(uint32_t index, int64_t list_hash, std::string_view value) {
   std::string key(1, '\1');
   append_big_endian(key, ClockMicros{0});
   append_big_endian(key, index);
-  append_big_endian(key, static_cast<uint64_t>(list_hash));
+  append_big_endian(key, static_cast<uint32_t>(list_hash));
+  append_big_endian(key, hash_element(value));
   return key;
+}
+
+// Whether `element_key` was made by an assignment of a value other than `value`.
+bool is_updated_assigned_element(std::string_view element_key, std::string_view value) {
+  const std::string key = make_assigned_element_key(0, 0, value);
+  return element_key.size() == key.size() && element_key.starts_with(key.substr(0, 1 + sizeof(ClockMicros))) &&
+         !element_key.ends_with(key.substr(key.size() - sizeof(uint32_t)));
+}
+
+bool is_appended_after(std::string_view element_key, const Version& version) {
+  std::string bound(1, '\1');
+  append_big_endian(bound, version.clock_micros);
+  append_big_endian(bound, version.logical_counter);
+  append_big_endian(bound, version.writer_id);
+  return element_key > bound;
 }
 
 bool is_prepended_after(std::string_view element_key, const Version& version) {
@@ -86,14 +104,17 @@ void RowWriter::finish_row() {
       if (element->state == ElementState::kPrepended)
         builder_.prepend_list_element(attribute_id, prefix_scales(element->value), ttl_seconds_);
     }
-    // An assignment that follows an append in a batch must keep its elements behind the appended ones.
-    const bool is_assigned = list.assigned_value_hash && !partition_.appended_lists.contains(attribute_id);
+    // An assignment that follows an append in a batch must keep its elements behind the appended ones. One beside an
+    // edit must not reuse the keys that the edit addresses.
+    const bool is_assigned = list.assigned_value_hash && !partition_.appended_lists.contains(attribute_id) &&
+                             !has_read_elements(attribute_id);
     for (const ListElement& element : list.elements) {
       if (element.state != ElementState::kAppended) continue;
       if (is_assigned) {
-        builder_.set_element(attribute_id,
-                             make_assigned_element_key(partition_.assigned_element_count++, *list.assigned_value_hash),
-                             prefix_scales(element.value), ttl_seconds_);
+        builder_.set_element(
+            attribute_id,
+            make_assigned_element_key(partition_.assigned_element_count++, *list.assigned_value_hash, element.value),
+            prefix_scales(element.value), ttl_seconds_);
       } else {
         partition_.appended_lists.insert(attribute_id);
         builder_.append_list_element(attribute_id, prefix_scales(element.value), ttl_seconds_);
@@ -132,6 +153,7 @@ void RowWriter::remove_elements(const Column& column, const ValueList& elements)
   std::erase_if(list->elements, [&](const ListElement& element) {
     const bool is_removed = keys.contains(encode_ordered(element_type, element.value));
     if (is_removed && !element.key.empty()) builder_.delete_element(column.attribute_id, element.key);
+    partition_.removes_updated_element |= is_removed && is_updated_assigned_element(element.key, element.value);
     return is_removed;
   });
 }
@@ -190,6 +212,7 @@ void RowWriter::set_list_element(const Column& column, int32_t index, const Valu
   }
   add_index_probe(column);
   ListElement& element = elements[index];
+  partition_.addresses_later_element |= partition_.version && is_appended_after(element.key, *partition_.version);
   if (value.is_null()) {
     if (!element.key.empty()) builder_.delete_element(column.attribute_id, element.key);
     elements.erase(elements.begin() + index);
@@ -209,13 +232,29 @@ void RowWriter::add_index_probe(const Column& column) {
   probe->set_cell(column.attribute_id, "");
 }
 
+ListRowKey RowWriter::make_list_row_key() const {
+  return {partition_.store_name, partition_.key, clustering_key_ ? std::optional(*clustering_key_) : std::nullopt};
+}
+
+bool RowWriter::has_read_elements(AttributeId attribute_id) {
+  if (list_rows_.empty()) return false;
+  const auto row = list_rows_.find(make_list_row_key());
+  if (row == list_rows_.end()) return false;
+  const std::optional<std::string>& record = row->second;
+  if (!record || !evaluator_.charge_work(record->size())) return false;
+  RecordReader reader(*record);
+  for (Cell cell; reader.read_cell(cell);) {
+    if (cell.attribute_id == attribute_id) return true;
+  }
+  return false;
+}
+
 RowWriter::List* RowWriter::read_list(const Column& column) {
   List& list = lists_[column.attribute_id];
   // Each operation by index or value visits the whole list.
   if (!evaluator_.charge_work(Evaluator::kWorkBytesPerValue * list.elements.size())) return nullptr;
   if (list.has_stored_elements) return &list;
-  const std::optional<std::string>& record = list_rows_[{
-      partition_.store_name, partition_.key, clustering_key_ ? std::optional(*clustering_key_) : std::nullopt}];
+  const std::optional<std::string>& record = list_rows_[make_list_row_key()];
   if (list_rows_.size() > kMaxListReadCount) {
     evaluator_.record_error(
         make_invalid_error("List updates by index or value would read more than {} rows", kMaxListReadCount));

@@ -37,6 +37,10 @@ struct PartitionWrite {
   uint32_t assigned_element_count = 0;
   // Sets a whole cell for each list that the mutation addresses by index; see ConflictDetector.
   std::optional<MutationBuilder> index_probe;
+  // A removal by value deletes an assigned element whose value was updated since. A repetition of the assignment would
+  // store another value under that key.
+  bool removes_updated_element = false;
+  bool addresses_later_element = false;  // An index resolves to an element that was appended above `version`.
 };
 
 struct EvaluatedOperation {
@@ -92,6 +96,9 @@ class RowWriter {
   void set_keyed_element(const Column& column, std::string_view key, std::string_view value);
   void set_list_element(const Column& column, int32_t index, const Value& value, bool is_deletion);
   void add_index_probe(const Column& column);
+  [[nodiscard]] ListRowKey make_list_row_key() const;
+  // Whether the write has read stored elements of this list, in order to edit them.
+  bool has_read_elements(AttributeId attribute_id);
   // Returns null if the row has not been read yet.
   List* read_list(const Column& column);
 

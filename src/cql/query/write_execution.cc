@@ -24,6 +24,9 @@ constexpr int32_t kVoidResultKind = 1;
 constexpr auto kMemoryPollInterval = std::chrono::milliseconds(10);
 constexpr int kMaxMemoryPollCount = 100;
 
+// After this time from its start, a write can read every timely write with a lower version, unless a fault delays it.
+constexpr Duration kReplicationWait = std::chrono::milliseconds(500);
+
 // Admission knows only the size of the request, which IN multiplies. Returns zero for one row or a small write.
 size_t estimate_held_bytes(MutationSet& mutations) {
   constexpr size_t kBytesPerPartition = 512;
@@ -110,7 +113,9 @@ class WriteExecution final : public Execution {
   }
 
   void add_writes(absl::Span<const BoundStatement> statements, Attempt& attempt, bool omits_added_columns = false) {
-    attempt.mutations.set_version(attempt.assigned.version);
+    // A late write may have started after any element that was visible at its arrival.
+    attempt.mutations.set_version(attempt.assigned.is_certain() ? attempt.assigned.version
+                                                                : Version{attempt.assigned.max_visible_micros + 1});
     for (const BoundStatement& bound : statements) {
       attempt.evaluator.values = bound.values;
       for (const WritePlan& write : bound.plan->writes) {
@@ -170,6 +175,13 @@ class WriteExecution final : public Execution {
     if (std::any_of(list_rows_.begin(), list_rows_.end(), [](const auto& row) { return !row.second; })) {
       return read_list_rows(attempt.assigned.arrival_micros);
     }
+    if (std::ranges::any_of(mutations.get_partitions(), &PartitionWrite::addresses_later_element)) {
+      return fail_execution(describe_timeout(Effect::kNone));
+    }
+    if (std::ranges::any_of(mutations.get_partitions(), &PartitionWrite::removes_updated_element) &&
+        !std::exchange(has_repeated_list_read_, true)) {
+      return repeat_list_read(attempt.assigned.start.time + kReplicationWait);
+    }
     if (std::exchange(has_unchecked_indexes_, false) && start_index_checks(attempt)) return;
     mutation_bytes_ = estimate_held_bytes(mutations);
     if (!reservation_.try_resize(list_bytes_ + mutation_bytes_)) return wait_for_memory();
@@ -177,10 +189,27 @@ class WriteExecution final : public Execution {
       work_.charge_cost(static_cast<int64_t>(count));
     is_single_partition_ = mutations.get_partitions().size() <= 1;
     has_intents_ = needs_intents;
-    if (attempt.has_discarded_write || is_batch_committed_)
+    if (attempt.has_discarded_write) {
       context_.database.discard_write(attempt.assigned, await_write(std::nullopt));
+      // A late write is refused, and must have no effect on its other tables.
+      if (!attempt.assigned.is_certain()) return finish_write();
+    } else if (is_batch_committed_) {
+      clock::AssignedVersion admitted = attempt.assigned;
+      admitted.max_visible_micros = 0;  // If the batch was late, it has passed its conflict search.
+      context_.database.discard_write(admitted, await_write(std::nullopt));
+    }
     if (!is_batch_committed_) needs_intents ? write_logged_batch(attempt) : write_mutations(attempt);
     finish_write();
+  }
+
+  // Reads the lists again at the hardware time `read_time`.
+  void repeat_list_read(MonotonicTime read_time) {
+    const Duration delay = std::max<Duration>(read_time - context_.database.get_hardware_time(), {});
+    context_.scheduler.schedule_task(delay, [self = share_as<WriteExecution>()] {
+      self->list_rows_.clear();
+      self->list_bytes_ = 0;
+      self->run_attempt();
+    });
   }
 
   // An old write fails at once, so that a long series of dependent writes ends soon after clock::kMaxWriteAge.
@@ -349,7 +378,10 @@ class WriteExecution final : public Execution {
     if (result.outcome == Outcome::kSuccess)
       return finish_execution(
           QueryResult{.body = encode_number(kVoidResultKind), .held_bytes = list_bytes_ + mutation_bytes_});
-    if (result.outcome == Outcome::kTimeout) return finish_execution(describe_timeout(result.effect));
+    if (result.outcome == Outcome::kTimeout) {
+      const Effect earlier_effect = is_batch_committed_ ? Effect::kCommitted : effect_;
+      return finish_execution(describe_timeout(result.effect == Effect::kNone ? earlier_effect : result.effect));
+    }
     if (result.outcome != Outcome::kFenced) return fail_execution(make_outcome_error(consistency_, result.outcome));
     record_written_tables();
     // A fence ends the whole store, so the next attempt repeats all writes to its table and no others.
@@ -399,6 +431,7 @@ class WriteExecution final : public Execution {
   bool has_oversized_list_ = false;
   bool has_unchecked_indexes_ = false;
   bool has_shifted_index_ = false;
+  bool has_repeated_list_read_ = false;
   MemoryReservation reservation_{context_.memory, &work_};
   std::vector<BoundStatement> fenced_statements_;  // With the plans of a fenced attempt that may have taken effect.
   bool is_batch_committed_ = false;                // That attempt was a logged batch, and has taken effect.
