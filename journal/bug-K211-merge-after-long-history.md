@@ -1,0 +1,26 @@
+# K211: After 64 updates of one descriptor, a merge erases a keyspace or restores an old password
+
+- **State:** open, not reached
+- **Found by:** a model tester of recovery
+- **Test:** `tests/regression/test_merge_of_catalog_histories.py::test_keyspace_with_reused_name_and_long_history_is_merged`, `tests/regression/test_merge_of_catalog_histories.py::test_role_with_long_history_keeps_later_password`
+- **Known issue:** If a returning copy changed one keyspace or role 64 times or more, `recover` can erase that keyspace (if its name was used before) or restore the role's old password and remove later grants. Copy the returning directory first, and check roles afterwards.
+
+## Symptom
+
+Only the returning copy created the keyspace `shop`, whose name had been used and dropped before, with 66 types, a table
+and a row. The merge succeeds, and the keyspace does not exist (RECOVER.3).
+
+The returning copy granted and revoked 66 times and changed the role's password; the serving side granted `SELECT`.
+After the merge, only the old password works, and that grant is gone (P8.4, docs/recovery.md).
+
+## Cause
+
+`is_ancestor` (`src/catalog/history_merge.cc:32`) searches the last 64 update ids, so an unchanged descriptor counts as
+changed. `merge_keyspace` (line 92) then keeps the absent keyspace, and `merge_table` fences the stores of its tables,
+without a note. `merge_role` (line 64) loses its base for the same reason, and `merge_roles` takes the password of the
+side that changed anything last.
+
+## Evidence
+
+The promise was broken in every run, at least 2 for each symptom.
+It held in the control: 2 updates instead of 66.

@@ -1,0 +1,28 @@
+# K215: The merge of a second returning copy loses its rows of a table that both sides created
+
+- **State:** open, not reached
+- **Found by:** a model tester of recovery
+- **Test:** `tests/regression/test_merge_of_catalog_histories.py::test_second_returning_copy_adds_rows_to_recreated_table`
+- **Known issue:** If two different copies of a shard return, a merge can lose the newer one's rows or columns of a table that was created again since. Keep a copy of both directories.
+
+## Symptom
+
+A recovery continued from an old image, and the application created a lost table again. The first returning copy's rows
+were moved into it. The second copy had 40 further acknowledged rows. Its merge succeeds, but the table has none of them
+(RECOVER.3). They remain in a store that the catalog does not explain.
+
+If both copies return together and only one has an added column, that column's values are unreadable: the rows move
+into the new table, and `NAME_recovered` is empty. A table that cannot move gets two names for one store, and a drop of
+either makes the other unusable.
+
+## Cause
+
+`plan_descriptors` (`src/server/recovery/catalog_plan.cc`) merges each returning history separately.
+
+After the first merge, the second copy's descriptor is an ancestor of the serving one. `merge_registers`
+(`src/catalog/history_merge.cc:80`) skips it, so no store move is planned.
+
+## Evidence
+
+The promise was broken in every run, at least 2 for each symptom.
+It held in the control: the table exists in the old image.

@@ -1,0 +1,27 @@
+# K216: After a recovery that involves a TRUNCATE, verify keeps failing
+
+- **State:** open, not reached
+- **Found by:** a model tester of recovery
+- **Test:** `tests/regression/test_merge_of_catalog_histories.py::test_verify_passes_after_merge_undoes_truncate`, `tests/regression/test_merge_of_catalog_histories.py::test_verify_passes_after_recovery_loses_fences`
+- **Known issue:** After a recovery that lost a `TRUNCATE` on some shards, or a merge that undid one, `verify` keeps reporting unexplained stores. After the merge, the returning node quarantines the live table, and is no source for its repair.
+
+## Symptom
+
+A merge undid a lost `TRUNCATE` of a table with rows. The returning node quarantines the table's live store, and
+`verify` fails, also after a restart (RECOVER.3, OPS.5). By the code, that node then refuses to export the store to a
+scrub or repair (`src/cluster/scrub/scrub_service.cc:26`).
+
+On six nodes, a recovery lost the fences of a `TRUNCATE` whose descriptor survived. The truncated rows stay on disk as
+an orphaned store, and `verify` fails (P3.1).
+
+## Cause
+
+`JournaledStore::remove_fence` (`src/lifecycle/journaled_store.h:63`) leaves the shard in the journal's
+`reclaimed_shards`, so `src/lifecycle/store_check.cc:67` finds a problem.
+
+`src/server/recovery/catalog_plan.cc` does not copy the other shards' fences to the recovered ones.
+
+## Evidence
+
+The promise was broken in every run, at least 3 for each symptom.
+It held in the control: no `TRUNCATE`.
