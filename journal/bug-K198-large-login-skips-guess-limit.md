@@ -1,9 +1,8 @@
 # K198: A login request above 2,048 bytes tests a superuser password without the guess limit
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of clients
 - **Test:** `tests/regression/test_large_login_request.py::test_large_request_cannot_test_superuser_passwords_without_hashes`
-- **Known issue:** Guesses of the configured superuser's password are not slowed if the login request is padded beyond 2,048 bytes. Use a long random password.
 
 ## Symptom
 
@@ -14,6 +13,10 @@ hash, and the right one logs in. docs/security.md promises one hash for each wro
 
 `verify_credentials` in `cql/session/handshake.cc` refuses an oversized request at once unless it has the configured
 password, so the refusal depends on the password.
+
+## Fix
+
+A request above 2,048 bytes is refused before its password is compared.
 
 ## Evidence
 

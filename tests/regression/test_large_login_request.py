@@ -2,7 +2,7 @@
 
 from support.cluster import LocalCluster
 from support.native_client import Opcode, encode_long_string
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome
 
 AUTHORIZATION_ID = "x" * 3000
@@ -17,7 +17,6 @@ def is_login_accepted(cluster: LocalCluster, role_name: str, password: str) -> b
         return bool(get_outcome(future) == ACKNOWLEDGED)
 
 
-@mark_open_bug("K198")
 def test_large_request_cannot_test_superuser_passwords_without_hashes(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     cluster.start(auth=True, loop_count=1)

@@ -94,7 +94,6 @@ void verify_credentials(const RequestPointer& request, const Credentials& creden
   };
   LoopState& loop = request->client->loop;
   const bool is_configured_password = role == loop.node.superuser;
-  if (request->get_body().size() > kMaxQueuedLoginBytes && !is_configured_password) return handle_result(false);
   const std::string& address = request->client->address;
   loop.node.password_service.start_verification({.client_host = address.substr(0, address.rfind(':')),
                                                  .role_name = credentials.role_name,
@@ -142,6 +141,11 @@ void handle_startup(ClientRequest& request) {
 void handle_auth_response(const RequestPointer& request) {
   const absl::StatusOr<Credentials> credentials = decode_auth_response(request->get_body());
   if (!credentials.ok()) return refuse_login(*request, "", credentials.status());
+  if (request->get_body().size() > kMaxQueuedLoginBytes) {
+    return refuse_login(*request, credentials->role_name,
+                        make_error(ErrorCode::kBadCredentials,
+                                   fmt::format("The credentials exceed the limit of {} bytes", kMaxQueuedLoginBytes)));
+  }
   request->client->handshake_state = HandshakeState::kVerifyingCredentials;
   const NodeState& node = request->client->loop.node;
   const bool is_superuser = credentials->role_name == node.options.superuser_name;
