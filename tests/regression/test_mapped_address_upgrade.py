@@ -2,12 +2,11 @@
 
 from support.cluster import LocalCluster
 from support.item_table import run_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.release_clusters import start_release_cluster, switch_release
 from support.releases import get_old_binary
 
 
-@mark_open_bug("K196")
 def test_mapped_address_keys_survive_upgrade_and_rollback(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_release_cluster(cluster, "0.4")

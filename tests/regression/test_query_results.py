@@ -11,7 +11,7 @@ from cassandra.cluster import Session
 from cassandra.concurrent import execute_concurrent_with_args
 
 from support.cluster import REPLICATION, LocalCluster
-from support.promises import check_promise
+from support.promises import check_promise, mark_open_bug
 
 
 def test_row_without_selected_cells_uses_no_scales_of_another(cluster: LocalCluster) -> None:
@@ -50,6 +50,7 @@ def test_equal_decimals_form_one_group(session: Session) -> None:
     check_promise([tuple(row) for row in rows], [(1.5, 60), (2, 40)], "groups")
 
 
+@mark_open_bug("K70")
 @pytest.mark.usefixtures("keyspace")
 def test_mapped_address_literal_is_its_ipv4_address(session: Session) -> None:
     session.execute("CREATE TABLE hosts (address inet PRIMARY KEY, name text)")

@@ -44,23 +44,16 @@ OptionalBytes parse_uuid(TypeKind kind, std::string_view text) {
   return kind == TypeKind::kUuid || get_uuid_version(*uuid) == 1 ? uuid : std::nullopt;
 }
 
-// Java, and so Cassandra, takes ::ffff:a.b.c.d for the IPv4 address a.b.c.d.
-std::string_view unmap_ipv4_address(std::string_view bytes) {
-  static constexpr std::string_view kPrefix("\0\0\0\0\0\0\0\0\0\0\xff\xff", 12);
-  return bytes.starts_with(kPrefix) ? bytes.substr(kPrefix.size()) : bytes;
-}
-
 OptionalBytes parse_inet(const std::string& text) {
   char address[16];
   if (text.find('\0') != std::string::npos) return std::nullopt;
   if (inet_pton(AF_INET, text.c_str(), address) == 1) return std::string(address, 4);
-  if (inet_pton(AF_INET6, text.c_str(), address) == 1) return std::string(unmap_ipv4_address({address, 16}));
+  if (inet_pton(AF_INET6, text.c_str(), address) == 1) return std::string(address, 16);
   return std::nullopt;
 }
 
 // Formats as Java does, including all eight groups of an IPv6 address.
 std::string format_inet(std::string_view bytes) {
-  bytes = unmap_ipv4_address(bytes);
   const size_t step = bytes.size() == 4 ? 1 : 2;
   std::string text;
   for (size_t index = 0; index < bytes.size(); index += step) {
