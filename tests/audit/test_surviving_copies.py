@@ -2,7 +2,6 @@
 
 import os
 import random
-import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,8 +9,8 @@ import pytest
 
 from support.cluster import LocalCluster
 from support.faulty_disk import FaultyDisk
-from support.file_damage import LOG_SEGMENTS, VALUE_BYTES, find_rows, flip_byte
-from support.recovery import check_all_nodes, replace_directory, run_recover, wait_for_reason, write_sample_rows
+from support.file_damage import LOG_SEGMENTS, VALUE_BYTES, assert_disks_kept, find_rows, flip_byte
+from support.recovery import check_all_nodes, run_recover, write_sample_rows
 from support.row_writer import SMALL_MEMORY_MIB, RowWriter
 from support.small_files import SMALL_FILE_PATTERNS
 from support.waiting import wait_until
@@ -74,16 +73,6 @@ def test_truncated_logs_of_all_nodes_are_restored_as_documented(cluster: LocalCl
         path = max(node.data_directory.glob(LOG_SEGMENTS))
         os.truncate(path, int(len(path.read_bytes().rstrip(b"\0")) * kept_fraction))
     cluster.restart_nodes(0, 1, 2, wait=False)
-    for node in cluster.nodes:
-        wait_for_reason(cluster, node.index, "(joining)")
-    cluster.stop()
-
-    for node in cluster.nodes:
-        for part in node.data_directory.glob("lost/*/*"):
-            replace_directory(part, node.data_directory / part.name)
-        [(name, size_bytes)] = re.findall(r"(\S+): truncated from (\d+)", node.log_file.read_text())
-        os.truncate(name, int(size_bytes))
-    cluster.restart_nodes(0, 1, 2, wait=False)
 
     def try_recovery() -> bool:
         run_recover(cluster, "--yes")
@@ -91,3 +80,4 @@ def test_truncated_logs_of_all_nodes_are_restored_as_documented(cluster: LocalCl
 
     wait_until(try_recovery, "every node serves", ignored_errors=(RuntimeError,))
     check_all_nodes(cluster, writer)
+    assert_disks_kept(cluster)

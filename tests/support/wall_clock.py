@@ -1,6 +1,7 @@
 """Offsets the wall clock of a real node process, which preloads tests/fault/wall_offset."""
 
 import struct
+from pathlib import Path
 
 from support.cluster import ROOT_DIRECTORY, Node
 
@@ -10,8 +11,9 @@ LIBRARY = ROOT_DIRECTORY / "build/release/libwall_offset.so"
 class WallClock:
     """Applies to the processes that are started with make_environment."""
 
-    def __init__(self, node: Node) -> None:
-        self._file = node.config_file.with_name("wall-offset")
+    def __init__(self, owner: Node | Path) -> None:
+        """`owner` is a node, or the directory of a cluster whose nodes share the clock."""
+        self._file = (owner if isinstance(owner, Path) else owner.config_file.parent) / "wall-offset"
         self.set_offset(0)
 
     def set_offset(self, offset_seconds: float) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,7 @@ from cassandra.query import SimpleStatement
 
 from support.cluster import BINARY, LocalCluster
 from support.releases import RELEASES, check_logs, finalize_upgrade
+from support.wall_clock import WallClock
 
 
 def check_answers(cluster: LocalCluster, credentials: tuple[str, str], answers: dict[str, list[str]]) -> None:
@@ -35,7 +37,11 @@ def test_golden_data_is_readable_before_and_after_conversion(new_cluster: LocalC
     # The stored cluster record names other ports. Without it, a node derives the record from its configuration.
     for index in range(3):
         (cluster.directory / f"node{index}/data/state/cluster-record").unlink()
-    cluster.start(binary=BINARY, config=expected["config"])
+    # The nodes start just after the data was written, because a later start needs an operator to confirm the time.
+    clock = WallClock(cluster.directory)
+    clock.set_offset((cluster.directory / "expected.json").stat().st_mtime + 60 - time.time())
+    flags = [f"--env={name}={value}" for name, value in clock.make_environment().items()]
+    cluster.start(*flags, binary=BINARY, config=expected["config"])
     credentials = tuple(expected["reader"])
     check_answers(cluster, credentials, expected["answers"])
 
