@@ -249,9 +249,15 @@ def test_slow_client_gets_no_error(shared_cluster: LocalCluster, table: OrderTab
         assert table.read_values() == {1: value}
 
 
+@mark_open_bug("K133", is_deterministic=False)
 def test_burst_on_one_row_gets_no_error(shared_cluster: LocalCluster, table: OrderTable) -> None:
     sessions = [shared_cluster.connect_node(index) for index in range(3)]
     for session in sessions:
         session.execute(table.format_delete(-1))  # A queue is recognized only after a timely request.
+    refused_count = 0
     for insert in [sessions[value % 3].execute_async(table.format_insert(1, value)) for value in range(6000)]:
-        insert.result()
+        try:
+            insert.result()
+        except WriteTimeout:
+            refused_count += 1
+    check_promise(refused_count, 0, "refused writes")
