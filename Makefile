@@ -2,7 +2,7 @@
 
 JOBS ?= $(shell nproc)
 # Every pytest worker runs a cluster of several processes, which mostly wait.
-PYTEST_WORKERS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
+PYTEST_WORKERS ?= $(shell echo $$(( (3 * $(JOBS) + 1) / 4 )))
 PYTHON := build/venv/bin/python
 
 .NOTPARALLEL:
