@@ -34,6 +34,12 @@ std::optional<OperationResult::Code> find_read_error(const Operation& operation,
   return std::nullopt;
 }
 
+std::string stamp_with_start_version(const Operation& operation) {
+  std::string mutation = operation.mutation();
+  stamp_mutation(mutation, get_start_version(operation));
+  return mutation;
+}
+
 class Round : public std::enable_shared_from_this<Round> {
  public:
   Round(const Environment& environment, ByteBudget& row_budget, RoundInput input, Callback<RoundOutput> on_done)
@@ -200,9 +206,7 @@ class Round : public std::enable_shared_from_this<Round> {
   void check_write_order(size_t index, StatusCallback on_checked) {
     const Operation& operation = input_.operations[index].operation;
     if (operation.mutation().empty() || !is_undecided(index)) return on_checked(absl::OkStatus());
-    std::string mutation = operation.mutation();
-    stamp_mutation(mutation, get_start_version(operation));
-    environment_.find_later_writes(input_.shard_id, std::move(mutation),
+    environment_.find_later_writes(input_.shard_id, stamp_with_start_version(operation),
                                    [this, self = shared_from_this(), index, on_checked = std::move(on_checked)](
                                        const absl::StatusOr<LaterWrites>& later_writes) mutable {
                                      PendingOperation& pending = input_.operations[index];
@@ -236,7 +240,7 @@ class Round : public std::enable_shared_from_this<Round> {
 
   void validate_conditions_from(size_t index) {
     while (index < evaluations_.size() && (!is_applicable(index) || evaluations_[index].is_validated)) ++index;
-    if (index == evaluations_.size()) return propose_decision();
+    if (index == evaluations_.size()) return validate_write_orders();
     ReadRequest request = decode_read_request(input_.operations[index].operation.read_request()).value();
     request.now_micros = ballot_->get_version().clock_micros;
     environment_.shard_client.read_rows(input_.shard_id, ReadLevel::kUnprobed, encode_read_request(request),
@@ -251,7 +255,7 @@ class Round : public std::enable_shared_from_this<Round> {
     for (size_t index = first_index; index < evaluations_.size(); ++index) {
       PendingOperation& pending = input_.operations[index];
       if (!is_applicable(index) || pending.operation.read_request() != read_request) continue;
-      if (validated_bytes_ > kMaxReadBytes) return propose_decision();
+      if (validated_bytes_ > kMaxReadBytes) return validate_write_orders();
       validated_bytes_ += result.rows.size() + pending.operation.condition().size();
       evaluations_[index].is_validated = true;
       if (const auto error = find_read_error(pending.operation, request, result)) {
@@ -261,6 +265,40 @@ class Round : public std::enable_shared_from_this<Round> {
       }
     }
     validate_conditions_from(first_index + 1);
+  }
+
+  // The ballot may exceed the version of a plain write that started after an operation, and that only the second strong
+  // read covers.
+  void validate_write_orders() {
+    run_steps(
+        evaluations_.size(), kMaxConcurrentSearchCount,
+        [self = shared_from_this()](size_t index, StatusCallback on_checked) {
+          self->validate_write_order(index, std::move(on_checked));
+        },
+        [self = shared_from_this()](const absl::Status& /*status*/) { self->propose_decision(); });
+  }
+
+  void validate_write_order(size_t index, StatusCallback on_checked) {
+    if (!is_applicable(index) || !evaluations_[index].is_validated) return on_checked(absl::OkStatus());
+    environment_.find_later_writes(
+        input_.shard_id, stamp_with_start_version(input_.operations[index].operation),
+        [this, self = shared_from_this(), index,
+         on_checked = std::move(on_checked)](absl::StatusOr<LaterWrites> later_writes) mutable {
+          PendingOperation& pending = input_.operations[index];
+          if (!later_writes.ok()) {
+            pending.result.emplace().set_code(OperationResult::UNAVAILABLE);
+            return on_checked(later_writes.status());
+          }
+          // The mutation does not undo a write above the ballot.
+          const Version ballot = ballot_->get_version();
+          std::erase_if(later_writes->overriding_versions,
+                        [&](const Version& version) { return version.clock_micros > ballot.clock_micros; });
+          if (check_order(pending.operation, ballot, latest_starts_, *later_writes).check == OrderCheck::kSuperseded) {
+            evaluations_[index].order = OrderCheck::kSuperseded;
+            evaluations_[index].is_validated = false;
+          }
+          on_checked(absl::OkStatus());
+        });
   }
 
   void decide_write(PendingOperation& pending, Evaluation& evaluation) {

@@ -50,8 +50,8 @@ struct RoundOutput {
 // 1. Prepares, while a strong read makes this node's read floor cover every acknowledged write.
 // 2. If an earlier decision is unfinished, commits that one instead of going on.
 // 3. Reads and evaluates the operations locally.
-// 4. Checks the order of those whose conditions hold (serial/operation_order.h), and evaluates them again after
-//    a second strong read.
+// 4. Checks the order of those whose conditions hold (serial/operation_order.h), and repeats the evaluation and
+//    that check after a second strong read.
 // 5. Has their decision chosen and committed.
 void run_round(const Environment& environment, ByteBudget& row_budget, RoundInput input, Callback<RoundOutput> on_done);
 

@@ -4,7 +4,7 @@ import time
 
 from support.cluster import LocalCluster
 from support.item_table import open_calibrated_client, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, get_outcome
 
 JOB_COUNT = 1000
@@ -13,7 +13,6 @@ CLAIM_INTERVAL_SECONDS = 0.01
 DELETE_DELAY_INTERVAL_COUNT = 18
 
 
-@mark_open_bug("K181", is_deterministic=False)
 def test_queued_conditional_write_keeps_later_delete(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, wan="reference")
     run_statement(
