@@ -1,9 +1,8 @@
 # K183: After a step of the servers' wall clocks, a connection with a nearly correct clock refuses all writes
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of write order
 - **Test:** `tests/regression/test_clock_offsets.py::test_client_near_the_wall_clocks_of_the_servers_can_write`
-- **Known issue:** While the servers' wall clocks differ from the cluster time by over 7 s, a client 30 ms ahead of them, or a connection whose first request was delayed, has every write refused. Synchronize the client and reconnect.
 
 ## Symptom
 
@@ -18,7 +17,21 @@ Unless the first request is timely, `ClientClock::select_offset` (`clock/client_
 it oldest, even 10 s old. `recalibrate_after_step` leaves that choice only for requests that are timely by the wall offset,
 and never returns from the wall offset to the cluster time.
 
+## Fix
+
+A connection that has had no timely request changes its reference if two requests, a second apart, are over 7 s old by the current
+reference, are within 1 s of the other, and agree within 50 ms. A measured clock near a reference does not return to one that
+makes its requests over 7 s old. After a timely request, such a lag is still taken for a delay (K184).
+
+## Cost
+
+Such a connection's writes are refused for its first second of traffic, because one request cannot tell a delay from a clock error.
+If all requests of a new connection are delayed equally, and within 1 s of the references' difference, the delay is taken for the clock.
+
 ## Evidence
 
 In each of the three cases, 10 of 10 writes failed, and release 0.4 acknowledged all of them. So did this release for a
 client without the error or delay.
+
+Those runs preceded the fix. With it, the test passed in 7 of 7 runs; it failed on a build without it. `ClientClockTest` covers the three
+cases; the third was not rerun on a cluster. The 500 seeds of the `driver` scenario pass.

@@ -13,6 +13,12 @@ constexpr int64_t kMaxTimestampMicros = 4'000'000'000'000'000;
 constexpr int kDriftDivisor = 4000;
 // Limits the delay that an idle connection of a wrong clock can take for drift.
 constexpr Duration kMaxDriftPerRequest = 2ms;
+// A clock within this distance of a reference follows that reference rather than one that is over kMaxWriteAge away.
+constexpr Duration kMaxReferenceDistance = 1s;
+
+bool is_near_reference(Duration offset, Duration wall_offset) {
+  return std::min(std::chrono::abs(offset), std::chrono::abs(offset - wall_offset)) <= kMaxReferenceDistance;
+}
 
 ClockMicros to_clock_micros(Duration time) { return std::max<int64_t>(time / 1us, 1); }
 
@@ -47,7 +53,11 @@ RequestStart ClientClock::estimate_start(int64_t timestamp_micros, MonotonicTime
   } else if (source_ == Source::kMeasurement) {
     follow_wall_offset(sample, reference.wall_offset);
     offset_ += std::min((arrival_time - previous_.arrival_time) / kDriftDivisor, kMaxDriftPerRequest);
-    if (offset_ > sample.max_offset) select_offset(sample, reference.wall_offset, kMinClockLag);
+    const Duration max_age =
+        is_near_reference(sample.offset, reference.wall_offset) && is_near_reference(offset_, reference.wall_offset)
+            ? kMaxWriteAge
+            : kMinClockLag;
+    if (offset_ > sample.max_offset) select_offset(sample, reference.wall_offset, max_age);
   } else {
     follow_wall_offset(sample, reference.wall_offset);
     const bool is_first_timely = !has_timely_request_ && sample.is_timely(reference.wall_offset);
@@ -92,12 +102,15 @@ void ClientClock::follow_wall_offset(const Sample& sample, Duration wall_offset)
   }
 }
 
-// Recognizes a clock that was corrected, and one that lags by more than kMinClockLag.
+// Recognizes a clock that was corrected, one that follows the other reference, and one that lags by more than
+// kMinClockLag.
 void ClientClock::recalibrate_after_step(const Sample& sample, Duration wall_offset) {
   const Duration age = sample.offset - offset_;
   const bool is_corrected = source_ != Source::kWallClock && sample.is_timely(wall_offset) &&
                             (source_ == Source::kClusterTime || age > kMaxSynchronizationError);
-  if (!is_corrected && age <= kMinClockLag) return series_.reset();
+  const bool has_wrong_reference =
+      !has_timely_request_ && age > kMaxWriteAge && is_near_reference(sample.offset, wall_offset);
+  if (!is_corrected && !has_wrong_reference && age <= kMinClockLag) return series_.reset();
   if (!series_) series_ = {sample, sample};
   const auto is_distant = [&](const Sample& earlier) {
     return sample.arrival_time - earlier.arrival_time >= 2 * kRecalibrationInterval;

@@ -25,7 +25,6 @@ def execute_with_retries(cluster: LocalCluster, text: str, clock_offset_seconds:
     return outcome
 
 
-@mark_open_bug("K183", is_deterministic=False)
 def test_client_near_the_wall_clocks_of_the_servers_can_write(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster)
     wall_clocks = [WallClock(node) for node in new_cluster.nodes]

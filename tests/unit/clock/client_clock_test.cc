@@ -132,6 +132,34 @@ TEST_F(ClientClockTest, IgnoresStepOfTheServers) {
   }
 }
 
+// K183.
+TEST_F(ClientClockTest, MeasuresClockSlightlyAheadOfSteppedServers) {
+  server_wall_error_ = -10s;
+  client_error_ = -10s + 30ms;
+  EXPECT_EQ(measure_start_error(0s), client_error_);
+  for (int count = 0; count < 100; ++count) ASSERT_LE(std::chrono::abs(measure_start_error(0s, 1s)), 1ms);
+}
+
+TEST_F(ClientClockTest, UsesWallOffsetForClockSlightlyBehindSteppedServers) {
+  server_wall_error_ = -10s;
+  client_error_ = -10s - 80ms;
+  EXPECT_EQ(measure_start_error(0s), client_error_);
+  for (int count = 0; count < 100; ++count) ASSERT_EQ(measure_start_error(0s, 1s), -80ms);
+}
+
+TEST_F(ClientClockTest, ReturnsToClusterTimeAfterDelayedFirstRequest) {
+  server_wall_error_ = 10s;
+  EXPECT_EQ(measure_start_error(80ms), -10s);
+  measure_start_error(0s, 1s);
+  for (int count = 0; count < 100; ++count) ASSERT_EQ(measure_start_error(0s, 1s), 0s);
+}
+
+TEST_F(ClientClockTest, AdoptsNoDelayNearWallOffsetAfterTimelyRequest) {
+  server_wall_error_ = -10s;
+  measure_start_error(0s);
+  for (int count = 0; count < 100; ++count) ASSERT_EQ(measure_start_error(10'200ms), 0s);
+}
+
 TEST(ClockReadingTest, AcceptsOnlyPlausibleYears) {
   EXPECT_TRUE(is_clock_reading(1'800'000'000'000'000));
   for (const int64_t timestamp : {int64_t{-1}, int64_t{1'800'000'000'000}, INT64_MAX}) {
