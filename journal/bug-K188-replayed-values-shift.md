@@ -1,9 +1,8 @@
 # K188: Beside a TRUNCATE, a batch stores the result of uuid() for now()
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of limits
 - **Test:** `tests/regression/test_generated_values.py::test_now_returns_a_timeuuid_while_another_table_of_the_batch_is_truncated`
-- **Known issue:** If one table of a logged batch is truncated meanwhile, `now()` in the batch's later statements can store a random UUID from an earlier `uuid()`. Generate such values in the client.
 
 ## Symptom
 
@@ -17,7 +16,18 @@ or the role changed during the write".
 request. The repetition skips the truncated table's statement (`precedes_generation` in `WriteExecution::add_writes`), so
 each later call gets the value of an earlier one.
 
+## Fix
+
+Generated values are kept by statement index and write index, and the replay starts at index 0 for each write. A skipped write
+therefore shifts no other's values.
+
+## Cost
+
+One small allocation for each write statement.
+
 ## Evidence
 
 It repeated in 3 of 3 runs. Over six truncations, 44 of 1,582 batches stored a wrong value and 142 timed out. With a constant
 instead of `uuid()`, and on release 0.4, there was no wrong value and no error.
+
+The fixed case of the test failed without the fix, and passed with it in 3 of 3 runs.

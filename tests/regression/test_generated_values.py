@@ -8,7 +8,7 @@ from cassandra.cluster import NoHostAvailable, ResponseFuture
 
 from support.cluster import LocalCluster
 from support.large_rows import TRANSIENT_ERRORS, create_keyspace, execute_with_retries
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 
 BATCH = """
     BEGIN BATCH
@@ -25,7 +25,6 @@ def is_acknowledged(future: ResponseFuture) -> bool:
     return True
 
 
-@mark_open_bug("K188", is_deterministic=False)
 def test_now_returns_a_timeuuid_while_another_table_of_the_batch_is_truncated(new_cluster: LocalCluster) -> None:
     new_cluster.start(wan="reference")
     sessions = [new_cluster.connect_node(node.index, schema_metadata_enabled=False) for node in new_cluster.nodes]

@@ -111,9 +111,9 @@ Value Evaluator::store_value(absl::StatusOr<std::string> bytes) {
 }
 
 Value Evaluator::store_generated_value(std::string bytes) {
-  if (generated_values == nullptr) return store_value(std::move(bytes));
-  if (generated_count_ == generated_values->size()) generated_values->push_back(std::move(bytes));
-  return store_value((*generated_values)[generated_count_++]);
+  if (generated_values_ == nullptr) return store_value(std::move(bytes));
+  if (generated_count_ == generated_values_->size()) generated_values_->push_back(std::move(bytes));
+  return store_value((*generated_values_)[generated_count_++]);
 }
 
 Value Evaluator::record_error(absl::Status error) {

@@ -65,8 +65,13 @@ class Evaluator {
 
   // Keeps `bytes` until clear_values, or records the error.
   Value store_value(absl::StatusOr<std::string> bytes);
-  // The same for the result of uuid() or now(). Returns the earlier result instead if `generated_values` has one.
+  // The same for the result of uuid() or now(). Returns the earlier result instead if set_generated_values gave one.
   Value store_generated_value(std::string bytes);
+  // Later calls of uuid() and now() replay `results` from index 0, and append to it once it is exhausted.
+  void set_generated_values(std::vector<std::string>* results) {
+    generated_values_ = results;
+    generated_count_ = 0;
+  }
   void clear_values() {
     stored_values_.clear();
     stored_bytes_ = 0;
@@ -109,8 +114,6 @@ class Evaluator {
   ClockMicros now_micros;
   RowView* row = nullptr;
   Arguments aggregate_values;
-  // If set, shared by all evaluations of one request, which then get the same values in the same order.
-  std::vector<std::string>* generated_values = nullptr;
 
  private:
   Value evaluate_other(const Expression& expression);
@@ -122,6 +125,7 @@ class Evaluator {
   std::forward_list<std::string> stored_values_;
   size_t stored_bytes_ = 0;
   size_t written_cell_bytes_ = 0;
+  std::vector<std::string>* generated_values_ = nullptr;
   size_t generated_count_ = 0;
   absl::Status status_;
 };

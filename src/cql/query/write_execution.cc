@@ -54,9 +54,7 @@ class WriteExecution final : public Execution {
     Attempt(WriteExecution& execution, const clock::AssignedVersion& assigned_version)
         : assigned(assigned_version),
           evaluator(execution.context_, {}, assigned.arrival_micros, !execution.uses_worker_),
-          mutations(evaluator, execution.list_rows_) {
-      evaluator.generated_values = &execution.generated_values_;
-    }
+          mutations(evaluator, execution.list_rows_) {}
 
     const clock::AssignedVersion assigned;
     Evaluator evaluator;
@@ -128,11 +126,11 @@ class WriteExecution final : public Execution {
           }
           continue;
         }
-        const TableSchema* earlier_schema = nullptr;
-        if (omits_added_columns) {
-          const StatementPlan& earlier_plan = *fenced_statements_[&bound - statements.data()].plan;
-          earlier_schema = earlier_plan.writes[&write - bound.plan->writes.data()].schema;
-        }
+        const size_t statement_index = &bound - statements.data();
+        const size_t write_index = &write - bound.plan->writes.data();
+        const TableSchema* earlier_schema =
+            omits_added_columns ? fenced_statements_[statement_index].plan->writes[write_index].schema : nullptr;
+        attempt.evaluator.set_generated_values(&generated_values_[{statement_index, write_index}]);
         attempt.mutations.add_write(write, earlier_schema);
         if (!attempt.evaluator.get_status().ok()) return;
       }
@@ -424,7 +422,8 @@ class WriteExecution final : public Execution {
   Effect effect_ = Effect::kNone;  // Of all attempts so far.
   std::set<StoreName> written_stores_;
   std::map<std::pair<std::string, std::string>, StoreName> written_tables_;  // By keyspace and name; set at a fence.
-  std::vector<std::string> generated_values_;
+  // By statement index and write index, because a repetition may skip writes.
+  std::map<std::pair<size_t, size_t>, std::vector<std::string>> generated_values_;
   ListRows list_rows_;
   size_t list_bytes_ = 0;
   size_t mutation_bytes_ = 0;
