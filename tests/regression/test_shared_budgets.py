@@ -4,22 +4,26 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from support.cluster import LocalCluster
 from support.native_client import ErrorCode, Opcode, encode_frame, encode_query, encode_string
 from support.promises import check_promise, mark_open_bug
 from support.tenant_client import TenantCluster, encode_collection, encode_int, encode_options, get_error_code
 
 
-@mark_open_bug("K189", is_deterministic=False)
-def test_suspended_client_leaves_its_tenant_able_to_read(new_cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("suspended_count", [1, pytest.param(2, marks=mark_open_bug("K189", is_deterministic=False))])
+def test_suspended_client_leaves_its_tenant_able_to_read(new_cluster: LocalCluster, suspended_count: int) -> None:
     with TenantCluster(new_cluster) as tenants:
-        client, suspended_client = tenants.connect_node(0), tenants.connect_node(0)
+        client = tenants.connect_node(0)
+        suspended_clients = [tenants.connect_node(0) for _ in range(suspended_count)]
         columns = ", ".join(f"column_{index} int" for index in range(1500))
         client.execute_query(f"CREATE TABLE IF NOT EXISTS heavy.t (k int PRIMARY KEY, v blob, {columns})")
         client.execute_query("INSERT INTO heavy.t (k, v) VALUES (1, ?)", os.urandom(1_000_000))
         client.execute_query("INSERT INTO heavy.t (k, v) VALUES (2, ?)", os.urandom(100_000))
         body = encode_query("SELECT v FROM heavy.t WHERE k = 1")
-        suspended_client.socket.sendall(b"".join(encode_frame(Opcode.QUERY, body, index) for index in range(100)))
+        for suspended_client in suspended_clients:
+            suspended_client.socket.sendall(b"".join(encode_frame(Opcode.QUERY, body, index) for index in range(100)))
         time.sleep(20)
 
         # A driver sends the second query when it connects.

@@ -181,8 +181,10 @@ std::shared_ptr<std::atomic<size_t>> ClientState::get_tenant_bytes() const {
 
 bool ClientState::try_reserve_output(size_t size_bytes) {
   const size_t held_bytes = unsent_bytes_ + output_.size();
-  return size_bytes <= kSmallResponseBytes || (held_bytes < loop.node.output_memory.limits.max_reserved_bytes &&
-                                               output_reservation_.try_resize(held_bytes + size_bytes));
+  // A connection that stops reading leaves a part of the budget to its tenant's other connections.
+  const size_t max_connection_bytes = loop.node.output_memory.limits.max_reserved_bytes / 4 * 3;
+  return size_bytes <= kSmallResponseBytes ||
+         (held_bytes < max_connection_bytes && output_reservation_.try_resize(held_bytes + size_bytes));
 }
 
 }  // namespace tidemark::cql
