@@ -58,8 +58,10 @@ def test_incomplete_frames_leave_queue_memory_for_other_tenants(new_cluster: Loc
         check_promise(refusal_counts[2], 0, f"the median of the other tenant's refused writes {refusal_counts}")
 
 
-@mark_open_bug("K191", is_deterministic=False)
-def test_slow_query_admits_batches_of_its_tenant(new_cluster: LocalCluster) -> None:
+@pytest.mark.parametrize(
+    "value_bytes", [70_000, pytest.param(700_000, marks=mark_open_bug("K191", is_deterministic=False))]
+)
+def test_slow_query_admits_batches_of_its_tenant(new_cluster: LocalCluster, value_bytes: int) -> None:
     with TenantCluster(new_cluster) as tenants:
         reader, writer = tenants.connect_node(0), tenants.connect_node(0)
         writer.execute_query("CREATE TABLE IF NOT EXISTS heavy.t (k int, c int, v blob, d decimal, PRIMARY KEY (k, c))")
@@ -74,10 +76,14 @@ def test_slow_query_admits_batches_of_its_tenant(new_cluster: LocalCluster) -> N
             # The arithmetic makes the query hold the first 24 MB of its result for several seconds.
             query = executor.submit(reader.execute_query, f"SELECT v{', d % 7' * 6} FROM heavy.t WHERE k = 1")
             while not query.done():
-                response = writer.try_query(f"BEGIN BATCH {inserts} APPLY BATCH", bytes(70_000), bytes(70_000))
+                response = writer.try_query(
+                    f"BEGIN BATCH {inserts} APPLY BATCH", bytes(value_bytes), bytes(value_bytes)
+                )
                 codes.append(get_error_code(response))
             query.result()
-        check_promise(codes.count(ErrorCode.OVERLOADED), 0, f"refused batches of 140 KB, of {len(codes)}")
+        check_promise(
+            codes.count(ErrorCode.OVERLOADED), 0, f"refused batches of {2 * value_bytes} bytes, of {len(codes)}"
+        )
 
 
 @mark_open_bug("K192", is_deterministic=False)

@@ -27,11 +27,12 @@ constexpr int kMaxMemoryPollCount = 100;
 // After this time from its start, a write can read every timely write with a lower version, unless a fault delays it.
 constexpr Duration kReplicationWait = std::chrono::milliseconds(500);
 
+constexpr size_t kMinHeldBytes = size_t{128} << 10;
+
 // Admission knows only the size of the request, which IN multiplies. Returns zero for one row or a small write.
 size_t estimate_held_bytes(MutationSet& mutations) {
   constexpr size_t kBytesPerPartition = 512;
   constexpr size_t kBytesPerRow = 128;  // In the write buffers of a replica.
-  constexpr size_t kMinHeldBytes = size_t{128} << 10;
   const size_t size_bytes = mutations.get_size_bytes() + kBytesPerRow * mutations.get_row_count() +
                             kBytesPerPartition * mutations.get_partitions().size();
   return mutations.get_row_count() > 1 && size_bytes >= kMinHeldBytes ? size_bytes : 0;
@@ -182,6 +183,7 @@ class WriteExecution final : public Execution {
     }
     if (std::exchange(has_unchecked_indexes_, false) && start_index_checks(attempt)) return;
     mutation_bytes_ = estimate_held_bytes(mutations);
+    if (mutation_bytes_ > 0 && mutation_bytes_ < kMinHeldBytes + count_admitted_value_bytes()) mutation_bytes_ = 0;
     if (!reservation_.try_resize(list_bytes_ + mutation_bytes_)) return wait_for_memory();
     if (const size_t count = mutations.get_partitions().size(); count > 1)
       work_.charge_cost(static_cast<int64_t>(count));
@@ -198,6 +200,20 @@ class WriteExecution final : public Execution {
     }
     if (!is_batch_committed_) needs_intents ? write_logged_batch(attempt) : write_mutations(attempt);
     finish_write();
+  }
+
+  // The bound values that admission has counted as part of the request, up to 1 MiB. Named markers may share a value.
+  [[nodiscard]] size_t count_admitted_value_bytes() const {
+    constexpr size_t kMaxValueBytes = size_t{1} << 20;
+    std::set<const char*> counted_values;
+    size_t size_bytes = 0;
+    for (const BoundStatement& bound : statements_) {
+      for (const Value& value : bound.values) {
+        if (counted_values.insert(value.bytes.data()).second) size_bytes += value.bytes.size();
+        if (size_bytes >= kMaxValueBytes) return kMaxValueBytes;
+      }
+    }
+    return size_bytes;
   }
 
   // Reads the lists again at the hardware time `read_time`.
