@@ -1,8 +1,9 @@
 # K113: ALTER TABLE ADD fails concurrent prepared writes that call now()
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a model tester of clients and connectors
 - **Test:** `tests/regression/test_writes_during_column_addition.py::test_write_is_repeated_with_the_same_values`
+- **Known issue:** A logged batch across partitions that contains `INSERT JSON` can get `WriteTimeout` in a healthy cluster while a column is added to its table. As after any timeout, it may have taken effect.
 
 ## Symptom
 

@@ -9,15 +9,32 @@ from cassandra.cluster import NoHostAvailable, ResponseFuture
 
 from support.cluster import LocalCluster
 from support.large_rows import TRANSIENT_ERRORS, create_keyspace, execute_with_retries
-from support.promises import check_promise
+from support.promises import check_promise, mark_open_bug
+
+JSON_BATCH = """
+    BEGIN BATCH
+        INSERT INTO large.events JSON ?;
+        INSERT INTO large.outbox (id) VALUES (uuid());
+    APPLY BATCH"""
 
 
-@pytest.mark.parametrize("clause", ["(id, number, at) VALUES (uuid(), ?, now())", "JSON ?"], ids=["functions", "json"])
-def test_write_is_repeated_with_the_same_values(new_cluster: LocalCluster, clause: str) -> None:
+@pytest.mark.parametrize(
+    "query",
+    [
+        pytest.param("INSERT INTO large.events (id, number, at) VALUES (uuid(), ?, now())", id="functions"),
+        pytest.param("INSERT INTO large.events JSON ?", id="json"),
+        pytest.param(JSON_BATCH, id="json_batch", marks=mark_open_bug("K113", is_deterministic=False)),
+    ],
+)
+def test_write_is_repeated_with_the_same_values(new_cluster: LocalCluster, query: str) -> None:
     new_cluster.start(node_count=6, wan="reference")
     sessions = [new_cluster.connect_node(node.index, schema_metadata_enabled=False) for node in new_cluster.nodes]
-    create_keyspace(sessions[0], "CREATE TABLE large.events (id uuid PRIMARY KEY, number int, at timeuuid)")
-    statements = [session.prepare(f"INSERT INTO large.events {clause}") for session in sessions]
+    create_keyspace(
+        sessions[0],
+        "CREATE TABLE large.events (id uuid PRIMARY KEY, number int, at timeuuid)",
+        "CREATE TABLE large.outbox (id uuid PRIMARY KEY)",
+    )
+    statements = [session.prepare(query) for session in sessions]
 
     def add_columns() -> None:
         for index in range(30):
@@ -29,7 +46,7 @@ def test_write_is_repeated_with_the_same_values(new_cluster: LocalCluster, claus
         while not additions.done() and (number := len(futures)) < 30_000:
             index = number % len(sessions)
             document = f'{{"id": "00000000-0000-4000-8000-{number:012}", "number": {number}}}'
-            futures.append(sessions[index].execute_async(statements[index], [document if "JSON" in clause else number]))
+            futures.append(sessions[index].execute_async(statements[index], [document if "JSON" in query else number]))
             time.sleep(0.001)
         additions.result()
     errors = {}
