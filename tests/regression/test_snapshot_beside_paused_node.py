@@ -39,7 +39,6 @@ def back_up_beside_paused_node(cluster: LocalCluster, directory: Path) -> Iterat
     assert backup.returncode == 0, output
 
 
-@mark_open_bug("K193", is_deterministic=False)
 def test_truncation_after_pinning_keeps_archived_row(new_cluster: LocalCluster, tmp_path: Path) -> None:
     cluster, directory = new_cluster, tmp_path / "backup"
     start_item_cluster(cluster, wan="reference")
