@@ -8,7 +8,7 @@ from pathlib import Path
 from support.backups import run_transfer, start_admin_command
 from support.cluster import REPLICATION, LocalCluster, open_cluster
 from support.item_table import compute_shard, run_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 
 # In the order of the restore, which changes 512 keyspaces at a time.
 KEYSPACE_NAMES = sorted((f"tenant{index}" for index in range(1100)), key=compute_shard)
@@ -23,7 +23,6 @@ def read_descriptor(cluster: LocalCluster, keyspace_name: str) -> str:
         return str(response.read().decode())
 
 
-@mark_open_bug("K195")
 def test_restore_that_was_killed_in_its_last_step_can_be_repeated(new_cluster: LocalCluster, tmp_path: Path) -> None:
     cluster, directory = new_cluster, tmp_path / "backup"
     with open_cluster(tmp_path / "source") as source, ThreadPoolExecutor(16) as executor:

@@ -88,11 +88,11 @@ void check_guard(catalog::Catalog& catalog, const backup::KeyspaceGuard& guard, 
 }
 
 absl::Status advance_phase(const catalog::KeyspaceDescriptor& requested, catalog::KeyspaceOptions& options) {
-  const RestorePhase phase = get_restore_mark(options).phase;
+  const auto [phase, restore_id] = get_restore_mark(options);
   catalog::RestoreMark next_mark = get_restore_mark(requested.options());
   if (phase == RestorePhase::kNone) return make_phase_error(requested.name());
   // The command of release 0.4 finishes a keyspace by removing its mark.
-  if (next_mark.phase == RestorePhase::kNone) next_mark.phase = RestorePhase::kFinished;
+  if (next_mark.phase == RestorePhase::kNone) next_mark = {RestorePhase::kFinished, restore_id};
   if (phase >= next_mark.phase) return absl::OkStatus();
   set_restore_mark(options, next_mark);
   if (phase == RestorePhase::kLoading && options.max_table_count() == UINT32_MAX) {
