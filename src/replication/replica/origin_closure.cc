@@ -21,10 +21,11 @@ ClockMicros Origin::get_published_closed_micros() const {
 void Origin::publish_closed_timestamp() {
   const std::optional<ClockMicros> now_micros = context_.read_clock();
   if (find_refusal(now_micros)) return;
-  if (state_.streams.take_closed_timestamp_request()) {
-    close_target_micros_ = *now_micros + 2 * to_micros(context_.options.max_version_lead);
-  }
   const ClockMicros lag_micros = to_micros(context_.options.closed_timestamp_lag);
+  if (state_.streams.take_closed_timestamp_request()) {
+    // One further step of lag_micros, because the store rounds its purge times up by as much.
+    close_target_micros_ = *now_micros + 2 * to_micros(context_.options.max_version_lead) + lag_micros;
+  }
   if (closed_micros_ >= close_target_micros_ || *now_micros < closed_micros_ + 2 * lag_micros) return;
   const ClockMicros published_micros = get_published_closed_micros();
   closing_micros_ = std::max(closing_micros_, *now_micros - lag_micros);
