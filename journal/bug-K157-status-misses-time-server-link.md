@@ -19,6 +19,10 @@ each node reaches, and allowed for the failure of one server, not of a region's.
 The cluster is healthy only if every serving member keeps a majority of each voting group after the loss of any other region,
 directly or through two relays. Down links between time servers, and from one to a node of its region, are listed.
 
+That first fix learned of the link only from gossip, in which these two nodes need not probe each other, and the test then failed in
+4 of 5 runs. A time server now also reports the servers from which it gets no lease. That makes the status degraded, but does not
+name the link.
+
 ## Evidence
 
 The test failed in 2 of 2 of the tester's runs, and passes with the fix.

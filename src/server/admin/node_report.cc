@@ -106,7 +106,10 @@ NodeReport collect_node_report(const NodeHandles& node) {
   report.set_damaged_range_count(node.data_directory.get_row_store().get_statistics().damaged_range_count);
   report.set_is_log_overloaded(refuses_writes(node));
   add_clock(node.clock, report);
-  report.set_is_time_service_failing(node.clock_synchronizer.get_status().is_time_service_failing);
+  const clock::ClockStatus clock_status = node.clock_synchronizer.get_status();
+  report.set_is_time_service_failing(clock_status.is_time_service_failing);
+  for (const NodeId server_id : clock_status.failed_server_ids)
+    report.add_failed_time_server_ids(to_underlying(server_id));
   const bool is_clock_ready = call_on_loop(node.loops.front().loop, [&] {
     report.set_cluster_id(node.membership.get_record().cluster_id());
     report.set_is_log_damaged(node.data_directory.get_log(0).has_damage());

@@ -12,12 +12,21 @@ namespace {
 
 using Servers = std::vector<const NodeStatus*>;
 
+// Nodes that share no shard report no link, and their gossip may never probe each other.
+bool is_unreported_link_down(uint32_t observer_id, uint32_t server_id, const ReportIndex& index) {
+  const NodeReport* report = index.find_report(observer_id);
+  return report != nullptr && absl::c_linear_search(report->failed_time_server_ids(), server_id) &&
+         absl::c_none_of(report->links(), [&](const LinkReport& link) { return link.node_id() == server_id; });
+}
+
 bool reaches_redundant_majority(const NodeStatus& observer, const Servers& servers, const ReportIndex& index) {
   std::map<std::string_view, size_t> counts_by_region;
   size_t server_count = 0;
   size_t max_lost_count = 1;
   for (const NodeStatus* server : servers) {
-    if (!grants_leases_to(*server, observer.node_id(), index)) continue;
+    if (!grants_leases_to(*server, observer.node_id(), index) ||
+        is_unreported_link_down(observer.node_id(), server->node_id(), index))
+      continue;
     ++server_count;
     if (server->region() != observer.region())
       max_lost_count = std::max(max_lost_count, ++counts_by_region[server->region()]);
