@@ -16,6 +16,12 @@ On the reference WAN, one node's links gained 150 ms each way. The writes of the
 bound plus the version lead. A poll's bound includes its one-way delay, so none can confirm it while that delay is
 higher by more than the lead.
 
+## Why K14's fix stays
+
+A stop of the hardware clock with a slower return path gives the same polls as a slower outgoing path without a stop. Comparing with the
+poll's midpoint would end these timeouts, but acknowledge a write that can lose in the first case, which is worse. The link case of
+`test_slow_disks_and_links_delay_writes` passed before that fix, and is now an expected failure of this bug.
+
 ## Evidence
 
 The promise was broken in 3 of 3 runs.

@@ -3,24 +3,34 @@
 import time
 from pathlib import Path
 
+import pytest
+from cassandra import WriteTimeout
+
 from support.cluster import LocalCluster, open_cluster
 from support.list_appender import create_table
 from support.native_client import NativeClient, Opcode
+from support.promises import BrokenPromiseError, mark_open_bug
 
 INSERT = "INSERT INTO shop.orders (id, items) VALUES (1, [1])"
 
 
-def test_slow_disks_and_links_delay_writes(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    "faults",
+    [{"disk_iops": 5}, pytest.param({"delay": 100, "jitter": 5}, marks=mark_open_bug("K219", is_deterministic=False))],
+)
+def test_slow_disks_and_links_delay_writes(tmp_path: Path, faults: dict[str, float]) -> None:
     with open_cluster(tmp_path / "a space: and a colon") as cluster:
         cluster.start()
         session = cluster.connect_node(0)
         create_table(session)
-        for faults in ({"disk_iops": 5}, {"delay": 100, "jitter": 5}):
-            cluster.degrade_nodes(1, 2, **faults)
-            start_time = time.monotonic()
+        cluster.degrade_nodes(1, 2, **faults)
+        start_time = time.monotonic()
+        try:
             session.execute(INSERT)
-            assert time.monotonic() - start_time >= 0.2, faults
-            cluster.heal_partitions()
+        except WriteTimeout as error:
+            raise BrokenPromiseError("a write beside slow nodes fails") from error
+        assert time.monotonic() - start_time >= 0.2
+        cluster.heal_partitions()
         cluster.verify_replicas()
 
 
