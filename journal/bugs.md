@@ -117,7 +117,7 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K110](bug-K110-stalled-log-reader.md) | A stalled reader of the log output hangs the node | open, not reached | `tests/regression/test_node_process_faults.py::test_node_serves_and_stops_while_nobody_reads_its_log` |
 | [K111](bug-K111-sigterm-on-full-disk.md) | A node that starts on a full disk ignores SIGTERM | open, not reached | `tests/regression/test_node_process_faults.py::test_node_that_starts_on_a_full_disk_obeys_sigterm` |
 | [K112](bug-K112-self-restart-leaks-connection.md) | A node that restarts itself leaks an admin connection | fixed | `tests/regression/test_node_process_faults.py::test_self_restart_closes_every_admin_connection` |
-| [K113](bug-K113-writes-during-column-addition.md) | ALTER TABLE ADD fails concurrent prepared writes that call now() | fixed | `tests/regression/test_writes_during_column_addition.py::test_write_is_repeated_with_the_same_values` |
+| [K113](bug-K113-writes-during-column-addition.md) | ALTER TABLE ADD fails concurrent prepared writes that call now() | partly fixed | `tests/regression/test_writes_during_column_addition.py::test_write_is_repeated_with_the_same_values` |
 | [K114](bug-K114-contended-conditional-writes.md) | Contended conditional writes fail beside one failed node | partly fixed | `tests/regression/test_conditional_availability.py::test_contended_writes_succeed_beside_a_paused_proposer` |
 | [K115](bug-K115-keyspace-creator.md) | An interrupted CREATE KEYSPACE locks out its creator | fixed | `tests/regression/test_keyspace_creator.py::test_interrupted_creation_grants_to_creator` |
 | [K116](bug-K116-import-failures.md) | An import fails on a large row, and cannot be repeated after a kill in its last step | fixed | `tests/regression/test_import_faults.py::test_row_above_the_read_limit_is_compared`, `tests/regression/test_import_faults.py::test_copy_that_was_killed_in_its_last_step_can_be_repeated`, `tests/differential/test_migration.py::test_row_above_the_read_limit_is_imported` |
@@ -185,21 +185,21 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K178](bug-K178-list-edits-time-out.md) | Concurrent list edits run one at a time and fail, even on different partitions | partly fixed | `tests/regression/test_list_edits.py` |
 | [K179](bug-K179-batch-edit-hits-assigned-list.md) | A list edit changes the elements that the same batch assigns | fixed | `tests/regression/test_list_edits.py::test_removal_in_batch_spares_assigned_elements` |
 | [K180](bug-K180-delete-after-read-on-old-release.md) | Beside release 0.5, a delete through 0.3 does not remove the row that it has just read | fixed | `tests/regression/test_mixed_release_order.py::test_delete_through_release_0_3_removes_the_row_that_it_read` |
-| [K181](bug-K181-queued-conditional-write-undoes-delete.md) | A queued conditional write undoes a delete that started 290 ms later | open, not reached | `tests/regression/test_queued_conditional_write.py::test_queued_conditional_write_keeps_later_delete` |
+| [K181](bug-K181-queued-conditional-write-undoes-delete.md) | A queued conditional write undoes a delete that started 290 ms later | fixed | `tests/regression/test_queued_conditional_write.py::test_queued_conditional_write_keeps_later_delete` |
 | [K182](bug-K182-committed-batch-reported-as-not-executed.md) | A committed logged batch is reported as not executed | fixed | `tests/regression/test_late_batch_answer.py::test_batch_that_is_reported_as_not_executed_has_no_effect` |
-| [K183](bug-K183-connection-keeps-wrong-offset.md) | After a step of the servers' wall clocks, a connection with a nearly correct clock refuses all writes | open, not reached | `tests/regression/test_clock_offsets.py::test_client_near_the_wall_clocks_of_the_servers_can_write` |
+| [K183](bug-K183-connection-keeps-wrong-offset.md) | After a step of the servers' wall clocks, a connection with a nearly correct clock refuses all writes | fixed | `tests/regression/test_clock_offsets.py::test_client_near_the_wall_clocks_of_the_servers_can_write` |
 | [K184](bug-K184-lagging-client-is-refused.md) | A client whose clock is 2 s behind cannot create a table, and one 10 s behind cannot write | open, not reached | `tests/regression/test_clock_offsets.py::test_lagging_client_executes_statement_without_conflict` |
 | [K185](bug-K185-upgraded-node-uses-stale-schema.md) | Beside release 0.3, an upgraded node still uses an outdated schema | open, not reached | `tests/regression/test_stale_schema_beside_old_release.py` |
 | [K186](bug-K186-pipelined-conditional-writes-reordered.md) | A conditional write overtakes an earlier one of its connection | open, not reached | `tests/regression/test_pipelined_statements.py::test_conditional_delete_follows_pipelined_conditional_insert` |
 | [K187](bug-K187-pipelined-role-statements-reordered.md) | A role statement with a password undoes the next statement of its connection | open, not reached | `tests/regression/test_pipelined_statements.py::test_role_drop_follows_pipelined_creation` |
-| [K188](bug-K188-replayed-values-shift.md) | Beside a TRUNCATE, a batch stores the result of uuid() for now() | open, not reached | `tests/regression/test_generated_values.py::test_now_returns_a_timeuuid_while_another_table_of_the_batch_is_truncated` |
-| [K189](bug-K189-suspended-client-blocks-tenant.md) | One suspended client makes its tenant's other reads and driver connections fail indefinitely | open, not reached | `tests/regression/test_shared_budgets.py::test_suspended_client_leaves_its_tenant_able_to_read` |
+| [K188](bug-K188-replayed-values-shift.md) | Beside a TRUNCATE, a batch stores the result of uuid() for now() | fixed | `tests/regression/test_generated_values.py::test_now_returns_a_timeuuid_while_another_table_of_the_batch_is_truncated` |
+| [K189](bug-K189-suspended-client-blocks-tenant.md) | One suspended client makes its tenant's other reads and driver connections fail indefinitely | partly fixed | `tests/regression/test_shared_budgets.py::test_suspended_client_leaves_its_tenant_able_to_read` |
 | [K190](bug-K190-incomplete-frames-fill-queues.md) | Two incomplete frames still make other tenants' pipelined writes fail | open, not reached | `tests/regression/test_shared_budgets.py::test_incomplete_frames_leave_queue_memory_for_other_tenants` |
-| [K191](bug-K191-slow-query-refuses-batches.md) | One slow query makes its tenant's batches above 128 KiB fail | open, not reached | `tests/regression/test_shared_budgets.py::test_slow_query_admits_batches_of_its_tenant` |
+| [K191](bug-K191-slow-query-refuses-batches.md) | One slow query makes its tenant's batches above 128 KiB fail | partly fixed | `tests/regression/test_shared_budgets.py::test_slow_query_admits_batches_of_its_tenant` |
 | [K192](bug-K192-slow-write-holds-write-window.md) | One tenant's slow write makes other tenants' writes above 64 KiB fail | open, not reached | `tests/regression/test_shared_budgets.py::test_slow_write_leaves_the_write_window_to_other_tenants` |
-| [K193](bug-K193-truncation-inside-snapshot.md) | A TRUNCATE after a backup has pinned its rows still empties the table in the backup | open, not reached | `tests/regression/test_snapshot_beside_paused_node.py::test_truncation_after_pinning_keeps_archived_row` |
+| [K193](bug-K193-truncation-inside-snapshot.md) | A TRUNCATE after a backup has pinned its rows still empties the table in the backup | fixed | `tests/regression/test_snapshot_beside_paused_node.py::test_truncation_after_pinning_keeps_archived_row` |
 | [K194](bug-K194-late-write-tears-backup.md) | A backup holds a late write without the partition's earlier write | open, not reached | `tests/regression/test_snapshot_beside_paused_node.py::test_partition_holds_the_writes_before_a_late_write` |
-| [K195](bug-K195-restore-killed-in-last-step.md) | A restore that is killed in its last step cannot be repeated | open, not reached | `tests/regression/test_restore_killed_in_last_step.py::test_restore_that_was_killed_in_its_last_step_can_be_repeated` |
+| [K195](bug-K195-restore-killed-in-last-step.md) | A restore that is killed in its last step cannot be repeated | fixed | `tests/regression/test_restore_killed_in_last_step.py::test_restore_that_was_killed_in_its_last_step_can_be_repeated` |
 | [K196](bug-K196-mapped-address-after-upgrade.md) | Rows keyed by an IPv4-mapped literal cannot be read or deleted after an upgrade or a rollback | fixed | `tests/regression/test_mapped_address_upgrade.py::test_mapped_address_keys_survive_upgrade_and_rollback` |
 | [K197](bug-K197-uncounted-prepared-constants.md) | A prepared write with a large constant bypasses admission, and other tenants' small writes fail | open, not reached | `tests/regression/test_prepared_literals.py::test_prepared_write_with_large_constant_spares_other_tenants` |
 | [K198](bug-K198-large-login-skips-guess-limit.md) | A login request above 2,048 bytes tests a superuser password without the guess limit | fixed | `tests/regression/test_large_login_request.py::test_large_request_cannot_test_superuser_passwords_without_hashes` |
@@ -226,3 +226,4 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K219](bug-K219-slower-links-time-out-writes.md) | When a node's links become slower, a second of its committed writes times out | open, not reached | `tests/regression/test_link_delay_increase.py::test_writes_succeed_when_link_delay_rises` |
 | [K220](bug-K220-returning-cluster-record.md) | A returning node's cluster record undoes a finalization or a node addition | open, not reached | `tests/regression/test_return_after_image_recovery.py::test_returning_node_does_not_lower_active_format` |
 | [K221](bug-K221-returning-mark-stops-cluster.md) | After a recovery from an old image, the absent node's return stops all recovered shards | open, not reached | `tests/regression/test_return_after_image_recovery.py::test_returning_node_does_not_end_recovered_quorums` |
+| [K222](bug-K222-idle-shard-keeps-tombstones.md) | An idle shard may never purge its last tombstones | fixed | `tests/fault/test_tombstone_purge.py::test_deleted_rows_stay_deleted_after_the_purge` |
