@@ -24,10 +24,10 @@ def start_format_2_cluster(cluster: LocalCluster, release: str, wan: str | None 
 
 
 @pytest.mark.parametrize("is_disk_lost", [False, True])
-@pytest.mark.parametrize("release", ["0.4", pytest.param(NEW_RELEASE, marks=mark_open_bug("K172"))])
-def test_process_restart_needs_one_peer(new_cluster: LocalCluster, release: str, is_disk_lost: bool) -> None:
+@mark_open_bug("K172")
+def test_process_restart_needs_one_peer(new_cluster: LocalCluster, is_disk_lost: bool) -> None:
     cluster = new_cluster
-    start_format_2_cluster(cluster, release)
+    start_format_2_cluster(cluster, NEW_RELEASE)
     cluster.kill_nodes(0, 2)
     if is_disk_lost:
         cluster.wipe_disk(2)

@@ -32,6 +32,7 @@ def test_conversion_survives_power_loss_at_every_step_and_shrinks_old_tables(new
     for crash_index in itertools.count():
         disk.restart_node()
         writer.write_rows(session, 1)
+        cluster.verify_replicas()  # Node 0 may apply the row after its acknowledgement, and has to flush it.
         disk.crash_after(crash_index)
         is_complete = cluster.run_admin("compact", check=False).returncode == 0
         disk.cut_power()
