@@ -20,4 +20,6 @@ library, which `SOCK_CLOEXEC` in the admin server would not.
 ## Evidence
 
 The test failed before the fix, and passes with it. The tester's original script no longer showed the bug, but
-failed in its set-up in 3 of 3 runs: after several restarts, one damage caused none. The test repeats the damage until it does.
+failed in its set-up in 3 of 3 runs: after several restarts, one damage caused none. The first form of this test had the same
+defect in 8 of 192 shortened runs. A background scan had put the damaged block into RocksDB's block cache, so every compaction
+rewrote it from memory and never saw the damage. The test now damages a block in the middle of a large partition.

@@ -16,11 +16,16 @@ from urllib.parse import urlsplit
 from support.cluster import BINARY, LocalCluster, Node
 from support.faulty_disk import FaultyDisk
 from support.file_damage import VALUE_BYTES, find_rows, flip_byte, wait_until_repaired
-from support.item_table import run_statement, start_item_cluster, try_statement
+from support.item_table import run_statement, start_item_cluster
 from support.native_client import NativeClient
 from support.promises import check_promise, mark_open_bug
 from support.row_writer import make_value
 from support.waiting import wait_until
+
+# A compaction takes cached blocks from memory, and background scans cache the blocks at the ends of a shard.
+# The block in the middle of a partition of many blocks is always read from the file.
+BLOB_ROW_COUNT = 200
+DAMAGED_KEY = BLOB_ROW_COUNT // 2
 
 
 @contextmanager
@@ -91,7 +96,7 @@ def count_unanswered_requests(node: Node, stop_event: Event) -> int:
 
 
 def cause_self_restart(cluster: LocalCluster) -> None:
-    """Damages the block that holds row 1 on the first node, and the footer of its table file."""
+    """Damages the block that holds DAMAGED_KEY on the first node, and the footer of its table file."""
     node = cluster.nodes[0]
 
     def count_starts() -> int:
@@ -99,12 +104,11 @@ def cause_self_restart(cluster: LocalCluster) -> None:
 
     start_count = count_starts()
 
-    # A compaction without new input may leave the damaged file unread.
+    # A background compaction may replace the file while it is being damaged.
     def try_damaging() -> bool:
-        for path, offset in find_rows(node.data_directory, "rows/*.sst", 1):
+        for path, offset in find_rows(node.data_directory, "rows/*.sst", DAMAGED_KEY):
+            flip_byte(path, path.stat().st_size - 1)  # First, because a damaged block alone causes no restart.
             flip_byte(path, offset)
-            flip_byte(path, path.stat().st_size - 1)
-        try_statement(cluster, 0, "INSERT INTO app.blobs (id) VALUES (1)")
         cluster.run_admin("compact", check=False)
         return wait_until(lambda: count_starts() > start_count, "the node restarts", 10)
 
@@ -112,11 +116,16 @@ def cause_self_restart(cluster: LocalCluster) -> None:
 
 
 def test_self_restart_closes_every_admin_connection(new_cluster: LocalCluster) -> None:
-    cluster, value = new_cluster, make_value(1, VALUE_BYTES)
+    cluster = new_cluster
     start_item_cluster(cluster, loop_count=2, memory_mib=512)
-    run_statement(cluster, 0, "CREATE TABLE app.blobs (id int PRIMARY KEY, value blob)")
-    run_statement(cluster, 0, f"INSERT INTO app.blobs (id, value) VALUES (1, 0x{value.hex()})")
-    wait_until(lambda: find_rows(cluster.nodes[0].data_directory, "rows/*.sst", 1), "the row is flushed", 120)
+    run_statement(cluster, 0, "CREATE TABLE app.blobs (id int, key int, value blob, PRIMARY KEY (id, key))")
+    inserts = [
+        f"INSERT INTO app.blobs (id, key, value) VALUES (1, {key}, 0x{make_value(key, VALUE_BYTES).hex()});"
+        for key in range(BLOB_ROW_COUNT)
+    ]
+    run_statement(cluster, 0, f"BEGIN BATCH {' '.join(inserts)} APPLY BATCH")
+    data_directory = cluster.nodes[0].data_directory
+    wait_until(lambda: find_rows(data_directory, "rows/*.sst", DAMAGED_KEY), "the rows are flushed", 120)
     for _ in range(10):
         cluster.run_admin("compact")
         stop_event = Event()
