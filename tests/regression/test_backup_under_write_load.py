@@ -8,7 +8,7 @@ from pathlib import Path
 
 from support.cluster import LocalCluster
 from support.item_table import make_insert, open_calibrated_client, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import CqlError
 
 CLIENT_COUNT = 32
@@ -16,7 +16,6 @@ BATCH_CLIENT_COUNT = 2
 LARGE_VALUE = "x" * 100_000
 
 
-@mark_open_bug("K200", is_deterministic=False)
 def test_backup_succeeds_beside_slow_node_and_large_writes(new_cluster: LocalCluster, tmp_path: Path) -> None:
     cluster = new_cluster
     start_item_cluster(cluster, wan="reference")

@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import pytest
+
 from support.backups import run_transfer, start_admin_command
 from support.cluster import LocalCluster
 from support.item_table import make_insert, open_calibrated_client, run_statement, start_item_cluster
@@ -52,8 +54,12 @@ def test_truncation_after_pinning_keeps_archived_row(new_cluster: LocalCluster, 
     check_promise(rows, {(1, "invoice")}, "BACKUP.1, BACKUP.3: the rows of both restored tables")
 
 
-@mark_open_bug("K194", is_deterministic=False)
-def test_partition_holds_the_writes_before_a_late_write(new_cluster: LocalCluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    "has_batches", [False, pytest.param(True, marks=mark_open_bug("K194", is_deterministic=False))]
+)
+def test_partition_holds_the_writes_before_a_late_write(
+    new_cluster: LocalCluster, tmp_path: Path, has_batches: bool
+) -> None:
     cluster, directory = new_cluster, tmp_path / "backup"
     start_item_cluster(cluster, wan="reference")
     run_statement(cluster, 0, "CREATE TABLE IF NOT EXISTS app.events (k int, sequence int, PRIMARY KEY (k, sequence))")
@@ -66,6 +72,8 @@ def test_partition_holds_the_writes_before_a_late_write(new_cluster: LocalCluste
             while not is_stopped.is_set():
                 client, lag_seconds = (late_client, CLOCK_LAG_SECONDS) if sequence % 2 else (timely_client, 0)
                 text = f"INSERT INTO app.events (k, sequence) VALUES ({key}, {sequence})"
+                if has_batches and client is timely_client:
+                    text = f"BEGIN BATCH {text}; {make_insert(key, 'other part')} APPLY BATCH"
                 with suppress(CqlError):
                     client.execute_statement(text, timestamp_micros=get_wall_micros(-lag_seconds))
                     sequence += 1

@@ -17,6 +17,8 @@ using backup::SnapshotRequest;
 constexpr const char* kPath = "/v1/backup/snapshot";
 constexpr Duration kStepTimeout = std::chrono::seconds(15);
 constexpr Duration kSlowNodeTimeout = std::chrono::seconds(2);
+// A node is slow if it answers this long after two replicas of every shard have.
+constexpr Duration kSlowNodeLag = std::chrono::milliseconds(500);
 constexpr Duration kNoticeTimeout = std::chrono::seconds(2);
 constexpr Duration kRenewalInterval = std::chrono::seconds(15);
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
@@ -38,6 +40,8 @@ class StepReplies {
       for (const uint32_t shard : reply->shards()) ++holder_counts_.at(shard);
     }
     replies_.emplace(address, std::move(reply));
+    if (std::chrono::steady_clock::now() + (kSlowNodeTimeout - kSlowNodeLag) < deadline_)
+      timely_addresses_.insert(address);
     if (std::ranges::min(holder_counts_) > kReplicaCount / 2)
       deadline_ = std::min(deadline_, std::chrono::steady_clock::now() + kSlowNodeTimeout);
   }
@@ -45,6 +49,11 @@ class StepReplies {
   bool is_past_deadline() {
     const MutexLock lock(mutex_);
     return std::chrono::steady_clock::now() > deadline_;
+  }
+
+  bool is_slow(const std::string& address) {
+    const MutexLock lock(mutex_);
+    return !timely_addresses_.contains(address);
   }
 
   ReplyMap take_replies() {
@@ -55,6 +64,7 @@ class StepReplies {
  private:
   Mutex mutex_;
   ReplyMap replies_ ABSL_GUARDED_BY(mutex_);
+  std::set<std::string> timely_addresses_ ABSL_GUARDED_BY(mutex_);
   std::array<size_t, kShardCount> holder_counts_ ABSL_GUARDED_BY(mutex_){};
   MonotonicTime deadline_ ABSL_GUARDED_BY(mutex_) = MonotonicTime::max();
 };
@@ -63,14 +73,19 @@ class StepReplies {
 
 absl::StatusOr<std::unique_ptr<ClusterSnapshot>> ClusterSnapshot::take_snapshot(ClusterClient& client) {
   const MonotonicTime deadline = std::chrono::steady_clock::now() + client.get_retry_period();
+  std::set<std::string> slow_addresses;
   while (true) {
     backup::SnapshotDescription description;
     description.set_snapshot_id(generate_id());
     auto snapshot = std::make_unique<ClusterSnapshot>(client, description);
+    // The other nodes buffer writes while a step waits for a slow one, which may have failed the previous attempt.
+    std::erase_if(snapshot->participant_addresses_,
+                  [&](const std::string& address) { return slow_addresses.contains(address); });
     const absl::Status status = snapshot->run_steps();
     if (status.ok()) return snapshot;
     snapshot->release_snapshot();
     if (std::chrono::steady_clock::now() >= deadline) return status;
+    slow_addresses = std::move(snapshot->slow_addresses_);
     snapshot.reset();
     std::this_thread::sleep_for(kRetryDelay);
     client.refresh_status();
@@ -157,6 +172,11 @@ StepReplies::ReplyMap ClusterSnapshot::call_participants(const SnapshotRequest& 
   for (size_t index = first_index; index < calls_.size() && !replies->is_past_deadline();) {
     if (calls_[index].wait_for(kPollInterval) == std::future_status::ready) ++index;
   }
+  std::set<std::string> slow_addresses;
+  for (const std::string& address : participant_addresses_) {
+    if (replies->is_slow(address)) slow_addresses.insert(address);
+  }
+  if (slow_addresses_.empty()) slow_addresses_ = std::move(slow_addresses);
   return replies->take_replies();
 }
 

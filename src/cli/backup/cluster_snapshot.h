@@ -47,6 +47,7 @@ class ClusterSnapshot {
   const uint64_t id_;
   const std::vector<std::string> asked_addresses_;
   std::vector<std::string> participant_addresses_ = asked_addresses_;
+  std::set<std::string> slow_addresses_;        // Of the first step that had slow nodes.
   std::vector<std::set<std::string>> holders_;  // By shard.
   std::vector<std::future<void>> calls_;        // Those of call_participants. The destructor waits for them.
   std::promise<void> stop_renewing_;

@@ -88,6 +88,44 @@ Version get_version(std::string_view mutation) {
   return read_mutation_header(mutation).value_or(MutationHeader{}).version;
 }
 
+std::string get_partition_prefix(ShardId shard_id, std::string_view mutation) {
+  const MutationHeader header = read_mutation_header(mutation).value_or(MutationHeader{});
+  std::string prefix;
+  storage::append_partition_prefix(prefix, shard_id, header.store_name, header.partition_key);
+  return prefix;
+}
+
+// Removes the mutations above `max_version_micros`. A late write has a lower version than writes that preceded it, so
+// a kept mutation raises the limit of its partition to the versions that were applied before it. The limit stays for a
+// partition with a part of a later batch, which the snapshot omits.
+void remove_later_mutations(backup::IntentRecorder::Recording& recording, ClockMicros max_version_micros) {
+  struct Partition {
+    bool has_later_batch = false;
+    ClockMicros max_applied_micros = 0;
+    ClockMicros max_kept_micros = 0;
+  };
+  std::map<std::string, Partition> partitions;
+  for (const auto& [version, shard_intents] : recording.intents) {
+    if (version.clock_micros <= max_version_micros) continue;
+    for (const auto& [shard_id, intent] : shard_intents) {
+      for (const batch::Part& part : intent.parts)
+        partitions[get_partition_prefix(shard_id, part.mutation)].has_later_batch = true;
+    }
+  }
+  for (auto& [shard_id, mutations] : recording.mutations) {
+    const auto is_later = [&, shard = shard_id](const std::string& mutation) {
+      return get_version(mutation).clock_micros >
+             std::max(max_version_micros, partitions[get_partition_prefix(shard, mutation)].max_kept_micros);
+    };
+    for (const std::string& mutation : mutations) {
+      Partition& partition = partitions[get_partition_prefix(shard_id, mutation)];
+      partition.max_applied_micros = std::max(partition.max_applied_micros, get_version(mutation).clock_micros);
+      if (!partition.has_later_batch && !is_later(mutation)) partition.max_kept_micros = partition.max_applied_micros;
+    }
+    std::erase_if(mutations, is_later);
+  }
+}
+
 absl::Status make_stale_error(const NodeHandles& node) {
   return absl::UnavailableError(
       fmt::format("node {} has no current replica, or reaches no second one", to_underlying(node.config.node_id)));
@@ -169,8 +207,7 @@ absl::Status NodeSnapshot::list_batches(const NodeHandles& node, const SnapshotR
   remove_stale_replicas(node);
   TIDEMARK_ASSIGN_OR_RETURN(recording_, recorder_->take_recording());
   const auto is_later = [&](const Version& version) { return version.clock_micros > request.max_version_micros(); };
-  for (auto& [shard_id, mutations] : recording_.mutations)
-    std::erase_if(mutations, [&](const std::string& mutation) { return is_later(get_version(mutation)); });
+  remove_later_mutations(recording_, request.max_version_micros());
   if (request.has_max_version_micros())
     std::erase_if(recording_.intents, [&](const auto& entry) { return is_later(entry.first); });
   const auto& incomplete_shards = recording_.incomplete_shards;
