@@ -6,14 +6,13 @@ from pathlib import Path
 from support.backups import start_admin_command
 from support.cluster import LocalCluster
 from support.imports import open_migration
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.waiting import wait_until
 
 APPEND = "UPDATE shop.scans SET codes = codes + [7] WHERE k = 1"
 SELECT = "SELECT codes FROM shop.scans WHERE k = 1"
 
 
-@mark_open_bug("K201", is_deterministic=False)
 def test_append_in_flight_does_not_hide_doubled_element(cluster: LocalCluster, tmp_path: Path) -> None:
     with open_migration(cluster, tmp_path / "source", "scans (k int PRIMARY KEY, codes list<int>)") as migration:
         migration.source.execute("INSERT INTO shop.scans (k, codes) VALUES (1, [1])")

@@ -79,6 +79,15 @@ bool has_imported_list(const cql::TableSchema& table, const ImportRow& target) {
   });
 }
 
+bool has_mixed_list_elements(const cql::TableSchema& table, const ImportRow& target) {
+  bool has_imported_element = false;
+  bool has_live_element = false;
+  for (const Cell& cell : list_cells(target)) {
+    if (is_list_cell(table, cell)) (is_import_version(cell.version) ? has_imported_element : has_live_element) = true;
+  }
+  return has_imported_element && has_live_element;
+}
+
 bool align_list_elements(const cql::TableSchema& table, ImportRow& source, const ImportRow& target) {
   std::vector<Cell> live_cells = list_cells(target);
   std::erase_if(live_cells,

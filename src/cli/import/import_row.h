@@ -37,6 +37,9 @@ bool has_list_column(const cql::TableSchema& table);
 // Whether `target` has a list element that the copy wrote, even if a live write has replaced its value since.
 bool has_imported_list(const cql::TableSchema& table, const ImportRow& target);
 
+// Whether `target` has list elements of both an import and live writes, which may be copies of each other.
+bool has_mixed_list_elements(const cql::TableSchema& table, const ImportRow& target);
+
 // An import cannot replace the list elements that live writes have stored in `target`. This removes them from `source`,
 // and gives its other elements new keys around them, so that importing it makes both lists equal. Returns false,
 // without a change, if `source` does not have those elements in that order.

@@ -70,8 +70,10 @@ class TableComparison {
   absl::Status compare_shard(std::atomic<uint64_t>& row_count) {
     Differences differences;
     size_t size_bytes = 0;
+    confirms_equal_rows_ = has_lists_ && mode_ == ComparisonMode::kImportsAgain;
     const auto visit_pair = [&](const ImportRowKey& key, RowPair rows) {
       if (rows.source && key.clustering_key) ++row_count;
+      record_mixed_list(key, rows);
       if (are_same_rows(rows.source, rows.target)) return absl::OkStatus();
       size_bytes += (rows.source ? rows.source->record.size() : 0) + (rows.target ? rows.target->record.size() : 0);
       differences.emplace(key, std::move(rows));
@@ -120,16 +122,23 @@ class TableComparison {
     }
   }
 
+  // A list with a doubled element equals the source's while another append of that value has reached only the source.
+  void record_mixed_list(const ImportRowKey& key, const RowPair& rows) {
+    if (confirms_equal_rows_ && rows.target && has_mixed_list_elements(table_, *rows.target))
+      unconfirmed_keys_.insert(key);
+  }
+
   // Returns those of the nonempty `previous` that still differ.
-  [[nodiscard]] absl::StatusOr<Differences> read_again(const Differences& previous) const {
+  [[nodiscard]] absl::StatusOr<Differences> read_again(const Differences& previous) {
     std::set<std::pair<Token, Token>> ranges;
     for (const auto& [key, rows] : previous) ranges.emplace(key.token, key.token);
     if (ranges.size() > kMaxSeparateTokenCount) ranges = {{ranges.begin()->first, ranges.rbegin()->second}};
     Differences differences;
     for (const auto& [first_token, last_token] : ranges) {
       TIDEMARK_RETURN_IF_ERROR(scan_pairs({first_token, last_token}, [&](const ImportRowKey& key, RowPair rows) {
-        if (previous.contains(key) && !are_same_rows(rows.source, rows.target))
-          differences.emplace(key, std::move(rows));
+        if (!previous.contains(key)) return absl::OkStatus();
+        record_mixed_list(key, rows);
+        if (!are_same_rows(rows.source, rows.target)) differences.emplace(key, std::move(rows));
         return absl::OkStatus();
       }));
     }
@@ -182,6 +191,7 @@ class TableComparison {
   ComparisonMode mode_;
   absl::FunctionRef<void(std::string)> report_row_;
   const bool has_lists_ = has_list_column(table_);
+  bool confirms_equal_rows_ = false;
   ImportRowKeys unconfirmed_keys_;
 };
 

@@ -17,12 +17,13 @@ enum class ComparisonMode : bool {
 
 // Compares the rows of `source` in the shard of `target`, while applications may write to both. Reports a row only if
 // it differs in each of several reads over a few seconds. Adds the source's rows to `row_count`.
-// Returns the rows with lists that it imported again, which a dual write in flight can still make differ.
+// Returns the rows with lists that a dual write in flight can still make differ: those that it imported again, and
+// those with both imported and live elements.
 absl::StatusOr<ImportRowKeys> compare_table(const SourceTable& source, const ImportTarget& target, ComparisonMode mode,
                                             std::atomic<uint64_t>& row_count,
                                             absl::FunctionRef<void(std::string description)> report_row);
 
-// As compare_table, for the rows with `keys`.
+// As compare_table, for the rows with `keys`. Returns only those that it imported again.
 absl::StatusOr<ImportRowKeys> compare_rows(const SourceTable& source, const ImportTarget& target, ComparisonMode mode,
                                            const ImportRowKeys& keys, absl::FunctionRef<void(std::string)> report_row);
 
