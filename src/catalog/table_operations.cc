@@ -156,6 +156,8 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   const KeyspaceOptions& options = keyspace.options();
   edit.max_table_count =
       options.has_max_table_count() ? options.max_table_count() : context.environment.options.default_max_table_count;
+  // The quota may have been lowered below the number of tables before the backup.
+  if (is_restored) edit.max_table_count = UINT32_MAX;
   return edit;
 }
 

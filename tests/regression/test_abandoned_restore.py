@@ -5,12 +5,11 @@ from pathlib import Path
 from support.backups import run_transfer, start_admin_command
 from support.cluster import REPLICATION, LocalCluster
 from support.item_table import run_statement, start_item_cluster, try_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.release_clusters import insert_items
 from support.waiting import wait_until
 
 
-@mark_open_bug("K209")
 def test_opened_keyspace_keeps_its_table_quota(new_cluster: LocalCluster, tmp_path: Path) -> None:
     cluster, directory = new_cluster, tmp_path / "backup"
     start_item_cluster(cluster, wan="reference")

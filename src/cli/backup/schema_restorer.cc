@@ -148,10 +148,7 @@ SchemaRestorer::Phase SchemaRestorer::get_phase(const KeyspaceDescriptor& keyspa
 }
 
 void SchemaRestorer::set_phase(KeyspaceDescriptor& keyspace, Phase phase) const {
-  catalog::KeyspaceOptions& options = *keyspace.mutable_options();
-  set_restore_mark(options, {phase, restore_id_});
-  // The quota may have been lowered below the number of tables.
-  if (phase == Phase::kLoading) options.set_max_table_count(UINT32_MAX);
+  set_restore_mark(*keyspace.mutable_options(), {phase, restore_id_});
 }
 
 absl::Status SchemaRestorer::advance_keyspaces(Phase phase) {

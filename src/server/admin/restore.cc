@@ -95,6 +95,7 @@ absl::Status advance_phase(const catalog::KeyspaceDescriptor& requested, catalog
   if (next_mark.phase == RestorePhase::kNone) next_mark = {RestorePhase::kFinished, restore_id};
   if (phase >= next_mark.phase) return absl::OkStatus();
   set_restore_mark(options, next_mark);
+  // The command of release 0.4 lifts the quota of a loading keyspace.
   if (phase == RestorePhase::kLoading && options.max_table_count() == UINT32_MAX) {
     options.clear_max_table_count();
     if (requested.options().has_max_table_count()) options.set_max_table_count(requested.options().max_table_count());
