@@ -1,5 +1,7 @@
 #include "server/config.h"
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <sched.h>
 
@@ -221,7 +223,14 @@ absl::StatusOr<Config> parse_config(std::string_view text, const std::string& pa
   try {
     document = toml::parse(text);
   } catch (const toml::parse_error& error) {
-    return add_path(path, fmt::format("line {}: {}", error.source().begin.line, error.description()));
+    const size_t line_number = error.source().begin.line;
+    const std::vector<std::string> lines = absl::StrSplit(std::string(text), '\n');
+    const std::string& line = lines[std::clamp<size_t>(line_number, 1, lines.size()) - 1];
+    std::string_view description = error.description();
+    // After its colon, the description can quote the value.
+    if (absl::StrContains(line, "password") || absl::StrContains(line, "token"))
+      description = description.substr(0, description.find(':'));
+    return add_path(path, fmt::format("line {}: {}", line_number, description));
   }
   absl::Status status;
   ConfigTable root(&document, "",

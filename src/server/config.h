@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/synchronized_value.h"
 #include "cluster/address.h"
 #include "cluster/cluster_record.h"
 #include "cluster/rebalance_options.h"
@@ -86,6 +87,9 @@ struct Config {
   TlsConfig tls;
 
   AdminTokens admin_tokens;
+  // Replaces admin_tokens.token in outgoing calls, unless it is empty. NodeSecurity sets it on SIGHUP.
+  std::shared_ptr<SynchronizedValue<std::string>> reloaded_admin_token =
+      std::make_shared<SynchronizedValue<std::string>>(std::string());
 
   std::string path;  // Of the file.
   // The TOML text of each top-level key that is read only at start-up: all but [tls] and [admin].

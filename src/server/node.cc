@@ -177,7 +177,7 @@ absl::Status run_node(const Config& config) {
     node->deposit_shutdown_token();
     spdlog::info("stopped");
   } else {
-    fmt::print(stderr, "error: {}\n", std::string(status.message()));
+    write_standard_error(fmt::format("error: {}\n", std::string(status.message())));
   }
   std::_Exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
 }

@@ -61,7 +61,7 @@ absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::open_runtime(const Con
   auto waiting_endpoint = std::make_unique<WaitingEndpoint>(config, *node->security_);
   TIDEMARK_ASSIGN_OR_RETURN(const StartupPlan plan, plan_startup(config, *waiting_endpoint, stop_signal));
   const cluster::ClusterRecord& record = plan.record;
-  TIDEMARK_RETURN_IF_ERROR(node->open_data_directory(plan));
+  TIDEMARK_RETURN_IF_ERROR(run_interruptible_step([&] { return node->open_data_directory(plan); }));
   // Only a check: until the node is ready, clients get a refused connection and use another node.
   TIDEMARK_RETURN_IF_ERROR(net::open_listening_socket(make_socket_address(config.cql_address)).status());
   TIDEMARK_RETURN_IF_ERROR(node->open_network(record));

@@ -2,12 +2,15 @@
 
 #include <pthread.h>
 #include <sched.h>
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdlib>
 #include <fstream>
+#include <future>
 #include <string>
 #include <vector>
 
@@ -18,6 +21,14 @@ namespace {
 
 // Only wakes the main thread.
 constexpr int kFailureSignal = SIGUSR2;
+constexpr Duration kSignalPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kInterruptedStepTimeout = std::chrono::seconds(5);
+
+bool is_stop_pending() {
+  sigset_t signals{};
+  ::sigpending(&signals);
+  return ::sigismember(&signals, SIGTERM) == 1 || ::sigismember(&signals, SIGINT) == 1;
+}
 
 }  // namespace
 
@@ -48,6 +59,22 @@ std::optional<absl::Status> StopSignal::wait_for_stop(Duration timeout) {
   absl::Status failure = get_failure();
   if (failure.ok() && signal != SIGTERM && signal != SIGINT) return std::nullopt;
   return failure;
+}
+
+absl::Status run_interruptible_step(absl::FunctionRef<absl::Status()> run_step) {
+  std::promise<void> completion;
+  const auto watcher = std::async(std::launch::async, [finished = completion.get_future()] {
+    while (!is_stop_pending()) {
+      if (finished.wait_for(kSignalPollInterval) == std::future_status::ready) return;
+    }
+    if (finished.wait_for(kInterruptedStepTimeout) == std::future_status::ready) return;
+    spdlog::info("stopped during start-up");
+    std::_Exit(EXIT_SUCCESS);
+  });
+  absl::Status status = run_step();
+  completion.set_value();
+  watcher.wait();
+  return status;
 }
 
 size_t raise_descriptor_limit() {

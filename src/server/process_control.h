@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/status.h>
 
 #include <csignal>
@@ -29,6 +30,10 @@ class StopSignal {
   Mutex mutex_;
   absl::Status failure_ ABSL_GUARDED_BY(mutex_);
 };
+
+// Runs a start-up step that can block indefinitely, as on a full disk, and that tolerates a crash. Exits the process if
+// SIGTERM or SIGINT stays pending for 5 s meanwhile. Needs a StopSignal.
+absl::Status run_interruptible_step(absl::FunctionRef<absl::Status()> run_step);
 
 // Raises the limit on open files to the hard limit, and returns it.
 size_t raise_descriptor_limit();

@@ -14,7 +14,6 @@ from support.promises import check_promise, mark_open_bug
 from support.tenants import create_tenant
 
 READ_ONLY_TOKEN = "read-only-token-of-the-test"
-pytestmark = mark_open_bug("K119")
 
 
 @pytest.fixture
@@ -23,6 +22,7 @@ def secured_cluster(new_cluster: LocalCluster) -> LocalCluster:
     return new_cluster
 
 
+@mark_open_bug("K119")
 def test_prepare_of_a_schema_statement_needs_its_permission(secured_cluster: LocalCluster) -> None:
     superuser = secured_cluster.connect_node(0)
     tenant, other_tenant = create_tenant(superuser), create_tenant(superuser)

@@ -18,7 +18,7 @@ from support.faulty_disk import FaultyDisk
 from support.file_damage import VALUE_BYTES, find_rows, flip_byte, wait_until_repaired
 from support.item_table import run_statement, start_item_cluster
 from support.native_client import NativeClient
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.row_writer import make_value
 from support.waiting import wait_until
 
@@ -55,7 +55,6 @@ def is_login_answered(node: Node, credentials: tuple[str, str] | None) -> bool:
     return True
 
 
-@mark_open_bug("K110")
 def test_node_serves_and_stops_while_nobody_reads_its_log(new_cluster: LocalCluster) -> None:
     new_cluster.start(auth=True)
     new_cluster.kill_nodes(0)
@@ -67,7 +66,6 @@ def test_node_serves_and_stops_while_nobody_reads_its_log(new_cluster: LocalClus
         check_promise(terminate_server(server), 0, "exit status")
 
 
-@mark_open_bug("K111")
 def test_node_that_starts_on_a_full_disk_obeys_sigterm(cluster: LocalCluster) -> None:
     cluster.kill_nodes(0)
     disk = FaultyDisk(cluster, 0)
@@ -139,7 +137,6 @@ def test_self_restart_closes_every_admin_connection(new_cluster: LocalCluster) -
         wait_until_repaired(cluster, 0)
 
 
-@mark_open_bug("K118")
 def test_empty_node_joins_with_its_reloaded_token(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     cluster.start(auth=True)

@@ -2,12 +2,12 @@
 
 #include <pthread.h>
 
-#include <atomic>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
+#include <deque>
 #include <thread>
 
 #include "base/status_macros.h"
@@ -25,6 +25,8 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr size_t kMaxConnectionCount = 256;
+// At kMaxConnectionCount, connections that have sent no header for this long are closed.
+constexpr Duration kOverloadHeaderTimeout = std::chrono::milliseconds(500);
 constexpr Duration kTransferTimeout = std::chrono::seconds(10);
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(50);
 // A body above the first size stays in its socket while those of the unanswered requests have reached the second.
@@ -37,7 +39,6 @@ struct ServerState {
   HttpHandler handler;
   BodyLimiter body_limiter;
   const net::TlsContext* tls_context = nullptr;
-  std::atomic<size_t> connection_count = 0;
   size_t body_bytes = 0;  // Used only on the server's thread.
 };
 
@@ -46,10 +47,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Connection(tcp::socket socket, ServerState& state)
       : state_(state),
         tls_context_(get_current_context(state.tls_context)),
-        stream_(std::move(socket), tls_context_ ? &*tls_context_ : nullptr) {
-    ++state_.connection_count;
-  }
-  ~Connection() { --state_.connection_count; }
+        stream_(std::move(socket), tls_context_ ? &*tls_context_ : nullptr) {}
 
   void read_request() {
     parser_.body_limit(kMaxHttpBodyBytes);
@@ -61,8 +59,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
     });
   }
 
+  void close_if_idle() {
+    if (!has_header_ && std::chrono::steady_clock::now() - accept_time_ > kOverloadHeaderTimeout)
+      stream_.get_tcp_stream().close();
+  }
+
  private:
   void read_body(error_code header_error) {
+    has_header_ = true;
     if (header_error) return handle_request(header_error);
     const http::request<http::string_body>& header = parser_.get();
     const std::string target(header.target());
@@ -131,6 +135,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   ServerState& state_;
+  const MonotonicTime accept_time_ = std::chrono::steady_clock::now();
+  bool has_header_ = false;
   std::optional<asio::ssl::context> tls_context_;
   HttpStream stream_;
   asio::steady_timer poll_timer_{stream_.get_executor()};
@@ -161,10 +167,18 @@ class Server final : public HttpServer {
 
  private:
   void accept_connection() {
-    if (state_.connection_count >= kMaxConnectionCount) return accept_later();
+    std::erase_if(connections_, [](const auto& connection) { return connection.expired(); });
+    if (connections_.size() >= kMaxConnectionCount) {
+      for (const auto& entry : connections_) {
+        if (const auto connection = entry.lock()) connection->close_if_idle();
+      }
+      return accept_later();
+    }
     acceptor_.async_accept([this](error_code error, tcp::socket socket) {
       if (error) return accept_later();
-      std::make_shared<Connection>(std::move(socket), state_)->read_request();
+      const auto connection = std::make_shared<Connection>(std::move(socket), state_);
+      connections_.push_back(connection);
+      connection->read_request();
       accept_connection();
     });
   }
@@ -178,6 +192,7 @@ class Server final : public HttpServer {
   asio::io_context io_context_;
   tcp::acceptor acceptor_;
   asio::steady_timer retry_timer_{io_context_};
+  std::deque<std::weak_ptr<Connection>> connections_;
   std::thread thread_;
 };
 

@@ -123,7 +123,8 @@ NodeReport collect_node_report(const NodeHandles& node) {
 }
 
 HttpCredentials get_credentials(const Config& config) {
-  return {.token = config.admin_tokens.token, .ca_file = config.tls.ca_file};
+  const std::string reloaded_token = config.reloaded_admin_token->get_value();
+  return {.token = reloaded_token.empty() ? config.admin_tokens.token : reloaded_token, .ca_file = config.tls.ca_file};
 }
 
 HttpCall make_member_call(const cluster::Member& member, std::string path) {

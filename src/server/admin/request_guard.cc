@@ -4,8 +4,16 @@
 #include <absl/strings/match.h>
 #include <openssl/crypto.h>
 
+#include <algorithm>
+#include <array>
+#include <string_view>
+
 namespace tidemark::server {
 namespace {
+
+constexpr auto kReadOnlyPaths =
+    std::to_array<std::string_view>({"/", "/health", "/ready", "/metrics", "/v1/status", "/v1/rebalance", "/v1/record",
+                                     "/v1/identity", "/v1/node", "/v1/node/history", "/v1/node/activity"});
 
 std::string get_presented_token(const std::string& authorization) {
   std::string value = authorization.substr(authorization.find(' ') + 1);
@@ -35,7 +43,8 @@ std::optional<HttpResponse> check_request(const HttpRequest& request, const Admi
   if (tokens.token.empty()) {
     if (!is_loopback_host(request.host)) return HttpResponse{403, "the Host header must name a loopback address\n"};
   } else if (is_same_token(presented, tokens.read_only_token)) {
-    if (request.method != "GET") return HttpResponse{403, "the read-only token does not permit this request\n"};
+    if (request.method != "GET" || std::ranges::count(kReadOnlyPaths, request.path) == 0)
+      return HttpResponse{403, "the read-only token does not permit this request\n"};
   } else if (!is_same_token(presented, tokens.token) && !is_same_token(presented, tokens.alternate_token) &&
              !is_same_token(presented, member_token)) {
     return HttpResponse{401, "the admin token is missing or wrong\n"};
