@@ -3,7 +3,7 @@
 - **State:** partly fixed
 - **Found by:** a model tester of backup
 - **Test:** `tests/regression/test_imported_lists.py`
-- **Known issue:** An import can succeed yet repeat or lose a list append or removal that reaches the clusters over 10 s apart, or less if one value is appended twice (K201). `tidemark import compare` finds such rows; write their whole lists again.
+- **Known issue:** An import can succeed yet repeat or lose a list append or removal that reaches the clusters over 10 s apart, or less if one value is appended continually. `tidemark import compare` finds such rows; write their whole lists again.
 
 ## Symptom
 
