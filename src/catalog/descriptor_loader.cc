@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/fan_in.h"
-#include "catalog/history_merge.h"
+#include "catalog/register_ancestry.h"
 #include "catalog/table_operations.h"
 #include "catalog/type_usage.h"
 #include "catalog/write_block.h"

@@ -2,11 +2,16 @@
 
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
+#include <google/protobuf/util/message_differencer.h>
 
 #include <bit>
+#include <vector>
 
+#include "catalog/option_merge.h"
 #include "catalog/recovery_ids.h"
+#include "catalog/register_ancestry.h"
 #include "catalog/role_merge.h"
+#include "catalog/type_merge.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -27,20 +32,34 @@ std::string make_recovered_name(const std::string& name, const std::function<boo
   }
 }
 
-// Whether `later` includes all updates of `earlier`. False also if `later` no longer lists that far back.
-bool is_ancestor(const RegisterRecord& earlier, const RegisterRecord& later) {
-  const uint64_t update_id = get_last_update_id(earlier);
-  return earlier.value().empty() || earlier.value() == later.value() ||
-         (update_id != 0 && absl::c_linear_search(later.update_ids(), update_id));
+bool is_equal_message(const google::protobuf::Message& left, const google::protobuf::Message& right) {
+  return google::protobuf::util::MessageDifferencer::Equals(left, right);
 }
 
-bool has_common_update(const RegisterRecord& left, const RegisterRecord& right) {
-  return absl::c_any_of(left.update_ids(),
-                        [&](uint64_t id) { return id != 0 && absl::c_linear_search(right.update_ids(), id); });
+// Returns the table registers of the keyspace.
+std::vector<RegisterKey> list_table_keys(const History& history, const std::string& keyspace_name) {
+  std::vector<RegisterKey> keys;
+  for (auto entry = history.lower_bound({keyspace_name, ""});
+       entry != history.end() && entry->first.partition == keyspace_name; ++entry) {
+    if (has_kind(entry->first.name, DescriptorKind::kTable)) keys.push_back(entry->first);
+  }
+  return keys;
 }
 
-bool is_equal_message(const google::protobuf::MessageLite& left, const google::protobuf::MessageLite& right) {
-  return left.SerializeAsString() == right.SerializeAsString();
+// Returns the first merge's move of the object, or nullopt.
+std::optional<ObjectMove> find_move(const RegisterRecord& record, uint64_t source_id) {
+  const auto found = std::ranges::find(record.moves(), source_id, &ObjectMove::source_id);
+  return found == record.moves().end() ? std::nullopt : std::optional(*found);
+}
+
+void add_store_move(RegisterRecord& record, const StoreName& source, const StoreName& target) {
+  ObjectMove& move = *record.add_moves();
+  move.set_source_id(source.table_id);
+  move.set_source_generation(source.generation);
+  move.set_source_format(source.format);
+  move.set_target_id(target.table_id);
+  move.set_target_generation(target.generation);
+  move.set_recovery_revision(get_recovered_revision(record.revision()));
 }
 
 // Makes `record` a descendant of itself and of `returning`.
@@ -54,73 +73,139 @@ void store_merged_value(RegisterRecord& record, const RegisterRecord& returning,
   record.set_is_counted(std::is_same_v<Descriptor, TableDescriptor> && is_visible(descriptor));
 }
 
-void merge_role(const RegisterKey& key, RegisterRecord& record, const RegisterRecord& returning,
-                MergeEffects& effects) {
-  if (is_ancestor(record, returning)) return record.CopyFrom(returning);
-  effects.notes.insert(describe_key(key) +
-                       " has changed on both sides, and gains no permission from the returning copy.");
-  std::optional<RoleDescriptor> base;
-  if (record.base_update_id() != 0 && absl::c_linear_search(returning.update_ids(), record.base_update_id())) {
-    if (!base.emplace().ParseFromString(record.base_value())) base.reset();
-  }
-  store_merged_value(record, returning,
-                     merge_roles(parse_value<RoleDescriptor>(record), parse_value<RoleDescriptor>(returning), base));
-}
-
 class HistoryMerger {
  public:
   HistoryMerger(History& current, const History& returning, const MovabilityCheck& is_movable, MergeEffects& effects)
-      : current_(current), returning_(returning), is_movable_(is_movable), effects_(effects) {}
+      : current_(current), returning_(returning), is_movable_(is_movable), effects_(effects) {
+    for (const auto& [key, record] : current_) {
+      if (has_kind(key.name, DescriptorKind::kTable))
+        table_keys_[parse_value<TableDescriptor>(record).table_id()] = key;
+    }
+    table_keys_.erase(0);
+  }
 
   // A keyspace precedes its tables.
   void merge_registers() {
-    for (const auto& [key, returning] : returning_) {
+    for (const auto& [returning_key, returning] : returning_) {
+      const RegisterKey key = find_current_key(returning_key, returning);
       RegisterRecord& record = current_[key];
       if (is_ancestor(returning, record)) continue;
-      if (has_kind(key.name, DescriptorKind::kKeyspace)) merge_keyspace(key, record, returning);
-      if (has_kind(key.name, DescriptorKind::kRole)) merge_role(key, record, returning, effects_);
-      if (has_kind(key.name, DescriptorKind::kTable)) merge_table(key, record, returning);
+      const Ancestry ancestry = find_ancestry(key, record, returning);
+      if (!ancestry.is_unchanged) {
+        effects_.conflicts.insert(describe_key(key) + " has too many changes without a time to order the two sides.");
+      }
+      if (has_kind(key.name, DescriptorKind::kKeyspace)) merge_keyspace(key, record, returning, ancestry);
+      if (has_kind(key.name, DescriptorKind::kRole)) merge_role(key, record, returning, ancestry);
+      if (has_kind(key.name, DescriptorKind::kTable)) merge_table(key, record, returning, ancestry);
     }
   }
 
  private:
-  void merge_keyspace(const RegisterKey& key, RegisterRecord& record, const RegisterRecord& returning) {
+  // The merge of another copy may have renamed a table.
+  [[nodiscard]] RegisterKey find_current_key(const RegisterKey& key, const RegisterRecord& returning) const {
+    if (!has_kind(key.name, DescriptorKind::kTable)) return key;
+    const auto found = table_keys_.find(parse_value<TableDescriptor>(returning).table_id());
+    return found == table_keys_.end() ? key : found->second;
+  }
+
+  void merge_role(const RegisterKey& key, RegisterRecord& record, const RegisterRecord& returning,
+                  const Ancestry& ancestry) {
+    if (ancestry.is_unchanged == true) {
+      record = returning;
+      return add_recovery_base(key, record);
+    }
+    const auto role = parse_value<RoleDescriptor>(record);
+    const auto other = parse_value<RoleDescriptor>(returning);
+    const auto base = parse_base<RoleDescriptor>(ancestry);
+    effects_.notes.insert(describe_key(key) +
+                          " has changed on both sides, and gains no permission from the returning copy.");
+    if (!base && is_visible(role) && is_visible(other) && role.password_hash() != other.password_hash())
+      effects_.notes.insert(describe_key(key) + " has the password of the side that altered it last; set it again.");
+    store_merged_value(record, returning, merge_roles(role, other, base));
+  }
+
+  template <typename Descriptor>
+  void merge_alterations(const RegisterKey& key, Descriptor& merged, const Descriptor& other,
+                         const Ancestry& ancestry) {
+    const auto base = parse_base<Descriptor>(ancestry);
+    const auto is_altered = [&](const Descriptor& side) {
+      return !base || !is_equal_message(side.options(), base->options()) ||
+             get_alteration_micros(side) > get_alteration_micros(*base);
+    };
+    if (ancestry.is_unchanged == true || !is_altered(merged)) {
+      *merged.mutable_options() = other.options();
+    } else if (is_altered(other) && !is_equal_message(merged.options(), other.options())) {
+      auto earlier = other.options();
+      auto later = merged.options();
+      if (get_alteration_micros(other) > get_alteration_micros(merged)) earlier.Swap(&later);
+      *merged.mutable_options() = base ? merge_options(base->options(), earlier, later) : later;
+      effects_.notes.insert(describe_key(key) + " has other options on each side; the later ones hold. Check them.");
+    }
+    raise_alteration_micros(merged, other);
+  }
+
+  void merge_keyspace(const RegisterKey& key, RegisterRecord& record, const RegisterRecord& returning,
+                      const Ancestry& ancestry) {
     auto keyspace = parse_value<KeyspaceDescriptor>(record);
     const auto other = parse_value<KeyspaceDescriptor>(returning);
-    const bool is_unchanged = is_ancestor(record, returning);
-    if (!is_visible(keyspace) && is_unchanged) return record.CopyFrom(returning);
-    if (is_visible(keyspace) && !is_visible(other) && has_common_update(record, returning)) {
+    if (!is_visible(keyspace) && ancestry.is_unchanged == true) {
+      record = returning;
+      return add_recovery_base(key, record);
+    }
+    if (is_visible(keyspace) && !is_visible(other) && keyspace.keyspace_id() == other.keyspace_id()) {
       effects_.notes.insert(describe_key(key) + " remains, although the returning copy has dropped it.");
     } else if (is_visible(keyspace) && is_visible(other)) {
-      if (keyspace.keyspace_id() != other.keyspace_id() && has_common_update(record, returning)) {
-        effects_.conflicts.insert(describe_key(key) +
-                                  " was dropped and created again, and may have another owner on each side.");
-      }
-      if (is_unchanged) *keyspace.mutable_options() = other.options();
-      adopted_keyspace_ids_.insert(other.keyspace_id());
-      merge_types(keyspace, other);
+      const bool is_same_keyspace = keyspace.keyspace_id() == other.keyspace_id();
+      if (is_same_keyspace) merge_alterations(key, keyspace, other, ancestry);
+      if (is_same_keyspace || adopt_keyspace(key, record, returning, ancestry))
+        merge_types(keyspace, other, list_used_types(key.partition), effects_.conflicts);
     }
     store_merged_value(record, returning, keyspace);
   }
 
-  // Returns whether `keyspace` has changed. A stored value identifies its fields by their indexes.
-  bool merge_types(KeyspaceDescriptor& keyspace, const KeyspaceDescriptor& other) {
-    bool is_changed = false;
-    auto& types = *keyspace.mutable_user_types();
-    for (const UserType& type : other.user_types()) {
-      const auto found = std::ranges::find(types, type.name(), &UserType::name);
-      UserType& merged = found == types.end() ? *types.Add() : *found;
-      merged.set_name(type.name());
-      const auto [merged_end, other_end] = std::ranges::mismatch(merged.fields(), type.fields(), is_equal_message);
-      if (other_end == type.fields().end()) continue;
-      if (merged_end != merged.fields().end()) {
-        effects_.conflicts.insert(
-            fmt::format("Type {}.{} has different fields on each side.", keyspace.name(), type.name()));
-      }
-      *merged.mutable_fields() = type.fields();
-      is_changed = true;
+  // Whether an earlier keyspace with the name of `keyspace` is known to have been dropped after `time_micros`.
+  [[nodiscard]] bool was_dropped_after(const KeyspaceDescriptor& keyspace, ClockMicros time_micros) const {
+    if (time_micros == 0) return false;
+    const StatementTimes& times = keyspace.statement_times();
+    if (time_micros < times.removal_micros() && times.removal_micros() < times.creation_micros()) return true;
+    return absl::c_any_of(list_table_keys(current_, keyspace.name()), [&](const RegisterKey& key) {
+      const auto table = parse_value<TableDescriptor>(current_.at(key));
+      return table.keyspace_id() != keyspace.keyspace_id() && table.generation_start().clock_micros() > time_micros;
+    });
+  }
+
+  // For two visible keyspaces with different ids. Returns false if the name has been dropped since the recovery.
+  bool adopt_keyspace(const RegisterKey& key, RegisterRecord& record, const RegisterRecord& returning,
+                      const Ancestry& ancestry) {
+    const auto keyspace = parse_value<KeyspaceDescriptor>(record);
+    const auto other = parse_value<KeyspaceDescriptor>(returning);
+    if (const auto move = find_move(record, other.keyspace_id())) return move->target_id() == keyspace.keyspace_id();
+    const auto base = parse_base<KeyspaceDescriptor>(ancestry);
+    if (base && is_visible(*base) && base->keyspace_id() != keyspace.keyspace_id()) return false;
+    if (was_dropped_after(keyspace, other.change_micros())) return false;
+    const bool may_have_common_update =
+        has_common_update(record, returning) ||
+        std::max(record.update_ids_size(), returning.update_ids_size()) >= kMaxUpdateIdCount;
+    // A name that is new on this side has had no DROP.
+    if (!base && ancestry.is_unchanged != true && may_have_common_update && get_alteration_micros(keyspace) != 0) {
+      effects_.conflicts.insert(describe_key(key) + " may have been dropped and created again on either side.");
     }
-    return is_changed;
+    ObjectMove& move = *record.add_moves();
+    move.set_source_id(other.keyspace_id());
+    move.set_target_id(keyspace.keyspace_id());
+    return true;
+  }
+
+  // Returns the types of the keyspace's returning tables, except of those that have been dropped since.
+  [[nodiscard]] TypeNames list_used_types(const std::string& keyspace_name) const {
+    TypeNames names;
+    for (const RegisterKey& key : list_table_keys(returning_, keyspace_name)) {
+      const auto table = parse_value<TableDescriptor>(returning_.at(key));
+      const auto found = table_keys_.find(table.table_id());
+      if (found == table_keys_.end() || is_visible(parse_value<TableDescriptor>(current_.at(found->second))))
+        add_type_names(table, names);
+    }
+    return names;
   }
 
   // Makes `table` a table of the merged keyspace. Returns false if its own keyspace has since been dropped.
@@ -128,42 +213,97 @@ class HistoryMerger {
     const RegisterKey key = make_descriptor_key(DescriptorKind::kKeyspace, table.keyspace_name());
     const auto record = current_.find(key);
     if (record == current_.end()) return false;
-    auto keyspace = parse_value<KeyspaceDescriptor>(record->second);
-    if (!is_expected_keyspace(keyspace, table.keyspace_id()) && !adopted_keyspace_ids_.contains(table.keyspace_id()))
-      return false;
+    const auto keyspace = parse_value<KeyspaceDescriptor>(record->second);
+    if (!is_expected_keyspace(keyspace, table.keyspace_id())) {
+      const std::optional<ObjectMove> move = find_move(record->second, table.keyspace_id());
+      if (!move || !is_expected_keyspace(keyspace, move->target_id())) return false;
+      effects_.adoptions.insert({key.partition, move->source_id(), move->target_id()});
+    }
     table.set_keyspace_id(keyspace.keyspace_id());
     table.clear_write_block();
-    const auto uses_type = [](const Attribute& attribute) { return !attribute.user_type_names().empty(); };
+    TypeNames type_names;
+    add_type_names(table, type_names);
     const auto returning = returning_.find(key);
-    if (returning != returning_.end() && absl::c_any_of(table.attributes(), uses_type) &&
-        merge_types(keyspace, parse_value<KeyspaceDescriptor>(returning->second))) {
-      store_merged_value(record->second, returning->second, keyspace);
-    }
+    if (returning == returning_.end() || type_names.empty()) return true;
+    KeyspaceDescriptor merged = keyspace;
+    merge_types(merged, parse_value<KeyspaceDescriptor>(returning->second), type_names, effects_.conflicts);
+    if (!is_equal_message(merged, keyspace)) store_merged_value(record->second, returning->second, merged);
     return true;
   }
 
-  void merge_table(const RegisterKey& key, RegisterRecord& record, const RegisterRecord& returning) {
+  // Whether the current side has had `other`, or the table that received its rows, and has removed it.
+  static bool is_removed_table(const RegisterRecord& record, const TableDescriptor& other,
+                               const std::optional<TableDescriptor>& base) {
+    const auto table = parse_value<TableDescriptor>(record);
+    if (table.table_id() == other.table_id()) return !is_visible(table);
+    if (const std::optional<ObjectMove> move = find_move(record, other.table_id())) {
+      return !is_visible(table) || move->target_id() != table.table_id() ||
+             move->target_generation() != get_final_store_name(table).generation;
+    }
+    return base && base->table_id() == other.table_id();
+  }
+
+  void merge_table(const RegisterKey& key, RegisterRecord& record, const RegisterRecord& returning,
+                   const Ancestry& ancestry) {
     auto table = parse_value<TableDescriptor>(record);
     auto other = parse_value<TableDescriptor>(returning);
-    const bool is_unchanged = is_ancestor(record, returning);
-    const bool is_same_table = table.table_id() == other.table_id();
-    if (is_visible(other) && ((is_same_table && !is_visible(table)) || !adopt_table(other))) {
+    const auto base = parse_base<TableDescriptor>(ancestry);
+    const bool is_unchanged = ancestry.is_unchanged == true;
+    if (is_visible(other) && (is_removed_table(record, other, base) || !adopt_table(other))) {
       effects_.obsolete_stores.insert(get_store_name(other));
+      note_deleted_rows(key);
       other.set_state(OBJECT_STATE_DROPPING);
     }
-    if (!is_visible(table) && is_unchanged) {
-      table = other;
-    } else if (is_visible(other) && is_same_table) {
-      if (is_unchanged) *table.mutable_options() = other.options();
+    if (!is_visible(table) && is_unchanged) return insert_table(key, returning, other);
+    if (is_visible(other) && table.table_id() == other.table_id()) {
+      merge_alterations(key, table, other, ancestry);
       merge_attributes(key, table, other);
-      if (other.generation() < table.generation()) effects_.obsolete_stores.insert(get_store_name(other));
-      if (other.generation() > table.generation()) effects_.store_moves[get_store_name(other)] = get_store_name(table);
-    } else if (is_visible(other) && !is_unchanged && can_move_rows(other, table)) {
-      effects_.store_moves[get_store_name(other)] = get_store_name(table);
+      merge_generations(key, record, other, base);
+    } else if (is_visible(other) &&
+               (find_move(record, other.table_id()) || (!is_unchanged && can_move_rows(other, table)))) {
+      merge_attributes(key, table, other);
+      add_store_move(record, get_store_name(other), get_store_name(table));
+      if (!is_equal_message(table.options(), other.options()))
+        effects_.notes.insert(describe_key(key) + " was created again with other options, which it keeps.");
     } else if (is_visible(other)) {
       rename_table(key, returning, other);
     }
     store_merged_value(record, returning, table);
+  }
+
+  // The returning value is the base for a further returning copy.
+  void insert_table(const RegisterKey& key, const RegisterRecord& returning, const TableDescriptor& table) {
+    RegisterRecord& record = current_[key];
+    *record.mutable_update_ids() = returning.update_ids();
+    record.set_value(table.SerializeAsString());
+    add_recovery_base(key, record);
+    store_merged_value(record, returning, table);
+  }
+
+  void note_deleted_rows(const RegisterKey& key) {
+    effects_.notes.insert(describe_key(key) + " was truncated or dropped since, so its returning rows stay deleted.");
+  }
+
+  // Both sides may have used the same generations, so only `base` shows whether the current one has truncated.
+  void merge_generations(const RegisterKey& key, RegisterRecord& record, const TableDescriptor& other,
+                         const std::optional<TableDescriptor>& base) {
+    const auto table = parse_value<TableDescriptor>(record);
+    const StoreName source = get_store_name(other);
+    const StoreName target = get_final_store_name(table);
+    if (source.generation < target.generation) {
+      effects_.obsolete_stores.insert(source);
+      note_deleted_rows(key);
+    } else if (base && get_final_store_name(*base).generation < target.generation &&
+               base->table_id() == target.table_id) {
+      effects_.truncated_stores.insert(source);
+      add_store_move(record, source, {.table_id = target.table_id});
+      note_deleted_rows(key);
+    } else if (!base && find_generation_start(table).value_or(0) >
+                            std::max(find_generation_start(other).value_or(0), other.change_micros())) {
+      effects_.conflicts.insert(describe_key(key) + " may have been truncated on both sides.");
+    } else if (source.generation > target.generation) {
+      add_store_move(record, source, target);
+    }
   }
 
   // Whether both sides have created the same table, and `target` is the first generation of its name.
@@ -189,7 +329,7 @@ class HistoryMerger {
     table.set_name(make_recovered_name(table.name(), [&](const std::string& name) {
       return current_.contains(make_key(name)) || returning_.contains(make_key(name));
     }));
-    store_merged_value(current_[make_key(table.name())], returning, table);
+    insert_table(make_key(table.name()), returning, table);
     effects_.notes.insert(
         fmt::format("{} of the returning copy is another table, and becomes {}.", describe_key(key), table.name()));
   }
@@ -223,7 +363,7 @@ class HistoryMerger {
   const History& returning_;
   const MovabilityCheck& is_movable_;
   MergeEffects& effects_;
-  std::set<uint64_t> adopted_keyspace_ids_;  // Of `returning_`; their tables join the keyspace of the same name.
+  std::map<uint64_t, RegisterKey> table_keys_;  // Of `current_` before the merge, by table id.
 };
 
 }  // namespace
@@ -233,10 +373,11 @@ void merge_history(History& current, const History& returning, const MovabilityC
   HistoryMerger(current, returning, is_movable, effects).merge_registers();
 }
 
-uint64_t get_last_update_id(const RegisterRecord& record) {
-  const auto& ids = record.update_ids();
-  const auto found = std::find_if(ids.rbegin(), ids.rend(), [](uint64_t id) { return id != 0; });
-  return found == ids.rend() ? 0 : *found;
+StoreName get_final_store_name(const TableDescriptor& table) {
+  StoreName store = get_store_name(table);
+  if (table.state() == OBJECT_STATE_TRUNCATING)
+    store.generation = std::max(store.generation + 1, table.next_generation_start().generation());
+  return store;
 }
 
 }  // namespace tidemark::catalog

@@ -13,6 +13,9 @@ inline constexpr uint32_t kFirstDerivedId = uint32_t{1} << 16;
 // Returns the revision that the recovery `recovery_generation` gives a shard's descriptors. It exceeds `max_revision`.
 uint64_t compute_recovered_revision(uint64_t recovery_generation, uint64_t max_revision);
 
+// Returns the revision that the last recovery before `revision` assigned, or zero.
+uint64_t get_recovered_revision(uint64_t revision);
+
 // Returns the generation that follows a truncation. A nonzero `keyspace_revision` requires format 4.
 uint32_t compute_next_generation(uint32_t generation, uint64_t keyspace_revision);
 

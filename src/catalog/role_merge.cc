@@ -5,6 +5,7 @@
 #include <map>
 
 #include "catalog/descriptor_records.h"
+#include "catalog/option_merge.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -29,13 +30,21 @@ RoleDescriptor merge_roles(const RoleDescriptor& current, const RoleDescriptor& 
   if (!is_visible(current) || current.role_id() != (base ? *base : returning).role_id()) return current;
   if (!is_visible(returning)) return returning;
   RoleDescriptor merged = current;
-  const bool is_returning_later = returning.change_micros() > current.change_micros();
-  if (base ? make_base_role(current).password_hash() == base->password_hash() : is_returning_later) {
+  // The returning ALTER is the later one also if `current` has received an earlier one from another returning copy.
+  const bool is_returning_later = get_alteration_micros(returning) > get_alteration_micros(current);
+  const auto takes_returning = [&](const auto& is_base_value) {
+    return base ? is_base_value(current) || (is_returning_later && !is_base_value(returning)) : is_returning_later;
+  };
+  if (takes_returning(
+          [&](const RoleDescriptor& role) { return make_base_role(role).password_hash() == base->password_hash(); })) {
     merged.set_password_hash(returning.password_hash());
   }
-  if (base ? current.quotas().SerializeAsString() == base->quotas().SerializeAsString() : is_returning_later) {
+  if (takes_returning([&](const RoleDescriptor& role) {
+        return role.quotas().SerializeAsString() == base->quotas().SerializeAsString();
+      })) {
     *merged.mutable_quotas() = returning.quotas();
   }
+  raise_alteration_micros(merged, returning);
   // `current` may have revoked what only `returning` has granted, which leaves no trace in its value.
   const auto merge_bits = [&](uint32_t current_bits, uint32_t returning_bits, uint32_t base_bits) {
     const uint32_t added_bits = base ? current_bits & ~base_bits : 0;

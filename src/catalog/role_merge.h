@@ -6,7 +6,7 @@
 
 namespace tidemark::catalog {
 
-// Returns the form of `role` that RegisterRecord.base_value holds.
+// Returns the form of `role` that a RecoveryBase holds.
 RoleDescriptor make_base_role(RoleDescriptor role);
 
 // Adds to `current` the restrictions that `returning` has made since `base`, and its password and quotas unless

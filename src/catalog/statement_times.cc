@@ -95,4 +95,13 @@ Duration record_statement(const Ordering& ordering, StatementTimes& times) {
   return raise_times(addition_micros, removal_micros, find_or_add_subject(ordering.subject_id, times));
 }
 
+void record_replacement(uint64_t subject_id, ClockMicros start_micros, StatementTimes& times) {
+  raise_times(start_micros, start_micros, find_or_add_subject(subject_id, times));
+}
+
+ClockMicros get_removal_micros(const StatementTimes& times, uint64_t subject_id) {
+  const auto subject = std::ranges::find(times.subjects(), subject_id, &SubjectTimes::subject_id);
+  return std::max(times.removal_micros(), subject == times.subjects().end() ? 0 : subject->removal_micros());
+}
+
 }  // namespace tidemark::catalog

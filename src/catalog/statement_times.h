@@ -47,4 +47,10 @@ StatementTimes complete_statement_times(StatementTimes times, ClockMicros change
 // Adds the statement's start to `times`, and returns how far that advanced them.
 Duration record_statement(const Ordering& ordering, StatementTimes& times);
 
+// Adds a replacement of `subject_id` that started at `start_micros` to `times`.
+void record_replacement(uint64_t subject_id, ClockMicros start_micros, StatementTimes& times);
+
+// Returns the latest start of a removal or replacement that may have concerned `subject_id`.
+ClockMicros get_removal_micros(const StatementTimes& times, uint64_t subject_id);
+
 }  // namespace tidemark::catalog

@@ -90,7 +90,13 @@ Callback<absl::Status> JournaledStore::journal_chunk(ShardId shard_id, std::stri
 
 void JournaledStore::clear_shard(ShardId shard_id) {
   notify_observers([&](StoreObserver& observer) { observer.handle_bulk_change(shard_id); });
+  journal_.record_shard_removal(shard_id);
   store_.clear_shard(shard_id);
+}
+
+void JournaledStore::remove_fence(ShardId shard_id, const StoreName& store_name) {
+  journal_.record_fence_removal(store_name, shard_id);
+  store_.remove_fence(shard_id, store_name);
 }
 
 void JournaledStore::wait_for_flush(FlushUrgency urgency, Task on_flushed) {

@@ -31,6 +31,7 @@ class JournaledStore final : public storage::StoreHandle {
   ApplyResult apply_mutation(ShardId shard_id, std::string_view mutation) override;
   void import_chunk(ShardId shard_id, std::string data, Callback<absl::Status> on_done) override;
   void clear_shard(ShardId shard_id) override;
+  void remove_fence(ShardId shard_id, const StoreName& store_name) override;
   void stage_chunk(ShardId shard_id, ImportId import_id, std::string data, Callback<absl::Status> on_done) override;
   void wait_for_flush(FlushUrgency urgency, Task on_flushed) override;
   // Checks the parts of a batch's intent, since they cannot be refused once the batch has committed.
@@ -60,9 +61,6 @@ class JournaledStore final : public storage::StoreHandle {
   [[nodiscard]] bool may_lack_fences(ShardId shard_id) const override { return store_.may_lack_fences(shard_id); }
   [[nodiscard]] bool is_shard_damaged(ShardId shard_id) const override { return store_.is_shard_damaged(shard_id); }
   void accept_damage(ShardId shard_id, Task on_done) override { store_.accept_damage(shard_id, std::move(on_done)); }
-  void remove_fence(ShardId shard_id, const StoreName& store_name) override {
-    store_.remove_fence(shard_id, store_name);
-  }
   storage::DamageRepair& get_damage_repair() override { return store_.get_damage_repair(); }
   bool is_store_fenced(ShardId shard_id, const StoreName& store_name) override {
     return store_.is_store_fenced(shard_id, store_name);

@@ -80,10 +80,29 @@ bool LifecycleJournal::record_drop_intent(const StoreName& store_name, ShardId s
 void LifecycleJournal::record_reclaimed(const StoreName& store_name, ShardId shard_id) {
   const MutexLock lock(state_mutex_);
   StoreState& state = change_state(store_name);
-  TIDEMARK_CHECK((state.drop_intent_shards | state.reclaimed_shards)[to_underlying(shard_id)],
-                 "store {} has no drop_intent in shard {}", format_store_name(store_name), to_underlying(shard_id));
+  if (!state.drop_intent_shards[to_underlying(shard_id)]) return;  // A repeated drop has closed the intent.
   state.drop_intent_shards.reset(to_underlying(shard_id));
   state.reclaimed_shards.set(to_underlying(shard_id));
+}
+
+void LifecycleJournal::record_fence_removal(const StoreName& store_name, ShardId shard_id) {
+  const MutexLock lock(state_mutex_);
+  if (states_.contains(store_name)) change_state(store_name).reclaimed_shards.reset(to_underlying(shard_id));
+}
+
+void LifecycleJournal::record_shard_removal(ShardId shard_id) {
+  constexpr size_t kStoresPerLock = 1024;
+  for (StoreName next_name;;) {
+    const MutexLock lock(state_mutex_);
+    auto entry = states_.lower_bound(next_name);
+    for (size_t count = 0; entry != states_.end() && count < kStoresPerLock; ++entry, ++count) {
+      if (!entry->second.reclaimed_shards[to_underlying(shard_id)]) continue;
+      entry->second.reclaimed_shards.reset(to_underlying(shard_id));
+      changed_stores_.insert(entry->first);
+    }
+    if (entry == states_.end()) return;
+    next_name = entry->first;
+  }
 }
 
 void LifecycleJournal::record_quarantine(const StoreName& store_name) {

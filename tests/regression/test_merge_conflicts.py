@@ -37,11 +37,23 @@ def test_columns_with_one_id_stop_merge_until_table_is_dropped(new_cluster: Loca
     check_promise(count_items(cluster, 0, "further"), 100, "merged rows")
 
 
+def test_unused_type_gets_fields_of_both_sides(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    start_item_cluster(cluster)
+    run_statement(cluster, 1, "CREATE TYPE IF NOT EXISTS app.address (city text)")
+    addition = "ALTER TYPE app.address ADD IF NOT EXISTS %s text"
+    run_on_both_sides(cluster, addition % "street", addition % "country")
+    result = try_recover(cluster)
+    assert result.returncode == 0 or "Type app.address has different fields" in result.stdout
+    check_promise(result.returncode, 0, "exit status of the merge")
+
+
 @mark_open_bug("K79")
 def test_type_fields_added_on_both_sides_are_merged(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster)
     run_statement(cluster, 1, "CREATE TYPE IF NOT EXISTS app.address (city text)")
+    run_statement(cluster, 1, "ALTER TABLE app.items ADD IF NOT EXISTS home frozen<address>")
     addition = "ALTER TYPE app.address ADD IF NOT EXISTS %s text"
     run_on_both_sides(cluster, addition % "street", addition % "country")
     result = try_recover(cluster)

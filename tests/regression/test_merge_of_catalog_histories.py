@@ -1,59 +1,27 @@
 """A merge combines the schemas, roles and rows of both sides as docs/recovery.md says (RECOVER.3, P8.1, P11.1)."""
 
-from collections.abc import Sequence
-from pathlib import Path
-
 from support.cluster import LocalCluster
 from support.item_table import make_insert, make_select, run_statement, start_item_cluster, try_statement
-from support.promises import check_promise, mark_open_bug
-from support.recovery_accidents import (
-    INTACT_INDEXES,
-    connect_client,
-    find_name,
-    get_access,
-    merge_returning_node,
-    poll_result,
-    recover_after_two_lost_disks,
-    recover_cluster,
-    recover_from_lagging_node,
-    run_concurrently,
-    stop_lagging_node,
+from support.merged_histories import (
+    CREATE_ORDERS,
+    CREATE_ROLE,
+    INSERT_ORDER,
+    fork_histories,
+    merge_histories,
 )
-from support.stamped_statements import CREATE_KEYSPACE, run_statements
-from support.waiting import wait_until
+from support.promises import check_promise
+from support.recovery_accidents import (
+    get_access,
+    recover_cluster,
+    start_returning_node,
+    try_recover,
+)
+from support.stamped_statements import CREATE_KEYSPACE
 
 # A descriptor lists its last 64 updates.
 LONG_HISTORY_UPDATE_COUNT = 66
-CREATE_ROLE = "CREATE ROLE IF NOT EXISTS %s WITH PASSWORD = 'old-password' AND LOGIN = true"
-CREATE_ORDERS = "CREATE TABLE IF NOT EXISTS %s.orders (id int PRIMARY KEY)"
-INSERT_ORDER = "INSERT INTO %s.orders (id) VALUES (%d)"
 
 
-def run_sequentially(cluster: LocalCluster, index: int, statements: Sequence[str]) -> None:
-    with connect_client(cluster, index) as client:
-        for statement in statements:
-            run_statements(client, statement)
-
-
-def merge_histories(cluster: LocalCluster, common: Sequence[str], lost: Sequence[str], later: Sequence[str]) -> None:
-    """Runs `common` on all replicas, `lost` without node 0, and `later` between the recovery and the merge."""
-    run_sequentially(cluster, 1, common)
-    stop_lagging_node(cluster)
-    run_sequentially(cluster, 1, lost)
-    recover_from_lagging_node(cluster)
-    run_sequentially(cluster, 0, later)
-    merge_returning_node(cluster)
-
-
-def check_verify_passes(cluster: LocalCluster) -> None:
-    def run_verify() -> str:
-        result = cluster.run_admin("verify", check=False)
-        return result.stdout + result.stderr if result.returncode != 0 else ""
-
-    check_promise(poll_result(run_verify, "", timeout_seconds=10), "", "problems that verify reports")
-
-
-@mark_open_bug("K211")
 def test_keyspace_with_reused_name_and_long_history_is_merged(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster)
     types = [f"CREATE TYPE IF NOT EXISTS shop.type{number} (value int)" for number in range(LONG_HISTORY_UPDATE_COUNT)]
@@ -66,7 +34,6 @@ def test_keyspace_with_reused_name_and_long_history_is_merged(new_cluster: Local
     check_promise(try_statement(new_cluster, 0, "SELECT id FROM shop.orders", retry_seconds=5), [(1,)], "merged rows")
 
 
-@mark_open_bug("K211")
 def test_role_with_long_history_keeps_later_password(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, auth=True)
     changes = ["GRANT MODIFY ON KEYSPACE app TO clerk", "REVOKE MODIFY ON KEYSPACE app FROM clerk"]
@@ -80,21 +47,25 @@ def test_role_with_long_history_keeps_later_password(new_cluster: LocalCluster) 
     check_promise(access, ["login refused", "allowed"], "access with the old and the new password")
 
 
-@mark_open_bug("K212")
 def test_keyspaces_of_two_tenants_with_one_name_stay_isolated(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, auth=True)
     grant = "GRANT ALL ON KEYSPACE shop TO %s"
-    merge_histories(
+    fork_histories(
         new_cluster,
         common=[CREATE_ROLE % "first_tenant", CREATE_ROLE % "second_tenant"],
         lost=[CREATE_KEYSPACE % "shop", grant % "first_tenant", CREATE_ORDERS % "shop", INSERT_ORDER % ("shop", 1)],
         later=[CREATE_KEYSPACE % "shop", grant % "second_tenant"],
     )
+    start_returning_node(new_cluster)
+    result = try_recover(new_cluster)
+    check_promise((result.returncode, "role second_tenant would gain" in result.stdout), (1, True), "the refusal")
+    run_statement(new_cluster, 0, "REVOKE ALL ON KEYSPACE shop FROM second_tenant")
+    recover_cluster(new_cluster)
+    check_promise(run_statement(new_cluster, 0, "SELECT id FROM shop.orders"), [(1,)], "merged rows")
     access = get_access(new_cluster, 0, ("second_tenant", "old-password"), "SELECT id FROM shop.orders")
     check_promise(access, "unauthorized", "access to the first tenant's table")
 
 
-@mark_open_bug("K213")
 def test_removed_default_ttl_stays_removed(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster)
     merge_histories(
@@ -107,84 +78,35 @@ def test_removed_default_ttl_stays_removed(new_cluster: LocalCluster) -> None:
     check_promise(run_statement(new_cluster, 0, "SELECT TTL(value) FROM app.items"), [(None,)], "TTL of a new row")
 
 
-@mark_open_bug("K214")
-def test_rows_stay_truncated_before_format_4(new_cluster: LocalCluster) -> None:
-    start_item_cluster(new_cluster, config={"cluster.initial_format": 3})
-    truncation = "TRUNCATE app.items"
-    merge_histories(new_cluster, common=[], lost=[truncation, make_insert(1, "truncated")], later=[truncation])
-    check_promise(run_statement(new_cluster, 0, make_select(1)), [], "the row that precedes the second TRUNCATE")
-
-
-def recover_from_old_image(cluster: LocalCluster, directory: Path, first: Sequence[str], second: Sequence[str]) -> None:
-    """Afterwards only node 1 and `directory`/volume hold the statements of `first`, and only the latter `second`."""
-    stop_lagging_node(cluster)
-    cluster.copy_disk(0, directory / "image")
-    cluster.restart_nodes(0)
-    run_sequentially(cluster, 0, first)
-    cluster.verify_replicas()
-    cluster.kill_nodes(1)
-    run_sequentially(cluster, 0, second)
-    cluster.kill_nodes(0, 2)
-    cluster.copy_disk(2, directory / "volume")
-    cluster.restore_disk(0, directory / "image")
-    recover_from_lagging_node(cluster)
-
-
-def merge_returning_volume(cluster: LocalCluster, directory: Path) -> None:
-    cluster.restore_disk(2, directory / "volume")
-    log_file = cluster.nodes[2].log_file
-    log_size = log_file.stat().st_size
-    cluster.restart_nodes(2, wait=False)
-    wait_until(lambda: b"to=outdated" in log_file.read_bytes()[log_size:], "node 2 knows of the recovery")
-    recover_cluster(cluster)
-    cluster.wait_until_serving()
-
-
-@mark_open_bug("K215")
-def test_second_returning_copy_adds_rows_to_recreated_table(new_cluster: LocalCluster, tmp_path: Path) -> None:
-    cluster = new_cluster
-    creation = CREATE_ORDERS % "app"
-    start_item_cluster(cluster)
-    recover_from_old_image(cluster, tmp_path, [creation, INSERT_ORDER % ("app", 1)], [INSERT_ORDER % ("app", 2)])
-    run_sequentially(cluster, 0, [creation, INSERT_ORDER % ("app", 3)])
-    merge_returning_node(cluster)
-    merge_returning_volume(cluster, tmp_path)
-    check_promise(sorted(run_statement(cluster, 0, "SELECT id FROM app.orders")), [(1,), (2,), (3,)], "merged rows")
-
-
-@mark_open_bug("K215")
-def test_two_returning_copies_keep_column_of_recreated_table(new_cluster: LocalCluster, tmp_path: Path) -> None:
-    cluster = new_cluster
-    creation = CREATE_ORDERS % "app"
-    second = ["ALTER TABLE app.orders ADD IF NOT EXISTS total int", "INSERT INTO app.orders (id, total) VALUES (2, 22)"]
-    start_item_cluster(cluster)
-    recover_from_old_image(cluster, tmp_path, [creation], second)
-    run_statement(cluster, 0, creation)
-    cluster.kill_nodes(2)
-    cluster.restart_nodes(1, wait=False)
-    merge_returning_volume(cluster, tmp_path)
-    tables = run_statement(cluster, 0, "SELECT table_name FROM system_schema.tables WHERE keyspace_name = 'app'")
-    rows = [row for (table,) in tables for row in run_statement(cluster, 0, f"SELECT * FROM app.{table}")]
-    check_promise(rows, [(2, 22)], "rows of all tables")
-
-
-@mark_open_bug("K216")
-def test_verify_passes_after_merge_undoes_truncate(new_cluster: LocalCluster) -> None:
-    start_item_cluster(new_cluster)
+def test_keyspace_that_one_tenant_created_again_is_merged(new_cluster: LocalCluster) -> None:
+    start_item_cluster(new_cluster, auth=True)
+    creation = [CREATE_KEYSPACE % "shop", "GRANT ALL ON KEYSPACE shop TO tenant"]
     merge_histories(
-        new_cluster, common=[make_insert(1, "a")], lost=["TRUNCATE app.items", make_insert(2, "b")], later=[]
+        new_cluster,
+        common=[CREATE_ROLE % "tenant", CREATE_KEYSPACE % "shop", "DROP KEYSPACE IF EXISTS shop"],
+        lost=[*creation, CREATE_ORDERS % "shop", INSERT_ORDER % ("shop", 1)],
+        later=creation,
     )
-    check_verify_passes(new_cluster)
+    select = "SELECT id FROM shop.orders"
+    check_promise(run_statement(new_cluster, 0, select), [(1,)], "merged rows")
+    check_promise(get_access(new_cluster, 0, ("tenant", "old-password"), select), "allowed", "the tenant's access")
 
 
-@mark_open_bug("K216")
-def test_verify_passes_after_recovery_loses_fences(new_cluster: LocalCluster) -> None:
-    cluster = new_cluster
-    cluster.start(node_count=6, loop_count=1, memory_mib=256)
-    keyspace = find_name(cluster, "acme", INTACT_INDEXES)
-    run_sequentially(cluster, 3, [CREATE_KEYSPACE % keyspace, CREATE_ORDERS % keyspace])
-    run_concurrently(cluster, 3, [INSERT_ORDER % (keyspace, key) for key in range(40)])
-    stop_lagging_node(cluster)
-    run_statement(cluster, 3, f"TRUNCATE {keyspace}.orders")
-    recover_after_two_lost_disks(cluster)
-    check_verify_passes(cluster)
+def test_options_and_types_keep_the_changes_of_both_sides(new_cluster: LocalCluster) -> None:
+    start_item_cluster(new_cluster)
+    set_ttl = "ALTER TABLE app.%s WITH default_time_to_live = %d"
+    create_type = "CREATE TYPE IF NOT EXISTS app.%s (value int)"
+    merge_histories(
+        new_cluster,
+        common=[CREATE_ORDERS % "app", set_ttl % ("items", 1000), set_ttl % ("orders", 0), create_type % "dropped"],
+        lost=[set_ttl % ("items", 0), set_ttl % ("orders", 1000), create_type % "added"],
+        later=[
+            "ALTER TABLE app.items WITH comment = 'later'",
+            set_ttl % ("orders", 0),
+            "DROP TYPE IF EXISTS app.dropped",
+        ],
+    )
+    select = "SELECT %s FROM system_schema.%s WHERE keyspace_name = 'app'"
+    options = run_statement(new_cluster, 0, select % ("table_name, default_time_to_live, comment", "tables"))
+    check_promise(options, [("items", 0, "later"), ("orders", 0, "")], "options by table")
+    check_promise(run_statement(new_cluster, 0, select % ("type_name", "types")), [("added",)], "types")

@@ -53,7 +53,7 @@ class SchemaAccidentScenario {
     catalog::RoleDescriptor role;
     role.set_name(kRole);
     run_statement([&](auto on_done) { get_catalog().create_role(role, Conditional::kYes, std::move(on_done)); });
-    const Changes common_changes = run_statements();
+    run_statements();
     check_convergence(cluster_);
     survivor.crash_node(/*loses_power=*/false);
     simulator_.run_for(seconds(3));
@@ -74,12 +74,7 @@ class SchemaAccidentScenario {
     const Changes later_changes = run_statements();
     const Rows later_rows = read_tables();
 
-    if (!merge_returning_node()) {
-      if (common_changes.has_dropped_keyspace || lost_changes.has_dropped_keyspace ||
-          later_changes.has_dropped_keyspace)
-        return check_rows(later_rows, read_tables(), false);
-      throw Violation("the merge is refused without a cause");
-    }
+    if (!merge_returning_node()) throw Violation("the merge is refused without a cause");
     const Rows merged_rows = read_tables();
     check_rows(later_rows, merged_rows, /*may_be_renamed=*/false);
     Rows remaining_rows = lost_rows;
@@ -92,6 +87,8 @@ class SchemaAccidentScenario {
       if (!later_rows.contains(name) || merged_rows.at(name) != later_rows.at(name))
         throw Violation("the merge undoes a TRUNCATE or DROP of {}", name);
     }
+    if (later_changes.has_dropped_keyspace && merged_rows != later_rows)
+      throw Violation("the merge undoes a DROP KEYSPACE");
     check_role(lost_changes, later_changes);
     check_truncations(merged_rows);
   }

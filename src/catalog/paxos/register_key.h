@@ -8,6 +8,8 @@
 
 namespace tidemark::catalog {
 
+inline constexpr int kMaxUpdateIdCount = 64;  // Of RegisterRecord.update_ids.
+
 // Names a replicated register. Both members are nonempty. The partition selects the shard. Names that start with "k",
 // "r" or "t" belong to the catalog.
 struct RegisterKey {

@@ -19,7 +19,6 @@ namespace {
 
 using replication::ReadLevel;
 
-constexpr int kMaxUpdateIdCount = 64;
 // The margin above the limit of a definition is for the fields that drops, truncations and restores add.
 constexpr size_t kMaxValueBytes = (size_t{1} << 20) + (size_t{16} << 10);
 

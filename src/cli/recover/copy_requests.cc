@@ -31,17 +31,13 @@ bool merges_copies(const ShardPlans& plans) {
 
 absl::StatusOr<server::CatalogPlan> survey_catalog(const ClusterSurvey& survey, ShardPlans& plans) {
   if (!merges_copies(plans)) return server::CatalogPlan();
-  const bool has_returning_copy =
-      absl::c_any_of(plans, [](const auto& plan) { return !plan.returning_node_ids().empty(); });
   const std::vector<uint32_t> node_ids = survey.list_running_nodes();
   std::map<uint32_t, server::CopyCatalogs> catalogs;
   for (uint32_t first_id = 0; first_id < kShardCount; first_id += kShardsPerCatalogRequest) {
     server::CopyCatalogRequest request;
     for (uint32_t shard_id = first_id; shard_id < first_id + kShardsPerCatalogRequest; ++shard_id) {
       request.add_shard_ids(shard_id);
-      if (has_returning_copy || std::ranges::count(plans, shard_id, &replication::proto::RecoveryPlan::shard_id) > 0) {
-        request.add_register_shard_ids(shard_id);
-      }
+      request.add_register_shard_ids(shard_id);
     }
     TIDEMARK_ASSIGN_OR_RETURN(const auto replies,
                               survey.post_to_members(node_ids, "/v1/node/copy-catalogs", server::encode_json(request)));
@@ -56,8 +52,8 @@ absl::StatusOr<server::CatalogPlan> survey_catalog(const ClusterSurvey& survey, 
 std::string describe_conflicts(const server::CatalogPlan& plan) {
   if (plan.conflicts.empty()) return {};
   return fmt::format(
-      "\nThe copies cannot be merged, and all of them are kept:\n- {}\nBack up and drop those tables or keyspaces, or "
-      "add --discard-conflicts.",
+      "\nThe copies cannot be merged, and all of them are kept:\n- {}\nUnless a line names a remedy, back up and drop "
+      "its object, or add --discard-conflicts.",
       fmt::join(plan.conflicts, "\n- "));
 }
 

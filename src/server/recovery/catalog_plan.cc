@@ -6,8 +6,9 @@
 #include "catalog/history_merge.h"
 #include "catalog/paxos/register_rows.h"
 #include "catalog/recovery_ids.h"
-#include "catalog/role_merge.h"
+#include "catalog/register_ancestry.h"
 #include "model/mutation.h"
+#include "server/recovery/adoption_check.h"
 
 namespace tidemark::server {
 namespace {
@@ -25,6 +26,21 @@ void add_registers(History& history, const CopyCatalog& copy) {
     RegisterRecord& record = history[{row.partition(), row.name()}];
     if (row.record().revision() > record.revision()) record = row.record();
   }
+}
+
+// Gives each history the most advanced record of every register that the others have continued.
+void advance_histories(std::vector<History>& histories) {
+  for (History& history : histories) {
+    for (const History& other : histories) {
+      for (const auto& [key, record] : other) {
+        if (is_ancestor(history[key], record)) history[key] = record;
+      }
+    }
+  }
+}
+
+bool may_hold_table(const CopyCatalog& copy, uint64_t table_id) {
+  return !copy.are_tables_listed() || absl::c_linear_search(copy.table_ids(), table_id);
 }
 
 class CatalogPlanner {
@@ -45,6 +61,7 @@ class CatalogPlanner {
     }
     shard.current_copies.push_back(&copy);
     for (const backup::Store& store : copy.fenced_stores()) {
+      fenced_stores_.insert(get_store_name(store));
       uint32_t& generation = fenced_generations_[store.table_id()];
       generation = std::max(generation, store.generation());
     }
@@ -54,13 +71,15 @@ class CatalogPlanner {
   CatalogPlan make_plan() {
     const MovabilityCheck is_movable = make_movability_check();
     for (const auto& [shard_id, shard] : shards_) plan_descriptors(shard, is_movable);
+    check_adoptions(role_histories_, effects_);
     CatalogPlan result;
     for (const auto& [shard_id, shard] : shards_) {
       if (!shard.is_merged()) continue;
-      for (const StoreName& store : effects_.obsolete_stores) shard.plan->add_mutations(make_fence_mutation(store));
+      for (const StoreName& store : list_missing_fences(shard)) shard.plan->add_mutations(make_fence_mutation(store));
       for (const auto& [node_id, copy] : shard.returning_copies) {
         CopyTasks::CopyTask task = plan_rewrite(*copy);
-        if (!task.moves().empty()) *result.rewrites[node_id].add_tasks() = std::move(task);
+        if (!task.moves().empty() || !task.truncated_stores().empty())
+          *result.rewrites[node_id].add_tasks() = std::move(task);
       }
     }
     result.notes = std::move(effects_.notes);
@@ -103,13 +122,18 @@ class CatalogPlanner {
     for (const CopyCatalog* copy : shard.current_copies) add_registers(current, *copy);
     History merged = current;
     History highest = current;  // What a merge of the rows yields, if revisions differ.
+    std::vector<History> returning_histories;
     for (const auto& [node_id, copy] : shard.returning_copies) {
-      History returning;
-      add_registers(returning, *copy);
-      std::erase_if(returning, [&](const auto& entry) { return is_dropped_table(entry.first, entry.second, current); });
-      merge_history(merged, returning, is_movable, effects_);
+      add_registers(returning_histories.emplace_back(), *copy);
       add_registers(highest, *copy);
     }
+    advance_histories(returning_histories);
+    for (History& returning : returning_histories) {
+      std::erase_if(returning, [&](const auto& entry) { return is_dropped_table(entry.first, entry.second, current); });
+      merge_history(merged, returning, is_movable, effects_);
+      add_roles(returning, role_histories_.returning_roles);
+    }
+    add_roles(merged, role_histories_.merged_roles);
     uint64_t max_revision = 0;
     for (const auto& [key, record] : highest) max_revision = std::max(max_revision, record.revision());
     for (auto& [key, record] : merged) {
@@ -160,8 +184,6 @@ class CatalogPlanner {
     if (has_kind(key.name, DescriptorKind::kRole)) {
       const auto role = catalog::parse_descriptor<catalog::RoleDescriptor>(record).value_or(catalog::RoleDescriptor());
       object_id = role.role_id();
-      record.set_base_value(make_base_role(role).SerializeAsString());
-      record.set_base_update_id(get_last_update_id(record));
     }
     edit_visible_table(key, record, [&](TableDescriptor& table) {
       object_id = table.table_id();
@@ -175,40 +197,102 @@ class CatalogPlanner {
       table.clear_write_block();
       table.clear_next_generation_start();
     });
+    add_recovery_base(key, record);
     if (record.revision() != 0 && floors_[object_id] > record.revision()) {
       effects_.notes.insert(describe_key(key) + " has lost a change; check it afterwards.");
     }
   }
 
   void record_live_table(const RegisterKey& key, const RegisterRecord& record) {
-    const std::optional<TableDescriptor> table = parse_visible_table(key, record);
-    if (!table) return;
-    StoreName store = get_store_name(*table);
-    if (table->state() == catalog::OBJECT_STATE_TRUNCATING) {
-      store.generation = std::max(store.generation + 1, table->next_generation_start().generation());
+    if (has_kind(key.name, DescriptorKind::kTable)) absl::c_copy(record.moves(), std::back_inserter(table_moves_));
+    if (const auto table = parse_visible_table(key, record))
+      live_tables_[table->table_id()] = {key, get_final_store_name(*table)};
+  }
+
+  // Returns the table whose current or future store `store` is, or null.
+  [[nodiscard]] const LiveTable* find_live_table(const StoreName& store) const {
+    const auto live = live_tables_.find(store.table_id);
+    return live == live_tables_.end() || store.generation < live->second.store.generation ? nullptr : &live->second;
+  }
+
+  static StoreName get_source_store(const catalog::ObjectMove& move) {
+    return {move.source_id(), move.source_generation(), static_cast<StoreFormat>(move.source_format())};
+  }
+
+  // Returns null if the target has since been truncated or dropped.
+  [[nodiscard]] const LiveTable* find_target(const catalog::ObjectMove& move) const {
+    return find_live_table({move.target_id(), move.target_generation()});
+  }
+
+  // The stores that this merge gives up, and those with rows in `shard` whose fences it may have lost.
+  [[nodiscard]] std::set<StoreName> list_missing_fences(const Shard& shard) const {
+    std::set<StoreName> stores = fenced_stores_;
+    for (const catalog::ObjectMove& move : table_moves_) {
+      if (find_target(move) == nullptr) stores.insert(get_source_store(move));
     }
-    live_tables_[store.table_id] = {key, store};
+    std::vector<const CopyCatalog*> copies = shard.current_copies;
+    for (const CopyCatalog* copy : copies) {
+      for (const backup::Store& store : copy->fenced_stores()) stores.erase(get_store_name(store));
+    }
+    for (const auto& [node_id, copy] : shard.returning_copies) copies.push_back(copy);
+    std::erase_if(stores, [&](const StoreName& store) {
+      return find_live_table(store) != nullptr ||
+             absl::c_none_of(copies, [&](const CopyCatalog* copy) { return may_hold_table(*copy, store.table_id); });
+    });
+    stores.insert(effects_.obsolete_stores.begin(), effects_.obsolete_stores.end());
+    return stores;
+  }
+
+  [[nodiscard]] bool is_truncated_table(uint64_t table_id) const {
+    return std::ranges::count(effects_.truncated_stores, table_id, &StoreName::table_id) > 0;
+  }
+
+  // The moves of this merge and of earlier ones, whose descriptors' shards need not return with `copy`.
+  std::map<StoreName, StoreName> select_moves(const CopyCatalog& copy) {
+    std::map<StoreName, StoreName> moves;
+    for (const catalog::ObjectMove& move : table_moves_) {
+      const StoreName source = get_source_store(move);
+      if (!may_hold_table(copy, source.table_id) || is_truncated_table(source.table_id)) continue;
+      if (const LiveTable* target = find_target(move)) {
+        moves[source] = target->store;
+      } else if (const LiveTable* live = find_live_table(source)) {
+        const auto floor = copy.floors().find(source.table_id);
+        if (floor != copy.floors().end() && floor->second >= move.recovery_revision()) continue;
+        effects_.conflicts.insert(describe_key(live->key) + " may have been truncated on both sides.");
+      }
+    }
+    return moves;
   }
 
   // A fence of the returning history must not erase what the current one has written to that store.
   CopyTasks::CopyTask plan_rewrite(const CopyCatalog& copy) {
     CopyTasks::CopyTask task;
     task.set_shard_id(copy.shard_id());
-    std::map<StoreName, StoreName> moves = effects_.store_moves;
+    std::map<StoreName, StoreName> moves = select_moves(copy);
+    std::set<StoreName> truncated_stores;
+    for (const StoreName& store : effects_.truncated_stores) {
+      const LiveTable* live = find_live_table(store);
+      if (live != nullptr && may_hold_table(copy, store.table_id)) truncated_stores.insert({store, live->store});
+    }
     for (const backup::Store& store : copy.fenced_stores()) {
-      const auto live = live_tables_.find(store.table_id());
-      if (live == live_tables_.end() || store.generation() < live->second.store.generation) continue;
+      const LiveTable* live = find_live_table(get_store_name(store));
+      if (live == nullptr) continue;
       *task.add_unfenced_stores() = store;
-      moves[{store.table_id(), store.generation() + 1, live->second.store.format}] = live->second.store;
-      effects_.notes.insert(describe_key(live->second.key) +
+      const StoreName next_store{store.table_id(), store.generation() + 1, live->store.format};
+      if (is_truncated_table(store.table_id())) {
+        truncated_stores.insert(next_store);
+        continue;
+      }
+      moves[next_store] = live->store;
+      effects_.notes.insert(describe_key(live->key) +
                             " keeps its rows, although the returning copy has truncated or dropped it.");
     }
-    for (const auto& [source, planned_target] : moves) {
-      const auto live = live_tables_.find(planned_target.table_id);
-      if (live == live_tables_.end() || live->second.store == source) continue;
+    for (const StoreName& store : truncated_stores) *task.add_truncated_stores() = backup::make_store(store);
+    for (const auto& [source, target] : moves) {
+      if (source == target) continue;
       CopyTasks::StoreMove& move = *task.add_moves();
       *move.mutable_source() = backup::make_store(source);
-      *move.mutable_target() = backup::make_store(live->second.store);
+      *move.mutable_target() = backup::make_store(target);
     }
     return task;
   }
@@ -216,10 +300,13 @@ class CatalogPlanner {
   const bool has_generation_jumps_;
   std::map<uint32_t, Shard> shards_;
   std::set<uint32_t> running_node_ids_;
-  // Of the copies that do not return, by object id.
+  std::set<StoreName> fenced_stores_;  // Of the copies that do not return.
+  // Of the same copies, by object id.
   std::map<uint64_t, uint32_t> fenced_generations_;
   std::map<uint64_t, uint64_t> floors_;
   std::map<uint64_t, LiveTable> live_tables_;  // After the recovery, by table id.
+  std::vector<catalog::ObjectMove> table_moves_;
+  RoleHistories role_histories_;
   catalog::MergeEffects effects_;
 };
 

@@ -17,8 +17,7 @@ struct CatalogPlan {
   std::set<std::string> conflicts;         // If there is one, nothing may be applied.
 };
 
-// Sets the mutations of `plans`. `catalogs` has those of all running nodes, by node id, with the registers of the
-// shards in `plans`, and of all shards if one of them has a returning copy. Pure.
+// Sets the mutations of `plans`. `catalogs` has those of all running nodes, by node id, with their registers. Pure.
 CatalogPlan plan_catalog_recovery(std::vector<replication::proto::RecoveryPlan>& plans,
                                   const std::map<uint32_t, CopyCatalogs>& catalogs,
                                   format::FormatVersion active_format);

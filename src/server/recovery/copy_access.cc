@@ -3,6 +3,8 @@
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
+#include <set>
+
 #include "backup/store.h"
 #include "base/status_macros.h"
 #include "catalog/descriptor_records.h"
@@ -95,6 +97,8 @@ absl::Status validate_rewrite(const CopyTask& task) {
     return is_user_store(move.source()) && is_user_store(move.target()) &&
            get_store_name(move.source()) != get_store_name(move.target());
   };
+  if (!absl::c_all_of(task.truncated_stores(), is_user_store))
+    return absl::InvalidArgumentError("truncated_stores may name only user stores");
   if (task.finished_move_count() >= 0 && absl::c_all_of(task.moves(), is_valid_move)) return absl::OkStatus();
   return absl::InvalidArgumentError("a move needs two different user stores, and a finished_move_count of at least 0");
 }
@@ -120,9 +124,11 @@ absl::StatusOr<bool> needs_rewrite(const CopyAccess& access, const CopyTask& tas
     is_needed |= absl::c_any_of(access.shard_host.list_unapplied_mutations(shard_id),
                                 [](const std::string& mutation) { return !mutation.empty(); });
   });
-  for (const CopyTasks::StoreMove& move : task.moves()) {
+  std::vector<backup::Store> sources(task.truncated_stores().begin(), task.truncated_stores().end());
+  for (const CopyTasks::StoreMove& move : task.moves()) sources.push_back(move.source());
+  for (const backup::Store& source : sources) {
     TIDEMARK_ASSIGN_OR_RETURN(const SnapshotChunk chunk,
-                              export_store_chunk(access, shard_id, get_store_name(move.source()), ""));
+                              export_store_chunk(access, shard_id, get_store_name(source), ""));
     TIDEMARK_ASSIGN_OR_RETURN(const auto records, storage::decode_chunk(shard_id, chunk.data));
     is_needed |= !records.empty();
   }
@@ -150,6 +156,7 @@ bool has_finished_moves(const CopyTask& task) { return task.finished_move_count(
 absl::StatusOr<CopyCatalog> read_copy_catalog(const CopyAccess& access, ShardId shard_id, bool includes_registers) {
   CopyCatalog catalog;
   catalog.set_shard_id(to_underlying(shard_id));
+  std::set<uint64_t> table_ids;
   run_on_loop(access, [&] {
     const auto status = access.shard_host.find_replica_status(shard_id).value_or(replication::ReplicaStatus());
     catalog.set_is_displaced(is_displaced(status.phase));
@@ -157,7 +164,11 @@ absl::StatusOr<CopyCatalog> read_copy_catalog(const CopyAccess& access, ShardId 
     // These precede the store, since they may be applied meanwhile.
     for (const std::string& mutation : access.shard_host.list_unapplied_mutations(shard_id)) {
       const std::optional<MutationHeader> header = read_mutation_header(mutation);
-      if (!header || !is_system_store(header->store_name)) continue;
+      if (!header) continue;
+      if (!is_system_store(header->store_name)) {
+        table_ids.insert(header->store_name.table_id);
+        continue;
+      }
       storage::RecordKey key{.store_name = header->store_name, .partition_key = header->partition_key};
       std::ignore =
           expand_mutation(mutation, [&](RecordKind /*kind*/, std::string_view clustering_key, std::string_view record) {
@@ -173,7 +184,8 @@ absl::StatusOr<CopyCatalog> read_copy_catalog(const CopyAccess& access, ShardId 
   const auto stores = await_result<absl::StatusOr<std::vector<StoreName>>>(
       access, [&](auto on_done) { access.store.list_stores(shard_id, std::move(on_done)); });
   catalog.set_are_tables_listed(stores.ok());
-  for (const StoreName& store : stores.value_or(std::vector<StoreName>())) catalog.add_table_ids(store.table_id);
+  for (const StoreName& store : stores.value_or(std::vector<StoreName>())) table_ids.insert(store.table_id);
+  catalog.mutable_table_ids()->Assign(table_ids.begin(), table_ids.end());
   return catalog;
 }
 
@@ -207,9 +219,12 @@ absl::Status rewrite_copies(const CopyAccess& access, CopyTasks& tasks, const De
   flush_store(access);  // Afterwards neither the log nor the lifecycle journal repeats a fence.
   for (CopyTask& task : *tasks.mutable_tasks()) {
     run_on_loop(access, [&] {
+      for (const backup::Store& store : task.truncated_stores())
+        access.store.reclaim_store(static_cast<ShardId>(task.shard_id()), get_store_name(store));
       for (const backup::Store& store : task.unfenced_stores())
         access.store.remove_fence(static_cast<ShardId>(task.shard_id()), get_store_name(store));
     });
+    task.clear_truncated_stores();
     task.clear_unfenced_stores();
   }
   bool has_progress = false;
