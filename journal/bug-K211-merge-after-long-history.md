@@ -1,9 +1,8 @@
 # K211: After 64 updates of one descriptor, a merge erases a keyspace or restores an old password
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
 - **Test:** `tests/regression/test_merge_of_catalog_histories.py::test_keyspace_with_reused_name_and_long_history_is_merged`, `tests/regression/test_merge_of_catalog_histories.py::test_role_with_long_history_keeps_later_password`
-- **Known issue:** If a returning copy changed one keyspace or role 64 times or more, `recover` can erase that keyspace (if its name was used before) or restore the role's old password and remove later grants. Copy the returning directory first, and check roles afterwards.
 
 ## Symptom
 
@@ -20,7 +19,21 @@ changed. `merge_keyspace` (line 92) then keeps the absent keyspace, and `merge_t
 without a note. `merge_role` (line 64) loses its base for the same reason, and `merge_roles` takes the password of the
 side that changed anything last.
 
+## Fix
+
+Every recovery stores the value from which it continues as a base of the descriptor. Beyond the listed updates, times
+decide which base the returning copy includes: its last change follows every common update and precedes the recovery. If
+neither side has a time, the merge stops. The command names each changed table whose returning rows stay deleted.
+
+Without a base, as after a recovery by release 0.4, a role has the password of the side that last ran `ALTER ROLE`, and the
+command says so. Stopping was rejected there: the only remedy would be to drop the role, which may be the only superuser.
+
+## Cost
+
+Up to 8 small bases in each descriptor of a recovered shard. It holds before finalization.
+
 ## Evidence
 
-The promise was broken in every run, at least 2 for each symptom.
+Before the fix, the promise was broken in every run, at least 2 for each symptom.
 It held in the control: 2 updates instead of 66.
+With the fix, the tests passed in 5 of 5 runs.

@@ -1,9 +1,8 @@
 # K212: A merge gives one tenant's tables to another tenant whose keyspace has the same name
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
 - **Test:** `tests/regression/test_merge_of_catalog_histories.py::test_keyspaces_of_two_tenants_with_one_name_stay_isolated`
-- **Known issue:** If a recovery loses a new keyspace and another tenant takes its name, a later merge moves the lost tables into that tenant's keyspace without a warning. Do not reassign such a name before the merge.
 
 ## Symptom
 
@@ -16,7 +15,20 @@ second tenant reads the first one's table, and the first one is unauthorized (P8
 descriptors have a common update. A name that is new on both sides has none, so the returning tables are adopted
 whatever the grants are.
 
+## Fix
+
+Before tables join a keyspace with another id, the command compares each role's permissions on both. If a role would gain
+one, it stops, keeps all copies and names the role. The merge succeeds once that grant is revoked. The test expects this
+refusal, and then the rows and the isolation.
+
+Renaming the returning keyspace was rejected: another name belongs to another shard, which the plan may not include.
+
+## Cost
+
+A tenant whose role was also lost and created again counts as another role, and has no access during the merge.
+
 ## Evidence
 
-The promise was broken in 3 of 3 runs.
+Before the fix, the promise was broken in 3 of 3 runs.
 It held in the control: the serving side does not create `shop`.
+With the fix, the tests passed in 5 of 5 runs.

@@ -1,9 +1,8 @@
 # K213: A merge drops the returning copy's table options if the other side changed the table in any way
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
 - **Test:** `tests/regression/test_merge_of_catalog_histories.py::test_removed_default_ttl_stays_removed`
-- **Known issue:** A merge silently drops a returning copy's `ALTER TABLE ... WITH` if any schema statement has touched that table since, even `CREATE TABLE IF NOT EXISTS`. A removed default TTL then still expires new rows. Repeat such statements.
 
 ## Symptom
 
@@ -16,7 +15,14 @@ sides" (RECOVER.3, P11.1).
 `merge_table` (`src/catalog/history_merge.cc:158`) takes the returning options only if the serving descriptor has no
 update at all. `merge_keyspace` has the same condition.
 
+## Fix
+
+The options of tables and keyspaces are merged one by one against the [base](bug-K211-merge-after-long-history.md). If both
+sides changed one, the later `ALTER` holds, and the command names the object. The merge of types had the opposite mistake:
+it restored a type that had been dropped since.
+
 ## Evidence
 
-The promise was broken in 3 of 3 runs.
+Before the fix, the promise was broken in 3 of 3 runs.
 It held in the control: no statement on the serving side.
+With the fix, the tests passed in 5 of 5 runs.

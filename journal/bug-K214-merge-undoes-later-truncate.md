@@ -1,9 +1,8 @@
 # K214: Before format 4, a merge undoes a TRUNCATE if the returning copy has truncated the table too
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
-- **Test:** `tests/regression/test_merge_of_catalog_histories.py::test_rows_stay_truncated_before_format_4`
-- **Known issue:** Before format 4, if both sides of a merge truncated a table, the returning copy's rows reappear although the later `TRUNCATE` followed them. Merge before you truncate.
+- **Test:** `tests/regression/test_merge_of_truncations.py::test_rows_stay_truncated_before_format_4`
 
 ## Symptom
 
@@ -15,7 +14,18 @@ merge restores the row, although docs/recovery.md says that such rows stay delet
 Generations jump only in format 4 (`advance_removal` in `src/catalog/table_operations.cc`), so both sides use generation
 2. `merge_table` (`src/catalog/history_merge.cc:160`) compares only the numbers, and not `generation_start`.
 
+## Fix
+
+The [base](bug-K211-merge-after-long-history.md) shows whether the serving side has truncated. If so, the returning copies
+delete their rows of that table before the merge, since a fence would also delete the later rows.
+
+## Cost
+
+The merge stops if it cannot tell the two generations apart: after a recovery by release 0.4, or for a second returning copy
+whose descriptor is no longer available.
+
 ## Evidence
 
-The promise was broken in 3 of 3 runs.
+Before the fix, the promise was broken in 3 of 3 runs.
 It held in the control: format 4.
+With the fix, the tests passed in 5 of 5 runs.

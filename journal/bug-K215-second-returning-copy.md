@@ -1,9 +1,8 @@
 # K215: The merge of a second returning copy loses its rows of a table that both sides created
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
-- **Test:** `tests/regression/test_merge_of_catalog_histories.py::test_second_returning_copy_adds_rows_to_recreated_table`
-- **Known issue:** If two different copies of a shard return, a merge can lose the newer one's rows or columns of a table that was created again since. Keep a copy of both directories.
+- **Test:** `tests/regression/test_merge_of_two_copies.py`
 
 ## Symptom
 
@@ -22,7 +21,16 @@ either makes the other unusable.
 After the first merge, the second copy's descriptor is an ancestor of the serving one. `merge_registers`
 (`src/catalog/history_merge.cc:80`) skips it, so no store move is planned.
 
+## Fix
+
+A descriptor records the stores and keyspaces that a merge has added to it. Every later returning copy is rewritten by those
+records, also if the descriptor's shard does not return. A renamed table is found by its id. Copies that return together
+first exchange their most advanced descriptors.
+
+The same mistake fenced a second copy's further tables in a keyspace that both sides had created.
+
 ## Evidence
 
-The promise was broken in every run, at least 2 for each symptom.
+Before the fix, the promise was broken in every run, at least 2 for each symptom.
 It held in the control: the table exists in the old image.
+With the fix, the tests passed in 5 of 5 runs.

@@ -1,9 +1,8 @@
 # K216: After a recovery that involves a TRUNCATE, verify keeps failing
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
-- **Test:** `tests/regression/test_merge_of_catalog_histories.py::test_verify_passes_after_merge_undoes_truncate`, `tests/regression/test_merge_of_catalog_histories.py::test_verify_passes_after_recovery_loses_fences`
-- **Known issue:** After a recovery that lost a `TRUNCATE` on some shards, or a merge that undid one, `verify` keeps reporting unexplained stores. After the merge, the returning node quarantines the live table, and is no source for its repair.
+- **Test:** `tests/regression/test_merge_of_truncations.py`
 
 ## Symptom
 
@@ -21,7 +20,17 @@ an orphaned store, and `verify` fails (P3.1).
 
 `src/server/recovery/catalog_plan.cc` does not copy the other shards' fences to the recovered ones.
 
+## Fix
+
+The journal forgets that a shard was reclaimed when it loses the fence, or when the whole copy is deleted, as by
+`--discard-conflicts`. A recovered shard receives the other shards' fences for the tables of which it has rows.
+
+## Cost
+
+Every recovery that may lack writes reads the descriptors of all shards.
+
 ## Evidence
 
-The promise was broken in every run, at least 3 for each symptom.
+Before the fix, the promise was broken in every run, at least 3 for each symptom.
 It held in the control: no `TRUNCATE`.
+With the fix, the tests passed in 5 of 5 runs.

@@ -3,7 +3,7 @@
 - **State:** partly fixed
 - **Found by:** a model tester of recovery
 - **Test:** `tests/regression/test_merge_of_tables.py`, `tests/regression/test_recovery_of_roles.py`, `tests/regression/test_merge_conflicts.py`, `simulate --scenario schema_accident`
-- **Known issue:** `recover` refuses a merge, keeping all copies, if the sides gave one type different fields, re-created a keyspace, or added different columns before format 4. Drop that object first. A merge also undoes a lost `TRUNCATE` or `DROP`.
+- **Known issue:** `recover` refuses a merge, keeping all copies, if the sides gave different fields to a type that a table uses, or added different columns before format 4. Drop that object first. A merge also undoes a lost `TRUNCATE` or `DROP`.
 
 ## Symptom
 
@@ -35,7 +35,9 @@ timed, and so restored revoked ones. And after an interrupted merge it took the 
 returning ones.
 
 Stored values identify a type's fields by index, so merging different fields needs every value rewritten. That was not
-attempted; the command stops and names the type.
+attempted; the command stops and names the type. A type that no returning table uses gets the fields of both sides.
+
+A re-created keyspace is merged by its [base](bug-K211-merge-after-long-history.md), so the simulation permits no refusal.
 
 ## Cost
 

@@ -95,7 +95,7 @@ absl::Status ask_for_confirmation(const AdminClient& client, const Options& opti
   }
   const std::vector<Problem> confirmed_problems = diagnosis.problems;
   TIDEMARK_RETURN_IF_ERROR(diagnose_cluster(client, options, diagnosis));
-  if (std::ranges::equal(confirmed_problems, diagnosis.problems, {}, &Problem::summary, &Problem::summary)) {
+  if (std::ranges::equal(confirmed_problems, diagnosis.problems, &Problem::has_same_consequences)) {
     return absl::OkStatus();
   }
   return absl::AbortedError("the cluster has changed meanwhile, and nothing was changed; run the command again");

@@ -33,6 +33,23 @@ struct Changes {
   uint32_t revoked_bits = 0;
 };
 
+// A statement that no other request overlaps.
+class SequentialStatement final : public catalog::Statement {
+ public:
+  explicit SequentialStatement(std::optional<ClockMicros> start_micros) : start_micros_(start_micros) {}
+
+  std::optional<ClockMicros> find_start_micros() override { return start_micros_; }
+  [[nodiscard]] Duration get_age() const override { return {}; }
+  [[nodiscard]] bool is_delayed() const override { return false; }
+  void rule_out_store_writes(const StoreName& /*store_name*/, ClockMicros /*max_micros*/,
+                             Callback<bool> on_done) override {
+    on_done(true);
+  }
+
+ private:
+  const std::optional<ClockMicros> start_micros_;
+};
+
 class SchemaAccidentScenario {
  public:
   explicit SchemaAccidentScenario(Simulator& simulator) : simulator_(simulator) {
@@ -96,6 +113,9 @@ class SchemaAccidentScenario {
  private:
   catalog::Catalog& get_catalog() { return catalog_nodes_.at(coordinator_id_)->get_catalog(); }
   Boot& get_boot() { return *cluster_.get_node(coordinator_id_).get_boot(); }
+  catalog::StatementPointer start_statement() {
+    return std::make_shared<SequentialStatement>(get_boot().clock.read_clock());
+  }
 
   template <typename Result, typename Start>
   Result await_result(Start start) {
@@ -144,16 +164,18 @@ class SchemaAccidentScenario {
               [&](auto on_done) { get_catalog().drop_table(reference, Conditional::kNo, std::move(on_done)); }))
         changes.emptied_tables.insert(name);
     } else {
-      changes.has_dropped_keyspace |= run_statement(
-          [&](auto on_done) { get_catalog().drop_keyspace(kKeyspace, 0, Conditional::kNo, std::move(on_done)); });
+      changes.has_dropped_keyspace |= run_statement([&](auto on_done) {
+        get_catalog().drop_keyspace(kKeyspace, 0, Conditional::kNo, std::move(on_done), start_statement());
+      });
     }
   }
 
   void create_table(const std::string& name) {
     catalog::KeyspaceDescriptor keyspace;
     keyspace.set_name(kKeyspace);
-    run_statement(
-        [&](auto on_done) { get_catalog().create_keyspace(keyspace, Conditional::kYes, std::move(on_done)); });
+    run_statement([&](auto on_done) {
+      get_catalog().create_keyspace(keyspace, Conditional::kYes, std::move(on_done), start_statement());
+    });
     TableDescriptor table;
     table.set_keyspace_name(kKeyspace);
     table.set_name(name);

@@ -28,6 +28,12 @@ struct Problem {
   std::function<absl::Status()> apply_remedy;   // Null if there is none; then no remedy is applied at all.
   // Returns Unavailable, with the progress, until the remedy has taken effect. The next remedy waits for that.
   std::function<absl::Status()> check_progress = [] { return absl::OkStatus(); };
+  // The part of `table` that the operator also confirms: what happens to each copy.
+  std::string copy_actions;
+
+  [[nodiscard]] bool has_same_consequences(const Problem& other) const {
+    return summary == other.summary && copy_actions == other.copy_actions;
+  }
 };
 
 // Changes nothing. Returns Unavailable if it is too early to tell. The problems may refer to the survey.

@@ -140,7 +140,13 @@ std::string make_summary(const std::vector<BlockedShard>& shards) {
 
 Problem describe_blocked_shards(const std::vector<BlockedShard>& shards) {
   Problem problem{.kind = "blocked_shards", .summary = make_summary(shards), .table = make_table(shards)};
-  for (const BlockedShard& shard : shards) problem.details["shards"].push_back(make_details(shard));
+  for (const BlockedShard& shard : shards) {
+    problem.details["shards"].push_back(make_details(shard));
+    for (const CopyReport& copy : shard.copies) {
+      problem.copy_actions += fmt::format("shard={} node={} {}\n", shard.plan.shard_id(), copy.holder().node_id(),
+                                          get_action_name(copy, shard.plan));
+    }
+  }
   return problem;
 }
 
