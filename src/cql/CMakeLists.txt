@@ -1,2 +1,2 @@
 tidemark_add_module(cql tidemark_model tidemark_batch tidemark_serial tidemark_catalog tidemark_clock gmpxx gmp
-                    tidemark_net lz4 crypt OpenSSL::Crypto)
+                    tidemark_net absl::time lz4 crypt OpenSSL::Crypto)

@@ -41,7 +41,9 @@ TermCompiler::Result TermCompiler::compile_call(const Term& term, const TypePtr&
   const std::string name = normalize_function_name(term.text);
   if (name == "token") return compile_token(term);
   const std::optional<AggregateKind> aggregate_kind = find_aggregate_kind(name);
-  if (!aggregate_kind && name != "fromjson" && !is_generic_function(name)) return compile_overloaded(term, name);
+  if (!aggregate_kind && name != "fromjson" && !is_generic_function(name)) {
+    return compile_overloaded(term, name, expected);
+  }
   TIDEMARK_RETURN_IF_ERROR(check_argument_count(term, 1));
   if (aggregate_kind) return compile_aggregate(term, *aggregate_kind);
   if (name != "fromjson") {
@@ -105,7 +107,8 @@ TermCompiler::Result TermCompiler::compile_token(const Term& term) {
 }
 
 // The overloads of a name have the same number of parameters, which is at most one.
-TermCompiler::Result TermCompiler::compile_overloaded(const Term& term, const std::string& name) {
+TermCompiler::Result TermCompiler::compile_overloaded(const Term& term, const std::string& name,
+                                                      const TypePtr& result_type) {
   const absl::Span<const Overload> overloads = find_overloads(name);
   if (overloads.empty()) {
     return make_invalid_error("Unknown function {} called; user-defined functions are not supported by Tidemark",
@@ -116,9 +119,14 @@ TermCompiler::Result TermCompiler::compile_overloaded(const Term& term, const st
   const Term& argument_term = term.children[0];
   if (overloads.size() > 1 && argument_term.kind == TermKind::kMarker) return make_ambiguity_error(term.text);
   const std::string receiver = fmt::format("arg0(system.{})", term.text);
-  const auto* accepting = std::find_if(overloads.begin(), overloads.end(), [&](const Overload& overload) {
+  const auto accepts_argument = [&](const Overload& overload) {
     return accepts_constant(overload.parameter_kinds[0], argument_term);
+  };
+  const auto* accepting = std::find_if(overloads.begin(), overloads.end(), [&](const Overload& overload) {
+    return accepts_argument(overload) && result_type &&
+           is_assignable(*result_type, *get_scalar_type(overload.result_kind));
   });
+  if (accepting == overloads.end()) accepting = std::find_if(overloads.begin(), overloads.end(), accepts_argument);
   const Overload& preferred = accepting == overloads.end() ? overloads[0] : *accepting;
   const TypePtr expected = has_own_type(argument_term) ? nullptr : get_scalar_type(preferred.parameter_kinds[0]);
   TIDEMARK_ASSIGN_OR_RETURN(Expression argument, compile_term(argument_term, expected, receiver));

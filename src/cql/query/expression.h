@@ -35,6 +35,7 @@ struct Expression {
   std::vector<Expression> arguments;
   Function function;
   bool selects_elements = false;  // The arguments are a collection and one key, or the two bounds of a slice.
+  bool selects_field = false;     // The argument has a user type, and `index` is that of its field.
 };
 
 inline Expression make_call(TypePtr type, std::vector<Expression> arguments, Function function) {

@@ -31,20 +31,75 @@ Value get_cell_metadata(const Cell& cell, bool is_ttl, Evaluator& evaluator) {
   return evaluator.store_value(encode_number(static_cast<int32_t>((remaining_micros + 999'999) / 1'000'000)));
 }
 
+// `arguments` are those of an element selection. Returns false if the collection is null, or after recording an error.
+bool check_element_arguments(Arguments arguments, Evaluator& evaluator) {
+  if (arguments.size() == 3 || arguments[1].is_present()) return arguments[0].is_present();
+  evaluator.record_error(
+      make_invalid_error("Invalid {} value for element selection", arguments[1].is_null() ? "null" : "unset"));
+  return false;
+}
+
+ValueList select_by_key(const Type& type, const ValueList& components, const Value& lower, const Value& upper) {
+  const size_t stride = type.parameters.size();
+  ValueList selected;
+  const Type& key_type = *type.parameters[0];
+  const std::string lower_key = lower.is_present() ? encode_ordered(key_type, lower.bytes) : "";
+  const std::string upper_key = upper.is_present() ? encode_ordered(key_type, upper.bytes) : "";
+  for (size_t index = 0; index < components.size(); index += stride) {
+    const std::string key = encode_ordered(key_type, components[index].bytes);
+    if (key < lower_key) continue;
+    if (upper.is_present() && key > upper_key) break;
+    selected.insert(selected.end(), components.begin() + index, components.begin() + index + stride);
+  }
+  return selected;
+}
+
+absl::Span<const Cell> select_element_cells(const Type& type, absl::Span<const Cell> cells, Arguments arguments,
+                                            Evaluator& evaluator) {
+  if (!check_element_arguments(arguments, evaluator)) return {};
+  const ValueList components = split_value(type, arguments[0].bytes);
+  const ValueList selected = select_by_key(type, components, arguments[1], arguments.back());
+  if (selected.empty()) return {};
+  if (!type.is_multi_cell()) return cells;
+  const auto is_first = [&](const Value& component) { return component.bytes.data() == selected[0].bytes.data(); };
+  const size_t first_index = std::find_if(components.begin(), components.end(), is_first) - components.begin();
+  return cells.subspan(first_index / type.parameters.size(), selected.size() / type.parameters.size());
+}
+
+absl::Span<const Cell> select_field_cells(const Type& type, absl::Span<const Cell> cells, const Value& value,
+                                          size_t field_index) {
+  if (!value.is_present() || split_value(type, value.bytes)[field_index].is_null()) return {};
+  if (!type.is_multi_cell()) return cells;
+  const auto is_field = [&](const Cell& cell) { return decode_number<uint16_t>(cell.element_key) == field_index; };
+  return cells.subspan(std::find_if(cells.begin(), cells.end(), is_field) - cells.begin(), 1);
+}
+
 // For a column with one cell per element, ttl and writetime return a list.
 absl::StatusOr<Expression> make_cell_metadata(std::string_view name, const Expression& argument) {
-  const Column* column = argument.column;
-  if (argument.kind != Expression::Kind::kColumn)
-    return make_unsupported_error(fmt::format("{} of anything but a whole column", name));
+  const bool is_part = argument.selects_elements || argument.selects_field;
+  const Expression& source = is_part ? argument.arguments.front() : argument;
+  if (source.kind != Expression::Kind::kColumn ||
+      (is_part && (source.type->kind == TypeKind::kList || !is_same_type(*source.type, *source.column->type)))) {
+    return make_unsupported_error(
+        fmt::format("{} of anything but a column, its field, or elements of a set or map", name));
+  }
+  const Column* column = source.column;
+  const std::optional<size_t> field_index = argument.selects_field ? std::optional(argument.index) : std::nullopt;
+  const bool is_slice = argument.arguments.size() == 3;
   if (column->is_primary_key()) {
     return make_invalid_error("Cannot use selection function {} on PRIMARY KEY part {}", name, column->name);
   }
   const bool is_ttl = name == "ttl";
-  const bool is_list = column->type->is_multi_cell() && name != "maxwritetime";
+  const bool is_list = column->type->is_multi_cell() && name != "maxwritetime" && (!is_part || is_slice);
   TypePtr type = get_scalar_type(is_ttl ? TypeKind::kInt : TypeKind::kBigint);
   if (is_list) type = make_composite_type(TypeKind::kList, {type});
-  Expression call = make_call(type, {}, [=](Arguments /*arguments*/, Evaluator& evaluator) {
-    const absl::Span<const Cell> cells = evaluator.row->get_cells(*column);
+  Expression call = make_call(type, argument.arguments, [=](Arguments arguments, Evaluator& evaluator) {
+    absl::Span<const Cell> cells = evaluator.row->get_cells(*column);
+    if (field_index) {
+      cells = select_field_cells(*column->type, cells, arguments[0], *field_index);
+    } else if (is_part) {
+      cells = select_element_cells(*column->type, cells, arguments, evaluator);
+    }
     if (cells.empty()) return Value::make_null();
     if (!is_list) {
       const auto is_older = [](const Cell& left, const Cell& right) { return left.version < right.version; };
@@ -59,6 +114,7 @@ absl::StatusOr<Expression> make_cell_metadata(std::string_view name, const Expre
     return evaluator.store_value(join_value(*type, values));
   });
   call.column = column;
+  call.selects_elements = argument.selects_elements;
   return call;
 }
 
@@ -97,21 +153,6 @@ absl::StatusOr<Expression> make_collection_aggregate(AggregateKind kind, Express
                    }));
 }
 
-ValueList select_by_key(const Type& type, const ValueList& components, const Value& lower, const Value& upper) {
-  const size_t stride = type.parameters.size();
-  ValueList selected;
-  const Type& key_type = *type.parameters[0];
-  const std::string lower_key = lower.is_present() ? encode_ordered(key_type, lower.bytes) : "";
-  const std::string upper_key = upper.is_present() ? encode_ordered(key_type, upper.bytes) : "";
-  for (size_t index = 0; index < components.size(); index += stride) {
-    const std::string key = encode_ordered(key_type, components[index].bytes);
-    if (key < lower_key) continue;
-    if (upper.is_present() && key > upper_key) break;
-    selected.insert(selected.end(), components.begin() + index, components.begin() + index + stride);
-  }
-  return selected;
-}
-
 // `column` is null unless `elements` are the cells of that column, of which the replica may have omitted some.
 ValueList select_by_index(const Column* column, const ValueList& elements, IndexRange indexes,
                           const Evaluator& evaluator) {
@@ -127,11 +168,7 @@ Value select_elements(const Type& type, const Column* column, Arguments argument
   const bool is_slice = arguments.size() == 3;
   const Value& lower = arguments[1];
   const Value& upper = arguments.back();
-  if (!is_slice && !lower.is_present()) {
-    return evaluator.record_error(
-        make_invalid_error("Invalid {} value for element selection", lower.is_null() ? "null" : "unset"));
-  }
-  if (!arguments[0].is_present()) return Value::make_null();
+  if (!check_element_arguments(arguments, evaluator)) return Value::make_null();
   const ValueList components = split_value(type, arguments[0].bytes);
   const ValueList selected =
       type.kind == TypeKind::kList
@@ -192,10 +229,13 @@ absl::StatusOr<Expression> make_field_selection(Expression value, std::string_vi
     return make_invalid_error("Invalid field selection: {} is not a user type", format_type(*type));
   }
   TIDEMARK_ASSIGN_OR_RETURN(const size_t index, find_field(*type, field_name));
-  return make_call(type->parameters[index], {std::move(value)},
-                   make_strict([=](Arguments values, Evaluator& /*evaluator*/) {
-                     return split_value(*type, values[0].bytes)[index];
-                   }));
+  Expression call = make_call(type->parameters[index], {std::move(value)},
+                              make_strict([=](Arguments values, Evaluator& /*evaluator*/) {
+                                return split_value(*type, values[0].bytes)[index];
+                              }));
+  call.selects_field = true;
+  call.index = index;
+  return call;
 }
 
 IndexRange decode_index_range(const Value& first_index, const Value& last_index, Evaluator& evaluator) {

@@ -86,6 +86,21 @@ absl::Status compile_column(const Term& left, TermCompiler& compiler, Condition&
   return absl::OkStatus();
 }
 
+// Compiles the tuple `values` that is compared with the tuple `columns`. A marker gets the name of its column.
+absl::StatusOr<Expression> compile_column_values(const Term& columns, const Term& values, const TypePtr& type,
+                                                 TermCompiler& compiler) {
+  if (values.children.size() != columns.children.size()) {
+    return make_invalid_error("Expected {} elements in value tuple, but got {}: {}", columns.children.size(),
+                              values.children.size(), format_term(values));
+  }
+  std::vector<Expression> components(values.children.size());
+  for (size_t index = 0; index < components.size(); ++index) {
+    TIDEMARK_ASSIGN_OR_RETURN(components[index], compiler.compile_value(values.children[index], type->parameters[index],
+                                                                        columns.children[index].text));
+  }
+  return make_composite(type, std::move(components));
+}
+
 absl::Status compile_operands(const Relation& relation, TermCompiler& compiler, Condition& condition) {
   TypePtr type = condition.left.type;
   std::string receiver = condition.column->name;
@@ -107,15 +122,13 @@ absl::Status compile_operands(const Relation& relation, TermCompiler& compiler, 
   } else if (condition.comparison == Comparison::kIn) {
     condition.has_list_operand = true;
     type = make_composite_type(TypeKind::kList, {type}, false);
-    receiver = fmt::format("in({})", receiver);
+    receiver = condition.target == Target::kTuple ? "in" + receiver : fmt::format("in({})", receiver);
   }
   for (const Term& term : terms) {
-    if (condition.target == Target::kTuple && term.kind == TermKind::kTuple &&
-        term.children.size() != condition.column_count) {
-      return make_invalid_error("Expected {} elements in value tuple, but got {}: {}", condition.column_count,
-                                term.children.size(), format_term(term));
-    }
-    TIDEMARK_ASSIGN_OR_RETURN(condition.operands.emplace_back(), compiler.compile_value(term, type, receiver));
+    TIDEMARK_ASSIGN_OR_RETURN(condition.operands.emplace_back(),
+                              condition.target == Target::kTuple && term.kind == TermKind::kTuple
+                                  ? compile_column_values(relation.left, term, type, compiler)
+                                  : compiler.compile_value(term, type, receiver));
   }
   return absl::OkStatus();
 }

@@ -290,7 +290,8 @@ TermCompiler::Result TermCompiler::compile_element(const Term& term, std::string
   std::vector<Expression> keys;
   for (size_t index = 1; index < term.children.size(); ++index) {
     TIDEMARK_ASSIGN_OR_RETURN(keys.emplace_back(),
-                              compile_term(term.children[index], key_type, fmt::format("key({})", name)));
+                              compile_term(term.children[index], key_type,
+                                           fmt::format("{}({})", type.kind == TypeKind::kSet ? "value" : "key", name)));
   }
   return make_element_selection(std::move(collection), std::move(keys));
 }

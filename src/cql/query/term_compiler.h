@@ -60,7 +60,7 @@ class TermCompiler {
   Result compile_operation(const Term& term, const TypePtr& expected, std::string_view receiver);
   Result compile_aggregate(const Term& term, AggregateKind kind);
   Result compile_token(const Term& term);
-  Result compile_overloaded(const Term& term, const std::string& name);
+  Result compile_overloaded(const Term& term, const std::string& name, const TypePtr& result_type);
 
   const TableSchema& schema_;
   const catalog::KeyspaceDescriptor* keyspace_;

@@ -157,10 +157,11 @@ class WritePlanner {
       return make_invalid_error("Invalid operation ({} = ...) for set column {}", format_term(assignment.target), name);
     } else {
       const bool is_list = type.kind == TypeKind::kList;
+      const std::string_view role = is_list ? "idx" : type.kind == TypeKind::kSet ? "value" : "key";
       TIDEMARK_ASSIGN_OR_RETURN(operation.key,
                                 compiler_.compile_value(assignment.target.children[1],
                                                         is_list ? get_scalar_type(TypeKind::kInt) : type.parameters[0],
-                                                        fmt::format("{}({})", is_list ? "idx" : "key", name)));
+                                                        fmt::format("{}({})", role, name)));
     }
     TIDEMARK_ASSIGN_OR_RETURN(operation.value, compiler_.compile_value(assignment.value, value_type, receiver));
     return absl::OkStatus();

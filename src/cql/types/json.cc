@@ -125,6 +125,10 @@ absl::StatusOr<OptionalBytes> convert_term(const Type& type, const Term& json, s
     const bool needs_string = type.kind == TypeKind::kDate || type.kind == TypeKind::kTime;
     if (json.kind == TermKind::kString || (!needs_string && accepts_constant(type.kind, json)))
       bytes = parse_scalar(type.kind, json.text);
+    if (!bytes && json.kind == TermKind::kString && json.text.empty() && type.kind != TypeKind::kBlob &&
+        validate_value(type, "").ok()) {
+      bytes = "";
+    }
     if (!bytes) return make_mismatch_error(type, json);
     return bytes;
   }

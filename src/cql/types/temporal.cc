@@ -3,10 +3,12 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/time/civil_time.h>
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <charconv>
+#include <filesystem>
 #include <span>
 #include <utility>
 
@@ -19,6 +21,22 @@ namespace {
 constexpr int64_t kNanosPerSecond = 1'000'000'000;
 constexpr uint64_t kUuidEpochTicks = 0x01b21dd213814000;  // From 1582-10-15 to 1970-01-01.
 constexpr absl::CivilDay kEpochDay(1970, 1, 1);
+
+// `name` is Area/Location, or one of the abbreviations that mean the same in Java and in the time zone database.
+std::optional<absl::TimeZone> load_time_zone(std::string_view name) {
+  const auto is_name_character = [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("/_+-").find(character) != std::string_view::npos;
+  };
+  const bool is_location = name.find('/') != std::string_view::npos && name.find("//") == std::string_view::npos &&
+                           absl::ascii_isupper(name[0]) && std::all_of(name.begin(), name.end(), is_name_character);
+  if (!is_location && name != "CET" && name != "EET" && name != "WET") return std::nullopt;
+  // LoadTimeZone retains every name that it is given, even an unknown one.
+  const std::string path = fmt::format("/usr/share/zoneinfo/{}", name);
+  std::error_code error;
+  absl::TimeZone zone;
+  if (!std::filesystem::is_regular_file(path, error) || !absl::LoadTimeZone(path, &zone)) return std::nullopt;
+  return zone;
+}
 
 // Reads the fields of a date or time. A mismatch is sticky.
 class FieldScanner {
@@ -59,8 +77,8 @@ class FieldScanner {
     return day - kEpochDay;
   }
 
-  int64_t read_nanos_of_day(bool requires_seconds) {
-    int64_t seconds = read_number(2, 23) * 3600;
+  int64_t read_nanos_of_day(bool requires_seconds, int64_t max_hour) {
+    int64_t seconds = read_number(2, max_hour) * 3600;
     expect_text(":");
     seconds += read_number(2, 59) * 60;
     if (!accept_text(":")) {
@@ -75,8 +93,14 @@ class FieldScanner {
     return nanos;
   }
 
+  // Consumes the remaining text if it names a time zone.
+  std::optional<absl::TimeZone> accept_zone_name() {
+    const std::optional<absl::TimeZone> zone = load_time_zone(text_);
+    if (zone) text_ = {};
+    return zone;
+  }
+
   int64_t read_zone_offset_minutes() {
-    accept_text(" ");
     if (accept_text("Z")) return 0;
     if (!accept_text("UTC")) accept_text("GMT");
     const bool is_negative = accept_text("-");
@@ -161,9 +185,18 @@ std::optional<int64_t> parse_timestamp(std::string_view text) {
   FieldScanner scanner(text);
   int64_t millis = scanner.read_epoch_day() * kMillisPerDay;
   if (scanner.accept_text("T") || (scanner.accept_text(" ") && scanner.is_at_digit())) {
-    millis += scanner.read_nanos_of_day(false) / 1'000'000;
+    const int64_t nanos = scanner.read_nanos_of_day(false, 24);
+    scanner.require_condition(std::cmp_less_equal(nanos, kNanosPerDay));
+    millis += nanos / 1'000'000;
   }
-  millis -= scanner.read_zone_offset_minutes() * 60'000;
+  scanner.accept_text(" ");
+  if (const std::optional<absl::TimeZone> zone = scanner.accept_zone_name()) {
+    // As in Java, a skipped or repeated local time has the offset from before the transition.
+    const absl::CivilSecond local_time = absl::ToCivilSecond(absl::FromUnixMillis(millis), absl::UTCTimeZone());
+    millis = absl::ToUnixMillis(zone->At(local_time).pre) + get_millis_of_day(millis) % 1000;
+  } else {
+    millis -= scanner.read_zone_offset_minutes() * 60'000;
+  }
   return scanner.is_complete() ? std::optional(millis) : std::nullopt;
 }
 
@@ -178,7 +211,7 @@ std::optional<uint32_t> parse_date(std::string_view text) {
 std::optional<int64_t> parse_time(std::string_view text) {
   FieldScanner scanner(text);
   const int64_t nanos = text.find(':') == std::string_view::npos ? scanner.read_number(18, kNanosPerDay - 1)
-                                                                 : scanner.read_nanos_of_day(true);
+                                                                 : scanner.read_nanos_of_day(true, 23);
   return scanner.is_complete() ? std::optional(nanos) : std::nullopt;
 }
 
