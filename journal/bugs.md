@@ -114,16 +114,16 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K107](bug-K107-old-backup-command-loops.md) | The backup command of release 0.3 loops on a newer node | fixed | `tests/regression/test_backup_files.py::test_command_of_release_0_3_copies_large_partition_once` |
 | [K108](bug-K108-truncated-table-file.md) | Compacting a truncated table file aborts the node | fixed | `tests/regression/test_truncated_table_file.py` |
 | [K109](bug-K109-deleted-large-row.md) | After a very large row is deleted, scans of its table time out | open, not reached | `tests/regression/test_deleted_large_row.py` |
-| [K110](bug-K110-stalled-log-reader.md) | A stalled reader of the log output hangs the node | open, not reached | `tests/regression/test_node_process_faults.py::test_node_serves_and_stops_while_nobody_reads_its_log` |
-| [K111](bug-K111-sigterm-on-full-disk.md) | A node that starts on a full disk ignores SIGTERM | open, not reached | `tests/regression/test_node_process_faults.py::test_node_that_starts_on_a_full_disk_obeys_sigterm` |
+| [K110](bug-K110-stalled-log-reader.md) | A stalled reader of the log output hangs the node | fixed | `tests/regression/test_node_process_faults.py::test_node_serves_and_stops_while_nobody_reads_its_log` |
+| [K111](bug-K111-sigterm-on-full-disk.md) | A node that starts on a full disk ignores SIGTERM | fixed | `tests/regression/test_node_process_faults.py::test_node_that_starts_on_a_full_disk_obeys_sigterm` |
 | [K112](bug-K112-self-restart-leaks-connection.md) | A node that restarts itself leaks an admin connection | fixed | `tests/regression/test_node_process_faults.py::test_self_restart_closes_every_admin_connection` |
 | [K113](bug-K113-writes-during-column-addition.md) | ALTER TABLE ADD fails concurrent prepared writes that call now() | partly fixed | `tests/regression/test_writes_during_column_addition.py::test_write_is_repeated_with_the_same_values` |
 | [K114](bug-K114-contended-conditional-writes.md) | Contended conditional writes fail beside one failed node | partly fixed | `tests/regression/test_conditional_availability.py::test_contended_writes_succeed_beside_a_paused_proposer` |
 | [K115](bug-K115-keyspace-creator.md) | An interrupted CREATE KEYSPACE locks out its creator | fixed | `tests/regression/test_keyspace_creator.py::test_interrupted_creation_grants_to_creator` |
 | [K116](bug-K116-import-failures.md) | An import fails on a large row, and cannot be repeated after a kill in its last step | fixed | `tests/regression/test_import_faults.py::test_row_above_the_read_limit_is_compared`, `tests/regression/test_import_faults.py::test_copy_that_was_killed_in_its_last_step_can_be_repeated`, `tests/differential/test_migration.py::test_row_above_the_read_limit_is_imported` |
 | [K117](bug-K117-small-results-refused.md) | Small results are refused as too large | partly fixed | `tests/regression/test_small_results.py::test_key_of_large_row_is_selected`, `tests/regression/test_small_results.py::test_order_by_with_in_keeps_only_the_limit` |
-| [K118](bug-K118-reloaded-token.md) | SIGHUP does not reload the token of outgoing calls | open, not reached | `tests/regression/test_node_process_faults.py::test_empty_node_joins_with_its_reloaded_token` |
-| [K119](bug-K119-access-checks.md) | Four gaps in access checks | open, not reached | `tests/regression/test_access_checks.py` |
+| [K118](bug-K118-reloaded-token.md) | SIGHUP does not reload the token of outgoing calls | fixed | `tests/regression/test_node_process_faults.py::test_empty_node_joins_with_its_reloaded_token` |
+| [K119](bug-K119-access-checks.md) | Four gaps in access checks | partly fixed | `tests/regression/test_access_checks.py` |
 | [K120](bug-K120-inspect-passes-lost-directory.md) | `inspect` passes a directory that start-up discards | fixed | `tests/regression/test_inspect_of_damaged_manifest.py` |
 | [K121](bug-K121-spilling-without-userfaultfd.md) | Without userfaultfd, resident memory can briefly pass the limit | open, not reached | `tests/regression/test_spilling_in_sandbox.py::test_row_above_the_memory_limit_is_read_without_userfaultfd` |
 | [K122](bug-K122-write-from-before-restart.md) | A write from before a restart gets a wrong error | fixed | `tests/regression/test_write_order.py::test_write_from_before_a_restart_gets_a_true_error` |
@@ -154,8 +154,8 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K147](bug-K147-unpaged-describe-is-partial.md) | DESCRIBE SCHEMA without paging returns part of the schema | fixed | `tests/regression/test_schema_listings.py::test_describe_schema_lists_all_tables` |
 | [K148](bug-K148-granted-keyspace-has-no-event.md) | A connected driver does not learn of a keyspace that its role is granted | open, not reached | `tests/regression/test_schema_listings.py::test_driver_learns_of_granted_keyspace` |
 | [K149](bug-K149-grouped-page-never-ends-early.md) | A page of GROUP BY does not end after 0.7 s | fixed | `tests/regression/test_grouped_paging.py::test_slow_page_ends_early` |
-| [K150](bug-K150-bind-marker-names.md) | Some bind markers have other names than in Cassandra | open, not reached | `tests/regression/test_cassandra_compatibility.py::test_bind_markers_have_cassandra_names` |
-| [K151](bug-K151-cassandra-statements-refused.md) | Some literals and selectors that Cassandra accepts are refused | open, not reached | `tests/regression/test_cassandra_compatibility.py::test_cassandra_statement_is_accepted` |
+| [K150](bug-K150-bind-marker-names.md) | Some bind markers have other names than in Cassandra | fixed | `tests/regression/test_cassandra_compatibility.py::test_bind_markers_have_cassandra_names` |
+| [K151](bug-K151-cassandra-statements-refused.md) | Some literals and selectors that Cassandra accepts are refused | fixed | `tests/regression/test_cassandra_compatibility.py::test_cassandra_statement_is_accepted` |
 | [K152](bug-K152-prepared-error-reveals-tables.md) | A prepared statement reveals which tables a re-created keyspace has | open, not reached | `tests/regression/test_recreated_keyspace_privacy.py::test_former_tenant_cannot_detect_tables` |
 | [K153](bug-K153-conditional-write-on-large-row.md) | Conditional writes to a large row time out | partly fixed | `tests/regression/test_conditional_write_on_large_row.py::test_conditional_write_deletes_large_set` |
 | [K154](bug-K154-response-estimate-blocks-tenants.md) | After one large result, a tenant's next slow query makes other tenants' single-row writes fail | fixed | `tests/regression/test_response_estimate.py::test_query_after_large_result_admits_other_tenants` |
@@ -198,14 +198,14 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K191](bug-K191-slow-query-refuses-batches.md) | One slow query makes its tenant's batches above 128 KiB fail | partly fixed | `tests/regression/test_shared_budgets.py::test_slow_query_admits_batches_of_its_tenant` |
 | [K192](bug-K192-slow-write-holds-write-window.md) | One tenant's slow write makes other tenants' writes above 64 KiB fail | open, not reached | `tests/regression/test_shared_budgets.py::test_slow_write_leaves_the_write_window_to_other_tenants` |
 | [K193](bug-K193-truncation-inside-snapshot.md) | A TRUNCATE after a backup has pinned its rows still empties the table in the backup | fixed | `tests/regression/test_snapshot_beside_paused_node.py::test_truncation_after_pinning_keeps_archived_row` |
-| [K194](bug-K194-late-write-tears-backup.md) | A backup holds a late write without the partition's earlier write | open, not reached | `tests/regression/test_snapshot_beside_paused_node.py::test_partition_holds_the_writes_before_a_late_write` |
+| [K194](bug-K194-late-write-tears-backup.md) | A backup holds a late write without the partition's earlier write | partly fixed | `tests/regression/test_snapshot_beside_paused_node.py::test_partition_holds_the_writes_before_a_late_write` |
 | [K195](bug-K195-restore-killed-in-last-step.md) | A restore that is killed in its last step cannot be repeated | fixed | `tests/regression/test_restore_killed_in_last_step.py::test_restore_that_was_killed_in_its_last_step_can_be_repeated` |
 | [K196](bug-K196-mapped-address-after-upgrade.md) | Rows keyed by an IPv4-mapped literal cannot be read or deleted after an upgrade or a rollback | fixed | `tests/regression/test_mapped_address_upgrade.py::test_mapped_address_keys_survive_upgrade_and_rollback` |
 | [K197](bug-K197-uncounted-prepared-constants.md) | A prepared write with a large constant bypasses admission, and other tenants' small writes fail | open, not reached | `tests/regression/test_prepared_literals.py::test_prepared_write_with_large_constant_spares_other_tenants` |
 | [K198](bug-K198-large-login-skips-guess-limit.md) | A login request above 2,048 bytes tests a superuser password without the guess limit | fixed | `tests/regression/test_large_login_request.py::test_large_request_cannot_test_superuser_passwords_without_hashes` |
 | [K199](bug-K199-self-restart-aborts.md) | A node that restarts itself can abort instead | fixed | `tests/unit/server/process_control_test.cc` |
-| [K200](bug-K200-backup-buffer-beside-slow-node.md) | Beside one slow node, a backup under heavy writes with logged batches never succeeds | open, not reached | `tests/regression/test_backup_under_write_load.py::test_backup_succeeds_beside_slow_node_and_large_writes` |
-| [K201](bug-K201-import-repeated-list-value.md) | An import keeps a doubled list element if an append of the same value is in flight | open, not reached | `tests/regression/test_import_of_repeated_list_value.py::test_append_in_flight_does_not_hide_doubled_element` |
+| [K200](bug-K200-backup-buffer-beside-slow-node.md) | Beside one slow node, a backup under heavy writes with logged batches never succeeds | fixed | `tests/regression/test_backup_under_write_load.py::test_backup_succeeds_beside_slow_node_and_large_writes` |
+| [K201](bug-K201-import-repeated-list-value.md) | An import keeps a doubled list element if an append of the same value is in flight | fixed | `tests/regression/test_import_of_repeated_list_value.py::test_append_in_flight_does_not_hide_doubled_element` |
 | [K202](bug-K202-stalled-type-drop.md) | A stalled DROP TYPE undoes a later CREATE TYPE IF NOT EXISTS | open, not reached | `tests/regression/test_stalled_type_drop.py::test_stalled_drop_keeps_type_that_is_created_after_another` |
 | [K203](bug-K203-list-update-lost-to-append.md) | A list update by index is lost to a slightly later append | fixed | `tests/regression/test_list_edit_before_append.py::test_acknowledged_list_update_survives_later_append` |
 | [K204](bug-K204-late-writes-fail-beside-old-release.md) | Beside release 0.3, a busy client's inserts of new keys fail | open, not reached | `tests/regression/test_late_writes_beside_old_release.py::test_late_inserts_succeed_beside_old_replicas` |
@@ -213,17 +213,22 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K206](bug-K206-late-batch-is-partial.md) | A logged batch of a lagging client is applied in part after a TRUNCATE | fixed | `tests/regression/test_late_batch_after_truncate.py::test_batch_of_lagging_client_is_atomic_after_truncate` |
 | [K207](bug-K207-drop-returns-after-block.md) | `DROP TABLE` returns when only its write block was decided | fixed | `simulate --scenario catalog` |
 | [K208](bug-K208-removal-hits-reassigned-list.md) | A removal by value removes another value of a concurrently assigned list | partly fixed | `tests/regression/test_list_edit_beside_assignment.py` |
-| [K209](bug-K209-abandoned-restore-lifts-table-quota.md) | The keyspace of an abandoned restore has no table quota | open, not reached | `tests/regression/test_abandoned_restore.py::test_opened_keyspace_keeps_its_table_quota` |
+| [K209](bug-K209-abandoned-restore-lifts-table-quota.md) | The keyspace of an abandoned restore has no table quota | fixed | `tests/regression/test_abandoned_restore.py::test_opened_keyspace_keeps_its_table_quota` |
 | [K210](bug-K210-running-plans-retain-tables.md) | One small batch over tables with a large user type exceeds the memory limit | open, not reached | `tests/regression/test_running_plan_memory.py::test_batch_over_tables_with_one_large_user_type` |
-| [K211](bug-K211-merge-after-long-history.md) | After 64 updates of one descriptor, a merge erases a keyspace or restores an old password | open, not reached | `tests/regression/test_merge_of_catalog_histories.py::test_keyspace_with_reused_name_and_long_history_is_merged`, `tests/regression/test_merge_of_catalog_histories.py::test_role_with_long_history_keeps_later_password` |
-| [K212](bug-K212-merge-joins-tenants.md) | A merge gives one tenant's tables to another tenant whose keyspace has the same name | open, not reached | `tests/regression/test_merge_of_catalog_histories.py::test_keyspaces_of_two_tenants_with_one_name_stay_isolated` |
-| [K213](bug-K213-merge-drops-table-options.md) | A merge drops the returning copy's table options if the other side changed the table in any way | open, not reached | `tests/regression/test_merge_of_catalog_histories.py::test_removed_default_ttl_stays_removed` |
-| [K214](bug-K214-merge-undoes-later-truncate.md) | Before format 4, a merge undoes a TRUNCATE if the returning copy has truncated the table too | open, not reached | `tests/regression/test_merge_of_catalog_histories.py::test_rows_stay_truncated_before_format_4` |
-| [K215](bug-K215-second-returning-copy.md) | The merge of a second returning copy loses its rows of a table that both sides created | open, not reached | `tests/regression/test_merge_of_catalog_histories.py::test_second_returning_copy_adds_rows_to_recreated_table` |
-| [K216](bug-K216-verify-fails-after-recovery.md) | After a recovery that involves a TRUNCATE, verify keeps failing | open, not reached | `tests/regression/test_merge_of_catalog_histories.py::test_verify_passes_after_merge_undoes_truncate`, `tests/regression/test_merge_of_catalog_histories.py::test_verify_passes_after_recovery_loses_fences` |
+| [K211](bug-K211-merge-after-long-history.md) | After 64 updates of one descriptor, a merge erases a keyspace or restores an old password | fixed | `tests/regression/test_merge_of_catalog_histories.py::test_keyspace_with_reused_name_and_long_history_is_merged`, `tests/regression/test_merge_of_catalog_histories.py::test_role_with_long_history_keeps_later_password` |
+| [K212](bug-K212-merge-joins-tenants.md) | A merge gives one tenant's tables to another tenant whose keyspace has the same name | fixed | `tests/regression/test_merge_of_catalog_histories.py::test_keyspaces_of_two_tenants_with_one_name_stay_isolated` |
+| [K213](bug-K213-merge-drops-table-options.md) | A merge drops the returning copy's table options if the other side changed the table in any way | fixed | `tests/regression/test_merge_of_catalog_histories.py::test_removed_default_ttl_stays_removed` |
+| [K214](bug-K214-merge-undoes-later-truncate.md) | Before format 4, a merge undoes a TRUNCATE if the returning copy has truncated the table too | fixed | `tests/regression/test_merge_of_truncations.py::test_rows_stay_truncated_before_format_4` |
+| [K215](bug-K215-second-returning-copy.md) | The merge of a second returning copy loses its rows of a table that both sides created | fixed | `tests/regression/test_merge_of_two_copies.py` |
+| [K216](bug-K216-verify-fails-after-recovery.md) | After a recovery that involves a TRUNCATE, verify keeps failing | fixed | `tests/regression/test_merge_of_truncations.py` |
 | [K217](bug-K217-slow-disk-stops-local-reads.md) | A cut-off node with slow syncs refuses all local reads | open, not reached | `tests/regression/test_slow_disk_without_clock.py::test_cut_off_node_with_slow_syncs_answers_local_reads` |
 | [K218](bug-K218-concurrent-type-changes.md) | Concurrent changes of a large user type exceed the memory limit and fail other tenants | open, not reached | `tests/regression/test_concurrent_type_changes.py::test_concurrent_field_additions_spare_other_tenants` |
 | [K219](bug-K219-slower-links-time-out-writes.md) | When a node's links become slower, a second of its committed writes times out | open, not reached | `tests/regression/test_link_delay_increase.py::test_writes_succeed_when_link_delay_rises` |
 | [K220](bug-K220-returning-cluster-record.md) | A returning node's cluster record undoes a finalization or a node addition | open, not reached | `tests/regression/test_return_after_image_recovery.py::test_returning_node_does_not_lower_active_format` |
 | [K221](bug-K221-returning-mark-stops-cluster.md) | After a recovery from an old image, the absent node's return stops all recovered shards | open, not reached | `tests/regression/test_return_after_image_recovery.py::test_returning_node_does_not_end_recovered_quorums` |
 | [K222](bug-K222-idle-shard-keeps-tombstones.md) | An idle shard may never purge its last tombstones | fixed | `tests/fault/test_tombstone_purge.py::test_deleted_rows_stay_deleted_after_the_purge` |
+| [K223](bug-K223-drop-with-stale-keyspace.md) | `DROP TABLE IF EXISTS` succeeds without dropping a table of a re-created keyspace | open, not reached | `tests/regression/test_drop_with_stale_keyspace.py::test_acknowledged_drop_removes_table_of_recreated_keyspace` |
+| [K224](bug-K224-long-constant-changes-result-type.md) | A product with a long constant has another type than on 0.4 | open, not reached | `tests/regression/test_statement_anomalies.py::test_product_with_a_long_constant_has_the_type_of_release_0_4` |
+| [K225](bug-K225-writes-during-field-addition.md) | `ALTER TYPE ... ADD` fails concurrent writes with a literal of that type | open, not reached | `tests/regression/test_statement_anomalies.py::test_writes_succeed_while_their_user_type_gains_fields` |
+| [K226](bug-K226-index-update-lost-to-assignment.md) | A list update by index is lost to a slightly later assignment | open, not reached | `tests/regression/test_statement_anomalies.py::test_update_by_index_is_not_lost_to_the_assignment_that_it_read` |
+| [K227](bug-K227-recover-confirms-only-summary.md) | `recover` confirms only its summary, not which copies it deletes | fixed | `tests/unit/cli/shard_report_test.cc` |
