@@ -1,9 +1,8 @@
 # K189: One suspended client makes its tenant's other reads and driver connections fail indefinitely
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model tester of limits
 - **Test:** `tests/regression/test_shared_budgets.py::test_suspended_client_leaves_its_tenant_able_to_read`
-- **Known issue:** While several connections, or one with very large results, leave 10% of a node's memory unread, their tenant's other results above 64 KiB get `Overloaded` there, including drivers' schema queries. Several such tenants can affect the others. Close those connections.
 
 ## Symptom
 
@@ -19,16 +18,19 @@ refused results only on the connection with the backlog.
 
 ## Fix
 
-A connection's results are refused once it holds three quarters of the output budget. Two suspended connections, or a last
-result above a quarter of the budget, still fill it, because nothing closes a connection whose output makes no progress. The
-test's case with two connections is an expected failure.
+A connection's results are refused once it holds three quarters of the output budget. While the budget is full, or half full
+with a refusal in the last 2 s, the node closes each connection whose peer has acknowledged no output for 10 s.
+
+## Failed attempts
+
+The share per connection alone let two suspended connections, or one very large result, fill the budget.
 
 ## Cost
 
-A connection that pipelines large reads gets `Overloaded` at three quarters of the previous backlog.
+A suspended client loses its connection and the responses on it. Until then, for about 11 s, its tenant's large results can
+get `Overloaded`. Connections that keep reading, however slowly, keep their part of the budget.
 
 ## Evidence
 
-It repeated in 3 of 3 runs. On release 0.4 the reads succeeded in 2 of 2 runs, and the driver connected.
-
-The fixed case of the test failed without the fix, and passed with it in 3 of 3 runs.
+It repeated in 3 of 3 runs. On release 0.4 the reads succeeded in 2 of 2 runs, and the driver connected. Both cases of the
+test pass with the fix.

@@ -1,9 +1,8 @@
 # K190: Two incomplete frames still make other tenants' pipelined writes fail
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of limits
 - **Test:** `tests/regression/test_shared_budgets.py::test_incomplete_frames_leave_queue_memory_for_other_tenants`
-- **Known issue:** While one tenant's incomplete large requests hold 4% of a node's memory, other tenants can queue only 64 KiB of requests there, and the rest get `Overloaded`.
 
 ## Symptom
 
@@ -16,6 +15,14 @@ The fix of K93 gave tenants a share in `may_grow_frame`, but not in `may_grow_qu
 (`src/cql/scheduling/admission_control.cc:184`), which counts the same input. By the code, one byte every 15 s also restarts
 the timeout of a stalled frame.
 
+## Fix
+
+Queues and frames share one rule: a tenant with at most half of the request size limit in input has room beyond all that one
+other tenant can hold. Other tenants' incomplete frames no longer make a connection's input paced. A frame that trickles
+in still keeps its memory, within its tenant's share.
+
 ## Evidence
 
 It repeated in 3 of 3 runs, and on release 0.4. Before the incomplete frames, the same writes succeeded.
+
+The test passes with the fix.

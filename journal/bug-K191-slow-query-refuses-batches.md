@@ -1,9 +1,8 @@
 # K191: One slow query makes its tenant's batches above 128 KiB fail
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model tester of limits
 - **Test:** `tests/regression/test_shared_budgets.py::test_slow_query_admits_batches_of_its_tenant`
-- **Known issue:** While a slow unpaged query holds 4% of a node's memory, its tenant's batches and `IN` writes get `Overloaded` there if they exceed about 1 MiB, or exceed their bound values by 128 KiB. Use paging.
 
 ## Symptom
 
@@ -18,12 +17,14 @@ budget for up to 60 s, and the fallback budget is only for other tenants.
 
 ## Fix
 
-The threshold of 128 KiB excludes up to 1 MiB of bound values, which admission has counted. Larger batches, batches of literals
-or of hundreds of rows, and writes that `IN` multiplies still share their budget with queries. The test's case with batches of
-1.4 MB is an expected failure.
+Mutations no longer share a budget with the rows of queries. A write grows its count in admission
+(`AdmissionControl::try_grow_request`), and uses a separate overflow budget when that has no room.
+
+## Failed attempts
+
+Exempting up to 1 MiB of bound values left larger batches, literals and `IN` writes refused.
 
 ## Evidence
 
-It repeated in 3 of 3 runs, with 5 of 9 batches refused in the test. On release 0.4 none was refused in 2 of 2 runs.
-
-The fixed case of the test failed without the fix, and passed with it in 3 of 3 runs.
+It repeated in 3 of 3 runs, with 5 of 9 batches refused in the test. On release 0.4 none was refused in 2 of 2 runs. Both
+cases of the test pass with the fix.

@@ -1,9 +1,8 @@
 # K205: Concurrent prepared reads take a node past its memory limit
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of limits
 - **Test:** `tests/regression/test_query_state_memory.py::test_constants_of_prepared_filter_are_counted`, `tests/regression/test_query_state_memory.py::test_reads_of_wide_table_are_counted`
-- **Known issue:** Hundreds of concurrent executions of a prepared filter with large constants, or thousands of concurrent reads of a table with thousands of columns, can exceed a node's memory limit. Bind large values, and limit concurrency.
 
 ## Symptom
 
@@ -17,7 +16,18 @@ Each execution's `RowFilter` copies its operands (`src/cql/query/row_selection.c
 every column of the table (`src/cql/query/row_view.h:22`). Neither admission nor `SelectExecution::try_reserving` counts
 them, and they are too small to spill.
 
+## Fix
+
+A query counts its filter operands, column slots, selectors and cell ranges: above 64 KiB in the budget of running statements,
+and below that in admission. Without room it frees them and waits.
+
+## Cost
+
+Fewer such reads run at once.
+
 ## Evidence
 
 The filter repeated in 4 of 4 runs, and on release 0.4. With the values in a bind marker and 40 executions in flight, the
 peak was 99 MiB. The wide table reached 289, 257 and 250 MiB, and 249 on release 0.4; with 10 columns it reached 142.
+
+Both tests pass with the fix.

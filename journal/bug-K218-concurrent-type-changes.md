@@ -1,9 +1,8 @@
 # K218: Concurrent changes of a large user type exceed the memory limit and fail other tenants
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of limits
 - **Test:** `tests/regression/test_concurrent_type_changes.py::test_concurrent_field_additions_spare_other_tenants`
-- **Known issue:** About a hundred concurrent type statements in a keyspace with nearly a megabyte of user types can exceed a small node's memory limit, and fail other tenants' writes. Send such statements one at a time.
 
 ## Symptom
 
@@ -13,11 +12,22 @@ such writes, in one run each.
 
 ## Cause
 
-Not confirmed. Admission counts only the text of a schema statement, and allows 64 for each tenant and loop
-(`src/cql/scheduling/tenant_scheduler.cc:14`). Each probably holds and proposes its own copies of the keyspace's descriptor.
+Admission counted only the text of a schema statement, and allows 64 for each tenant and loop. Each holds and proposes its own
+copies of the keyspace's descriptor.
+
+## Fix
+
+A schema change reserves its copies of a large descriptor in a budget with a fallback share for other tenants. It waits for
+that round-robin by role, and then starts again with fresh permissions.
+
+## Cost
+
+A change that has waited for 10 s gets `Overloaded`, without effect.
 
 ## Evidence
 
 The other tenant's writes failed in 6 of 6 runs, and the limit was exceeded in 4. Release 0.4 reached 303 to 356 MiB. With a
 type of three fields, no write of the other tenant failed and the peak was 148 MiB, but the last response took over two
 minutes.
+
+The test passes with the fix.

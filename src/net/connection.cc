@@ -55,6 +55,12 @@ void Connection::set_reading_paused(bool is_paused) {
   update_events();
 }
 
+uint64_t Connection::count_delivered_bytes() const {
+  int queued_bytes = 0;
+  if (::ioctl(socket_.get_value(), TIOCOUTQ, &queued_bytes) != 0) return total_sent_bytes_;
+  return total_sent_bytes_ - static_cast<uint64_t>(queued_bytes);
+}
+
 void Connection::close_connection(absl::Status reason) {
   close_reason_.Update(std::move(reason));
   request_flush();
@@ -145,6 +151,7 @@ void Connection::write_output() {
     return;
   }
   sent_bytes_ += static_cast<size_t>(size_bytes);
+  total_sent_bytes_ += static_cast<size_t>(size_bytes);
   if (get_unsent_bytes() > 0) return;
   reset_buffer(output_, handler_->get_retention_limit());
   sent_bytes_ = 0;

@@ -86,6 +86,9 @@ class Connection final : private EventHandler, private Flushable {
 
   [[nodiscard]] int get_descriptor() const { return socket_.get_value(); }
 
+  // Returns how many bytes the other side's TCP stack has acknowledged. Makes a system call.
+  [[nodiscard]] uint64_t count_delivered_bytes() const;
+
  private:
   void handle_events(uint32_t events) override;
   void flush_output() override;
@@ -104,6 +107,7 @@ class Connection final : private EventHandler, private Flushable {
   ConnectionHandler* handler_ = nullptr;
   std::string output_;  // As it goes on the wire.
   size_t sent_bytes_ = 0;
+  uint64_t total_sent_bytes_ = 0;
   std::string plaintext_;  // Scratch space under TLS.
   absl::Status close_reason_;
   MonotonicTime stale_input_deadline_;

@@ -19,6 +19,10 @@ constexpr size_t kTlsConnectionBytes = size_t{16} << 10;
 // A connection has up to five buffers. The empty ones together take at most half as much as the budget.
 constexpr size_t kRetentionDivisor = 10;
 
+// While the node lacks memory for responses, it closes connections whose output makes no progress for this long.
+constexpr Duration kStalledOutputTimeout = std::chrono::seconds(10);
+constexpr Duration kStallCheckInterval = std::chrono::seconds(1);
+
 // Selects the answer that the driver, at its default settings, hides from the application. See journal/drain.md.
 cql::Admission select_drain_admission(std::string_view driver_name) {
   const auto contains_text = [&](std::string_view text) { return driver_name.find(text) != std::string_view::npos; };
@@ -53,6 +57,17 @@ class ClientConnections::Client final : private net::ConnectionHandler {
       start_closing();
     }
   }
+
+  // Whether the client has received none of its unread responses since a call at least kStalledOutputTimeout ago.
+  bool check_stalled(MonotonicTime now) {
+    const uint64_t delivered_bytes = connection_.count_delivered_bytes();
+    if (std::exchange(delivered_bytes_, delivered_bytes) != delivered_bytes) stall_time_.reset();
+    if (!session_.holds_output_memory()) return false;
+    if (!stall_time_) stall_time_ = now;
+    return now - *stall_time_ >= kStalledOutputTimeout;
+  }
+
+  [[nodiscard]] std::string format_address() const { return net::format_remote_address(connection_.get_descriptor()); }
 
  private:
   void schedule_flush() {
@@ -108,6 +123,8 @@ class ClientConnections::Client final : private net::ConnectionHandler {
   net::Connection connection_;
   cql::Session session_;
   Timer flush_timer_;
+  uint64_t delivered_bytes_ = 0;  // At the previous check_stalled.
+  std::optional<MonotonicTime> stall_time_;
   bool has_recent_traffic_ = true;
   bool is_closing_ = false;
 };
@@ -120,7 +137,8 @@ ClientConnections::ClientConnections(net::EventLoop& loop, cql::SessionHost& ses
       tls_context_(tls_context),
       max_connection_count_(std::min(max_connection_count,
                                      budget_bytes / (tls_context != nullptr ? kTlsConnectionBytes : kConnectionBytes))),
-      budget_bytes_(budget_bytes) {}
+      budget_bytes_(budget_bytes),
+      stall_timer_(loop, [this] { close_stalled_connections(); }) {}
 
 ClientConnections::~ClientConnections() = default;
 
@@ -128,6 +146,7 @@ void ClientConnections::add_connection(net::FileDescriptor socket) {
   if (clients_.size() >= max_connection_count_) return;
   const uint64_t client_id = next_client_id_++;
   clients_.emplace(client_id, std::make_unique<Client>(*this, client_id, std::move(socket)));
+  if (!stall_timer_.is_running()) stall_timer_.start_timer(kStallCheckInterval);
   loop_.schedule_task(kLoginTimeout, [this, client_id] {
     const auto entry = clients_.find(client_id);
     if (entry != clients_.end() && !entry->second->is_logged_in()) clients_.erase(entry);
@@ -138,6 +157,17 @@ void ClientConnections::add_connection(net::FileDescriptor socket) {
         "loop_connection_count={}",
         clients_.size());
   }
+}
+
+void ClientConnections::close_stalled_connections() {
+  if (!clients_.empty()) stall_timer_.start_timer(kStallCheckInterval);
+  if (!session_host_.lacks_output_memory()) return;
+  absl::erase_if(clients_, [this, now = loop_.get_time()](const auto& entry) {
+    if (!entry.second->check_stalled(now) || !session_host_.lacks_output_memory()) return false;
+    spdlog::warn("closing a client connection that does not read its responses: address={}",
+                 entry.second->format_address());
+    return true;
+  });
 }
 
 void ClientConnections::start_draining() {

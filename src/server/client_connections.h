@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/timer.h"
 #include "cql/session/session.h"
 #include "net/event_loop.h"
 #include "net/tls.h"
@@ -33,6 +34,7 @@ class ClientConnections {
   class Client;
 
   void close_quiet_connections();
+  void close_stalled_connections();
 
   net::EventLoop& loop_;
   cql::SessionHost& session_host_;
@@ -42,6 +44,7 @@ class ClientConnections {
   absl::flat_hash_map<uint64_t, std::unique_ptr<Client>> clients_;
   uint64_t next_client_id_ = 0;
   std::optional<MonotonicTime> drain_deadline_;  // Set while draining.
+  Timer stall_timer_;
 };
 
 }  // namespace tidemark::server

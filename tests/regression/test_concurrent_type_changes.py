@@ -4,13 +4,12 @@ import time
 
 from support.cluster import LocalCluster
 from support.memory_watchdog import check_memory_limit
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.tenant_client import TenantCluster, encode_options
 
 STATEMENTS_PER_CONNECTION = 64
 
 
-@mark_open_bug("K218", is_deterministic=False)
 def test_concurrent_field_additions_spare_other_tenants(new_cluster: LocalCluster) -> None:
     with TenantCluster(new_cluster, memory_mib=256, wan="reference") as tenants, check_memory_limit(new_cluster, 256):
         clients = [tenants.connect_node(0) for _ in range(2)]

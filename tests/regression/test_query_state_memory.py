@@ -7,11 +7,9 @@ from cassandra import ConsistencyLevel
 from support.cluster import LocalCluster
 from support.memory_watchdog import check_memory_limit
 from support.native_client import Opcode, encode_frame, encode_string
-from support.promises import mark_open_bug
 from support.tenant_client import TenantCluster, encode_options
 
 
-@mark_open_bug("K205", is_deterministic=False)
 def test_constants_of_prepared_filter_are_counted(new_cluster: LocalCluster) -> None:
     with TenantCluster(new_cluster, memory_mib=256, wan="reference") as tenants, check_memory_limit(new_cluster, 256):
         clients = [tenants.connect_node(0) for _ in range(2)]
@@ -28,7 +26,6 @@ def test_constants_of_prepared_filter_are_counted(new_cluster: LocalCluster) -> 
         assert Opcode.RESULT in opcodes
 
 
-@mark_open_bug("K205", is_deterministic=False)
 def test_reads_of_wide_table_are_counted(new_cluster: LocalCluster) -> None:
     with TenantCluster(new_cluster, memory_mib=256, wan="reference") as tenants, check_memory_limit(new_cluster, 256):
         clients = [tenants.connect_node(0) for _ in range(48)]

@@ -2,13 +2,11 @@
 
 from support.cluster import LocalCluster
 from support.memory_watchdog import check_memory_limit
-from support.promises import mark_open_bug
 from support.tenant_client import TenantCluster
 
 TABLE_COUNT = 200
 
 
-@mark_open_bug("K210")
 def test_batch_over_tables_with_one_large_user_type(new_cluster: LocalCluster) -> None:
     with TenantCluster(new_cluster, memory_mib=256) as tenants, check_memory_limit(new_cluster, 256):
         client = tenants.connect_node(0)

@@ -8,11 +8,11 @@ import pytest
 
 from support.cluster import LocalCluster
 from support.native_client import ErrorCode, Opcode, encode_frame, encode_query, encode_string
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.tenant_client import TenantCluster, encode_collection, encode_int, encode_options, get_error_code
 
 
-@pytest.mark.parametrize("suspended_count", [1, pytest.param(2, marks=mark_open_bug("K189", is_deterministic=False))])
+@pytest.mark.parametrize("suspended_count", [1, 2])
 def test_suspended_client_leaves_its_tenant_able_to_read(new_cluster: LocalCluster, suspended_count: int) -> None:
     with TenantCluster(new_cluster) as tenants:
         client = tenants.connect_node(0)
@@ -36,7 +36,6 @@ def test_suspended_client_leaves_its_tenant_able_to_read(new_cluster: LocalClust
         check_promise(refused_queries, [], "queries that are refused on a connection without unread responses")
 
 
-@mark_open_bug("K190", is_deterministic=False)
 def test_incomplete_frames_leave_queue_memory_for_other_tenants(new_cluster: LocalCluster) -> None:
     with TenantCluster(new_cluster, wan="reference") as tenants:
         other_client = tenants.connect_node(0, "light")
@@ -58,9 +57,7 @@ def test_incomplete_frames_leave_queue_memory_for_other_tenants(new_cluster: Loc
         check_promise(refusal_counts[2], 0, f"the median of the other tenant's refused writes {refusal_counts}")
 
 
-@pytest.mark.parametrize(
-    "value_bytes", [70_000, pytest.param(700_000, marks=mark_open_bug("K191", is_deterministic=False))]
-)
+@pytest.mark.parametrize("value_bytes", [70_000, 700_000])
 def test_slow_query_admits_batches_of_its_tenant(new_cluster: LocalCluster, value_bytes: int) -> None:
     with TenantCluster(new_cluster) as tenants:
         reader, writer = tenants.connect_node(0), tenants.connect_node(0)
@@ -86,7 +83,6 @@ def test_slow_query_admits_batches_of_its_tenant(new_cluster: LocalCluster, valu
         )
 
 
-@mark_open_bug("K192", is_deterministic=False)
 def test_slow_write_leaves_the_write_window_to_other_tenants(new_cluster: LocalCluster) -> None:
     with TenantCluster(new_cluster) as tenants:
         client, other_client = tenants.connect_node(0), tenants.connect_node(0, "light")

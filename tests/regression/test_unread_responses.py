@@ -10,6 +10,8 @@ from support.memory_watchdog import check_memory_limit
 from support.native_client import ErrorCode, Opcode, encode_frame
 from support.tenant_client import TenantCluster, encode_options, get_error_code
 
+STALLED_OUTPUT_TIMEOUT_SECONDS = 10
+
 
 def test_unread_pages_are_counted(new_cluster: LocalCluster) -> None:
     # Half of the limit, because spilling would hide the growth near it.
@@ -22,13 +24,19 @@ def test_unread_pages_are_counted(new_cluster: LocalCluster) -> None:
         query = "SELECT * FROM heavy.t WHERE k = 1"
         readers = []
         for _ in range(200):
-            readers.append(reader := tenants.connect_node(0))
+            readers.append((reader := tenants.connect_node(0), time.monotonic()))
             for stream_id in range(3):
                 reader.send_query(query, encode_options(page_size=5000), stream_id)
             time.sleep(0.05)
 
         other_client.execute_query("SELECT * FROM light.rows WHERE k = 1")
-        codes = {get_error_code(reader.read_response()) for reader in readers for _ in range(3)}
+        codes = set()
+        for reader, send_time in readers:
+            try:
+                for _ in range(3):
+                    codes.add(get_error_code(reader.read_response()))
+            except ConnectionError:
+                assert time.monotonic() - send_time >= STALLED_OUTPUT_TIMEOUT_SECONDS
         assert codes >= {None, ErrorCode.OVERLOADED}
         client.execute_query(query)
 

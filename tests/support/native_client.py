@@ -96,9 +96,15 @@ class NativeClient:
         self.socket.close()
 
     def read_response(self) -> Response:
-        version, flags, stream_id, opcode, body_size = HEADER.unpack(self._input.read(HEADER.size))
+        version, flags, stream_id, opcode, body_size = HEADER.unpack(self._read_bytes(HEADER.size))
         assert version == 0x84
-        return Response(flags, stream_id, Opcode(opcode), self._input.read(body_size))
+        return Response(flags, stream_id, Opcode(opcode), self._read_bytes(body_size))
+
+    def _read_bytes(self, size_bytes: int) -> bytes:
+        data = self._input.read(size_bytes)
+        if len(data) < size_bytes:
+            raise ConnectionError(f"the server closed the connection after {len(data)} of {size_bytes} bytes")
+        return data
 
     def is_closed_by_server(self) -> bool:
         return self._input.read(1) == b""

@@ -142,9 +142,10 @@ class ConditionalExecution final : public Execution {
     read_request_ = attempt.conditions.make_read_request(attempt.partition_key, list_rows_);
     if (skips_first_rows_ && read_request_.ranges.empty()) read_request_.ranges = {make_row_range("")};
     read_request_.revision_guards = make_revision_guards(attempt.schema.store_name);
+    const size_t size_bytes = attempt.condition_set.size() + attempt.mutation.size();
+    if (!work_.try_reserve_state(size_bytes)) return handle_failure(Outcome::kOverloaded);
     if (std::ranges::any_of(list_rows_, [](const auto& row) { return !row.second; })) return read_lists();
-    if (const size_t size_bytes = attempt.condition_set.size() + attempt.mutation.size();
-        size_bytes > kMaxOperationBytes) {
+    if (size_bytes > kMaxOperationBytes) {
       return fail_execution(
           make_invalid_error("The conditions and changes of a conditional write have {} bytes; the limit is {}",
                              size_bytes, kMaxOperationBytes));

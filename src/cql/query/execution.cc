@@ -78,8 +78,10 @@ void Execution::begin_attempt() {
   for (BoundStatement& bound : statements_) {
     bound.plan = StatementPlanner::get_plan(*bound.statement);
     for (const PlannedTable& table : bound.plan->tables) {
-      if (table.cached_table && !absl::c_linear_search(planned_tables_, table.cached_table.get()))
-        planned_tables_.push_back(table.cached_table.get());
+      if (!table.cached_table || absl::c_linear_search(planned_tables_, table.cached_table.get())) continue;
+      planned_tables_.push_back(table.cached_table.get());
+      if (absl::Status status = StatementPlanner::retain_table(work_, table); !status.ok())
+        return fail_execution(std::move(status));
     }
     for (size_t index = 0; index < bound.values.size(); ++index) {
       if (!bound.values[index].is_present()) continue;

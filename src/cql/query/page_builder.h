@@ -44,6 +44,11 @@ class PageBuilder {
 
   // What the builder holds of the rows so far.
   [[nodiscard]] size_t get_size_bytes() const { return body_.size() + sorted_bytes_ + accumulator_bytes_; }
+  // What it holds for its filter, the table's columns and the selectors.
+  [[nodiscard]] size_t get_state_bytes() const {
+    return filter_.get_size_bytes() + row_.get_slot_bytes() + select_.selectors.size() * sizeof(Value) +
+           select_.aggregates.size() * sizeof(Accumulator);
+  }
 
   // Whether the page may end after any row, and may be empty.
   [[nodiscard]] bool can_end_early() const { return page_size_ != kUnlimited && !is_grouped(); }

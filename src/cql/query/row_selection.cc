@@ -287,6 +287,8 @@ RowFilter::RowFilter(const std::vector<Condition>& conditions, Evaluator& evalua
     for (const Value& operand : evaluate_operands(condition, evaluator)) {
       operands.insert(encode_ordered(get_operand_type(condition), operand.bytes));
     }
+    size_bytes_ += sizeof(operands) + operands.capacity() * sizeof(std::string);
+    for (const std::string& operand : operands) size_bytes_ += operand.capacity();
   }
 }
 

@@ -52,9 +52,13 @@ class RowFilter {
   // Tests evaluator.row.
   [[nodiscard]] bool matches_row(Evaluator& evaluator) const;
 
+  // The memory of the operands.
+  [[nodiscard]] size_t get_size_bytes() const { return size_bytes_; }
+
  private:
   const std::vector<Condition>& conditions_;
   std::vector<absl::flat_hash_set<std::string>> operands_;  // Per condition, in the ordered encoding.
+  size_t size_bytes_ = 0;
 };
 
 }  // namespace tidemark::cql

@@ -40,6 +40,11 @@ class RowView {
   [[nodiscard]] bool has_unknown_attribute() const { return has_unknown_attribute_; }
   [[nodiscard]] bool has_unknown_field() const { return has_unknown_field_; }
 
+  // The memory that depends on the number of columns.
+  [[nodiscard]] size_t get_slot_bytes() const {
+    return slots_.size() * sizeof(Slot) + assembled_values_.size() * sizeof(std::string);
+  }
+
  private:
   struct Slot {
     uint32_t first_cell = 0;

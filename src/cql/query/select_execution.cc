@@ -83,7 +83,7 @@ class SelectExecution final : public Execution {
   void start_reading() {
     if (!uses_worker_) charge_work(evaluator_->get_work_bytes());
     if (!evaluator_->get_status().ok()) return handle_evaluation_error(*evaluator_);
-    if (is_serial() && fence_micros_ == 0) return await_earlier_writes();
+    evaluator_->clear_values();
     request_.revision_guards = make_revision_guards(request_.store_name);
     results_.clear();
     restart_token_.reset();
@@ -95,7 +95,8 @@ class SelectExecution final : public Execution {
     is_page_complete_ = false;
     start_time_ = context_.scheduler.get_time();
     if (source_index_ >= sources_.get_count()) return finish_page(false);
-    if (!try_reserving(0)) return wait_for_memory();
+    if (!try_reserving(0) || !try_reserve_initial_state()) return wait_for_memory();
+    if (is_serial() && fence_micros_ == 0) return await_earlier_writes();
     if (state_.parallel_read_count != 0) return read_sources(state_.parallel_read_count);
     read_sources(estimates_shard_count() ? 1 : kFirstParallelReadCount);
   }
@@ -304,12 +305,21 @@ class SelectExecution final : public Execution {
     schedule_reads(1);
   }
 
+  [[nodiscard]] size_t get_state_bytes() const { return sources_.get_key_bytes() + builder_->get_state_bytes(); }
+
+  // Counts a state that is too small for reservation_, since thousands of queries may start before the first ends.
+  bool try_reserve_initial_state() {
+    const size_t size_bytes = get_state_bytes() + builder_->get_size_bytes();
+    initial_state_bytes_ = get_select().schema->is_virtual || size_bytes > kUncountedStatementBytes ? 0 : size_bytes;
+    return work_.try_reserve_state(initial_state_bytes_);
+  }
+
   // Reserves what the execution holds, and `extra_bytes`.
   bool try_reserving(size_t extra_bytes) {
     if (get_select().schema->is_virtual) return true;  // Drivers do not retry their reads of the schema.
     const size_t size_bytes = result_bytes_ + current_rows_.size() + builder_->get_size_bytes();
-    max_held_bytes_ = std::max(max_held_bytes_, size_bytes + sources_.get_key_bytes());
-    extra_bytes += sources_.get_key_bytes();
+    max_held_bytes_ = std::max(max_held_bytes_, size_bytes + get_state_bytes());
+    extra_bytes += get_state_bytes();
     if (reservation_.try_resize(std::max(min_reserved_bytes_, size_bytes + extra_bytes))) return true;
     // Twice as much, so that a growing result is not started again for each read.
     min_reserved_bytes_ = std::max(min_reserved_bytes_, 2 * size_bytes + extra_bytes);
@@ -332,7 +342,9 @@ class SelectExecution final : public Execution {
       return fail_execution(make_error(ErrorCode::kOverloaded, "Other reads hold the node's memory for large results"));
     }
     context_.scheduler.schedule_task(kMemoryPollInterval, [self = share_as<SelectExecution>()] {
-      self->reservation_.try_resize(self->min_reserved_bytes_) ? self->run_attempt() : self->wait_for_memory();
+      const bool is_reserved = self->work_.try_reserve_state(self->initial_state_bytes_) &&
+                               self->reservation_.try_resize(self->min_reserved_bytes_);
+      is_reserved ? self->run_attempt() : self->wait_for_memory();
     });
   }
 
@@ -540,6 +552,7 @@ class SelectExecution final : public Execution {
   MemoryReservation reservation_{context_.memory, &work_};
   size_t result_bytes_ = 0;  // Of results_.
   size_t max_held_bytes_ = 0;
+  size_t initial_state_bytes_ = 0;
   size_t min_reserved_bytes_ = 0;  // What an earlier attempt has lacked.
   int memory_poll_count_ = 0;
   bool lacks_memory_ = false;    // A result was dropped.

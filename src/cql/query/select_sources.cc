@@ -32,6 +32,9 @@ SelectSources::SelectSources(const SelectPlan& select, Evaluator& evaluator, Rea
   for (const std::string& key : partition_keys_) key_bytes_ += sizeof(std::string) + key.size();
   for (const ClusteringRange& range : request.ranges)
     key_bytes_ += sizeof(range) + range.start.size() + range.end.size();
+  if (!request.cell_ranges) return;
+  for (const CellRange& range : *request.cell_ranges)
+    key_bytes_ += sizeof(range) + range.start.size() + range.end.size();
 }
 
 ShardId SelectSources::get_shard(size_t index) const {

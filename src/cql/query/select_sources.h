@@ -17,7 +17,7 @@ class SelectSources {
 
   [[nodiscard]] size_t get_count() const { return count_; }
   [[nodiscard]] bool is_scan() const { return is_scan_; }
-  // The memory of the partition keys and clustering ranges, which IN multiplies.
+  // The memory of the partition keys, clustering ranges and cell ranges.
   [[nodiscard]] size_t get_key_bytes() const { return key_bytes_; }
   [[nodiscard]] ShardId get_shard(size_t index) const;
 

@@ -21,9 +21,12 @@ struct StatementLimits {
   [[nodiscard]] size_t get_max_token_count() const { return max_row_bytes / 112; }
 };
 
+inline constexpr size_t kUncountedStatementBytes = size_t{64} << 10;
+
 // Counts what the running statements of a node hold beyond the size of their requests. Thread-safe.
 struct StatementMemory {
   const StatementLimits limits{};
+  const size_t uncounted_bytes = kUncountedStatementBytes;  // A reservation up to this size counts as empty.
   alignas(64) std::atomic<size_t> reserved_bytes = 0;
   // While that pool is full, tenants that hold at most half of its limit use this one, which has half the limit.
   std::atomic<size_t> fallback_bytes = 0;
@@ -33,8 +36,10 @@ class MemoryOwner {
  public:
   virtual ~MemoryOwner() = default;
 
-  // Returns what the owner's tenant holds of one StatementMemory, or null if it has no tenant.
-  [[nodiscard]] virtual std::shared_ptr<std::atomic<size_t>> get_tenant_bytes() const { return nullptr; }
+  // Returns what the owner's tenant holds of `memory`, or null if it has no tenant.
+  [[nodiscard]] virtual std::shared_ptr<std::atomic<size_t>> get_tenant_bytes(const StatementMemory& /*memory*/) const {
+    return nullptr;
+  }
 };
 
 // One statement's part of a StatementMemory, which must outlive it. Used by one thread at a time.
@@ -50,7 +55,7 @@ class MemoryReservation {
   // Returns false, having changed nothing, if the reservation would grow while the others have reached the limit. The
   // caller then frees what it holds before it waits, so that statements never wait for each other in a cycle.
   [[nodiscard]] bool try_resize(size_t size_bytes) {
-    if (size_bytes <= std::max(kUncountedBytes, get_size_bytes())) {
+    if (size_bytes <= std::max(memory_.uncounted_bytes, get_size_bytes())) {
       force_resize(size_bytes);
       return true;
     }
@@ -68,7 +73,7 @@ class MemoryReservation {
 
   // Ignores the limit. For memory that is already allocated.
   void force_resize(size_t size_bytes) {
-    if (size_bytes <= kUncountedBytes) size_bytes = 0;
+    if (size_bytes <= memory_.uncounted_bytes) size_bytes = 0;
     if (size_bytes == get_size_bytes()) return;
     select_tenant();
     if (tenant_bytes_ != nullptr) *tenant_bytes_ += size_bytes - get_size_bytes();
@@ -81,8 +86,6 @@ class MemoryReservation {
   void release_bytes() { force_resize(0); }
 
  private:
-  static constexpr size_t kUncountedBytes = size_t{64} << 10;
-
   static bool try_add_bytes(std::atomic<size_t>& pool_bytes, size_t& own_bytes, size_t added_bytes, size_t max_bytes) {
     size_t total_bytes = pool_bytes.load(std::memory_order_relaxed);
     do {
@@ -95,7 +98,7 @@ class MemoryReservation {
   [[nodiscard]] size_t get_size_bytes() const { return reserved_bytes_ + fallback_bytes_; }
 
   void select_tenant() {
-    if (get_size_bytes() == 0 && owner_ != nullptr) tenant_bytes_ = owner_->get_tenant_bytes();
+    if (get_size_bytes() == 0 && owner_ != nullptr) tenant_bytes_ = owner_->get_tenant_bytes(memory_);
   }
 
   StatementMemory& memory_;

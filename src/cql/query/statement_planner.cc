@@ -34,7 +34,7 @@ absl::Status convert_load_error(const absl::Status& error) {
   return make_unavailable_error(Consistency::kQuorum, std::string(error.message()));
 }
 
-void load_table(QueryContext& context, const QualifiedName& name, size_t index, bool is_strong,
+void load_table(QueryContext& context, WorkScheduler& work, const QualifiedName& name, size_t index, bool is_strong,
                 const std::shared_ptr<TableLoads>& loads) {
   if (const auto keyspace = context.virtual_tables.find(name.keyspace); keyspace != context.virtual_tables.end()) {
     const auto table = keyspace->second.find(name.name);
@@ -48,10 +48,12 @@ void load_table(QueryContext& context, const QualifiedName& name, size_t index, 
   loads->fan_in.add_operation();
   context.catalog.load_table(
       name.keyspace, name.name, is_strong ? catalog::Freshness::kStrong : catalog::Freshness::kCached,
-      [&context, loads, index](absl::StatusOr<catalog::TablePointer> table) {
-        if (table.ok()) {
+      [&context, &work, loads, index](absl::StatusOr<catalog::TablePointer> table) {
+        if (table.ok() && loads->status.ok()) {
           auto schema = std::static_pointer_cast<const TableSchema>((*table)->compiled_schema);
           loads->plan->tables[index] = {std::move(schema), *table};
+          loads->status = StatementPlanner::retain_table(work, loads->plan->tables[index]);
+          if (!loads->status.ok()) loads->plan->tables[index] = {};
           context.planned_schemas.add_descriptor(table->get(), (*table)->size_bytes);
           context.planned_schemas.add_descriptor((*table)->keyspace.get(), (*table)->keyspace->size_bytes);
         }
@@ -94,6 +96,19 @@ bool StatementPlanner::has_current_plan(QueryContext& context, const Statement& 
          });
 }
 
+absl::Status StatementPlanner::retain_table(WorkScheduler& work, const PlannedTable& table) {
+  // About the size of an execution's other state.
+  constexpr size_t kUncountedBytes = size_t{4} << 10;
+  if (!table.cached_table) return absl::OkStatus();
+  if (table.schema->size_bytes > kUncountedBytes) {
+    TIDEMARK_RETURN_IF_ERROR(work.retain_definition(table.schema, table.schema->size_bytes));
+  }
+  // The descriptor, and the resolved user types.
+  const size_t keyspace_bytes = 2 * table.cached_table->keyspace->size_bytes;
+  return keyspace_bytes > kUncountedBytes ? work.retain_definition(table.cached_table->keyspace, keyspace_bytes)
+                                          : absl::OkStatus();
+}
+
 void StatementPlanner::update_plan(QueryContext& context, WorkScheduler& work, std::shared_ptr<Statement> statement,
                                    bool is_strong, Callback<absl::Status> on_done) {
   const std::vector<TableAccess>& accesses = statement->accesses_;
@@ -117,7 +132,7 @@ void StatementPlanner::update_plan(QueryContext& context, WorkScheduler& work, s
     install();
   };
   for (size_t index = 0; index < accesses.size(); ++index) {
-    load_table(context, accesses[index].table, index, is_strong, loads);
+    load_table(context, work, accesses[index].table, index, is_strong, loads);
   }
   loads->finish_load();
 }

@@ -24,6 +24,9 @@ class StatementPlanner {
   static void update_plan(QueryContext& context, WorkScheduler& work, std::shared_ptr<Statement> statement,
                           bool is_strong, Callback<absl::Status> on_done);
 
+  // Calls WorkScheduler::retain_definition for `table` and its keyspace, unless they are small.
+  static absl::Status retain_table(WorkScheduler& work, const PlannedTable& table);
+
  private:
   // Completes `plan`, whose tables are set. Reads only the constant parts of `statement`, so a worker may call it.
   static absl::Status build_plan(const Statement& statement, StatementPlan& plan);

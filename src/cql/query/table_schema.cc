@@ -41,6 +41,13 @@ bool can_have_decimal_key(const Type& type, ColumnKind kind) {
   return contains_kind(key_type, TypeKind::kDecimal) || contains_kind(key_type, TypeKind::kUserType);
 }
 
+size_t measure_unshared_type(const Type& type) {
+  if (type.is_scalar() || type.kind == TypeKind::kUserType) return 0;
+  size_t size_bytes = sizeof(Type);
+  for (const TypePtr& parameter : type.parameters) size_bytes += sizeof(TypePtr) + measure_unshared_type(*parameter);
+  return size_bytes;
+}
+
 // Derives the counts and indexes from schema.columns.
 std::shared_ptr<const TableSchema> index_columns(TableSchema schema) {
   std::vector<Column>& columns = schema.columns;
@@ -53,6 +60,7 @@ std::shared_ptr<const TableSchema> index_columns(TableSchema schema) {
     schema.clustering_count += column.kind == ColumnKind::kClustering;
     schema.has_clustering_scales |= column.kind == ColumnKind::kClustering && column.has_key_scales;
     schema.static_count += column.kind == ColumnKind::kStatic;
+    schema.size_bytes += sizeof(Column) + column.name.size() + measure_unshared_type(*column.type);
   }
   std::ranges::sort(schema.indexes_by_attribute_id, {}, [&](uint16_t index) { return columns[index].attribute_id; });
   for (const uint16_t index : schema.indexes_by_attribute_id) {

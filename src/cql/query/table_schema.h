@@ -57,6 +57,7 @@ struct TableSchema {
   std::vector<uint16_t> indexes_by_name;          // The column indexes, sorted by column name.
   std::vector<uint16_t> indexes_by_attribute_id;  // The same, sorted by attribute id.
   size_t dense_attribute_count = 0;               // The ids from 1 to this count all exist.
+  size_t size_bytes = 0;                          // The memory of the columns, without user types, which tables share.
 
   // Static and regular columns are sorted by name.
   static absl::StatusOr<std::shared_ptr<const TableSchema>> create_schema(const catalog::KeyspaceDescriptor& keyspace,

@@ -7,6 +7,7 @@
 #include "cql/error.h"
 #include "cql/syntax/text.h"
 #include "cql/syntax/token_cursor.h"
+#include "cql/types/type_interner.h"
 
 namespace tidemark::cql {
 namespace {
@@ -22,7 +23,7 @@ absl::StatusOr<TypePtr> TypeResolver::resolve_column_type(std::string_view cql_t
   for (int level_count = kMaxLevelCount;; --level_count) {
     TIDEMARK_ASSIGN_OR_RETURN(TypePtr type, resolve_text(cql_type, /*is_frozen=*/false, level_count));
     if (level_count == 1 || count_nodes(type) <= kMaxStoredNodeCount)
-      return column_types_[std::string(cql_type)] = type;
+      return column_types_[std::string(cql_type)] = intern_user_type(std::move(type));
   }
 }
 
@@ -65,7 +66,8 @@ absl::StatusOr<TypePtr> TypeResolver::resolve_user_type(const std::string& name,
     TIDEMARK_ASSIGN_OR_RETURN(field_types.emplace_back(),
                               resolve_text(field.cql_type(), /*is_frozen=*/true, level_count - 1));
   }
-  return type = make_user_type(keyspace_.name(), name, std::move(field_names), std::move(field_types));
+  return type =
+             intern_user_type(make_user_type(keyspace_.name(), name, std::move(field_names), std::move(field_types)));
 }
 
 size_t TypeResolver::count_nodes(const TypePtr& type) {

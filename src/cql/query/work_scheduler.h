@@ -32,6 +32,14 @@ class WorkScheduler : public MemoryOwner {
   // Whether the request has waited for worker threads for so long that its client may have given up.
   [[nodiscard]] virtual bool is_expired() const = 0;
 
+  // Counts `size_bytes` of mutations or query state that the request has built, in place of an earlier call's. Returns
+  // false if the node has no memory for them; the caller then frees them.
+  [[nodiscard]] virtual bool try_reserve_state(size_t size_bytes) = 0;
+
+  // Counts `definition`, a table schema or keyspace that a plan retains, until the request ends. The requests of a loop
+  // share that count. Fails with kOverloaded; the caller then releases the definition.
+  virtual absl::Status retain_definition(const std::shared_ptr<const void>& definition, size_t size_bytes) = 0;
+
   // As RequestStamp::get_version.
   virtual std::optional<clock::AssignedVersion> get_version() = 0;
 

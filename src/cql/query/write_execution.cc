@@ -29,13 +29,13 @@ constexpr Duration kReplicationWait = std::chrono::milliseconds(500);
 
 constexpr size_t kMinHeldBytes = size_t{128} << 10;
 
-// Admission knows only the size of the request, which IN multiplies. Returns zero for one row or a small write.
+// Omits the overhead of rows and partitions for one row or a small write.
 size_t estimate_held_bytes(MutationSet& mutations) {
   constexpr size_t kBytesPerPartition = 512;
   constexpr size_t kBytesPerRow = 128;  // In the write buffers of a replica.
   const size_t size_bytes = mutations.get_size_bytes() + kBytesPerRow * mutations.get_row_count() +
                             kBytesPerPartition * mutations.get_partitions().size();
-  return mutations.get_row_count() > 1 && size_bytes >= kMinHeldBytes ? size_bytes : 0;
+  return mutations.get_row_count() > 1 && size_bytes >= kMinHeldBytes ? size_bytes : mutations.get_size_bytes();
 }
 
 absl::Status make_expiry_error() {
@@ -183,8 +183,7 @@ class WriteExecution final : public Execution {
     }
     if (std::exchange(has_unchecked_indexes_, false) && start_index_checks(attempt)) return;
     mutation_bytes_ = estimate_held_bytes(mutations);
-    if (mutation_bytes_ > 0 && mutation_bytes_ < kMinHeldBytes + count_admitted_value_bytes()) mutation_bytes_ = 0;
-    if (!reservation_.try_resize(list_bytes_ + mutation_bytes_)) return wait_for_memory();
+    if (!work_.try_reserve_state(mutation_bytes_)) return wait_for_memory();
     if (const size_t count = mutations.get_partitions().size(); count > 1)
       work_.charge_cost(static_cast<int64_t>(count));
     is_single_partition_ = mutations.get_partitions().size() <= 1;
@@ -200,20 +199,6 @@ class WriteExecution final : public Execution {
     }
     if (!is_batch_committed_) needs_intents ? write_logged_batch(attempt) : write_mutations(attempt);
     finish_write();
-  }
-
-  // The bound values that admission has counted as part of the request, up to 1 MiB. Named markers may share a value.
-  [[nodiscard]] size_t count_admitted_value_bytes() const {
-    constexpr size_t kMaxValueBytes = size_t{1} << 20;
-    std::set<const char*> counted_values;
-    size_t size_bytes = 0;
-    for (const BoundStatement& bound : statements_) {
-      for (const Value& value : bound.values) {
-        if (counted_values.insert(value.bytes.data()).second) size_bytes += value.bytes.size();
-        if (size_bytes >= kMaxValueBytes) return kMaxValueBytes;
-      }
-    }
-    return size_bytes;
   }
 
   // Reads the lists again at the hardware time `read_time`.
@@ -265,8 +250,8 @@ class WriteExecution final : public Execution {
   void wait_for_memory(int poll_count = 0) {
     if (poll_count == kMaxMemoryPollCount) return fail_execution(make_expiry_error());
     context_.scheduler.schedule_task(kMemoryPollInterval, [self = share_as<WriteExecution>(), poll_count] {
-      self->reservation_.try_resize(self->list_bytes_ + self->mutation_bytes_) ? self->run_attempt()
-                                                                               : self->wait_for_memory(poll_count + 1);
+      self->work_.try_reserve_state(self->mutation_bytes_) ? self->run_attempt()
+                                                           : self->wait_for_memory(poll_count + 1);
     });
   }
 
@@ -390,8 +375,7 @@ class WriteExecution final : public Execution {
     if (!operations_.finish_operation()) return;
     const WriteResult result = std::exchange(result_, std::nullopt).value_or(WriteResult{Outcome::kSuccess});
     if (result.outcome == Outcome::kSuccess)
-      return finish_execution(
-          QueryResult{.body = encode_number(kVoidResultKind), .held_bytes = list_bytes_ + mutation_bytes_});
+      return finish_execution(QueryResult{.body = encode_number(kVoidResultKind), .held_bytes = list_bytes_});
     if (result.outcome == Outcome::kTimeout) {
       const Effect earlier_effect = is_batch_committed_ ? Effect::kCommitted : effect_;
       return finish_execution(describe_timeout(result.effect == Effect::kNone ? earlier_effect : result.effect));
@@ -447,7 +431,7 @@ class WriteExecution final : public Execution {
   bool has_unchecked_indexes_ = false;
   bool has_shifted_index_ = false;
   bool has_repeated_list_read_ = false;
-  MemoryReservation reservation_{context_.memory, &work_};
+  MemoryReservation reservation_{context_.memory, &work_};  // For list_bytes_.
   std::vector<BoundStatement> fenced_statements_;  // With the plans of a fenced attempt that may have taken effect.
   bool is_batch_committed_ = false;                // That attempt was a logged batch, and has taken effect.
 

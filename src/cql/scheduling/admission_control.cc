@@ -25,6 +25,9 @@ constexpr size_t kMinLargeRequestBytes = size_t{8} << 10;
 // The connection limit bounds the incomplete frames up to this size.
 constexpr size_t kUncountedFrameBytes = size_t{4} << 10;
 
+// A request may build twice its size and this much without a higher count.
+constexpr size_t kUncountedGrowthBytes = 1024;
+
 // The rate of one tenant on one loop falls exponentially with the pressure, so some pressure matches any disk.
 constexpr double kMaxWriteBytesPerSecond = 128 << 20;
 constexpr double kRateHalvingCount = 9;
@@ -55,6 +58,23 @@ bool is_within_small_share(const ScheduledRequest& request) {
          kSmallShareBytes;
 }
 
+size_t estimate_request_bytes(const ScheduledRequest& request) {
+  return request.get_size_bytes() + estimate_syntax_bytes(request);
+}
+
+// Whether `request` has a moderate size, and its tenant has no large request in progress.
+bool is_only_large_request(const ScheduledRequest& request) {
+  const Tenant& tenant = *request.tenant;
+  return tenant.running_bytes <= kSmallShareBytes && request.get_size_bytes() > kMinLargeRequestBytes &&
+         estimate_request_bytes(request) <= DelayWindow::kMinBytes && tenant.account->large_request_bytes == 0;
+}
+
+// A tenant with little input has room beyond all that one other tenant can hold.
+size_t get_input_limit(const AdmissionLimits& limits, size_t tenant_bytes, size_t frame_bytes) {
+  const size_t share_bytes = limits.max_request_bytes / 2;
+  return limits.max_input_bytes + (tenant_bytes <= share_bytes ? limits.max_request_bytes + share_bytes : frame_bytes);
+}
+
 }  // namespace
 
 void SharedByteCount::set_loop_bytes(size_t loop_bytes) {
@@ -72,7 +92,8 @@ AdmissionControl::AdmissionControl(NodeAdmission& node, std::function<double()> 
       get_write_pressure_(std::move(get_write_pressure)),
       running_(node.running_bytes),
       writes_(node.write_bytes),
-      input_(node.input_bytes) {}
+      input_(node.input_bytes),
+      frames_(node.frame_bytes) {}
 
 bool AdmissionControl::may_start_request(const ScheduledRequest& request, MonotonicTime now) {
   const Tenant& tenant = *request.tenant;
@@ -89,10 +110,18 @@ bool AdmissionControl::may_start_request(const ScheduledRequest& request, Monoto
     // Beyond the limit by one request of the largest size, small ones still start.
     return running_bytes < 2 * max_bytes + get_max_charged_bytes();
   }
-  if (is_write && writes_.get_node_bytes() >= node_.write_window.get_limit_bytes()) return false;
+  if (is_write && is_window_full(tenant, 0) &&
+      (small_write_bytes_ >= DelayWindow::kMinBytes || !is_only_large_request(request))) {
+    return false;
+  }
   if (node_.is_memory_scarce.load(std::memory_order_relaxed))
     return running_bytes < std::min(max_bytes, DelayWindow::kMinBytes);
-  return running_bytes < max_bytes || may_use_fallback(request);
+  return running_bytes < max_bytes || may_use_fallback(tenant, estimate_request_bytes(request));
+}
+
+bool AdmissionControl::is_window_full(const Tenant& tenant, size_t own_bytes) const {
+  return writes_.get_node_bytes() + tenant.account->evaluating_write_bytes.load(std::memory_order_relaxed) >=
+         node_.write_window.get_limit_bytes() + own_bytes;
 }
 
 size_t AdmissionControl::get_max_charged_bytes() const {
@@ -101,12 +130,10 @@ size_t AdmissionControl::get_max_charged_bytes() const {
                   node_.limits.max_running_bytes + 2 * kPublicationStepBytes);
 }
 
-bool AdmissionControl::may_use_fallback(const ScheduledRequest& request) const {
+bool AdmissionControl::may_use_fallback(const Tenant& tenant, size_t added_bytes) const {
   const size_t max_bytes = node_.limits.max_running_bytes;
-  const Tenant& tenant = *request.tenant;
   const size_t tenant_bytes = std::max(tenant.running_bytes, tenant.account->large_request_bytes.load());
-  return node_.fallback_bytes < max_bytes &&
-         tenant_bytes + request.get_size_bytes() + estimate_syntax_bytes(request) <= max_bytes / 2;
+  return node_.fallback_bytes < max_bytes && tenant_bytes + added_bytes <= max_bytes / 2;
 }
 
 void AdmissionControl::update_write_rate(MonotonicTime now) {
@@ -122,44 +149,81 @@ void AdmissionControl::start_request(ScheduledRequest& request) {
   Tenant& tenant = *request.tenant;
   ResponseEstimate& estimate = get_response_estimate(request);
   const size_t max_bytes = node_.limits.max_running_bytes;
-  request.uses_fallback =
-      running_.get_node_bytes() >= max_bytes && !is_within_small_share(request) && may_use_fallback(request);
+  request.uses_fallback = running_.get_node_bytes() >= max_bytes && !is_within_small_share(request) &&
+                          may_use_fallback(tenant, estimate_request_bytes(request));
   // StatementMemory bounds a response that exceeds what is counted here.
-  request.running_bytes = std::min(request.get_size_bytes() + estimate_syntax_bytes(request) + estimate.size_bytes,
+  request.running_bytes = std::min(estimate_request_bytes(request) + estimate.size_bytes,
                                    request.uses_fallback ? max_bytes / 2 : get_max_charged_bytes());
-  request.is_large = request.uses_fallback || request.running_bytes > kMinLargeRequestBytes;
-  if (request.is_large) tenant.account->large_request_bytes += request.running_bytes;
+  request.is_small_write = tenant.running_bytes + request.running_bytes <= kSmallShareBytes ||
+                           (is_only_large_request(request) && is_window_full(tenant, 0));
   request.was_unprepared = request.profile == nullptr;
   // Until the first execution of a query has finished, further ones are expected to return a full page.
   if (!estimate.is_measured && !request.was_unprepared && !request.may_be_write) estimate.size_bytes = kPageBytes;
-  tenant.running_bytes += request.running_bytes;
+  add_running(request);
+  if (!request.may_be_write) return;
+  request.start_write_bytes = writes_.get_node_bytes() +
+                              tenant.account->evaluating_write_bytes.load(std::memory_order_relaxed) +
+                              request.running_bytes;
+  request.start_time = rate_time_;
+  add_write(request);
+  pace_write(tenant, request.running_bytes);
+}
+
+bool AdmissionControl::try_grow_request(ScheduledRequest& request, size_t size_bytes) {
+  const size_t uncounted_bytes = request.get_size_bytes() + kUncountedGrowthBytes;
+  if (size_bytes <= request.get_size_bytes() + uncounted_bytes) [[likely]] {
+    return true;
+  }
+  request.built_bytes = size_bytes - request.get_size_bytes();
+  const size_t charged_bytes = std::min(size_bytes, get_max_charged_bytes());
+  if (charged_bytes <= request.running_bytes + uncounted_bytes) return true;
+  Tenant& tenant = *request.tenant;
+  const size_t added_bytes = charged_bytes - request.running_bytes;
+  const bool is_write = request.start_write_bytes != 0;
+  const bool is_small = tenant.running_bytes + added_bytes <= kSmallShareBytes;
+  const size_t max_bytes = (is_small ? 2 : 1) * node_.limits.max_running_bytes;
+  if (request.uses_fallback ? !may_use_fallback(tenant, added_bytes)
+                            : running_.get_node_bytes() >= max_bytes + request.running_bytes) {
+    return false;
+  }
+  if (is_write && !is_small && is_window_full(tenant, request.running_bytes)) return false;
+  remove_running(request);
+  remove_write(request);
+  request.running_bytes = charged_bytes;
+  request.is_small_write &= is_small;
+  add_running(request);
+  add_write(request);
+  if (is_write) {
+    request.start_write_bytes += added_bytes;
+    pace_write(tenant, added_bytes);
+  }
+  return true;
+}
+
+void AdmissionControl::begin_computation(ScheduledRequest& request) {
+  remove_write(request);
+  ++request.computation_count;
+  add_write(request);
+}
+
+void AdmissionControl::end_computation(ScheduledRequest& request) {
+  remove_write(request);
+  --request.computation_count;
+  add_write(request);
+}
+
+void AdmissionControl::add_running(ScheduledRequest& request) {
+  request.is_large = request.uses_fallback || request.running_bytes > kMinLargeRequestBytes;
+  request.tenant->running_bytes += request.running_bytes;
+  if (request.is_large) request.tenant->account->large_request_bytes += request.running_bytes;
   if (request.uses_fallback) {
     node_.fallback_bytes += request.running_bytes;
   } else {
     running_.add_bytes(request.running_bytes);
   }
-  if (!request.may_be_write) return;
-  writes_.add_bytes(request.running_bytes);
-  request.is_small_write = tenant.running_bytes <= kSmallShareBytes;
-  if (request.is_small_write) small_write_bytes_ += request.running_bytes;
-  request.start_write_bytes = writes_.get_node_bytes();
-  request.start_time = rate_time_;
-  if (write_bytes_per_second_ == 0) return;
-  tenant.write_position = std::max(tenant.write_position, allowed_position_) + request.running_bytes;
-  max_tenant_position_ = std::max(max_tenant_position_, tenant.write_position);
 }
 
-void AdmissionControl::remove_write(const ScheduledRequest& request) {
-  writes_.remove_bytes(request.running_bytes);
-  if (request.is_small_write) small_write_bytes_ -= request.running_bytes;
-}
-
-void AdmissionControl::release_write_window(ScheduledRequest& request) {
-  if (std::exchange(request.start_write_bytes, 0) != 0) remove_write(request);
-}
-
-void AdmissionControl::finish_request(const ScheduledRequest& request, const absl::Status& status,
-                                      size_t response_bytes, MonotonicTime now) {
+void AdmissionControl::remove_running(const ScheduledRequest& request) {
   request.tenant->running_bytes -= request.running_bytes;
   if (request.is_large) request.tenant->account->large_request_bytes -= request.running_bytes;
   if (request.uses_fallback) {
@@ -167,10 +231,46 @@ void AdmissionControl::finish_request(const ScheduledRequest& request, const abs
   } else {
     running_.remove_bytes(request.running_bytes);
   }
+}
+
+void AdmissionControl::add_write(const ScheduledRequest& request) {
+  if (request.start_write_bytes == 0) return;
+  if (request.computation_count > 0) {
+    request.tenant->account->evaluating_write_bytes += request.running_bytes;
+    return;
+  }
+  writes_.add_bytes(request.running_bytes);
+  if (request.is_small_write) small_write_bytes_ += request.running_bytes;
+}
+
+void AdmissionControl::remove_write(const ScheduledRequest& request) {
+  if (request.start_write_bytes == 0) return;
+  if (request.computation_count > 0) {
+    request.tenant->account->evaluating_write_bytes -= request.running_bytes;
+    return;
+  }
+  writes_.remove_bytes(request.running_bytes);
+  if (request.is_small_write) small_write_bytes_ -= request.running_bytes;
+}
+
+void AdmissionControl::pace_write(Tenant& tenant, size_t size_bytes) {
+  if (write_bytes_per_second_ == 0) return;
+  tenant.write_position = std::max(tenant.write_position, allowed_position_) + size_bytes;
+  max_tenant_position_ = std::max(max_tenant_position_, tenant.write_position);
+}
+
+void AdmissionControl::release_write_window(ScheduledRequest& request) {
+  remove_write(request);
+  request.start_write_bytes = 0;
+}
+
+void AdmissionControl::finish_request(const ScheduledRequest& request, const absl::Status& status,
+                                      size_t response_bytes, MonotonicTime now) {
+  remove_running(request);
   ResponseEstimate& estimate = get_response_estimate(request);
   const size_t decayed_bytes =
       estimate.is_measured ? estimate.size_bytes - estimate.size_bytes / kEstimateDecayDivisor : 0;
-  estimate = {.size_bytes = std::max(response_bytes, decayed_bytes), .is_measured = true};
+  estimate = {.size_bytes = std::max({response_bytes, request.built_bytes, decayed_bytes}), .is_measured = true};
   if (request.start_write_bytes == 0) return;
   remove_write(request);
   if (!request.may_be_write) return;
@@ -181,10 +281,31 @@ void AdmissionControl::finish_request(const ScheduledRequest& request, const abs
   }
 }
 
-bool AdmissionControl::may_grow_queue(size_t own_bytes) const {
+void AdmissionControl::add_frame_bytes(size_t size_bytes) {
+  input_.add_bytes(size_bytes);
+  frames_.add_bytes(size_bytes);
+}
+
+void AdmissionControl::remove_frame_bytes(size_t size_bytes) {
+  input_.remove_bytes(size_bytes);
+  frames_.remove_bytes(size_bytes);
+}
+
+InputUsage AdmissionControl::get_input_usage(const Tenant& tenant) const {
+  const size_t size_bytes = input_.get_node_bytes() + tenant.account->partial_frame_bytes;
+  return {size_bytes - std::min(size_bytes, frames_.get_node_bytes()), node_.limits.max_input_bytes};
+}
+
+bool AdmissionControl::may_grow_small_input() const {
   // One frame of the largest size may exceed the limit, and must not displace small queues.
-  const size_t slack_bytes = own_bytes <= kSmallShareBytes ? 2 * node_.limits.max_request_bytes : 0;
-  return input_.get_node_bytes() < node_.limits.max_input_bytes + slack_bytes;
+  return input_.get_node_bytes() < node_.limits.max_input_bytes + 2 * node_.limits.max_request_bytes;
+}
+
+bool AdmissionControl::may_grow_queue(const ScheduledRequest& request) const {
+  const Tenant& tenant = *request.tenant;
+  if (tenant.queued_bytes <= kSmallShareBytes) return may_grow_small_input();
+  const size_t tenant_bytes = tenant.account->queued_bytes + tenant.account->partial_frame_bytes;
+  return input_.get_node_bytes() < get_input_limit(node_.limits, tenant_bytes + request.get_size_bytes(), 0);
 }
 
 bool AdmissionControl::may_grow_frame(size_t own_bytes, size_t added_bytes, size_t tenant_bytes) const {
@@ -192,11 +313,8 @@ bool AdmissionControl::may_grow_frame(size_t own_bytes, size_t added_bytes, size
   const size_t frame_bytes = own_bytes + added_bytes;
   const size_t max_tenant_bytes = limits.max_input_bytes + limits.max_request_bytes;
   if (frame_bytes <= kUncountedFrameBytes) return true;
-  if (frame_bytes <= kSmallShareBytes) return tenant_bytes < max_tenant_bytes && may_grow_queue(frame_bytes);
-  // A tenant with few incomplete frames has room beyond all that one other tenant can hold.
-  const size_t share_bytes = limits.max_request_bytes / 2;
-  return input_.get_node_bytes() < (tenant_bytes + added_bytes <= share_bytes ? max_tenant_bytes + share_bytes
-                                                                              : limits.max_input_bytes + own_bytes);
+  if (frame_bytes <= kSmallShareBytes) return tenant_bytes < max_tenant_bytes && may_grow_small_input();
+  return input_.get_node_bytes() < get_input_limit(limits, tenant_bytes + added_bytes, own_bytes);
 }
 
 }  // namespace tidemark::cql

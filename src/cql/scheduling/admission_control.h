@@ -48,6 +48,7 @@ struct NodeAdmission {
   std::atomic<size_t> fallback_bytes = 0;  // Of the requests that started although running_bytes was at its limit.
   std::atomic<size_t> write_bytes = 0;
   std::atomic<size_t> input_bytes = 0;
+  std::atomic<size_t> frame_bytes = 0;  // The part of input_bytes in incomplete frames.
 };
 
 // Keeps the work that a node's clients have in progress within its memory, and within what its replicas complete well
@@ -56,7 +57,8 @@ struct NodeAdmission {
 //
 // - The bodies and expected responses of all running requests stay within AdmissionLimits::max_running_bytes.
 //   Once that is used up, tenants that hold at most half as much start from a fallback budget of the same size.
-// - Running writes stay within a window that shrinks when they become slow.
+// - Running writes stay within a window that shrinks when they become slow. While a worker thread evaluates one, it
+//   counts only for its own tenant.
 // - While flushes or compactions are behind, each tenant's writes are paced, more strongly the further behind they are.
 //
 // journal/overload.md has the measurements. Used on one event loop only.
@@ -67,27 +69,46 @@ class AdmissionControl {
   // Whether `request`, whose tenant is set, may start now.
   [[nodiscard]] bool may_start_request(const ScheduledRequest& request, MonotonicTime now);
   void start_request(ScheduledRequest& request);
+  // Makes the count of a started request cover `size_bytes` that it has built. Returns false if a request of that size
+  // could not start now.
+  [[nodiscard]] bool try_grow_request(ScheduledRequest& request, size_t size_bytes);
+  // Call before and after each computation of a started request on a worker thread.
+  void begin_computation(ScheduledRequest& request);
+  void end_computation(ScheduledRequest& request);
   // Releases the write window of a started request that has turned out not to be a write.
   void release_write_window(ScheduledRequest& request);
   void finish_request(const ScheduledRequest& request, const absl::Status& status, size_t response_bytes,
                       MonotonicTime now);
 
-  // Count incomplete frames and queued requests.
+  // Count queued requests.
   void add_input(size_t size_bytes) { input_.add_bytes(size_bytes); }
   void remove_input(size_t size_bytes) { input_.remove_bytes(size_bytes); }
+  // Count incomplete frames, which are input too.
+  void add_frame_bytes(size_t size_bytes);
+  void remove_frame_bytes(size_t size_bytes);
 
-  [[nodiscard]] InputUsage get_input_usage() const { return {input_.get_node_bytes(), node_.limits.max_input_bytes}; }
+  // Omits the incomplete frames of other tenants, which are no sign of overload.
+  [[nodiscard]] InputUsage get_input_usage(const Tenant& tenant) const;
 
-  // Whether a tenant's queue or a frame that already holds `own_bytes` of the input may grow.
-  [[nodiscard]] bool may_grow_queue(size_t own_bytes) const;
+  // Whether `request` may join its tenant's queue.
+  [[nodiscard]] bool may_grow_queue(const ScheduledRequest& request) const;
+  // Whether a frame that already holds `own_bytes` of the input may grow.
   // `tenant_bytes` is the size of all incomplete frames of the frame's tenant.
   [[nodiscard]] bool may_grow_frame(size_t own_bytes, size_t added_bytes, size_t tenant_bytes) const;
 
  private:
   // The most that one request counts. It suffices to hold back all large requests, and leaves room for small ones.
   [[nodiscard]] size_t get_max_charged_bytes() const;
-  [[nodiscard]] bool may_use_fallback(const ScheduledRequest& request) const;
+  [[nodiscard]] bool may_use_fallback(const Tenant& tenant, size_t added_bytes) const;
+  [[nodiscard]] bool may_grow_small_input() const;
+  // Whether the writes that count for `tenant` fill the window, apart from `own_bytes`.
+  [[nodiscard]] bool is_window_full(const Tenant& tenant, size_t own_bytes) const;
+  // These add and remove ScheduledRequest::running_bytes. The last two ignore a request without a part of the window.
+  void add_running(ScheduledRequest& request);
+  void remove_running(const ScheduledRequest& request);
+  void add_write(const ScheduledRequest& request);
   void remove_write(const ScheduledRequest& request);
+  void pace_write(Tenant& tenant, size_t size_bytes);
   void update_write_rate(MonotonicTime now);
 
   NodeAdmission& node_;
@@ -95,6 +116,7 @@ class AdmissionControl {
   SharedByteCount running_;
   SharedByteCount writes_;
   SharedByteCount input_;
+  SharedByteCount frames_;
   size_t small_write_bytes_ = 0;  // Of this loop.
 
   MonotonicTime rate_time_;

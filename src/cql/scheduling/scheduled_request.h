@@ -65,6 +65,10 @@ class ScheduledRequest {
   size_t start_write_bytes = 0;
   MonotonicTime start_time;
 
+  // Set by AdmissionControl while the request runs.
+  size_t built_bytes = 0;        // What it has built beyond its body, if that is much.
+  size_t computation_count = 0;  // Of those that wait for a worker thread, or run on one.
+
  private:
   std::string_view body_;
   std::string retained_body_;

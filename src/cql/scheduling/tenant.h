@@ -32,7 +32,12 @@ class TenantAccount {
   // Its parts of the node's memory budgets.
   alignas(64) std::atomic<size_t> large_request_bytes = 0;
   std::atomic<size_t> partial_frame_bytes = 0;
+  std::atomic<size_t> queued_bytes = 0;
+  std::atomic<size_t> evaluating_write_bytes = 0;  // Of its writes that wait for a worker thread.
   std::atomic<size_t> statement_bytes = 0;
+  std::atomic<size_t> overflow_bytes = 0;
+  std::atomic<size_t> definition_bytes = 0;
+  std::atomic<size_t> schema_change_bytes = 0;
   std::atomic<size_t> output_bytes = 0;
 
  private:

@@ -95,7 +95,7 @@ void TenantScheduler::submit_request(ScheduledPointer request) {
       return start_request(std::move(request));
     }
   }
-  if (!admission_.may_grow_queue(tenant.queued_bytes)) return request->send_refusal();
+  if (!admission_.may_grow_queue(*request)) return request->send_refusal();
   add_waiting_tenant(request->tenant, now);
   request->retain_body();
   tenant.queued_bytes += request->get_size_bytes();

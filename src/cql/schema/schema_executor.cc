@@ -61,6 +61,26 @@ bool runs_without_keyspace(const SchemaEvent& event) {
          validate_object_name("Keyspace", event.keyspace_name).ok();
 }
 
+// Each change reads the descriptor of its keyspace. One of a type or of the keyspace also proposes and replicates it.
+size_t estimate_change_bytes(const SchemaEvent& event, const catalog::CachedKeyspace& keyspace) {
+  constexpr size_t kProposalCopyCount = 4;
+  return keyspace.size_bytes * (event.target == Target::kTable ? 1 : kProposalCopyCount);
+}
+
+// Returns false if `operation` has to wait. It then starts again, because its role and keyspace may have changed.
+bool try_reserve_memory(const OperationPointer& operation, size_t size_bytes) {
+  if (size_bytes <= kUncountedStatementBytes || !operation->reserve_memory) return true;
+  enum class State : uint8_t { kRequested, kReserved, kWaiting };
+  const auto state = std::make_shared<State>(State::kRequested);
+  std::exchange(operation->reserve_memory, nullptr)(size_bytes, [operation, state] {
+    if (std::exchange(*state, State::kReserved) != State::kWaiting) return;
+    operation->age = operation->catalog_statement->get_age();
+    operation->warnings.clear();
+    execute_operation(operation);
+  });
+  return std::exchange(*state, State::kWaiting) == State::kReserved;
+}
+
 void run_change(const OperationPointer& operation, SchemaChange change) {
   if (is_system_keyspace(change.event.keyspace_name)) {
     return operation->on_done(make_system_keyspace_error(change.event.keyspace_name));
@@ -84,6 +104,7 @@ void run_change(const OperationPointer& operation, SchemaChange change) {
           missing_keyspace.set_keyspace_id(catalog::kMissingKeyspaceId);
           return apply_change(missing_keyspace, std::move(on_done));
         }
+        if (keyspace.ok() && !try_reserve_memory(operation, estimate_change_bytes(event, **keyspace))) return;
         const absl::Status status =
             keyspace.ok() ? check_keyspace_order(*operation, (*keyspace)->descriptor) : keyspace.status();
         status.ok() ? apply_change((*keyspace)->descriptor, std::move(on_done)) : on_done(status);

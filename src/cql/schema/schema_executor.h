@@ -25,6 +25,9 @@ struct SchemaOperation {
   std::string superuser_name;  // The superuser of the configuration; empty without authentication.
   // Hashes a password off the event loop, and calls back on it.
   std::function<void(std::string password, catalog::ResultCallback<std::string> on_hashed)> hash_password;
+  // Reserves memory until `on_done`, and calls back, possibly inside the call. If there is none, it ends the request.
+  // Reset by its use.
+  std::function<void(size_t size_bytes, Task on_reserved)> reserve_memory;
   int32_t page_size = 0;
   std::string paging_state;
   ResultCallback on_done;  // Runs exactly once, possibly inside execute_operation.

@@ -1,5 +1,7 @@
 #include "cql/session/client_request.h"
 
+#include <absl/algorithm/container.h>
+
 #include "cql/error.h"
 #include "cql/protocol/request.h"
 #include "cql/protocol/response.h"
@@ -18,7 +20,8 @@ ClientRequest::ClientRequest(std::shared_ptr<ClientState> client_state, const Fr
       opcode(header.opcode),
       stamp(client->stamper, peek_timestamp(opcode, body), client->arrival_time),
       sequence_id_(client->list_sequencer.add_request()),
-      type_reservation_(client->loop.node.admission.statement_memory, this) {
+      type_reservation_(client->loop.node.admission.statement_memory, this),
+      overflow_reservation_(client->loop.node.overflow_memory, this) {
   may_be_write = opcode != Opcode::kPrepare;
   client->pending_bytes += get_size_bytes();
   if (client->role != nullptr) role_revision_ = {client->role->descriptor.role_id(), client->role->revision};
@@ -36,9 +39,15 @@ bool ClientRequest::try_start_list_accesses(const ListAccesses& accesses, Task r
       sequence_id_, accesses, [this, retry = std::move(retry)]() mutable { schedule_step(std::move(retry)); });
 }
 
-void ClientRequest::handle_enqueue() { client->add_queued_request(get_size_bytes()); }
+void ClientRequest::handle_enqueue() {
+  tenant->account->queued_bytes += get_size_bytes();
+  client->add_queued_request(*tenant, get_size_bytes());
+}
 
-void ClientRequest::handle_dequeue() { client->remove_queued_request(get_size_bytes()); }
+void ClientRequest::handle_dequeue() {
+  tenant->account->queued_bytes -= get_size_bytes();
+  client->remove_queued_request(get_size_bytes());
+}
 
 void ClientRequest::send_refusal() {
   static const absl::Status kError =
@@ -48,8 +57,31 @@ void ClientRequest::send_refusal() {
   send_encoded_error(kError, kBody);
 }
 
-std::shared_ptr<std::atomic<size_t>> ClientRequest::get_tenant_bytes() const {
-  return {tenant->account, &tenant->account->statement_bytes};
+std::shared_ptr<std::atomic<size_t>> ClientRequest::get_tenant_bytes(const StatementMemory& memory) const {
+  const NodeState& node = client->loop.node;
+  const std::shared_ptr<TenantAccount>& account = tenant->account;
+  if (&memory == &node.overflow_memory) return {account, &account->overflow_bytes};
+  if (&memory == &node.definition_memory) return {account, &account->definition_bytes};
+  if (&memory == &node.schema_change_memory) return {account, &account->schema_change_bytes};
+  return {account, &account->statement_bytes};
+}
+
+bool ClientRequest::try_reserve_state(size_t size_bytes) {
+  return overflow_reservation_.try_resize(client->loop.admission.try_grow_request(*this, size_bytes) ? 0 : size_bytes);
+}
+
+absl::Status ClientRequest::retain_definition(const std::shared_ptr<const void>& definition, size_t size_bytes) {
+  auto reservation = client->loop.retained_definitions.try_reserve(definition, size_bytes, *this);
+  if (reservation == nullptr) {
+    return make_error(ErrorCode::kOverloaded,
+                      "The definitions of the tables and types in use exceed the node's memory for them");
+  }
+  retain_reservation(std::move(reservation));
+  return absl::OkStatus();
+}
+
+void ClientRequest::retain_reservation(std::shared_ptr<MemoryReservation> reservation) {
+  if (!absl::c_linear_search(reservations_, reservation)) reservations_.push_back(std::move(reservation));
 }
 
 void ClientRequest::charge_cost(int64_t cost) { client->loop.tenant_scheduler.charge_cost(*tenant, cost); }
@@ -60,6 +92,7 @@ void ClientRequest::schedule_step(Task step) { client->loop.tenant_scheduler.sch
 
 void ClientRequest::run_on_worker(Task computation, Task on_done) {
   const auto run_time = std::make_shared<Duration>();
+  client->loop.admission.begin_computation(*this);
   client->loop.tenant_scheduler.run_on_worker(
       tenant,
       [run_time, computation = std::move(computation)]() mutable {
@@ -69,6 +102,7 @@ void ClientRequest::run_on_worker(Task computation, Task on_done) {
       },
       [this, run_time, queue_time = client->loop.scheduler.get_time(), on_done = std::move(on_done)]() mutable {
         worker_delay_ += client->loop.scheduler.get_time() - queue_time - *run_time;
+        client->loop.admission.end_computation(*this);
         on_done();
       });
 }
@@ -112,6 +146,8 @@ void ClientRequest::finish_request(const absl::Status& status, size_t response_b
   if (is_started) {
     loop.tenant_scheduler.finish_request(*this, response_bytes);
     loop.admission.finish_request(*this, status, std::max(response_bytes, held_bytes_), now);
+    overflow_reservation_.release_bytes();
+    reservations_.clear();
   }
   if (tenant != nullptr) record_request(*this, status, now - arrival_time, loop.statistics);
   client->pending_bytes -= get_size_bytes();

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/scheduler.h"
 #include "cql/protocol/frame.h"
@@ -35,13 +36,18 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
   // Counts the memory of a statement that was compiled for this request. After an error, the caller frees it.
   absl::Status count_compiled_statement(const CompiledStatement& compiled);
 
+  // Keeps `reservation` until the response is sent.
+  void retain_reservation(std::shared_ptr<MemoryReservation> reservation);
+
   void send_response(Opcode response_opcode, std::string_view body, absl::Span<const std::string> warnings = {});
   void send_error(const absl::Status& error);
   void send_encoded_error(const absl::Status& error, std::string_view body);
   void send_result(const absl::StatusOr<QueryResult>& result);
 
   // These require that the request has started.
-  [[nodiscard]] std::shared_ptr<std::atomic<size_t>> get_tenant_bytes() const override;
+  [[nodiscard]] std::shared_ptr<std::atomic<size_t>> get_tenant_bytes(const StatementMemory& memory) const override;
+  [[nodiscard]] bool try_reserve_state(size_t size_bytes) override;
+  absl::Status retain_definition(const std::shared_ptr<const void>& definition, size_t size_bytes) override;
   void charge_cost(int64_t cost) override;
   [[nodiscard]] bool has_credit() const override;
   void schedule_step(Task step) override;
@@ -73,6 +79,8 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
   size_t compiled_bytes_ = 0;
   size_t type_bytes_ = 0;  // The part of compiled_bytes_ that admission cannot foresee from the text.
   MemoryReservation type_reservation_;
+  MemoryReservation overflow_reservation_;
+  std::vector<std::shared_ptr<MemoryReservation>> reservations_;
   size_t held_bytes_ = 0;  // QueryResult::held_bytes
 };
 using RequestPointer = std::shared_ptr<ClientRequest>;

@@ -14,6 +14,8 @@ constexpr size_t kMaxPendingBytes = size_t{32} << 20;
 constexpr size_t kPacedReadBytes = size_t{32} << 10;
 constexpr size_t kPacedFrameReadBytes = size_t{64} << 10;
 constexpr size_t kBacklogBytes = size_t{4} << 20;
+// Output is counted in whole multiples of this size. The connection limit bounds the remainders.
+constexpr size_t kOutputStepBytes = size_t{4} << 10;
 constexpr size_t kSmallResponseBytes = 1024;
 // While is_output_restricted. Tiny requests have responses of about ten times their size, which cannot be refused.
 constexpr size_t kRestrictedBacklogBytes = 1024;
@@ -31,7 +33,7 @@ void ClientState::send_frame(StreamId stream_id, Opcode opcode, std::string_view
   if (!warnings.empty()) append_string_list(output_, warnings);
   output_.append(body);
   finish_frame(output_, frame_offset, is_lz4_enabled);
-  output_reservation_.force_resize(unsent_bytes_ + output_.size());
+  count_output();
   if (frame_offset == 0) on_change_();
 }
 
@@ -41,21 +43,27 @@ void ClientState::send_prebuilt_frame(StreamId stream_id, std::string_view frame
   output_.append(frame);
   output_[frame_offset + kStreamIdOffset] = static_cast<char>(stream_id >> 8);
   output_[frame_offset + kStreamIdOffset + 1] = static_cast<char>(stream_id);
-  output_reservation_.force_resize(unsent_bytes_ + output_.size());
+  count_output();
   if (frame_offset == 0) on_change_();
 }
 
 void ClientState::take_output(std::string& buffer) {
   unsent_bytes_ = output_.size();
-  output_reservation_.force_resize(unsent_bytes_);
   buffer.clear();
   buffer.swap(output_);
+  count_output();
 }
 
 void ClientState::release_output() {
   unsent_bytes_ = 0;
-  output_reservation_.force_resize(output_.size());
+  count_output();
 }
+
+void ClientState::count_output() {
+  output_reservation_.force_resize((unsent_bytes_ + output_.size()) / kOutputStepBytes * kOutputStepBytes);
+}
+
+bool ClientState::holds_output_memory() const { return unsent_bytes_ + output_.size() >= kOutputStepBytes; }
 
 void ClientState::close_connection() {
   std::string discarded;
@@ -111,8 +119,8 @@ bool ClientState::reserve_connection() {
   return true;
 }
 
-void ClientState::add_queued_request(size_t size_bytes) {
-  backlog.add_request(size_bytes, loop.scheduler.get_time(), loop.admission.get_input_usage());
+void ClientState::add_queued_request(const Tenant& tenant, size_t size_bytes) {
+  backlog.add_request(size_bytes, loop.scheduler.get_time(), loop.admission.get_input_usage(tenant));
   loop.admission.add_input(size_bytes);
 }
 
@@ -132,14 +140,14 @@ void ClientState::extend_partial_frame(std::string_view bytes) {
   if (partial_frame.empty() && role != nullptr) frame_account_ = select_tenant(nullptr)->account;
   if (frame_account_ != nullptr) frame_account_->partial_frame_bytes += bytes.size();
   partial_frame.append(bytes);
-  loop.admission.add_input(bytes.size());
+  loop.admission.add_frame_bytes(bytes.size());
   if (partial_frame.size() > kMaxStalledFrameBytes) frame_timer_.start_timer(kStalledFrameTimeout);
 }
 
 std::string ClientState::take_partial_frame() {
   frame_timer_.cancel_timer();
   if (frame_account_ != nullptr) frame_account_->partial_frame_bytes -= partial_frame.size();
-  loop.admission.remove_input(partial_frame.size());
+  loop.admission.remove_frame_bytes(partial_frame.size());
   return std::exchange(partial_frame, {});
 }
 
@@ -173,7 +181,7 @@ bool ClientState::is_output_restricted() const {
                              (unsent_bytes_ > 0 || select_tenant(nullptr)->account->output_bytes > max_bytes / 2));
 }
 
-std::shared_ptr<std::atomic<size_t>> ClientState::get_tenant_bytes() const {
+std::shared_ptr<std::atomic<size_t>> ClientState::get_tenant_bytes(const StatementMemory& /*memory*/) const {
   if (role == nullptr) return nullptr;
   const std::shared_ptr<TenantAccount>& account = select_tenant(nullptr)->account;
   return {account, &account->output_bytes};
@@ -181,10 +189,16 @@ std::shared_ptr<std::atomic<size_t>> ClientState::get_tenant_bytes() const {
 
 bool ClientState::try_reserve_output(size_t size_bytes) {
   const size_t held_bytes = unsent_bytes_ + output_.size();
+  if (size_bytes <= kSmallResponseBytes) return true;
+  const StatementMemory& memory = loop.node.output_memory;
+  const size_t max_bytes = memory.limits.max_reserved_bytes;
+  // Large results alone never reach twice the budget.
+  if (held_bytes + size_bytes <= kUncountedStatementBytes && memory.reserved_bytes < 2 * max_bytes) return true;
   // A connection that stops reading leaves a part of the budget to its tenant's other connections.
-  const size_t max_connection_bytes = loop.node.output_memory.limits.max_reserved_bytes / 4 * 3;
-  return size_bytes <= kSmallResponseBytes ||
-         (held_bytes < max_connection_bytes && output_reservation_.try_resize(held_bytes + size_bytes));
+  if (held_bytes >= max_bytes / 4 * 3) return false;
+  if (output_reservation_.try_resize(held_bytes + size_bytes)) return true;
+  loop.node.output_refusal_time = loop.scheduler.get_time();
+  return false;
 }
 
 }  // namespace tidemark::cql

@@ -60,7 +60,7 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   }
 
   // Count the connection's requests in tenant queues.
-  void add_queued_request(size_t size_bytes);
+  void add_queued_request(const Tenant& tenant, size_t size_bytes);
   void remove_queued_request(size_t size_bytes);
 
   [[nodiscard]] bool may_grow_frame(size_t added_bytes) const;
@@ -72,6 +72,7 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   [[nodiscard]] size_t get_input_limit() const;
   [[nodiscard]] bool is_closed() const { return on_change_ == nullptr; }
   [[nodiscard]] bool has_output() const { return !output_.empty(); }
+  [[nodiscard]] bool holds_output_memory() const;
   [[nodiscard]] bool is_output_backlogged() const;
   // Returns false if the node has no memory for a response of `size_bytes`. Otherwise the caller sends it at once.
   [[nodiscard]] bool try_reserve_output(size_t size_bytes);
@@ -101,9 +102,10 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   std::shared_ptr<Tenant> recent_tenant;
 
  private:
-  [[nodiscard]] std::shared_ptr<std::atomic<size_t>> get_tenant_bytes() const override;
+  [[nodiscard]] std::shared_ptr<std::atomic<size_t>> get_tenant_bytes(const StatementMemory& memory) const override;
   // Whether the connection may accumulate only a few unread responses.
   [[nodiscard]] bool is_output_restricted() const;
+  void count_output();
   void refuse_stalled_frame();
 
   Task on_change_;

@@ -9,8 +9,8 @@
 
 namespace tidemark::cql {
 
-// Delays the schema listings of one event loop until the node has memory for them. Drivers do not retry a listing, so
-// it waits much longer than other reads. Roles are served round-robin.
+// Delays the schema listings, or the schema changes, of one event loop until the node has memory for them. Drivers do
+// not retry either, so they wait much longer than other statements. Roles are served round-robin.
 class ListingQueue {
  public:
   using Reservation = std::shared_ptr<MemoryReservation>;
@@ -18,20 +18,23 @@ class ListingQueue {
   ListingQueue(Scheduler& scheduler, StatementMemory& memory) : scheduler_(scheduler), memory_(memory) {}
 
   // Calls `on_done`, possibly inside the call, with a reservation of `size_bytes`, or with null after a timeout.
-  void reserve_memory(uint64_t role_id, size_t size_bytes, Callback<Reservation> on_done);
+  // `owner`, which must be valid until then, gives access to the fallback pool.
+  void reserve_memory(uint64_t role_id, size_t size_bytes, Callback<Reservation> on_done,
+                      const MemoryOwner* owner = nullptr);
 
  private:
   struct Waiter {
     size_t size_bytes = 0;
     MonotonicTime deadline;
     Callback<Reservation> on_done;
+    const MemoryOwner* owner = nullptr;
   };
   struct RoleQueue {
     uint64_t role_id = 0;
     std::deque<Waiter> waiters;
   };
 
-  Reservation try_reserving(size_t size_bytes);
+  Reservation try_reserving(size_t size_bytes, const MemoryOwner* owner);
   void schedule_poll();
   void resume_waiters();
 

@@ -15,6 +15,7 @@
 #include "cql/session/listing_queue.h"
 #include "cql/session/password_service.h"
 #include "cql/session/request_recorder.h"
+#include "cql/session/retained_definitions.h"
 #include "cql/session/session.h"
 
 namespace tidemark::cql {
@@ -31,7 +32,17 @@ struct NodeState {
   StatementMemory listing_memory{
       {.max_reserved_bytes = std::max(admission.statement_memory.limits.max_reserved_bytes, size_t{8} << 20)}};
   // Of the responses that have not been written to a socket.
-  StatementMemory output_memory{{.max_reserved_bytes = options.admission.max_output_bytes}};
+  StatementMemory output_memory{.limits = {.max_reserved_bytes = options.admission.max_output_bytes},
+                                .uncounted_bytes = 0};
+  std::atomic<MonotonicTime> output_refusal_time = MonotonicTime::min();  // When a result last found that full.
+  // Of the mutations and query states that requests have built while `admission` had no room for them.
+  StatementMemory overflow_memory{.limits = {.max_reserved_bytes = options.admission.max_running_bytes},
+                                  .uncounted_bytes = 0};
+  // Of the table and keyspace definitions that running statements retain, also after the catalog cache evicts them.
+  StatementMemory definition_memory{.limits = {.max_reserved_bytes = 5 * listing_memory.limits.max_reserved_bytes},
+                                    .uncounted_bytes = 0};
+  // Of the copies of keyspace descriptors that running schema changes hold.
+  StatementMemory schema_change_memory{admission.statement_memory.limits};
   std::atomic<size_t> loop_count = 0;
   TenantAccounts tenant_accounts;
   // Lets every loop execute a statement that was prepared on one.
@@ -87,6 +98,9 @@ struct LoopState {
   TrafficSampler traffic_sampler;
   SessionStatistics statistics;  // Without the parts that the members above keep.
   std::unique_ptr<ListingQueue> listing_queue = std::make_unique<ListingQueue>(scheduler, node.listing_memory);
+  std::unique_ptr<ListingQueue> schema_change_queue =
+      std::make_unique<ListingQueue>(scheduler, node.schema_change_memory);
+  RetainedDefinitions retained_definitions{node.definition_memory};
 };
 
 }  // namespace tidemark::cql

@@ -68,6 +68,13 @@ void SessionHost::publish_node_start(NodeId node_id) {
   }
 }
 
+bool SessionHost::lacks_output_memory() const {
+  constexpr Duration kRecentRefusalAge = std::chrono::seconds(2);
+  const NodeState& node = state_->node;
+  const bool has_refused = node.output_refusal_time.load() > state_->scheduler.get_time() - kRecentRefusalAge;
+  return node.output_memory.reserved_bytes >= node.output_memory.limits.max_reserved_bytes / (has_refused ? 2 : 1);
+}
+
 SessionStatistics SessionHost::get_statistics() const {
   SessionStatistics statistics = state_->statistics;
   statistics.prepared_bytes = state_->prepared_statements.get_size_bytes();
@@ -100,6 +107,8 @@ void Session::take_output(std::string& buffer) { client_->take_output(buffer); }
 void Session::release_output() { client_->release_output(); }
 
 bool Session::has_output() const { return client_->has_output(); }
+
+bool Session::holds_output_memory() const { return client_->holds_output_memory(); }
 
 bool Session::is_accepting_input() const { return client_->is_accepting_input(); }
 

@@ -69,6 +69,9 @@ class SessionHost {
   // Sends an UP event for a node that has begun to accept clients, so that drivers reconnect at once.
   void publish_node_start(NodeId node_id);
 
+  // Whether unread responses hold so much of their budget that the node refuses results.
+  [[nodiscard]] bool lacks_output_memory() const;
+
   [[nodiscard]] SessionStatistics get_statistics() const;
   TrafficSample take_traffic_sample();
 
@@ -111,6 +114,8 @@ class Session {
   void release_output();
 
   [[nodiscard]] bool has_output() const;
+  // Whether its unread responses count toward SessionHost::lacks_output_memory.
+  [[nodiscard]] bool holds_output_memory() const;
 
   // False while too many requests or output bytes are pending, and after a fatal protocol error. The caller then stops
   // reading from the socket.

@@ -45,6 +45,22 @@ bool is_read_only(const SchemaStatement& statement) {
          lists_roles(statement);
 }
 
+void reserve_change_memory(const RequestPointer& request, size_t size_bytes, Task on_reserved) {
+  const ClientState& client = *request->client;
+  client.loop.schema_change_queue->reserve_memory(
+      client.role->descriptor.role_id(), size_bytes,
+      [request, on_reserved = std::move(on_reserved)](ListingQueue::Reservation reservation) mutable {
+        if (reservation == nullptr) {
+          return request->send_error(make_error(
+              ErrorCode::kOverloaded,
+              "Other schema changes hold the node's memory for large keyspaces; the statement was not executed"));
+        }
+        request->retain_reservation(std::move(reservation));
+        on_reserved();
+      },
+      request.get());
+}
+
 void execute_schema_statement(const RequestPointer& request, const QueryOptions& options,
                               const ListingQueue::Reservation& reservation) {
   if (!options.values.empty()) {
@@ -75,6 +91,7 @@ void execute_schema_statement(const RequestPointer& request, const QueryOptions&
             loop.node.password_service.start_hashing(requester, std::move(password),
                                                      loop.bind_to_loop(std::move(on_hashed)));
           },
+      .reserve_memory = std::bind_front(reserve_change_memory, request),
       .page_size = options.page_size,
       .paging_state = std::string(options.paging_state),
       .on_done =
@@ -147,8 +164,7 @@ catalog::ResultCallback<CompiledPointer> execute_when_compiled(const RequestPoin
   return [request](absl::StatusOr<CompiledPointer> statement) {
     if (!statement.ok()) return request->send_error(statement.status());
     request->set_statement(*std::move(statement));
-    if (request->statement->dml != nullptr && !request->may_be_write)
-      request->client->loop.admission.release_write_window(*request);
+    if (!request->may_be_write) request->client->loop.admission.release_write_window(*request);
     request->client->record_statement(*request->statement);
     execute_statement(request);
   };
@@ -207,7 +223,7 @@ void submit_statement_request(const RequestPointer& request) {
   }
   // Until the role is loaded, the request counts as queued.
   request->tenant = client.select_tenant(nullptr);
-  if (!client.loop.admission.may_grow_queue(request->tenant->queued_bytes)) return request->send_refusal();
+  if (!client.loop.admission.may_grow_queue(*request)) return request->send_refusal();
   request->retain_body();
   request->tenant->queued_bytes += request->get_size_bytes();
   request->handle_enqueue();

@@ -84,6 +84,10 @@ class QueryHarness : public Scheduler, public Database, public catalog::TableLoo
   void schedule_step(Task step) override { defer_task(std::move(step)); }
   void run_on_worker(Task computation, Task on_done) override;
   [[nodiscard]] bool is_expired() const override { return false; }
+  [[nodiscard]] bool try_reserve_state(size_t /*size_bytes*/) override { return true; }
+  absl::Status retain_definition(const std::shared_ptr<const void>& /*definition*/, size_t /*size_bytes*/) override {
+    return absl::OkStatus();
+  }
   bool try_start_list_accesses(const ListAccesses& /*accesses*/, Task /*retry*/) override { return true; }
   std::optional<clock::AssignedVersion> get_version() override { return assign_version({now_ - request_age}, 0); }
 
