@@ -26,13 +26,14 @@ constexpr size_t kRowCount = 2000;
 
 struct DiskFaults {
   std::atomic<bool> is_full = false;
+  // Spares the MANIFEST and OPTIONS files, which a background change of options syncs at any time.
   std::atomic<bool> fails_next_sync = false;
 };
 
 class FaultyFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  FaultyFile(std::unique_ptr<rocksdb::FSWritableFile> file, DiskFaults& faults)
-      : FSWritableFileOwnerWrapper(std::move(file)), faults_(faults) {}
+  FaultyFile(std::unique_ptr<rocksdb::FSWritableFile> file, DiskFaults& faults, bool is_table_file)
+      : FSWritableFileOwnerWrapper(std::move(file)), faults_(faults), is_table_file_(is_table_file) {}
 
   using FSWritableFileOwnerWrapper::PositionedAppend;
 
@@ -46,12 +47,14 @@ class FaultyFile final : public rocksdb::FSWritableFileOwnerWrapper {
   }
 
   IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
-    return faults_.fails_next_sync.exchange(false) ? IOStatus::IOError("injected")
-                                                   : FSWritableFileOwnerWrapper::Sync(options, context);
+    return is_table_file_ && faults_.fails_next_sync.exchange(false)
+               ? IOStatus::IOError("injected")
+               : FSWritableFileOwnerWrapper::Sync(options, context);
   }
 
  private:
   DiskFaults& faults_;
+  const bool is_table_file_;
 };
 
 class FaultyFileSystem final : public rocksdb::FileSystemWrapper {
@@ -64,7 +67,8 @@ class FaultyFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext* context) override {
     IOStatus status = target()->NewWritableFile(path, options, file, context);
-    if (status.ok()) *file = std::make_unique<FaultyFile>(std::move(*file), *faults_);
+    const bool is_table_file = path.ends_with(".sst") || path.find("STAGED-") != std::string::npos;
+    if (status.ok()) *file = std::make_unique<FaultyFile>(std::move(*file), *faults_, is_table_file);
     return status;
   }
 
