@@ -1,9 +1,8 @@
 # K137: `node remove` exits with 0 after `node add` has cancelled the removal
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of the operator's tools
 - **Test:** `tests/regression/test_node_remove_command.py::test_remove_fails_after_its_removal_is_cancelled`
-- **Known issue:** If `node add` cancels a removal, the waiting `node remove` still exits with 0 although the node keeps its replicas. Check `tidemark status` before erasing the machine.
 
 ## Symptom
 
@@ -15,6 +14,11 @@ erased. `node replace` shares the code.
 
 `wait_until_settled` in `src/cli/node_command.cc` waits only for `is_settled`, and never checks that `removed_ids` have
 left the cluster record.
+
+## Fix
+
+Once the cluster has settled, the command reads the members from a record that is at least as new. It exits with 1 unless each removed
+node has departed and each added one is active. That costs one status request.
 
 ## Evidence
 

@@ -58,12 +58,12 @@ class AdminClient {
   [[nodiscard]] absl::StatusOr<std::string> post_request(const std::string& path, std::string body,
                                                          Duration timeout) const;
 
- private:
   // Without TLS, the token must not leave this machine.
   [[nodiscard]] bool may_send_token(const cluster::Address& address) const {
     return !credentials_.ca_file.empty() || is_loopback(address);
   }
 
+ private:
   [[nodiscard]] std::vector<absl::StatusOr<std::string>> call_nodes(const std::vector<std::string>& addresses,
                                                                     const server::HttpCall& call) const;
 

@@ -5,6 +5,7 @@
 
 #include "cli/admin_client.h"
 #include "cli/command.h"
+#include "cli/progress_wait.h"
 #include "server/admin/json.h"
 
 namespace tidemark::cli {
@@ -57,6 +58,38 @@ absl::StatusOr<RebalanceStatus> wait_until_settled(const AdminClient& client, Re
   return status;
 }
 
+// Returns a status whose cluster record is at least as new as that of `rebalance`.
+absl::StatusOr<server::ClusterStatus> fetch_settled_status(const AdminClient& client,
+                                                           const RebalanceStatus& rebalance) {
+  absl::StatusOr<server::ClusterStatus> status = client.fetch_status();
+  const auto is_current = [&] { return status.ok() && status->record_revision() >= rebalance.record_revision(); };
+  for (int index = 0; index < rebalance.admin_addresses_size() && !is_current(); ++index) {
+    TIDEMARK_ASSIGN_OR_RETURN(const auto address, cluster::parse_address(rebalance.admin_addresses(index)));
+    if (client.may_send_token(address)) status = client.select_node(address).fetch_status();
+  }
+  if (is_current()) return status;
+  return absl::UnavailableError("no node confirms the result of the change; repeat the command");
+}
+
+// The cluster also settles after another command has reverted the change.
+absl::Status check_change_took_effect(const Options& options, const server::ClusterStatus& status) {
+  const auto get_membership = [&](uint32_t node_id) -> std::string {
+    const auto node = std::ranges::find(status.nodes(), node_id, &server::NodeStatus::node_id);
+    return node == status.nodes().end() ? "departed" : node->membership();
+  };
+  for (const uint32_t node_id : options.removed_ids) {
+    if (get_membership(node_id) == "departed") continue;
+    return absl::AbortedError(
+        fmt::format("the removal of node {} was cancelled, and it is {}; do not erase its machine", node_id,
+                    get_membership(node_id)));
+  }
+  for (const uint32_t node_id : options.added_ids) {
+    if (get_membership(node_id) == "active") continue;
+    return absl::AbortedError(fmt::format("node {} was removed while it was being added", node_id));
+  }
+  return absl::OkStatus();
+}
+
 void print_result(const Options& options, const RebalanceStatus& status) {
   options.admin.prints_json ? print_json(status) : fmt::print("{}\n", describe_progress(status));
 }
@@ -72,6 +105,10 @@ absl::Status change_members(const Options& options, bool is_replacement) {
   TIDEMARK_ASSIGN_OR_RETURN(RebalanceStatus status, server::decode_json<RebalanceStatus>(body));
   if (!options.returns_at_once) {
     TIDEMARK_ASSIGN_OR_RETURN(status, wait_until_settled(client, status));
+    TIDEMARK_RETURN_IF_ERROR(retry_with_progress(kPollInterval * kMaxFailedPollCount, [&] {
+      TIDEMARK_ASSIGN_OR_RETURN(const server::ClusterStatus cluster_status, fetch_settled_status(client, status));
+      return check_change_took_effect(options, cluster_status);
+    }));
   }
   print_result(options, status);
   return absl::OkStatus();

@@ -4,7 +4,7 @@ import json
 import subprocess
 
 from support.cluster import BINARY, LocalCluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.recovery import read_refusal
 from support.releases import read_tree
 from support.waiting import wait_until
@@ -16,7 +16,6 @@ def list_leaving_ids(cluster: LocalCluster) -> list[int]:
     return json.loads(cluster.run_admin("node", "status", "--json").stdout)["leaving_node_ids"]
 
 
-@mark_open_bug("K137")
 def test_remove_fails_after_its_removal_is_cancelled(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     # One move per second keeps the removal running until it is cancelled.
