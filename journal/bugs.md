@@ -141,7 +141,7 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K134](bug-K134-paused-move-target.md) | A pause of a move's target takes the vote from its source | fixed | `tests/regression/test_paused_move_target.py::test_source_keeps_vote_after_pause_of_target` |
 | [K135](bug-K135-full-table-descriptor.md) | TRUNCATE never finishes on a table with a full descriptor | fixed | `tests/regression/test_full_table_descriptor.py::test_table_with_full_descriptor_is_readable_after_truncate` |
 | [K136](bug-K136-restore-undoes-concurrent-writes.md) | A running restore undoes acknowledged writes of a role with a grant on all keyspaces | fixed | `tests/regression/test_writes_during_restore.py::test_restore_keeps_acknowledged_writes_of_all_keyspaces_role` |
-| [K137](bug-K137-cancelled-removal-reports-success.md) | `node remove` exits with 0 after `node add` has cancelled the removal | open, not reached | `tests/regression/test_node_remove_command.py::test_remove_fails_after_its_removal_is_cancelled` |
+| [K137](bug-K137-cancelled-removal-reports-success.md) | `node remove` exits with 0 after `node add` has cancelled the removal | fixed | `tests/regression/test_node_remove_command.py::test_remove_fails_after_its_removal_is_cancelled` |
 | [K138](bug-K138-roll-ignores-begun-finalization.md) | After an interrupted finalization of format 3, release 0.5 permits a roll to 0.3 that leaves a node down | fixed | `tests/regression/test_rollback_target_check.py::test_roll_refuses_release_0_3_after_interrupted_finalization_of_format_3` |
 | [K139](bug-K139-removed-node-changes-directory.md) | A node that was removed while it was down rewrites its data directory when it is started | fixed | `tests/regression/test_node_remove_command.py::test_node_that_was_removed_while_down_changes_no_file` |
 | [K140](bug-K140-plain-write-in-flight.md) | A conditional write overwrites a plain write that it did not see | partly fixed | `tests/regression/test_conditional_order.py::test_condition_sees_a_plain_write_that_a_partition_delays` |
@@ -232,3 +232,5 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K225](bug-K225-writes-during-field-addition.md) | `ALTER TYPE ... ADD` fails concurrent writes with a literal of that type | open, not reached | `tests/regression/test_statement_anomalies.py::test_writes_succeed_while_their_user_type_gains_fields` |
 | [K226](bug-K226-index-update-lost-to-assignment.md) | A list update by index is lost to a slightly later assignment | open, not reached | `tests/regression/test_statement_anomalies.py::test_update_by_index_is_not_lost_to_the_assignment_that_it_read` |
 | [K227](bug-K227-recover-confirms-only-summary.md) | `recover` confirms only its summary, not which copies it deletes | fixed | `tests/unit/cli/shard_report_test.cc` |
+| [K228](bug-K228-roll-mixes-three-releases.md) | `upgrade roll` combines releases that cannot run together | fixed | `tests/regression/test_rollback_target_check.py::test_roll_refuses_unsupported_combination` |
+| [K229](bug-K229-default-roll-stops.md) | With its default limits, a roll to 0.5 stops under write load | fixed | `RegressionTest.LatencyThatTheReleaseAddsIsExpected` in `tests/unit/cli/roll_test.cc` |

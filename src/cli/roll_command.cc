@@ -5,6 +5,7 @@
 #include <limits>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <system_error>
 
 #include "base/status_macros.h"
@@ -35,6 +36,22 @@ struct Options {
   RegressionLimits limits;
 };
 
+// From 0.4 on, a release runs beside one other release, of at least 0.3. A roll to a release that some node runs
+// already adds no combination, and is the way out of an unsupported one.
+absl::Status check_release_combination(const server::ClusterStatus& status, const std::string& release) {
+  std::set<std::string, decltype(&is_older_release)> releases(&is_older_release);
+  for (const NodeStatus& node : status.nodes()) {
+    if (!node.release().empty() && node.membership() != "departed") releases.insert(node.release());
+  }
+  const std::string running_releases = fmt::format("{}", fmt::join(releases, " and "));
+  if (!releases.insert(release).second || is_older_release(*releases.rbegin(), "0.4")) return absl::OkStatus();
+  const bool skips_release = is_older_release(*releases.begin(), "0.3");
+  if (releases.size() <= 2 && !skips_release) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("release {} cannot run in one cluster with {}; {} first", release, running_releases,
+                  skips_release ? "roll to release 0.3" : "finish or undo that upgrade"));
+}
+
 // A release that predates a format cannot start once finalization of that format has begun, or on damaged files.
 absl::Status check_release_can_run(const server::ClusterStatus& status, const std::string& release) {
   const server::UpgradeStatus upgrade = server::summarize_upgrade(status, {});
@@ -45,17 +62,15 @@ absl::Status check_release_can_run(const server::ClusterStatus& status, const st
     return absl::FailedPreconditionError(
         fmt::format("release {} cannot read format {}, which has been finalized", release, required_format));
   }
+  TIDEMARK_RETURN_IF_ERROR(check_release_combination(status, release));
   const std::string& blocker = upgrade.rollback_blocker();
-  const bool is_rollback = absl::c_any_of(status.nodes(), [&](const NodeStatus& node) {
-    return ::strverscmp(release.c_str(), node.release().c_str()) < 0;
-  });
+  const bool is_rollback =
+      absl::c_any_of(status.nodes(), [&](const NodeStatus& node) { return is_older_release(release, node.release()); });
   if (!is_rollback || blocker.empty()) return absl::OkStatus();
   return absl::FailedPreconditionError(fmt::format("cannot roll back to release {}: {}", release, blocker));
 }
 
-bool is_rollback(const std::string& release) {
-  return ::strverscmp(release.c_str(), std::string(format::kReleaseName).c_str()) < 0;
-}
+bool is_rollback(const std::string& release) { return is_older_release(release, std::string(format::kReleaseName)); }
 
 // The previous release may well be slower, and a rollback has nothing to return to.
 RegressionLimits select_limits(const Options& options) {
@@ -79,7 +94,7 @@ class Roll {
     if (pending_nodes.empty()) return absl::OkStatus();
     fmt::print(stderr, "{} of {} nodes need release {}. Measuring errors and latency for {} s.\n", pending_nodes.size(),
                status_.nodes_size(), options_.release, options_.observation_seconds);
-    monitor_.measure_baseline(status_, pending_nodes);
+    monitor_.measure_baseline(status_, pending_nodes, options_.release);
     while (true) {
       TIDEMARK_ASSIGN_OR_RETURN(const std::vector<NodeStatus> batch, wait_for_batch());
       if (batch.empty()) return absl::OkStatus();

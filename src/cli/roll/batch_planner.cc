@@ -3,6 +3,8 @@
 #include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
+#include <cstring>
+
 #include "server/admin/cluster_status.h"
 
 namespace tidemark::cli {
@@ -23,6 +25,10 @@ int64_t count_dispensable_time_servers(const server::ClusterStatus& status) {
 }
 
 }  // namespace
+
+bool is_older_release(const std::string& left, const std::string& right) {
+  return ::strverscmp(left.c_str(), right.c_str()) < 0;
+}
 
 std::vector<NodeStatus> list_pending_nodes(const server::ClusterStatus& status, const std::string& release) {
   std::vector<NodeStatus> nodes;

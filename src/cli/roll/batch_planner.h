@@ -9,6 +9,8 @@
 
 namespace tidemark::cli {
 
+bool is_older_release(const std::string& left, const std::string& right);
+
 // The nodes that run another release than `release`, and the active members that are down, whose release is unknown.
 std::vector<server::NodeStatus> list_pending_nodes(const server::ClusterStatus& status, const std::string& release);
 
