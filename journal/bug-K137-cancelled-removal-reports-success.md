@@ -23,3 +23,4 @@ node has departed and each added one is active. That costs one status request.
 ## Evidence
 
 The test failed in 3 of 3 runs. Without `node add`, it passed in 2 of 2.
+It passes with the fix.

@@ -15,3 +15,7 @@ The roll restarts a node on 0.5 beside 0.2, or beside both 0.3 and 0.4, which `d
 ## Fix
 
 Before each batch, the roll refuses a release that adds an unsupported combination. It cannot know the release of a node that is down.
+
+## Evidence
+
+All three cases failed before the fix, and pass with it.
