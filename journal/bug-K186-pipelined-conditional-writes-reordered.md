@@ -1,9 +1,9 @@
 # K186: A conditional write overtakes an earlier one of its connection
 
-- **State:** open, not reached
+- **State:** partly fixed
 - **Found by:** a model tester of write order
 - **Test:** `tests/regression/test_pipelined_statements.py::test_conditional_delete_follows_pipelined_conditional_insert`
-- **Known issue:** A conditional write can answer "not applied" although an earlier, unanswered one of its connection satisfies the condition. Await each conditional write before sending one that depends on it.
+- **Known issue:** A conditional write can answer "not applied" although an earlier, unanswered plain write of its connection satisfies the condition. Await the plain write first.
 
 ## Symptom
 
@@ -15,6 +15,11 @@ unlike in release 0.4.
 
 `Round::evaluate_operations` (`serial/round.cc`) first refutes every operation against the stored rows, also those that
 started after another write of the round.
+
+## Fix
+
+An operation lists the undecided writes of its event loop and partition that started before it. The proposer decides it only once each
+of them has a verdict, and returns it to the coordinator if one has not arrived. A refusal now records a verdict too.
 
 ## Evidence
 

@@ -27,9 +27,9 @@ void DecisionBuilder::add_rows(const Operation& operation, ReadRequest request, 
 }
 
 std::optional<OperationResult> DecisionBuilder::find_applied_result(const Operation& operation) const {
-  const auto verdict = known_verdicts_.find(operation.id());
-  if (verdict == known_verdicts_.end() || !verdict->second.is_applied) return std::nullopt;
-  return make_result(OperationResult::APPLIED, verdict->second.version);
+  const Verdict* verdict = find_verdict(operation.id());
+  if (verdict == nullptr || !verdict->is_applied) return std::nullopt;
+  return make_result(OperationResult::APPLIED, verdict->version);
 }
 
 std::optional<OperationResult> DecisionBuilder::run_operation(const Operation& operation, bool may_apply) {
@@ -58,8 +58,19 @@ std::optional<OperationResult> DecisionBuilder::run_operation(const Operation& o
 
 std::optional<OperationResult> DecisionBuilder::refute_operation(const Operation& operation, const std::string& rows) {
   if (evaluate_condition_(operation.condition(), rows)) return std::nullopt;
-  known_verdicts_[operation.id()] = new_verdicts_[operation.id()] = {.is_applied = false, .version = ballot_};
+  record_refusal(operation);
   return make_result(OperationResult::NOT_APPLIED, ballot_, rows);
+}
+
+void DecisionBuilder::record_refusal(const Operation& operation) {
+  const Verdict verdict{.is_applied = false, .version = ballot_};
+  // The round may hold two copies of the operation.
+  if (!find_applied_result(operation)) known_verdicts_[operation.id()] = new_verdicts_[operation.id()] = verdict;
+}
+
+const Verdict* DecisionBuilder::find_verdict(uint64_t operation_id) const {
+  const auto verdict = known_verdicts_.find(operation_id);
+  return verdict == known_verdicts_.end() ? nullptr : &verdict->second;
 }
 
 bool DecisionBuilder::update_view(View& view) const {

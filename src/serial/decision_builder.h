@@ -21,6 +21,11 @@ class DecisionBuilder {
 
   [[nodiscard]] bool has_rows(const Operation& operation) const { return views_.contains(operation.read_request()); }
 
+  // Whether the operation would be evaluated on `rows`. Requires has_rows.
+  [[nodiscard]] bool has_equal_rows(const Operation& operation, const std::string& rows) const {
+    return views_.at(operation.read_request()).rows == rows;
+  }
+
   // `rows` is the stored result of `request`, which is the operation's read request at the ballot's time.
   void add_rows(const Operation& operation, ReadRequest request, std::string rows);
 
@@ -31,6 +36,12 @@ class DecisionBuilder {
   // Records that the operation is not applied if its condition is false for `rows`, which are the result of a strong
   // read during the operation. Returns nullopt otherwise.
   std::optional<OperationResult> refute_operation(const Operation& operation, const std::string& rows);
+
+  // Records that the operation is not applied, whatever its condition says.
+  void record_refusal(const Operation& operation);
+
+  // Returns null if neither this decision nor a committed one has decided `operation_id`.
+  [[nodiscard]] const Verdict* find_verdict(uint64_t operation_id) const;
 
   // Returns the result of an operation that is known to be applied.
   [[nodiscard]] std::optional<OperationResult> find_applied_result(const Operation& operation) const;

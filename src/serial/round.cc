@@ -1,7 +1,9 @@
 #include "serial/round.h"
 
 #include <algorithm>
+#include <iterator>
 #include <memory>
+#include <set>
 
 #include "base/check.h"
 #include "base/concurrent_steps.h"
@@ -127,7 +129,10 @@ class Round : public std::enable_shared_from_this<Round> {
 
   void read_verdicts() {
     std::vector<uint64_t> operation_ids;
-    for (const PendingOperation& pending : input_.operations) operation_ids.push_back(pending.operation.id());
+    for (const PendingOperation& pending : input_.operations) {
+      operation_ids.push_back(pending.operation.id());
+      std::ranges::copy(pending.operation.predecessor_ids(), std::back_inserter(operation_ids));
+    }
     environment_.shard_client.read_rows(
         input_.shard_id, ReadLevel::kUnprobed, make_verdict_read(input_.instance_key, std::move(operation_ids)),
         [this, self = shared_from_this()](ReadResult result) {
@@ -178,14 +183,47 @@ class Round : public std::enable_shared_from_this<Round> {
     return !input_.operations[index].result && (index >= evaluations_.size() || !evaluations_[index].result);
   }
 
-  // Decides the first `operation_count` operations. Those that change nothing are ordered first, and need no overlay.
+  [[nodiscard]] bool has_undecided_predecessor(const Operation& operation) const {
+    return std::ranges::any_of(operation.predecessor_ids(),
+                               [this](uint64_t id) { return builder_->find_verdict(id) == nullptr; });
+  }
+
+  [[nodiscard]] bool has_applied_predecessor(const Operation& operation) const {
+    return std::ranges::any_of(operation.predecessor_ids(), [this](uint64_t id) {
+      const Verdict* verdict = builder_->find_verdict(id);
+      return verdict != nullptr && verdict->is_applied;
+    });
+  }
+
+  // Returns an operation to its coordinator if a predecessor is neither decided nor ahead of it in this round.
+  void reject_out_of_order_operations() {
+    std::set<uint64_t> earlier_ids;
+    const auto is_missing = [&](uint64_t id) {
+      return !earlier_ids.contains(id) && builder_->find_verdict(id) == nullptr;
+    };
+    for (PendingOperation& pending : input_.operations) {
+      if (pending.result) {
+        if (pending.result->code() == OperationResult::OVERLOADED && !pending.operation.mutation().empty())
+          builder_->record_refusal(pending.operation);
+      } else if (std::ranges::any_of(pending.operation.predecessor_ids(), is_missing)) {
+        pending.result.emplace().set_code(OperationResult::OUT_OF_ORDER);
+      } else {
+        earlier_ids.insert(pending.operation.id());
+      }
+    }
+  }
+
+  // Decides the first `operation_count` operations. Those that change nothing are ordered first, and need no overlay,
+  // unless they must follow another operation.
   void evaluate_operations(size_t operation_count) {
+    reject_out_of_order_operations();
     evaluations_.resize(operation_count);
     ClockMicros first_write_micros = input_.find_first_queued_start();
     for (size_t index = 0; index < input_.operations.size(); ++index) {
       const Operation& operation = input_.operations[index].operation;
       if (operation.mutation().empty() || !is_undecided(index)) continue;
-      if (index < operation_count) evaluations_[index].result = builder_->run_operation(operation, /*may_apply=*/false);
+      if (index < operation_count && !has_undecided_predecessor(operation))
+        evaluations_[index].result = builder_->run_operation(operation, /*may_apply=*/false);
       if (is_undecided(index))
         first_write_micros = std::min(first_write_micros, get_start_version(operation).clock_micros);
     }
@@ -260,6 +298,10 @@ class Round : public std::enable_shared_from_this<Round> {
       evaluations_[index].is_validated = true;
       if (const auto error = find_read_error(pending.operation, request, result)) {
         pending.result.emplace().set_code(*error);
+      } else if (has_undecided_predecessor(pending.operation)) {
+        // The predecessor may satisfy the condition. If the rows have changed, the next round evaluates that.
+        evaluations_[index].is_validated = builder_->has_equal_rows(pending.operation, result.rows) ||
+                                           environment_.evaluate_condition(pending.operation.condition(), result.rows);
       } else {
         evaluations_[index].result = builder_->refute_operation(pending.operation, result.rows);
       }
@@ -302,13 +344,15 @@ class Round : public std::enable_shared_from_this<Round> {
   }
 
   void decide_write(PendingOperation& pending, Evaluation& evaluation) {
+    if (has_undecided_predecessor(pending.operation)) return;
     std::optional<OperationResult>& result = evaluation.result;
     result = builder_->run_operation(pending.operation, /*may_apply=*/evaluation.is_validated);
     pending.is_proposed |= result && result->code() == OperationResult::APPLIED;
     if (result || evaluation.order != OrderCheck::kSuperseded) return;
-    if (pending.arrival_rows && !pending.arrival_rows->rows.empty())
+    if (pending.arrival_rows && !pending.arrival_rows->rows.empty() && !has_applied_predecessor(pending.operation))
       result = builder_->refute_operation(pending.operation, pending.arrival_rows->rows);
     if (result) return;
+    builder_->record_refusal(pending.operation);
     OperationResult& refusal = pending.result.emplace();
     refusal.set_code(OperationResult::OVERLOADED);
     refusal.set_is_superseded(true);

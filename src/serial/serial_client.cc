@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <memory>
+#include <optional>
 
 #include "base/check.h"
 #include "model/guard_read.h"
@@ -16,6 +17,9 @@ namespace {
 
 using replication::Outcome;
 
+// Each predecessor lists the earlier ones in turn.
+constexpr int kMaxPredecessorCount = 64;
+
 // Sends one operation to the home replica, and on to other replicas after a failure or under contention.
 class OperationCall : public std::enable_shared_from_this<OperationCall> {
  public:
@@ -25,10 +29,16 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
         shard_id_(shard_id),
         request_(std::move(request)),
         guard_read_(std::move(guard_read)),
-        on_done_(std::move(on_done)) {}
+        on_done_(std::move(on_done)) {
+    const Operation& operation = request_.operation();
+    if (client_.pending_writes == nullptr || operation.mutation().empty()) return;
+    pending_position_ = client_.pending_writes->insert(
+        {{request_.instance_key(), decode_version(operation.start_version())}, operation.id()});
+  }
 
   void call_proposer(RegionIndex region) {
     request_.mutable_operation()->set_leader_region(get_leader_region());
+    update_predecessors();
     client_.shard_client.call_replica(
         shard_id_, {region, replication::ServiceId::kSerial, request_.SerializeAsString(), kProposerTimeout},
         [self = shared_from_this(), region](const absl::StatusOr<replication::CallReply>& reply) {
@@ -50,11 +60,29 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
 
   [[nodiscard]] Duration get_age() const { return client_.scheduler.get_time() - start_time_; }
 
+  void update_predecessors() {
+    if (!pending_position_) return;
+    Operation& operation = *request_.mutable_operation();
+    auto position = *pending_position_;
+    position->second = operation.id();
+    operation.clear_predecessor_ids();
+    while (position != client_.pending_writes->begin() && (--position)->first.first == request_.instance_key() &&
+           operation.predecessor_ids_size() < kMaxPredecessorCount) {
+      operation.add_predecessor_ids(position->second);
+    }
+  }
+
+  void remove_pending_write() {
+    if (pending_position_) client_.pending_writes->erase(*pending_position_);
+    pending_position_.reset();
+  }
+
   void handle_result(RegionIndex region, OperationResult result) {
     may_take_effect_ |= result.is_proposed() && !request_.operation().mutation().empty();
     switch (result.code()) {
       case OperationResult::APPLIED:
       case OperationResult::NOT_APPLIED:
+        remove_pending_write();
         return raise_read_floor(std::move(result));
       case OperationResult::TOO_LARGE:
         return refuse_operation({.outcome = Outcome::kSuccess, .is_too_large = true});
@@ -68,6 +96,8 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
         may_take_effect_ = false;
         request_.mutable_operation()->set_id(client_.scheduler.generate_random());
         return call_proposer(region);
+      case OperationResult::OUT_OF_ORDER:
+        return get_age() < kOperationLifetime ? call_proposer(region) : refuse_operation({Outcome::kUnavailable});
       default:
         return try_next_region(region);
     }
@@ -86,6 +116,7 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
 
   // An unknown outcome is reported only once every later write has a higher version than the operation can get.
   void refuse_operation(SerialResult refusal) {
+    remove_pending_write();
     if (!may_take_effect_) return on_done_(std::move(refusal));
     client_.scheduler.schedule_task(std::max(kOperationLifetime - get_age(), Duration::zero()),
                                     [self = shared_from_this()] { self->on_done_({Outcome::kTimeout}); });
@@ -158,6 +189,7 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
   const MonotonicTime start_time_ = client_.scheduler.get_time();
   std::bitset<kReplicaCount> failed_regions_;  // Never all during a call.
   bool may_take_effect_ = false;
+  std::optional<PendingWrites::iterator> pending_position_;
 };
 
 }  // namespace

@@ -1,7 +1,9 @@
 // The coordinator's side of conditional writes and SERIAL reads (docs/conditional-writes.md). Requires format 3.
 #pragma once
 
+#include <map>
 #include <string>
+#include <utility>
 
 #include "model/read_request.h"
 #include "model/version.h"
@@ -41,11 +43,15 @@ struct RequestTimes {
   ClockMicros arrival_micros = 0;
 };
 
+// The operation ids of an event loop's undecided writes, by instance key and start version.
+using PendingWrites = std::multimap<std::pair<std::string, Version>, uint64_t>;
+
 // A cheap value, bound to one event loop.
 struct SerialClient {
   RegionIndex region = 0;
   Scheduler& scheduler;
-  replication::ShardClient& shard_client;  // For all shards.
+  replication::ShardClient& shard_client;   // For all shards.
+  PendingWrites* pending_writes = nullptr;  // If set, a partition's writes are decided in the order of their starts.
 
   // Atomically reads, and applies the mutation if the condition holds. Linearizable with all such requests, and with
   // the plain writes that do not overlap it. Later reads see an applied mutation as they see an acknowledged write,

@@ -110,7 +110,9 @@ void NodeDatabase::run_serial_request(const serial::RequestTimes& times, serial:
   }
   environment_.clock.report_use();
   const ShardId shard_id = get_partition_shard(request.read_request.partition_key.value_or(""));
-  serial::SerialClient{environment_.region, environment_.scheduler, environment_.shard_client}.run_request(
+  const serial::SerialClient client{environment_.region, environment_.scheduler, environment_.shard_client,
+                                    &pending_conditional_writes_};
+  client.run_request(
       shard_id, std::move(request), times, [this, on_done = std::move(on_done)](serial::SerialResult result) mutable {
         wait_for_version(std::move(result), get_hardware_time() + kVersionWaitTimeout, std::move(on_done));
       });

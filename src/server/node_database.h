@@ -73,6 +73,7 @@ class NodeDatabase final : public cql::Database {
                          Callback<replication::WriteResult> on_done);
 
   DatabaseEnvironment environment_;
+  serial::PendingWrites pending_conditional_writes_;
   LateWriteGate late_write_gate_{environment_.scheduler, environment_.shard_client};
   batch::BatchWriter batch_writer_{environment_.shard_client, [this] { return assign_removal_version(); }};
 };
