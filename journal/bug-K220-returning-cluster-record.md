@@ -1,9 +1,8 @@
 # K220: A returning node's cluster record undoes a finalization or a node addition
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
-- **Test:** `tests/regression/test_return_after_image_recovery.py::test_returning_node_does_not_lower_active_format`
-- **Known issue:** If `recover` lost membership changes, a node that returns with them can replace the cluster record. That undoes later node additions, and can lower the active format. Merge or remove absent nodes before you add nodes or finalize.
+- **Test:** `tests/regression/test_return_after_image_recovery.py`
 
 ## Symptom
 
@@ -16,7 +15,19 @@ succeeded was no longer a member (MEMBER.2). Neither needed a confirmation.
 `Membership::adopt_record` (`src/cluster/membership.cc:200`) takes any record with a higher revision. A recovery raises
 the revisions of descriptors, but that of the cluster record only with `--remove-absent-nodes`.
 
+## Fix
+
+A recovery raises the revision of the record's register, as it does for descriptors. The first change of the record after it
+derives its revision from that one, and so supersedes every lost revision. Without such a change the returning record still wins,
+which keeps the lost changes.
+
+A node whose manifest has a later format than the record writes that format into the record, so a lost finalization returns too.
+
+## Cost
+
+Each recovery skips at least 262,144 revisions. No format changes. If both sides have changed the members, the lost side's changes
+must be repeated.
+
 ## Evidence
 
-The promise was broken in 3 of 3 runs.
-It held in the control: no lost change of the record.
+`test_returning_node_does_not_lower_active_format` failed in 3 of 3 runs before the fix, and passes with it.

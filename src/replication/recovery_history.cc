@@ -72,6 +72,16 @@ bool RecoveryHistory::has_left_out_region(uint64_t generation, RegionIndex regio
   });
 }
 
+uint64_t RecoveryHistory::get_mark_id_offset(uint64_t generation) const {
+  uint64_t offset = 0;
+  for (const auto& [recovery_generation, recovery] : recoveries_) {
+    // A recovery of release 0.4 has no fork counts, and the marks after it are stored without an offset.
+    if (recovery_generation <= generation && recovery.may_lack_writes && recovery.fork_counts != Vector{})
+      offset = recovery_generation;
+  }
+  return offset;
+}
+
 Vector RecoveryHistory::get_last_fork_counts() const {
   Vector fork_counts{};
   for (const auto& [generation, recovery] : recoveries_) {

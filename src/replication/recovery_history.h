@@ -35,6 +35,9 @@ class RecoveryHistory {
   [[nodiscard]] bool may_lack_writes(uint64_t generation = 0) const;
   // Whether such a recovery kept no copy in `region`.
   [[nodiscard]] bool has_left_out_region(uint64_t generation, RegionIndex region) const;
+  // Returns the latest recovery up to `generation` that may have continued from an old disk image, or zero. Added to a
+  // disk id, it separates a holder's disk marks from those of the lost history, which its log can never contain.
+  [[nodiscard]] uint64_t get_mark_id_offset(uint64_t generation) const;
   // Returns the fork counts of the latest recovery that merged copies.
   [[nodiscard]] Vector get_last_fork_counts() const;
 

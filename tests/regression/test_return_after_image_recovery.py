@@ -4,11 +4,20 @@ from pathlib import Path
 
 from support.cluster import LocalCluster
 from support.item_table import make_insert, start_item_cluster, try_statement
-from support.promises import check_promise, mark_open_bug
-from support.recovery_accidents import poll_result, recover_from_lagging_node, stop_lagging_node, write_items
+from support.promises import check_promise
+from support.recovery_accidents import (
+    count_items,
+    merge_returning_node,
+    poll_result,
+    recover_from_lagging_node,
+    stop_lagging_node,
+    write_items,
+)
 from support.stamped_client import ACKNOWLEDGED
+from support.waiting import wait_until
 
 GOSSIP_TIMEOUT_SECONDS = 10
+OLD_DISK_MESSAGE = "the disk is an old copy"
 
 
 def save_disk_image(cluster: LocalCluster, image_directory: Path) -> None:
@@ -23,7 +32,6 @@ def recover_from_disk_image(cluster: LocalCluster, image_directory: Path) -> Non
     recover_from_lagging_node(cluster)
 
 
-@mark_open_bug("K220")
 def test_returning_node_does_not_lower_active_format(new_cluster: LocalCluster, tmp_path: Path) -> None:
     cluster = new_cluster
     start_item_cluster(cluster, config={"cluster.initial_format": 3})
@@ -37,7 +45,6 @@ def test_returning_node_does_not_lower_active_format(new_cluster: LocalCluster, 
     check_promise(active_format, 4, "active format")
 
 
-@mark_open_bug("K221")
 def test_returning_node_does_not_end_recovered_quorums(new_cluster: LocalCluster, tmp_path: Path) -> None:
     cluster = new_cluster
     start_item_cluster(cluster)
@@ -49,3 +56,34 @@ def test_returning_node_does_not_end_recovered_quorums(new_cluster: LocalCluster
     cluster.restart_nodes(1, wait=False)
     poll_result(lambda: cluster.read_cluster_status()["health"], "unavailable", GOSSIP_TIMEOUT_SECONDS)
     check_promise(cluster.read_cluster_status()["unavailable_shard_count"], 0, "shards without a quorum")
+    merge_returning_node(cluster)
+    cluster.verify_replicas()
+    assert (count_items(cluster, 0, "further"), count_items(cluster, 0, "recovered")) == (19, 1)
+    assert OLD_DISK_MESSAGE not in cluster.nodes[0].log_file.read_text()
+
+
+def test_image_of_recovered_disk_is_detected(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster = new_cluster
+    start_item_cluster(cluster)
+    stop_lagging_node(cluster)
+    recover_from_lagging_node(cluster)
+    cluster.kill_nodes(0)
+    cluster.copy_disk(0, tmp_path / "image")
+    cluster.restart_nodes(0)
+    write_items(cluster, 2, range(20), "further")
+    cluster.kill_nodes(0, 2)
+    cluster.restore_disk(0, tmp_path / "image")
+    cluster.restart_nodes(0, 2, wait=False)
+    wait_until(lambda: OLD_DISK_MESSAGE in cluster.nodes[0].log_file.read_text(), "node 0 has detected the image")
+
+
+def test_lost_finalization_returns_with_absent_node(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster = new_cluster
+    start_item_cluster(cluster, config={"cluster.initial_format": 3})
+    save_disk_image(cluster, tmp_path / "image")
+    cluster.run_admin("upgrade", "finalize")
+    recover_from_disk_image(cluster, tmp_path / "image")
+    cluster.start_spare_nodes(3)  # The recovered record supersedes the finalized one.
+    assert cluster.read_cluster_status()["active_format"] == 3
+    cluster.restart_nodes(1, wait=False)
+    check_promise(poll_result(lambda: cluster.read_cluster_status()["active_format"], 4, 30), 4, "active format")

@@ -73,6 +73,7 @@ void PeerSet::record_status(const proto::Status& status, MonotonicTime now) {
   peer.has_skipped_own_entries = status.has_skipped_recipient_entries();
   peer.is_active = status.is_active();
   peer.has_checked_mark = status.log_position() != 0;
+  peer.mark_id_offset = status.mark_id_offset();
   peer.is_overloaded = status.is_overloaded();
   peer.flushed_closed_micros = std::max(peer.flushed_closed_micros, status.flushed_closed_micros());
   raise_vector(peer.fork_counts, make_vector(status.fork_counts()));

@@ -18,6 +18,7 @@ struct Peer {
   bool has_skipped_own_entries = false;  // A jump of its streams passed over entries that this replica has applied.
   bool has_checked_mark = false;         // Its log contains the disk mark that this replica remembers of it.
   bool is_overloaded = false;
+  uint64_t mark_id_offset = 0;  // As in proto::Status.
   MonotonicTime status_time;
   Vector applied{};
   Vector logged{};

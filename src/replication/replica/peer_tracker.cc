@@ -38,15 +38,21 @@ bool PeerTracker::handle_status(NodeId sender_id, const proto::Status& status) {
   }
 
   const bool is_from_this_boot = status.recipient_boot_id() == context_.log.get_boot_id();
-  const Contact contact{status.sender().disk_id(),     status.boot_id(),           is_from_this_boot,
-                        make_vector(status.applied()), status.log_position() != 0, /*tolerates_holders=*/true};
+  const Contact contact{status.sender().disk_id() + status.mark_id_offset(),
+                        status.boot_id(),
+                        is_from_this_boot,
+                        make_vector(status.applied()),
+                        status.log_position() != 0,
+                        /*tolerates_holders=*/true};
   const Contact previous = std::exchange(contacts_[sender_id], contact);
   if (previous.boot_id != contact.boot_id) defer_statuses_until_sync(sender_id, status.region());
-  if (context_.log_writer.record_mark(contact.disk_id, {contact.boot_id, status.log_position()})) {
+  if (context_.log_writer.record_mark(contact.mark_id, {contact.boot_id, status.log_position()})) {
     state_.request_checkpoint();
   }
   // The first mark of a boot exposes every copy of the disk that was taken while its node was stopped.
-  if (contact.has_mark && (!previous.has_mark || previous.boot_id != contact.boot_id) && state_.lifecycle.is_joined()) {
+  const bool is_first_mark =
+      !previous.has_mark || previous.boot_id != contact.boot_id || previous.mark_id != contact.mark_id;
+  if (contact.has_mark && is_first_mark && state_.lifecycle.is_joined()) {
     state_.log_state([] {});
   }
   if (previous.boot_id != contact.boot_id || !is_from_this_boot || needs_reply(status)) send_status(sender_id);
@@ -72,9 +78,15 @@ void PeerTracker::forget_conflicts() {
   is_generation_contested_ = false;
 }
 
+uint64_t PeerTracker::get_mark_id_offset() const {
+  return state_.recoveries.get_mark_id_offset(state_.peers.get_own_holder().generation);
+}
+
 bool PeerTracker::check_own_disk(const proto::Status& status) {
   const proto::DiskMark& disk = status.recipient_mark();
-  if (disk.disk_id() == context_.disk_evidence.get_disk_id() &&
+  // Earlier releases ignore the offset.
+  const uint64_t offset = disk.disk_id() - context_.disk_evidence.get_disk_id();
+  if ((offset == 0 || offset == get_mark_id_offset()) &&
       !context_.log.contains_mark({disk.boot_id(), disk.position()}) && !std::exchange(context_.is_stopped, true)) {
     context_.report_old_disk(
         fmt::format("a replica of shard {} has seen log position {} of boot {:08x}, which the disk lacks",
@@ -227,7 +239,8 @@ void PeerTracker::send_status(NodeId recipient_id, bool is_reply_requested) {
   if (omits_successor()) holders[context_.region] = state_.peers.get_own_holder();
   const bool may_send_holders = contact.tolerates_holders || context_.format_gate.is_active(format::kFormat3);
   if (state_.lifecycle.is_joined() && may_send_holders) store_holders(holders, status.mutable_holders());
-  context_.log_writer.store_mark(contact.disk_id, *status.mutable_recipient_mark());
+  context_.log_writer.store_mark(contact.mark_id, *status.mutable_recipient_mark());
+  status.set_mark_id_offset(get_mark_id_offset());
   if (contact.is_mark_checked) status.set_log_position(context_.log.get_end_position());
   store_vector(state_.streams.get_applied(), status.mutable_applied());
   store_vector(state_.streams.get_logged(), status.mutable_logged());

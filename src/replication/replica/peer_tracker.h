@@ -29,7 +29,7 @@ class PeerTracker {
  private:
   // What a node's last status said of it. The node need not be a holder.
   struct Contact {
-    uint64_t disk_id = 0;
+    uint64_t mark_id = 0;  // Its disk id plus Status.mark_id_offset.
     uint32_t boot_id = 0;
     bool is_mark_checked = false;  // Of a status that was created during this boot.
     Vector applied{};
@@ -45,6 +45,7 @@ class PeerTracker {
   };
 
   void advance_floor_sync();
+  [[nodiscard]] uint64_t get_mark_id_offset() const;
   [[nodiscard]] bool check_own_disk(const proto::Status& status);
   [[nodiscard]] bool needs_reply(const proto::Status& status) const;
   [[nodiscard]] bool omits_successor() const;

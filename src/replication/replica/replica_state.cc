@@ -31,7 +31,10 @@ proto::ShardState ReplicaState::capture_state() const {
   log_losses.store_state(state);
   recoveries.store_recoveries(*state.mutable_recoveries());
   for (const RegionIndex region : get_other_regions(context.region)) {
-    context.log_writer.store_mark(peers.get_holder(region).disk_id, *state.add_disk_marks());
+    const Holder& holder = peers.get_holder(region);
+    context.log_writer.store_mark(holder.disk_id, *state.add_disk_marks());
+    if (const uint64_t offset = recoveries.get_mark_id_offset(holder.generation); offset != 0)
+      context.log_writer.store_mark(holder.disk_id + offset, *state.add_disk_marks());
   }
   return state;
 }
@@ -58,7 +61,8 @@ bool ReplicaState::accept_header(const PeerHeader& header) {
       header.recipient_generation != peers.get_own_holder().generation) {
     return false;
   }
-  context.log_writer.record_mark(peers.get_holder(header.region).disk_id, header.mark);
+  context.log_writer.record_mark(peers.get_holder(header.region).disk_id + peers[header.region].mark_id_offset,
+                                 header.mark);
   return true;
 }
 

@@ -7,6 +7,7 @@
 #include "catalog/paxos/register_rows.h"
 #include "catalog/recovery_ids.h"
 #include "catalog/register_ancestry.h"
+#include "cluster/record_shard.h"
 #include "model/mutation.h"
 #include "server/recovery/adoption_check.h"
 
@@ -75,6 +76,7 @@ class CatalogPlanner {
     CatalogPlan result;
     for (const auto& [shard_id, shard] : shards_) {
       if (!shard.is_merged()) continue;
+      if (static_cast<ShardId>(shard_id) == cluster::get_record_shard()) plan_cluster_register(shard);
       for (const StoreName& store : list_missing_fences(shard)) shard.plan->add_mutations(make_fence_mutation(store));
       for (const auto& [node_id, copy] : shard.returning_copies) {
         CopyTasks::CopyTask task = plan_rewrite(*copy);
@@ -152,6 +154,21 @@ class CatalogPlanner {
       }
       record_live_table(key, record);
     }
+  }
+
+  // The register's revision makes the next change of the cluster record skip the revisions of a lost history.
+  static void plan_cluster_register(const Shard& shard) {
+    RegisterRecord record;
+    for (const CopyCatalog* copy : shard.current_copies) {
+      if (copy->cluster_register().revision() > record.revision()) record = copy->cluster_register();
+    }
+    uint64_t max_revision = record.revision();
+    for (const auto& [node_id, copy] : shard.returning_copies)
+      max_revision = std::max(max_revision, copy->cluster_register().revision());
+    // With a quorum, the register may be changing.
+    if (shard.plan->has_quorum() && max_revision == record.revision()) return;
+    record.set_revision(catalog::compute_recovered_revision(shard.plan->recovery().generation(), max_revision));
+    shard.plan->add_mutations(make_publish_mutation(cluster::get_record_key(), record));
   }
 
   // Whether `current` has fenced the table's store, and has given its name to another table.

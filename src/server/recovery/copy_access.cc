@@ -8,6 +8,7 @@
 #include "backup/store.h"
 #include "base/status_macros.h"
 #include "catalog/descriptor_records.h"
+#include "cluster/record_shard.h"
 #include "model/mutation.h"
 #include "replication/vector.h"
 #include "storage/rows/record_pieces.h"
@@ -69,9 +70,16 @@ void add_record(CopyCatalog& catalog, const storage::RecordKey& key, std::string
     uint64_t& revision = (*catalog.mutable_floors())[ByteReader(key.partition_key).read_fixed<uint64_t>()];
     revision = std::max(revision, cell.version.clock_micros);
   }
+  if (key.store_name != kDescriptorStore) return;
+  if (catalog::RegisterRecord parsed;
+      catalog::RegisterKey{std::string(key.partition_key), std::string(key.clustering_key)} ==
+          cluster::get_record_key() &&
+      parsed.ParseFromString(std::string(cell.value)) && parsed.revision() > catalog.cluster_register().revision()) {
+    *catalog.mutable_cluster_register() = std::move(parsed);
+  }
   using enum catalog::DescriptorKind;
   const auto is_of_kind = [&](catalog::DescriptorKind kind) { return has_kind(key.clustering_key, kind); };
-  if (key.store_name != kDescriptorStore || absl::c_none_of(std::array{kKeyspace, kRole, kTable}, is_of_kind)) return;
+  if (absl::c_none_of(std::array{kKeyspace, kRole, kTable}, is_of_kind)) return;
   CopyCatalog::Register row;
   row.set_partition(std::string(key.partition_key));
   row.set_name(std::string(key.clustering_key));

@@ -56,6 +56,19 @@ absl::StatusOr<ClusterRecord> propose_founding_id(const NodeHandles& node) {
   });
 }
 
+// A recovery can continue from a record that lacks a finalization, which a returning node's manifest still has.
+absl::Status restore_active_format(const NodeHandles& node) {
+  const format::FormatVersion active_format = node.data_directory.get_manifest().active_format;
+  const format::FormatVersion recorded_format =
+      call_on_loop(node.loops.front().loop, [&] { return node.membership.get_record().active_format(); });
+  if (recorded_format >= active_format) return absl::OkStatus();
+  const auto editor = [active_format](ClusterRecord& record) {
+    if (record.active_format() < active_format) cluster::set_active_format(record, active_format);
+    return absl::OkStatus();
+  };
+  return change_record(node, editor).status();
+}
+
 }  // namespace
 
 absl::Status settle_founding_id(const NodeHandles& node) {
@@ -86,6 +99,7 @@ void IdentityMonitor::run_round() {
   const bool is_first_live_member = !liveness.live_ids.empty() && liveness.live_ids.front() == node_.config.node_id;
   // Gossip cannot update the record if every node's state/ is old.
   if (is_first_live_member && !is_record_refreshed_) is_record_refreshed_ = propose_founding_id(node_).ok();
+  if (is_founding_id_settled_) restore_active_format(node_).IgnoreError();  // The next round repeats it.
   if (liveness.down_ids.empty()) return;
   const ClusterRecord record = copy_record(node_);
   if (is_first_live_member) offer_seed(record, liveness.down_ids);
