@@ -1,9 +1,11 @@
 #include "server/logging.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <spdlog/pattern_formatter.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
+#include <termios.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,14 +19,25 @@ namespace {
 
 constexpr int kWriteTimeoutMillis = 250;
 
+// A terminal is writable while it has room for one byte, so it needs O_NONBLOCK. Setting that flag on standard error
+// itself would affect the shell that shares it.
+int open_log_descriptor() {
+  if (::isatty(STDERR_FILENO) == 0) return STDERR_FILENO;
+  // The controlling terminal can be opened even if another user owns it.
+  const char* path = ::tcgetsid(STDERR_FILENO) == ::getsid(0) ? "/dev/tty" : "/proc/self/fd/2";
+  const int descriptor = ::open(path, O_WRONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC);
+  return descriptor < 0 ? STDERR_FILENO : descriptor;
+}
+
 // Returns the number of bytes written before standard error failed, or accepted nothing for `timeout_millis`.
 size_t write_with_timeout(std::string_view text, int timeout_millis) {
+  static const int kLogDescriptor = open_log_descriptor();
   size_t offset = 0;
   while (offset < text.size()) {
-    pollfd descriptor{.fd = STDERR_FILENO, .events = POLLOUT, .revents = 0};
+    pollfd descriptor{.fd = kLogDescriptor, .events = POLLOUT, .revents = 0};
     ssize_t result = ::poll(&descriptor, 1, timeout_millis);
     // A writable pipe accepts PIPE_BUF bytes without blocking.
-    if (result > 0) result = ::write(STDERR_FILENO, &text[offset], std::min<size_t>(text.size() - offset, PIPE_BUF));
+    if (result > 0) result = ::write(kLogDescriptor, &text[offset], std::min<size_t>(text.size() - offset, PIPE_BUF));
     if (result < 0 && errno == EINTR) continue;
     if (result <= 0) break;
     offset += static_cast<size_t>(result);

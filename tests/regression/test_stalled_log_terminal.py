@@ -6,7 +6,7 @@ from contextlib import ExitStack, suppress
 
 from support.cluster import BINARY, LocalCluster
 from support.native_client import NativeClient
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.waiting import wait_until
 
 LOGIN_COUNT = 300
@@ -14,7 +14,6 @@ LOGIN_COUNT = 300
 ROLE_NAME = "application" * 20
 
 
-@mark_open_bug("K233", is_deterministic=False)
 def test_node_serves_and_stops_beside_stalled_terminal(new_cluster: LocalCluster) -> None:
     new_cluster.start(auth=True, loop_count=1, memory_mib=256)
     new_cluster.kill_nodes(0)
