@@ -1,9 +1,8 @@
 # K232: Removing or replacing a move's target with a full disk never ends
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of the core
 - **Test:** `tests/regression/test_full_move_target.py::test_move_target_with_full_disk_is_removed`
-- **Known issue:** If a node's disk fills while replicas move to it, `node remove` and `node replace` of that node never end. Free space on it.
 
 ## Symptom
 
@@ -15,6 +14,13 @@ A node's disk fills during its `node add`. `node remove` then stays at 4 running
 `redirect_moves` (`cluster/move_planner.cc`) redirects the moves to a leaving node only if that node is down. The full node is
 live, but cannot finish them. They also use up its `max_moves_per_node` in `start_moves`, so no move away from it starts.
 
+## Fix
+
+A node that has not been able to store a newer cluster record for 10 s reports that to the coordinator. If it is leaving, its moves
+are redirected like those of a dead target, with the remainder of [K101](bug-K101-redirected-move-drops-quorum.md). Moves to a healthy
+leaving node still finish, because a redirection can cost a rebuild. Earlier releases ignore the new field.
+
 ## Evidence
 
 The test failed in 3 of 3 runs. With the space freed after `node remove`, it passed in 18 s.
+It passes with the fix.

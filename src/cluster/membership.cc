@@ -22,6 +22,7 @@ constexpr size_t kMaxWitnessesPerRegion = 3;
 constexpr int kMaxWitnessProbeCount = 3;
 // A node exits after its departure even if its disk is too full for that record. Its peers refuse a later start.
 constexpr Duration kDeparturePersistTimeout = std::chrono::seconds(5);
+constexpr int kStalledDiskRoundCount = 10;
 
 }  // namespace
 
@@ -59,6 +60,8 @@ bool Membership::is_live(NodeId node_id) const {
   const auto found = suspicions_.find(node_id);
   return found == suspicions_.end() || !found->second.is_down;
 }
+
+bool Membership::is_disk_stalled() const { return unpersisted_round_count_ >= kStalledDiskRoundCount; }
 
 std::set<NodeId> Membership::select_neighbors() const {
   const auto& members = record_.members();
@@ -133,6 +136,7 @@ Duration Membership::get_confirmed_downtime(NodeId node_id) const {
 
 void Membership::run_round() {
   environment_.scheduler.schedule_task(kRoundInterval, [this] { run_round(); });
+  if (adopted_revision_ > record_.revision()) ++unpersisted_round_count_;
   std::set<NodeId> target_ids = select_neighbors();
   target_ids.merge(take_disputed_members());
   bool has_changed = false;
@@ -218,6 +222,7 @@ void Membership::adopt_record(ClusterRecord record) {
 void Membership::install_record(ClusterRecord record) {
   if (record.revision() <= record_.revision()) return;
   record_ = std::move(record);
+  unpersisted_round_count_ = 0;
   const auto is_former_member = [this](NodeId node_id) { return find_member(record_, node_id) == nullptr; };
   std::erase_if(suspicions_, [&](const auto& entry) { return is_former_member(entry.first); });
   std::erase_if(disputed_ids_, is_former_member);

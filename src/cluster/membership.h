@@ -64,6 +64,9 @@ class Membership {
   // False once `node_id` has left several consecutive probes unanswered. Members count as live at start-up.
   [[nodiscard]] bool is_live(NodeId node_id) const;
 
+  // Whether a newer record has been waiting for the disk for about 10 s.
+  [[nodiscard]] bool is_disk_stalled() const;
+
   // While this is enabled and a member is down, the node also probes witnesses: a few live members of each region.
   void set_polls_witnesses(bool polls_witnesses) { polls_witnesses_ = polls_witnesses; }
 
@@ -96,6 +99,7 @@ class Membership {
   std::map<NodeId, Suspicion> suspicions_;  // The members that have not answered since their last probe.
   std::set<NodeId> disputed_ids_;           // Candidates for the probes of the next round.
   std::deque<uint64_t> seen_start_nonces_;
+  int unpersisted_round_count_ = 0;  // Since the last progress in persisting records.
   bool polls_witnesses_ = false;
   // For each witness, the members that its latest message named as silent.
   std::map<NodeId, std::set<NodeId>> witness_reports_;

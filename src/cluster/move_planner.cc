@@ -61,13 +61,13 @@ void assign_target(ShardPlacement& shard, RegionIndex region, NodeId target_id) 
   shard.set_move_counts(region, shard.move_counts(region) + 1);
 }
 
-void redirect_moves(ClusterRecord& record, RegionIndex region, const LivenessView& is_live) {
-  CountsByNode counts = count_target_replicas(record, region, is_live);
+void redirect_moves(ClusterRecord& record, RegionIndex region, const LivenessView& can_copy) {
+  CountsByNode counts = count_target_replicas(record, region, can_copy);
   if (counts.empty()) return;
   for (int shard_index = 0; shard_index < record.shards_size(); ++shard_index) {
     const ShardAssignment assignment = get_assignment(record, static_cast<ShardId>(shard_index));
     const NodeId lost_id = assignment.incoming[region];
-    if (!assignment.is_moving(region) || is_live(lost_id)) continue;
+    if (!assignment.is_moving(region) || can_copy(lost_id)) continue;
     if (find_member(record, lost_id)->state() != Member::LEAVING) continue;
     // The outgoing node is the last choice, because it has to discard its replica and rebuild it.
     const auto target = absl::c_min_element(counts, [&](const auto& left, const auto& right) {
@@ -102,8 +102,10 @@ std::vector<PlannedMove> plan_moves(const ClusterRecord& record, const LivenessV
   return moves;
 }
 
-void start_moves(ClusterRecord& record, const LivenessView& is_live, const MoveLimits& limits) {
-  for (RegionIndex region = 0; region < kReplicaCount; ++region) redirect_moves(record, region, is_live);
+void start_moves(ClusterRecord& record, const LivenessView& is_live, const MoveLimits& limits,
+                 const std::set<NodeId>& stalled_ids) {
+  const LivenessView can_copy = [&](NodeId node_id) { return is_live(node_id) && !stalled_ids.contains(node_id); };
+  for (RegionIndex region = 0; region < kReplicaCount; ++region) redirect_moves(record, region, can_copy);
   std::vector<ShardAssignment> assignments = list_assignments(record);
   CountsByNode move_counts;
   for (const ShardAssignment& assignment : assignments) {

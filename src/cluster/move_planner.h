@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "cluster/cluster_record.h"
@@ -29,13 +30,14 @@ struct MoveLimits {
 // of each region's live, active members differ by at most one. Starting any of them leaves a plan that is one shorter.
 std::vector<PlannedMove> plan_moves(const ClusterRecord& record, const LivenessView& is_live);
 
-// Redirects the moves whose target is leaving and down, and starts planned moves while their live source and their
-// target are each below the limit. A shard has at most one move, which starts only while the
+// Redirects the moves whose target is leaving, and down or in `stalled_ids`. Starts planned moves while their live
+// source and their target are each below the limit. A shard has at most one move, which starts only while the
 // shard's other two replicas are live.
 //
 // A handover slows its shard's writes for about 0.2 s. To keep them below the p99, one call, of at most two per second,
 // starts no more than half of the limit from live sources.
-void start_moves(ClusterRecord& record, const LivenessView& is_live, const MoveLimits& limits);
+void start_moves(ClusterRecord& record, const LivenessView& is_live, const MoveLimits& limits,
+                 const std::set<NodeId>& stalled_ids = {});
 
 // Makes `target_id` the replica's node, if the shard's running move has that target and `move_count`.
 void finish_move(ClusterRecord& record, ShardId shard_id, NodeId target_id, uint32_t move_count);

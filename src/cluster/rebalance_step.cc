@@ -57,7 +57,7 @@ void apply_rebalance_step(ClusterRecord& record, const ClusterObservation& obser
   for (RegionIndex region = 0; region < kReplicaCount; ++region) {
     replace_expired_members(record, region, observation.expired_ids, is_live);
   }
-  start_moves(record, is_live, limits);
+  start_moves(record, is_live, limits, observation.stalled_ids);
   remove_departed_members(record, is_live);
 }
 

@@ -13,6 +13,7 @@ struct ClusterObservation {
   std::set<NodeId> expired_ids;  // Witnesses have confirmed their failure for the replacement delay.
   // The move_count under which a target reported that its replica of a shard votes.
   std::map<std::pair<ShardId, NodeId>, uint32_t> ready_moves;
+  std::set<NodeId> stalled_ids;  // Live members whose disks accept no writes.
 };
 
 // Makes every change to `record` that is due, and none in a settled cluster:

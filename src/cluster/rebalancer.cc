@@ -37,16 +37,17 @@ void Rebalancer::start_rounds() {
       [this](const Member& member) { return !environment_.membership.is_live(NodeId{member.node_id()}); });
   if (is_target || has_down_member)
     environment_.visit_replica_statuses([this](const auto& statuses) { report_ready_moves(statuses); });
+  if (environment_.membership.is_disk_stalled()) report_stalled_disk();
   const bool is_coordinator = find_coordinator() == environment_.node_id;
   environment_.membership.set_polls_witnesses(is_coordinator);
   if (is_coordinator) return propose_step();
   down_times_.clear();
 }
 
-std::optional<NodeId> find_rebalance_coordinator(const Membership& membership) {
+std::optional<NodeId> find_rebalance_coordinator(const Membership& membership, NodeId excluded_id) {
   for (const Member& member : membership.get_record().members()) {
     const NodeId node_id{member.node_id()};
-    if (member.state() == Member::ACTIVE && membership.is_live(node_id)) return node_id;
+    if (member.state() == Member::ACTIVE && node_id != excluded_id && membership.is_live(node_id)) return node_id;
   }
   return std::nullopt;
 }
@@ -79,10 +80,22 @@ void Rebalancer::report_ready_moves(const std::vector<replication::ReplicaStatus
                                       report.SerializeAsString());
 }
 
+// The report matters once this node is leaving, which its outdated record does not show. It is no coordinator then.
+void Rebalancer::report_stalled_disk() {
+  const std::optional<NodeId> coordinator_id =
+      find_rebalance_coordinator(environment_.membership, environment_.node_id);
+  if (!coordinator_id) return;
+  MoveReport report;
+  report.set_is_disk_stalled(true);
+  environment_.transport.send_message({.node_id = *coordinator_id, .protocol = Protocol::kRebalance},
+                                      report.SerializeAsString());
+}
+
 void Rebalancer::handle_message(NodeId sender_id, std::string_view message) {
   MoveReport report;
   if (!report.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
   if (find_coordinator() != environment_.node_id) return;
+  if (report.is_disk_stalled()) stalled_ids_.insert(sender_id);
   for (const uint32_t node_id : report.retained_node_ids()) {
     retention_deadlines_[NodeId{node_id}] = environment_.scheduler.get_time() + kRetentionTimeout;
   }
@@ -94,7 +107,8 @@ void Rebalancer::handle_message(NodeId sender_id, std::string_view message) {
 }
 
 ClusterObservation Rebalancer::observe_cluster() {
-  ClusterObservation observation{.ready_moves = std::exchange(ready_moves_, {})};
+  ClusterObservation observation{.ready_moves = std::exchange(ready_moves_, {}),
+                                 .stalled_ids = std::exchange(stalled_ids_, {})};
   const MonotonicTime now = environment_.scheduler.get_time();
   const Duration delay = environment_.options.replacement_delay;
   std::erase_if(retention_deadlines_,

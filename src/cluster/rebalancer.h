@@ -27,8 +27,8 @@ struct RebalancerEnvironment {
   RebalanceOptions options;
 };
 
-// The live, active member with the lowest id.
-std::optional<NodeId> find_rebalance_coordinator(const Membership& membership);
+// The live, active member with the lowest id, other than `excluded_id`.
+std::optional<NodeId> find_rebalance_coordinator(const Membership& membership, NodeId excluded_id = {});
 
 // Carries out the membership changes that the cluster record states. Every node reports its finished copies to the
 // coordinator, which is the live, active member with the lowest id. The coordinator applies apply_rebalance_step by
@@ -47,11 +47,13 @@ class Rebalancer {
  private:
   [[nodiscard]] NodeId find_coordinator() const;
   void report_ready_moves(const std::vector<replication::ReplicaStatus>& statuses);
+  void report_stalled_disk();
   ClusterObservation observe_cluster();
   void propose_step();
 
   RebalancerEnvironment environment_;
   decltype(ClusterObservation::ready_moves) ready_moves_;
+  std::set<NodeId> stalled_ids_;
   std::map<NodeId, MonotonicTime> down_times_;           // When this coordinator first found each member down.
   size_t small_move_count_ = 0;                          // Consecutive reported moves of small replicas.
   std::map<NodeId, MonotonicTime> retention_deadlines_;  // See MoveReport.retained_node_ids.

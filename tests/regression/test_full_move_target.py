@@ -3,7 +3,7 @@
 from support.cluster import LocalCluster
 from support.faulty_disk import FaultyDisk
 from support.item_table import start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.recovery_accidents import poll_result
 from support.shard_requests import read_rebalance_status
 from support.waiting import wait_until
@@ -11,7 +11,6 @@ from support.waiting import wait_until
 TARGET_INDEX = 3
 
 
-@mark_open_bug("K232")
 def test_move_target_with_full_disk_is_removed(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster)
