@@ -15,6 +15,8 @@ constexpr int kDriftDivisor = 4000;
 constexpr Duration kMaxDriftPerRequest = 2ms;
 // A clock within this distance of a reference follows that reference rather than one that is over kMaxWriteAge away.
 constexpr Duration kMaxReferenceDistance = 1s;
+// A driver's resend may precede earlier requests of its connection, or the connection itself, by this much.
+constexpr Duration kMaxResendAge = kMinClockLag / 2;
 
 bool is_near_reference(Duration offset, Duration wall_offset) {
   return std::min(std::chrono::abs(offset), std::chrono::abs(offset - wall_offset)) <= kMaxReferenceDistance;
@@ -67,7 +69,9 @@ RequestStart ClientClock::estimate_start(int64_t timestamp_micros, MonotonicTime
   previous_ = sample;
   previous_wall_offset_ = reference.wall_offset;
   has_timely_request_ = has_timely_request_ || sample.is_timely(offset_);
-  return {arrival_time - std::max(sample.offset - offset_, 0ns), to_clock_micros(timestamp + offset_), arrival_time};
+  const MonotonicTime start_time = arrival_time - std::max(sample.offset - offset_, 0ns);
+  max_start_time_ = std::max(max_start_time_, start_time);
+  return {start_time, to_clock_micros(timestamp + offset_), arrival_time};
 }
 
 void ClientClock::select_offset(const Sample& sample, Duration wall_offset, Duration max_age) {
@@ -111,6 +115,10 @@ void ClientClock::recalibrate_after_step(const Sample& sample, Duration wall_off
   const bool has_wrong_reference =
       !has_timely_request_ && age > kMaxWriteAge && is_near_reference(sample.offset, wall_offset);
   if (!is_corrected && !has_wrong_reference && age <= kMinClockLag) return series_.reset();
+  // A connection delivers requests in order, so no delay on it makes a timestamp precede max_start_time_.
+  const bool may_be_network_delay =
+      !is_corrected && !has_wrong_reference && sample.arrival_time - age >= max_start_time_ - kMaxResendAge;
+  if (!series_ && may_be_network_delay) return;
   if (!series_) series_ = {sample, sample};
   const auto is_distant = [&](const Sample& earlier) {
     return sample.arrival_time - earlier.arrival_time >= 2 * kRecalibrationInterval;
@@ -120,6 +128,7 @@ void ClientClock::recalibrate_after_step(const Sample& sample, Duration wall_off
     return is_distant(earlier) && std::chrono::abs(sample.offset - earlier.offset) <= kMaxTimelyAge;
   };
   const bool is_confirmed = agrees_with(series_->anchor) || agrees_with(series_->youngest);
+  if (may_be_network_delay && !is_confirmed) return;
   if (is_distant(series_->anchor)) series_->anchor = sample;
   if (sample.offset < series_->youngest.offset) series_->youngest = sample;
   if (!is_confirmed) return;

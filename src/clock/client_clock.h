@@ -38,6 +38,9 @@ struct ClockReference {
   Duration latest{};
   Duration wall_offset{};  // The cluster time minus the time servers' wall clock.
   Duration node_wall_time{};
+  // Nonzero only while VersionClock::read_clock withholds its reading because that exceeds the durable limit.
+  ClockMicros withheld_reading_micros = 0;
+  ClockMicros reading_limit_micros = 0;
 
   // Within the bounds, the node's wall clock is usually more precise than their midpoint.
   [[nodiscard]] Duration estimate_time() const;
@@ -82,6 +85,7 @@ class ClientClock {
   void recalibrate_after_step(const Sample& sample, Duration wall_offset);
 
   const MonotonicTime open_time_;
+  MonotonicTime max_start_time_ = open_time_;  // The latest start of a request, or open_time_.
   Source source_ = Source::kNone;
   Duration offset_{};
   Sample previous_;

@@ -76,6 +76,20 @@ def test_lasting_delay_undoes_no_delete(shared_cluster: LocalCluster, delay_seco
         check_insert_loses(shared_cluster, client, delay_seconds, delay_seconds)
 
 
+def test_network_delay_is_not_taken_for_a_clock_that_is_a_minute_behind(shared_cluster: LocalCluster) -> None:
+    """K2. The client resends requests that are 26 s old, and the network holds each for another 35 s."""
+    resend_age_seconds, network_delay_seconds = 26, 35
+    age_seconds = resend_age_seconds + network_delay_seconds
+    with open_calibrated_client(shared_cluster, 0) as client:
+        run_statement(shared_cluster, 1, make_delete(20))
+        time.sleep(network_delay_seconds)
+        for _ in range(20):
+            send_read(client, get_wall_micros(-age_seconds))
+            time.sleep(0.1)
+        get_outcome(client.send_statement(make_insert(20, "old"), timestamp_micros=get_wall_micros(-age_seconds)))
+    check_promise(run_statement(shared_cluster, 1, make_select(20)), [], "the deleted row")
+
+
 @mark_open_bug("K2", is_deterministic=False)
 def test_constant_delay_of_minutes_undoes_no_delete(shared_cluster: LocalCluster) -> None:
     run_statement(shared_cluster, 1, make_delete(19))

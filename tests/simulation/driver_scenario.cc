@@ -83,11 +83,6 @@ class PairWorkload {
     for (const auto& node : cluster.nodes) node->boot_listeners.emplace_back(attach_scrub_service);
     for (size_t index = 0; index < kDriverCount; ++index) {
       DriverOptions options = draw_driver_options(simulator_);
-      // A clock that is under a minute behind is a fault: its requests look delayed.
-      if (!has_faults && options.clock_error < 0s && options.clock_error > -clock::kMinClockLag) {
-        simulator_.record_event("client clock error increased");
-        options.clock_error -= clock::kMinClockLag;
-      }
       if (has_faults && index == 0 && simulator_.draw_chance(0.3)) {
         options.clock_error = {};
         drivers_.emplace_back(cluster, options).disturb_clock(-simulator_.draw_duration({}, clock::kMaxWriteAge), 0);
@@ -105,10 +100,7 @@ class PairWorkload {
   void check_final_state() {
     size_t open_read_count = 0;
     for (const Pair& pair : pairs_) {
-      if (!has_faults_ && (pair.first.outcome != Outcome::kSuccess || pair.second.outcome != Outcome::kSuccess)) {
-        throw Violation("a write of key {} failed without a fault: {}; {}", pair.key,
-                        describe_call(pair.first, pair.first_driver), describe_call(pair.second, pair.second_driver));
-      }
+      if (!has_faults_) check_success(pair);
       if (pair.second.outcome != Outcome::kSuccess) continue;
       ++open_read_count;
       read_pair(cluster_.draw_node(), pair, ReadLevel::kStrong,
@@ -145,6 +137,17 @@ class PairWorkload {
       drivers_.front().disturb_clock(
           step, simulator_.draw_chance(0.3) ? static_cast<int64_t>(simulator_.draw_index(100'000)) : 0);
     }
+  }
+
+  void check_success(const Pair& pair) {
+    const bool has_first_succeeded = pair.first.outcome == Outcome::kSuccess;
+    if (has_first_succeeded && pair.second.outcome == Outcome::kSuccess) return;
+    const Duration lag = -(has_first_succeeded ? pair.second_driver : pair.first_driver).get_clock_error();
+    if (lag > clock::kMaxTimelyAge && lag <= clock::kMinClockLag) {
+      return simulator_.record_event("expected failure of K37 or K184");
+    }
+    throw Violation("a write of key {} failed without a fault: {}; {}", pair.key,
+                    describe_call(pair.first, pair.first_driver), describe_call(pair.second, pair.second_driver));
   }
 
   // A node can date the first request of a connection only by a clock that agrees with the client's.

@@ -1,5 +1,6 @@
 #include "clock/client_clock.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace tidemark::clock {
@@ -48,6 +49,77 @@ TEST_F(ClientClockTest, AdoptsNoGrowingOrLastingDelay) {
 
 TEST_F(ClientClockTest, DatesResendThatIsOlderThanItsConnection) {
   for (int count = 0; count < 100; ++count) ASSERT_EQ(measure_start_error(50s), 0s);
+}
+
+// K2.
+TEST_F(ClientClockTest, AdoptsNoConstantNetworkDelayOfMinutes) {
+  measure_start_error(0s);
+  now_ += 2min;
+  for (int count = 0; count < 10'000; ++count) {
+    const Duration resend_age = count % 100 == 99 ? 12s : 0s;
+    ASSERT_EQ(measure_start_error(2min + resend_age), 0s);
+  }
+}
+
+// K2.
+TEST_F(ClientClockTest, AdoptsNoNetworkDelayOfMinutesFromTheFirstRequest) {
+  now_ += 2min;
+  for (int count = 0; count < 10'000; ++count) ASSERT_EQ(measure_start_error(2min), 0s);
+}
+
+TEST_F(ClientClockTest, MeasuresLagOfClientWithRareRequests) {
+  client_error_ = -2min;
+  EXPECT_EQ(measure_start_error(0s), -2min);
+  EXPECT_EQ(measure_start_error(0s, 10min), 0s);
+}
+
+TEST_F(ClientClockTest, DatesResendAfterGrowingDelays) {
+  for (const Duration delay : {100ms, 200ms, 200ms}) measure_start_error(delay, 1s);
+  EXPECT_EQ(measure_start_error(5s, 300ms), 0s);
+}
+
+TEST_F(ClientClockTest, DatesDelayedRequestOfClockThatIsSlightlyBehind) {
+  client_error_ = -100ms;
+  measure_start_error(0s, 1s);
+  measure_start_error(0s, 1s);
+  EXPECT_LE(measure_start_error(5s, 6s), 0s);
+}
+
+TEST_F(ClientClockTest, DatesQueuedBurstWithoutRecalibrating) {
+  measure_start_error(0s);
+  now_ += 5s;
+  for (int index = 1; index < 1000; ++index) ASSERT_EQ(measure_start_error(5s - index * 90us, 10us), 0s);
+}
+
+// Expected failures of K37 and K184. Release 0.4 calibrated these clocks, so that their writes needed no search.
+class UncalibratedClockTest : public ClientClockTest {
+ protected:
+  void expect_missing_calibration() {
+    const bool is_calibrated = std::chrono::abs(measure_start_error(0s, 1ms)) <= kMaxTimelyAge;
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_calibrated), "is_calibrated");
+  }
+};
+
+TEST_F(UncalibratedClockTest, AcceptsFirstRequestOfClockThatIsAnHourBehind) {
+  client_error_ = -1h;
+  expect_missing_calibration();
+}
+
+TEST_F(UncalibratedClockTest, RecalibratesAfterShortBackwardStep) {
+  measure_start_error(0s);
+  client_error_ = -2s;
+  for (int count = 0; count < 16; ++count) measure_start_error(0s, kRecalibrationInterval);
+  expect_missing_calibration();
+}
+
+TEST_F(UncalibratedClockTest, FollowsDriftOfOnePercent) {
+  for (; client_error_ > -1s; client_error_ -= 1ms) measure_start_error(0s);
+  expect_missing_calibration();
+}
+
+TEST_F(UncalibratedClockTest, IgnoresMonotonicGeneratorAfterStep) {
+  for (; client_error_ > -20s; client_error_ -= 990us) measure_start_error(0s, 1ms);
+  expect_missing_calibration();
 }
 
 // K60.
