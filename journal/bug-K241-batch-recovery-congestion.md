@@ -1,0 +1,27 @@
+# K241: On a narrow WAN, the recovery of logged batches still stops writes indefinitely
+
+- **State:** open, not reached
+- **Found by:** a model tester of the core
+- **Test:** `tests/regression/test_batch_recovery_congestion.py::test_writes_succeed_after_batch_recovery_on_narrow_links`
+- **Known issue:** With about 5 Mbit/s of WAN bandwidth per event loop, the recovery of hundreds of timed-out logged batches can saturate the links indefinitely. Most writes then fail, and the batches stay unfinished. Provide more bandwidth.
+
+## Symptom
+
+On links of 20 Mbit/s, a node is cut off for 2 s while it coordinates 200 logged batches, with 200 KB of values in all. From
+27 s after the heal until the trial ended at 106 s, no write through any node succeeded, and the batches stayed at 8,750 of
+10,000 rows (BATCH.2, BRIEF.4). This is K94 again. During a similar trial, `tidemark status` said "Healthy".
+
+## Cause
+
+By a reading of the code, the window of `PacedShardClient` (`batch/paced_shard_client.cc`) is a fixed 128 KiB per loop, and counts
+only mutation bytes. It admits thousands of probes and small parts, each of which is hedged to three origins and resent once the
+links queue. One failed probe makes `recover_batch` start again, without a backoff. A node without other load hedged 2,000 writes
+per second.
+
+## Evidence
+
+With a wait of 45 s, the test failed in 2 of 2 runs, and passed in 2 of 2 with `UNLOGGED` batches. With 100 batches of 50 KB, none
+was applied and 80% of writes failed, in 2 of 2 trials.
+
+At 100 Mbit/s, 500 batches of 100 rows stopped most writes in 1 of 2 runs with 16 loops. With 4 loops, all 6 trials at 50 or
+100 Mbit/s recovered.
