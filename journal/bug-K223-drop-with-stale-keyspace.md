@@ -1,9 +1,8 @@
 # K223: `DROP TABLE IF EXISTS` succeeds without dropping a table of a re-created keyspace
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of the core
 - **Test:** `tests/regression/test_drop_with_stale_keyspace.py::test_acknowledged_drop_removes_table_of_recreated_keyspace`
-- **Known issue:** A node that was cut off while a keyspace was dropped and created again can acknowledge `DROP TABLE IF EXISTS` and leave the table with its rows. Omit `IF EXISTS`, or repeat the statement.
 
 ## Symptom
 
@@ -20,3 +19,8 @@ outdated id into the result `false`, so the statement is not repeated.
 
 The table remained in 5 of 5 runs. It was dropped in 2 of 2 runs of each control: without the partition, without `IF EXISTS`, with the
 statement sent after the partition had healed, and on release 0.4.
+
+## Fix
+
+`drop_table` yields `NotFound` if the keyspace exists with another id, so the statement is authorized and run again with a strong read.
+The test failed without the fix and passes with it. The other statements that use a cached keyspace already yield `NotFound`.

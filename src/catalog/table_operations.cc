@@ -42,6 +42,12 @@ absl::StatusOr<KeyspaceDescriptor> resolve_reference(const TableReference& refer
   return make_not_found_error(make_table_key(reference));
 }
 
+// Whether `parent` holds a visible keyspace other than the one with `keyspace_id`.
+bool is_other_keyspace(const RegisterRecord& parent, uint64_t keyspace_id) {
+  const KeyspaceDescriptor keyspace = parse_descriptor<KeyspaceDescriptor>(parent).value_or(KeyspaceDescriptor());
+  return is_visible(keyspace) && !is_expected_keyspace(keyspace, keyspace_id);
+}
+
 // Whether the drop of its keyspace has hidden `table` and has yet to drop it.
 bool is_hidden_table(const TableDescriptor& table, const RegisterRecord& parent) {
   const KeyspaceDescriptor keyspace = parse_descriptor<KeyspaceDescriptor>(parent).value_or(KeyspaceDescriptor());
@@ -241,6 +247,8 @@ absl::StatusOr<Edit> edit_removed_table(Context& context, Removal& removal, Tabl
     return Edit{};
   }
   removal.outcome = false;
+  // The table may exist in a keyspace for which the caller has not checked permissions.
+  if (is_other_keyspace(parent, removal.reference.keyspace_id)) removal.outcome = status;
   return Edit{.recording_interval = kRecordingInterval};
 }
 

@@ -18,6 +18,7 @@ void alter_table(Context& context, const TableReference& reference, Editor<Table
                  const StatementPointer& statement, ChangeCallback on_done);
 void truncate_table(Context& context, const TableReference& reference, const StatementPointer& statement,
                     ChangeCallback on_done);
+// Yields NotFound, whatever `conditional` is, if the keyspace exists with another id than reference.keyspace_id.
 void drop_table(Context& context, const TableReference& reference, Conditional conditional,
                 const StatementPointer& statement, ChangeCallback on_done);
 

@@ -12,13 +12,12 @@ from support.item_table import (
     start_item_cluster,
     try_statement,
 )
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, get_outcome
 
 STALE_INDEX = 2
 
 
-@mark_open_bug("K223", is_deterministic=False)
 def test_acknowledged_drop_removes_table_of_recreated_keyspace(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster)
