@@ -14,7 +14,6 @@ from support.promises import check_promise, mark_open_bug
 from support.row_writer import REQUEST_ERRORS
 
 
-@mark_open_bug("K224")
 @pytest.mark.usefixtures("keyspace")
 def test_product_with_a_long_constant_has_the_type_of_release_0_4(session: Session) -> None:
     session.execute("CREATE TABLE circles (id int PRIMARY KEY, diameter double)")

@@ -31,7 +31,9 @@ TypePtr choose_operand_type(const Term& operand, bool is_right, const TypePtr& o
   }
   if (type->kind == TypeKind::kDuration && other_type) return expected;
   if (operand.kind >= TermKind::kMarker || operand.kind == TermKind::kNull) return type;
-  return expected && accepts_constant(expected->kind, operand) ? expected : nullptr;
+  if (expected && accepts_constant(expected->kind, operand)) return expected;
+  // With these types, the result is a decimal for a double operand too.
+  return type->kind == TypeKind::kDecimal || type->kind == TypeKind::kVarint ? find_lossless_type(operand) : nullptr;
 }
 
 }  // namespace
@@ -47,7 +49,8 @@ TermCompiler::Result TermCompiler::compile_call(const Term& term, const TypePtr&
   TIDEMARK_RETURN_IF_ERROR(check_argument_count(term, 1));
   if (aggregate_kind) return compile_aggregate(term, *aggregate_kind);
   if (name != "fromjson") {
-    TIDEMARK_ASSIGN_OR_RETURN(Expression argument, compile_term(term.children[0], nullptr, receiver));
+    const TypePtr type = name == "tojson" ? find_lossless_type(term.children[0]) : nullptr;
+    TIDEMARK_ASSIGN_OR_RETURN(Expression argument, compile_term(term.children[0], type, receiver));
     return make_generic_call(name, std::move(argument));
   }
   if (!expected)

@@ -59,7 +59,6 @@ absl::StatusOr<Expression> compile_constant(const Term& term, TypePtr type, std:
     TypeKind kind = classify_constant(term).default_kind;
     if (kind == TypeKind::kInt && !parse_scalar(kind, term.text)) kind = TypeKind::kBigint;
     if (kind == TypeKind::kBigint && !parse_scalar(kind, term.text)) kind = TypeKind::kVarint;
-    if (kind == TypeKind::kDouble && exceeds_double_precision(term.text)) kind = TypeKind::kDecimal;
     type = get_scalar_type(kind);
   }
   if (!accepts_constant(type->kind, term)) {
@@ -108,6 +107,11 @@ bool has_own_type(const Term& term) {
   if (term.kind == TermKind::kUserType) return false;
   if (term.kind == TermKind::kCall && !is_operator_call(term)) return normalize_function_name(term.text) != "fromjson";
   return term.kind > TermKind::kCall || std::any_of(term.children.begin(), term.children.end(), has_own_type);
+}
+
+TypePtr find_lossless_type(const Term& term) {
+  return term.kind == TermKind::kFloat && exceeds_double_precision(term.text) ? get_scalar_type(TypeKind::kDecimal)
+                                                                              : nullptr;
 }
 
 bool is_assignable(const Type& expected, const Type& actual) {
@@ -310,7 +314,9 @@ TermCompiler::Result TermCompiler::compile_conversion(const Term& term, std::str
   TIDEMARK_ASSIGN_OR_RETURN(const TypePtr type, resolve_type(*term.type, resolve_user_type, true));
   const bool is_cast = term.kind == TermKind::kCast;
   if (is_cast && term.children[0].kind == TermKind::kMarker) return make_ambiguity_error("CAST");
-  TIDEMARK_ASSIGN_OR_RETURN(Expression value, compile_term(term.children[0], is_cast ? nullptr : type, receiver));
+  TIDEMARK_ASSIGN_OR_RETURN(
+      Expression value,
+      compile_term(term.children[0], is_cast ? find_lossless_type(term.children[0]) : type, receiver));
   if (is_cast) return make_cast(std::move(value), type);
   value.type = type;
   return value;

@@ -80,6 +80,10 @@ absl::Status make_ambiguity_error(std::string_view function_name);
 // Whether `term` determines its own type, unlike a constant or a marker.
 bool has_own_type(const Term& term);
 
+// Returns decimal for a constant whose digits a double would not keep, and null for any other term. Applies only where
+// the type of a result or marker does not depend on it, because those types determine the prepared id.
+TypePtr find_lossless_type(const Term& term);
+
 // Whether every value of `actual` is a value of `expected` with the same meaning.
 bool is_assignable(const Type& expected, const Type& actual);
 
