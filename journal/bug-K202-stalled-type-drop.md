@@ -1,9 +1,8 @@
 # K202: A stalled DROP TYPE undoes a later CREATE TYPE IF NOT EXISTS
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of write order
 - **Test:** `tests/regression/test_stalled_type_drop.py::test_stalled_drop_keeps_type_that_is_created_after_another`
-- **Known issue:** A `DROP TYPE` that a short partition delays can drop the type after a later `CREATE TYPE IF NOT EXISTS` has succeeded. Await the drop's answer first.
 
 ## Symptom
 
@@ -19,3 +18,19 @@ only its own subject.
 
 It occurred in 2 of 2 trials, after 0.6 and 1.2 s. Without the statement for `a`, the drop was refused in both. After 1.8 s
 it had already failed.
+
+## Fix
+
+Every `CREATE TYPE IF NOT EXISTS` of an existing type is now recorded, also within 1 s of the type's own creation. It records the
+present time in one subject for all types, which each `DROP TYPE` checks. If a stalled drop has already marked the type, the creation
+finishes that drop and then creates the type (`DelayedChangeTest.ConditionalCreationFinishesAnAbandonedTypeDrop`).
+Both cases of the test failed without the fix and pass with it.
+
+## Failed attempts
+
+Sixty clients each repeated the creation of six types and four tables on the reference WAN, which took 5.6 s before the fix. With a record
+for each type it took 27 s, and 8 statements timed out. With one subject that holds the statement's start, it took 19 s.
+
+## Cost
+
+That workload takes 6.7 s. A `DROP TYPE` that takes over 200 ms can be refused while other types of its keyspace are created conditionally.

@@ -92,10 +92,10 @@ void update_descriptor(Context& context, RegisterKey key, DescriptorEditor<Descr
         ordering.kind != ChangeKind::kRemoval && descriptor.ByteSizeLong() > current.value().size()) {
       TIDEMARK_RETURN_IF_ERROR(check_definition_size(descriptor.ByteSizeLong()));
     }
-    const Duration advance = record_statement(ordering, times);
+    descriptor.set_change_micros(context.environment.read_clock().value_or(descriptor.change_micros()));
+    const Duration advance = record_statement(ordering, edit.is_changed, descriptor.change_micros(), times);
     edit.is_recorded = edit.recording_interval && advance > *edit.recording_interval;
     if (!was_visible && is_visible(descriptor)) times.set_creation_micros(times.addition_micros());
-    descriptor.set_change_micros(context.environment.read_clock().value_or(descriptor.change_micros()));
     times.set_change_micros(descriptor.change_micros());
     *descriptor.mutable_statement_times() = std::move(times);
     change.value = descriptor.SerializeAsString();

@@ -65,18 +65,13 @@ absl::Status check_statement_order(const StatementPointer& statement, ClockMicro
 absl::Status check_statement_times(const Ordering& ordering, const StatementTimes& times) {
   ClockMicros conflict_micros = get_conflict_time(ordering.kind, times);
   for (const SubjectTimes& subject : times.subjects()) {
-    if (ordering.subject_id != kWholeObject && ordering.subject_id != subject.subject_id()) continue;
+    if (ordering.subject_id != kWholeObject && ordering.subject_id != subject.subject_id() &&
+        ordering.group_subject_id != subject.subject_id()) {
+      continue;
+    }
     conflict_micros = std::max(conflict_micros, get_conflict_time(ordering.kind, subject));
   }
   return check_statement_order(ordering.statement, conflict_micros, ordering.tolerance);
-}
-
-bool has_recent_addition(const StatementPointer& statement, const StatementTimes& times) {
-  ClockMicros addition_micros = times.addition_micros();
-  for (const SubjectTimes& subject : times.subjects())
-    addition_micros = std::max(addition_micros, subject.addition_micros());
-  return statement != nullptr &&
-         statement->find_start_micros() <= addition_micros + kCreationRecordingInterval / std::chrono::microseconds(1);
 }
 
 StatementTimes complete_statement_times(StatementTimes times, ClockMicros change_micros) {
@@ -86,12 +81,18 @@ StatementTimes complete_statement_times(StatementTimes times, ClockMicros change
   return times;
 }
 
-Duration record_statement(const Ordering& ordering, StatementTimes& times) {
+Duration record_statement(const Ordering& ordering, bool is_changed, ClockMicros now_micros, StatementTimes& times) {
   const ClockMicros start_micros = ordering.statement ? ordering.statement->find_start_micros().value_or(0) : 0;
   if (start_micros == 0) return {};
   const ClockMicros addition_micros = ordering.kind == ChangeKind::kRemoval ? 0 : start_micros;
   const ClockMicros removal_micros = ordering.kind == ChangeKind::kAddition ? 0 : start_micros;
   if (ordering.subject_id == kWholeObject) return raise_times(addition_micros, removal_micros, times);
+  if (!is_changed && ordering.kind == ChangeKind::kAddition && ordering.group_subject_id) {
+    SubjectTimes& group = find_or_add_subject(*ordering.group_subject_id, times);
+    const Duration advance = raise_times(addition_micros, 0, group);
+    raise_times(now_micros, 0, group);
+    return advance;
+  }
   return raise_times(addition_micros, removal_micros, find_or_add_subject(ordering.subject_id, times));
 }
 

@@ -18,6 +18,7 @@ inline constexpr uint64_t kWholeObject = 0;
 inline constexpr uint64_t kOptionsSubject = 1;
 inline constexpr uint64_t kColumnsSubject = 2;
 inline constexpr uint64_t kAllKeyspacesSubject = 3;
+inline constexpr uint64_t kAllTypesSubject = 4;
 
 inline uint64_t get_grant_subject(const Grant& grant) {
   return grant.keyspace_id() == 0 ? kAllKeyspacesSubject : grant.keyspace_id();
@@ -29,6 +30,9 @@ struct Ordering {
   ChangeKind kind{};
   Duration tolerance = kStatementTolerance;  // A statement that started at most this much later is concurrent.
   uint64_t subject_id = kWholeObject;
+  // A subject that includes subject_id. An addition without effect is recorded there, so that one revision serves the
+  // concurrent statements on all of its parts.
+  std::optional<uint64_t> group_subject_id;
 };
 
 // Returns DeadlineExceeded if `other_micros` may be more than `tolerance` after the start of `statement`.
@@ -38,14 +42,12 @@ absl::Status check_statement_order(const StatementPointer& statement, ClockMicro
 // As check_statement_order, for the statements in `times` with which the change does not commute.
 absl::Status check_statement_times(const Ordering& ordering, const StatementTimes& times);
 
-// Whether `times` has an addition, of any subject, that started at most kCreationRecordingInterval before `statement`.
-bool has_recent_addition(const StatementPointer& statement, const StatementTimes& times);
-
 // Raises the times to `change_micros` if a release that does not maintain them made the descriptor's last change.
 StatementTimes complete_statement_times(StatementTimes times, ClockMicros change_micros);
 
-// Adds the statement's start to `times`, and returns how far that advanced them.
-Duration record_statement(const Ordering& ordering, StatementTimes& times);
+// Adds the statement's start to `times`, and returns how far that advanced them. A group subject also gets
+// `now_micros`, which covers the statements that are waiting for this revision.
+Duration record_statement(const Ordering& ordering, bool is_changed, ClockMicros now_micros, StatementTimes& times);
 
 // Adds a replacement of `subject_id` that started at `start_micros` to `times`.
 void record_replacement(uint64_t subject_id, ClockMicros start_micros, StatementTimes& times);

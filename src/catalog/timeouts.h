@@ -25,7 +25,7 @@ inline constexpr Duration kStatementTolerance = std::chrono::milliseconds(200);
 inline constexpr Duration kRemovalTolerance = std::chrono::milliseconds(1500);
 // A statement without effect is recorded unless the recorded start is at most this much earlier.
 inline constexpr Duration kRecordingInterval = std::chrono::milliseconds(40);
-// The same for CREATE of a keyspace, type or table, which many clients repeat at once.
+// The same for CREATE of a keyspace or table, which many clients repeat at once.
 inline constexpr Duration kCreationRecordingInterval = std::chrono::seconds(1);
 // A request cancels a write block of this age. Without a request, a replica cancels it after kBroadcastTimeout.
 inline constexpr Duration kWriteBlockTimeout = std::chrono::seconds(2);

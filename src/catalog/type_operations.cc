@@ -24,6 +24,13 @@ Edit make_type_edit(EventMessage::Change change, const KeyspaceDescriptor& keysp
   return make_event_edit(change, EventMessage::TARGET_TYPE, keyspace.keyspace_id(), type_name);
 }
 
+Ordering make_type_ordering(const StatementPointer& statement, ChangeKind kind, const std::string& type_name) {
+  return {.statement = statement,
+          .kind = kind,
+          .subject_id = get_type_subject(type_name),
+          .group_subject_id = kAllTypesSubject};
+}
+
 absl::StatusOr<Edit> mark_type(KeyspaceDescriptor& keyspace, const std::string& type_name, uint64_t drop_id,
                                Conditional conditional) {
   const int index = find_type_index(keyspace, type_name);
@@ -46,16 +53,16 @@ absl::StatusOr<Edit> mark_type(KeyspaceDescriptor& keyspace, const std::string& 
 void create_type(Context& context, const std::string& keyspace_name, uint64_t keyspace_id, UserType type,
                  Conditional conditional, const StatementPointer& statement, ChangeCallback on_done) {
   type.clear_drop_id();
-  const Ordering ordering{
-      .statement = statement, .kind = ChangeKind::kAddition, .subject_id = get_type_subject(type.name())};
-  auto add_type = [&context, statement, type = std::move(type),
+  const Ordering ordering = make_type_ordering(statement, ChangeKind::kAddition, type.name());
+  const auto is_being_dropped = std::make_shared<bool>();  // As of the editor's last run.
+  auto add_type = [&context, type, is_being_dropped,
                    conditional](KeyspaceDescriptor& keyspace) -> absl::StatusOr<Edit> {
-    if (find_type_index(keyspace, type.name()) >= 0) {
-      // Each revision of the keyspace delays the creation of its tables.
-      if (conditional == Conditional::kYes && has_recent_addition(statement, keyspace.statement_times())) return Edit{};
+    const int index = find_type_index(keyspace, type.name());
+    *is_being_dropped = conditional == Conditional::kYes && index >= 0 && keyspace.user_types(index).drop_id() != 0;
+    if (*is_being_dropped) return Edit{};
+    if (index >= 0) {
       return skip_or_fail(
-          conditional, absl::AlreadyExistsError(fmt::format("A user type with name '{}' already exists", type.name())),
-          kCreationRecordingInterval);
+          conditional, absl::AlreadyExistsError(fmt::format("A user type with name '{}' already exists", type.name())));
     }
     for (const TypeField& field : type.fields()) {
       TIDEMARK_RETURN_IF_ERROR(check_types_usable(keyspace, field.user_type_names()));
@@ -64,9 +71,26 @@ void create_type(Context& context, const std::string& keyspace_name, uint64_t ke
     TIDEMARK_RETURN_IF_ERROR(validate_new_uses(context.environment, keyspace, {.type_names = {type.name()}}));
     return make_type_edit(EventMessage::CHANGE_CREATED, keyspace, type.name());
   };
-  change_descriptor<KeyspaceDescriptor>(context, make_descriptor_key(DescriptorKind::kKeyspace, keyspace_name),
-                                        require_keyspace(keyspace_name, keyspace_id, std::move(add_type)),
-                                        std::move(on_done), ordering);
+  update_descriptor<KeyspaceDescriptor>(
+      context, make_descriptor_key(DescriptorKind::kKeyspace, keyspace_name),
+      require_keyspace(keyspace_name, keyspace_id, std::move(add_type)),
+      [=, &context, on_done = std::move(on_done)](const UpdatedKeyspace& result) mutable {
+        if (!result.ok()) return on_done(result.status());
+        if (result->is_changed || !*is_being_dropped) return on_done(result->is_changed);
+        StatusCallback repeat_creation = [=, &context,
+                                          on_done = std::move(on_done)](const absl::Status& status) mutable {
+          // After these two errors, the drop has ended without effect.
+          if (status.ok() || absl::IsInvalidArgument(status) || absl::IsAborted(status)) {
+            return create_type(context, keyspace_name, keyspace_id, type, conditional, statement, std::move(on_done));
+          }
+          on_done(absl::UnavailableError(fmt::format("Type {} is still being dropped", type.name())));
+        };
+        const KeyspaceDescriptor& keyspace = result->descriptor;
+        const int index = find_type_index(keyspace, type.name());
+        if (index < 0 || keyspace.user_types(index).drop_id() == 0) return repeat_creation(absl::OkStatus());
+        finish_type_drop(context, keyspace, result->revision, keyspace.user_types(index), std::move(repeat_creation));
+      },
+      ordering);
 }
 
 void drop_type(Context& context, const std::string& keyspace_name, uint64_t keyspace_id, const std::string& type_name,
@@ -92,7 +116,7 @@ void drop_type(Context& context, const std::string& keyspace_name, uint64_t keys
                            report_completion(true, std::move(on_done))(status);
                          });
       },
-      {.statement = statement, .kind = ChangeKind::kRemoval, .subject_id = get_type_subject(type_name)});
+      make_type_ordering(statement, ChangeKind::kRemoval, type_name));
 }
 
 const UserType* find_marked_type(const KeyspaceDescriptor& keyspace) {

@@ -2,12 +2,12 @@
 
 import time
 
+import pytest
+
 from support.cluster import LocalCluster
 from support.item_table import open_calibrated_client, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import get_outcome
-
-CREATION_RECORDING_INTERVAL_SECONDS = 1
 
 
 def create_types(cluster: LocalCluster) -> None:
@@ -15,12 +15,14 @@ def create_types(cluster: LocalCluster) -> None:
         run_statement(cluster, 0, f"CREATE TYPE IF NOT EXISTS app.{type_name} (name text)")
 
 
-@mark_open_bug("K202", is_deterministic=False)
-def test_stalled_drop_keeps_type_that_is_created_after_another(new_cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("type_age_seconds", [1, 0])
+def test_stalled_drop_keeps_type_that_is_created_after_another(
+    new_cluster: LocalCluster, type_age_seconds: int
+) -> None:
     start_item_cluster(new_cluster, wan="reference")
-    create_types(new_cluster)
     with open_calibrated_client(new_cluster, 2) as client:
-        time.sleep(CREATION_RECORDING_INTERVAL_SECONDS)
+        create_types(new_cluster)
+        time.sleep(type_age_seconds)
         new_cluster.partition_nodes(2)
         drop = client.send_statement("DROP TYPE app.contact")
         time.sleep(0.6)

@@ -87,6 +87,21 @@ TEST_F(DelayedChangeTest, EarlierStatementIsRefusedUnlessItCommutes) {
   EXPECT_THAT(list_tables(), testing::ElementsAre("t"));
 }
 
+TEST_F(DelayedChangeTest, ConditionalCreationFinishesAnAbandonedTypeDrop) {
+  UserType type;
+  type.set_name("address");
+  ASSERT_THAT(run_change(3, &Catalog::create_type, "shop", 0, type, Conditional::kNo), Yields(true));
+  get_cluster().run_for(1s);
+  start_change(3, &Catalog::drop_type, "shop", 0, "address", Conditional::kNo);
+  get_cluster().run_for(150ms);
+  get_cluster().stop_node(3);
+  get_cluster().run_for(100ms);
+  ASSERT_NE(read_keyspace().user_types(0).drop_id(), 0);
+  EXPECT_THAT(run_change(4, &Catalog::create_type, "shop", 0, type, Conditional::kYes), Yields(true));
+  get_cluster().run_for(12s);
+  EXPECT_EQ(read_keyspace().user_types_size(), 1);
+}
+
 TEST_F(DelayedChangeTest, ConcurrentTruncationsAllSucceed) {
   ASSERT_THAT(create_table(3, "t"), Yields(true));
   std::vector<const Result*> results;
