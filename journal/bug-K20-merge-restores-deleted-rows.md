@@ -1,9 +1,9 @@
 # K20: A merge restores deleted rows
 
-- **State:** open, not reached
+- **State:** partly fixed
 - **Found by:** a model tester of recovery
-- **Test:** `tests/regression/test_merge_of_rows.py`
-- **Known issue:** If `recover` continues from an old disk image or merges one, rows return whose tombstones the newer copy has purged. The command warns of it. Delete them again.
+- **Test:** `tests/regression/test_merge_of_rows.py`, `simulate --scenario accident`
+- **Known issue:** If `recover` cannot tell whether a copy has deleted a row or never received it, it refuses the merge and names the table. With `--accept-undeleted-rows`, with damaged table files, or after a recovery by release 0.4, deleted rows can return.
 
 ## Symptom
 
@@ -17,5 +17,25 @@ deleted.
 
 ## Fix
 
-None was implemented. The newer copy could write a tombstone for each cell that it lacks below its closed timestamp. But
-imports, restores and merges add cells with old versions after a recovery, which that rule would delete.
+Each copy stores its purge horizon. Before a merge, `recover` compares two copies if one may have purged tombstones that the other
+never received. A cell that the purged copy lacks gets a tombstone of its own version, if that copy provably had received it:
+
+- One recovery separates the copies, and continued from entries that the fenced copy holds too.
+- The cell's version precedes that recovery, and every period that a recovery has left out of the purged copy.
+- The cell was not imported, and no merge has moved rows of its table. Both add cells with old versions.
+
+Any other such cell stops the command before it changes a copy. That remainder cannot be decided: a copy that missed a write and
+then purged a delete of its key equals one that only missed the write.
+
+A copy with damaged ranges is not compared, because damage removes cells too. Neither is one that an earlier release has recovered,
+until it has stored a horizon.
+
+## Cost
+
+Such a merge reads the older copy twice, and passes its keys and versions through the command. Three optional fields in a
+checkpoint, which earlier releases drop. A cell that the newer copy lost to `repair --accept-loss` counts as deleted.
+
+## Evidence
+
+`test_merge_with_old_copy_keeps_purged_rows_deleted` failed before the fix, and passes with it.
+`test_merge_stops_if_absent_rows_may_be_deleted` shows the refusal.

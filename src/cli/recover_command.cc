@@ -162,6 +162,8 @@ void add_recover_command(CLI::App& app) {
                    "Delete the copies that conflict with the most current ones, instead of merging them");
   command.add_flag("--accept-empty-shards", options->recovery.accepts_empty_shards,
                    "Let shards without a copy start empty");
+  command.add_flag("--accept-undeleted-rows", options->recovery.accepts_undeleted_rows,
+                   "Merge cells that one copy lacks even if it may have deleted them");
   command.add_flag("--remove-absent-nodes", options->recovery.removes_absent_nodes,
                    "Remove the nodes that do not answer, and give their replicas to other nodes of their regions");
   command.add_option("--timeout", options->timeout_seconds, "Seconds to wait for each step, which goes on afterwards")

@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace tidemark::replication {
+namespace {
+
+// Zero is an unknown time.
+void merge_earliest_time(ClockMicros& merged_micros, ClockMicros micros) {
+  if (micros != 0 && (merged_micros == 0 || micros < merged_micros)) merged_micros = micros;
+}
+
+}  // namespace
 
 bool RecoveryHistory::merge_recovery(const proto::Recovery& recovery) {
   const auto [found, is_new] = recoveries_.try_emplace(recovery.generation());
@@ -12,6 +20,8 @@ bool RecoveryHistory::merge_recovery(const proto::Recovery& recovery) {
   raise_vector(merged.fork_counts, make_vector(recovery.fork_counts()));
   merged.is_replicated |= recovery.is_replicated();
   merged.may_lack_writes |= recovery.may_lack_writes();
+  merge_earliest_time(merged.complete_through_micros, recovery.complete_through_micros());
+  merge_earliest_time(merged.min_version_micros, recovery.min_version_micros());
   return is_new || merged != previous;
 }
 
@@ -41,6 +51,8 @@ void RecoveryHistory::store_recoveries(Recoveries& recoveries) const {
     if (recovery.fork_counts != Vector{}) store_vector(recovery.fork_counts, stored.mutable_fork_counts());
     stored.set_is_replicated(recovery.is_replicated);
     stored.set_may_lack_writes(recovery.may_lack_writes);
+    stored.set_complete_through_micros(recovery.complete_through_micros);
+    stored.set_min_version_micros(recovery.min_version_micros);
   }
 }
 

@@ -47,6 +47,8 @@ class RecoveryHistory {
     Vector fork_counts{};
     bool is_replicated = false;
     bool may_lack_writes = false;
+    ClockMicros complete_through_micros = 0;
+    ClockMicros min_version_micros = 0;
 
     bool operator==(const Recovery&) const = default;
   };

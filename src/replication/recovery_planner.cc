@@ -50,6 +50,7 @@ class Planner {
       for (RegionIndex region = 0; region < kReplicaCount; ++region)
         latest_[region].adopt_successor(copy.holders[region]);
     }
+    history_.store_recoveries(recoveries_);
     for (Copy& copy : copies_) copy.kind = classify_copy(copy);
     // A copy that holds everything of another precedes it.
     absl::c_stable_sort(copies_, [](const Copy& left, const Copy& right) { return left.applied > right.applied; });
@@ -74,6 +75,10 @@ class Planner {
       if (has_incomplete_merge() || plan_.accepts_damage())
         store_vector(Vector{}, plan_.mutable_recovery()->mutable_kept());
       if (plan_.fork_count() != 0) list_returning_copies();
+      plan_.mutable_recovery()->set_complete_through_micros(plan_.complete_through_micros());
+      for (const Copy* copy : kept_) {
+        for (const Copy* purged_copy : kept_) plan_purge_check(*copy, *purged_copy);
+      }
     }
     // The closed timestamps of the kept copies have passed the writes that only a conflicting copy holds.
     if (discards_conflicting_copy_) {
@@ -230,6 +235,50 @@ class Planner {
     }
   }
 
+  // Returns the time up to which no recovery has left a write out of `copy`.
+  [[nodiscard]] ClockMicros get_complete_time(const Copy& copy) const {
+    ClockMicros complete_micros = copy.report->closed_micros();
+    for (const proto::Recovery& recovery : recoveries_) {
+      if (recovery.generation() <= copy.holder.generation)
+        complete_micros = std::min(complete_micros, recovery.complete_through_micros());
+    }
+    return complete_micros;
+  }
+
+  // Returns a time up to which the writes of both copies belong to one history, or zero. That is proven only if one
+  // recovery separates them, and continued from an earlier state of the copy that it fenced.
+  [[nodiscard]] ClockMicros find_divergence_time(const Copy& left, const Copy& right) const {
+    const Copy& fenced = left.holder.generation < right.holder.generation ? left : right;
+    const uint64_t max_generation = std::max(left.holder.generation, right.holder.generation);
+    const auto is_between = [&](const proto::Recovery& recovery) {
+      return recovery.generation() > fenced.holder.generation && recovery.generation() <= max_generation;
+    };
+    if (absl::c_count_if(recoveries_, is_between) != 1 || have_different_founders(left.holders, right.holders))
+      return 0;
+    const proto::Recovery& recovery = *absl::c_find_if(recoveries_, is_between);
+    const bool is_covered = absl::c_linear_search(fenced.report->covered_generations(), recovery.generation());
+    return is_covered ? recovery.min_version_micros() : 0;
+  }
+
+  void plan_purge_check(const Copy& copy, const Copy& purged_copy) {
+    // Damage also removes cells, and the operator confirms its consequences.
+    if (&copy == &purged_copy || purged_copy.report->has_damaged_ranges()) return;
+    if (copy.kind == CopyKind::kIncomplete ||
+        (copy.kind == CopyKind::kCurrent && purged_copy.kind == CopyKind::kCurrent))
+      return;
+    const ClockMicros horizon = purged_copy.report->purge_horizon();
+    const ClockMicros divergence_micros = find_divergence_time(copy, purged_copy);
+    // After a restore of all disks, the closed timestamp passes the lost deletes without a recovery.
+    const bool may_be_restored =
+        history_.is_empty() && copy.kind == CopyKind::kCurrent && purged_copy.kind == CopyKind::kConflicting;
+    if (horizon <= (may_be_restored ? 0 : get_complete_time(copy))) return;
+    proto::PurgeCheck& check = *plan_.add_purge_checks();
+    *check.mutable_copy() = copy.report->holder();
+    *check.mutable_purged_copy() = purged_copy.report->holder();
+    check.set_purge_horizon(horizon);
+    check.set_received_through_micros(std::min(divergence_micros, get_complete_time(purged_copy)));
+  }
+
   void describe_loss() {
     size_t current_count = 0;
     ClockMicros closed_micros = 0;
@@ -318,7 +367,8 @@ class Planner {
   std::vector<Copy> copies_;
   Holders latest_{};
   RecoveryHistory history_;
-  std::vector<const Copy*> kept_;  // At most one per region.
+  RecoveryHistory::Recoveries recoveries_;  // Those of history_.
+  std::vector<const Copy*> kept_;           // At most one per region.
   bool discards_conflicting_copy_ = false;
   proto::RecoveryPlan plan_;
 };

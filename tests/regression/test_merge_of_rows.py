@@ -12,14 +12,16 @@ from support.item_table import (
     find_shard_keys,
     make_delete,
     make_insert,
+    run_statement,
     start_item_cluster,
     try_statement,
 )
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.purging import count_purged_rows
 from support.recovery_accidents import (
     count_items,
     poll_result,
+    recover_after_two_lost_disks,
     recover_cluster,
     recover_from_lagging_node,
     run_concurrently,
@@ -56,31 +58,41 @@ def test_repeating_interrupted_merge_makes_voters_equal(new_cluster: LocalCluste
     check_promise(count_distinct_results(), 1, "distinct row counts at QUORUM through nodes 0, 2 and 0")
 
 
-@mark_open_bug("K20", is_deterministic=False)
+def purge_tombstones(cluster: LocalCluster, keys: range, index: int) -> None:
+    """Returns once node `index` has durably purged the deleted rows with `keys`."""
+    for _ in range(25):  # Lets the node delete the log segment that holds the deletes.
+        run_concurrently(cluster, index, [make_insert(500 + key, secrets.token_hex(50_000)) for key in range(100)])
+    filler_keys = [find_shard_keys(compute_shard(key), 1)[0] for key in keys]
+
+    def are_tombstones_purged() -> bool:
+        write_items(cluster, index, filler_keys, "filler")  # The purge horizon of an idle shard stops advancing.
+        for node in cluster.nodes:
+            cluster.run_admin("compact", index=node.index)
+        return count_purged_rows(cluster, index) >= len(keys)
+
+    assert poll_result(are_tombstones_purged, True, timeout_seconds=120)
+    are_tombstones_purged()  # Its compaction makes the purge durable.
+
+
 def test_merge_with_old_copy_keeps_purged_rows_deleted(new_cluster: LocalCluster, tmp_path: Path) -> None:
     cluster = new_cluster
     keys = range(20)
     start_item_cluster(cluster)
     write_items(cluster, 0, keys, "deleted")
+    write_items(cluster, 0, range(-300, 0), "kept")
+    run_statement(cluster, 0, "CREATE TABLE app.sets (id int PRIMARY KEY, name text, numbers set<int>)")
+    run_statement(cluster, 0, f"INSERT INTO app.sets (id, name, numbers) VALUES (0, 'deleted', {set(range(9000))})")
     stop_lagging_node(cluster)
     cluster.copy_disk(0, tmp_path / "image")
     cluster.restart_nodes(0)
+    run_statement(cluster, 1, "UPDATE app.sets SET name = null, numbers = numbers - {1, 8000} WHERE id = 0")
+    expected_row = run_statement(cluster, 1, "SELECT name, numbers FROM app.sets")
     run_concurrently(cluster, 1, map(make_delete, keys))
-    for _ in range(25):  # Lets node 1 delete the log segment that holds the deletes.
-        run_concurrently(cluster, 1, [make_insert(500 + key, secrets.token_hex(50_000)) for key in range(100)])
-    filler_keys = [find_shard_keys(compute_shard(key), 1)[0] for key in keys]
-
-    def are_tombstones_purged() -> bool:
-        write_items(cluster, 1, filler_keys, "filler")  # The purge horizon of an idle shard stops advancing.
-        for node in cluster.nodes:
-            cluster.run_admin("compact", index=node.index)
-        return count_purged_rows(cluster, 1) >= len(keys)
-
-    assert poll_result(are_tombstones_purged, True, timeout_seconds=120)
-    are_tombstones_purged()  # Its compaction makes the purge durable.
+    purge_tombstones(cluster, keys, 1)
     cluster.kill_nodes(0, 1, 2)
     cluster.restore_disk(0, tmp_path / "image")
     recover_from_lagging_node(cluster)
+    write_items(cluster, 0, range(-600, -300), "recovered")
     cluster.restart_nodes(1, wait=False)
 
     def is_merged() -> bool:
@@ -90,3 +102,28 @@ def test_merge_with_old_copy_keeps_purged_rows_deleted(new_cluster: LocalCluster
     wait_until(is_merged, "recover has merged all copies", 180)
     cluster.verify_replicas()
     check_promise(count_items(cluster, 1, "deleted"), 0, "deleted rows that exist")
+    assert (count_items(cluster, 1, "kept"), count_items(cluster, 1, "recovered")) == (300, 300)
+    assert run_statement(cluster, 1, "SELECT name, numbers FROM app.sets") == expected_row
+
+
+def test_merge_stops_if_absent_rows_may_be_deleted(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster = new_cluster
+    start_item_cluster(cluster)
+    stop_lagging_node(cluster)
+    write_items(cluster, 1, range(-20, 20), "further")
+    cluster.kill_nodes(1)
+    cluster.copy_disk(1, tmp_path / "volume")
+    recover_after_two_lost_disks(cluster)
+    run_concurrently(cluster, 0, map(make_delete, range(20)))
+    purge_tombstones(cluster, range(20), 0)
+    cluster.kill_nodes(1)
+    cluster.restore_disk(1, tmp_path / "volume")
+    start_returning_node(cluster)
+
+    result = try_recover(cluster)
+
+    check_promise(count_items(cluster, 0, "further"), 0, "merged rows, of which 20 are deleted")
+    assert result.returncode != 0
+    assert "app.items has cells that nodes" in result.stderr
+    recover_cluster(cluster, "--accept-undeleted-rows")
+    assert count_items(cluster, 0, "further") >= 20

@@ -3,7 +3,9 @@
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from support.cluster import LocalCluster
+import pytest
+
+from support.cluster import BINARY, LocalCluster
 from support.item_table import start_item_cluster
 from support.promises import check_promise
 from support.recovery_accidents import (
@@ -14,12 +16,16 @@ from support.recovery_accidents import (
     try_recover,
     write_items,
 )
+from support.releases import get_old_binary
 from support.waiting import wait_until
 
 
-def test_merge_ends_if_first_recovery_kept_old_copy(new_cluster: LocalCluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_image_exposed", [False, True])
+def test_merge_ends_if_first_recovery_kept_old_copy(
+    new_cluster: LocalCluster, tmp_path: Path, is_image_exposed: bool
+) -> None:
     cluster = new_cluster
-    start_item_cluster(cluster)
+    start_item_cluster(cluster, config={"cluster.initial_format": 3 if is_image_exposed else 4})
     stop_lagging_node(cluster)
     cluster.copy_disk(0, tmp_path / "image")
     cluster.restart_nodes(0)
@@ -28,8 +34,10 @@ def test_merge_ends_if_first_recovery_kept_old_copy(new_cluster: LocalCluster, t
     cluster.kill_nodes(0, 1, 2)
     cluster.restore_disk(0, tmp_path / "image")
     recover_from_lagging_node(cluster)
-    cluster.restart_nodes(1, wait=False)
-    wait_until(lambda: "to=outdated" in cluster.nodes[0].log_file.read_text(), "node 0 knows that its disk is old")
+    if is_image_exposed:  # Only release 0.4 presents a disk mark from before the recovery.
+        cluster.restart_nodes(1, wait=False, binary=get_old_binary("0.4"))
+        wait_until(lambda: "to=outdated" in cluster.nodes[0].log_file.read_text(), "node 0 knows that its disk is old")
+    cluster.restart_nodes(1, wait=False, binary=BINARY)
     result = try_recover(cluster, timeout_seconds=45)
     check_promise(result.returncode, 0, f"exit status after {result.stderr[-200:]!r}")
     check_promise(count_items(cluster, 1, "further"), 20, "row count")

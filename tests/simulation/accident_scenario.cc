@@ -112,7 +112,8 @@ class AccidentScenario {
 
   void recover_shards(double loss_probability) {
     for (const auto& [shard_id, assignment] : cluster_.assignments) {
-      if (const auto plan = plan_recovery(cluster_, shard_id)) apply_plan(cluster_, *plan, loss_probability);
+      const auto plan = plan_recovery(cluster_, shard_id);
+      if (plan && check_purges(cluster_, *plan).ok()) apply_plan(cluster_, *plan, loss_probability);
     }
   }
 

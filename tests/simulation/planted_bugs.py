@@ -200,8 +200,8 @@ PLANTED_BUGS = [
     PlantedBug(
         "early tombstone purge",
         "src/replication/replica/checkpointer.cc",
-        "replica->get_purge_horizon()",
-        "context_.read_clock().value_or(0)",
+        "shard_id, replica->get_purge_horizon()",
+        "shard_id, context_.read_clock().value_or(0)",
     ),
     PlantedBug(
         "rebuilding from one peer",

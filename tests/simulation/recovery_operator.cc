@@ -1,7 +1,9 @@
 #include "simulation/recovery_operator.h"
 
+#include "base/status_macros.h"
 #include "server/recovery/catalog_plan.h"
 #include "server/recovery/copy_access.h"
+#include "server/recovery/purge_check.h"
 
 namespace tidemark::simulation {
 
@@ -36,6 +38,17 @@ std::optional<RecoveryPlan> plan_recovery(const Cluster& cluster, ShardId shard_
                                           replication::ConflictPolicy policy) {
   return replication::plan_recovery(shard_id, cluster.assignments.at(shard_id), collect_reports(cluster, shard_id),
                                     policy);
+}
+
+absl::Status check_purges(Cluster& cluster, const RecoveryPlan& plan) {
+  const auto call_node = [&](server::PurgeCheckStep step) -> absl::StatusOr<server::PurgeCheckStep> {
+    const Node& node = cluster.get_node(NodeId{step.copy().node_id()});
+    if (!node.is_responsive()) return absl::UnavailableError("the node is down");
+    cluster.simulator.record_event("purge check: " + server::PurgeCheckStep::Action_Name(step.action()));
+    TIDEMARK_RETURN_IF_ERROR(run_purge_check_step(get_copy_access(cluster.simulator, node), step));
+    return step;
+  };
+  return server::run_purge_checks({plan}, {}, /*accepts_undeleted_rows=*/true, call_node);
 }
 
 void apply_plan(Cluster& cluster, const RecoveryPlan& plan, double loss_probability) {

@@ -20,4 +20,7 @@ void apply_plan(Cluster& cluster, const replication::proto::RecoveryPlan& plan, 
 // Recovers all shards together with their catalog. Returns the conflicts; if there is one, it changes nothing.
 std::set<std::string> recover_with_catalog(Cluster& cluster, double loss_probability = 0);
 
+// Deletes the cells that the purge checks of `plan` prove deleted.
+absl::Status check_purges(Cluster& cluster, const replication::proto::RecoveryPlan& plan);
+
 }  // namespace tidemark::simulation

@@ -6,7 +6,10 @@ import pytest
 
 from support.cluster import BINARY, LocalCluster
 from support.faulty_disk import FaultyDisk
+from support.item_table import run_statement
+from support.merged_histories import CREATE_ORDERS, INSERT_ORDER, check_verify_passes, merge_histories
 from support.recovery import check_all_nodes, run_recover, wait_for_reason, write_sample_rows
+from support.release_clusters import start_release_cluster, switch_release
 from support.releases import COMPATIBLE_RELEASES, NEW_RELEASE, PREVIOUS_RELEASE, get_old_binary, start_old_cluster
 from support.row_writer import REQUEST_ERRORS, RowWriter
 from support.waiting import wait_until
@@ -83,3 +86,19 @@ def test_single_copy_on_the_old_release_continues_after_the_named_restarts(
     cluster.restart_nodes(0, binary=BINARY, wait=False)
     run_recover(cluster, "--yes")
     check_rollback(cluster, writer, release)
+
+
+@pytest.mark.parametrize("release", COMPATIBLE_RELEASES)
+def test_old_release_uses_merged_registers(new_cluster: LocalCluster, release: str) -> None:
+    """The merge stores RegisterRecord.bases and RegisterRecord.moves, which `release` does not know."""
+    cluster = new_cluster
+    start_release_cluster(cluster, release)
+    switch_release(cluster, 0, 1, 2)
+    lost, later = ([CREATE_ORDERS % "app", INSERT_ORDER % ("app", key)] for key in (1, 2))
+    merge_histories(cluster, [], lost, later)
+    for number, binary in enumerate((get_old_binary(release), BINARY)):
+        switch_release(cluster, 0, 1, 2, binary=binary)
+        for table in ("items", "orders"):
+            run_statement(cluster, 0, f"ALTER TABLE app.{table} ADD IF NOT EXISTS added{number} int")
+        assert sorted(run_statement(cluster, 1, f"SELECT id, added{number} FROM app.orders")) == [(1, None), (2, None)]
+        check_verify_passes(cluster)

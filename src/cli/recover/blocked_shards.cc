@@ -131,6 +131,7 @@ absl::Status continue_shards(const AdminClient& client, const RecoveryOptions& o
     });
     if (plan.accepts_damage() && !is_damage_confirmed) damaged_ids.insert(plan.shard_id());
   }
+  TIDEMARK_RETURN_IF_ERROR(check_purges(survey, plans, options.accepts_undeleted_rows));
   TIDEMARK_RETURN_IF_ERROR(prepare_catalog(survey, plans));
   std::erase_if(plans, [&](const auto& plan) { return damaged_ids.contains(plan.shard_id()); });
   TIDEMARK_ASSIGN_OR_RETURN(const std::set<uint32_t> changed_ids, send_plans(survey, plans));

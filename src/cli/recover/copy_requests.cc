@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "server/admin/json.h"
+#include "server/recovery/purge_check.h"
 
 namespace tidemark::cli {
 namespace {
@@ -70,6 +71,18 @@ absl::Status prepare_catalog(const ClusterSurvey& survey, ShardPlans& plans) {
   plans = original_plans;
   TIDEMARK_ASSIGN_OR_RETURN(const server::CatalogPlan later_plan, survey_catalog(survey, plans));
   return later_plan.conflicts.empty() ? absl::OkStatus() : change_error;
+}
+
+absl::Status check_purges(const ClusterSurvey& survey, ShardPlans plans, bool accepts_undeleted_rows) {
+  if (absl::c_all_of(plans, [](const auto& plan) { return plan.purge_checks().empty(); })) return absl::OkStatus();
+  TIDEMARK_ASSIGN_OR_RETURN(const server::CatalogPlan catalog_plan, survey_catalog(survey, plans));
+  const auto call_node = [&](const server::PurgeCheckStep& step) -> absl::StatusOr<server::PurgeCheckStep> {
+    TIDEMARK_ASSIGN_OR_RETURN(
+        const auto replies,
+        survey.post_to_members({step.copy().node_id()}, "/v1/node/check-purges", server::encode_json(step)));
+    return server::decode_json<server::PurgeCheckStep>(replies.front());
+  };
+  return server::run_purge_checks(plans, catalog_plan, accepts_undeleted_rows, call_node);
 }
 
 absl::StatusOr<std::set<uint32_t>> scan_last_copies(const ClusterSurvey& survey, const ShardPlans& plans) {

@@ -23,6 +23,9 @@ std::string describe_conflicts(const server::CatalogPlan& plan);
 // As survey_catalog, and rewrites the returning copies. Fails on a conflict.
 absl::Status prepare_catalog(const ClusterSurvey& survey, ShardPlans& plans);
 
+// See server::run_purge_checks.
+absl::Status check_purges(const ClusterSurvey& survey, ShardPlans plans, bool accepts_undeleted_rows);
+
 // Reads every record of each copy that would be the only one after its plan's deletion. Returns the unreadable shards.
 absl::StatusOr<std::set<uint32_t>> scan_last_copies(const ClusterSurvey& survey, const ShardPlans& plans);
 

@@ -14,6 +14,7 @@ namespace tidemark::cli {
 struct RecoveryOptions {
   bool discards_conflicting_copies = false;
   bool accepts_empty_shards = false;
+  bool accepts_undeleted_rows = false;
   bool removes_absent_nodes = false;
 };
 

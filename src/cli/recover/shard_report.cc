@@ -124,7 +124,7 @@ std::string make_summary(const std::vector<BlockedShard>& shards) {
        {std::pair{shards.size() - empty_count - incomplete_count - conflict_count,
                   "keep two current copies, and lose no write unless one of those disks is an old copy"},
         {incomplete_count, "keep fewer than two current, intact copies, and MAY LACK WRITES after the time below"},
-        {merged_count, "merge an outdated or conflicting copy, so DELETED ROWS MAY RETURN"},
+        {merged_count, "merge an outdated or conflicting copy, with its writes and deletes"},
         {damaged_count, "keep what remains of damaged key ranges, whose ROWS MAY BE LOST, OUTDATED OR UNDELETED"},
         {conflict_count, "LOSE THE WRITES that only their conflicting copy holds"},
         {discarding_count, "delete a copy"},

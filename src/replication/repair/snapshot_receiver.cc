@@ -222,6 +222,7 @@ void SnapshotReceiver::finish_transfer(RegionIndex source) {
     fork_counts[source] = make_vector(source_state.fork_counts())[source];
     store_vector(fork_counts, received.mutable_fork_counts());
     state_.streams.merge_state(received);
+    state_.merge_purge_horizon(source_state);
     state_.streams.request_closed_timestamp();
     state_.log_state([] {});
   }

@@ -30,17 +30,28 @@ bool is_merging_fork(const ReplicaState& replica) {
   });
 }
 
+// A chunk in flight may hold data under a tombstone that a later horizon would purge.
+bool may_purge(const ReplicaState* replica) {
+  return replica != nullptr && replica->lifecycle.is_active() && !replica->snapshot_demand.has_transfer() &&
+         !is_merging_fork(*replica);
+}
+
 }  // namespace
 
 void Checkpointer::run_cycle() {
   if (std::any_of(context_.replicas.begin(), context_.replicas.end(), is_in_transition)) return;
+  // The checkpoint with a horizon precedes the purge.
+  for (ReplicaState* replica : context_.replicas) {
+    if (!may_purge(replica)) continue;
+    const ClockMicros horizon = replica->get_purge_horizon();
+    if (horizon > replica->max_purge_horizon) replica->request_checkpoint();
+    replica->max_purge_horizon = std::max(replica->max_purge_horizon, horizon);
+  }
   store_checkpoints();
   if (++cycle_count_ % kCyclesPerLogSummary == 0) log_summaries();
   if (std::none_of(context_.replicas.begin(), context_.replicas.end(), is_repairing_log)) release_log();
   for (const ReplicaState* replica : context_.replicas) {
-    // A chunk in flight may hold data under a tombstone that a later horizon would purge.
-    if (replica == nullptr || !replica->lifecycle.is_active() || replica->snapshot_demand.has_transfer()) continue;
-    if (!is_merging_fork(*replica)) context_.store.set_purge_horizon(replica->shard_id, replica->get_purge_horizon());
+    if (may_purge(replica)) context_.store.set_purge_horizon(replica->shard_id, replica->get_purge_horizon());
   }
 }
 

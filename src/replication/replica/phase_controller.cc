@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replication/replica/displacement.h"
+#include "replication/write_timeouts.h"
 
 namespace tidemark::replication {
 
@@ -168,6 +169,10 @@ void PhaseController::promote_copy(const proto::RecoveryPlan& plan) {
   if (!join_ && recovery.kept().empty())
     store_vector(plan.may_lack_writes() ? streams.get_applied() : streams.get_logged(), recovery.mutable_kept());
   if (!merges_copies) state_.recoveries.add_kept_copy(state_.peers.get_own_holder().generation, streams.get_logged());
+  if (const std::optional<ClockMicros> now_micros = context_.read_clock()) {
+    recovery.set_min_version_micros(
+        *now_micros - to_micros(context_.options.closed_timestamp_lag + context_.options.max_version_lead));
+  }
   state_.recoveries.merge_recovery(recovery);
 
   proto::ShardState sealed;

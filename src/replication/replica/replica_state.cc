@@ -18,9 +18,17 @@ void ReplicaState::load_state(const proto::ShardState& state) {
   peers.load_state(state);
   log_losses.load_state(state);
   recoveries.merge_recoveries(state.recoveries());
+  merge_purge_horizon(state);
   for (const proto::DiskMark& disk : state.disk_marks()) {
     context.log_writer.record_mark(disk.disk_id(), {disk.boot_id(), disk.position()});
   }
+}
+
+void ReplicaState::merge_purge_horizon(const proto::ShardState& state) {
+  // Earlier releases store no horizon. It is near their closed timestamp, unless a recovery has fenced a replica.
+  const bool is_estimated = !state.has_purge_horizon() && state.recoveries().empty();
+  max_purge_horizon = std::max(
+      max_purge_horizon, is_estimated ? std::ranges::min(make_vector(state.closed_micros())) : state.purge_horizon());
 }
 
 proto::ShardState ReplicaState::capture_state() const {
@@ -30,6 +38,7 @@ proto::ShardState ReplicaState::capture_state() const {
   peers.store_state(state);
   log_losses.store_state(state);
   recoveries.store_recoveries(*state.mutable_recoveries());
+  state.set_purge_horizon(max_purge_horizon);
   for (const RegionIndex region : get_other_regions(context.region)) {
     const Holder& holder = peers.get_holder(region);
     context.log_writer.store_mark(holder.disk_id, *state.add_disk_marks());

@@ -55,6 +55,8 @@ class ReplicaState {
   [[nodiscard]] ClockMicros get_closed_micros() const;
   // All three replicas have flushed every entry with a version up to this one.
   [[nodiscard]] ClockMicros get_purge_horizon() const;
+  // Raises max_purge_horizon to that of the copy with `state`.
+  void merge_purge_horizon(const proto::ShardState& state);
   [[nodiscard]] bool exists() const { return peers.get_own_holder().disk_id != 0; }
   // The cluster record moves this replica to another node.
   [[nodiscard]] bool is_outgoing() const;
@@ -66,6 +68,7 @@ class ReplicaState {
   StreamSet streams;
   PeerSet peers;
   RecoveryHistory recoveries;
+  ClockMicros max_purge_horizon = 0;  // See ShardState.purge_horizon.
   LogLosses log_losses;
   SnapshotDemand snapshot_demand;
   SnapshotReaders snapshot_readers;

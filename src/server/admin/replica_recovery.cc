@@ -96,6 +96,16 @@ absl::StatusOr<CopyTasks> handle_rewrite_request(const NodeHandles& node, const 
   return run_task_slice(node, request, rewrite_copies);
 }
 
+absl::StatusOr<PurgeCheckStep> handle_purge_check(const NodeHandles& node, const PurgeCheckStep& request) {
+  TIDEMARK_ASSIGN_OR_RETURN(const size_t loop_index, find_loop_index(node, request.shard_id()));
+  PurgeCheckStep step;
+  TIDEMARK_RETURN_IF_ERROR(retry_store_reads([&] {
+    step = request;
+    return run_purge_check_step(get_copy_access(node, loop_index), step);
+  }));
+  return step;
+}
+
 absl::StatusOr<CopyReports> report_copies(const NodeHandles& node, const google::protobuf::Empty& /*request*/) {
   CopyReports reports;
   for (const LoopHandles& handles : node.loops) {

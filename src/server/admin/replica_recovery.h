@@ -23,4 +23,7 @@ absl::StatusOr<CopyCatalogs> report_copy_catalogs(const NodeHandles& node, const
 absl::StatusOr<CopyTasks> handle_scan_request(const NodeHandles& node, const CopyTasks& request);
 absl::StatusOr<CopyTasks> handle_rewrite_request(const NodeHandles& node, const CopyTasks& request);
 
+// POST /v1/node/check-purges.
+absl::StatusOr<PurgeCheckStep> handle_purge_check(const NodeHandles& node, const PurgeCheckStep& request);
+
 }  // namespace tidemark::server

@@ -84,6 +84,13 @@ class CatalogPlanner {
           *result.rewrites[node_id].add_tasks() = std::move(task);
       }
     }
+    for (const auto& [table_id, table] : live_tables_) result.table_names[table_id] = describe_key(table.key);
+    for (const catalog::ObjectMove& move : table_moves_) {
+      result.rewritten_table_ids.insert({move.source_id(), move.target_id()});
+      if (const LiveTable* target = find_target(move))
+        result.table_names.emplace(move.source_id(), describe_key(target->key));
+    }
+    for (const StoreName& store : effects_.truncated_stores) result.rewritten_table_ids.insert(store.table_id);
     result.notes = std::move(effects_.notes);
     result.conflicts = std::move(effects_.conflicts);
     return result;

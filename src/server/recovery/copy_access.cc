@@ -11,6 +11,7 @@
 #include "cluster/record_shard.h"
 #include "model/mutation.h"
 #include "replication/vector.h"
+#include "storage/rows/absent_cells.h"
 #include "storage/rows/record_pieces.h"
 #include "storage/rows/snapshot_chunk.h"
 
@@ -20,6 +21,7 @@ namespace {
 using CopyTask = CopyTasks::CopyTask;
 
 constexpr size_t kChunkBytes = size_t{256} << 10;
+constexpr size_t kPurgeCheckBytes = size_t{1} << 20;
 constexpr size_t kScanStepBytes = size_t{16} << 20;
 
 // `start` receives a Callback<Result> on the loop.
@@ -159,6 +161,43 @@ absl::Status move_next_chunk(const CopyAccess& access, CopyTask& task) {
 
 bool has_finished_moves(const CopyTask& task) { return task.finished_move_count() >= task.moves_size(); }
 
+absl::Status check_copy_is_unchanged(const CopyAccess& access, const PurgeCheckStep& step) {
+  const auto is_requested_copy = [&](const replication::proto::CopyReport& report) {
+    return report.shard_id() == step.shard_id() && report.is_joined() &&
+           replication::make_holder(report.holder()) == replication::make_holder(step.copy()) &&
+           (step.action() != PurgeCheckStep::SELECT_ABSENT || !report.has_damaged_ranges());
+  };
+  bool is_unchanged = false;
+  run_on_loop(access, [&] { is_unchanged = absl::c_any_of(access.shard_host.get_copy_reports(), is_requested_copy); });
+  if (is_unchanged) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the copy of shard {} has changed or is damaged; run recover again", step.shard_id()));
+}
+
+absl::Status export_tombstones(const CopyAccess& access, ShardId shard_id, PurgeCheckStep& step) {
+  const std::string first_key = storage::make_store_prefix(shard_id, {.table_id = kFirstUserTableId, .format = 0});
+  const ChunkRequest request{.cursor = step.cursor().empty() ? first_key : step.cursor(),
+                             .max_bytes = kPurgeCheckBytes,
+                             .permits_damage = true};
+  const auto start_export = [&](auto on_done) { access.store.export_chunk(shard_id, request, std::move(on_done)); };
+  TIDEMARK_ASSIGN_OR_RETURN(const SnapshotChunk chunk,
+                            await_result<absl::StatusOr<SnapshotChunk>>(access, start_export));
+  TIDEMARK_ASSIGN_OR_RETURN(*step.mutable_chunk(),
+                            storage::make_tombstone_chunk(shard_id, chunk.data, step.purge_horizon()));
+  step.set_cursor(chunk.next_cursor);
+  return absl::OkStatus();
+}
+
+absl::Status select_absent_cells(const CopyAccess& access, ShardId shard_id, PurgeCheckStep& step) {
+  const auto shard = await_result<std::unique_ptr<storage::PinnedShard>>(
+      access, [&](auto on_done) { access.store.pin_shard(shard_id, std::move(on_done)); });
+  TIDEMARK_RETURN_IF_ERROR(shard->read_records([&](storage::RecordSource& source) -> absl::Status {
+    TIDEMARK_ASSIGN_OR_RETURN(*step.mutable_chunk(), storage::select_absent_cells(source, shard_id, step.chunk()));
+    return absl::OkStatus();
+  }));
+  return check_copy_is_unchanged(access, step);  // A removal or damage during the read also makes cells absent.
+}
+
 }  // namespace
 
 absl::StatusOr<CopyCatalog> read_copy_catalog(const CopyAccess& access, ShardId shard_id, bool includes_registers) {
@@ -256,6 +295,25 @@ absl::Status rewrite_copies(const CopyAccess& access, CopyTasks& tasks, const De
   flush_store(access);
   tasks = std::move(remaining);
   return absl::OkStatus();
+}
+
+absl::Status run_purge_check_step(const CopyAccess& access, PurgeCheckStep& step) {
+  TIDEMARK_RETURN_IF_ERROR(check_copy_is_unchanged(access, step));
+  const auto shard_id = static_cast<ShardId>(step.shard_id());
+  switch (step.action()) {
+    case PurgeCheckStep::EXPORT:
+      return export_tombstones(access, shard_id, step);
+    case PurgeCheckStep::SELECT_ABSENT:
+      return select_absent_cells(access, shard_id, step);
+    case PurgeCheckStep::IMPORT:
+      return await_result<absl::Status>(
+          access, [&](auto on_done) { access.store.import_chunk(shard_id, step.chunk(), std::move(on_done)); });
+    case PurgeCheckStep::FLUSH:
+      flush_store(access);
+      return absl::OkStatus();
+    default:
+      return absl::InvalidArgumentError(fmt::format("action={} is unknown", static_cast<int>(step.action())));
+  }
 }
 
 }  // namespace tidemark::server

@@ -27,4 +27,7 @@ using DeadlineCheck = std::function<bool()>;
 absl::Status scan_copies(const CopyAccess& access, CopyTasks& tasks, const DeadlineCheck& is_expired);
 absl::Status rewrite_copies(const CopyAccess& access, CopyTasks& tasks, const DeadlineCheck& is_expired);
 
+// Turns `step` into its reply.
+absl::Status run_purge_check_step(const CopyAccess& access, PurgeCheckStep& step);
+
 }  // namespace tidemark::server

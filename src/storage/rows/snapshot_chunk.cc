@@ -108,6 +108,26 @@ absl::StatusOr<std::string> replace_chunk_store(ShardId shard_id, std::string_vi
   return result;
 }
 
+absl::StatusOr<std::string> edit_chunk_cells(
+    ShardId shard_id, std::string_view chunk_data,
+    absl::FunctionRef<absl::Status(const ChunkRecord& record, std::vector<Cell>& cells)> edit_cells) {
+  TIDEMARK_ASSIGN_OR_RETURN(const std::vector<ChunkRecord> records, decode_chunk(shard_id, chunk_data));
+  std::string result(chunk_data.substr(0, kShardOffset + sizeof(ShardId)));
+  for (const ChunkRecord& record : records) {
+    std::vector<Cell> cells;
+    RecordReader reader(record.record);
+    for (Cell cell; reader.read_cell(cell);) cells.push_back(cell);
+    TIDEMARK_RETURN_IF_ERROR(edit_cells(record, cells));
+    if (cells.empty()) continue;
+    std::string edited_record;
+    append_record(edited_record, reader.get_format(), Version{}, cells);
+    append_sized(result, record.key);
+    append_sized(result, edited_record);
+  }
+  append_fixed<uint64_t>(result, XXH3_64bits(result.data(), result.size()));
+  return result;
+}
+
 IndexedRecords list_indexed_records(const std::vector<ChunkRecord>& records, ClockMicros purge_interval_micros) {
   IndexedRecords indexed_records;
   for (const auto& [key, parsed_key, record] : records) {

@@ -30,6 +30,11 @@ absl::StatusOr<std::vector<ChunkRecord>> decode_chunk(ShardId shard_id, std::str
 absl::StatusOr<std::string> replace_chunk_store(ShardId shard_id, std::string_view chunk_data,
                                                 const StoreName& target_store);
 
+// Returns a chunk with the cells that `edit_cells` leaves of each record, and without row tombstones.
+absl::StatusOr<std::string> edit_chunk_cells(
+    ShardId shard_id, std::string_view chunk_data,
+    absl::FunctionRef<absl::Status(const ChunkRecord& record, std::vector<Cell>& cells)> edit_cells);
+
 // A record that needs an entry in the purge index or in the tombstone filter.
 struct IndexedRecord {
   std::string key;
