@@ -3,7 +3,7 @@
 - **State:** partly fixed
 - **Found by:** a model tester of write order
 - **Test:** `tests/regression/test_list_edits.py`
-- **Known issue:** On one connection, list edits of one row run in turn, as do edits of over 32 rows in several partitions; those that wait for 7 s get `WriteTimeout`, without effect. Send fewer at once.
+- **Known issue:** On one connection, deletions by index and list edits of alternating kinds run in turn if they concern one row, or over 32 rows in several partitions; those that wait for 7 s get `WriteTimeout`, without effect. Send fewer at once.
 
 ## Symptom
 
@@ -20,11 +20,12 @@ other.
 
 ## Fix
 
-More than 32 accesses to one partition become one access to that partition. Edits of one row still run in turn, because each
+More than 32 accesses to one partition become one access to that partition. Updates by index shift nothing, so they no longer wait for
+each other, and an update of a prepended element no longer counts as a prepend. Deletions by index still run in turn, because each
 reads the result of the previous one.
 
 ## Evidence
 
 With 32 rows per statement, all 200 succeed in 0.4 s. Release 0.4 runs both loads in under 0.4 s without an error.
 
-Those runs preceded the fix. With it, the tester's test passes. The test of 100 edits in one row fails as expected.
+Those runs preceded the fix. With it, both of the tester's loads succeed. The test of 100 deletions in one row fails as expected.

@@ -1,9 +1,8 @@
 # K208: A removal by value removes another value of a concurrently assigned list
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model tester of write order
 - **Test:** `tests/regression/test_list_edit_beside_assignment.py`
-- **Known issue:** After an update by index, a removal of the new value can delete the original element of a concurrent, identical reassignment of the list that is delayed by about 500 ms. Use conditional writes for such lists.
 
 ## Symptom
 
@@ -17,19 +16,22 @@ the old list, and its tombstone deletes the new element with that key.
 
 ## Fix
 
-An assigned element's key now contains a hash of its value. A removal by value that finds another value under such a key waits until
-500 ms after its start and reads the list again, so it sees every timely assignment that replicates normally.
+From format 4, an update by index moves an assigned element to a second key, which directly follows the first. A removal of the new
+value deletes only the second key, so the element of a repeated assignment survives, however late that arrives. Other removals delete
+both. The check for shifted indexes pairs the tombstone with the moved value.
 
-An assignment that is delayed for longer still loses the element. Keys that contain the version would end that, but restore K61, which
-needs only a resent assignment. A tombstone with the version of the cell that was read would lie below the closed timestamp.
+Release 0.4 updates in place, which would duplicate an element that is being moved. For an element that was updated before
+finalization, the earlier remedy therefore stays: the removal reads again 500 ms after its start, and misses a slower assignment.
+
+Keys that contain the version would restore K61. A backdated tombstone would let a resent update restore the removed value.
 
 ## Cost
 
-Such a removal takes over 500 ms, and so delays the connection's later edits of that row.
+One more tombstone for each edit of an assigned element.
 
 ## Evidence
 
 It occurred in 10 of 10 trials on the reference WAN, and in 0 of 10 on release 0.4. The author of the fix of K61 suggested
 the case.
 
-Those runs preceded the fix. With it, the tester's test passes. The test of a slowly replicated assignment fails as expected.
+Those runs preceded the fix. With it, the tester's test passes, and so does that of an assignment that is delayed by 1 s.

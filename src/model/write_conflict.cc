@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "model/big_endian.h"
+#include "model/list_element_key.h"
 #include "model/logical_counter.h"
 #include "model/mutation.h"
 #include "model/partition_tombstones.h"
@@ -124,6 +125,14 @@ void ConflictDetector::add_stored_record(RecordKind kind, std::string_view clust
 }
 
 bool ConflictDetector::has_conflict() const {
+  const auto has_removed_element = [](const WrittenRow& row) {
+    return std::ranges::any_of(row.element_moves, [](const auto& entry) {
+      return entry.second.tombstone_version > entry.second.value_version;
+    });
+  };
+  if (has_removed_element(static_row_) ||
+      std::ranges::any_of(rows_, [&](const auto& entry) { return has_removed_element(entry.second); }))
+    return true;
   return has_concurrent_write_ || (may_hide_concurrent_write_ && !changes_one_cell_ && !is_superseded());
 }
 
@@ -179,11 +188,7 @@ void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
       row.cells, [](const Cell& left, const Cell& right) { return left.attribute_id < right.attribute_id; });
   if (cells.empty()) return;
   if (stored.is_element) {
-    if (!cells.front().is_element && !cells.front().is_tombstone) {
-      const bool shifts_indexes = stored.is_tombstone || stored.element_key.starts_with('\0');
-      if (shifts_indexes) record_override(stored.version);
-      return;
-    }
+    if (!cells.front().is_element && !cells.front().is_tombstone) return check_index_shift(row, stored);
     if (!cells.front().is_element && !stored.is_tombstone) record_override(stored.version);
     if (is_added_list_element(stored) && std::ranges::any_of(cells, is_added_list_element)) {
       if (is_conditional_) {
@@ -202,6 +207,16 @@ void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
     const bool is_collection_tombstone = written.is_element && !stored.is_element;
     record_override(is_collection_tombstone && !is_conditional_ ? Version{stored.version.clock_micros}
                                                                 : stored.version);
+  }
+}
+
+void ConflictDetector::check_index_shift(WrittenRow& row, const Cell& stored) {
+  const std::string_view assigned_key = get_assigned_element_key(stored.element_key);
+  if (!assigned_key.empty() && stored.is_tombstone == (assigned_key == stored.element_key)) {
+    ElementMove& move = row.element_moves[{stored.attribute_id, std::string(assigned_key)}];
+    (stored.is_tombstone ? move.tombstone_version : move.value_version) = stored.version;
+  } else if (stored.is_tombstone || is_prepended_after(stored.element_key, version_)) {
+    record_override(stored.version);
   }
 }
 

@@ -49,7 +49,7 @@ class ConflictDetector {
   [[nodiscard]] bool has_concurrent_write() const { return has_concurrent_write_; }
 
   // Also true if successors override only a part of the mutation. They may hide a concurrent write, which a replica
-  // that lacks them would show beside the other part.
+  // that lacks them would show beside the other part. Only this finds the removal of an assigned list element.
   [[nodiscard]] bool has_conflict() const;
 
   // Whether successors override all of the mutation, so that it has taken effect without being logged.
@@ -62,9 +62,15 @@ class ConflictDetector {
   struct WrittenCell : Cell {
     bool is_covered = false;  // By a higher version.
   };
+  struct ElementMove {
+    Version tombstone_version;  // At the assigned key.
+    Version value_version;      // At the updated key.
+  };
   struct WrittenRow {
     std::string record;
     std::vector<WrittenCell> cells;  // Of `record`.
+    // By attribute id and assigned key. An update that moves an element shifts no index.
+    std::map<std::pair<AttributeId, std::string>, ElementMove> element_moves;
     bool is_deleted = false;
     bool is_covered = false;  // By a higher tombstone.
   };
@@ -74,6 +80,8 @@ class ConflictDetector {
   void add_stored_range(std::string_view start, std::string_view end, const Version& version);
   void add_stored_row(WrittenRow& row, bool is_in_deleted_range, std::string_view record);
   void add_stored_cell(WrittenRow& row, const Cell& stored);
+  // Takes a later element of a list whose indexes the mutation uses.
+  void check_index_shift(WrittenRow& row, const Cell& stored);
   void cover_row(WrittenRow& row, const Version& version);
   // Records that the write with `version` overrides a different change of the mutation.
   void record_override(const Version& version);

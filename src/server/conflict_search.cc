@@ -184,8 +184,11 @@ void search_conflicts(replication::ShardClient& shard_client,
 }
 
 void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part part, Callback<bool> on_done) {
-  run_search(shard_client, make_partition_search(part, std::make_shared<ConflictDetector>(part.mutation)),
-             report_success(std::move(on_done)));
+  const auto detector = std::make_shared<ConflictDetector>(part.mutation);
+  run_search(shard_client, make_partition_search(part, detector),
+             [detector, on_done = std::move(on_done)](const absl::Status& status) mutable {
+               on_done(status.ok() && !detector->has_conflict());
+             });
 }
 
 void find_later_writes(replication::ShardClient& shard_client, ShardId shard_id, std::string mutation,

@@ -33,6 +33,9 @@ class NodeDatabase final : public cql::Database {
   }
   void write_batch(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts,
                    Callback<replication::WriteResult> on_done) override;
+  [[nodiscard]] bool can_move_list_elements() const override {
+    return environment_.format_gate.is_active(format::kFormat4);
+  }
   [[nodiscard]] bool can_run_serial_requests() const override {
     return environment_.format_gate.is_active(format::kFormat3);
   }

@@ -61,11 +61,21 @@ def test_removal_in_batch_spares_assigned_elements(list_cluster: LocalCluster) -
     check_promise(read_list(list_cluster, 2), [1, 2], "the list after a removal and an assignment")
 
 
-@mark_open_bug("K178", is_deterministic=False)
-def test_concurrent_edits_of_different_indexes_succeed(list_cluster: LocalCluster) -> None:
-    run_statement(list_cluster, 0, make_update(3, f"items = {list(range(100))}"))
+@pytest.mark.parametrize("suffix", ["", " + items"], ids=["assigned", "prepended"])
+def test_concurrent_edits_of_different_indexes_succeed(list_cluster: LocalCluster, suffix: str) -> None:
+    run_statement(list_cluster, 0, make_update(3, "items = null"))
+    run_statement(list_cluster, 0, make_update(3, f"items = {list(range(100))}{suffix}"))
     session = list_cluster.connect_node(0)
     statement = session.prepare(make_update(3, "items[?] = -1"))
     indexes = [(index,) for index in range(100)]
     results = execute_concurrent_with_args(session, statement, indexes, raise_on_first_error=False)
     check_promise(sum(not result.success for result in results), 0, "the number of failed edits")
+    check_promise(read_list(list_cluster, 3), [-1] * 100, "the list")
+
+
+@mark_open_bug("K178", is_deterministic=False)
+def test_concurrent_deletions_by_index_succeed(list_cluster: LocalCluster) -> None:
+    run_statement(list_cluster, 0, make_update(4, f"items = {list(range(100))}"))
+    with open_calibrated_client(list_cluster, 0) as client:
+        futures = [client.send_statement(make_update(4, "items[0] = null")) for _ in range(100)]
+        check_promise(sum(get_outcome(future) != ACKNOWLEDGED for future in futures), 0, "the number of failures")

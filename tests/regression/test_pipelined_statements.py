@@ -16,8 +16,10 @@ from support.item_table import (
     start_item_cluster,
 )
 from support.promises import check_promise, mark_open_bug
-from support.stamped_client import REQUEST_ERRORS
+from support.stamped_client import REQUEST_ERRORS, get_outcome
 from support.waiting import wait_until
+
+CONDITIONAL_DELETE = "DELETE FROM app.items WHERE id = {key} IF value = 'plain'"
 
 
 def execute_pipeline(cluster: LocalCluster, *texts: str) -> list[Any]:
@@ -53,7 +55,68 @@ def test_chain_of_conditional_updates_applies_in_order(new_cluster: LocalCluster
     check_promise(results, [[(True,)]] * 20, "the results of the updates")
 
 
-@mark_open_bug("K187", is_deterministic=False)
+def run_item_pipeline(cluster: LocalCluster, initial_value: str, *templates: str) -> list[Any]:
+    """Repeats the pipeline on new rows until it gets no error. `templates` name the row as {key}."""
+    keys = itertools.count()
+
+    def run_trial() -> list[Any]:
+        key = next(keys)
+        run_statement(cluster, 0, make_insert(key, initial_value))
+        return execute_pipeline(cluster, *(template.format(key=key) for template in templates))
+
+    return wait_until(run_trial, "no statement of a pipeline gets an error", ignored_errors=REQUEST_ERRORS)
+
+
+def test_condition_sees_pipelined_plain_write(new_cluster: LocalCluster) -> None:
+    start_item_cluster(new_cluster)
+    # The comment makes a worker thread parse the first statement.
+    plain_write = f"UPDATE app.items /* {'x' * 500_000} */ SET value = 'plain' WHERE id = {{key}}"
+    results = run_item_pipeline(new_cluster, "initial", plain_write, CONDITIONAL_DELETE)
+    check_promise(results[1], [(True,)], "the result of the conditional delete")
+
+
+@mark_open_bug("K186", is_deterministic=False)
+def test_condition_ignores_later_plain_write(new_cluster: LocalCluster) -> None:
+    start_item_cluster(new_cluster, wan="reference")
+    with open_calibrated_client(new_cluster, 0) as client:
+        for key in range(5):
+            run_statement(new_cluster, 0, make_insert(key, "plain"))
+            delete = client.send_statement(CONDITIONAL_DELETE.format(key=key))
+            get_outcome(client.send_statement(make_insert(key, "later")))
+            check_promise(
+                get_outcome(delete) == [(False, "later")], False, "whether the later write refuted the condition"
+            )
+
+
+def test_write_gets_default_ttl_of_pipelined_alteration(new_cluster: LocalCluster) -> None:
+    start_item_cluster(new_cluster)
+    alteration = "ALTER TABLE app.items WITH default_time_to_live = 1000"
+    run_item_pipeline(new_cluster, "initial", alteration, "UPDATE app.items SET value = 'new' WHERE id = -2")
+    [(ttl_seconds,)] = run_statement(new_cluster, 0, "SELECT ttl(value) FROM app.items WHERE id = -2")
+    check_promise(ttl_seconds is not None, True, "whether the value has a TTL")
+
+
+def test_login_stays_disabled_after_pipelined_password_change(new_cluster: LocalCluster) -> None:
+    start_item_cluster(new_cluster, auth=True)
+    run_statement(new_cluster, 0, "CREATE ROLE IF NOT EXISTS clerk")
+    texts = (
+        "ALTER ROLE clerk WITH PASSWORD = 'clerk-password' AND LOGIN = true",
+        "ALTER ROLE clerk WITH LOGIN = false",
+    )
+    run_item_pipeline(new_cluster, "initial", *texts)
+    [(_, _, can_login, *_)] = run_statement(new_cluster, 0, "LIST ROLES OF clerk")
+    check_promise(can_login, False, "whether the role can log in")
+
+
+def test_table_is_created_again_after_pipelined_drop(new_cluster: LocalCluster) -> None:
+    start_item_cluster(new_cluster)
+    creations = [f"CREATE TABLE IF NOT EXISTS app.other (id int PRIMARY KEY, value_{index} int)" for index in range(30)]
+    run_statement(new_cluster, 0, creations.pop())
+    run_item_pipeline(new_cluster, "initial", "DROP TABLE IF EXISTS app.other", *creations)
+    query = "SELECT column_name FROM system_schema.columns WHERE keyspace_name = 'app' AND table_name = 'other'"
+    check_promise(run_statement(new_cluster, 0, query), [("id",), ("value_0",)], "the columns")
+
+
 def test_role_drop_follows_pipelined_creation(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, auth=True)
     execute_pipeline(

@@ -49,7 +49,6 @@ def test_writes_succeed_while_their_user_type_gains_fields(session: Session) -> 
     check_promise([error for error in errors if "changed during the write" in error], [], "errors of the writes")
 
 
-@mark_open_bug("K226", is_deterministic=False)
 def test_update_by_index_is_not_lost_to_the_assignment_that_it_read(new_cluster: LocalCluster) -> None:
     new_cluster.start(wan="reference")
     east, europe = new_cluster.connect_node(0), new_cluster.connect_node(2)

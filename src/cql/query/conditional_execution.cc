@@ -1,5 +1,7 @@
 #include "cql/query/conditional_execution.h"
 
+#include <functional>
+
 #include "base/check.h"
 #include "clock/client_clock.h"
 #include "cql/error.h"
@@ -37,8 +39,8 @@ class ConditionalExecution final : public Execution {
     Attempt(ConditionalExecution& execution, const TableSchema& table)
         : schema(table),
           evaluator(execution.context_, {}, execution.times_.arrival_micros, !execution.uses_worker_),
-          range_deletions(evaluator, execution.list_rows_),
-          mutations(evaluator, execution.list_rows_),
+          range_deletions(evaluator, execution.list_rows_, /*moves_updated_elements=*/false),
+          mutations(evaluator, execution.list_rows_, execution.context_.database.can_move_list_elements()),
           conditions(table, execution.is_batch_, evaluator) {}
 
     const TableSchema& schema;
@@ -139,6 +141,9 @@ class ConditionalExecution final : public Execution {
     if (attempt.is_refuted) return send_result();
     if (has_failed) return handle_evaluation_error(evaluator);
 
+    MutationSet& mutations = attempt.mutations.get_partitions().empty() ? attempt.range_deletions : attempt.mutations;
+    accesses_ = mutations.make_partition_accesses(ListAccess::Kind::kConditionalWrite);
+    work_.try_start_list_accesses(accesses_, nullptr);
     read_request_ = attempt.conditions.make_read_request(attempt.partition_key, list_rows_);
     if (skips_first_rows_ && read_request_.ranges.empty()) read_request_.ranges = {make_row_range("")};
     read_request_.revision_guards = make_revision_guards(attempt.schema.store_name);
@@ -168,13 +173,24 @@ class ConditionalExecution final : public Execution {
 
   [[nodiscard]] Duration get_age() const { return context_.database.get_hardware_time() - start_time_; }
 
+  // Returns false, and runs `step` later, while an earlier plain write of the connection to the partition is
+  // unanswered, or an earlier conditional one has not been submitted. The proposer keeps the order of submitted ones.
+  bool try_start_step(void (ConditionalExecution::*step)()) {
+    if (!work_.try_start_list_accesses(accesses_, std::bind_front(step, share_as<ConditionalExecution>())))
+      return false;
+    work_.mark_write_submitted();
+    return true;
+  }
+
   void propose_mutation() {
+    if (!try_start_step(&ConditionalExecution::propose_mutation)) return;
     run_serial_request(
         {read_request_, std::move(attempt_->condition_set), std::move(attempt_->mutation), start_version_});
   }
 
   // The answer is "not applied" if a serial read refutes the conditions, and a timeout otherwise.
   void withhold_mutation() {
+    if (!try_start_step(&ConditionalExecution::withhold_mutation)) return;
     context_.database.run_serial_request(
         times_, {read_request_}, [this, self = shared_from_this()](serial::SerialResult result) {
           if (result.outcome != Outcome::kSuccess) return handle_failure(result.outcome);
@@ -272,6 +288,7 @@ class ConditionalExecution final : public Execution {
   Version start_version_;
   MonotonicTime start_time_;
   ListRows list_rows_;
+  ListAccesses accesses_;
   std::unique_ptr<Attempt> attempt_;
   bool skips_first_rows_ = false;
   ReadRequest read_request_;

@@ -45,6 +45,9 @@ class Database {
   // As write_mutation, for a write that a later TRUNCATE or DROP has already removed.
   virtual void discard_write(clock::AssignedVersion assigned, Callback<replication::WriteResult> on_done) = 0;
 
+  // Whether the active format lets an update by index move a list element to a new key. Once true, it stays true.
+  [[nodiscard]] virtual bool can_move_list_elements() const = 0;
+
   // Whether the active format has conditional writes. Once true, it stays true.
   [[nodiscard]] virtual bool can_run_serial_requests() const = 0;
 

@@ -9,19 +9,34 @@ namespace tidemark::cql {
 
 // How a write uses the lists of a row. An edit by value or by index reads them first.
 struct ListAccess {
-  enum class Kind : uint8_t { kBlindWrite, kRemovalByValue, kOtherEdit };
+  enum class Kind : uint8_t {
+    kBlindWrite,
+    kRemovalByValue,
+    kUpdateByIndex,
+    kOtherEdit,
+    // The other kinds concern all columns of a partition.
+    kPlainWrite,
+    kConditionalWrite,
+    kSubmittedWrite,  // A conditional write that has been sent to its proposer.
+  };
 
   Kind kind{};
   std::optional<int64_t> partition;  // Hashes of the keys. Absent for all partitions, or all rows.
   std::optional<int64_t> row;
 
-  // Whether the versions alone do not order the two accesses.
+  [[nodiscard]] bool concerns_lists() const { return kind < Kind::kPlainWrite; }
+  [[nodiscard]] bool reads_cells() const { return kind != Kind::kBlindWrite && kind != Kind::kPlainWrite; }
+
+  // Whether the versions alone do not order this access after the earlier `other`.
   [[nodiscard]] bool depends_on(const ListAccess& other) const {
-    return (kind != other.kind || kind == Kind::kOtherEdit) &&
-           (!partition || !other.partition || partition == other.partition) && (!row || !other.row || row == other.row);
+    if ((partition && other.partition && partition != other.partition) || (row && other.row && row != other.row))
+      return false;
+    if (kind == Kind::kConditionalWrite) return other.kind != Kind::kSubmittedWrite;
+    if (!other.concerns_lists()) return reads_cells() && other.kind != Kind::kPlainWrite;
+    return concerns_lists() && (kind != other.kind || kind == Kind::kOtherEdit);
   }
 };
 
-using ListAccesses = absl::InlinedVector<ListAccess, 1>;
+using ListAccesses = absl::InlinedVector<ListAccess, 2>;
 
 }  // namespace tidemark::cql

@@ -18,6 +18,10 @@ size_t estimate_work_bytes(const EvaluatedOperation& evaluated) {
   return Evaluator::kWorkBytesPerValue + (is_copied ? value_bytes / Evaluator::kCopiedBytesPerWorkByte : value_bytes);
 }
 
+int64_t hash_partition(const PartitionWrite& partition) {
+  return compute_token(partition.key) ^ static_cast<int64_t>(partition.store_name.table_id);
+}
+
 ListAccess::Kind combine_kinds(ListAccess::Kind left, ListAccess::Kind right) {
   return left == right ? left : ListAccess::Kind::kOtherEdit;
 }
@@ -29,7 +33,8 @@ std::optional<ListAccess::Kind> classify_list_access(absl::Span<const EvaluatedO
     if (operation.column->type->kind != TypeKind::kList) continue;
     ListAccess::Kind kind = ListAccess::Kind::kBlindWrite;
     if (operation.kind == ColumnOperation::Kind::kRemove) kind = ListAccess::Kind::kRemovalByValue;
-    if (operation.kind == ColumnOperation::Kind::kSetElement) kind = ListAccess::Kind::kOtherEdit;
+    if (operation.kind == ColumnOperation::Kind::kSetElement)
+      kind = evaluated.value.is_null() ? ListAccess::Kind::kOtherEdit : ListAccess::Kind::kUpdateByIndex;
     combined = combine_kinds(combined.value_or(kind), kind);
   }
   return combined;
@@ -135,7 +140,8 @@ PartitionWrite& MutationSet::find_partition(const StoreName& store_name, std::st
     evaluator_.record_error(make_invalid_error("The write changes more than {} partitions", kMaxWritePartitionCount));
   }
   MutationBuilder builder(store_name, key);
-  return partitions_.emplace_back(PartitionWrite{store_name, std::move(key), std::move(builder), version_});
+  return partitions_.emplace_back(
+      PartitionWrite{store_name, std::move(key), std::move(builder), version_, moves_updated_elements_});
 }
 
 bool MutationSet::update_size(PartitionWrite& partition) {
@@ -167,10 +173,17 @@ void MutationSet::add_deletion(const EvaluatedWrite& write, PartitionWrite& part
   }
 }
 
+ListAccesses MutationSet::make_partition_accesses(ListAccess::Kind kind) const {
+  if (partitions_.size() > kMaxListAccessCount) return {{kind}};
+  ListAccesses accesses;
+  for (const PartitionWrite& partition : partitions_) accesses.push_back({kind, hash_partition(partition)});
+  return accesses;
+}
+
 void MutationSet::add_list_access(ListAccess::Kind kind, const PartitionWrite& partition,
                                   std::optional<std::string_view> clustering_key) {
   if (list_accesses_.size() == kMaxListAccessCount || (!list_accesses_.empty() && !list_accesses_[0].partition)) {
-    ListAccess combined{kind, compute_token(partition.key)};
+    ListAccess combined{kind, hash_partition(partition)};
     for (const ListAccess& access : list_accesses_) {
       combined.kind = combine_kinds(combined.kind, access.kind);
       if (access.partition != combined.partition) combined.partition.reset();
@@ -178,8 +191,8 @@ void MutationSet::add_list_access(ListAccess::Kind kind, const PartitionWrite& p
     list_accesses_ = {combined};
     return;
   }
-  list_accesses_.push_back({kind, compute_token(partition.key),
-                            clustering_key ? std::optional(compute_token(*clustering_key)) : std::nullopt});
+  list_accesses_.push_back(
+      {kind, hash_partition(partition), clustering_key ? std::optional(compute_token(*clustering_key)) : std::nullopt});
 }
 
 void MutationSet::add_rows(const EvaluatedWrite& write, PartitionWrite& partition) {

@@ -15,8 +15,9 @@ namespace tidemark::cql {
 class MutationSet {
  public:
   // Adds an empty element to `list_rows` for each row that it lacks. If that happens, the caller reads those rows and
-  // builds a new set.
-  MutationSet(Evaluator& evaluator, ListRows& list_rows) : evaluator_(evaluator), list_rows_(list_rows) {}
+  // builds a new set. See PartitionWrite for `moves_updated_elements`.
+  MutationSet(Evaluator& evaluator, ListRows& list_rows, bool moves_updated_elements)
+      : evaluator_(evaluator), list_rows_(list_rows), moves_updated_elements_(moves_updated_elements) {}
 
   // Expiry counts from the version. For a version that precedes the arrival, this lets TTLs count from the arrival.
   void set_ttl_extension(uint32_t extension_seconds) { ttl_extension_seconds_ = extension_seconds; }
@@ -30,6 +31,8 @@ class MutationSet {
   [[nodiscard]] size_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] size_t get_row_count() const { return row_count_; }
   [[nodiscard]] const ListAccesses& get_list_accesses() const { return list_accesses_; }
+  // Returns accesses of `kind` that cover all written partitions.
+  [[nodiscard]] ListAccesses make_partition_accesses(ListAccess::Kind kind) const;
 
   // Returns the values of an INSERT JSON by column index, to which the plan's markers refer. Uses evaluator.values.
   ValueList evaluate_json_columns(const WritePlan& plan);
@@ -58,6 +61,7 @@ class MutationSet {
 
   Evaluator& evaluator_;
   ListRows& list_rows_;
+  const bool moves_updated_elements_;
   absl::InlinedVector<PartitionWrite, 1> partitions_;
   absl::flat_hash_map<std::pair<StoreName, std::string>, size_t> partition_indexes_;  // Omits the first partition.
   ListAccesses list_accesses_;

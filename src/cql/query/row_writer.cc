@@ -7,6 +7,7 @@
 #include "cql/query/limits.h"
 #include "cql/types/ordered_encoding.h"
 #include "model/big_endian.h"
+#include "model/list_element_key.h"
 #include "model/read_request.h"
 #include "model/token.h"
 
@@ -30,9 +31,10 @@ std::string make_assigned_element_key(uint32_t index, int64_t list_hash, std::st
 
 // Whether `element_key` was made by an assignment of a value other than `value`.
 bool is_updated_assigned_element(std::string_view element_key, std::string_view value) {
-  const std::string key = make_assigned_element_key(0, 0, value);
-  return element_key.size() == key.size() && element_key.starts_with(key.substr(0, 1 + sizeof(ClockMicros))) &&
-         !element_key.ends_with(key.substr(key.size() - sizeof(uint32_t)));
+  std::string value_hash;
+  append_big_endian(value_hash, hash_element(value));
+  const std::string_view assigned_key = get_assigned_element_key(element_key);
+  return !assigned_key.empty() && !assigned_key.ends_with(value_hash);
 }
 
 bool is_appended_after(std::string_view element_key, const Version& version) {
@@ -41,14 +43,6 @@ bool is_appended_after(std::string_view element_key, const Version& version) {
   append_big_endian(bound, version.logical_counter);
   append_big_endian(bound, version.writer_id);
   return element_key > bound;
-}
-
-bool is_prepended_after(std::string_view element_key, const Version& version) {
-  std::string bound(1, '\0');
-  append_big_endian(bound, ~version.clock_micros);
-  append_big_endian(bound, ~version.logical_counter);
-  append_big_endian(bound, ~version.writer_id);
-  return element_key < bound;
 }
 
 }  // namespace
@@ -151,11 +145,25 @@ void RowWriter::remove_elements(const Column& column, const ValueList& elements)
   List* list = read_list(column);
   if (list == nullptr) return;
   std::erase_if(list->elements, [&](const ListElement& element) {
-    const bool is_removed = keys.contains(encode_ordered(element_type, element.value));
-    if (is_removed && !element.key.empty()) builder_.delete_element(column.attribute_id, element.key);
-    partition_.removes_updated_element |= is_removed && is_updated_assigned_element(element.key, element.value);
-    return is_removed;
+    if (!keys.contains(encode_ordered(element_type, element.value))) return false;
+    const bool is_updated = is_updated_assigned_element(element.key, element.value);
+    delete_list_element(column, element.key, /*spares_assigned_key=*/is_updated);
+    partition_.removes_updated_element |= is_updated && is_assigned_element_key(element.key);
+    return true;
   });
+}
+
+void RowWriter::delete_list_element(const Column& column, std::string_view element_key, bool spares_assigned_key) {
+  if (element_key.empty()) return;
+  builder_.delete_element(column.attribute_id, element_key);
+  // A concurrent write may store the element under its other key.
+  const std::string_view assigned_key = get_assigned_element_key(element_key);
+  if (assigned_key == element_key) {
+    if (partition_.moves_updated_elements)
+      builder_.delete_element(column.attribute_id, make_updated_element_key(assigned_key));
+  } else if (!assigned_key.empty() && !spares_assigned_key) {
+    builder_.delete_element(column.attribute_id, assigned_key);
+  }
 }
 
 void RowWriter::set_element(const ColumnOperation& operation, const Value& key, const Value& value) {
@@ -212,9 +220,13 @@ void RowWriter::set_list_element(const Column& column, int32_t index, const Valu
   }
   add_index_probe(column);
   ListElement& element = elements[index];
-  partition_.addresses_later_element |= partition_.version && is_appended_after(element.key, *partition_.version);
+  if (const std::optional<Version>& version = partition_.version) {
+    const bool is_assigned_later = element.version > *version && is_assigned_element_key(element.key) &&
+                                   !is_updated_assigned_element(element.key, element.value);
+    partition_.addresses_later_element |= is_assigned_later || is_appended_after(element.key, *version);
+  }
   if (value.is_null()) {
-    if (!element.key.empty()) builder_.delete_element(column.attribute_id, element.key);
+    delete_list_element(column, element.key, /*spares_assigned_key=*/false);
     elements.erase(elements.begin() + index);
     return;
   }
@@ -222,7 +234,13 @@ void RowWriter::set_list_element(const Column& column, int32_t index, const Valu
   element.value = element.state == ElementState::kStored ? value.bytes : std::max(element.value, value.bytes);
   if (element.key.empty()) return;
   element.state = ElementState::kUpdated;
-  builder_.set_element(column.attribute_id, element.key, prefix_scales(value.bytes), ttl_seconds_);
+  std::string key(element.key);
+  if (const std::string_view assigned_key = get_assigned_element_key(element.key);
+      partition_.moves_updated_elements && !assigned_key.empty()) {
+    builder_.delete_element(column.attribute_id, assigned_key);
+    key = make_updated_element_key(assigned_key);
+  }
+  builder_.set_element(column.attribute_id, key, prefix_scales(value.bytes), ttl_seconds_);
 }
 
 void RowWriter::add_index_probe(const Column& column) {
@@ -266,7 +284,7 @@ RowWriter::List* RowWriter::read_list(const Column& column) {
     if (cell.attribute_id != column.attribute_id) continue;
     if (partition_.version && is_prepended_after(cell.element_key, *partition_.version)) continue;
     if (clustering_scales_ != nullptr) take_scales(cell.value);
-    stored.push_back({ElementState::kStored, cell.value, cell.element_key});
+    stored.push_back({ElementState::kStored, cell.value, cell.element_key, cell.version});
   }
   const auto is_appended = [](const ListElement& element) { return element.state == ElementState::kAppended; };
   list.elements.insert(std::find_if(list.elements.begin(), list.elements.end(), is_appended), stored.begin(),

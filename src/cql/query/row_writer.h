@@ -31,16 +31,19 @@ struct PartitionWrite {
   // A list edit cannot change an element that a higher version has prepended, so its indexes do not count those. Absent
   // for a conditional write, which is stored above everything that it reads.
   std::optional<Version> version;
+  // An update by index moves an assigned element to its updated key, so that a removal of the new value spares what a
+  // repetition of the assignment stores. Requires format 4.
+  bool moves_updated_elements = false;
   size_t counted_bytes = 0;  // The part of the builder's size that the limit of the write has seen.
   // The lists with elements that the mutation appends, in any row. See RowWriter::finish_row.
   std::set<AttributeId> appended_lists;
   uint32_t assigned_element_count = 0;
   // Sets a whole cell for each list that the mutation addresses by index; see ConflictDetector.
   std::optional<MutationBuilder> index_probe;
-  // A removal by value deletes an assigned element whose value was updated since. A repetition of the assignment would
-  // store another value under that key.
+  // A removal by value deletes an assigned element whose value was updated in place. A repetition of the assignment
+  // would store another value under that key.
   bool removes_updated_element = false;
-  bool addresses_later_element = false;  // An index resolves to an element that was appended above `version`.
+  bool addresses_later_element = false;  // An index resolves to an element that was added above `version`.
 };
 
 struct EvaluatedOperation {
@@ -76,6 +79,7 @@ class RowWriter {
     ElementState state{};
     std::string_view value;
     std::string_view key;  // Empty for an added element.
+    Version version;       // Of the stored cell.
   };
 
   struct List {
@@ -95,6 +99,8 @@ class RowWriter {
   void delete_keyed_element(const Column& column, std::string_view key);
   void set_keyed_element(const Column& column, std::string_view key, std::string_view value);
   void set_list_element(const Column& column, int32_t index, const Value& value, bool is_deletion);
+  // `spares_assigned_key` keeps the value that a concurrent repetition of the list's assignment gives the element.
+  void delete_list_element(const Column& column, std::string_view element_key, bool spares_assigned_key);
   void add_index_probe(const Column& column);
   [[nodiscard]] ListRowKey make_list_row_key() const;
   // Whether the write has read stored elements of this list, in order to edit them.

@@ -44,8 +44,10 @@ class WorkScheduler : public MemoryOwner {
   virtual std::optional<clock::AssignedVersion> get_version() = 0;
 
   // Returns false if `accesses` depend on an unanswered, earlier request of the connection. `retry` then runs as a
-  // step.
+  // step. A null `retry` only declares the accesses.
   virtual bool try_start_list_accesses(const ListAccesses& accesses, Task retry) = 0;
+  // Lets later conditional writes proceed before this one is answered.
+  virtual void mark_write_submitted() = 0;
 
   // The revision of the role that authorized the request. Its object id is zero if the catalog holds no such role.
   [[nodiscard]] virtual ObjectRevision get_role_revision() const = 0;

@@ -38,6 +38,10 @@ size_t estimate_held_bytes(MutationSet& mutations) {
   return mutations.get_row_count() > 1 && size_bytes >= kMinHeldBytes ? size_bytes : mutations.get_size_bytes();
 }
 
+bool may_use_indexes(const ListAccess& access) {
+  return access.kind == ListAccess::Kind::kUpdateByIndex || access.kind == ListAccess::Kind::kOtherEdit;
+}
+
 absl::Status make_expiry_error() {
   return make_error(ErrorCode::kOverloaded,
                     "The write waited too long for other costly statements, and was not executed");
@@ -55,7 +59,7 @@ class WriteExecution final : public Execution {
     Attempt(WriteExecution& execution, const clock::AssignedVersion& assigned_version)
         : assigned(assigned_version),
           evaluator(execution.context_, {}, assigned.arrival_micros, !execution.uses_worker_),
-          mutations(evaluator, execution.list_rows_) {}
+          mutations(evaluator, execution.list_rows_, execution.context_.database.can_move_list_elements()) {}
 
     const clock::AssignedVersion assigned;
     Evaluator evaluator;
@@ -167,11 +171,19 @@ class WriteExecution final : public Execution {
           make_unsupported_error("A logged batch across partitions or tables in format 1",
                                  "run 'tidemark upgrade finalize', or use an UNLOGGED batch for independent writes"));
     }
-    if (!work_.try_start_list_accesses(mutations.get_list_accesses(),
+    ListAccesses accesses = mutations.make_partition_accesses(ListAccess::Kind::kPlainWrite);
+    accesses.insert(accesses.end(), mutations.get_list_accesses().begin(), mutations.get_list_accesses().end());
+    if (!work_.try_start_list_accesses(accesses,
                                        [self = share_as<WriteExecution>()] { self->resume_after_predecessor(); })) {
       return;
     }
     if (std::any_of(list_rows_.begin(), list_rows_.end(), [](const auto& row) { return !row.second; })) {
+      // Indexes are resolved after the version lead, in which the timely writes with lower versions replicate.
+      const clock::RequestStart& start = attempt.assigned.start;
+      if (std::ranges::any_of(accesses, may_use_indexes) && !std::exchange(has_delayed_list_read_, true)) {
+        const std::chrono::microseconds lead(attempt.assigned.version.clock_micros - start.micros);
+        return repeat_list_read(start.time + std::min<Duration>(lead, kReplicationWait));
+      }
       return read_list_rows(attempt.assigned.arrival_micros);
     }
     if (std::ranges::any_of(mutations.get_partitions(), &PartitionWrite::addresses_later_element)) {
@@ -430,6 +442,7 @@ class WriteExecution final : public Execution {
   bool has_oversized_list_ = false;
   bool has_unchecked_indexes_ = false;
   bool has_shifted_index_ = false;
+  bool has_delayed_list_read_ = false;
   bool has_repeated_list_read_ = false;
   MemoryReservation reservation_{context_.memory, &work_};  // For list_bytes_.
   std::vector<BoundStatement> fenced_statements_;  // With the plans of a fenced attempt that may have taken effect.

@@ -107,6 +107,14 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
   void finish_entry() {
     if (!compilations_.finish_operation()) return;
     if (!status_.ok()) return request_->send_error(status_);
+    execute_entries();
+  }
+
+  void execute_entries() {
+    for (const BatchEntry& entry : entries_) {
+      if (!request_->try_start_write(*entry.statement, [self = shared_from_this()] { self->execute_entries(); }))
+        return;
+    }
     request_->client->loop.engine.execute_batch(
         *request_, message_.kind, std::exchange(entries_, {}), message_.consistency,
         [self = shared_from_this()](const absl::StatusOr<QueryResult>& result) {

@@ -35,8 +35,24 @@ void ClientRequest::set_statement(CompiledPointer compiled) {
 }
 
 bool ClientRequest::try_start_list_accesses(const ListAccesses& accesses, Task retry) {
-  return client->list_sequencer.try_start_accesses(
-      sequence_id_, accesses, [this, retry = std::move(retry)]() mutable { schedule_step(std::move(retry)); });
+  return client->list_sequencer.try_start_accesses(sequence_id_, accesses,
+                                                   retry ? bind_to_step(std::move(retry)) : nullptr);
+}
+
+void ClientRequest::mark_write_submitted() { client->list_sequencer.mark_write_submitted(sequence_id_); }
+
+bool ClientRequest::try_start_schema_change(Task retry) {
+  return client->schema_sequencer.try_start_change(sequence_id_, statement->schema_statement,
+                                                   bind_to_step(std::move(retry)));
+}
+
+bool ClientRequest::try_start_write(const Statement& write, Task retry) {
+  return client->schema_sequencer.is_empty() ||
+         client->schema_sequencer.try_start_write(sequence_id_, write, bind_to_step(std::move(retry)));
+}
+
+Task ClientRequest::bind_to_step(Task task) {
+  return [this, task = std::move(task)]() mutable { schedule_step(std::move(task)); };
 }
 
 void ClientRequest::handle_enqueue() {
@@ -152,6 +168,7 @@ void ClientRequest::finish_request(const absl::Status& status, size_t response_b
   if (tenant != nullptr) record_request(*this, status, now - arrival_time, loop.statistics);
   client->pending_bytes -= get_size_bytes();
   client->list_sequencer.remove_request(sequence_id_);
+  client->schema_sequencer.remove_request(sequence_id_);
 }
 
 void ClientRequest::send_response(Opcode response_opcode, std::string_view body,

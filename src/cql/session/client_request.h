@@ -26,6 +26,10 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
 
   void set_statement(CompiledPointer compiled);
 
+  // As the functions of the connection's SchemaSequencer. `retry` runs as a step.
+  bool try_start_schema_change(Task retry);
+  bool try_start_write(const Statement& write, Task retry);
+
   void handle_enqueue() override;
   void handle_dequeue() override;
   void send_refusal() override;
@@ -55,6 +59,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
   [[nodiscard]] bool is_expired() const override { return worker_delay_ > kMaxQueueDelay; }
   std::optional<clock::AssignedVersion> get_version() override { return stamp.get_version(); }
   bool try_start_list_accesses(const ListAccesses& accesses, Task retry) override;
+  void mark_write_submitted() override;
 
   [[nodiscard]] ObjectRevision get_role_revision() const override { return role_revision_; }
   void renew_authorization(std::set<uint64_t> keyspace_ids, uint32_t permissions,
@@ -70,6 +75,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
  private:
   static constexpr int kMaxRetryCount = 3;
 
+  Task bind_to_step(Task task);
   void finish_request(const absl::Status& status, size_t response_bytes);
 
   const ListSequencer::RequestId sequence_id_;

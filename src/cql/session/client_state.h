@@ -12,6 +12,7 @@
 #include "cql/session/list_sequencer.h"
 #include "cql/session/loop_state.h"
 #include "cql/session/request_stamper.h"
+#include "cql/session/schema_sequencer.h"
 #include "cql/session/stale_id_tracker.h"
 
 namespace tidemark::cql {
@@ -80,6 +81,7 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   LoopState& loop;
   RequestStamper stamper{loop.hot_key_sampler, clock::read_wall_clock};
   ListSequencer list_sequencer;
+  SchemaSequencer schema_sequencer;
   MonotonicTime arrival_time;  // Of the bytes that are being handled, on the hardware clock.
   HandshakeState handshake_state = HandshakeState::kAwaitingStartup;
   std::string address;

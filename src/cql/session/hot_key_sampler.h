@@ -41,6 +41,7 @@ class HotKeySampler final : public Database {
   void discard_write(clock::AssignedVersion assigned, Callback<replication::WriteResult> on_done) override {
     database_.discard_write(std::move(assigned), std::move(on_done));
   }
+  [[nodiscard]] bool can_move_list_elements() const override { return database_.can_move_list_elements(); }
   [[nodiscard]] bool can_run_serial_requests() const override { return database_.can_run_serial_requests(); }
   void run_serial_request(const serial::RequestTimes& times, serial::SerialRequest request,
                           Callback<serial::SerialResult> on_done) override {

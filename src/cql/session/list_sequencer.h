@@ -10,7 +10,8 @@
 namespace tidemark::cql {
 
 // Makes a list edit read the list as the earlier requests of its connection left it, and before the later ones change
-// it (P9). Requests that do not depend on each other never wait.
+// it (P9). A conditional write waits for the earlier writes to its partition. Requests that do not depend on each other
+// never wait.
 class ListSequencer {
  public:
   using RequestId = uint64_t;
@@ -19,6 +20,8 @@ class ListSequencer {
   RequestId add_request();
   // Call once the request is answered or known to be no write. May be repeated.
   void remove_request(RequestId request_id);
+  // Call once a conditional write is sent to its proposer, which orders the later conditional writes after it.
+  void mark_write_submitted(RequestId request_id);
 
   // Returns true if the request may proceed. Otherwise `on_change` runs later, when the call is worth repeating, and
   // must not call the sequencer itself.

@@ -146,6 +146,11 @@ void start_execution(const RequestPointer& request, const ListingQueue::Reservat
 }
 
 void execute_statement(const RequestPointer& request) {
+  Task retry = [request] { execute_statement(request); };
+  const Statement* dml = request->statement->dml.get();
+  const bool may_start = dml != nullptr ? request->try_start_write(*dml, std::move(retry))
+                                        : request->try_start_schema_change(std::move(retry));
+  if (!may_start) return request->retain_body();
   const size_t listing_bytes = estimate_listing_bytes(*request->statement);
   if (listing_bytes == 0) [[likely]] {
     return start_execution(request, nullptr);

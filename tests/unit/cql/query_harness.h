@@ -57,6 +57,7 @@ class QueryHarness : public Scheduler, public Database, public catalog::TableLoo
   [[nodiscard]] bool can_write_batch() const override { return has_logged_batches; }
   void write_batch(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts,
                    Callback<replication::WriteResult> on_done) override;
+  [[nodiscard]] bool can_move_list_elements() const override { return true; }
   [[nodiscard]] bool can_run_serial_requests() const override { return false; }
   void run_serial_request(const serial::RequestTimes& /*times*/, serial::SerialRequest /*request*/,
                           Callback<serial::SerialResult> on_done) override {
@@ -89,6 +90,7 @@ class QueryHarness : public Scheduler, public Database, public catalog::TableLoo
     return absl::OkStatus();
   }
   bool try_start_list_accesses(const ListAccesses& /*accesses*/, Task /*retry*/) override { return true; }
+  void mark_write_submitted() override {}
   std::optional<clock::AssignedVersion> get_version() override { return assign_version({now_ - request_age}, 0); }
 
   // Runs the next task, which must exist.

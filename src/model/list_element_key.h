@@ -1,0 +1,35 @@
+// The keys of list elements (docs/formats/records.md).
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "model/big_endian.h"
+#include "model/version.h"
+
+namespace tidemark {
+
+// Returns the key that an assignment of the list gave to the element, or an empty view for an added element.
+inline std::string_view get_assigned_element_key(std::string_view element_key) {
+  constexpr std::string_view kPrefix("\1\0\0\0\0\0\0\0\0", 1 + sizeof(ClockMicros));
+  constexpr size_t kKeyBytes = kPrefix.size() + 3 * sizeof(uint32_t);
+  const bool is_assigned = element_key.size() >= kKeyBytes && element_key.starts_with(kPrefix);
+  return element_key.substr(0, is_assigned ? kKeyBytes : 0);
+}
+
+inline bool is_assigned_element_key(std::string_view element_key) {
+  return !element_key.empty() && get_assigned_element_key(element_key) == element_key;
+}
+
+// Returns the key to which an update by index moves the element at `assigned_key`. No other key lies between the two.
+inline std::string make_updated_element_key(std::string_view assigned_key) { return std::string(assigned_key) + '\1'; }
+
+inline bool is_prepended_after(std::string_view element_key, const Version& version) {
+  std::string bound(1, '\0');
+  append_big_endian(bound, ~version.clock_micros);
+  append_big_endian(bound, ~version.logical_counter);
+  append_big_endian(bound, ~version.writer_id);
+  return element_key < bound;
+}
+
+}  // namespace tidemark
