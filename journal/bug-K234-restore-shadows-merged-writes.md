@@ -1,0 +1,23 @@
+# K234: A restore before a merge hides the returning copy's later updates
+
+- **State:** open, not reached
+- **Found by:** a model tester of the operator's tools
+- **Test:** `tests/regression/test_merge_after_restore.py::test_update_after_backup_survives_restore_and_merge`
+- **Known issue:** If a keyspace that `recover` lost is restored from a backup before a returning copy is merged, the backup's values beat that copy's later updates and deletes. Merge first, or restore with `--as`.
+
+## Symptom
+
+A recovery loses a keyspace, and the operator restores its backup. A node returns with updates and deletes that were
+acknowledged after that backup. The merge says "lose no write" and succeeds, but the updated rows have the backup's values,
+and a deleted row exists (RECOVER.3). No table holds the updates.
+
+## Cause
+
+Restored cells get versions of the restore's time (`choose_row_version` in `src/server/admin/restore.cc`). `can_move_rows`
+(`src/catalog/history_merge.cc`) takes the restored table for one that the application created again, and moves the returning
+rows into it, where they lose.
+
+## Evidence
+
+The updates were lost in 4 of 4 runs. Without the restore, the test passed. On six nodes, where the table also had rows outside
+the merged copies, it became `items_recovered` with all updates.

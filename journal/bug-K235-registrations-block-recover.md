@@ -1,0 +1,24 @@
+# K235: New nodes that cannot register block `recover` and `status`
+
+- **State:** open, not reached
+- **Found by:** a model tester of the operator's tools
+- **Test:** `tests/regression/test_registration_without_quorum.py::test_status_answers_while_new_nodes_wait_for_registration`
+- **Known issue:** While the cluster record has no quorum, three or more waiting new nodes fill their seed's admin queue, so `status` and `recover --remove-absent-nodes` time out. Start at most two new nodes before `recover`.
+
+## Symptom
+
+Two of three machines are lost. As docs/recovery.md says, the operator starts new nodes and runs
+`recover --remove-absent-nodes`. If three nodes have waited for two minutes, or six for 15 s, the command fails after 60 s with
+"no response ...: timed out", and the outage continues (RECOVER.1). With six, `status` times out too (OPS.2).
+
+## Cause
+
+Without a quorum, `handle_registration` (`src/server/admin/member_requests.cc`) holds one of the four threads of
+`Queue::kClusterState` for 24 s. A new node repeats its request after 10 s (`kRegistrationTimeout`), and abandoned requests
+still run, so the queue grows. `/v1/status` and `/v1/record/replace` wait in it. An applicant is recorded only when its request
+runs, so the plan also omitted two of six new nodes.
+
+## Evidence
+
+`recover` timed out in 3 of 3 runs, and `status` in 4 of 4. With one new node, the test passed. With two that had waited for
+60 s, `status` took 20 s and `recover` succeeded.
