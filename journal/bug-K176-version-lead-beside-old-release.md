@@ -1,9 +1,8 @@
 # K176: Beside release 0.4, an insert undoes a delete that started 120 ms later
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model tester of upgrades
 - **Test:** `tests/regression/test_mixed_release_order.py::test_insert_does_not_undo_later_delete`
-- **Known issue:** While releases are mixed, an unacknowledged write through 0.5 can beat one that starts up to 150 ms later through an older node, mainly if only a distant region, or every time server, is upgraded. Wait for the first write's answer.
 
 ## Symptom
 
@@ -16,23 +15,19 @@ Release 0.5 adds the version lead of up to 150 ms to each timestamp. Release 0.4
 
 ## Fix
 
-While a time server runs an older release, each upgraded one proposes the lead for its round trip to a majority, not to the most
-distant server, and the lowest proposal counts (`clock/translation_tracker.cc`).
+Until format 4 is active, the lead is 50 ms plus half the narrowest clock bounds, rounded up to 10 ms, and the lowest proposal counts
+(`clock/translation_tracker.cc`). It thus exceeds an older node's by at most 60 ms. An older time server proposes nothing, so upgraded
+nodes learn its width by asking it for relayed bounds.
 
-These cases stay open:
-
-- Older servers propose nothing, so the lead stays high if only the distant server is upgraded. The test expects that failure.
-- An older node that is no time server goes unnoticed.
-- The lead has steps of 50 ms, so a round trip just above 10 ms leaves a δ of almost 100 ms.
-
-No lead, or one of 50 ms, until finalization would end them. Neither was built: most writes on a WAN would be late for the whole
-upgrade, and contended ones would be refused.
+The first fix applied only while a time server ran an older release, and used each upgraded server's own round trip in steps of 50 ms.
+It failed if only the distant server was upgraded, or if the older node was no time server.
 
 ## Cost
 
-While releases are mixed, more writes of a distant region are late. Where the two rules give different leads, nodes of 0.5 disagree by up to
-100 ms until each has polled the last upgraded server. So does a node that restarts while the last older server is down.
+Until finalization, more writes of a distant region are late, and contended ones can be refused. The lead changes at finalization, by 10 ms on
+the reference WAN and by 100 ms at most. A write that is in flight then can win by that much more.
 
 ## Evidence
 
-With a near and the distant node upgraded, the test failed without the fix for a writer on either, and passes with it.
+The case with only the distant node upgraded was an expected failure, and passes. `TranslationTrackerTest` covers every width up to 300 ms.
+An older node that is no time server was not tried on real processes.

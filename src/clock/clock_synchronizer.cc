@@ -23,6 +23,7 @@ constexpr int kMaxSmallClusterSize = 18;
 // Without bounds, the reading limit is stored this far ahead whenever the reading comes within the margin of it.
 constexpr ClockMicros kReadingLimitLeadMicros = 2'000'000;
 constexpr ClockMicros kReadingLimitMarginMicros = 500'000;
+constexpr Duration kWidthPollInterval = std::chrono::seconds(5);
 
 class Synchronizer final : public ClockSynchronizer {
  public:
@@ -56,6 +57,7 @@ class Synchronizer final : public ClockSynchronizer {
     const MonotonicTime now = environment_.clock.get_hardware_time();
     const Duration poll_delay = get_poll_delay(now);
     environment_.scheduler.schedule_task(poll_delay, [this] { poll_servers(); });
+    translation_tracker_.set_may_have_older_nodes(environment_.may_have_older_nodes());
     if (environment_.clock.is_contradicted()) {
       for (auto& [node_id, samples] : samples_) samples.clear_samples();
       relayed_samples_.clear_samples();
@@ -91,6 +93,7 @@ class Synchronizer final : public ClockSynchronizer {
     }
     request.set_is_relayed(true);
     for (const NodeId relay_id : relay_ids) send_message(relay_id, message);
+    poll_widths(message, now);
     publish_status();
   }
 
@@ -104,6 +107,9 @@ class Synchronizer final : public ClockSynchronizer {
       return send_message(sender_id, answer);
     }
     const ClockReply& reply = message.reply();
+    if (reply.request().boot_nonce() == ~boot_nonce_ && reply.lease_micros() != 0) {
+      translation_tracker_.record_width(std::chrono::microseconds(reply.step_micros()));
+    }
     if (reply.request().boot_nonce() != boot_nonce_) return;
     adopt_servers(reply.time_servers());
     if (reply.request().is_relayed()) {
@@ -144,6 +150,17 @@ class Synchronizer final : public ClockSynchronizer {
     samples_.at(server_id).add_reply(reply, now);
     translation_tracker_.add_direct_reply(server_id, reply, now);
     server_monitor_.record_reply(server_id, /*has_lease=*/get_lease_end(reply) > now);
+  }
+
+  // A server of an older release proposes no lead, but relays its bounds. `message` is a request for relayed bounds.
+  // The inverted nonce keeps the replies out of the samples.
+  void poll_widths(ClockMessage& message, MonotonicTime now) {
+    if (now < next_width_poll_time_) return;
+    next_width_poll_time_ = now + (now < boot_time_ + kFastPollPeriod ? kPollInterval : kWidthPollInterval);
+    message.mutable_request()->set_boot_nonce(~boot_nonce_);
+    for (const auto& [node_id, samples] : samples_) {
+      if (node_id != environment_.node_id && translation_tracker_.needs_width(node_id)) send_message(node_id, message);
+    }
   }
 
   void send_message(NodeId node_id, const ClockMessage& message) {
@@ -282,6 +299,7 @@ class Synchronizer final : public ClockSynchronizer {
   void publish_bounds(MonotonicTime now) {
     const std::optional<ClockBounds> bounds = compute_bounds(now, kMinLeases);
     if (!bounds) return;
+    translation_tracker_.record_width(std::chrono::microseconds(bounds->latest - bounds->earliest));
     const bool has_direct_bounds = compute_direct_bounds(now, Duration::zero()).has_value();
     environment_.clock.publish_translation(translation_tracker_.update_translation(has_direct_bounds));
     environment_.clock.publish_bounds(*bounds);
@@ -301,6 +319,7 @@ class Synchronizer final : public ClockSynchronizer {
   bool is_small_cluster_ = false;
   MonotonicTime direct_poll_end_time_;
   MonotonicTime next_fallback_poll_time_;
+  MonotonicTime next_width_poll_time_;
   ClockFile file_{environment_};
   bool is_writing_limit_ = false;
   TimeServer time_server_;

@@ -31,6 +31,8 @@ struct ClockEnvironment {
   std::function<void(std::string, Task)> persist_ceiling;
   std::function<ClockMicros()> read_wall_time = read_wall_clock;
   std::function<BootTime()> read_boot_time = [] { return BootTime{}; };
+  // Whether a node may run a release without a version lead.
+  std::function<bool()> may_have_older_nodes = [] { return false; };
 };
 
 struct ClockStatus {

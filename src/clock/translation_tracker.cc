@@ -16,6 +16,7 @@ using std::chrono::microseconds;
 constexpr Duration kMaxLocalRoundTrip = 10ms;
 constexpr Duration kMaxContinentalRoundTrip = 200ms;
 constexpr Duration kLeadStep = 50ms;
+constexpr Duration kMixedLeadStep = 10ms;
 // The servers' clocks differ by this much from each other and from their wall clocks. It is left out of the wall
 // offset, which is therefore exactly zero in a synchronized cluster.
 constexpr Duration kWallOffsetTolerance = kMaxSynchronizationError / 2;
@@ -41,8 +42,7 @@ void TranslationTracker::add_direct_reply(NodeId server_id, const ClockReply& re
 
 void TranslationTracker::add_relayed_reply(const ClockReply& reply) {
   if (reply.lease_micros() == 0) return;
-  const Duration width = microseconds(reply.step_micros());
-  min_relayed_width_ = std::min(width, min_relayed_width_.value_or(width));
+  record_width(microseconds(reply.step_micros()));
   if (reply.lead_micros() != 0) {
     relayed_ = {microseconds(reply.wall_offset_micros()), microseconds(reply.lead_micros())};
   }
@@ -67,7 +67,7 @@ TimestampTranslation TranslationTracker::compute_medians() const {
       wall_offsets.push_back(*server.wall_offset);
     if (server.proposed_lead) leads.push_back(*server.proposed_lead);
   }
-  if (has_server_without_lead() && !leads.empty()) leads = {std::ranges::min(leads)};
+  if (may_have_older_nodes_ && !leads.empty()) leads = {std::ranges::min(leads)};
   const Duration wall_offset = select_median(std::move(wall_offsets), 0ns);
   return {wall_offset - std::clamp(wall_offset, -kWallOffsetTolerance, kWallOffsetTolerance),
           select_median(std::move(leads), propose_lead())};
@@ -79,21 +79,20 @@ void TranslationTracker::complete_reply(ClockReply& reply) const {
   reply.set_wall_offset_micros(translation_.wall_offset / 1us);
 }
 
-bool TranslationTracker::has_server_without_lead() const {
-  return std::ranges::any_of(servers_,
-                             [](const auto& entry) { return entry.second.wall_offset && !entry.second.proposed_lead; });
+bool TranslationTracker::needs_width(NodeId server_id) const {
+  const auto server = servers_.find(server_id);
+  return may_have_older_nodes_ && !relayed_ && (server == servers_.end() || !server->second.proposed_lead);
 }
 
 Duration TranslationTracker::propose_lead() const {
-  std::vector<Duration> round_trips;
-  round_trips.reserve(servers_.size());
-  for (const auto& [server_id, server] : servers_) round_trips.push_back(server.min_round_trip);
-  std::ranges::sort(round_trips);
-  Duration round_trip = round_trips.empty() ? min_relayed_width_.value_or(0ns) : round_trips.back();
-  // An older release adds only half its round trip to a majority of the servers, and any further lead adds to δ.
-  if (has_server_without_lead()) round_trip = round_trips[round_trips.size() / 2];
+  Duration round_trip = servers_.empty() ? min_width_.value_or(0ns) : 0ns;
+  for (const auto& [server_id, server] : servers_) round_trip = std::max(round_trip, server.min_round_trip);
   if (round_trip <= kMaxLocalRoundTrip) return kMaxTimelyAge;
-  return kMaxTimelyAge + (round_trip <= kMaxContinentalRoundTrip ? kLeadStep : 2 * kLeadStep);
+  const Duration margin = round_trip <= kMaxContinentalRoundTrip ? kLeadStep : 2 * kLeadStep;
+  if (!may_have_older_nodes_ || !min_width_) return kMaxTimelyAge + margin;
+  if (*min_width_ <= kMaxLocalRoundTrip) return kMaxTimelyAge;
+  // The versions of an older release lead by only half the width of its bounds, and any further lead adds to δ.
+  return kMaxTimelyAge + std::min(margin, (*min_width_ / 2 / kMixedLeadStep + 1) * kMixedLeadStep);
 }
 
 }  // namespace tidemark::clock

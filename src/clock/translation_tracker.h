@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 
@@ -14,6 +15,12 @@ class TranslationTracker {
  public:
   void add_direct_reply(NodeId server_id, const ClockReply& reply, MonotonicTime now);
   void add_relayed_reply(const ClockReply& reply);
+  // `width` is that of any node's bounds on the cluster time.
+  void record_width(Duration width) { min_width_ = std::min(width, min_width_.value_or(width)); }
+  // While a node may run a release before 0.5, the lead follows the narrowest bounds, and the lowest proposal counts.
+  void set_may_have_older_nodes(bool value) { may_have_older_nodes_ = value; }
+  // Whether the lead depends on the width of that server's bounds, and neither it nor a relay accounts for that.
+  [[nodiscard]] bool needs_width(NodeId server_id) const;
   void remove_server(NodeId server_id) { servers_.erase(server_id); }
 
   // Unless a majority of the servers has answered recently, the result is a relay's or the previous one.
@@ -31,15 +38,14 @@ class TranslationTracker {
   };
 
   [[nodiscard]] TimestampTranslation compute_medians() const;
-  // Whether a server's last reply came from a release before 0.5. The lowest proposal then replaces the median.
-  [[nodiscard]] bool has_server_without_lead() const;
   [[nodiscard]] Duration propose_lead() const;
 
   std::map<NodeId, Server> servers_;
   MonotonicTime last_reply_time_;
   TimestampTranslation translation_;
   std::optional<TimestampTranslation> relayed_;  // Absent while this node polls the servers.
-  std::optional<Duration> min_relayed_width_;
+  std::optional<Duration> min_width_;
+  bool may_have_older_nodes_ = false;
 };
 
 }  // namespace tidemark::clock

@@ -6,7 +6,7 @@ import pytest
 
 from support.cluster import BINARY, LocalCluster
 from support.item_table import make_delete, make_insert, make_select, open_calibrated_client, run_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.release_clusters import start_release_cluster, switch_release
 from support.releases import NEW_RELEASE, get_old_binary
 from support.stamped_client import ACKNOWLEDGED, get_outcome
@@ -22,7 +22,7 @@ LEAD_ADJUSTMENT_SECONDS = 10
         ((0, 2), 0),
         ((0, 2), 2),
         ((0, 2, 1), 0),
-        pytest.param((2,), 2, marks=mark_open_bug("K176", is_deterministic=False)),
+        ((2,), 2),
     ],
 )
 def test_insert_does_not_undo_later_delete(

@@ -44,9 +44,27 @@ TEST(TranslationTrackerTest, UsesLowestLeadWhileAServerRunsAnOlderRelease) {
   add_reply(1, 0ms, 50ms);
   add_reply(3, 250ms, 150ms);
   for (const bool is_upgraded : {false, true, false}) {
+    tracker.set_may_have_older_nodes(!is_upgraded);
+    tracker.record_width(1ms);
     add_reply(2, 1ms, is_upgraded ? 150ms : 0ms);
     add_reply(1, 0ms, get_proposal());
     EXPECT_EQ(tracker.update_translation(true).lead, is_upgraded ? 150ms : 50ms);
+  }
+}
+
+// K176. All servers propose a lead, so the older node is no time server.
+TEST(TranslationTrackerTest, LeadExceedsThatOfAnOlderReleaseByAtMost60MillisecondsUntilFinalization) {
+  const MonotonicTime now(1h);
+  for (Duration width = 1ms; width < 300ms; width += 1ms) {
+    TranslationTracker tracker;
+    tracker.set_may_have_older_nodes(true);
+    tracker.record_width(width);
+    ClockReply reply = make_reply(now - 300ms, 0s);
+    reply.set_lead_micros(150'000);
+    for (const uint32_t node_id : {2, 3}) tracker.add_direct_reply(NodeId{node_id}, reply, now);
+    tracker.complete_reply(reply);
+    tracker.add_direct_reply(NodeId{1}, reply, now);
+    ASSERT_LE(tracker.update_translation(true).lead - width / 2, 60ms);
   }
 }
 
