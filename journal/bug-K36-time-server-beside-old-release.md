@@ -1,9 +1,9 @@
 # K36: Failed time servers are not replaced beside a coordinator of release 0.3
 
-- **State:** open, not reached
+- **State:** partly fixed
 - **Found by:** a model tester of upgrades
 - **Test:** `tests/regression/test_time_server_beside_old_release.py`
-- **Known issue:** A failed time server is not replaced while the live node with the lowest id runs 0.3; upgrade that node first and roll it back last. Elsewhere, a replacement has taken up to 15 s instead of 10 s.
+- **Known issue:** Replacing a failed time server has taken up to 15 s instead of 10 s.
 
 ## Symptom
 
@@ -11,9 +11,14 @@ With only node 1 of 12 on release 0.3, a killed time server was still one after 
 
 ## Cause
 
-The rebalancer of release 0.3 prefers current servers to live ones, and cancels every preparation but its own. The newer
-nodes now back off between their attempts, but none completes.
+The rebalancer of release 0.3 prefers current servers to live ones, and cancels every preparation but its own.
+
+## Fix
+
+Release 0.3 never cancels a joint epoch. Before format 3, a cancelled preparation is therefore proposed again as a joint epoch
+(`clock/server_replacer.cc`). A preparation only keeps writes from depending on servers that have not started, so it is skipped only
+if live current servers are a majority of the next set.
 
 ## Evidence
 
-The test fails as expected. The replacements of 11 to 15 s were not measured again, and no test shows them.
+The test was an expected failure, and passes. The replacements of 11 to 15 s were not measured again, and no test shows them.

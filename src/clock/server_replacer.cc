@@ -8,6 +8,18 @@
 #include "cluster/time_server_set.h"
 
 namespace tidemark::clock {
+namespace {
+
+// A rebalance coordinator of release 0.3 cancels every preparation but its own, and no joint epoch. The preparation
+// only keeps writes from depending on servers that have not started, so it is unnecessary if the others are a majority.
+bool can_skip_preparation(const cluster::TimeServerSet& prepared, const cluster::LivenessView& is_live) {
+  const auto serving_count = absl::c_count_if(prepared.next_node_ids(), [&](uint32_t node_id) {
+    return absl::c_linear_search(prepared.node_ids(), node_id) && is_live(NodeId{node_id});
+  });
+  return 2 * serving_count > prepared.next_node_ids_size();
+}
+
+}  // namespace
 
 void ServerReplacer::start_rounds() {
   const cluster::TimeServerSet& servers = environment_.membership.get_record().time_servers();
@@ -45,10 +57,13 @@ void ServerReplacer::propose_due_step() {
 
   is_proposing_ = true;
   proposed_epoch_ = next->epoch();
-  const auto editor = [is_live, status, epoch = known_record.time_servers().epoch()](cluster::ClusterRecord& record) {
+  const bool was_cancelled = known_record.active_format() < format::kFormat3 && step_delay_.is_repetition();
+  const auto editor = [is_live, status, was_cancelled,
+                       epoch = known_record.time_servers().epoch()](cluster::ClusterRecord& record) {
     // The view of a node that has missed an epoch is outdated.
     if (record.time_servers().epoch() != epoch) return absl::OkStatus();
     if (auto servers = cluster::plan_time_servers(record, is_live, status.completed_epoch)) {
+      if (was_cancelled && can_skip_preparation(*servers, is_live)) servers->set_is_joint(true);
       *record.mutable_time_servers() = *std::move(servers);
     }
     return absl::OkStatus();

@@ -16,6 +16,9 @@ class StepDelay {
   MonotonicTime track_step(const cluster::TimeServerSet& servers, const std::optional<cluster::TimeServerSet>& due_step,
                            MonotonicTime now);
 
+  // Whether the preparation that is due was due before, and has not been completed since.
+  [[nodiscard]] bool is_repetition() const { return repetition_count_ > 0; }
+
  private:
   std::optional<uint64_t> due_epoch_;
   MonotonicTime due_time_;

@@ -1,7 +1,7 @@
 """P14.2, P4.3: a failed time server is replaced while the rebalance coordinator runs release 0.3."""
 
 from support.cluster import BINARY, LocalCluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.recovery_accidents import poll_result
 from support.release_clusters import wait_until_all_replicas_vote
 from support.releases import start_old_cluster
@@ -10,7 +10,6 @@ from support.time_servers import list_time_servers
 NODE_COUNT = 12
 
 
-@mark_open_bug("K36", is_deterministic=False)
 def test_failed_time_server_is_replaced(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_old_cluster(cluster, node_count=NODE_COUNT, wan="reference", loop_count=1, memory_mib=256)
