@@ -13,7 +13,9 @@ constexpr int64_t kMaxTimestampMicros = 4'000'000'000'000'000;
 constexpr int kDriftDivisor = 4000;
 // Limits the delay that an idle connection of a wrong clock can take for drift.
 constexpr Duration kMaxDriftPerRequest = 2ms;
-// A clock within this distance of a reference follows that reference rather than one that is over kMaxWriteAge away.
+// Just below the ages at which schema statements and conditional writes are refused.
+constexpr Duration kMaxUsableAge = 1400ms;
+// A clock within this distance of a reference follows that reference rather than one that is over kMaxUsableAge away.
 constexpr Duration kMaxReferenceDistance = 1s;
 // A driver's resend may precede earlier requests of its connection, or the connection itself, by this much.
 constexpr Duration kMaxResendAge = kMinClockLag / 2;
@@ -57,7 +59,7 @@ RequestStart ClientClock::estimate_start(int64_t timestamp_micros, MonotonicTime
     offset_ += std::min((arrival_time - previous_.arrival_time) / kDriftDivisor, kMaxDriftPerRequest);
     const Duration max_age =
         is_near_reference(sample.offset, reference.wall_offset) && is_near_reference(offset_, reference.wall_offset)
-            ? kMaxWriteAge
+            ? kMaxUsableAge
             : kMinClockLag;
     if (offset_ > sample.max_offset) select_offset(sample, reference.wall_offset, max_age);
   } else {
@@ -113,7 +115,7 @@ void ClientClock::recalibrate_after_step(const Sample& sample, Duration wall_off
   const bool is_corrected = source_ != Source::kWallClock && sample.is_timely(wall_offset) &&
                             (source_ == Source::kClusterTime || age > kMaxSynchronizationError);
   const bool has_wrong_reference =
-      !has_timely_request_ && age > kMaxWriteAge && is_near_reference(sample.offset, wall_offset);
+      !has_timely_request_ && age > kMaxUsableAge && is_near_reference(sample.offset, wall_offset);
   if (!is_corrected && !has_wrong_reference && age <= kMinClockLag) return series_.reset();
   // A connection delivers requests in order, so no delay on it makes a timestamp precede max_start_time_.
   const bool may_be_network_delay =
@@ -132,7 +134,7 @@ void ClientClock::recalibrate_after_step(const Sample& sample, Duration wall_off
   if (is_distant(series_->anchor)) series_->anchor = sample;
   if (sample.offset < series_->youngest.offset) series_->youngest = sample;
   if (!is_confirmed) return;
-  select_offset(series_->youngest, wall_offset, kMaxWriteAge);
+  select_offset(series_->youngest, wall_offset, has_wrong_reference ? kMaxUsableAge : kMaxWriteAge);
   series_.reset();
 }
 

@@ -4,7 +4,7 @@ import time
 
 from support.cluster import LocalCluster
 from support.item_table import make_insert, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import StampedClient, get_outcome, get_wall_micros
 from support.wall_clock import WallClock
 
@@ -23,7 +23,6 @@ def is_any_attempt_successful(client: StampedClient, text: str) -> bool:
     return False
 
 
-@mark_open_bug("K231")
 def test_client_near_stepped_wall_clocks_executes_all_statements(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster)
     wall_clocks = [WallClock(node) for node in new_cluster.nodes]

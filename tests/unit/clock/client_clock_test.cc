@@ -212,6 +212,15 @@ TEST_F(ClientClockTest, MeasuresClockSlightlyAheadOfSteppedServers) {
   for (int count = 0; count < 100; ++count) ASSERT_LE(std::chrono::abs(measure_start_error(0s, 1s)), 1ms);
 }
 
+// K231.
+TEST_F(ClientClockTest, KeepsMeasuringClockThatGainsAfterShortStepOfTheServers) {
+  server_wall_error_ = -3s;
+  client_error_ = -3s + 30ms;
+  EXPECT_EQ(measure_start_error(0s), client_error_);
+  for (int count = 0; count < 100; ++count, client_error_ += 2ms)
+    ASSERT_LE(std::chrono::abs(measure_start_error(0s, 1s)), 2ms);
+}
+
 TEST_F(ClientClockTest, UsesWallOffsetForClockSlightlyBehindSteppedServers) {
   server_wall_error_ = -10s;
   client_error_ = -10s - 80ms;
