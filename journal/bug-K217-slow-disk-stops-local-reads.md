@@ -1,9 +1,8 @@
 # K217: A cut-off node with slow syncs refuses all local reads
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of recovery
 - **Test:** `tests/regression/test_slow_disk_without_clock.py::test_cut_off_node_with_slow_syncs_answers_local_reads`
-- **Known issue:** A node that has no clock majority, and whose disk takes over 2 s for a sync, answers `LOCAL_ONE` reads with `Unavailable`, even for rows without a TTL.
 
 ## Symptom
 
@@ -16,7 +15,20 @@ Since the fix of K18, `extend_reading_limit` (`src/clock/clock_synchronizer.cc`)
 durable. It leads by 2 s, so it has passed when a slower sync ends. Every read needs a clock reading, also if no cell
 has a TTL.
 
+## Fix
+
+While the reading is past its durable limit, a `LOCAL_ONE` read runs twice: at the limit and at the reading. Equal rows show that nothing
+expired in between, so the answer holds even if the next boot repeats that time (`cql/query/select_execution.cc`). Otherwise the read waits
+for the clock, as K18 requires. Replicas also record at each tick that the clock has passed their latest versions; without that, the last
+written partition of each shard stayed unreadable.
+
+A limit that leads by twice the sync time was rejected: a cold start would move the cluster time ahead by as much.
+
+## Cost
+
+Two reads instead of one in that state. A result with a cell that expired after the last completed sync is still refused, and so is one that
+a concurrent write changes between the two reads.
+
 ## Evidence
 
-The promise was broken in 3 of 3 runs.
-It held in the control: no sync delay.
+The promise was broken in 3 of 3 runs before the fix. Both tests pass with it, with syncs of 3 s and of 30 s.

@@ -78,8 +78,16 @@ ClockReference VersionClock::read_reference() const {
   const ClockBounds bounds = get_bounds();
   const MonotonicTime now = get_hardware_time();
   if (bounds.latest == 0) return {now};
-  return {now, std::chrono::microseconds(bounds.get_earliest(now)), std::chrono::microseconds(bounds.get_latest(now)),
-          wall_offset_.load(std::memory_order_relaxed)};
+  ClockReference reference{now, std::chrono::microseconds(bounds.get_earliest(now)),
+                           std::chrono::microseconds(bounds.get_latest(now)),
+                           wall_offset_.load(std::memory_order_relaxed)};
+  if (now < bounds.expiry_time) return reference;
+  const ClockMicros limit = get_limit();
+  if (const ClockMicros reading = get_raw_reading(); reading > limit && limit >= reading_floor_.load()) {
+    reference.withheld_reading_micros = reading;
+    reference.reading_limit_micros = limit;
+  }
+  return reference;
 }
 
 void VersionClock::publish_translation(const TimestampTranslation& translation) {

@@ -59,7 +59,7 @@ class SelectExecution final : public Execution {
 
   void run_attempt() override {
     const bool is_virtual = get_select().schema->is_virtual;
-    const std::optional<ClockMicros> now_micros = context_.database.read_clock();
+    const std::optional<ClockMicros> now_micros = read_evaluation_time();
     if (!now_micros && !is_virtual) return wait_for_clock();
     if (consistency_ == Consistency::kAny && !is_virtual) {
       return fail_execution(make_invalid_error("ANY ConsistencyLevel is only supported for writes"));
@@ -73,6 +73,38 @@ class SelectExecution final : public Execution {
     evaluator_.emplace(context_, statements_[0].values, now_micros.value_or(0) + lead_micros_, !uses_worker_);
     run_computation(
         uses_worker_, [this] { evaluator_->record_error(select_sources()); }, [this] { start_reading(); });
+  }
+
+  // The next boot may repeat the time after the durable limit, so a withheld reading serves only a local read whose
+  // result is the same at that limit.
+  std::optional<ClockMicros> read_evaluation_time() {
+    reading_limit_micros_ = 0;
+    const std::optional<ClockMicros> now_micros = context_.database.read_clock();
+    if (now_micros || needs_durable_reading_ || get_read_level() != replication::ReadLevel::kLocal) return now_micros;
+    const clock::ClockReference reference = context_.database.read_clock_reference();
+    if (reference.withheld_reading_micros == 0) return std::nullopt;
+    reading_limit_micros_ = reference.reading_limit_micros;
+    return reference.withheld_reading_micros;
+  }
+
+  // Reads at reading_limit_micros_ and then at the withheld reading, and sets needs_durable_reading_ if the rows
+  // differ.
+  void read_at_both_times(ShardId shard_id, ReadResult& destination) {
+    const ClockMicros now_micros = std::exchange(request_.now_micros, reading_limit_micros_);
+    std::string earlier_request = encode_request();
+    request_.now_micros = now_micros;
+    context_.database.read_rows(
+        shard_id, replication::ReadLevel::kLocal, std::move(earlier_request),
+        [self = share_as<SelectExecution>(), shard_id, request = encode_request(), &destination](ReadResult earlier) {
+          if (earlier.outcome != Outcome::kSuccess) return self->store_result(std::move(earlier), destination);
+          self->context_.database.read_rows(
+              shard_id, replication::ReadLevel::kLocal, request,
+              [self, earlier_hash = std::hash<std::string>()(earlier.rows), &destination](ReadResult result) {
+                self->needs_durable_reading_ |=
+                    result.outcome == Outcome::kSuccess && std::hash<std::string>()(result.rows) != earlier_hash;
+                self->store_result(std::move(result), destination);
+              });
+        });
   }
 
   [[nodiscard]] ClockMicros get_clock_lead_micros(ClockMicros now_micros) const {
@@ -217,6 +249,7 @@ class SelectExecution final : public Execution {
           });
     }
     if (!get_select().schema->is_virtual) {
+      if (reading_limit_micros_ != 0) return read_at_both_times(sources_.get_shard(index), destination);
       // A result raises the node's read floor of its shard, so further reads of the source need no other region.
       const replication::ReadLevel level =
           index < read_source_count_ ? replication::ReadLevel::kLocal : get_read_level();
@@ -259,6 +292,7 @@ class SelectExecution final : public Execution {
   void finish_read() {
     if (!reads_.finish_operation()) return;
     if (lacks_memory_) return wait_for_memory();
+    if (needs_durable_reading_ && reading_limit_micros_ != 0) return wait_for_clock();
     evaluator_->get_status().ok() ? consume_results() : handle_row_error();
   }
 
@@ -545,7 +579,9 @@ class SelectExecution final : public Execution {
   bool is_page_complete_ = false;
   bool is_source_done_ = false;  // The result of add_rows on a worker.
   MonotonicTime start_time_;
-  size_t read_source_count_ = 0;  // The sources below this index have returned a result.
+  size_t read_source_count_ = 0;          // The sources below this index have returned a result.
+  ClockMicros reading_limit_micros_ = 0;  // Nonzero if the evaluation time is a withheld reading.
+  bool needs_durable_reading_ = false;
   ClockMicros lead_micros_ = 0;   // Of the evaluation time over the clock reading at the start.
   ClockMicros fence_micros_ = 0;  // See serial::SerialRequest.
 
