@@ -1,4 +1,6 @@
 // P10 and the visibility of future versions, in scripted scenarios.
+#include <gtest/gtest-spi.h>
+
 #include "replication/lease/lease_timeouts.h"
 #include "simulation/scripted_cluster.h"
 
@@ -9,10 +11,10 @@ using namespace std::chrono_literals;
 using replication::Outcome;
 using replication::ReadLevel;
 
-class RegionalReadTest : public ScriptedCluster {
+class RegionalReadTest : public ScriptedCluster, public testing::WithParamInterface<format::FormatVersion> {
  protected:
   void SetUp() override {
-    for (const auto& node : cluster_.nodes) node->format_gate.advance_format(format::kFormat3);
+    for (const auto& node : cluster_.nodes) node->format_gate.advance_format(GetParam());
     ScriptedCluster::SetUp();
     // The first regional read of a boot probes, and starts the renewals.
     for (const uint32_t node_id : {1, 2, 3, 4})
@@ -29,17 +31,26 @@ class RegionalReadTest : public ScriptedCluster {
     simulator_.run_for(4s);
     return read;
   }
+
+  // Before format 3, this is an expected failure of K173.
+  static void check_regional_latency(Duration latency, Duration max_latency) {
+    if (GetParam() < format::kFormat3) {
+      EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, max_latency), "max_latency");
+    } else {
+      EXPECT_LT(latency, max_latency);
+    }
+  }
 };
 
-TEST_F(RegionalReadTest, SeesWriteOfNeighborWithoutLeavingRegion) {
+TEST_P(RegionalReadTest, SeesWriteOfNeighborWithoutLeavingRegion) {
   for (int index = 0; index < 20; ++index) {
     const Answer answer = read_after_write(4, 1, std::to_string(index));
     EXPECT_EQ(answer.value, std::to_string(index));
-    EXPECT_LT(answer.latency, 1ms);
+    check_regional_latency(answer.latency, 1ms);
   }
 }
 
-TEST_F(RegionalReadTest, DoesNotWaitForUnacknowledgedWritesOfHotKey) {
+TEST_P(RegionalReadTest, DoesNotWaitForUnacknowledgedWritesOfHotKey) {
   Duration worst_latency{};
   for (int index = 0; index < 1500; ++index) {
     start_write(1 + index % 6, "key", "value", [](const Answer&) {});
@@ -50,17 +61,17 @@ TEST_F(RegionalReadTest, DoesNotWaitForUnacknowledgedWritesOfHotKey) {
     simulator_.run_for(2ms);
   }
   simulator_.run_for(2s);
-  EXPECT_LT(worst_latency, 4ms);  // The jitter of the clock's uncertainty.
+  check_regional_latency(worst_latency, 4ms);  // The jitter of the clock's uncertainty.
 }
 
-TEST_F(RegionalReadTest, CutOffHomeReplicaRefusesBeforeBypassingWriteIsAcknowledged) {
+TEST_P(RegionalReadTest, CutOffHomeReplicaRefusesBeforeBypassingWriteIsAcknowledged) {
   set_isolated(1, true);
   cut_link(1, 4);
   EXPECT_NE(read_after_write(4, 1, "new").outcome, Outcome::kSuccess);
   EXPECT_EQ(read_value(1, "key", ReadLevel::kLocal).outcome, Outcome::kSuccess);
 }
 
-TEST_F(RegionalReadTest, UnreachableHomeReplicaCannotKeepDelayingWrites) {
+TEST_P(RegionalReadTest, UnreachableHomeReplicaCannotKeepDelayingWrites) {
   cut_link(1, 4);
   std::vector<Duration> latencies;
   for (int index = 0; index < 400; ++index) {
@@ -72,6 +83,8 @@ TEST_F(RegionalReadTest, UnreachableHomeReplicaCannotKeepDelayingWrites) {
   EXPECT_EQ(read_after_write(4, 1, "new").value, "new");
   EXPECT_LT(std::ranges::max(latencies), 80ms * 1.1);
 }
+
+INSTANTIATE_TEST_SUITE_P(Formats, RegionalReadTest, testing::Values(format::kOldestFormat, format::kFormat3));
 
 }  // namespace
 }  // namespace tidemark::simulation
