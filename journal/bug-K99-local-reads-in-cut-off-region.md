@@ -3,7 +3,7 @@
 - **State:** partly fixed
 - **Found by:** model testers of replication and of client histories
 - **Test:** `tests/regression/test_cut_off_region_reads.py`
-- **Known issue:** Until an upgrade from 0.3 is finalized, `LOCAL_ONE` reads in a cut-off region fail for shards that their node neither holds nor has read since its start. Token-aware drivers avoid this.
+- **Known issue:** Until an upgrade from 0.3 is finalized, `LOCAL_ONE` reads in a cut-off region fail for shards that their node has not read since its start, if a neighbor of release 0.3 or 0.4 holds them. Token-aware drivers avoid this.
 
 ## Symptom
 
@@ -20,13 +20,18 @@ one.
 A replica keeps its latest complete probe, and probes its peers if it has not done so for 2 s. Restoring the floors of all
 shards at each start was rejected: it would connect every node to every other node of its region.
 
-Before format 3, a node cannot leave the probe to the replica, so that part is open. A node that starts during the partition,
-or up to about 3 s before it, still refuses these reads, since nothing proves that they would not go back (P5.1).
+Before format 3, the node first probes by itself, because release 0.3 would serve the read without the proof. If that gets no quorum, it
+leaves the probe to the replica, in a request that no older release serves. A replica of 0.3 keeps no proof, and one of 0.4 keeps none
+while idle, so reads of their shards still fail (`test_local_reads_continue_beside_old_replica`).
+
+A node that starts during the partition, or up to about 3 s before it, also refuses these reads, since nothing proves that they would
+not go back (P5.1).
 
 ## Cost
 
-Two small requests and replies per idle replica every 2 s, on existing connections.
+Two small requests and replies per idle replica every 2 s, on existing connections. Before format 3, the first read of a shard in a
+cut-off region waits for one retry interval.
 
 ## Evidence
 
-Both cases of the newest format failed without the fix and pass with it. Both reproductions held in 3 of 3 runs.
+The cases of the newest format and of format 2 failed without the fix and pass with it. Both reproductions held in 3 of 3 runs.

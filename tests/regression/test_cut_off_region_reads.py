@@ -8,7 +8,7 @@ from cassandra import ConsistencyLevel
 from support.cluster import LocalCluster
 from support.item_table import make_select, run_statement, start_item_cluster, try_statement
 from support.promises import check_promise, mark_open_bug
-from support.release_clusters import COUNT_ITEMS
+from support.release_clusters import COUNT_ITEMS, start_release_cluster, switch_release
 from support.releases import NEW_FORMAT, OLD_FORMAT
 from support.shard_requests import SHARD_KEYS, list_unreadable_keys, wait_until_healthy, write_all_shards
 
@@ -18,11 +18,22 @@ LEASE_DEMAND_SECONDS = 31
 
 @pytest.mark.parametrize(
     ("active_format", "idle_seconds"),
-    [(NEW_FORMAT, 0), (NEW_FORMAT, LEASE_DEMAND_SECONDS), pytest.param(OLD_FORMAT, 0, marks=mark_open_bug("K99"))],
+    [(NEW_FORMAT, 0), (NEW_FORMAT, LEASE_DEMAND_SECONDS), (OLD_FORMAT, 0)],
 )
 def test_local_reads_continue(new_cluster: LocalCluster, active_format: int, idle_seconds: int) -> None:
     cluster = new_cluster
     start_item_cluster(cluster, node_count=6, wan="reference", config={"cluster.initial_format": active_format})
+    check_local_reads(cluster, idle_seconds)
+
+
+@mark_open_bug("K99")
+def test_local_reads_continue_beside_old_replica(new_cluster: LocalCluster) -> None:
+    start_release_cluster(new_cluster, "0.3", node_count=6, wan="reference")
+    switch_release(new_cluster, 0)
+    check_local_reads(new_cluster, idle_seconds=0)
+
+
+def check_local_reads(cluster: LocalCluster, idle_seconds: int) -> None:
     write_all_shards(cluster, 1, "value")
     time.sleep(idle_seconds)
     cluster.restart_nodes(0)

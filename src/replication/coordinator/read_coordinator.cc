@@ -19,6 +19,11 @@ std::optional<PartitionHash> find_single_partition(std::string_view request) {
   return partition == kAnyPartition ? std::nullopt : partition;
 }
 
+void set_floor_age(ReadRequestMessage& message, Duration age) {
+  message.committed = Vector{};
+  message.floor_age_millis = std::min<Duration>(age, std::chrono::days(30)) / std::chrono::milliseconds(1);
+}
+
 }  // namespace
 
 ReadCoordinator::ReadCoordinator(HostContext& context, CoordinatedShards& shards)
@@ -46,6 +51,7 @@ void ReadCoordinator::start_read(ShardId shard_id, ReadLevel level, std::string 
     const bool is_floor_lost = shard.probe_demand > shard.satisfied_probe_demand;
     if ((is_floor_lost && !context_.format_gate.is_active(format::kFormat3)) ||
         (!shard.receipt_floor.is_empty() && shard.receipt_floor.list_vectors().empty())) {
+      read.delegates_after_timeout = shard.receipt_floor.is_empty();
       return start_probing(id, read);
     }
     read.receipt_floor = shard.receipt_floor;
@@ -132,12 +138,19 @@ bool ReadCoordinator::send_request(RequestId id, const Read& read, RegionIndex r
     message.committed = shard.committed;
     kHedgedReads.add_count();
   } else if (read.delegates_probe && !read.probes) {
-    const Duration age =
-        std::min<Duration>(context_.scheduler.get_time() - shard.probe_demand_time, std::chrono::days(30));
-    message.committed = Vector{};
-    message.floor_age_millis = age / std::chrono::milliseconds(1);
+    set_floor_age(message, context_.scheduler.get_time() - shard.probe_demand_time);
   }
   return context_.send_message(replica_id, read.shard_id, MessageType::kReadRequest, message);
+}
+
+// Release 0.3 ignores floor_age_millis, but no release before 0.5 serves a request that has exactly one probed vector.
+void ReadCoordinator::delegate_probe_before_format_3(RequestId id, Read& read) {
+  CoordinatedShard& shard = shards_[to_underlying(read.shard_id)];
+  ReadRequestMessage message{.request_id = id, .floor = read.floor, .request = read.request, .mode = ReadMode::kPlain};
+  message.probed.assign(1, Vector{});
+  set_floor_age(message, context_.scheduler.get_time() - shard.probe_demand_time);
+  read.delegates_probe = context_.send_message(shard.select_route(context_, context_.region), read.shard_id,
+                                               MessageType::kReadRequest, message);
 }
 
 void ReadCoordinator::wait_for_replies(RequestId id, Read& read, MonotonicTime now) {
@@ -177,6 +190,7 @@ void ReadCoordinator::handle_timer(RequestId id, Read& read) {
   if (!read.probes && !read.receipt_floor.is_empty()) return start_probing(id, read);
   if (read.is_waiting()) ++read.timeout_count;
   if (read.is_probing()) {
+    if (read.delegates_after_timeout && !read.delegates_probe) delegate_probe_before_format_3(id, read);
     read.is_tried = {};
     return try_replicas(id, read, kReplicaCount);
   }

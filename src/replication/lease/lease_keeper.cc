@@ -35,7 +35,6 @@ void LeaseKeeper::handle_tick() {
   }
   // The renewals of an idle loop share their packets with the statuses.
   if (!renewal_timer_.is_running()) renew_leases();
-  if (!context_.format_gate.is_active(format::kFormat3)) return;
   for (ReplicaState* replica : context_.replicas) {
     if (replica == nullptr || !replica->lifecycle.is_active()) continue;
     replica->read_lease.retain_complete_renewal(replica->streams.get_applied());
