@@ -1,9 +1,8 @@
 # K240: An import ends without comparing a table that was created during the copy
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of clients and connectors
 - **Test:** `tests/regression/test_table_created_during_import.py`
-- **Known issue:** `import copy` reports "0 differ" and ends the import without comparing a table that was created while it ran. Run `tidemark import compare` before moving the reads.
 
 ## Symptom
 
@@ -15,6 +14,11 @@ docs/migrating-from-cassandra.md says that a table created after `begin` is comp
 `open_source` (`src/cli/import/keyspace_import.cc`) lists the tables once. The final check that
 [K170](bug-K170-alter-type-during-import.md) added to `compare_tables` covers only those tables' columns.
 
+## Fix
+
+After the comparison, `copy` and `compare` list the source's tables again and compare the new ones, until none is left. A
+table that only the source has fails the command.
+
 ## Evidence
 
-The test failed in 2 of 2 runs. With the table created between `begin` and `copy`, it passed in 2 of 2.
+The test failed in 2 of 2 runs. With the table created between `begin` and `copy`, it passed in 2 of 2. It passes with the fix.

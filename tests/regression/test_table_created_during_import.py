@@ -6,13 +6,12 @@ from pathlib import Path
 
 from support.cluster import BINARY, LocalCluster
 from support.imports import open_migration
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.waiting import wait_until
 
 ROW_COUNT = 200
 
 
-@mark_open_bug("K240")
 def test_copy_compares_table_created_meanwhile(cluster: LocalCluster, tmp_path: Path) -> None:
     with open_migration(cluster, tmp_path / "source", "orders (k int PRIMARY KEY, v int)") as migration:
         migration.source.execute(f"UPDATE shop.orders SET v = 1 WHERE k IN {tuple(range(ROW_COUNT))}")

@@ -60,28 +60,45 @@ absl::Status copy_table(const SourceTable& source, const ImportTarget& target, T
 }  // namespace
 
 absl::Status KeyspaceImport::open_target() {
-  const std::string& keyspace_name = options_.transfer.keyspace_name;
   TIDEMARK_ASSIGN_OR_RETURN(client_, ClusterClient::create_client(options_.transfer));
   TIDEMARK_ASSIGN_OR_RETURN(const server::ClusterStatus status, client_->get_admin_client().fetch_status());
   if (status.active_format() < format::kFormat3) {
     return absl::FailedPreconditionError("an import needs format 3: run 'tidemark upgrade finalize'");
   }
-  TIDEMARK_ASSIGN_OR_RETURN(schema_, read_schema(*client_, keyspace_name, RoleSelection::kNone));
-  return select_keyspace(schema_, keyspace_name);
+  return read_target_schema();
+}
+
+absl::Status KeyspaceImport::read_target_schema() {
+  const std::string& keyspace_name = options_.transfer.keyspace_name;
+  TIDEMARK_ASSIGN_OR_RETURN(backup::Schema schema, read_schema(*client_, keyspace_name, RoleSelection::kNone));
+  TIDEMARK_RETURN_IF_ERROR(select_keyspace(schema, keyspace_name));
+  if (!schema_.keyspaces().empty() && schema.keyspaces(0).keyspace_id() != schema_.keyspaces(0).keyspace_id())
+    return absl::FailedPreconditionError(fmt::format("keyspace {:?} was dropped meanwhile", keyspace_name));
+  schema_ = std::move(schema);
+  return absl::OkStatus();
 }
 
 absl::Status KeyspaceImport::open_source() {
-  TIDEMARK_ASSIGN_OR_RETURN(std::vector<SourcePage::Row> rows,
+  TIDEMARK_ASSIGN_OR_RETURN(const std::vector<SourcePage::Row> rows,
                             source_.read_rows("SELECT partitioner FROM system.local"));
   if (rows.empty() || !rows[0][0].value_or("").ends_with("Murmur3Partitioner")) {
     return absl::FailedPreconditionError("the source does not use Murmur3Partitioner");
   }
-  const catalog::KeyspaceDescriptor& keyspace = schema_.keyspaces(0);
-  TIDEMARK_ASSIGN_OR_RETURN(rows,
+  return open_new_tables();
+}
+
+absl::Status KeyspaceImport::open_new_tables() {
+  const std::string& keyspace_name = options_.transfer.keyspace_name;
+  TIDEMARK_ASSIGN_OR_RETURN(std::vector<SourcePage::Row> rows,
                             source_.read_rows("SELECT table_name FROM system_schema.tables WHERE keyspace_name = " +
-                                              cql::quote_string(keyspace.name())));
-  if (rows.empty())
-    return absl::NotFoundError(fmt::format("the source has no table in keyspace {:?}", keyspace.name()));
+                                              cql::quote_string(keyspace_name)));
+  if (rows.empty()) return absl::NotFoundError(fmt::format("the source has no table in keyspace {:?}", keyspace_name));
+  std::erase_if(rows, [this](const SourcePage::Row& row) {
+    return std::ranges::any_of(tables_, [&](const SourceTable& table) { return table.get_schema().name == row[0]; });
+  });
+  if (rows.empty()) return absl::OkStatus();
+  if (!tables_.empty()) TIDEMARK_RETURN_IF_ERROR(read_target_schema());
+  const catalog::KeyspaceDescriptor& keyspace = schema_.keyspaces(0);
   for (const SourcePage::Row& row : rows) {
     const auto table = std::find_if(schema_.tables().begin(), schema_.tables().end(),
                                     [&](const auto& candidate) { return candidate.name() == row[0]; });
@@ -141,6 +158,20 @@ absl::Status KeyspaceImport::copy_tables() {
 }
 
 absl::Status KeyspaceImport::compare_tables(ComparisonMode mode) {
+  const auto has_lists = [](const SourceTable& table) { return has_list_column(table.get_schema()); };
+  if (mode == ComparisonMode::kImportsAgain && std::ranges::any_of(tables_, has_lists))
+    std::this_thread::sleep_for(kDualWriteTimeout);
+  for (size_t compared_count = 0; compared_count < tables_.size();) {
+    TIDEMARK_RETURN_IF_ERROR(compare_table_rows(std::span(tables_).subspan(compared_count), mode));
+    compared_count = tables_.size();
+    // A column or field that the source has gained meanwhile was neither copied nor compared.
+    for (const SourceTable& table : tables_) TIDEMARK_RETURN_IF_ERROR(table.check_schema());
+    TIDEMARK_RETURN_IF_ERROR(open_new_tables());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status KeyspaceImport::compare_table_rows(std::span<const SourceTable> tables, ComparisonMode mode) {
   Mutex report_mutex;
   const auto report_row = [&](std::string description) {
     const MutexLock lock(report_mutex);
@@ -154,7 +185,7 @@ absl::Status KeyspaceImport::compare_tables(ComparisonMode mode) {
     if (mode == ComparisonMode::kImportsAgain) {
       TIDEMARK_ASSIGN_OR_RETURN(progress, target.read_progress());
     }
-    for (const SourceTable& table : tables_) {
+    for (const SourceTable& table : tables) {
       const bool is_imported = progress.contains(table.get_schema().store_name);
       TIDEMARK_ASSIGN_OR_RETURN(
           ImportRowKeys keys,
@@ -171,18 +202,13 @@ absl::Status KeyspaceImport::compare_tables(ComparisonMode mode) {
     }
     return absl::OkStatus();
   };
-  const auto has_lists = [](const SourceTable& table) { return has_list_column(table.get_schema()); };
-  if (mode == ComparisonMode::kImportsAgain && std::ranges::any_of(tables_, has_lists))
-    std::this_thread::sleep_for(kDualWriteTimeout);
   TIDEMARK_RETURN_IF_ERROR(run_on_shards("Comparing", compare_shard, &row_count));
   for (int count = 1; std::ranges::any_of(unconfirmed_keys, [](const auto& keys) { return !keys.empty(); }); ++count) {
     if (count == kMaxConfirmationCount) mode = ComparisonMode::kReadOnly;
     std::this_thread::sleep_for(kDualWriteTimeout);
     TIDEMARK_RETURN_IF_ERROR(run_on_shards("Comparing lists again", confirm_shard));
   }
-  // A column or field that the source has gained meanwhile was neither copied nor compared.
-  for (const SourceTable& table : tables_) TIDEMARK_RETURN_IF_ERROR(table.check_schema());
-  report_.set_compared_row_count(static_cast<double>(row_count));
+  report_.set_compared_row_count(report_.compared_row_count() + static_cast<double>(row_count));
   return absl::OkStatus();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "backup/backup.pb.h"
 #include "backup/import.pb.h"
 #include "cli/import/table_comparison.h"
@@ -27,12 +29,17 @@ class KeyspaceImport {
   absl::Status begin_import();
   // Returns FailedPrecondition, having copied nothing, unless the import is open in every shard or about to end.
   absl::Status copy_tables();
+  // Includes the tables that are created in the source meanwhile.
   absl::Status compare_tables(ComparisonMode mode);
   absl::Status end_import();
 
   [[nodiscard]] const backup::ImportReport& get_report() const { return report_; }
 
  private:
+  absl::Status read_target_schema();
+  // Appends the source's tables that tables_ lacks.
+  absl::Status open_new_tables();
+  absl::Status compare_table_rows(std::span<const SourceTable> tables, ComparisonMode mode);
   absl::Status run_on_shards(std::string_view activity, absl::FunctionRef<absl::Status(const ImportTarget&)> run_step,
                              const std::atomic<uint64_t>* row_count = nullptr);
 
