@@ -2,8 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** a review of the code
-- **Test:** `RowStoreFaultTest.CompactionThatFillsTheDiskRemovesItsOutput` in `tests/unit/storage/row_store_fault_test.cc`
-- **Known issue:** `node remove` does not check that the region's other nodes have room for the removed node's data. Check their free space first.
+- **Test:** `RowStoreFaultTest.CompactionThatFillsTheDiskRemovesItsOutput` in `tests/unit/storage/row_store_fault_test.cc`, `tests/regression/test_removal_space.py`
+- **Known issue:** The automatic replacement of a dead node does not check that the region's other nodes have room for its data, and can fill their disks. Keep a spare node or free space.
 
 ## Symptom
 
@@ -15,5 +15,6 @@ The file system layer repeated every write that failed for lack of space.
 
 ## Fix
 
-A compaction now fails instead, removes its output and is repeated later. The missing check before a removal was not reached,
-and has no test.
+A compaction now fails instead, removes its output and is repeated later. `node remove` and `node replace` estimate each target's
+share from the cluster's mean replica size, and refuse if it exceeds that node's free space. The coordinator of the automatic
+replacement does not know the nodes' free space; that part was not reached.

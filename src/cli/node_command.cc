@@ -6,6 +6,7 @@
 #include "cli/admin_client.h"
 #include "cli/command.h"
 #include "cli/progress_wait.h"
+#include "cli/removal_space.h"
 #include "server/admin/json.h"
 
 namespace tidemark::cli {
@@ -101,6 +102,7 @@ absl::Status change_members(const Options& options, bool is_replacement) {
   request.set_adds_all_spares(options.adds_all_spares);
   request.set_is_replacement(is_replacement);
   TIDEMARK_ASSIGN_OR_RETURN(const AdminClient client, AdminClient::create_client(options.admin));
+  TIDEMARK_RETURN_IF_ERROR(check_removal_space(client, request));
   const auto body = client.post_requests("/v1/members/change", {server::encode_json(request)}).front();
   TIDEMARK_ASSIGN_OR_RETURN(RebalanceStatus status, server::decode_json<RebalanceStatus>(body));
   if (!options.returns_at_once) {

@@ -34,6 +34,8 @@ void copy_report(const NodeReport& report, bool is_node_isolated, NodeStatus& no
   if (report.has_traffic()) *node.mutable_traffic() = summarize_traffic(report.traffic());
   if (report.has_certificate_expiry_time()) node.set_certificate_expiry_time(report.certificate_expiry_time());
   node.set_damaged_range_count(report.damaged_range_count());
+  if (report.has_free_disk_bytes()) node.set_free_disk_bytes(report.free_disk_bytes());
+  node.set_store_bytes(report.store_bytes());
   node.set_is_log_overloaded(report.is_log_overloaded());
   node.set_is_log_damaged(report.is_log_damaged());
   node.set_required_format(report.required_format());

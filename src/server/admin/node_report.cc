@@ -12,6 +12,7 @@
 #include "server/admin/member_calls.h"
 #include "server/status/node_monitor.h"
 #include "server/status/traffic.h"
+#include "storage/file_system.h"
 
 namespace tidemark::server {
 namespace {
@@ -103,7 +104,11 @@ NodeReport collect_node_report(const NodeHandles& node) {
   node.monitor->describe_node(copy_record(node), report);
   if (const auto time = node.security.get_certificate_expiry_time())
     report.set_certificate_expiry_time(static_cast<double>(*time));
-  report.set_damaged_range_count(node.data_directory.get_row_store().get_statistics().damaged_range_count);
+  const storage::RowStoreStatistics store = node.data_directory.get_row_store().get_statistics();
+  report.set_damaged_range_count(store.damaged_range_count);
+  report.set_store_bytes(static_cast<double>(store.disk_bytes));
+  if (const auto space = storage::get_posix_file_system().get_volume_space(node.config.data_directory); space.ok())
+    report.set_free_disk_bytes(static_cast<double>(space->free_bytes));
   report.set_is_log_overloaded(refuses_writes(node));
   add_clock(node.clock, report);
   const clock::ClockStatus clock_status = node.clock_synchronizer.get_status();
