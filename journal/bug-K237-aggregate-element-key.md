@@ -1,9 +1,8 @@
 # K237: `ttl` of an element whose key is an aggregate aborts the node
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of clients and connectors
 - **Test:** `tests/regression/test_aggregate_element_key.py`
-- **Known issue:** Any tenant can abort a node with `ttl` or `writetime` of an element whose key is an aggregate, such as `SELECT ttl(m[max(c)])`. Restart the node, and revoke that tenant's `SELECT`.
 
 ## Symptom
 
@@ -18,6 +17,12 @@ with the first row's value and defers the call to the group's end, when `evaluat
 
 By reading, that row's buffer can be freed by then, and `select_by_index` indexes its cells without a bounds check for `l[max(c)]`.
 
+## Fix
+
+`ttl`, `writetime` and `maxwritetime` refuse an argument that contains an aggregate, as release 0.4 did. A list element whose index
+contains one is taken from the first row's whole value. No other function reads `evaluator.row`.
+
 ## Evidence
 
 Both cases failed in 3 of 3 runs. With a constant key, they passed in 2 of 2.
+They pass with the fix, as does the new case for lists, which failed without it.

@@ -1,5 +1,6 @@
 #include "cql/query/aggregate.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/status_macros.h"
@@ -9,6 +10,11 @@
 #include "cql/types/scalar_text.h"
 
 namespace tidemark::cql {
+
+bool contains_aggregate(const Expression& expression) {
+  return expression.kind == Expression::Kind::kAggregate ||
+         std::any_of(expression.arguments.begin(), expression.arguments.end(), contains_aggregate);
+}
 
 std::optional<AggregateKind> find_aggregate_kind(std::string_view function_name) {
   if (function_name == "count") return AggregateKind::kCount;

@@ -18,6 +18,9 @@ struct Aggregate {
   Expression argument;
 };
 
+// Such an expression is evaluated at the end of its group, where Evaluator::row is not valid.
+bool contains_aggregate(const Expression& expression);
+
 std::optional<AggregateKind> find_aggregate_kind(std::string_view function_name);
 
 // Fails if the aggregate is not defined for `argument_type`.

@@ -83,6 +83,7 @@ absl::StatusOr<Expression> make_cell_metadata(std::string_view name, const Expre
     return make_unsupported_error(
         fmt::format("{} of anything but a column, its field, or elements of a set or map", name));
   }
+  if (contains_aggregate(argument)) return make_invalid_error("The argument of {} cannot contain an aggregate", name);
   const Column* column = source.column;
   const std::optional<size_t> field_index = argument.selects_field ? std::optional(argument.index) : std::nullopt;
   const bool is_slice = argument.arguments.size() == 3;
@@ -253,8 +254,9 @@ IndexRange decode_index_range(const Value& first_index, const Value& last_index,
 Expression make_element_selection(Expression collection, std::vector<Expression> keys) {
   const TypePtr type = collection.type;
   const TypePtr result_type = keys.size() == 2 ? type : type->parameters.back();
-  const Column* column =
-      collection.kind == Expression::Kind::kColumn && type->is_multi_cell() ? collection.column : nullptr;
+  const bool reads_cells = collection.kind == Expression::Kind::kColumn && type->is_multi_cell() &&
+                           std::ranges::none_of(keys, contains_aggregate);
+  const Column* column = reads_cells ? collection.column : nullptr;
   keys.insert(keys.begin(), std::move(collection));
   Expression call = make_call(result_type, std::move(keys), [type, column](Arguments arguments, Evaluator& evaluator) {
     return select_elements(*type, column, arguments, evaluator);

@@ -11,11 +11,6 @@ constexpr std::string_view kFilteringMessage =
     "Cannot execute this query as it might involve data filtering and thus may have unpredictable performance. If you "
     "want to execute this query despite the performance unpredictability, use ALLOW FILTERING";
 
-bool contains_aggregate(const Expression& expression) {
-  return expression.kind == Expression::Kind::kAggregate ||
-         std::any_of(expression.arguments.begin(), expression.arguments.end(), contains_aggregate);
-}
-
 void collect_columns(const Expression& expression, std::vector<const Column*>& columns) {
   if (expression.column != nullptr) columns.push_back(expression.column);
   for (const Expression& argument : expression.arguments) collect_columns(argument, columns);
