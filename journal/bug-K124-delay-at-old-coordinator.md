@@ -15,8 +15,10 @@ Release 0.3 discards the timestamp, and assigns the version when it executes the
 
 ## Fix
 
-None exists in a later release. A coordinator of 0.3 sends its replicas the same messages for a request that waited a
-second and for a new one. Refusing both would end mixed operation (P4.3).
+None exists in a later release. Execution 1: an `INSERT` starts, a `DELETE` of its row starts a second later and is acknowledged,
+and then a coordinator of 0.3 executes the `INSERT`. Execution 2: the `DELETE` is acknowledged, and then the `INSERT` starts and is
+executed at once. Every other node receives the same bytes at the same times. P9 requires that the row is absent in the first, and
+P6 that it exists in the second. Refusing both would end mixed operation (P4.3).
 
 ## Evidence
 

@@ -13,6 +13,16 @@ All nodes ran 0.5 in format 2, without a fault. No `LOCAL_QUORUM` read stayed in
 
 The fix of K11 turns regional reads into strong ones before format 3.
 
+## Rejected designs
+
+None was built.
+
+| Design | Why not |
+| --- | --- |
+| Use the lease while no neighbor is known to run 0.3 | A neighbor can roll back while it is cut off, and acknowledge writes through the other regions. |
+| Replicas of 0.5 delay their replies to 0.3 until their grants expire | Both remote replicas can roll back within one lease too. |
+| Confirm the release of every node of the region for each read | 100 messages per read on 300 nodes, and one failed neighbor sends every read over the WAN again. |
+
 ## Evidence
 
-The test fails on 0.5, and passes on 0.4 in the same format.
+The test fails on 0.5, and passes on 0.4 in the same format. The latency checks of `RegionalReadTest` are expected failures in format 1.
