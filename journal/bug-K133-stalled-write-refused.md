@@ -21,3 +21,7 @@ limit.
 `fault.write_pairs.busy_clients`, 15 s per case, with and without the WAN, at a load average of about 80: no refusal
 among 510,322 single writes of processes, threads and bursts on 20 keys, and 24 among 3,122 overlapping logged batches
 of 1 MB.
+
+At load averages of 60 to 190 on 32 cores, where a probe saw scheduling delays above 60 ms, `tests/upgrade/test_roll.py` had 1 to 3 such
+refusals among about 14,000 writes in 9 of 43 runs. Which process had stalled was not established. The two roll tests report that
+error alone as this bug's expected failure.

@@ -6,7 +6,10 @@ import shlex
 from typing import Any
 
 from support.cluster import BINARY, LocalCluster
+from support.promises import check_promise
 from support.releases import NEW_RELEASE, get_old_binary
+
+MAX_FAILURE_SHARE = 0.01
 
 
 def make_restart_command(cluster: LocalCluster, release: str) -> str:
@@ -40,9 +43,17 @@ def check_drain_failures(load_report: dict[str, Any]) -> None:
     """Checks every error message. A shard without a quorum has another one.
 
     Unlike a stock driver, the load generator resends nothing: neither a request that crosses the FIN of a draining
-    node, nor one that a stalled or draining node refuses.
+    node, nor one that a stalled or draining node refuses. Only the refusal of a late write (K133) raises
+    BrokenPromiseError, so call this last.
     """
     [phase] = load_report["phases"]
+    failure_count, late_write_count = 0, 0
     for failure in phase["failures"].values():
-        for message in failure["counts_by_message"]:
-            assert re.search("connection lost|was stalled or is shutting down", message), failure
+        failure_count += failure["count"]
+        for message, count in failure["counts_by_message"].items():
+            if "The request was delayed" in message and "It was not executed" in message:
+                late_write_count += count
+            else:
+                assert re.search("connection lost|was stalled or is shutting down", message), failure
+    assert failure_count <= MAX_FAILURE_SHARE * (phase["writes"]["count"] + phase["reads"]["count"]), phase["failures"]
+    check_promise(late_write_count, 0, "P4.3: writes that were refused as late")

@@ -8,11 +8,13 @@ import pytest
 from support.cluster import BINARY, LocalCluster
 from support.list_appender import append_in_background
 from support.load_generator import start_load
+from support.promises import mark_open_bug
 from support.releases import COMPATIBLE_RELEASES, NEW_RELEASE, check_logs, get_old_binary
 from support.rolls import check_drain_failures, list_releases, make_restart_command, make_roll_arguments, run_roll
 from support.waiting import wait_until
 
 
+@mark_open_bug("K133", is_deterministic=False)
 @pytest.mark.parametrize("old_release", COMPATIBLE_RELEASES)
 def test_interrupted_roll_resumes_and_rolls_back_without_a_failed_request(
     new_cluster: LocalCluster, tmp_path: Path, old_release: str
@@ -35,6 +37,7 @@ def test_interrupted_roll_resumes_and_rolls_back_without_a_failed_request(
         assert max(map(len, report["batches"])) == 2
         assert all(len({node_id % 3 for node_id in batch}) == 1 for batch in report["batches"])
         assert list_releases(cluster) == [old_release] * 9
-        check_drain_failures(load.finish_load())
+        load_report = load.finish_load()
     check_logs(cluster)
     cluster.verify_replicas()
+    check_drain_failures(load_report)

@@ -1,6 +1,7 @@
 from support.cluster import BINARY, LocalCluster
 from support.list_appender import append_in_background
 from support.load_generator import start_load
+from support.promises import mark_open_bug
 from support.releases import (
     NEW_RELEASE,
     PREVIOUS_RELEASE,
@@ -13,6 +14,7 @@ from support.releases import (
 from support.rolls import check_drain_failures
 
 
+@mark_open_bug("K133", is_deterministic=False)
 def test_rolling_upgrade_and_rollback_of_nine_nodes_fail_no_request(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     old_binary = get_old_binary(PREVIOUS_RELEASE)
@@ -24,6 +26,7 @@ def test_rolling_upgrade_and_rollback_of_nine_nodes_fail_no_request(new_cluster:
             for node in cluster.nodes:
                 replace_binary(cluster, node.index, binary)
             assert {node["release"] for node in read_upgrade_status(cluster)["nodes"]} == {release}
-        check_drain_failures(load.finish_load())
+        load_report = load.finish_load()
     check_logs(cluster)
     cluster.verify_replicas()
+    check_drain_failures(load_report)
