@@ -2,8 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** a model tester of recovery
-- **Test:** `tests/regression/test_merge_of_tables.py`, `tests/regression/test_recovery_of_roles.py`, `tests/regression/test_merge_conflicts.py`, `simulate --scenario schema_accident`
-- **Known issue:** `recover` refuses a merge, keeping all copies, if the sides gave different fields to a type that a table uses, or added different columns before format 4. Drop that object first. A merge also undoes a lost `TRUNCATE` or `DROP`.
+- **Test:** `tests/regression/test_merge_of_tables.py`, `tests/regression/test_recovery_of_roles.py`, `tests/regression/test_merge_conflicts.py`, `tests/regression/test_merge_of_truncations.py`, `simulate --scenario schema_accident`
+- **Known issue:** `recover` refuses a merge, keeping all copies, if the sides gave different fields to a type that a table uses, or added different columns before format 4. Drop that object first.
 
 ## Symptom
 
@@ -36,6 +36,10 @@ returning ones.
 
 Stored values identify a type's fields by index, so merging different fields needs every value rewritten. That was not
 attempted; the command stops and names the type. A type that no returning table uses gets the fields of both sides.
+
+Removing a fence used to undo its `TRUNCATE` or `DROP`. The other copies now first get a tombstone for each cell that precedes the
+statement, as in [K20](bug-K20-merge-restores-deleted-rows.md). If its time is unknown or follows the recovery, the command stops. A dropped table
+that has stayed in use remains, with its later rows.
 
 A re-created keyspace is merged by its [base](bug-K211-merge-after-long-history.md), so the simulation permits no refusal.
 

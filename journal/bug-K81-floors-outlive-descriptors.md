@@ -3,7 +3,7 @@
 - **State:** partly fixed
 - **Found by:** a model tester of recovery
 - **Test:** `tests/regression/test_recovery_of_tables.py`
-- **Known issue:** If `recover` loses an `ALTER TYPE ... ADD`, values that other shards hold with that field are unreadable. Add that field again before any other. Before format 4, a new column can return a lost column's values.
+- **Known issue:** If `recover` loses an `ALTER TYPE ... ADD` of an earlier release, or on a type above 16 KiB, values with that field are unreadable. Add it again before any other. Before format 4, do the same for a lost column.
 
 ## Symptom
 
@@ -21,11 +21,19 @@ table whose store another shard has fenced continues in the generation after tha
 past the lost generations, and column ids are hashes ([K79](bug-K79-merge-after-schema-changes.md)). `SELECT *` ignores a
 cell that a strong read of the schema does not explain. The command names each table and role that has lost a change.
 
-Fields of user-defined types are still identified by index, as are columns before format 4, where a new column can still
-return a lost one's values.
+Values identify the fields of a type by index, as they do columns before format 4. Such an addition now stores a copy of its
+definition beside its floor in every shard, and `recover` restores it from any surviving shard. Hiding unknown fields on reads was
+rejected: the next added field would return the lost one's values.
+
+There is no copy if an earlier release ran the statement, or if the definition exceeds 16 KiB, because it is written to 256 shards at
+once. A column is not restored if its user-defined type is lost too.
+
+## Cost
+
+One more write to every shard for each such statement, beside the floor's. Its row stays after a `DROP`.
 
 ## Evidence
 
-`test_floors_and_fences_of_lost_changes_block_nothing` failed before the fix, and passes with it.
-`test_value_with_lost_type_field_is_readable` is expected to fail.
-The original reproductions held in 3 of 3 runs.
+`test_floors_and_fences_of_lost_changes_block_nothing`, `test_value_with_lost_type_field_is_readable` and
+`test_new_column_has_no_values_of_lost_column_before_format_4` failed before their fixes, and pass with them. The case of a type above
+16 KiB is expected to fail.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "catalog/definition_copies.h"
 #include "catalog/shard_broadcast.h"
 #include "catalog/timeouts.h"
 #include "model/token.h"
@@ -127,11 +128,17 @@ void ChangePublisher::publish_change(const Notification& notification, const Enf
         });
   };
   if (!has_floor) return notify_replicas(absl::OkStatus());
-  environment_.scheduler.schedule_task(enforcement.changes_mutations ? kWriteDrainDelay : Duration::zero(),
-                                       [this, floor, notify_replicas = std::move(notify_replicas)]() mutable {
-                                         write_to_all_shards(environment_, make_floor_mutation(floor),
-                                                             std::move(notify_replicas));
-                                       });
+  std::vector<std::string> mutations{make_floor_mutation(floor)};
+  if (!enforcement.definition_copy.empty())
+    mutations.push_back(make_copy_mutation(enforcement.definition_copy, floor.revision));
+  const auto write_mutation = [this, mutations](size_t index, StatusCallback on_written) {
+    write_to_all_shards(environment_, mutations[index], std::move(on_written));
+  };
+  environment_.scheduler.schedule_task(
+      enforcement.changes_mutations ? kWriteDrainDelay : Duration::zero(),
+      [count = mutations.size(), write_mutation, notify_replicas = std::move(notify_replicas)]() mutable {
+        run_steps(count, count, write_mutation, std::move(notify_replicas));
+      });
 }
 
 }  // namespace tidemark::catalog

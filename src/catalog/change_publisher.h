@@ -14,7 +14,8 @@ struct Enforcement {
   uint64_t object_id = 0;  // Zero: earlier revisions do no harm.
   // The same statement now yields another mutation, so a write that is refused after it was logged cannot be repeated.
   bool changes_mutations = false;
-  Duration min_duration{};  // Of publish_change.
+  Duration min_duration{};      // Of publish_change.
+  std::string definition_copy;  // Empty, or stored beside the floor (catalog/definition_copies.h).
 };
 
 // Spreads the decided changes of one event loop to caches, watchers and replicas (P11).

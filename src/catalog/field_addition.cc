@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "catalog/definition_copies.h"
 #include "catalog/keyspace_operations.h"
 #include "catalog/type_usage.h"
 
@@ -78,7 +79,10 @@ Edit apply_verdict(const Environment& environment, const PendingField& pending, 
     edit = make_event_edit(EventMessage::CHANGE_UPDATED, EventMessage::TARGET_TYPE, keyspace.keyspace_id(),
                            pending.type_name());
   }
-  if (is_field_added(keyspace, pending)) edit.enforcement = {keyspace.keyspace_id(), /*changes_mutations=*/true};
+  if (is_field_added(keyspace, pending)) {
+    edit.enforcement = {keyspace.keyspace_id(), /*changes_mutations=*/true};
+    edit.enforcement.definition_copy = make_type_copy(keyspace, pending.type_name());
+  }
   return edit;
 }
 

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "catalog/definition_copies.h"
 #include "catalog/recovery_ids.h"
 #include "catalog/type_usage.h"
 #include "catalog/write_block.h"
@@ -351,7 +352,9 @@ void add_attributes(Context& context, const TableReference& reference, std::vect
           return absl::InvalidArgumentError("Static columns are only allowed in a table with a clustering column");
         }
         table.set_keyspace_revision(parent.revision());
-        return make_alteration_edit(table, /*changes_mutations=*/false);
+        Edit edit = make_alteration_edit(table, /*changes_mutations=*/false);
+        edit.enforcement.definition_copy = make_attribute_copy(table, previous_count);
+        return edit;
       },
       std::move(on_done), {.statement = statement, .kind = ChangeKind::kAddition, .subject_id = kColumnsSubject});
 }

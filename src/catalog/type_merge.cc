@@ -30,11 +30,6 @@ TypeNames find_nested_types(const KeyspaceDescriptor& keyspace, const TypeNames&
   return nested_names;
 }
 
-TypeNames add_nested_types(const KeyspaceDescriptor& keyspace, TypeNames names) {
-  names.merge(find_nested_types(keyspace, names));
-  return names;
-}
-
 // Returns false if a field's name, or with `has_values` its index, has two meanings.
 bool merge_fields(UserType& merged, const UserType& returning, bool has_values) {
   const auto [merged_end, returning_end] = std::ranges::mismatch(merged.fields(), returning.fields(), is_equal_field);
@@ -51,6 +46,11 @@ bool merge_fields(UserType& merged, const UserType& returning, bool has_values) 
 }
 
 }  // namespace
+
+TypeNames add_nested_types(const KeyspaceDescriptor& keyspace, TypeNames names) {
+  names.merge(find_nested_types(keyspace, names));
+  return names;
+}
 
 void add_type_names(const TableDescriptor& table, TypeNames& names) {
   for (const Attribute& attribute : table.attributes())

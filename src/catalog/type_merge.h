@@ -10,6 +10,9 @@ namespace tidemark::catalog {
 
 using TypeNames = std::set<std::string>;
 
+// Returns `names` and the types that those contain, at any depth.
+TypeNames add_nested_types(const KeyspaceDescriptor& keyspace, TypeNames names);
+
 // Adds to `names` the types that the columns of `table` name.
 void add_type_names(const TableDescriptor& table, TypeNames& names);
 

@@ -7,6 +7,9 @@
 
 namespace tidemark::replication {
 
+// Recovery.min_version_micros precedes its recovery by this, which exceeds the age of any write that a replica accepts.
+inline constexpr ClockMicros kMinVersionAgeMicros = 11'000'000;
+
 // The times that `tidemark recover` has continued a shard. It spreads with the statuses, and merges by maximum.
 class RecoveryHistory {
  public:

@@ -233,6 +233,13 @@ class Planner {
     for (const Copy* copy : kept_) {
       if (get_rank(copy) < highest_rank) plan_.add_returning_node_ids(to_underlying(copy->holder.node_id));
     }
+    const Copy* oldest = std::ranges::min(kept_, {}, [](const Copy* copy) { return copy->holder.generation; });
+    std::optional<ClockMicros> min_micros;
+    for (const proto::Recovery& recovery : recoveries_) {
+      if (recovery.generation() > oldest->holder.generation)
+        min_micros = std::min(min_micros.value_or(UINT64_MAX), recovery.min_version_micros());
+    }
+    plan_.set_min_version_micros(min_micros.value_or(0));
   }
 
   // Returns the time up to which no recovery has left a write out of `copy`.

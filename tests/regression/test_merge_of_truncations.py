@@ -40,6 +40,27 @@ def test_rows_stay_truncated_before_format_4(new_cluster: LocalCluster, lost_cou
     check_verify_passes(new_cluster)
 
 
+@pytest.mark.parametrize(
+    ("statement", "initial_format"),
+    [
+        ("TRUNCATE app.items", 3),
+        ("TRUNCATE app.items", 4),
+        ("DROP TABLE IF EXISTS app.items", 4),
+        ("DROP KEYSPACE IF EXISTS app", 4),
+    ],
+)
+def test_merge_deletes_rows_before_lost_statement(
+    new_cluster: LocalCluster, statement: str, initial_format: int
+) -> None:
+    """K79."""
+    start_item_cluster(new_cluster, config={"cluster.initial_format": initial_format})
+    common = [make_insert(key, "deleted") for key in range(20)]
+    merge_histories(new_cluster, common, lost=[statement], later=[make_insert(1, "later"), make_insert(20, "later")])
+    rows = sorted(run_statement(new_cluster, 1, "SELECT id, value FROM app.items"))
+    check_promise(rows, [(1, "later"), (20, "later")], "rows")
+    check_verify_passes(new_cluster)
+
+
 def test_verify_passes_after_merge_undoes_truncate(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster)
     merge_histories(

@@ -2,6 +2,8 @@
 
 from typing import Any
 
+import pytest
+
 from support.cluster import LocalCluster
 from support.item_table import run_statement, try_statement
 from support.promises import check_promise, mark_open_bug
@@ -20,9 +22,11 @@ from support.stamped_client import REQUEST_ERRORS, StampedClient
 from support.stamped_statements import CREATE_KEYSPACE
 
 
-def start_cluster_with_keyspace(cluster: LocalCluster, auth: bool = False) -> str:
+def start_cluster_with_keyspace(cluster: LocalCluster, auth: bool = False, initial_format: int = 4) -> str:
     """Returns the keyspace, whose descriptors are on FAILED_INDEXES."""
-    cluster.start(node_count=6, loop_count=1, memory_mib=256, auth=auth)
+    cluster.start(
+        node_count=6, loop_count=1, memory_mib=256, auth=auth, config={"cluster.initial_format": initial_format}
+    )
     keyspace = find_name(cluster, "acme", FAILED_INDEXES)
     run_statement(cluster, 3, CREATE_KEYSPACE % keyspace)
     return keyspace
@@ -85,12 +89,13 @@ def test_floors_and_fences_of_lost_changes_block_nothing(new_cluster: LocalClust
     check_column("truncated", "value", [])
 
 
-@mark_open_bug("K81")
-def test_value_with_lost_type_field_is_readable(new_cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("padding_count", [0, pytest.param(400, marks=mark_open_bug("K81"))])
+def test_value_with_lost_type_field_is_readable(new_cluster: LocalCluster, padding_count: int) -> None:
     cluster = new_cluster
     keyspace = start_cluster_with_keyspace(cluster)
     key = select_partition_keys(cluster, range(1000), INTACT_INDEXES)[0]
-    run_statement(cluster, 1, f"CREATE TYPE IF NOT EXISTS {keyspace}.address (city text)")
+    padding = "".join(f", field{number:040} int" for number in range(padding_count))
+    run_statement(cluster, 1, f"CREATE TYPE IF NOT EXISTS {keyspace}.address (city text{padding})")
     run_statement(cluster, 1, f"CREATE TABLE IF NOT EXISTS {keyspace}.t (id int PRIMARY KEY, home frozen<address>)")
     stop_lagging_node(cluster)
     run_statement(cluster, 1, f"ALTER TYPE {keyspace}.address ADD IF NOT EXISTS street text")
@@ -98,3 +103,20 @@ def test_value_with_lost_type_field_is_readable(new_cluster: LocalCluster) -> No
     recover_after_two_lost_disks(cluster)
     result = try_statement(cluster, 0, f"SELECT home.city FROM {keyspace}.t WHERE id = {key}", retry_seconds=10)
     check_promise(result, [("a",)], "the field that precedes the lost one")
+    run_statement(cluster, 0, f"ALTER TYPE {keyspace}.address ADD IF NOT EXISTS country text")
+    result = run_statement(cluster, 0, f"SELECT home.country, home.street FROM {keyspace}.t WHERE id = {key}")
+    check_promise(result, [(None, "b")], "the new field and the lost one")
+
+
+def test_new_column_has_no_values_of_lost_column_before_format_4(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    table = start_cluster_with_keyspace(cluster, initial_format=3) + ".t"
+    key = select_partition_keys(cluster, range(1000), INTACT_INDEXES)[0]
+    run_statement(cluster, 1, f"CREATE TABLE IF NOT EXISTS {table} (id int PRIMARY KEY)")
+    stop_lagging_node(cluster)
+    run_statement(cluster, 1, f"ALTER TABLE {table} ADD IF NOT EXISTS card_number text")
+    run_statement(cluster, 1, f"UPDATE {table} SET card_number = '4111-1111' WHERE id = {key}")
+    recover_after_two_lost_disks(cluster)
+    run_statement(cluster, 0, f"ALTER TABLE {table} ADD IF NOT EXISTS comment text")
+    check_promise(run_statement(cluster, 0, f"SELECT comment FROM {table} WHERE id = {key}"), [(None,)], "new column")
+    assert run_statement(cluster, 0, f"SELECT card_number FROM {table} WHERE id = {key}") == [("4111-1111",)]

@@ -74,7 +74,9 @@ absl::Status prepare_catalog(const ClusterSurvey& survey, ShardPlans& plans) {
 }
 
 absl::Status check_purges(const ClusterSurvey& survey, ShardPlans plans, bool accepts_undeleted_rows) {
-  if (absl::c_all_of(plans, [](const auto& plan) { return plan.purge_checks().empty(); })) return absl::OkStatus();
+  if (absl::c_all_of(plans,
+                     [](const auto& plan) { return plan.purge_checks().empty() && plan.returning_node_ids().empty(); }))
+    return absl::OkStatus();
   TIDEMARK_ASSIGN_OR_RETURN(const server::CatalogPlan catalog_plan, survey_catalog(survey, plans));
   const auto call_node = [&](const server::PurgeCheckStep& step) -> absl::StatusOr<server::PurgeCheckStep> {
     TIDEMARK_ASSIGN_OR_RETURN(

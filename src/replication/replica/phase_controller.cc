@@ -4,11 +4,12 @@
 #include <spdlog/spdlog.h>
 
 #include "replication/replica/displacement.h"
-#include "replication/write_timeouts.h"
 
 namespace tidemark::replication {
 
 using enum ReplicaPhase;
+
+static_assert(Options().closed_timestamp_lag < std::chrono::microseconds(kMinVersionAgeMicros));
 
 void PhaseController::start_replica() {
   if (state_.lifecycle.is_joined()) return start_verifying(Verifier::Cause::kRestart, "the log is replayed");
@@ -170,8 +171,7 @@ void PhaseController::promote_copy(const proto::RecoveryPlan& plan) {
     store_vector(plan.may_lack_writes() ? streams.get_applied() : streams.get_logged(), recovery.mutable_kept());
   if (!merges_copies) state_.recoveries.add_kept_copy(state_.peers.get_own_holder().generation, streams.get_logged());
   if (const std::optional<ClockMicros> now_micros = context_.read_clock()) {
-    recovery.set_min_version_micros(
-        *now_micros - to_micros(context_.options.closed_timestamp_lag + context_.options.max_version_lead));
+    recovery.set_min_version_micros(*now_micros - kMinVersionAgeMicros);
   }
   state_.recoveries.merge_recovery(recovery);
 

@@ -3,13 +3,16 @@
 #include <absl/algorithm/container.h>
 
 #include "backup/store.h"
+#include "catalog/definition_copies.h"
 #include "catalog/history_merge.h"
 #include "catalog/paxos/register_rows.h"
 #include "catalog/recovery_ids.h"
 #include "catalog/register_ancestry.h"
 #include "cluster/record_shard.h"
 #include "model/mutation.h"
+#include "replication/recovery_history.h"
 #include "server/recovery/adoption_check.h"
+#include "storage/rows/record_key.h"
 
 namespace tidemark::server {
 namespace {
@@ -67,6 +70,8 @@ class CatalogPlanner {
       generation = std::max(generation, store.generation());
     }
     for (const auto& [object_id, revision] : copy.floors()) floors_[object_id] = std::max(floors_[object_id], revision);
+    for (const catalog::DefinitionCopy& definition : copy.definition_copies())
+      definition_copies_[definition.object_id()][{definition.revision(), definition.subject()}] = &definition;
   }
 
   CatalogPlan make_plan() {
@@ -80,6 +85,8 @@ class CatalogPlanner {
       for (const StoreName& store : list_missing_fences(shard)) shard.plan->add_mutations(make_fence_mutation(store));
       for (const auto& [node_id, copy] : shard.returning_copies) {
         CopyTasks::CopyTask task = plan_rewrite(*copy);
+        for (const backup::Store& store : task.unfenced_stores())
+          plan_truncation(*shard.plan, node_id, get_store_name(store));
         if (!task.moves().empty() || !task.truncated_stores().empty())
           *result.rewrites[node_id].add_tasks() = std::move(task);
       }
@@ -135,6 +142,7 @@ class CatalogPlanner {
     for (const auto& [node_id, copy] : shard.returning_copies) {
       add_registers(returning_histories.emplace_back(), *copy);
       add_registers(highest, *copy);
+      add_registers(returning_registers_, *copy);
     }
     advance_histories(returning_histories);
     for (History& returning : returning_histories) {
@@ -151,7 +159,10 @@ class CatalogPlanner {
           record.SerializeAsString() != current[key].SerializeAsString() || highest[key].revision() > record.revision();
       if (shard.is_merged() && (!shard.plan->has_quorum() || is_changed)) {
         const RegisterKey keyspace_key = make_descriptor_key(DescriptorKind::kKeyspace, key.partition);
-        if (!shard.plan->has_quorum()) continue_descriptor(key, record, current[keyspace_key].revision());
+        if (!shard.plan->has_quorum()) {
+          continue_descriptor(key, record, current[keyspace_key].revision());
+          if (merged.contains(keyspace_key)) restore_definitions(key, record, merged.at(keyspace_key));
+        }
         record.set_revision(catalog::compute_recovered_revision(shard.plan->recovery().generation(), max_revision));
         if (const auto keyspace = merged.find(keyspace_key); keyspace != merged.end()) {
           edit_visible_table(key, record,
@@ -227,6 +238,25 @@ class CatalogPlanner {
     }
   }
 
+  // Restores the lost fields and columns, whose indexes other shards may have stored values under.
+  void restore_definitions(const RegisterKey& key, RegisterRecord& record, const RegisterRecord& keyspace_record) {
+    const std::optional<TableDescriptor> table = parse_visible_table(key, record);
+    if (table ? !definition_copies_.contains(table->table_id()) : !has_kind(key.name, DescriptorKind::kKeyspace))
+      return;
+    auto keyspace = catalog::parse_descriptor<catalog::KeyspaceDescriptor>(keyspace_record);
+    if (!keyspace.ok() || !is_visible(*keyspace)) return;
+    for (const auto& entry : definition_copies_[table ? table->table_id() : keyspace->keyspace_id()]) {
+      const catalog::DefinitionCopy& definition = *entry.second;
+      if (definition.revision() <= record.revision()) continue;
+      if (table) {
+        edit_visible_table(key, record,
+                           [&](TableDescriptor& edited) { restore_attributes(definition, *keyspace, edited); });
+      } else if (restore_types(definition, *keyspace)) {
+        record.set_value(keyspace->SerializeAsString());
+      }
+    }
+  }
+
   void record_live_table(const RegisterKey& key, const RegisterRecord& record) {
     if (has_kind(key.name, DescriptorKind::kTable)) absl::c_copy(record.moves(), std::back_inserter(table_moves_));
     if (const auto table = parse_visible_table(key, record))
@@ -288,6 +318,41 @@ class CatalogPlanner {
     return moves;
   }
 
+  // Returns the time of the returning history's last TRUNCATE or DROP of `table`, or nullopt if that is unknown.
+  [[nodiscard]] std::optional<ClockMicros> find_truncation_time(const LiveTable& table) const {
+    const auto found = returning_registers_.find(table.key);
+    if (found == returning_registers_.end()) return std::nullopt;
+    const auto returning = catalog::parse_descriptor<TableDescriptor>(found->second);
+    if (!returning.ok()) return std::nullopt;
+    if (returning->state() != catalog::OBJECT_STATE_LIVE)
+      return returning->change_micros() != 0 ? std::optional(returning->change_micros()) : std::nullopt;
+    return get_store_name(*returning) != table.store ? find_generation_start(*returning) : std::nullopt;
+  }
+
+  // The merge removes the fence of `store` on `fencing_node_id`, so it deletes the cells that preceded that fence.
+  void plan_truncation(RecoveryPlan& plan, uint32_t fencing_node_id, const StoreName& store) const {
+    const LiveTable& table = live_tables_.at(store.table_id);
+    if (table.store != store || is_truncated_table(store.table_id)) return;
+    const ClockMicros recovery_micros =
+        plan.min_version_micros() == 0 ? 0 : plan.min_version_micros() + replication::kMinVersionAgeMicros;
+    const std::optional<ClockMicros> truncation_micros = find_truncation_time(table);
+    for (const replication::proto::Holder& holder : plan.holders()) {
+      if (holder.node_id() == fencing_node_id || !absl::c_linear_search(plan.kept_node_ids(), holder.node_id()))
+        continue;
+      replication::proto::PurgeCheck& check = *plan.add_purge_checks();
+      *check.mutable_copy() = holder;
+      check.mutable_purged_copy()->set_node_id(fencing_node_id);
+      const storage::KeyRange range = storage::get_store_range(static_cast<ShardId>(plan.shard_id()), store);
+      check.set_fenced_start_key(range.start);
+      check.set_fenced_end_key(range.end);
+      check.set_purge_horizon(truncation_micros.value_or(recovery_micros != 0 ? recovery_micros : UINT64_MAX));
+      // A statement with a time after the recovery ran behind a partition, or the clock has restarted below it.
+      if (truncation_micros)
+        check.set_received_through_micros(*truncation_micros <= recovery_micros ? *truncation_micros
+                                                                                : plan.min_version_micros());
+    }
+  }
+
   // A fence of the returning history must not erase what the current one has written to that store.
   CopyTasks::CopyTask plan_rewrite(const CopyCatalog& copy) {
     CopyTasks::CopyTask task;
@@ -309,7 +374,7 @@ class CatalogPlanner {
       }
       moves[next_store] = live->store;
       effects_.notes.insert(describe_key(live->key) +
-                            " keeps its rows, although the returning copy has truncated or dropped it.");
+                            " was truncated or dropped on the returning copy, and keeps only the rows written since.");
     }
     for (const StoreName& store : truncated_stores) *task.add_truncated_stores() = backup::make_store(store);
     for (const auto& [source, target] : moves) {
@@ -328,8 +393,11 @@ class CatalogPlanner {
   // Of the same copies, by object id.
   std::map<uint64_t, uint32_t> fenced_generations_;
   std::map<uint64_t, uint64_t> floors_;
+  // The inner key is the revision and the subject.
+  std::map<uint64_t, std::map<std::pair<uint64_t, std::string>, const catalog::DefinitionCopy*>> definition_copies_;
   std::map<uint64_t, LiveTable> live_tables_;  // After the recovery, by table id.
   std::vector<catalog::ObjectMove> table_moves_;
+  History returning_registers_;  // Of all shards.
   RoleHistories role_histories_;
   catalog::MergeEffects effects_;
 };

@@ -19,7 +19,8 @@ struct CatalogPlan {
   std::set<uint64_t> rewritten_table_ids;  // This merge or an earlier one adds or removes rows in some copies only.
 };
 
-// Sets the mutations of `plans`. `catalogs` has those of all running nodes, by node id, with their registers. Pure.
+// Sets the mutations of `plans`, and adds the purge checks of lost truncations.
+// `catalogs` has those of all running nodes, by node id, with their registers. Pure.
 CatalogPlan plan_catalog_recovery(std::vector<replication::proto::RecoveryPlan>& plans,
                                   const std::map<uint32_t, CopyCatalogs>& catalogs,
                                   format::FormatVersion active_format);

@@ -7,6 +7,7 @@
 
 #include "backup/store.h"
 #include "base/status_macros.h"
+#include "catalog/definition_copies.h"
 #include "catalog/descriptor_records.h"
 #include "cluster/record_shard.h"
 #include "model/mutation.h"
@@ -68,7 +69,10 @@ void add_record(CopyCatalog& catalog, const storage::RecordKey& key, std::string
     *catalog.add_fenced_stores() = backup::make_store(*fenced_store);
   Cell cell;
   if (!RecordReader(record).read_cell(cell)) return;
-  if (key.store_name == kFloorStore) {
+  if (key.store_name == kFloorStore &&
+      ByteReader(key.partition_key).read_fixed<uint64_t>() == catalog::kDefinitionCopyId) {
+    catalog.add_definition_copies()->ParseFromString(std::string(cell.value));
+  } else if (key.store_name == kFloorStore) {
     uint64_t& revision = (*catalog.mutable_floors())[ByteReader(key.partition_key).read_fixed<uint64_t>()];
     revision = std::max(revision, cell.version.clock_micros);
   }
@@ -163,9 +167,12 @@ bool has_finished_moves(const CopyTask& task) { return task.finished_move_count(
 
 absl::Status check_copy_is_unchanged(const CopyAccess& access, const PurgeCheckStep& step) {
   const auto is_requested_copy = [&](const replication::proto::CopyReport& report) {
-    return report.shard_id() == step.shard_id() && report.is_joined() &&
-           replication::make_holder(report.holder()) == replication::make_holder(step.copy()) &&
-           (step.action() != PurgeCheckStep::SELECT_ABSENT || !report.has_damaged_ranges());
+    if (report.shard_id() != step.shard_id() || !report.is_joined() ||
+        report.holder().disk_id() != step.copy().disk_id())
+      return false;
+    return step.action() != PurgeCheckStep::SELECT_ABSENT ||
+           (replication::make_holder(report.holder()) == replication::make_holder(step.copy()) &&
+            !report.has_damaged_ranges());
   };
   bool is_unchanged = false;
   run_on_loop(access, [&] { is_unchanged = absl::c_any_of(access.shard_host.get_copy_reports(), is_requested_copy); });
@@ -178,6 +185,7 @@ absl::Status export_tombstones(const CopyAccess& access, ShardId shard_id, Purge
   const std::string first_key = storage::make_store_prefix(shard_id, {.table_id = kFirstUserTableId, .format = 0});
   const ChunkRequest request{.cursor = step.cursor().empty() ? first_key : step.cursor(),
                              .max_bytes = kPurgeCheckBytes,
+                             .end_cursor = step.end_cursor(),
                              .permits_damage = true};
   const auto start_export = [&](auto on_done) { access.store.export_chunk(shard_id, request, std::move(on_done)); };
   TIDEMARK_ASSIGN_OR_RETURN(const SnapshotChunk chunk,

@@ -21,6 +21,8 @@ class PurgeChecker {
     PurgeCheckStep step;
     step.set_shard_id(shard_id);
     step.set_purge_horizon(check.purge_horizon());
+    step.set_cursor(check.fenced_start_key());
+    step.set_end_cursor(check.fenced_end_key());
     const auto run_step = [&](PurgeCheckStep::Action action, const replication::proto::Holder& copy) -> absl::Status {
       step.set_action(action);
       *step.mutable_copy() = copy;
@@ -31,12 +33,12 @@ class PurgeChecker {
     do {
       step.clear_chunk();
       TIDEMARK_RETURN_IF_ERROR(run_step(PurgeCheckStep::EXPORT, check.copy()));
-      TIDEMARK_RETURN_IF_ERROR(run_step(PurgeCheckStep::SELECT_ABSENT, check.purged_copy()));
+      if (check.fenced_end_key().empty())
+        TIDEMARK_RETURN_IF_ERROR(run_step(PurgeCheckStep::SELECT_ABSENT, check.purged_copy()));
       TIDEMARK_ASSIGN_OR_RETURN(const size_t deleted_count, remove_unproven_cells(check, step));
       total_count += deleted_count;
       if (deletes_cells && deleted_count > 0) TIDEMARK_RETURN_IF_ERROR(run_step(PurgeCheckStep::IMPORT, check.copy()));
     } while (!step.cursor().empty());
-    if (deletes_cells) TIDEMARK_RETURN_IF_ERROR(run_step(PurgeCheckStep::FLUSH, check.copy()));
     return total_count;
   }
 
@@ -46,7 +48,8 @@ class PurgeChecker {
     for (const auto& [table_name, node_ids] : unproven_node_ids_)
       lines += fmt::format("\n- {} has cells that nodes {} lack.", table_name, fmt::join(node_ids, ", "));
     return absl::FailedPreconditionError(fmt::format(
-        "the copies were not merged, and all of them are kept:{}\nThose nodes have purged tombstones, so each "
+        "the copies were not merged, and all of them are kept:{}\nThose nodes have purged tombstones or truncated the "
+        "table, so each "
         "cell is either deleted or a write that they missed. Add --accept-undeleted-rows to keep these cells.",
         lines));
   }
@@ -60,7 +63,7 @@ class PurgeChecker {
       // Imports and rewrites add cells below the closed timestamp.
       const size_t unproven_count = std::erase_if(cells, [&](const Cell& cell) {
         return cell.version.clock_micros > check.received_through_micros() || is_import_version(cell.version) ||
-               catalog_plan_.rewritten_table_ids.contains(table_id);
+               (check.fenced_end_key().empty() && catalog_plan_.rewritten_table_ids.contains(table_id));
       });
       const auto name = catalog_plan_.table_names.find(table_id);
       if (unproven_count > 0 && name != catalog_plan_.table_names.end())
@@ -96,6 +99,14 @@ absl::Status run_purge_checks(const std::vector<replication::proto::RecoveryPlan
   if (!accepts_undeleted_rows) TIDEMARK_RETURN_IF_ERROR(checker.check_all_proven());
   for (const auto& [shard_id, check] : deleting_checks)
     TIDEMARK_RETURN_IF_ERROR(checker.compare_copies(shard_id, *check, /*deletes_cells=*/true).status());
+  // The first flush of a node does the work of the others.
+  for (const auto& [shard_id, check] : deleting_checks) {
+    PurgeCheckStep step;
+    step.set_action(PurgeCheckStep::FLUSH);
+    step.set_shard_id(shard_id);
+    *step.mutable_copy() = check->copy();
+    TIDEMARK_RETURN_IF_ERROR(call_node(step).status());
+  }
   return absl::OkStatus();
 }
 
