@@ -21,6 +21,9 @@ new when the file system is unmounted everywhere and mounted again. Omitting the
 has the same inode, and would be trusted after a remount. Without such an entry the node therefore still waits for both
 peers.
 
+No other evidence was found that a volume has stayed mounted: the kernel reuses the numbers of anonymous devices, mount peer groups and
+`/proc/fs` inodes. Trusting the log position alone would accept a snapshot of a volume that has meanwhile run on another machine.
+
 ## Cost
 
 The record in `/dev/shm` grows by 8 bytes, which release 0.4 does not map. Its other fields keep their meaning.

@@ -1,9 +1,8 @@
 # K101: Removing a move's dead target takes the vote from its source
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model tester of replication and membership
 - **Test:** `tests/regression/test_move_faults.py`
-- **Known issue:** After the dead target of a move is removed from a region with no other node, the source rebuilds those replicas once both peers vote. A peer's failure during that rebuild stops the shard until it returns.
 
 ## Symptom
 
@@ -17,10 +16,18 @@ replica.
 
 ## Fix
 
-Such a source keeps voting, like one that has not yet learned of the redirection, until both peers have reported within 1.5 s
-that they vote. Only then does it yield and rebuild. A check of liveness in the planner would not suffice, because a peer on
-a new disk is live. Taking the new move count without a rebuild was not attempted.
+Such a source keeps voting. Once both peers report that they know the new move and have stored no other claim
+(`Status.unclaimed_move_count`), no earlier target has joined or still can. The source then takes the new move count under its
+present generation, so it neither rebuilds nor stops voting.
+
+A check of liveness in the planner would not suffice, because a peer on a new disk is live. Rebuilding once both peers vote, the
+first fix, stopped the shard if a peer failed meanwhile.
+
+## Cost
+
+One optional field in a status. Earlier releases do not send it, so beside one the source still rebuilds once both peers vote.
 
 ## Evidence
 
-The test failed without the fix and passes with it. The reproduction held in 3 of 3 runs.
+`test_removal_of_dead_target_keeps_vote_of_source` and `test_peer_failure_after_removal_of_dead_target_keeps_quorum` failed without
+their fixes, and pass with them.

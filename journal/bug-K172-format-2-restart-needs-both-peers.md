@@ -1,6 +1,6 @@
 # K172: In formats 1 and 2, a process restart beside a failed node stops writes
 
-- **State:** open, not reached
+- **State:** impossible
 - **Found by:** a model tester of upgrades
 - **Test:** `tests/regression/test_format_2_availability.py::test_process_restart_needs_one_peer`
 - **Known issue:** In formats 1 and 2, a node that restarts while another replica is down or has lost its disk does not vote, so their shards refuse writes. Start the other node, or run `tidemark recover`.
@@ -13,6 +13,15 @@ refused writes although two intact replicas ran (P7.2). After a lost disk, only 
 ## Cause
 
 The fix of K49 ignores the boot record and the shutdown token whenever 0.3 can open the directory, even if it has not run.
+
+## Why no fix is possible
+
+Release 0.3 writes nothing outside its data directory. If it runs on a copy of that directory, or the file system is rolled back
+afterwards, the next start finds the same files and the same boot record as after a plain restart. The one running peer cannot tell
+either, if it was down or cut off meanwhile. Voting would then serve stale `QUORUM` reads (P7.1), so the replica waits.
+
+Storing the inode and change time of `rows/CURRENT` in the boot record was considered, and not implemented. It exposes a restore into
+the same directory, but not a run of 0.3 on a copy.
 
 ## Evidence
 

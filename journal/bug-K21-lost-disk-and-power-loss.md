@@ -1,6 +1,6 @@
 # K21: A lost disk and a peer after a power loss wait for each other
 
-- **State:** partly fixed
+- **State:** impossible
 - **Found by:** a fault test
 - **Test:** `tests/upgrade/test_mixed_recovery.py`, `tests/regression/test_lost_disk_after_power_loss.py`
 - **Known issue:** After a power loss, a replica whose peer has lost its disk waits, and the shard has no quorum although two copies are intact. Run `tidemark recover`, which loses nothing here.
@@ -18,5 +18,10 @@ both peers too.
 
 `recover` confirms the waiting disks beside nodes of earlier releases.
 
-The wait remains. The nodes see the same if the waiting disk is an old image, and the empty node's volume, with the only copy
-of later writes, is merely unmounted. Voting would then serve stale `QUORUM` reads.
+The wait cannot be removed. In these two runs, nodes A and B have the same disks and receive the same messages:
+
+1. A loses power, and C loses its disk.
+2. A is imaged. Behind a partition from B, A and C acknowledge a write. A is then restored from the image, and C starts without its volume.
+
+In the second run, A and B would serve stale `QUORUM` reads, which breaks P7.1. Only the operator can tell the runs apart, and
+`recover` asks for that. A witness in A's region does not help, because a write does not wait for one.

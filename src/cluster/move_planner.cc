@@ -69,7 +69,7 @@ void redirect_moves(ClusterRecord& record, RegionIndex region, const LivenessVie
     const NodeId lost_id = assignment.incoming[region];
     if (!assignment.is_moving(region) || can_copy(lost_id)) continue;
     if (find_member(record, lost_id)->state() != Member::LEAVING) continue;
-    // The outgoing node is the last choice, because it has to discard its replica and rebuild it.
+    // The outgoing node is the last choice, because it may have to discard its replica and rebuild it.
     const auto target = absl::c_min_element(counts, [&](const auto& left, const auto& right) {
       return std::pair(left.first == assignment.placement[region], left.second) <
              std::pair(right.first == assignment.placement[region], right.second);

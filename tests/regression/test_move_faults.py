@@ -1,6 +1,9 @@
 """MEMBER.2, MEMBER.3: moves end, and keep the quorum, when their source or target fails."""
 
+import os
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -18,16 +21,22 @@ def check_moves_end(cluster: LocalCluster, index: int) -> None:
     check_promise(is_settled, True, f"is_settled of {read_rebalance_status(cluster, index)}")
 
 
-def test_removal_of_dead_target_keeps_vote_of_source(new_cluster: LocalCluster) -> None:
-    """K101."""
-    cluster = new_cluster
-    start_item_cluster(cluster)
+def start_moves_to_dead_target(cluster: LocalCluster) -> int:
+    """Returns the node id of the target."""
     write_all_shards(cluster, 0, "first")
     (target_id,) = cluster.start_spare_nodes(1)
     cluster.kill_nodes(3)
     cluster.run_admin("node", "add", target_id, "--no-wait")
     wait_until(lambda: read_rebalance_status(cluster)["running_move_count"] > 0, "a move runs")
     wait_until(lambda: target_id in read_rebalance_status(cluster)["down_node_ids"], "the target is down")
+    return target_id
+
+
+def test_removal_of_dead_target_keeps_vote_of_source(new_cluster: LocalCluster) -> None:
+    """K101."""
+    cluster = new_cluster
+    start_item_cluster(cluster)
+    target_id = start_moves_to_dead_target(cluster)
     cluster.wipe_disk(1)
     write_all_shards(cluster, 0, "second")
 
@@ -40,6 +49,31 @@ def test_removal_of_dead_target_keeps_vote_of_source(new_cluster: LocalCluster) 
     check_moves_end(cluster, 0)
     wait_until_healthy(cluster)
     check_promise(list_unreadable_keys(cluster, 0, "third"), [], "keys without a quorum after the rebuild")
+
+
+def test_peer_failure_after_removal_of_dead_target_keeps_quorum(new_cluster: LocalCluster) -> None:
+    """K101."""
+    cluster = new_cluster
+    start_item_cluster(cluster, wan="reference")  # A rebuild takes several round trips.
+    target_id = start_moves_to_dead_target(cluster)
+    peer_pid = cluster.read_status()[1].pid
+    assert peer_pid is not None
+
+    with ThreadPoolExecutor() as executor:
+        removal = executor.submit(cluster.run_admin, "node", "remove", target_id, "--no-wait")
+        deadline = time.monotonic() + 10
+        while "to=outdated" not in cluster.nodes[0].log_file.read_text() and (
+            time.monotonic() < deadline or not removal.done()
+        ):
+            time.sleep(0.005)
+        os.kill(peer_pid, signal.SIGKILL)
+    assert target_id not in [
+        node["node_id"] for node in cluster.read_cluster_status()["nodes"] if node["membership"] == "active"
+    ]
+
+    unreadable_keys = poll_result(lambda: list_unreadable_keys(cluster, 2, "first"), [], timeout_seconds=15)
+    check_promise(unreadable_keys, [], "keys without a quorum")
+    write_all_shards(cluster, 2, "second")
 
 
 @pytest.mark.parametrize("full_index", [0, 1], ids=["coordinator", "other node"])

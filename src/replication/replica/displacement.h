@@ -22,4 +22,7 @@ enum class Redundancy : uint8_t {
 // Whether the region's holder votes, and has applied up to all committed entries of `outdated`.
 [[nodiscard]] bool is_covered_by(const ReplicaState& outdated, RegionIndex region);
 
+// Whether a move targets the node of this voting copy, and no target of an earlier move has claimed it or still can.
+[[nodiscard]] bool can_adopt_move(const ReplicaState& state);
+
 }  // namespace tidemark::replication

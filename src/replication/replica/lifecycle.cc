@@ -68,7 +68,7 @@ void Lifecycle::mark_joined() {
 }
 
 void Lifecycle::begin_holder_change() {
-  TIDEMARK_CHECK((phase_ == kJoining || phase_ == kVerifying) && !is_changing_holder_,
+  TIDEMARK_CHECK((phase_ == kJoining || phase_ == kVerifying || phase_ == kActive) && !is_changing_holder_,
                  "shard={} phase={} is_changing_holder={}", to_underlying(shard_id_), get_phase_name(phase_),
                  is_changing_holder_);
   is_changing_holder_ = true;

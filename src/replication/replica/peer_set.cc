@@ -33,6 +33,14 @@ void PeerSet::install_own_holder() {
   forget_report(own_region_);
 }
 
+void PeerSet::adopt_move_count(uint32_t move_count) {
+  TIDEMARK_CHECK(is_own_holder_current() && move_count > own_holder_.move_count,
+                 "shard={} move_count={} own_move_count={}", to_underlying(shard_id_), move_count,
+                 own_holder_.move_count);
+  own_holder_.move_count = move_count;
+  holders_[own_region_].adopt_successor(own_holder_);
+}
+
 void PeerSet::install_holders(const Holders& holders) {
   TIDEMARK_CHECK(holders[own_region_].supersedes(own_holder_), "shard={} rank={} own_rank={}", to_underlying(shard_id_),
                  holders[own_region_].get_rank(), own_holder_.get_rank());
@@ -74,6 +82,8 @@ void PeerSet::record_status(const proto::Status& status, MonotonicTime now) {
   peer.is_active = status.is_active();
   peer.has_checked_mark = status.log_position() != 0;
   peer.mark_id_offset = status.mark_id_offset();
+  peer.unclaimed_move_count =
+      status.has_unclaimed_move_count() ? std::optional(status.unclaimed_move_count()) : std::nullopt;
   peer.is_overloaded = status.is_overloaded();
   peer.flushed_closed_micros = std::max(peer.flushed_closed_micros, status.flushed_closed_micros());
   raise_vector(peer.fork_counts, make_vector(status.fork_counts()));

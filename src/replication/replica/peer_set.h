@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 
 #include "base/scheduler.h"
 #include "replication/holder.h"
@@ -18,7 +19,8 @@ struct Peer {
   bool has_skipped_own_entries = false;  // A jump of its streams passed over entries that this replica has applied.
   bool has_checked_mark = false;         // Its log contains the disk mark that this replica remembers of it.
   bool is_overloaded = false;
-  uint64_t mark_id_offset = 0;  // As in proto::Status.
+  uint64_t mark_id_offset = 0;                   // As in proto::Status.
+  std::optional<uint32_t> unclaimed_move_count;  // As in proto::Status.
   MonotonicTime status_time;
   Vector applied{};
   Vector logged{};
@@ -41,6 +43,9 @@ class PeerSet {
   void create_own_holder(const Holder& holder);
   void claim_generation(uint64_t generation);
   void install_own_holder();
+
+  // Makes the current own holder the target of the move `move_count`. The generation, and so the epoch, stays.
+  void adopt_move_count(uint32_t move_count);
 
   // `tidemark recover` replaces all holders at once.
   void install_holders(const Holders& holders);

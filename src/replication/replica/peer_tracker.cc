@@ -232,7 +232,11 @@ void PeerTracker::send_status(NodeId recipient_id, bool is_reply_requested) {
   state_.recoveries.store_recoveries(*status.mutable_recoveries());
   status.set_has_skipped_recipient_entries(state_.streams.has_skipped(contact.applied));
   status.set_is_overloaded(context_.is_disk_overloaded());
+  status.set_unclaimed_move_count(0);
   for (const RegionIndex region : get_other_regions(context_.region)) {
+    const Holder& holder = state_.peers.get_holder(region);
+    if (holder.node_id == recipient_id && holder == state_.peers.get_durable_holders()[region])
+      status.set_unclaimed_move_count(state_.assignment.move_counts[region]);
     if (state_.is_peer_voting(region)) status.set_voting_peer_mask(status.voting_peer_mask() | (1U << region));
   }
   Holders holders = state_.peers.get_durable_holders();

@@ -44,6 +44,13 @@ void PhaseController::advance_phase() {
   if (join_) return advance_join();
   advance_displacement();
   if (verifier_) advance_verification();
+  if (!can_adopt_move(state_)) return;
+  state_.lifecycle.begin_holder_change();
+  state_.peers.adopt_move_count(state_.assignment.move_counts[context_.region]);
+  state_.log_state([this] {
+    state_.lifecycle.end_holder_change();
+    peer_tracker_.broadcast_status();
+  });
 }
 
 void PhaseController::advance_join() {
