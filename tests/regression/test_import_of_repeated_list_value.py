@@ -28,3 +28,21 @@ def test_append_in_flight_does_not_hide_doubled_element(cluster: LocalCluster, t
         if copy.returncode == 0:
             actual, expected = (session.execute(SELECT).one()[0] for session in (migration.target, migration.source))
             check_promise(actual, expected, "IMPORT.3: the list after a successful copy")
+
+
+def test_continual_appends_do_not_hide_doubled_element(cluster: LocalCluster, tmp_path: Path) -> None:
+    """K17: one append is in flight at nearly every instant."""
+    with open_migration(cluster, tmp_path / "source", "scans (k int PRIMARY KEY, codes list<int>)") as migration:
+        migration.source.execute("INSERT INTO shop.scans (k, codes) VALUES (1, [1])")
+        migration.run_step("begin")
+        migration.source.execute(APPEND)
+        with start_admin_command(cluster, *migration.make_arguments("copy", "--concurrency=256")) as copy:
+            while copy.poll() is None:
+                time.sleep(3)
+                migration.target.execute(APPEND)
+                migration.source.execute(APPEND)
+            output = copy.communicate()[0]
+        migration.target.execute(APPEND)
+        actual, expected = (session.execute(SELECT).one()[0] for session in (migration.target, migration.source))
+        check_promise(copy.returncode == 0 and actual != expected, False, "IMPORT.3: success with different lists")
+        assert copy.returncode == 0 or "1 differ" in str(output), output

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "cql/query/limits.h"
 #include "cql/types/wire.h"
@@ -48,6 +49,29 @@ std::vector<Cell> list_column_cells(const ImportRow& row) {
   return cells;
 }
 
+// The time in the key of a list element. Zero if it was prepended, or if a live write has assigned the list.
+ClockMicros get_append_micros(const Cell& cell) {
+  if (!cell.element_key.starts_with('\1')) return 0;
+  return cql::decode_number<ClockMicros>(cell.element_key.substr(1, sizeof(ClockMicros)));
+}
+
+// `elements` start at one end of a list. The period is at most the number of those that were added above `version`.
+bool has_periodic_start(const std::vector<Cell>& elements, const Version& version, bool (*is_added)(const Cell&)) {
+  const auto added_end = std::ranges::find_if_not(elements, is_added);
+  const ptrdiff_t added_count = added_end - elements.begin();
+  const ptrdiff_t max_period =
+      std::count_if(elements.begin(), added_end, [&](const Cell& cell) { return cell.version > version; });
+  const auto have_same_value = [](const Cell& first, const Cell& second) { return first.value == second.value; };
+  for (ptrdiff_t period = 1; period <= max_period; ++period) {
+    const ptrdiff_t length = period < added_count ? added_count : 2 * period;
+    if (length <= std::ssize(elements) &&
+        std::equal(elements.begin() + period, elements.begin() + length, elements.begin(), have_same_value)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 MutationBuilder begin_mutation(const cql::TableSchema& table, const ImportRowKey& key, const Version& version) {
   MutationBuilder builder(table.store_name, key.partition_key);
   key.clustering_key ? builder.begin_versioned_row(*key.clustering_key, version)
@@ -72,9 +96,7 @@ bool has_list_column(const cql::TableSchema& table) {
 
 bool has_imported_list(const cql::TableSchema& table, const ImportRow& target) {
   return std::ranges::any_of(list_cells(target), [&](const Cell& cell) {
-    if (!is_list_cell(table, cell) || !cell.element_key.starts_with('\1')) return false;
-    // The time is zero in the keys of a list that a live write has assigned.
-    const auto key_micros = cql::decode_number<ClockMicros>(cell.element_key.substr(1, sizeof(ClockMicros)));
+    const ClockMicros key_micros = is_list_cell(table, cell) ? get_append_micros(cell) : 0;
     return key_micros != 0 && is_import_version({key_micros});
   });
 }
@@ -86,6 +108,32 @@ bool has_mixed_list_elements(const cql::TableSchema& table, const ImportRow& tar
     if (is_list_cell(table, cell)) (is_import_version(cell.version) ? has_imported_element : has_live_element) = true;
   }
   return has_imported_element && has_live_element;
+}
+
+Version get_max_list_version(const cql::TableSchema& table, const ImportRow& target) {
+  Version version;
+  for (const Cell& cell : list_cells(target)) {
+    if (is_list_cell(table, cell)) version = std::max(version, cell.version);
+  }
+  return version;
+}
+
+bool has_periodic_list_growth(const cql::TableSchema& table, const ImportRow& target, const Version& version) {
+  std::map<AttributeId, std::vector<Cell>> lists;
+  for (const Cell& cell : list_cells(target)) {
+    if (is_list_cell(table, cell)) lists[cell.attribute_id].push_back(cell);
+  }
+  const auto is_prepended = [](const Cell& cell) {
+    return !is_import_version(cell.version) && cell.element_key.starts_with('\0');
+  };
+  const auto is_appended = [](const Cell& cell) {
+    return !is_import_version(cell.version) && !is_import_version({get_append_micros(cell)});
+  };
+  return std::ranges::any_of(lists, [&](const auto& entry) {
+    const std::vector<Cell>& elements = entry.second;
+    return has_periodic_start(elements, version, is_prepended) ||
+           has_periodic_start({elements.rbegin(), elements.rend()}, version, is_appended);
+  });
 }
 
 bool align_list_elements(const cql::TableSchema& table, ImportRow& source, const ImportRow& target) {

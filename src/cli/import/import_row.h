@@ -40,6 +40,13 @@ bool has_imported_list(const cql::TableSchema& table, const ImportRow& target);
 // Whether `target` has list elements of both an import and live writes, which may be copies of each other.
 bool has_mixed_list_elements(const cql::TableSchema& table, const ImportRow& target);
 
+// The highest version of a list element of `target`.
+Version get_max_list_version(const cql::TableSchema& table, const ImportRow& target);
+
+// Whether live writes above `version` have appended or prepended values that repeat the earlier ones. Dual writes in
+// flight can then make a list with surplus or missing elements equal to the source's.
+bool has_periodic_list_growth(const cql::TableSchema& table, const ImportRow& target, const Version& version);
+
 // An import cannot replace the list elements that live writes have stored in `target`. This removes them from `source`,
 // and gives its other elements new keys around them, so that importing it makes both lists equal. Returns false,
 // without a change, if `source` does not have those elements in that order.

@@ -179,7 +179,7 @@ absl::Status KeyspaceImport::compare_table_rows(std::span<const SourceTable> tab
     if (report_.differences_size() < kMaxListedDifferenceCount) report_.add_differences(std::move(description));
   };
   std::atomic<uint64_t> row_count = 0;
-  std::vector<std::map<const SourceTable*, ImportRowKeys>> unconfirmed_keys(kShardCount);
+  std::vector<std::map<const SourceTable*, UnconfirmedRows>> unconfirmed_keys(kShardCount);
   const auto compare_shard = [&](const ImportTarget& target) -> absl::Status {
     ImportProgress progress;
     if (mode == ComparisonMode::kImportsAgain) {
@@ -188,7 +188,7 @@ absl::Status KeyspaceImport::compare_table_rows(std::span<const SourceTable> tab
     for (const SourceTable& table : tables) {
       const bool is_imported = progress.contains(table.get_schema().store_name);
       TIDEMARK_ASSIGN_OR_RETURN(
-          ImportRowKeys keys,
+          UnconfirmedRows keys,
           compare_table(table, target, is_imported ? mode : ComparisonMode::kReadOnly, row_count, report_row));
       if (!keys.empty()) unconfirmed_keys[to_underlying(target.get_shard_id())][&table] = std::move(keys);
     }
@@ -197,7 +197,7 @@ absl::Status KeyspaceImport::compare_table_rows(std::span<const SourceTable> tab
   const auto confirm_shard = [&](const ImportTarget& target) -> absl::Status {
     auto& shard_keys = unconfirmed_keys[to_underlying(target.get_shard_id())];
     for (const auto& [table, previous_keys] : std::exchange(shard_keys, {})) {
-      TIDEMARK_ASSIGN_OR_RETURN(ImportRowKeys keys, compare_rows(*table, target, mode, previous_keys, report_row));
+      TIDEMARK_ASSIGN_OR_RETURN(UnconfirmedRows keys, compare_rows(*table, target, mode, previous_keys, report_row));
       if (!keys.empty()) shard_keys[table] = std::move(keys);
     }
     return absl::OkStatus();

@@ -86,16 +86,20 @@ class TableComparison {
     return resolve_differences(std::move(differences));
   }
 
-  absl::Status compare_rows(const ImportRowKeys& keys) {
-    for (auto key = keys.begin(); key != keys.end();) {
+  absl::Status compare_rows(const UnconfirmedRows& rows) {
+    previous_rows_ = rows;
+    for (auto row = rows.begin(); row != rows.end();) {
       Differences candidates;
-      while (key != keys.end() && candidates.size() < kMaxPendingRowCount) candidates.try_emplace(*key++);
+      while (row != rows.end() && candidates.size() < kMaxPendingRowCount) candidates.try_emplace((row++)->first);
       TIDEMARK_RETURN_IF_ERROR(resolve_differences(std::move(candidates)));
     }
+    if (mode_ == ComparisonMode::kImportsAgain) return absl::OkStatus();
+    for (const auto& [key, version] : std::exchange(unconfirmed_keys_, {}))
+      report_difference(key, "cannot be compared while the same values are added to its list");
     return absl::OkStatus();
   }
 
-  ImportRowKeys take_unconfirmed_keys() { return std::move(unconfirmed_keys_); }
+  UnconfirmedRows take_unconfirmed_keys() { return std::move(unconfirmed_keys_); }
 
  private:
   using PairVisitor = absl::FunctionRef<absl::Status(const ImportRowKey& key, RowPair rows)>;
@@ -124,8 +128,12 @@ class TableComparison {
 
   // A list with a doubled element equals the source's while another append of that value has reached only the source.
   void record_mixed_list(const ImportRowKey& key, const RowPair& rows) {
-    if (confirms_equal_rows_ && rows.target && has_mixed_list_elements(table_, *rows.target))
-      unconfirmed_keys_.insert(key);
+    if (!rows.target) return;
+    const auto previous = previous_rows_.find(key);
+    if (unconfirmed_keys_.contains(key) || (confirms_equal_rows_ && has_mixed_list_elements(table_, *rows.target)) ||
+        (previous != previous_rows_.end() && has_periodic_list_growth(table_, *rows.target, previous->second))) {
+      unconfirmed_keys_[key] = get_max_list_version(table_, *rows.target);
+    }
   }
 
   // Returns those of the nonempty `previous` that still differ.
@@ -153,7 +161,7 @@ class TableComparison {
     for (auto [key, rows] : differences) {
       if (has_lists_) {
         if (rows.source && rows.target && !align_list_elements(table_, *rows.source, *rows.target)) continue;
-        unconfirmed_keys_.insert(key);
+        unconfirmed_keys_.try_emplace(key);
       } else if (!are_same_rows(rows.source, previous.at(key).source) ||
                  !are_same_rows(rows.target, previous.at(key).target)) {
         continue;
@@ -162,6 +170,11 @@ class TableComparison {
       mutations.push_back(make_removal_mutation(table_, key, make_import_version(read_micros)));
     }
     return target_.write_mutations(std::move(mutations));
+  }
+
+  void report_difference(const ImportRowKey& key, std::string_view difference) const {
+    report_row_(fmt::format("table {:?}, token {}: a {} {}", table_.name, key.token,
+                            key.clustering_key ? "row" : "static row", difference));
   }
 
   absl::Status resolve_differences(Differences differences) {
@@ -176,11 +189,9 @@ class TableComparison {
     }
     for (const auto& [key, rows] : differences) {
       unconfirmed_keys_.erase(key);
-      report_row_(fmt::format("table {:?}, token {}: a {} {}", table_.name, key.token,
-                              key.clustering_key ? "row" : "static row",
-                              !rows.target  ? "is only in the source"
-                              : rows.source ? "has other values or TTLs"
-                                            : "is not in the source"));
+      report_difference(key, !rows.target  ? "is only in the source"
+                             : rows.source ? "has other values or TTLs"
+                                           : "is not in the source");
     }
     return absl::OkStatus();
   }
@@ -192,23 +203,25 @@ class TableComparison {
   absl::FunctionRef<void(std::string)> report_row_;
   const bool has_lists_ = has_list_column(table_);
   bool confirms_equal_rows_ = false;
-  ImportRowKeys unconfirmed_keys_;
+  UnconfirmedRows previous_rows_;
+  UnconfirmedRows unconfirmed_keys_;
 };
 
 }  // namespace
 
-absl::StatusOr<ImportRowKeys> compare_table(const SourceTable& source, const ImportTarget& target, ComparisonMode mode,
-                                            std::atomic<uint64_t>& row_count,
-                                            absl::FunctionRef<void(std::string)> report_row) {
+absl::StatusOr<UnconfirmedRows> compare_table(const SourceTable& source, const ImportTarget& target,
+                                              ComparisonMode mode, std::atomic<uint64_t>& row_count,
+                                              absl::FunctionRef<void(std::string)> report_row) {
   TableComparison comparison(source, target, mode, report_row);
   TIDEMARK_RETURN_IF_ERROR(comparison.compare_shard(row_count));
   return comparison.take_unconfirmed_keys();
 }
 
-absl::StatusOr<ImportRowKeys> compare_rows(const SourceTable& source, const ImportTarget& target, ComparisonMode mode,
-                                           const ImportRowKeys& keys, absl::FunctionRef<void(std::string)> report_row) {
+absl::StatusOr<UnconfirmedRows> compare_rows(const SourceTable& source, const ImportTarget& target, ComparisonMode mode,
+                                             const UnconfirmedRows& rows,
+                                             absl::FunctionRef<void(std::string)> report_row) {
   TableComparison comparison(source, target, mode, report_row);
-  TIDEMARK_RETURN_IF_ERROR(comparison.compare_rows(keys));
+  TIDEMARK_RETURN_IF_ERROR(comparison.compare_rows(rows));
   return comparison.take_unconfirmed_keys();
 }
 
