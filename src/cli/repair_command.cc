@@ -19,9 +19,11 @@ struct RepairOptions {
   bool accepts_loss = false;
 };
 
-absl::StatusOr<server::RepairReply> post_repair_request(const AdminClient& client, bool accepts_loss) {
+absl::StatusOr<server::RepairReply> post_repair_request(const AdminClient& client, bool accepts_loss,
+                                                        bool is_first_request) {
   server::RepairRequest request;
-  request.set_accepts_loss(accepts_loss);
+  request.set_accepts_loss(accepts_loss && is_first_request);
+  request.set_renews_acceptance(accepts_loss);
   return server::decode_json<server::RepairReply>(
       client.post_requests("/v1/node/repair", {server::encode_json(request)}).front());
 }
@@ -36,11 +38,12 @@ void print_reply(const server::RepairReply& reply) {
 
 absl::Status report_repair(const RepairOptions& options) {
   TIDEMARK_ASSIGN_OR_RETURN(const AdminClient client, AdminClient::create_client(options.admin));
-  TIDEMARK_ASSIGN_OR_RETURN(server::RepairReply reply, post_repair_request(client, options.accepts_loss));
+  TIDEMARK_ASSIGN_OR_RETURN(server::RepairReply reply,
+                            post_repair_request(client, options.accepts_loss, /*is_first_request=*/true));
   const MonotonicTime deadline = std::chrono::steady_clock::now() + kAcceptanceTimeout;
   while (options.accepts_loss && reply.damaged_range_count() > 0 && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(kPollInterval);
-    TIDEMARK_ASSIGN_OR_RETURN(reply, post_repair_request(client, false));
+    TIDEMARK_ASSIGN_OR_RETURN(reply, post_repair_request(client, options.accepts_loss, /*is_first_request=*/false));
   }
   options.admin.prints_json ? print_json(reply) : print_reply(reply);
   if (reply.damaged_range_count() == 0) return absl::OkStatus();

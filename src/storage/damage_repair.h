@@ -30,6 +30,10 @@ class DamageRepair {
   [[nodiscard]] virtual bool remove_replaced_records(ShardId shard_id, const KeyRange& range) = 0;
   virtual void cancel_replacement(ShardId shard_id) = 0;
 
+  // Merges the records in the damaged `ranges` whose blocks have become readable again. The ranges stay damaged, since
+  // those records may have been deleted and purged. Each range lies in one shard. No repair may run until `on_done`.
+  virtual void restore_readable_records(const std::vector<KeyRange>& /*ranges*/, Task on_done) { on_done(); }
+
   // Flushes the store, and then treats `ranges` as intact, unless `addition_count` is outdated. Each range lies in one
   // shard. The store restores the records with table id 0 itself.
   virtual void finish_repair(std::vector<KeyRange> ranges, uint64_t addition_count, Task on_done) = 0;

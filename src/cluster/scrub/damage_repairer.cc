@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxConcurrentShardCount = 16;
 constexpr Duration kWarningInterval = std::chrono::seconds(30);
+constexpr Duration kRestoreInterval = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -18,7 +19,9 @@ void DamageRepairer::start_repairs(std::vector<ShardId> shard_ids) {
   round_timer_.start_timer(kDamagePollInterval);
 }
 
-void DamageRepairer::accept_loss() {
+void DamageRepairer::accept_loss(Duration duration) {
+  renew_acceptance(duration);
+  is_acceptance_new_ = true;
   accepted_addition_count_ = environment_.store.get_damage_repair().get_damage().addition_count;
 }
 
@@ -26,6 +29,24 @@ void DamageRepairer::start_round() {
   const storage::DamageReport previous = std::exchange(damage_, environment_.store.get_damage_repair().get_damage());
   if (damage_.addition_count != previous.addition_count) last_addition_time_ = environment_.scheduler.get_time();
   if (!damage_.ranges) return finish_round();
+  const std::vector<storage::KeyRange> ranges = select_ranges_to_restore();
+  if (ranges.empty()) return start_shard_repairs();
+  environment_.store.get_damage_repair().restore_readable_records(ranges, [this] {
+    next_restore_time_ = environment_.scheduler.get_time() + kRestoreInterval;
+    start_shard_repairs();
+  });
+}
+
+std::vector<storage::KeyRange> DamageRepairer::select_ranges_to_restore() {
+  std::vector<storage::KeyRange> ranges;
+  if (!std::exchange(is_acceptance_new_, false))
+    return environment_.scheduler.get_time() >= next_restore_time_ ? lost_ranges_ : ranges;
+  for (const ShardId shard_id : shard_ids_)
+    std::ranges::move(damage_.ranges->intersect_range(storage::get_shard_range(shard_id)), std::back_inserter(ranges));
+  return ranges;
+}
+
+void DamageRepairer::start_shard_repairs() {
   remaining_shard_ids_ = shard_ids_;
   for (size_t count = 1; count < kMaxConcurrentShardCount; ++count) running_repairs_.add_operation();
   for (size_t count = 0; count < kMaxConcurrentShardCount; ++count) repair_next_shard();
@@ -35,7 +56,9 @@ void DamageRepairer::repair_next_shard() {
   ShardRepairRequest request{.region = region_,
                              .includes_acceptor_state = environment_.scheduler.get_time() - last_addition_time_ >=
                                                         replication::kLostVoteTimeout,
-                             .accepts_loss = accepted_addition_count_ == damage_.addition_count};
+                             .accepts_loss = !is_acceptance_new_ &&
+                                             accepted_addition_count_ == damage_.addition_count &&
+                                             environment_.scheduler.get_time() < acceptance_end_time_};
   for (; request.damaged_ranges.empty() && !remaining_shard_ids_.empty(); remaining_shard_ids_.pop_back()) {
     request.shard_id = remaining_shard_ids_.back();
     request.damaged_ranges = damage_.ranges->intersect_range(storage::get_shard_range(request.shard_id));

@@ -23,11 +23,15 @@ class DamageRepairer {
   [[nodiscard]] const std::vector<storage::KeyRange>& get_lost_ranges() const { return lost_ranges_; }
 
   // Continues from what the replicas have left of such ranges: writes may be missing, and deleted rows may return.
-  // Does not apply to damage that is found later.
-  void accept_loss();
+  // Does not apply to damage that is found later, and ends after `duration`.
+  void accept_loss(Duration duration = std::chrono::minutes(1));
+  // Makes the last acceptance end after `duration` from now.
+  void renew_acceptance(Duration duration) { acceptance_end_time_ = environment_.scheduler.get_time() + duration; }
 
  private:
   void start_round();
+  std::vector<storage::KeyRange> select_ranges_to_restore();
+  void start_shard_repairs();
   void repair_next_shard();
   void finish_round();
 
@@ -39,6 +43,9 @@ class DamageRepairer {
   MonotonicTime last_addition_time_;
   MonotonicTime next_warning_time_;
   uint64_t accepted_addition_count_ = 0;
+  MonotonicTime acceptance_end_time_;
+  bool is_acceptance_new_ = false;  // It takes effect in the next round, which first restores what is readable.
+  MonotonicTime next_restore_time_;
   std::vector<storage::KeyRange> lost_ranges_;
 
   // The current round.

@@ -5,6 +5,8 @@
 namespace tidemark::server {
 namespace {
 
+constexpr Duration kAcceptanceLease = std::chrono::seconds(2);
+
 std::string format_store_of_key(std::string_view key) {
   ByteReader reader(key.substr(1));
   return format_store_name(read_store_name(reader));
@@ -19,6 +21,7 @@ absl::StatusOr<RepairReply> handle_repair_request(const NodeHandles& node, const
     const std::vector<storage::KeyRange> ranges = call_on_loop(handles.loop, [&] {
       cluster::DamageRepairer& repairer = handles.scrubber.get_damage_repairer();
       if (request.accepts_loss()) repairer.accept_loss();
+      if (request.renews_acceptance()) repairer.renew_acceptance(kAcceptanceLease);
       return repairer.get_lost_ranges();
     });
     for (const storage::KeyRange& range : ranges) {

@@ -8,6 +8,7 @@
 #include "storage/engine/deleted_ranges.h"
 #include "storage/engine/fence_set.h"
 #include "storage/engine/growth_limiter.h"
+#include "storage/engine/kept_file_reader.h"
 #include "storage/engine/purge_scheduler.h"
 #include "storage/engine/row_cache.h"
 #include "storage/engine/split_scheduler.h"
@@ -77,6 +78,9 @@ class EngineHandle final : public MergingStore {
 
   [[nodiscard]] DamageReport get_damage() const override;
   void remove_records(ShardId shard_id, const KeyRange& range) override;
+  void restore_readable_records(const std::vector<KeyRange>& ranges, Task on_done) override;
+  void merge_stored_records(ShardId shard_id, BlockEntries records);
+  void invalidate_caches(ShardId shard_id);
   void finish_repair(std::vector<KeyRange> ranges, uint64_t addition_count, Task on_done) override;
 
   ChunkStaging& get_staging() override { return chunk_ingester_; }
@@ -92,6 +96,7 @@ class EngineHandle final : public MergingStore {
   RowCache row_cache_;
   DeadRangeCache dead_ranges_;
   DeletedRanges deleted_ranges_;
+  KeptFileReader kept_file_reader_{engine_.get_damage_registry().get_directory()};  // Used by one scan at a time.
   LoopChannel channel_;
   WorkerPool read_threads_;
   WorkerPool scan_threads_;  // Separate, so that scans do not delay partition reads.

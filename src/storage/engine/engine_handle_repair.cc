@@ -1,7 +1,11 @@
 // EngineHandle's implementation of DamageRepair.
 
+#include <spdlog/spdlog.h>
+
 #include "storage/engine/engine_handle.h"
 #include "storage/engine/engine_source.h"
+#include "storage/rows/fragment_key.h"
+#include "storage/rows/snapshot_chunk.h"
 
 namespace tidemark::storage {
 
@@ -10,10 +14,48 @@ DamageReport EngineHandle::get_damage() const {
   return {.ranges = engine_.get_damage_registry().get_ranges(), .addition_count = addition_count};
 }
 
-void EngineHandle::remove_records(ShardId shard_id, const KeyRange& range) {
+void EngineHandle::invalidate_caches(ShardId shard_id) {
   row_cache_.invalidate_shard(shard_id);
   dead_ranges_.invalidate_shard(shard_id);
   deleted_ranges_.invalidate_shard(shard_id);
+}
+
+void EngineHandle::restore_readable_records(const std::vector<KeyRange>& ranges, Task on_done) {
+  scan_threads_.post_task([this, ranges = ranges, on_done = std::move(on_done)]() mutable {
+    std::map<ShardId, BlockEntries> shard_records;
+    for (BlockEntry& record : kept_file_reader_.read_new_records(ranges))
+      shard_records[static_cast<ShardId>(record.key.front())].push_back(std::move(record));
+    channel_.post_task([this, shard_records = std::move(shard_records), on_done = std::move(on_done)]() mutable {
+      for (auto& [shard_id, records] : shard_records) merge_stored_records(shard_id, std::move(records));
+      on_done();
+    });
+  });
+}
+
+void EngineHandle::merge_stored_records(ShardId shard_id, BlockEntries records) {
+  spdlog::info("merging the records of a damaged file that are readable again: shard={} record_count={}",
+               to_underlying(shard_id), records.size());
+  BlockEntries split_records;  // With their fragments. They bypass the write buffers.
+  for (BlockEntry& record : records) {
+    ByteReader reader(std::string_view(record.key).substr(sizeof(ShardId)));
+    if (record.key < get_local_range(shard_id).end || is_store_fenced(shard_id, read_store_name(reader))) continue;
+    if (is_fragment_key(record.key) || is_split_record(record.value)) {
+      split_records.push_back(std::move(record));
+    } else if (const auto key = parse_record_key(record.key); key && is_valid_record(record.value)) {
+      import_record(shard_id, {record.key, *key, record.value});
+    }
+  }
+  if (split_records.empty()) return;
+  invalidate_caches(shard_id);
+  pipeline_.submit_removal(shard_id, get_shard_range(shard_id),
+                           [records = std::move(split_records)](rocksdb::WriteBatch& batch) {
+                             for (const BlockEntry& record : records) batch.Merge(record.key, record.value);
+                             return absl::OkStatus();
+                           });
+}
+
+void EngineHandle::remove_records(ShardId shard_id, const KeyRange& range) {
+  invalidate_caches(shard_id);
   pipeline_.submit_removal(shard_id, get_shard_range(shard_id), [this, shard_id, range](rocksdb::WriteBatch& batch) {
     EngineSource source(engine_, nullptr);
     source.permit_damage(shard_id, PermittedDamage::kAll);

@@ -54,14 +54,16 @@ void MergingStore::import_chunk(ShardId shard_id, std::string data, Callback<abs
 
 absl::Status MergingStore::merge_chunk(ShardId shard_id, std::string_view chunk_data) {
   TIDEMARK_ASSIGN_OR_RETURN(const std::vector<ChunkRecord> records, decode_chunk(shard_id, chunk_data));
-  for (const auto& [key, parsed_key, record] : records) {
-    if (is_store_fenced(shard_id, parsed_key.store_name)) continue;
-    merge_indexed_record(shard_id, parsed_key.store_name, parsed_key.kind, key, record);
-    if (parsed_key.store_name == kFloorStore) floors_.add_record(parsed_key.partition_key, record);
-    if (const std::optional<StoreName> fenced_store = get_fenced_store(parsed_key))
-      handle_fence(shard_id, *fenced_store);
-  }
+  for (const ChunkRecord& record : records) import_record(shard_id, record);
   return absl::OkStatus();
+}
+
+void MergingStore::import_record(ShardId shard_id, const ChunkRecord& imported) {
+  const auto& [key, parsed_key, record] = imported;
+  if (is_store_fenced(shard_id, parsed_key.store_name)) return;
+  merge_indexed_record(shard_id, parsed_key.store_name, parsed_key.kind, key, record);
+  if (parsed_key.store_name == kFloorStore) floors_.add_record(parsed_key.partition_key, record);
+  if (const std::optional<StoreName> fenced_store = get_fenced_store(parsed_key)) handle_fence(shard_id, *fenced_store);
 }
 
 void MergingStore::stage_chunk(ShardId shard_id, ImportId import_id, std::string data, Callback<absl::Status> on_done) {

@@ -14,6 +14,8 @@
 
 namespace tidemark::storage {
 
+struct ChunkRecord;
+
 // The part of a StoreHandle that turns mutations and snapshot chunks into keyed records and purge index entries, and
 // enforces fences and revision floors. A subclass stores the records.
 class MergingStore : public StoreHandle, protected DamageRepair {
@@ -43,6 +45,9 @@ class MergingStore : public StoreHandle, protected DamageRepair {
 
   // Whether the store has a drop fence, or one of `revision_guards` is below a floor.
   [[nodiscard]] bool is_request_fenced(ShardId shard_id, const StoreName& store_name, std::string_view revision_guards);
+
+  // Merges a well-formed record, unless its store is fenced.
+  void import_record(ShardId shard_id, const ChunkRecord& imported);
 
   void begin_replacement(ShardId shard_id, KeyRange range) override;
   [[nodiscard]] bool remove_replaced_records(ShardId shard_id, const KeyRange& range) override;
