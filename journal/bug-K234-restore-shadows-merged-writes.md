@@ -1,9 +1,8 @@
 # K234: A restore before a merge hides the returning copy's later updates
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of the operator's tools
 - **Test:** `tests/regression/test_merge_after_restore.py::test_update_after_backup_survives_restore_and_merge`
-- **Known issue:** If a keyspace that `recover` lost is restored from a backup before a returning copy is merged, the backup's values beat that copy's later updates and deletes. Merge first, or restore with `--as`.
 
 ## Symptom
 
@@ -17,7 +16,12 @@ Restored cells get versions of the restore's time (`choose_row_version` in `src/
 (`src/catalog/history_merge.cc`) takes the restored table for one that the application created again, and moves the returning
 rows into it, where they lose.
 
+## Fix
+
+No rows move into a keyspace that has been restored since the recovery, which its restore mark shows. The returning table becomes
+`NAME_recovered`, with its updates and deletes, and the command says so. Restoring cells with their original versions was rejected:
+backups do not hold them.
+
 ## Evidence
 
-The updates were lost in 4 of 4 runs. Without the restore, the test passed. On six nodes, where the table also had rows outside
-the merged copies, it became `items_recovered` with all updates.
+The updates were lost in 4 of 4 runs before the fix. The test passes with it.

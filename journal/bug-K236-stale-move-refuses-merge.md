@@ -1,9 +1,8 @@
 # K236: Before format 4, a record of an earlier merge makes `recover` refuse a later one
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of the operator's tools
 - **Test:** `tests/regression/test_merge_after_earlier_merge.py::test_truncate_on_one_side_is_merged_after_an_undone_truncate`
-- **Known issue:** Before format 4, if a merge once undid a table's `TRUNCATE` and the table is truncated after another recovery, `recover` refuses the next merge. Back up and drop that table first.
 
 ## Symptom
 
@@ -17,7 +16,10 @@ The descriptor keeps the first merge's move from generation 2 to 1. The later `T
 `select_moves` (`src/server/recovery/catalog_plan.cc`) then reports a conflict unless the returning copy's floor for the table
 has reached `recovery_revision`. A copy that took part in the first merge need not have such a floor.
 
+## Fix
+
+A merge writes that floor into each shard that it merges, atomically with the new generation.
+
 ## Evidence
 
-The test failed in 3 of 3 runs, and random histories showed the refusal three times. Without the first `TRUNCATE`, the test
-passed.
+The test failed in 3 of 3 runs before the fix, and passes with it.

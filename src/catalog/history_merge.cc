@@ -10,6 +10,7 @@
 #include "catalog/option_merge.h"
 #include "catalog/recovery_ids.h"
 #include "catalog/register_ancestry.h"
+#include "catalog/restore_mark.h"
 #include "catalog/role_merge.h"
 #include "catalog/type_merge.h"
 
@@ -259,8 +260,8 @@ class HistoryMerger {
       merge_alterations(key, table, other, ancestry);
       merge_attributes(key, table, other);
       merge_generations(key, record, other, base);
-    } else if (is_visible(other) &&
-               (find_move(record, other.table_id()) || (!is_unchanged && can_move_rows(other, table)))) {
+    } else if (is_visible(other) && (find_move(record, other.table_id()) ||
+                                     (!is_unchanged && !was_restored(key.partition) && can_move_rows(other, table)))) {
       merge_attributes(key, table, other);
       add_store_move(record, get_store_name(other), get_store_name(table));
       if (!is_equal_message(table.options(), other.options()))
@@ -304,6 +305,18 @@ class HistoryMerger {
     } else if (source.generation > target.generation) {
       add_store_move(record, source, target);
     }
+  }
+
+  // Whether the current side has restored the keyspace since the recovery. Restored cells have versions of the
+  // restore's time, and would beat the returning writes that followed the backup.
+  [[nodiscard]] bool was_restored(const std::string& keyspace_name) const {
+    const auto find_keyspace =
+        [key = make_descriptor_key(DescriptorKind::kKeyspace, keyspace_name)](const History& history) {
+          return history.contains(key) ? parse_value<KeyspaceDescriptor>(history.at(key)) : KeyspaceDescriptor();
+        };
+    const KeyspaceDescriptor keyspace = find_keyspace(current_);
+    return get_restore_mark(keyspace.options()).phase != RestorePhase::kNone &&
+           keyspace.keyspace_id() != find_keyspace(returning_).keyspace_id();
   }
 
   // Whether both sides have created the same table, and `target` is the first generation of its name.

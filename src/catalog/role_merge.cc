@@ -47,7 +47,8 @@ RoleDescriptor merge_roles(const RoleDescriptor& current, const RoleDescriptor& 
   raise_alteration_micros(merged, returning);
   // `current` may have revoked what only `returning` has granted, which leaves no trace in its value.
   const auto merge_bits = [&](uint32_t current_bits, uint32_t returning_bits, uint32_t base_bits) {
-    const uint32_t added_bits = base ? current_bits & ~base_bits : 0;
+    // A role that `returning` has created again may have another user.
+    const uint32_t added_bits = base && returning.role_id() == current.role_id() ? current_bits & ~base_bits : 0;
     return (current_bits & returning_bits) | added_bits;
   };
   const auto merge_flag = [&](bool (RoleDescriptor::*is_set)() const) {

@@ -3,12 +3,11 @@
 from support.cluster import LocalCluster
 from support.item_table import make_insert, run_statement, start_item_cluster
 from support.merged_histories import fork_histories, merge_histories
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.recovery_accidents import start_returning_node, try_recover
 from support.release_clusters import wait_until_all_replicas_vote
 
 
-@mark_open_bug("K236")
 def test_truncate_on_one_side_is_merged_after_an_undone_truncate(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster, config={"cluster.initial_format": 3})

@@ -5,7 +5,7 @@ from pathlib import Path
 from support.backups import run_transfer
 from support.cluster import LocalCluster
 from support.item_table import create_item_table, run_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.recovery_accidents import (
     recover_cluster,
     recover_from_lagging_node,
@@ -15,7 +15,6 @@ from support.recovery_accidents import (
 )
 
 
-@mark_open_bug("K234")
 def test_update_after_backup_survives_restore_and_merge(new_cluster: LocalCluster, tmp_path: Path) -> None:
     cluster = new_cluster
     cluster.start(loop_count=1, memory_mib=256)

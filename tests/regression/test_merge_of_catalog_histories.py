@@ -110,3 +110,18 @@ def test_options_and_types_keep_the_changes_of_both_sides(new_cluster: LocalClus
     options = run_statement(new_cluster, 0, select % ("table_name, default_time_to_live, comment", "tables"))
     check_promise(options, [("items", 0, "later"), ("orders", 0, "")], "options by table")
     check_promise(run_statement(new_cluster, 0, select % ("type_name", "types")), [("added",)], "types")
+
+
+def test_recreated_role_gains_no_grant_of_its_predecessor(new_cluster: LocalCluster) -> None:
+    start_item_cluster(new_cluster, auth=True)
+    merge_histories(
+        new_cluster,
+        common=[CREATE_ROLE % "clerk"],
+        lost=[
+            "DROP ROLE IF EXISTS clerk",
+            "CREATE ROLE IF NOT EXISTS clerk WITH PASSWORD = 'new-password' AND LOGIN = true",
+        ],
+        later=["GRANT SELECT ON KEYSPACE app TO clerk"],
+    )
+    access = [get_access(new_cluster, 0, ("clerk", f"{age}-password"), make_select(1)) for age in ("old", "new")]
+    check_promise(access, ["login refused", "unauthorized"], "access of the dropped role and of its successor")

@@ -10,6 +10,7 @@
 #include "catalog/register_ancestry.h"
 #include "cluster/record_shard.h"
 #include "model/mutation.h"
+#include "model/revision_floor.h"
 #include "replication/recovery_history.h"
 #include "server/recovery/adoption_check.h"
 #include "storage/rows/record_key.h"
@@ -83,6 +84,7 @@ class CatalogPlanner {
       if (!shard.is_merged()) continue;
       if (static_cast<ShardId>(shard_id) == cluster::get_record_shard()) plan_cluster_register(shard);
       for (const StoreName& store : list_missing_fences(shard)) shard.plan->add_mutations(make_fence_mutation(store));
+      if (!shard.returning_copies.empty()) plan_move_floors(*shard.plan);
       for (const auto& [node_id, copy] : shard.returning_copies) {
         CopyTasks::CopyTask task = plan_rewrite(*copy);
         for (const backup::Store& store : task.unfenced_stores())
@@ -299,6 +301,14 @@ class CatalogPlanner {
 
   [[nodiscard]] bool is_truncated_table(uint64_t table_id) const {
     return std::ranges::count(effects_.truncated_stores, table_id, &StoreName::table_id) > 0;
+  }
+
+  // These floors show select_moves in a later merge that a copy has no rows of a moved generation.
+  void plan_move_floors(RecoveryPlan& plan) const {
+    for (const catalog::ObjectMove& move : table_moves_) {
+      if (live_tables_.contains(move.source_id()) && move.recovery_revision() != 0)
+        plan.add_mutations(make_floor_mutation({move.source_id(), move.recovery_revision()}));
+    }
   }
 
   // The moves of this merge and of earlier ones, whose descriptors' shards need not return with `copy`.
