@@ -23,6 +23,7 @@ std::span<const FeatureDefinition> get_known_features() {
       FeatureDefinition{.name = "conditional_writes", .first_format = kFormat3, .first_release = "0.4"},
       FeatureDefinition{.name = "schema_floors", .first_format = kFormat3, .first_release = "0.4"},
       FeatureDefinition{.name = "extended_frame_types", .first_format = kFormat4, .first_release = "0.5"},
+      FeatureDefinition{.name = "fragment_version_bounds", .first_format = kFormat4, .first_release = "0.5"},
       FeatureDefinition{.name = "hashed_attribute_ids", .first_format = kFormat4, .first_release = "0.5"},
   };
   return kFeatures;

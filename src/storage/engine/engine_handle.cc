@@ -117,6 +117,10 @@ void EngineHandle::read_on_worker(WorkerPool& threads, ShardId shard_id, const K
       if (is_scan) base.bypass_cache();
       BufferedSource buffered_source(base, buffers);
       SplitDetectingSource source(buffered_source, limits);
+      source.set_covered_row_handler([this, shard_id](std::string_view key) {
+        channel_.post_task(
+            [this, shard_id, key = std::string(key)] { split_scheduler_.request_removal(shard_id, key); });
+      });
       Result result = read(source);
       channel_.post_task([this, shard_id, large_keys = std::move(source.get_keys()), on_done = std::move(on_done),
                           result = std::move(result)]() mutable {

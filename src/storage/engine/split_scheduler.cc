@@ -4,6 +4,7 @@
 
 #include "storage/engine/engine_source.h"
 #include "storage/rows/fragment_key.h"
+#include "storage/rows/fragment_removal.h"
 #include "storage/rows/record_split.h"
 
 namespace tidemark::storage {
@@ -12,6 +13,10 @@ namespace {
 // In this interval, reads cause at most one split of a key, and a bounded number in all.
 constexpr Duration kRequestInterval = std::chrono::seconds(1);
 constexpr size_t kMaxRequestCount = 256;
+
+// A write waits for at most one step of each removal. A later read repeats a request that was ignored.
+constexpr size_t kMaxRemovalCount = 4;
+constexpr size_t kRemovalStepFragmentCount = 4096;
 
 SplitLimits make_split_limits(const Engine& engine) {
   // A check reads all stored versions of a row, so large values are checked as rarely as the memory allows.
@@ -65,8 +70,10 @@ void SplitScheduler::request_splits(ShardId shard_id, const std::vector<std::str
 }
 
 Task SplitScheduler::make_split_task(ShardId shard_id, std::string_view key) {
-  return [&engine = engine_, &pipeline = pipeline_, &purge_scheduler = purge_scheduler_, &channel = channel_,
-          limits = limits_, shard_id, key = std::string(key)] {
+  SplitLimits limits = limits_;
+  limits.creates_version_bounds = engine_.get_options().format_gate->is_active(format::kFormat4);
+  return [&engine = engine_, &pipeline = pipeline_, &purge_scheduler = purge_scheduler_, &channel = channel_, limits,
+          shard_id, key = std::string(key)] {
     EngineSource source(engine, nullptr);
     const absl::StatusOr<ClockMicros> index_time = split_record(
         source, key, limits, engine.get_options().purge_interval_micros,
@@ -81,6 +88,32 @@ Task SplitScheduler::make_split_task(ShardId shard_id, std::string_view key) {
       purge_scheduler.add_index_time(shard_id, time);
     });
   };
+}
+
+void SplitScheduler::request_removal(ShardId shard_id, const std::string& key) {
+  if (removal_keys_.size() == kMaxRemovalCount || !removal_keys_.insert(key).second) return;
+  pipeline_.seal_shard(shard_id);  // The tombstone may still be buffered.
+  continue_removal(key, {});
+}
+
+void SplitScheduler::continue_removal(const std::string& key, std::string cursor) {
+  const auto next_cursor = std::make_shared<std::string>();
+  pipeline_.submit_batch(
+      [&engine = engine_, key, cursor = std::move(cursor), next_cursor](rocksdb::WriteBatch& batch) {
+        EngineSource source(engine, nullptr);
+        source.bypass_cache();
+        // A step that fails deletes nothing. Reads report its error.
+        CoveredFragments covered = find_covered_fragments(source, key, cursor, RecordBudget(kRemovalStepFragmentCount))
+                                       .value_or(CoveredFragments{});
+        for (const std::string& fragment_key : covered.keys) batch.Delete(fragment_key);
+        for (const KeyRange& range : covered.ranges) batch.DeleteRange(range.start, range.end);
+        *next_cursor = std::move(covered.cursor);
+        return absl::OkStatus();
+      },
+      [this, key, next_cursor] {
+        if (!next_cursor->empty()) return continue_removal(key, std::move(*next_cursor));
+        removal_keys_.erase(key);
+      });
 }
 
 void SplitDetectingSource::check_record(std::string_view key, std::string_view record) {

@@ -9,6 +9,11 @@
 namespace tidemark::storage {
 namespace {
 
+// After each such number of covered fragments, a scan checks whether it can skip the rest of their attribute.
+constexpr size_t kSkipCheckFragmentCount = 16;
+// Passing this many takes a few milliseconds.
+constexpr size_t kReportedFragmentCount = 16384;
+
 // Joins the cells of a record with those of its fragments.
 class CellScanner {
  public:
@@ -27,7 +32,13 @@ class CellScanner {
 
   void scan_range(const CellRange& range) {
     while (has_inline_cell_ && is_cell_below(inline_cell_, range.start)) read_inline_cell();
-    if (fragment_keys_) status_.Update(scan_fragments(fragment_keys_->get_range(FragmentKind::kCell, range)));
+    if (fragment_keys_) {
+      KeyRange keys = fragment_keys_->get_range(FragmentKind::kCell, range);
+      while (is_running() && !keys.start.empty()) {
+        status_.Update(scan_fragments(keys));
+        keys.start = std::exchange(resume_key_, {});
+      }
+    }
     while (is_running() && has_inline_cell_ && (range.end.empty() || is_cell_below(inline_cell_, range.end))) {
       visit_inline_cell();
     }
@@ -39,7 +50,7 @@ class CellScanner {
       return source_.scan_records(keys, ScanDirection::kAscending,
                                   [this](std::string_view key, std::string_view fragment) {
                                     visit_fragment(key, fragment);
-                                    return is_running();
+                                    return is_running() && resume_key_.empty();
                                   });
     }
     TIDEMARK_ASSIGN_OR_RETURN(const std::string_view fragment, source_.get_record(keys.start));
@@ -56,7 +67,23 @@ class CellScanner {
       if (is_cell_before(inline_cell_, *cell)) return visit_inline_cell();
       read_inline_cell();
     }
-    if (!is_covered(*cell)) is_requested_ = visit_cell_(*cell);
+    if (is_covered(*cell)) return handle_covered_fragment(*cell);
+    is_requested_ = visit_cell_(*cell);
+  }
+
+  void handle_covered_fragment(Cell cell) {
+    if (++covered_count_ == kReportedFragmentCount) source_.report_covered_fragments(key_);
+    if (covered_count_ % kSkipCheckFragmentCount != 0 || !fragment_keys_) return;
+    if (covered_count_ == kSkipCheckFragmentCount) {
+      const absl::StatusOr<std::string_view> owner = source_.get_record(fragment_keys_->get_owner_key());
+      status_.Update(owner.status());
+      if (auto bounds = decode_owner_fragment(owner.value_or("")).version_bounds) version_bounds_ = *std::move(bounds);
+    }
+    const auto bound = version_bounds_.find(cell.attribute_id);
+    if (bound == version_bounds_.end()) return;
+    cell.version = bound->second;
+    if (is_covered(cell))
+      resume_key_ = fragment_keys_->get_range(FragmentKind::kCell, make_element_range(cell.attribute_id)).end;
   }
 
   void visit_inline_cell() {
@@ -93,6 +120,9 @@ class CellScanner {
   RecordReader reader_;
   Version row_version_;  // Covers every cell.
   std::optional<FragmentKeys> fragment_keys_;
+  size_t covered_count_ = 0;                       // Of the visited fragments.
+  std::map<AttributeId, Version> version_bounds_;  // Those of the FragmentOwner, once it has been read.
+  std::string resume_key_;                         // If not empty, the scan of fragments continues there.
 
   Cell inline_cell_;  // The record's next cell.
   bool has_inline_cell_ = false;

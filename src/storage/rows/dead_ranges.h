@@ -57,6 +57,7 @@ class SkippingSource final : public RecordSource {
 
   absl::StatusOr<std::string_view> get_record(std::string_view key) override { return base_.get_record(key); }
   absl::Status scan_records(const KeyRange& range, ScanDirection direction, RecordVisitor visit_record) override;
+  void report_covered_fragments(std::string_view key) override { base_.report_covered_fragments(key); }
 
  private:
   RecordSource& base_;

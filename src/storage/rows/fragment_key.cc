@@ -17,6 +17,8 @@ constexpr size_t kFragmentPrefixBytes = kTokenPrefixBytes + kFragmentTag.size() 
 constexpr char kBoundedEnd = 0;
 constexpr char kUnboundedEnd = 1;
 
+constexpr AttributeId kVersionBoundId = 1;  // In an owner fragment.
+
 std::string encode_single_cell(const Cell& cell) {
   std::string record;
   RecordWriter writer(record, kCompactStoreFormat, Version{}, cell.element_key.size() + cell.value.size());
@@ -103,12 +105,33 @@ std::optional<RangeTombstone> decode_range_fragment(std::string_view fragment) {
 }
 
 std::string encode_owner_fragment(const FragmentOwner& owner) {
-  return encode_single_cell({.value = owner.record_key, .version = std::max(owner.swept_version, {.writer_id = 1})});
+  std::string record;
+  RecordWriter writer(record, kCompactStoreFormat, Version{}, owner.record_key.size());
+  const Version version = std::max(owner.swept_version, {.writer_id = 1});
+  writer.append_cell({.value = owner.record_key, .version = version});
+  if (owner.version_bounds) {
+    for (const auto& [attribute_id, bound] : *owner.version_bounds) {
+      const std::string position = make_value_range(attribute_id).start;
+      writer.append_cell(
+          {.attribute_id = kVersionBoundId, .is_element = true, .element_key = position, .version = bound});
+    }
+    writer.append_cell({.attribute_id = kRowMarkerId, .version = version});
+  }
+  writer.finish_record();
+  return record;
 }
 
 FragmentOwner decode_owner_fragment(std::string_view fragment) {
+  RecordReader reader(fragment);
   Cell cell;
-  return RecordReader(fragment).read_cell(cell) ? FragmentOwner{cell.value, cell.version} : FragmentOwner{};
+  if (!reader.read_cell(cell)) return {};
+  FragmentOwner owner{.record_key = cell.value, .swept_version = cell.version};
+  std::map<AttributeId, Version> bounds;
+  for (Cell bounded; reader.read_cell(cell) && read_cell_position(cell.element_key, bounded);) {
+    bounds[bounded.attribute_id] = cell.version;
+  }
+  if (reader.is_ok() && cell.attribute_id == kRowMarkerId) owner.version_bounds = std::move(bounds);
+  return owner;
 }
 
 }  // namespace tidemark::storage

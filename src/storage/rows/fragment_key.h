@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -73,6 +74,9 @@ std::optional<RangeTombstone> decode_range_fragment(std::string_view fragment);
 struct FragmentOwner {
   std::string_view record_key;
   Version swept_version;  // The record's newest row or attribute tombstone when it was last split.
+  // By attribute, at least the version of every kCell fragment. Absent if the record was first split before format 4,
+  // or if its owner has been lost.
+  std::optional<std::map<AttributeId, Version>> version_bounds;
 };
 
 std::string encode_owner_fragment(const FragmentOwner& owner);

@@ -4,8 +4,37 @@
 #include <map>
 
 #include "base/status_macros.h"
+#include "storage/rows/covering_tombstones.h"
 
 namespace tidemark::storage {
+namespace {
+
+// Each range deletion slows all reads until it is compacted.
+constexpr size_t kMinRangeFragmentCount = 1024;
+
+// `attribute_cells` are the cells of the record that are not elements.
+bool is_fragment_covered(const Cell& cell, const Version& row_version,
+                         const std::map<AttributeId, Cell>& attribute_cells) {
+  if (cell.version <= row_version) return true;
+  const auto attribute = attribute_cells.find(cell.attribute_id);
+  if (attribute == attribute_cells.end()) return false;
+  return cell.is_element ? cell.version <= attribute->second.version : !is_cell_before(cell, attribute->second);
+}
+
+// Returns the highest partition or range tombstone over the row or static row at `key`.
+absl::StatusOr<Version> read_covering_version(RecordSource& source, std::string_view key) {
+  const std::optional<RecordKey> parsed = parse_record_key(key);
+  if (!parsed) return make_malformed_record_error(key);
+  TIDEMARK_ASSIGN_OR_RETURN(
+      const std::string_view record,
+      source.get_record(make_record_key(parsed->partition_prefix, RecordKind::kPartitionTombstones)));
+  CoveringTombstones tombstones(source);
+  TIDEMARK_RETURN_IF_ERROR(tombstones.load_record(parsed->partition_prefix, record));
+  if (parsed->kind != RecordKind::kRow) return tombstones.get_partition_version();
+  return tombstones.find_covering_version(parsed->clustering_key);
+}
+
+}  // namespace
 
 absl::Status sweep_covered_fragments(RecordEditor& editor, const FragmentKeys& keys, std::string_view record,
                                      FragmentSweep& sweep, RecordBudget& budget) {
@@ -21,12 +50,6 @@ absl::Status sweep_covered_fragments(RecordEditor& editor, const FragmentKeys& k
     ranges.push_back(keys.get_range(FragmentKind::kCell, {.start = make_value_range(cell.attribute_id).start,
                                                           .end = make_element_range(cell.attribute_id).end}));
   }
-  const auto is_covered = [&](const Cell& cell) {
-    if (cell.version <= reader.get_delete_version()) return true;
-    const auto attribute = attribute_cells.find(cell.attribute_id);
-    if (attribute == attribute_cells.end()) return false;
-    return cell.is_element ? cell.version <= attribute->second.version : !is_cell_before(cell, attribute->second);
-  };
   bool is_well_formed = reader.is_ok();
   const auto visit_fragment = [&](std::string_view key, std::string_view fragment) {
     if (budget.is_exhausted()) {
@@ -36,7 +59,7 @@ absl::Status sweep_covered_fragments(RecordEditor& editor, const FragmentKeys& k
     budget.charge_record(fragment);
     const std::optional<Cell> cell = decode_cell_fragment(key, fragment);
     is_well_formed &= cell.has_value();
-    if (cell && is_covered(*cell)) editor.remove_record(key);
+    if (cell && is_fragment_covered(*cell, reader.get_delete_version(), attribute_cells)) editor.remove_record(key);
     return is_well_formed;
   };
   const std::string cursor = std::exchange(sweep.cursor, {});
@@ -46,6 +69,47 @@ absl::Status sweep_covered_fragments(RecordEditor& editor, const FragmentKeys& k
     if (!sweep.cursor.empty()) break;
   }
   return is_well_formed ? absl::OkStatus() : make_malformed_record_error(keys.get_owner_key());
+}
+
+absl::StatusOr<CoveredFragments> find_covered_fragments(RecordSource& source, std::string_view key,
+                                                        const std::string& cursor, RecordBudget budget) {
+  TIDEMARK_ASSIGN_OR_RETURN(const Version covering_version, read_covering_version(source, key));
+  TIDEMARK_ASSIGN_OR_RETURN(const std::string_view record, source.get_record(key));
+  CoveredFragments covered;
+  if (!is_split_record(record)) return covered;
+  RecordReader reader(record);
+  const Version row_version = std::max(covering_version, reader.get_delete_version());
+  std::map<AttributeId, Cell> attribute_cells;
+  for (Cell cell; reader.read_cell(cell);) {
+    if (!cell.is_element) attribute_cells.emplace(cell.attribute_id, cell);
+  }
+  size_t run_count = 0;  // The last so many of covered.keys are adjacent fragments.
+  const auto finish_run = [&] {
+    if (const size_t count = std::exchange(run_count, 0); count >= kMinRangeFragmentCount) {
+      covered.ranges.push_back({covered.keys[covered.keys.size() - count], get_next_key(covered.keys.back())});
+      covered.keys.resize(covered.keys.size() - count);
+    }
+  };
+  absl::Status status = reader.is_ok() ? absl::OkStatus() : make_malformed_record_error(key);
+  KeyRange range = FragmentKeys(key).get_range(FragmentKind::kCell);
+  range.start = std::max(range.start, cursor);
+  TIDEMARK_RETURN_IF_ERROR(source.scan_records(
+      range, ScanDirection::kAscending, [&](std::string_view fragment_key, std::string_view fragment) {
+        if (const std::optional<Cell> cell = decode_cell_fragment(fragment_key, fragment); !cell) {
+          status = make_malformed_record_error(key);
+        } else if (is_fragment_covered(*cell, row_version, attribute_cells)) {
+          covered.keys.emplace_back(fragment_key);
+          ++run_count;
+        } else {
+          finish_run();
+        }
+        budget.charge_record(fragment_key.size() > fragment.size() ? fragment_key : fragment);
+        if (budget.is_exhausted()) covered.cursor = get_next_key(fragment_key);
+        return status.ok() && covered.cursor.empty();
+      }));
+  TIDEMARK_RETURN_IF_ERROR(status);
+  finish_run();
+  return covered;
 }
 
 absl::Status remove_hidden_fragment(RecordEditor& editor, const FragmentKeys& keys, const Cell& cell) {

@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include <string>
+#include <vector>
 
 #include "storage/rows/fragment_key.h"
 #include "storage/rows/record_editor.h"
@@ -20,6 +21,18 @@ struct FragmentSweep {
 // `budget` is exhausted.
 absl::Status sweep_covered_fragments(RecordEditor& editor, const FragmentKeys& keys, std::string_view record,
                                      FragmentSweep& sweep, RecordBudget& budget);
+
+// The keys to delete in one step of the removal of a row's covered fragments.
+struct CoveredFragments {
+  std::vector<std::string> keys;
+  std::vector<KeyRange> ranges;  // Each holds many covered fragments, and nothing else.
+  std::string cursor;            // Of the next step. Empty after the last.
+};
+
+// Examines the kCell fragments of the row at `key` from `cursor` on, until `budget` is exhausted. Also applies
+// partition and range tombstones. Nothing else may write to the shard until the result has been deleted.
+absl::StatusOr<CoveredFragments> find_covered_fragments(RecordSource& source, std::string_view key,
+                                                        const std::string& cursor, RecordBudget budget);
 
 // Removes the kCell fragment with the position of `cell` unless it wins over `cell`.
 absl::Status remove_hidden_fragment(RecordEditor& editor, const FragmentKeys& keys, const Cell& cell);

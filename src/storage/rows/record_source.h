@@ -25,6 +25,9 @@ class RecordSource {
 
   // Visits the records in `range`, which may be empty or inverted.
   virtual absl::Status scan_records(const KeyRange& range, ScanDirection direction, RecordVisitor visit_record) = 0;
+
+  // Called by a scan that has passed many fragments under the tombstones of the row at `key`.
+  virtual void report_covered_fragments(std::string_view /*key*/) {}
 };
 
 }  // namespace tidemark::storage

@@ -62,7 +62,12 @@ class RecordSplitter {
 
  private:
   [[nodiscard]] bool is_batch_full() const { return editor_.get_size_bytes() >= limits_.batch_bytes; }
-  absl::Status write_batch() { return write_batch_(editor_.take_replacements()); }
+
+  absl::Status write_batch() {
+    if (std::exchange(is_owner_changed_, false))
+      editor_.replace_record(keys_.get_owner_key(), encode_owner_fragment(owner_));
+    return write_batch_(editor_.take_replacements());
+  }
 
   // A lost block can uncover the purged fragments of an earlier split, which the mark would make part of the record.
   absl::Status remove_stale_fragments() {
@@ -87,18 +92,23 @@ class RecordSplitter {
     RecordWriter writer(mark, kCompactStoreFormat, Version{}, 0);
     writer.mark_split();
     writer.finish_record();
+    owner_ = {.record_key = key_, .swept_version = find_newest_tombstone(record_)};
+    if (limits_.creates_version_bounds) owner_.version_bounds.emplace();
     return write_batch_({{.key = std::string(key_), .record = mark, .is_merged = true},
-                         {keys_.get_owner_key(), encode_owner_fragment({key_, find_newest_tombstone(record_)})}});
+                         {keys_.get_owner_key(), encode_owner_fragment(owner_)}});
   }
 
   // Keeps a collection that is replaced repeatedly from accumulating fragments while the purge horizon stands still.
   absl::Status sweep_under_new_tombstones() {
     TIDEMARK_ASSIGN_OR_RETURN(const std::string_view owner, editor_.get_record(keys_.get_owner_key()));
-    FragmentSweep sweep{.min_version = decode_owner_fragment(owner).swept_version};
+    owner_ = decode_owner_fragment(owner);
+    owner_.record_key = key_;
+    FragmentSweep sweep{.min_version = owner_.swept_version};
     const Version newest_version = find_newest_tombstone(record_);
     if (!owner.empty() && newest_version <= sweep.min_version) return absl::OkStatus();
     RecordBudget budget(kMinSweptFragmentCount + 2 * (sizes_.cell_count + RecordBudget::get_record_cost(record_)));
-    editor_.replace_record(keys_.get_owner_key(), encode_owner_fragment({key_, newest_version}));
+    owner_.swept_version = newest_version;
+    is_owner_changed_ = true;
     return sweep_covered_fragments(editor_, keys_, record_, sweep, budget);
   }
 
@@ -129,6 +139,11 @@ class RecordSplitter {
     if (cell.is_tombstone) {
       store_fragment(keys_.make_cell_key(FragmentKind::kTombstone, cell), encode_cell_fragment(cell));
       return remove_hidden_fragment(editor_, keys_, cell);
+    }
+    if (owner_.version_bounds) {
+      Version& bound = (*owner_.version_bounds)[cell.attribute_id];
+      is_owner_changed_ |= cell.version > bound;
+      bound = std::max(bound, cell.version);
     }
     TIDEMARK_ASSIGN_OR_RETURN(const bool wins_over_cell, wins_over_fragment(FragmentKind::kCell, cell));
     if (wins_over_cell) store_fragment(keys_.make_cell_key(FragmentKind::kCell, cell), encode_cell_fragment(cell));
@@ -192,6 +207,8 @@ class RecordSplitter {
   const RecordSizes& sizes_;
   const SplitLimits& limits_;
   BatchWriter write_batch_;
+  FragmentOwner owner_;
+  bool is_owner_changed_ = false;  // Since the last batch.
 };
 
 }  // namespace

@@ -20,6 +20,9 @@ struct SplitLimits {
   size_t min_moved_value_bytes = 256;
 
   size_t batch_bytes = size_t{256} << 10;  // Of each write of a split.
+
+  // Whether a record's first split creates FragmentOwner::version_bounds. Requires format 4.
+  bool creates_version_bounds = false;
 };
 
 // The encoded sizes of the cells of a record.

@@ -27,6 +27,7 @@ class FragmentRecoveryTest : public testing::Test, public RecordSource {
                                                              records_.lower_bound(std::max(range.start, range.end)));
     if (direction == ScanDirection::kDescending) std::ranges::reverse(entries);
     for (const auto& [key, record] : entries) {
+      ++visited_count_;
       if (!visit_record(key, record)) break;
     }
     return absl::OkStatus();
@@ -62,6 +63,7 @@ class FragmentRecoveryTest : public testing::Test, public RecordSource {
       write_batch({{.key = key, .record = std::string(record), .is_merged = true}});
       SplitLimits limits = kTinySplitLimits;
       limits.max_range_bytes = 1;
+      limits.creates_version_bounds = creates_version_bounds_;
       ASSERT_TRUE(split_record(*this, key, limits, 1, [&](const std::vector<RecordReplacement>& batch) {
                     write_batch(batch);
                     return absl::OkStatus();
@@ -126,7 +128,72 @@ class FragmentRecoveryTest : public testing::Test, public RecordSource {
   const std::string tombstone_key_ = make_record_key(make_prefix(), RecordKind::kPartitionTombstones);
   const FragmentKeys tombstone_keys_{tombstone_key_};
   std::map<std::string, std::string, std::less<>> records_;
+  size_t visited_count_ = 0;
+  bool creates_version_bounds_ = false;
 };
+
+class CoveredFragmentTest : public FragmentRecoveryTest {
+ protected:
+  static constexpr int kElementCount = 3000;
+
+  // The keys of the elements start at "1000".
+  void write_elements(AttributeId attribute_id, ClockMicros time) {
+    MutationBuilder builder(kTestStore, "p");
+    builder.begin_row("b");
+    for (int index = 0; index < kElementCount; ++index)
+      builder.set_element(attribute_id, std::to_string(1000 + index), "v");
+    apply_mutation(builder, time);
+  }
+};
+
+TEST_F(CoveredFragmentTest, ScanSkipsOnlyTheCoveredAttribute) {
+  creates_version_bounds_ = true;
+  write_elements(1, 1);
+  write_elements(2, 3);
+  visited_count_ = 0;
+  std::map<AttributeId, int> cell_counts;
+  const std::string key = make_row_key("b");
+  ASSERT_TRUE(
+      scan_cells(*this, {key, records_.at(key), {.clock_micros = 2}}, std::array{CellRange{}}, [&](const Cell& cell) {
+        return ++cell_counts[cell.attribute_id] > 0;
+      }).ok());
+  EXPECT_EQ(cell_counts, (std::map<AttributeId, int>{{2, kElementCount}}));
+  EXPECT_LT(visited_count_, kElementCount + 100);
+}
+
+TEST_F(CoveredFragmentTest, RecordThatWasSplitWithoutBoundsGetsNone) {
+  write_element("b", "2500x", 3);
+  creates_version_bounds_ = true;
+  write_elements(1, 1);
+  EXPECT_FALSE(decode_owner_fragment(records_.at(FragmentKeys(make_row_key("b")).get_owner_key())).version_bounds);
+}
+
+TEST_F(CoveredFragmentTest, ScanAndRemovalKeepElementsAboveTheTombstone) {
+  creates_version_bounds_ = true;
+  write_elements(1, 1);
+  const std::vector<std::string> expected_elements{"1100x", "2500"};
+  for (const std::string& element : expected_elements) write_element("b", element, 3);
+  delete_range({"a", "c"}, 2);
+  const std::string key = make_row_key("b");
+  size_t cell_count = 0;
+  ASSERT_TRUE(
+      scan_cells(*this, {key, records_.at(key), {.clock_micros = 2}}, std::array{CellRange{}}, [&](const Cell&) {
+        return ++cell_count > 0;
+      }).ok());
+  EXPECT_EQ(cell_count, expected_elements.size());
+
+  CoveredFragments covered;
+  size_t range_count = 0;
+  do {
+    covered = find_covered_fragments(*this, key, covered.cursor, RecordBudget(1800)).value();
+    for (const std::string& fragment_key : covered.keys) records_.erase(fragment_key);
+    for (const auto& [start, end] : covered.ranges)
+      records_.erase(records_.lower_bound(start), records_.lower_bound(end));
+    range_count += covered.ranges.size();
+  } while (!covered.cursor.empty());
+  EXPECT_EQ(range_count, 2);
+  EXPECT_EQ(list_elements("b"), expected_elements);  // Ignores the range tombstone.
+}
 
 TEST_F(FragmentRecoveryTest, PurgeOfRangeTombstoneWithoutOwnerRemovesItsRows) {
   write_element("b", "e", 1);
