@@ -3,7 +3,7 @@
 - **State:** partly fixed
 - **Found by:** model testers of limits and of clients
 - **Test:** `tests/regression/test_tenant_blocking.py::test_condition_on_large_decimals_does_not_occupy_an_event_loop`, `tests/regression/test_tenant_blocking.py::test_element_selection_encodes_its_key_once`, `tests/regression/test_tenant_blocking.py::test_large_decimal_exponent_does_not_block_its_tenant`
-- **Known issue:** An `IF` condition on a collection with megabytes of very long decimals blocks an event loop for about a second, which delays or fails other tenants' requests. Two tenants that overload a node together are not paced.
+- **Known issue:** By a reading of the code, two tenants that overload a node together are not paced, which can raise other tenants' latency. This was not reproduced.
 
 ## Symptom
 
@@ -19,10 +19,16 @@ abandoned. The proposer evaluates conditions on its loop, and converts every sto
 
 The selection encodes its bounds once, and an abandoned evaluation is charged at most the loop's work limit.
 
-Conditions are unchanged: the Paxos round would have to continue after a worker thread. Treating only `= null` cheaply would
-leave `CONTAINS` as slow. The pacing of two tenants, a finding from the code without a reproduction, was not reached.
+A condition encodes only the prefix of a stored value that its operands can distinguish, and obtains a decimal's leading digits
+by one division. `CONTAINS` and map keys compare hashes first, for which a decimal is reduced modulo a random prime. Conditions
+still run on the loop, but convert about as many digits as their operands have, which is at most 1 MiB.
+
+Pacing is unchanged: `DominanceDetector` selects only a tenant with 80% of a loop's work, so two equal ones are bounded by their
+queues and admission alone. No broken promise has been shown for that, and it has no test.
 
 ## Evidence
 
 Without the fix the selection used 7.4 s of a loop, and 4 of 20 comparisons were refused. Both tests pass with it. The
 condition used 0.6 s of a loop. The testers' scripts for the selection and the comparison each held in 3 of 3 runs.
+
+With the prefixes, four kinds of condition on 3.9 MB of decimals each use less than 0.25 s of a loop.

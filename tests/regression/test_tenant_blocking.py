@@ -8,7 +8,7 @@ from pathlib import Path
 
 from support.cluster import LocalCluster, Node
 from support.native_client import ErrorCode, Opcode, encode_frame, encode_long_string
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.tenant_client import (
     TenantClient,
     TenantCluster,
@@ -92,7 +92,6 @@ def test_element_selection_encodes_its_key_once(new_cluster: LocalCluster) -> No
         check_promise(seconds < 2, True, f"{seconds} s of CPU time on one event loop are below 2 s")
 
 
-@mark_open_bug("K40", is_deterministic=False)
 def test_condition_on_large_decimals_does_not_occupy_an_event_loop(new_cluster: LocalCluster) -> None:
     with TenantCluster(new_cluster) as tenants:
         client = tenants.connect_node(0)
@@ -100,8 +99,9 @@ def test_condition_on_large_decimals_does_not_occupy_an_event_loop(new_cluster: 
         client.execute_query(
             "INSERT INTO heavy.t (k, l) VALUES (1, ?)", encode_collection([encode_int(0) + b"\x71" * 65000] * 60)
         )
-        seconds = measure_loop_seconds(new_cluster, client, "UPDATE heavy.t SET x = 1 WHERE k = 1 IF l = null")
-        check_promise(seconds < 0.25, True, f"{seconds} s of CPU time on one event loop are below 0.25 s")
+        for condition in ("l = null", "l CONTAINS 1.5", "l < [1.5]", "l[59] = 1.5"):
+            seconds = measure_loop_seconds(new_cluster, client, f"UPDATE heavy.t SET x = 1 WHERE k = 1 IF {condition}")
+            check_promise(seconds < 0.25, True, f"{seconds} s of one event loop for {condition} are below 0.25 s")
 
 
 def test_large_decimal_exponent_does_not_block_its_tenant(new_cluster: LocalCluster) -> None:

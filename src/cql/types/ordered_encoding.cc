@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <random>
 
 #include "cql/types/big_number.h"
 #include "cql/types/value.h"
@@ -95,27 +96,72 @@ void append_ordered_varint(std::string& output, std::string_view bytes) {
   output += bytes;
 }
 
+struct EncodingOptions {
+  size_t max_bytes = SIZE_MAX;   // The output beyond this size is arbitrary.
+  bool hashes_decimals = false;  // The output then preserves only equality.
+};
+
+// Returns at least `min_count` leading digits of `magnitude`, or all but trailing zeros, and the number of all digits.
+// A final 1 stands for omitted digits that are not all zero.
+std::pair<std::string, size_t> format_leading_digits(const mpz_class& magnitude, size_t min_count) {
+  const size_t estimated_count = mpz_sizeinbase(magnitude.get_mpz_t(), 10);  // Exact, or one too high.
+  for (size_t count = 512; 2 * count < estimated_count; count *= 16) {
+    const size_t omitted_count = estimated_count - count - 1;
+    mpz_class divisor;
+    mpz_class quotient;
+    mpz_class remainder;
+    mpz_ui_pow_ui(divisor.get_mpz_t(), 10, omitted_count);
+    mpz_tdiv_qr(quotient.get_mpz_t(), remainder.get_mpz_t(), magnitude.get_mpz_t(), divisor.get_mpz_t());
+    if (remainder != 0 && count < min_count) continue;
+    const std::string digits = quotient.get_str();
+    return {remainder == 0 ? digits : digits + '1', digits.size() + omitted_count};
+  }
+  std::string digits = magnitude.get_str();
+  const size_t digit_count = digits.size();
+  return {std::move(digits), digit_count};
+}
+
+// Returns the value of `decimal` modulo a prime, which is random so that clients cannot choose collisions.
+uint32_t compute_residue(const Decimal& decimal) {
+  static const std::pair<uint64_t, uint64_t> kPrimeAndInverseOfTen = [] {
+    mpz_class prime = (1U << 31) + std::random_device()() % (1U << 30);
+    mpz_class inverse = 10;
+    mpz_nextprime(prime.get_mpz_t(), prime.get_mpz_t());
+    mpz_invert(inverse.get_mpz_t(), inverse.get_mpz_t(), prime.get_mpz_t());
+    return std::pair<uint64_t, uint64_t>(prime.get_ui(), inverse.get_ui());
+  }();
+  const auto [prime, inverse] = kPrimeAndInverseOfTen;
+  uint64_t residue = mpz_fdiv_ui(decimal.unscaled.get_mpz_t(), prime);
+  uint64_t factor = decimal.scale > 0 ? inverse : 10;
+  for (int64_t exponent = std::abs(decimal.scale); exponent > 0; exponent /= 2, factor = factor * factor % prime) {
+    if (exponent % 2 != 0) residue = residue * factor % prime;
+  }
+  return static_cast<uint32_t>(residue);
+}
+
 // The magnitude is 0.digits * 10^exponent.
-void append_ordered_decimal(std::string& output, std::string_view bytes) {
+void append_ordered_decimal(std::string& output, std::string_view bytes, const EncodingOptions& options) {
   const Decimal decimal = decode_decimal(bytes);
+  if (options.hashes_decimals) return append_big_endian(output, compute_residue(decimal));
   output += static_cast<char>(kZero + sgn(decimal.unscaled));
   if (decimal.unscaled == 0) return;
-  const std::string digits = mpz_class(abs(decimal.unscaled)).get_str();
+  const auto [digits, digit_count] = format_leading_digits(abs(decimal.unscaled), options.max_bytes);
   const size_t start = output.size();
-  append_big_endian(output, static_cast<uint64_t>(static_cast<int64_t>(digits.size()) - decimal.scale) ^ kSignBit);
+  append_big_endian(output, static_cast<uint64_t>(static_cast<int64_t>(digit_count) - decimal.scale) ^ kSignBit);
   output.append(digits, 0, digits.find_last_not_of('0') + 1).push_back('\0');
   if (decimal.unscaled < 0) invert_bytes(output, start);
 }
 
-void append_ascending(std::string& output, const Type& type, std::string_view bytes) {
+void append_ascending(std::string& output, const Type& type, std::string_view bytes,
+                      const EncodingOptions& options = {}) {
   if (!type.is_scalar()) {
     ValueList components = split_encoded_components(type, bytes);
     // Trailing nulls equal missing fields, which also keeps encodings stable when a user type gains fields.
     while (!components.empty() && components.back().is_null()) components.pop_back();
-    for (size_t index = 0; index < components.size(); ++index) {
+    for (size_t index = 0; index < components.size() && output.size() < options.max_bytes; ++index) {
       output += components[index].is_null() ? kNull : kPresent;
       if (!components[index].is_null()) {
-        append_ascending(output, *get_component_type(type, index), components[index].bytes);
+        append_ascending(output, *get_component_type(type, index), components[index].bytes, options);
       }
     }
     output += kEnd;
@@ -126,7 +172,7 @@ void append_ascending(std::string& output, const Type& type, std::string_view by
   } else if (type.kind == TypeKind::kVarint) {
     append_ordered_varint(output, bytes);
   } else if (type.kind == TypeKind::kDecimal) {
-    append_ordered_decimal(output, bytes);
+    append_ordered_decimal(output, bytes, options);
   } else {
     output.append(1, kFixedSize).append(bytes);
     convert_fixed_size(type.kind, output.data() + output.size() - bytes.size(), true);
@@ -235,6 +281,18 @@ std::string encode_ordered(const Type& type, std::string_view bytes) {
   std::string output;
   append_ascending(output, type, bytes);
   return output;
+}
+
+std::string encode_ordered_prefix(const Type& type, std::string_view bytes, size_t max_bytes) {
+  std::string output;
+  append_ascending(output, type, bytes, {.max_bytes = max_bytes});
+  return output.substr(0, max_bytes);
+}
+
+size_t compute_value_hash(const Type& type, std::string_view bytes) {
+  std::string output;
+  append_ascending(output, type, bytes, {.hashes_decimals = true});
+  return std::hash<std::string>()(output);
 }
 
 std::string join_ordered(const std::vector<std::string>& components) {

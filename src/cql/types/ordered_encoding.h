@@ -15,6 +15,12 @@ namespace tidemark::cql {
 void append_ordered(std::string& output, const Type& type, std::string_view bytes, bool is_descending = false);
 std::string encode_ordered(const Type& type, std::string_view bytes);
 
+// Returns the first `max_bytes` of encode_ordered. Converts only as many digits of decimals as that needs.
+std::string encode_ordered_prefix(const Type& type, std::string_view bytes, size_t max_bytes);
+
+// Equal values have equal hashes within one process. Converts no decimal to digits.
+size_t compute_value_hash(const Type& type, std::string_view bytes);
+
 // Returns the encoding of a composite value, given those of its components. Empty stands for null; the last is not.
 std::string join_ordered(const std::vector<std::string>& components);
 

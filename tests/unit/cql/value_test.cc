@@ -5,6 +5,7 @@
 
 #include "catalog/descriptors.pb.h"
 #include "cql/query/table_schema.h"
+#include "cql/types/big_number.h"
 #include "cql/types/json.h"
 #include "cql/types/ordered_encoding.h"
 #include "cql/types/scalar_text.h"
@@ -39,6 +40,25 @@ void expect_order(std::string_view type_text, std::string_view values) {
       EXPECT_EQ(decode_ordered(input, *type, is_descending), value);
       EXPECT_TRUE(input.empty());
       previous = key;
+    }
+  }
+}
+
+TEST(OrderedEncodingTest, LongDecimalsHaveExactDigitsPrefixesAndHashes) {
+  const Type& type = *get_scalar_type(TypeKind::kDecimal);
+  for (const size_t count : {1, 511, 512, 513, 1023, 1024, 1025, 8192, 16385, 40000}) {
+    for (const std::string& digits :
+         {std::string(count, '9'), "1" + std::string(count, '0') + "1", std::string(count, '7')}) {
+      for (const int zero_count : {0, 1, 20000}) {
+        const mpz_class unscaled(digits + std::string(zero_count, '0'));
+        EXPECT_EQ(encode_ordered(type, encode_decimal({unscaled, 0}).value()).substr(9), digits + '\0');
+        const std::string value = encode_decimal({-unscaled, zero_count - 5}).value();
+        const std::string stripped = encode_decimal({-mpz_class(digits), -5}).value();
+        const std::string encoding = encode_ordered(type, stripped);
+        EXPECT_EQ(compute_value_hash(type, value), compute_value_hash(type, stripped));
+        for (const size_t max_bytes : {1, 11, 512, 513, 522, 8192, 8202, 100000})
+          EXPECT_EQ(encode_ordered_prefix(type, value, max_bytes), encoding.substr(0, max_bytes));
+      }
     }
   }
 }
