@@ -16,5 +16,6 @@ them.
 
 ## Evidence
 
-The test forbids the system call with a seccomp filter, and reads from a row of 140 MB at a limit of 120 MiB. In two runs it
-did not show the bug: the peaks were at most 89 MiB. The cause remains, so the test is marked as failing by chance.
+The test forbids the system call with a seccomp filter, and reads from a row of 140 MB at a limit of 120 MiB. With three
+concurrent readers, beside writes and scans that fill the caches, the highest peak was 129 and 121 MiB in two runs. The same load
+with `userfaultfd` reached 88 MiB. Sequential reads alone did not show the bug, with peaks of at most 89 MiB.

@@ -17,4 +17,9 @@ Once latency passes the speculation delay, each write becomes several, which ran
 ## Evidence
 
 Two attempts on nine local nodes with one kill and restart recovered within 30 s: 10,000 offered writes/s at half a core per
-node, and 6,000 at a fifth. The effect probably needs large regions. A test that cannot fail was not added.
+node, and 6,000 at a fifth.
+
+Four further runs had 39 nodes at 10% or 15% of a core each, the reference WAN, speculation after 400 ms, and 1,500 to 7,000
+writes/s. Three nodes were paused for 6 s. At 4,000 and 7,000 writes/s, the median latency rose to at most 1.1 s and returned to about
+its earlier level within seconds. These runs neither show nor refute the bug: the machine was overloaded by other work, and writes
+failed before the fault too. A test that cannot tell the bug from that was not added.

@@ -2,8 +2,8 @@
 
 - **State:** partly fixed
 - **Found by:** a model tester of limits
-- **Test:** `tests/regression/test_unread_responses.py::test_unread_pages_are_counted`, `tests/regression/test_unread_responses.py::test_unread_responses_before_login_are_bounded`, `tests/regression/test_maintenance_memory.py::test_concurrent_restore_bodies`
-- **Known issue:** By a reading of the code, drop fences and lifecycle entries have no memory bound; this was never reproduced. Thousands of logged-in connections that do not read can each hold 64 KiB outside every budget.
+- **Test:** `tests/regression/test_unread_responses.py`, `tests/regression/test_maintenance_memory.py::test_concurrent_restore_bodies`
+- **Known issue:** A node keeps about 200 bytes for each table that was ever dropped or truncated, outside every budget. Hundreds of thousands of such statements can take a small node past its memory limit.
 
 ## Symptom
 
@@ -22,8 +22,11 @@ A connection's output is reserved in one budget of the node until the kernel has
 fills the budget, a connection is read 1 KiB at a time, and not at all once 1 KiB of responses waits. The admin server leaves
 large bodies in their sockets while it holds 16 MiB of them.
 
-Up to 64 KiB of a logged-in connection's output stay uncounted, and the connection limits bound those. A reading of the code
-also found that drop fences and lifecycle entries have no bound. That was neither reproduced nor changed.
+Output is counted in steps of 4 KiB, and at twice the budget results above 1 KiB get `Overloaded` too.
+
+`LifecycleJournal` and `FenceSet` still keep an entry for each dropped store. The first takes 132 bytes
+([lifecycle-journal.md](lifecycle-journal.md)), and the second an estimated 60. Half a million drops would add 100 MB. That is
+too many for a test, so it was not reproduced, and no test shows it.
 
 ## Cost
 
@@ -34,3 +37,5 @@ imports have at most about 16 MiB in flight per node; the effect on their speed 
 
 Without the fix the first two tests reached 422 and 434 MiB, where spilling held them, and with it 145 and 48. The third
 reached 396 MiB at a limit of 256 on release 0.4, and 105 with the fix. The tester's script held in 3 of 3 runs.
+
+3,500 connections with small unread results took a node to 176 MiB at a limit of 160, and to 94 MiB once those were counted.

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from support.cluster import LocalCluster
 from support.item_table import run_statement, start_item_cluster, try_statement
-from support.promises import check_promise
+from support.promises import check_promise, mark_open_bug
 from support.release_clusters import start_release_cluster, switch_release
 
 ELEMENT_COUNT = 10_000_000
@@ -39,8 +39,9 @@ def test_table_is_readable_after_the_delete_of_a_large_row(new_cluster: LocalClu
     check_promise(row_counts, [0, ROW_COUNT - 1], "the row counts of the deleted key and of the table")
 
 
-def test_reads_stop_passing_deleted_fragments_of_release_0_4_without_a_purge(new_cluster: LocalCluster) -> None:
-    cluster, element_count = new_cluster, 1_000_000
+def check_read_after_delete_of_old_row(cluster: LocalCluster, max_read_count: int) -> None:
+    """Expects that one of the first `max_read_count` reads does not pass the deleted fragments."""
+    element_count = 1_000_000
     start_release_cluster(cluster, release="0.4", loop_count=2, memory_mib=1024)
     write_large_row(cluster, element_count)
     switch_release(cluster, 0, 1, 2)
@@ -52,8 +53,18 @@ def test_reads_stop_passing_deleted_fragments_of_release_0_4_without_a_purge(new
 
     latencies: list[float] = []
     deadline = time.monotonic() + 60
-    while min(latencies, default=1) >= 0.05 and (start_time := time.monotonic()) < deadline:
+    while min(latencies, default=1) >= 0.05 and len(latencies) < max_read_count and time.monotonic() < deadline:
+        start_time = time.monotonic()
         run_statement(cluster, 0, "SELECT ids[5000..] FROM app.tags WHERE p = 1")
         latencies.append(time.monotonic() - start_time)
     check_promise(min(latencies) < 0.05, True, f"the fastest read, of {min(latencies)} s, is below 0.05 s")
     assert set(run_statement(cluster, 0, "SELECT ids FROM app.tags WHERE p = 1")[0][0]) == elements
+
+
+def test_reads_stop_passing_deleted_fragments_of_release_0_4_without_a_purge(new_cluster: LocalCluster) -> None:
+    check_read_after_delete_of_old_row(new_cluster, max_read_count=1000)
+
+
+@mark_open_bug("K109", is_deterministic=False)
+def test_first_read_skips_deleted_fragments_of_release_0_4(new_cluster: LocalCluster) -> None:
+    check_read_after_delete_of_old_row(new_cluster, max_read_count=1)

@@ -56,8 +56,18 @@ def test_row_above_the_memory_limit_is_read_without_userfaultfd(new_cluster: Loc
 
     with check_memory_limit(new_cluster, SMALL_MEMORY_MIB) as watchdog:
         sessions = [new_cluster.connect_node(index) for index in range(3)]
-        for key in range(0, ELEMENT_COUNT, 1000):
+        sessions[0].execute("CREATE TABLE IF NOT EXISTS large.filler (k int PRIMARY KEY, v blob)")
+        insert = sessions[0].prepare("INSERT INTO large.filler (k, v) VALUES (?, ?)")
+
+        def read_element(key: int) -> None:
             if watchdog.is_limit_exceeded():
-                break
+                return
+            # Other rows fill the write buffers and caches.
+            for filler_key in range(key, key + 100):
+                execute_with_retries(sessions[0], insert, filler_key, make_value(filler_key, ELEMENT_BYTES))
+            execute_with_retries(sessions[key % 3], "SELECT count(v) FROM large.filler")
             row = execute_with_retries(sessions[key % 3], f"SELECT m[{key}] FROM large.t WHERE k = 1").one()
             assert row[0] == make_value(key, ELEMENT_BYTES)
+
+        with ThreadPoolExecutor(3) as executor:
+            list(executor.map(read_element, range(0, ELEMENT_COUNT, 500)))

@@ -1,13 +1,15 @@
 """Connections that do not read stay within the memory limit (P13.1), and spare other tenants (P8.3): K28."""
 
 import os
+import resource
 import socket
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 from support.cluster import LocalCluster
+from support.item_table import make_insert, make_select, run_statement, start_item_cluster
 from support.memory_watchdog import check_memory_limit
-from support.native_client import ErrorCode, Opcode, encode_frame
+from support.native_client import ErrorCode, Opcode, encode_frame, encode_query, encode_startup
 from support.tenant_client import TenantCluster, encode_options, get_error_code
 
 STALLED_OUTPUT_TIMEOUT_SECONDS = 10
@@ -56,3 +58,29 @@ def test_unread_responses_before_login_are_bounded(new_cluster: LocalCluster) ->
                     connection.sendall(frames)
         time.sleep(5)
         tenants.connect_node(1, "light").execute_query("SELECT * FROM light.rows WHERE k = 1")
+
+
+def test_small_unread_responses_of_thousands_of_connections_are_counted(new_cluster: LocalCluster) -> None:
+    max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    start_item_cluster(new_cluster, memory_mib=160, config={"quotas.max_connections": 10_000})
+    run_statement(new_cluster, 0, make_insert(1, "v" * 15_000))
+    node = new_cluster.nodes[0]
+    with check_memory_limit(new_cluster, 160), ExitStack() as stack:
+        connections = [stack.enter_context(socket.socket()) for _ in range(3500)]
+        for connection in connections:
+            # These keep the kernel's buffers small on both sides.
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 536)
+            connection.settimeout(60)
+            connection.connect((node.cql_host, node.cql_port))
+            connection.sendall(encode_frame(Opcode.STARTUP, encode_startup()))
+        for connection in connections:
+            assert connection.recv(9)[4] == Opcode.READY
+        for stream_id in range(9):
+            frame = encode_frame(Opcode.QUERY, encode_query(make_select(1)), stream_id)
+            for connection in connections:
+                with suppress(ConnectionError):  # After STALLED_OUTPUT_TIMEOUT_SECONDS.
+                    connection.sendall(frame)
+            time.sleep(1)
+    run_statement(new_cluster, 0, make_select(1))
