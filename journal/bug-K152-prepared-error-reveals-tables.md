@@ -1,9 +1,8 @@
 # K152: A prepared statement reveals which tables a re-created keyspace has
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of clients and connectors
 - **Test:** `tests/regression/test_recreated_keyspace_privacy.py::test_former_tenant_cannot_detect_tables`
-- **Known issue:** After a keyspace is dropped and created again, its former tenant can tell from the errors of earlier prepared statements whether their tables exist. Drop the role with its keyspace.
 
 ## Symptom
 
@@ -19,3 +18,11 @@ grant whether the keyspace exists.
 ## Evidence
 
 The test failed in 2 of 2 runs. The control, with unprepared statements, passed each time.
+
+## Fix
+
+For a role of the catalog, a prepared statement whose table is missing gets `Unprepared`, like one whose keyspace has another id. The
+driver prepares it again, which checks the permission first. The test passes with the fix.
+
+`check_keyspace` is unchanged. It tells a former tenant only that its own former name is in use again, and a tenant must be able to
+repeat its `DROP KEYSPACE IF EXISTS` with success.

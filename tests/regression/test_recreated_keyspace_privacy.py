@@ -5,7 +5,7 @@ from cassandra import InvalidRequest, Unauthorized
 from cassandra.cluster import Session
 
 from support.cluster import REPLICATION, LocalCluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.tenants import create_tenant
 
 
@@ -15,7 +15,7 @@ def get_error_name(session: Session, statement: object) -> str:
     return error.typename
 
 
-@pytest.mark.parametrize("is_prepared", [False, pytest.param(True, marks=mark_open_bug("K152"))])
+@pytest.mark.parametrize("is_prepared", [False, True])
 def test_former_tenant_cannot_detect_tables(new_cluster: LocalCluster, is_prepared: bool) -> None:
     new_cluster.start(auth=True)
     superuser = new_cluster.connect_node(0)

@@ -116,6 +116,10 @@ void StatementPlanner::update_plan(QueryContext& context, WorkScheduler& work, s
   loads->plan->tables.resize(accesses.size());
   loads->on_done = [&context, &work, statement = std::move(statement), is_strong,
                     on_done = std::move(on_done)](const std::shared_ptr<TableLoads>& result) mutable {
+    // The name may now belong to a keyspace on which the role has no permission. Compiling again checks that first.
+    if (absl::IsNotFound(result->status) && statement->prepared_plan_ && work.get_role_revision().object_id != 0) {
+      return on_done(make_stale_error());
+    }
     if (!result->status.ok()) return on_done(result->status);
     const Statement& planned = *statement;
     const auto build = [&planned, &result = *result] { result.status = build_plan(planned, *result.plan); };
