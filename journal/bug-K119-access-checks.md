@@ -1,9 +1,8 @@
 # K119: Four gaps in access checks
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** model testers of limits and of the node
 - **Test:** `tests/regression/test_access_checks.py`
-- **Known issue:** `PREPARE` of a schema statement needs no permission; executing it does. A flood of admin connections, or ones that stall after their header, can make a node appear down; firewall the admin port.
 
 ## Symptom
 
@@ -18,8 +17,7 @@ shown a token.
 ## Fix
 
 The read-only token permits a list of paths. A syntax error in a line with a password or token omits the parser's
-details. At 256 connections, the admin server closes those that have sent no header for 500 ms. Not reached: authorizing
-`PREPARE` of schema statements, and connections that stall after their header.
+details. At 256 connections, the admin server closes those that have sent no header for 500 ms.
 
 ## Cost
 
@@ -28,4 +26,10 @@ At the connection limit, a client whose handshake and header take over 500 ms is
 ## Evidence
 
 The test was an expected failure before.
-With the fix three tests pass, and that of `PREPARE` fails as expected.
+
+## The last two gaps
+
+`PREPARE` now checks the permissions of `cql/schema/statement_access.cc`, which the execution uses too. At the connection limit, the admin
+server also closes connections whose body is incomplete after 500 ms, except the large uploads that need a token. Both tests failed without
+these changes and pass with them. The server thus disposes of about 500 stalled connections per second. It cannot tell a client with a
+token from others before it has read the header, so a higher sustained rate has to be stopped in the network.

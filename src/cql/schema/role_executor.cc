@@ -30,11 +30,6 @@ absl::Status check_role_editable(const SchemaOperation& operation, const std::st
 absl::Status check_definition(const SchemaOperation& operation, const DefineRole& statement) {
   const RoleDescriptor& caller = operation.role->descriptor;
   const bool is_own_role = !statement.is_creation && statement.role_name == caller.name();
-  const bool sets_only_password = !statement.can_login && !statement.is_superuser && !statement.options;
-  if (!caller.is_superuser() && !(is_own_role && sets_only_password)) {
-    return make_unauthorized_error(
-        "Only superusers may create or alter roles; other roles may change their own password");
-  }
   TIDEMARK_RETURN_IF_ERROR(check_role_editable(operation, statement.role_name));
   if (is_own_role && statement.is_superuser)
     return make_unauthorized_error("A role may not alter its own superuser status");
@@ -148,8 +143,7 @@ void execute_statement(const OperationPointer& operation, const DefineRole& stat
 
 void execute_statement(const OperationPointer& operation, const DropRole& statement) {
   const RoleDescriptor& caller = operation->role->descriptor;
-  absl::Status status = caller.is_superuser() ? check_role_editable(*operation, statement.role_name)
-                                              : make_unauthorized_error("Only superusers may drop roles");
+  absl::Status status = check_role_editable(*operation, statement.role_name);
   if (statement.role_name == caller.name())
     status.Update(make_invalid_error("Cannot DROP the role of the current login"));
   if (!status.ok()) return operation->on_done(status);

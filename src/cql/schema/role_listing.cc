@@ -98,10 +98,7 @@ void send_listing(const OperationPointer& operation, const std::optional<std::st
 void select_role(const OperationPointer& operation, const std::optional<std::string>& role_name,
                  const std::function<void(const catalog::RolePointer&)>& on_selected) {
   const RoleDescriptor& caller = operation->role->descriptor;
-  absl::Status status = check_authentication_enabled(*operation);
-  if (!caller.is_superuser() && role_name && *role_name != caller.name()) {
-    status.Update(make_error(ErrorCode::kUnauthorized, "Only superusers may list other roles"));
-  }
+  const absl::Status status = check_authentication_enabled(*operation);
   if (!status.ok()) return operation->on_done(status);
   if (role_name ? *role_name == operation->superuser_name : caller.is_superuser()) return on_selected(nullptr);
   operation->catalog.load_role(role_name.value_or(caller.name()), catalog::Freshness::kStrong,

@@ -9,6 +9,7 @@
 #include "cql/schema/options.h"
 #include "cql/schema/role_executor.h"
 #include "cql/schema/role_listing.h"
+#include "cql/schema/statement_access.h"
 #include "cql/schema/statement_order.h"
 #include "cql/system/system_tables.h"
 
@@ -26,7 +27,6 @@ using Target = SchemaEvent::Target;
 // A change within an existing keyspace.
 struct SchemaChange {
   SchemaEvent event;
-  uint32_t permission = 0;
   Conditional if_exists = Conditional::kNo;  // Makes a missing keyspace or object a no-op.
   bool has_event = true;
   // With kCached, a refusal is retried with the latest keyspace.
@@ -95,7 +95,8 @@ void run_change(const OperationPointer& operation, SchemaChange change) {
     finish_change(*operation, change.event, is_changed);
   };
   authorize_keyspace(
-      operation->catalog, operation->role, change.event.keyspace_name, change.permission, change.freshness,
+      operation->catalog, operation->role, change.event.keyspace_name,
+      get_keyspace_access(*operation->statement).permissions, change.freshness,
       [operation, event = change.event, apply_change = change.apply_change,
        on_done = ChangeCallback(handle_result)](const absl::StatusOr<KeyspacePointer>& keyspace) mutable {
         if (absl::IsNotFound(keyspace.status()) && runs_without_keyspace(event)) {
@@ -160,7 +161,6 @@ void execute_statement(const OperationPointer& operation, const AlterKeyspace& s
     return read_keyspace_properties(*operation, statement.properties, options);
   };
   run_change(operation, {.event = make_event(Change::kUpdated, Target::kKeyspace, {statement.keyspace}),
-                         .permission = catalog::PERMISSION_ALTER,
                          .if_exists = statement.conditional,
                          .apply_change = [=](const KeyspaceDescriptor& keyspace, ChangeCallback on_done) {
                            operation->catalog.alter_keyspace(keyspace.name(), keyspace.keyspace_id(), edit_options,
@@ -171,7 +171,6 @@ void execute_statement(const OperationPointer& operation, const AlterKeyspace& s
 void execute_statement(const OperationPointer& operation, const DropKeyspace& statement) {
   run_change(operation,
              {.event = make_event(Change::kDropped, Target::kKeyspace, {statement.keyspace}),
-              .permission = catalog::PERMISSION_DROP,
               .if_exists = statement.conditional,
               .apply_change = [operation, &statement](const KeyspaceDescriptor& keyspace, ChangeCallback on_done) {
                 operation->catalog.drop_keyspace(keyspace.name(), keyspace.keyspace_id(), statement.conditional,
@@ -193,7 +192,6 @@ void execute_statement(const OperationPointer& operation, const CreateTable& sta
   };
   // A strong read of the keyspace would add a WAN round trip to every CREATE TABLE.
   run_change(operation, {.event = make_event(Change::kCreated, Target::kTable, statement.table),
-                         .permission = catalog::PERMISSION_CREATE,
                          .freshness = Freshness::kCached,
                          .apply_change = create_table});
 }
@@ -206,7 +204,6 @@ void execute_statement(const OperationPointer& operation, const AddColumns& stat
                                       statement.column_conditional, std::move(on_done), operation->catalog_statement);
   };
   run_change(operation, {.event = make_event(Change::kUpdated, Target::kTable, statement.table),
-                         .permission = catalog::PERMISSION_ALTER,
                          .if_exists = statement.conditional,
                          .freshness = Freshness::kCached,
                          .apply_change = add_columns});
@@ -218,7 +215,6 @@ void execute_statement(const OperationPointer& operation, const AlterTableOption
     return apply_table_properties(statement.properties, options, operation->warnings);
   };
   run_change(operation, {.event = make_event(Change::kUpdated, Target::kTable, statement.table),
-                         .permission = catalog::PERMISSION_ALTER,
                          .if_exists = statement.conditional,
                          .apply_change = [operation, &statement, edit_options](const KeyspaceDescriptor& keyspace,
                                                                                ChangeCallback on_done) {
@@ -230,7 +226,6 @@ void execute_statement(const OperationPointer& operation, const AlterTableOption
 void execute_statement(const OperationPointer& operation, const TruncateTable& statement) {
   run_change(operation,
              {.event = make_event(Change::kUpdated, Target::kTable, statement.table),
-              .permission = catalog::PERMISSION_MODIFY,
               .has_event = false,
               .freshness = Freshness::kCached,
               .apply_change = [operation, &statement](const KeyspaceDescriptor& keyspace, ChangeCallback on_done) {
@@ -242,7 +237,6 @@ void execute_statement(const OperationPointer& operation, const TruncateTable& s
 void execute_statement(const OperationPointer& operation, const DropTable& statement) {
   run_change(operation,
              {.event = make_event(Change::kDropped, Target::kTable, statement.table),
-              .permission = catalog::PERMISSION_DROP,
               .if_exists = statement.conditional,
               .freshness = Freshness::kCached,
               .apply_change = [operation, &statement](const KeyspaceDescriptor& keyspace, ChangeCallback on_done) {
@@ -258,9 +252,8 @@ void execute_statement(const OperationPointer& operation, const CreateType& stat
     operation->catalog.create_type(keyspace.name(), keyspace.keyspace_id(), *std::move(type), statement.conditional,
                                    std::move(on_done), operation->catalog_statement);
   };
-  run_change(operation, {.event = make_event(Change::kCreated, Target::kType, statement.type),
-                         .permission = catalog::PERMISSION_CREATE,
-                         .apply_change = create_type});
+  run_change(operation,
+             {.event = make_event(Change::kCreated, Target::kType, statement.type), .apply_change = create_type});
 }
 
 void execute_statement(const OperationPointer& operation, const AddTypeField& statement) {
@@ -271,7 +264,6 @@ void execute_statement(const OperationPointer& operation, const AddTypeField& st
                                       statement.field_conditional, std::move(on_done), operation->catalog_statement);
   };
   run_change(operation, {.event = make_event(Change::kUpdated, Target::kType, statement.type),
-                         .permission = catalog::PERMISSION_ALTER,
                          .if_exists = statement.conditional,
                          .apply_change = add_field});
 }
@@ -279,7 +271,6 @@ void execute_statement(const OperationPointer& operation, const AddTypeField& st
 void execute_statement(const OperationPointer& operation, const DropType& statement) {
   run_change(operation,
              {.event = make_event(Change::kDropped, Target::kType, statement.type),
-              .permission = catalog::PERMISSION_DROP,
               .if_exists = statement.conditional,
               .apply_change = [operation, &statement](const KeyspaceDescriptor& keyspace, ChangeCallback on_done) {
                 operation->catalog.drop_type(keyspace.name(), keyspace.keyspace_id(), statement.type.name,
@@ -298,6 +289,8 @@ void SchemaOperation::finish_with_error(const absl::Status& error) { on_done(con
 void execute_operation(const OperationPointer& operation) {
   operation->catalog_statement = make_catalog_statement(*operation);
   const auto run_statement = [operation] {
+    const absl::Status status = check_superuser_access(operation->role->descriptor, *operation->statement);
+    if (!status.ok()) return operation->on_done(status);
     std::visit([&](const auto& statement) { execute_statement(operation, statement); }, *operation->statement);
   };
   if (operation->role->descriptor.role_id() == 0 || is_read_only(*operation->statement)) return run_statement();

@@ -4,6 +4,7 @@
 
 #include "cql/error.h"
 #include "cql/protocol/response.h"
+#include "cql/schema/statement_access.h"
 #include "cql/syntax/text.h"
 
 namespace tidemark::cql {
@@ -100,11 +101,18 @@ void prepare_for_client(ClientRequest& request, std::string_view text, catalog::
   ClientState& client = *request.client;
   const auto source = std::make_shared<const StatementSource>(
       StatementSource{std::string(text), client.default_keyspace, client.is_result_metadata_fixed});
-  compile_for_client(request, text, client.default_keyspace,
-                     [client = client.shared_from_this(), source,
-                      on_done = std::move(on_done)](const absl::StatusOr<CompiledPointer>& statement) mutable {
-                       on_done(statement.ok() ? store_statement(*client, source, *statement) : statement.status());
-                     });
+  compile_for_client(
+      request, text, client.default_keyspace,
+      [client = client.shared_from_this(), source,
+       on_done = std::move(on_done)](const absl::StatusOr<CompiledPointer>& statement) mutable {
+        if (!statement.ok()) return on_done(statement.status());
+        if ((*statement)->dml != nullptr) return on_done(store_statement(*client, source, *statement));
+        authorize_preparation(
+            client->loop.catalog, client->role, *(*statement)->schema_statement,
+            [client, source, statement = *statement, on_done = std::move(on_done)](const absl::Status& status) mutable {
+              on_done(status.ok() ? store_statement(*client, source, statement) : status);
+            });
+      });
 }
 
 const CompiledPointer* find_prepared_statement(ClientState& client, const PreparedId& id) {

@@ -25,8 +25,8 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr size_t kMaxConnectionCount = 256;
-// At kMaxConnectionCount, connections that have sent no header for this long are closed.
-constexpr Duration kOverloadHeaderTimeout = std::chrono::milliseconds(500);
+// At kMaxConnectionCount, connections that have sent no complete request for this long are closed.
+constexpr Duration kOverloadRequestTimeout = std::chrono::milliseconds(500);
 constexpr Duration kTransferTimeout = std::chrono::seconds(10);
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(50);
 // A body above the first size stays in its socket while those of the unanswered requests have reached the second.
@@ -60,13 +60,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void close_if_idle() {
-    if (!has_header_ && std::chrono::steady_clock::now() - accept_time_ > kOverloadHeaderTimeout)
+    if (is_evictable_ && std::chrono::steady_clock::now() - accept_time_ > kOverloadRequestTimeout)
       stream_.get_tcp_stream().close();
   }
 
  private:
   void read_body(error_code header_error) {
-    has_header_ = true;
     if (header_error) return handle_request(header_error);
     const http::request<http::string_body>& header = parser_.get();
     const std::string target(header.target());
@@ -78,12 +77,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
                 .content_type = std::string(header[http::field::content_type])};
     const size_t limit_bytes = state_.body_limiter(request_);
     if (parser_.content_length().value_or(0) > limit_bytes) return handle_request(http::error::body_limit);
-    parser_.body_limit(limit_bytes);  // For a chunked body.
+    is_evictable_ = limit_bytes < kMaxHttpBodyBytes;  // That limit requires a token.
+    parser_.body_limit(limit_bytes);                  // For a chunked body.
     reserve_body(parser_.chunked() ? limit_bytes : parser_.content_length().value_or(0),
                  std::chrono::steady_clock::now() + kTransferTimeout);
   }
 
   void reserve_body(size_t size_bytes, MonotonicTime deadline) {
+    if (!stream_.get_tcp_stream().socket().is_open()) return;
     if (size_bytes <= kUncountedBodyBytes) return receive_body();
     if (state_.body_bytes < kMaxTotalBodyBytes) {
       body_bytes_ = size_bytes;
@@ -107,6 +108,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void handle_request(error_code error) {
+    is_evictable_ = false;
     if (error) return write_response({400, "bad request: " + error.message() + "\n"});
     request_.body = std::move(parser_.get().body());
     state_.handler(std::move(request_), [self = shared_from_this()](HttpResponse response) mutable {
@@ -136,7 +138,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   ServerState& state_;
   const MonotonicTime accept_time_ = std::chrono::steady_clock::now();
-  bool has_header_ = false;
+  bool is_evictable_ = true;
   std::optional<asio::ssl::context> tls_context_;
   HttpStream stream_;
   asio::steady_timer poll_timer_{stream_.get_executor()};
