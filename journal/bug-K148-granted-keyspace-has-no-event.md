@@ -1,9 +1,8 @@
 # K148: A connected driver does not learn of a keyspace that its role is granted
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of clients and connectors
 - **Test:** `tests/regression/test_schema_listings.py::test_driver_learns_of_granted_keyspace`
-- **Known issue:** A driver that is connected when its role is granted a keyspace gets no event for it, so its metadata can lack the keyspace and its tables. Reconnect, or refresh the schema metadata.
 
 ## Symptom
 
@@ -20,3 +19,13 @@ an unknown keyspace. By the code, `REVOKE` sends no `DROPPED` event either.
 ## Evidence
 
 The test failed in 2 of 2 runs. The control, which connects after the grant, passed each time.
+
+## Fix
+
+When a connection loads a revision of its role that has gained keyspaces, it gets `CREATED` events for each of them, its types and its
+tables. The Python driver needs all three kinds. The test passes with the fix, as does one for objects that precede the grant.
+`REVOKE` still sends no event, because the keyspace has not been dropped.
+
+## Cost
+
+One strong listing of the keyspace for each registered connection of the role, one at a time per event loop.

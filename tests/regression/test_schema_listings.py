@@ -7,7 +7,7 @@ import pytest
 from cassandra.query import SimpleStatement
 
 from support.cluster import REPLICATION, LocalCluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.tenants import create_tenant
 from support.waiting import wait_until
 
@@ -28,7 +28,7 @@ def test_describe_schema_lists_all_tables(cluster: LocalCluster, page_size: int 
     check_promise(actual_names, expected_names, "keyspaces of the described tables")
 
 
-@pytest.mark.parametrize("is_connected_first", [False, pytest.param(True, marks=mark_open_bug("K148"))])
+@pytest.mark.parametrize("is_connected_first", [False, True])
 def test_driver_learns_of_granted_keyspace(new_cluster: LocalCluster, is_connected_first: bool) -> None:
     new_cluster.start(auth=True)
     superuser = new_cluster.connect_node(0)
@@ -48,3 +48,22 @@ def test_driver_learns_of_granted_keyspace(new_cluster: LocalCluster, is_connect
     with suppress(TimeoutError):
         wait_until(has_table, "the driver's metadata has archive.orders", 20)
     check_promise(has_table(), True, "the driver's metadata has archive.orders")
+
+
+@pytest.mark.parametrize("resource", ["KEYSPACE archive", "ALL KEYSPACES"])
+def test_driver_learns_of_objects_that_precede_the_grant(new_cluster: LocalCluster, resource: str) -> None:
+    new_cluster.start(auth=True)
+    superuser = new_cluster.connect_node(0)
+    superuser.execute(f"CREATE KEYSPACE archive WITH replication = {REPLICATION}")
+    superuser.execute("CREATE TYPE archive.address (city text)")
+    superuser.execute("CREATE TABLE archive.orders (id int PRIMARY KEY)")
+    tenant = create_tenant(superuser)
+    metadata = new_cluster.connect_node(0, tenant.credentials, idle_heartbeat_interval=2).cluster.metadata
+    assert "archive" not in metadata.keyspaces
+    superuser.execute(f"GRANT SELECT ON {resource} TO {tenant.name}")
+
+    def has_objects() -> bool:
+        keyspace = metadata.keyspaces.get("archive")
+        return keyspace is not None and "orders" in keyspace.tables and "address" in keyspace.user_types
+
+    wait_until(has_objects, "the driver's metadata has the table and the type", 40)

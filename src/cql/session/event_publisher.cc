@@ -1,5 +1,7 @@
 #include "cql/session/event_publisher.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "cql/error.h"
 #include "cql/protocol/response.h"
 #include "cql/schema/authorization.h"
@@ -9,12 +11,15 @@
 namespace tidemark::cql {
 namespace {
 
+using Target = catalog::SchemaEvent::Target;
+
 // Each schema event makes a driver read the schema again, so a connection gets a burst of 100 and then 50 per second.
 constexpr Duration kSchemaEventInterval = std::chrono::milliseconds(20);
 constexpr Duration kSchemaEventBucketCapacity = 100 * kSchemaEventInterval;
 // Past this, the connection is closed: a driver reads the whole schema when it reconnects.
 constexpr size_t kMaxQueuedEventCount = 2048;
 constexpr Duration kRoleRetryDelay = std::chrono::seconds(2);
+constexpr Duration kAnnouncementRetryDelay = std::chrono::milliseconds(500);
 
 constexpr std::string_view kStatusEventType = "STATUS_CHANGE";
 constexpr std::string_view kTopologyEventType = "TOPOLOGY_CHANGE";
@@ -53,6 +58,102 @@ void EventPublisher::update_watches(ClientState& client) {
         keyspace_name, [this, &client](const catalog::SchemaEvent& event) { publish_schema_event(client, event); });
   }
   subscription->second.watches = std::move(watches);
+  const catalog::RolePointer previous_role = std::exchange(subscription->second.watched_role, client.role);
+  if (previous_role != nullptr && previous_role != client.role) {
+    announce_gained_keyspaces(client, previous_role->descriptor);
+  }
+}
+
+void EventPublisher::announce_gained_keyspaces(ClientState& client, const catalog::RoleDescriptor& previous_role) {
+  if (has_permission(previous_role, 0, catalog::PERMISSION_ALL)) return;
+  Announcement announcement{.client = client.weak_from_this()};
+  if (has_permission(client.role->descriptor, 0, catalog::PERMISSION_ALL)) {
+    announcement.keyspace_cursor = "";
+  } else {
+    absl::flat_hash_set<uint64_t> previous_ids;
+    for (const catalog::Grant& grant : previous_role.grants()) previous_ids.insert(grant.keyspace_id());
+    for (const catalog::Grant& grant : client.role->descriptor.grants()) {
+      if (!previous_ids.contains(grant.keyspace_id())) announcement.keyspace_names.push_back(grant.keyspace_name());
+    }
+    if (announcement.keyspace_names.empty()) return;
+  }
+  scheduler_ = &client.loop.scheduler;
+  announcements_.push_back(std::move(announcement));
+  if (announcements_.size() == 1) finish_announcement_step(absl::OkStatus());
+}
+
+void EventPublisher::run_announcement_step() {
+  for (; !announcements_.empty(); announcements_.pop_front()) {
+    Announcement& announcement = announcements_.front();
+    const std::shared_ptr<ClientState> client = announcement.client.lock();
+    if (client == nullptr || client->is_closed()) continue;
+    catalog::Catalog& catalog = client->loop.catalog;
+    if (announcement.table_cursor) return announce_tables(catalog, announcement, *announcement.table_cursor);
+    if (!announcement.keyspace_names.empty()) return announce_keyspace(catalog, announcement);
+    if (!announcement.keyspace_cursor) continue;
+    return catalog.list_keyspaces(
+        *announcement.keyspace_cursor,
+        [this, &announcement](const absl::StatusOr<catalog::Page<catalog::KeyspaceDescriptor>>& page) {
+          if (page.ok()) {
+            for (const auto& keyspace : page->descriptors) announcement.keyspace_names.push_back(keyspace.name());
+            announcement.keyspace_cursor = page->next_cursor;
+            if (page->next_cursor.empty()) announcement.keyspace_cursor.reset();
+          }
+          finish_announcement_step(page.status());
+        });
+  }
+}
+
+void EventPublisher::finish_announcement_step(const absl::Status& status) {
+  announcements_.splice(announcements_.end(), announcements_, announcements_.begin());
+  scheduler_->schedule_task(status.ok() ? Duration::zero() : kAnnouncementRetryDelay,
+                            [this] { run_announcement_step(); });
+}
+
+void EventPublisher::announce_keyspace(catalog::Catalog& catalog, Announcement& announcement) {
+  catalog.load_keyspace(announcement.keyspace_names.back(), catalog::Freshness::kStrong,
+                        [this, &announcement](const absl::StatusOr<catalog::KeyspacePointer>& result) {
+                          if (absl::IsNotFound(result.status())) {
+                            announcement.keyspace_names.pop_back();
+                            return finish_announcement_step(absl::OkStatus());
+                          }
+                          if (result.ok()) {
+                            const catalog::KeyspaceDescriptor& keyspace = (*result)->descriptor;
+                            announce_object(announcement, Target::kKeyspace, keyspace.keyspace_id(), "");
+                            for (const catalog::UserType& type : keyspace.user_types()) {
+                              announce_object(announcement, Target::kType, keyspace.keyspace_id(), type.name());
+                            }
+                            announcement.table_cursor = "";
+                          }
+                          finish_announcement_step(result.status());
+                        });
+}
+
+void EventPublisher::announce_tables(catalog::Catalog& catalog, Announcement& announcement, const std::string& cursor) {
+  catalog.list_tables(announcement.keyspace_names.back(), cursor,
+                      [this, &announcement](const absl::StatusOr<catalog::Page<catalog::TableDescriptor>>& page) {
+                        if (!page.ok()) return finish_announcement_step(page.status());
+                        for (const catalog::TableDescriptor& table : page->descriptors) {
+                          announce_object(announcement, Target::kTable, table.keyspace_id(), table.name());
+                        }
+                        announcement.table_cursor = page->next_cursor;
+                        if (page->next_cursor.empty()) {
+                          announcement.table_cursor.reset();
+                          announcement.keyspace_names.pop_back();
+                        }
+                        finish_announcement_step(absl::OkStatus());
+                      });
+}
+
+void EventPublisher::announce_object(const Announcement& announcement, Target target, uint64_t keyspace_id,
+                                     const std::string& object_name) {
+  const std::shared_ptr<ClientState> client = announcement.client.lock();
+  if (client == nullptr || client->is_closed()) return;
+  publish_schema_event(*client, {.change = catalog::SchemaEvent::Change::kCreated,
+                                 .target = target,
+                                 .keyspace_name = announcement.keyspace_names.back(),
+                                 .keyspace_id = keyspace_id,
+                                 .object_name = object_name});
 }
 
 void EventPublisher::publish_schema_event(ClientState& client, const catalog::SchemaEvent& event) {

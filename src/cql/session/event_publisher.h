@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -26,7 +27,7 @@ class EventPublisher {
   absl::Status add_subscription(ClientState& client, const std::vector<std::string_view>& event_types);
   void remove_subscription(ClientState& client) { subscriptions_.erase(&client); }
 
-  // Watches the keyspaces of the client's current role.
+  // Watches the keyspaces of the client's current role, and announces those that the role has gained.
   void update_watches(ClientState& client);
 
   void publish_topology_change(const Topology& previous, const Topology& current);
@@ -38,10 +39,28 @@ class EventPublisher {
     bool has_status_events = false;
     bool has_topology_events = false;
     std::map<std::string, catalog::Watch> watches;  // By keyspace name; the empty name stands for all.
+    catalog::RolePointer watched_role;              // The revision that `watches` reflects.
     MonotonicTime bucket_full_time;                 // Of the token bucket for schema events.
     std::list<catalog::SchemaEvent> queued_events;
     std::unique_ptr<Timer> send_timer;  // Runs while queued_events is not empty.
   };
+
+  // The CREATED events that a connection has yet to get for the keyspaces that its role has gained.
+  struct Announcement {
+    std::weak_ptr<ClientState> client;
+    std::vector<std::string> keyspace_names;     // Announced from the back.
+    std::optional<std::string> keyspace_cursor;  // Set while further keyspaces have to be listed.
+    std::optional<std::string> table_cursor;     // Set once only the tables of the last keyspace remain.
+  };
+
+  void announce_gained_keyspaces(ClientState& client, const catalog::RoleDescriptor& previous_role);
+  // Runs one catalog read at a time for all connections, which bounds the memory of the listings.
+  void run_announcement_step();
+  void finish_announcement_step(const absl::Status& status);
+  void announce_keyspace(catalog::Catalog& catalog, Announcement& announcement);
+  void announce_tables(catalog::Catalog& catalog, Announcement& announcement, const std::string& cursor);
+  void announce_object(const Announcement& announcement, catalog::SchemaEvent::Target target, uint64_t keyspace_id,
+                       const std::string& object_name);
 
   void publish_schema_event(ClientState& client, const catalog::SchemaEvent& event);
   void send_queued_events(ClientState& client);
@@ -49,6 +68,8 @@ class EventPublisher {
   void load_role(ClientState& client);
 
   absl::flat_hash_map<ClientState*, Subscription> subscriptions_;
+  std::list<Announcement> announcements_;  // A step of the first one is running or scheduled.
+  Scheduler* scheduler_ = nullptr;         // Of the loop. Set with the first announcement.
 };
 
 }  // namespace tidemark::cql
