@@ -6,19 +6,18 @@ import pytest
 
 from support.cluster import LocalCluster
 from support.item_table import run_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.release_clusters import start_release_cluster, switch_release
 
 TTL_SECONDS = 3
-OPEN_BUG = mark_open_bug("K185", is_deterministic=False)
 
 
 @pytest.mark.parametrize(
     "upgraded_indexes",
     [
         pytest.param((0, 1, 2), id="all_upgraded"),
-        pytest.param((0, 2), id="old_replica", marks=OPEN_BUG),
-        pytest.param((1, 2), id="old_schema_coordinator", marks=OPEN_BUG),
+        pytest.param((0, 2), id="old_replica"),
+        pytest.param((1, 2), id="old_schema_coordinator"),
     ],
 )
 def test_upgraded_node_does_not_use_removed_ttl(new_cluster: LocalCluster, upgraded_indexes: tuple[int, ...]) -> None:
