@@ -1,9 +1,8 @@
 # K238: A node that has missed a GRANT denies an existing table at QUORUM
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of clients and connectors
 - **Test:** `tests/regression/test_listing_with_stale_role.py`
-- **Known issue:** On a node that is cut off while a role is granted a keyspace, `DESCRIBE` and `system_schema` tell that role, even at `QUORUM`, that the keyspace and its tables do not exist. Ask another node.
 
 ## Symptom
 
@@ -19,3 +18,11 @@ role, so it reads nothing. `execute_operation` skips `confirm_role` for `DESCRIB
 ## Evidence
 
 The test failed in 3 of 3 runs. Without the partition, it passed in 2 of 2.
+
+## Fix
+
+A strong schema listing first reads the role strongly. `confirm_role` would not suffice, because it may miss a `GRANT`. The test passes with the fix.
+
+## Cost
+
+One more WAN round trip per page of `DESCRIBE`, and of `system_schema` above `ONE` and `LOCAL_ONE`, for roles of the catalog.

@@ -6,7 +6,7 @@ from cassandra import ConsistencyLevel, InvalidRequest, Timeout, Unavailable
 from cassandra.query import SimpleStatement
 
 from support.cluster import REPLICATION, LocalCluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.tenants import create_tenant
 from support.waiting import wait_until
 
@@ -17,7 +17,6 @@ STATEMENTS = [
 QUERIES = ["SELECT table_name FROM system_schema.tables WHERE keyspace_name = 'app'", "DESCRIBE TABLE app.items"]
 
 
-@mark_open_bug("K238")
 def test_cut_off_node_denies_no_table_of_granted_keyspace(new_cluster: LocalCluster) -> None:
     new_cluster.start(auth=True)
     superuser = new_cluster.connect_node(0, schema_metadata_enabled=False)

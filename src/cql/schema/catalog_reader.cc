@@ -46,6 +46,19 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
                ResultCallback<SchemaPage> on_done)
       : catalog_(catalog), role_(std::move(role)), request_(std::move(request)), on_done_(std::move(on_done)) {}
 
+  // The grants decide which keyspaces are read, so a cached role could hide an existing one.
+  void start_reading() {
+    if (role_->descriptor.role_id() == 0 || request_.fallback != catalog::Fallback::kNone) return find_candidates();
+    catalog_.load_role(role_->descriptor.name(), catalog::Freshness::kStrong,
+                       [this, self = shared_from_this()](const absl::StatusOr<catalog::RolePointer>& latest) {
+                         const absl::Status status = check_role_current(role_->descriptor, latest);
+                         if (!status.ok()) return on_done_(status);
+                         role_ = *latest;
+                         find_candidates();
+                       });
+  }
+
+ private:
   void find_candidates() {
     const bool sees_all = is_visible(0);
     for (const KeyspaceContents& contents : get_system_keyspaces()) add_candidate(contents.keyspace.name());
@@ -59,7 +72,6 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
     read_next_group();
   }
 
- private:
   struct Candidate {
     KeyspaceContents contents;
     bool has_keyspace = false;
@@ -272,7 +284,7 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
 void read_schema(catalog::Catalog& catalog, catalog::RolePointer role, SchemaRequest request,
                  ResultCallback<SchemaPage> on_done) {
   if (request.keyspace_names) std::sort(request.keyspace_names->begin(), request.keyspace_names->end());
-  std::make_shared<SchemaReader>(catalog, std::move(role), std::move(request), std::move(on_done))->find_candidates();
+  std::make_shared<SchemaReader>(catalog, std::move(role), std::move(request), std::move(on_done))->start_reading();
 }
 
 void visit_roles(catalog::Catalog& catalog, std::function<void(catalog::RoleDescriptor)> visit_role,
