@@ -1,9 +1,8 @@
 # K113: ALTER TABLE ADD fails concurrent prepared writes that call now()
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model tester of clients and connectors
 - **Test:** `tests/regression/test_writes_during_column_addition.py::test_write_is_repeated_with_the_same_values`
-- **Known issue:** A logged batch across partitions that contains `INSERT JSON` can get `WriteTimeout` in a healthy cluster while a column is added to its table. As after any timeout, it may have taken effect.
 
 ## Symptom
 
@@ -17,10 +16,14 @@ values, and an `INSERT JSON` gained a null for the new column.
 ## Fix
 
 All evaluations of a write replay the values that the first one generated. The comparison omits the added columns of an
-`INSERT JSON`, and the repetition writes their nulls. A logged batch of such statements that was already committed cannot
-gain the nulls, so it still reports a timeout.
+`INSERT JSON`, and the repetition writes their nulls.
 
 ## Evidence
 
 Without the fix, 870 of 7,393 writes with functions and 850 of 7,512 with JSON failed, and with it none. The test also checks
 that a generated key gives one row. The tester's script held in 3 of 3 runs.
+
+## Committed batches
+
+A committed logged batch now writes its mutations again, with the nulls and under the same version, before it is acknowledged. Only the
+nulls are new, so this needs no intents. It costs such a batch one more round of writes. The case `json_batch` failed without this and passes with it.

@@ -1,9 +1,8 @@
 # K225: `ALTER TYPE ... ADD` fails concurrent writes with a literal of that type
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of clients
 - **Test:** `tests/regression/test_statement_anomalies.py::test_writes_succeed_while_their_user_type_gains_fields`
-- **Known issue:** A write with a user type literal can get `WriteTimeout` in a healthy cluster while a field is added to that type. As after any timeout, it may have taken effect.
 
 ## Symptom
 
@@ -16,3 +15,8 @@ Probably the literal is encoded again with the added field, so the comparison in
 ## Evidence
 
 In the same run, no write without such a literal got that error.
+
+## Fix
+
+That was the cause. A fenced write is now repeated with the plan of its first attempt, as long as the table's store and default TTL are
+unchanged. A value without the added fields is valid for the grown type. The test failed without the fix and passes with it.

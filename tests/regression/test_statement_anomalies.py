@@ -10,7 +10,7 @@ from cassandra.cluster import Session
 from cassandra.query import SimpleStatement
 
 from support.cluster import REPLICATION, LocalCluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.row_writer import REQUEST_ERRORS
 
 
@@ -21,7 +21,6 @@ def test_product_with_a_long_constant_has_the_type_of_release_0_4(session: Sessi
     check_promise(result.column_types[0].typename, "double", "the result type, which determines the prepared id")
 
 
-@mark_open_bug("K225", is_deterministic=False)
 @pytest.mark.usefixtures("keyspace")
 def test_writes_succeed_while_their_user_type_gains_fields(session: Session) -> None:
     session.execute("CREATE TYPE point (x int)")

@@ -9,7 +9,7 @@ from cassandra.cluster import NoHostAvailable, ResponseFuture
 
 from support.cluster import LocalCluster
 from support.large_rows import TRANSIENT_ERRORS, create_keyspace, execute_with_retries
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 
 JSON_BATCH = """
     BEGIN BATCH
@@ -23,7 +23,7 @@ JSON_BATCH = """
     [
         pytest.param("INSERT INTO large.events (id, number, at) VALUES (uuid(), ?, now())", id="functions"),
         pytest.param("INSERT INTO large.events JSON ?", id="json"),
-        pytest.param(JSON_BATCH, id="json_batch", marks=mark_open_bug("K113", is_deterministic=False)),
+        pytest.param(JSON_BATCH, id="json_batch"),
     ],
 )
 def test_write_is_repeated_with_the_same_values(new_cluster: LocalCluster, query: str) -> None:

@@ -42,7 +42,7 @@ std::optional<ListAccess::Kind> classify_list_access(absl::Span<const EvaluatedO
 
 }  // namespace
 
-void MutationSet::add_write(const WritePlan& plan, const TableSchema* earlier_schema) {
+void MutationSet::add_write(const WritePlan& plan, const TableSchema* later_schema) {
   EvaluatedWrite write{.plan = plan, .ttl_seconds = evaluate_ttl(plan)};
   if (write.ttl_seconds != 0) write.ttl_seconds += ttl_extension_seconds_;
   const Arguments bound_values = evaluator_.values;
@@ -67,13 +67,16 @@ void MutationSet::add_write(const WritePlan& plan, const TableSchema* earlier_sc
   }
   evaluator_.values = bound_values;
   write.static_operation_count = plan.static_operations.size();
-  std::vector<ColumnOperation> json_operations(json_values.size());
-  for (size_t index = plan.schema->get_key_count(); index < json_values.size(); ++index) {
-    const Column& column = plan.schema->columns[index];
-    if (earlier_schema != nullptr && earlier_schema->find_column(column.name) == nullptr) continue;
+  const TableSchema& json_schema = later_schema != nullptr ? *later_schema : *plan.schema;
+  const Value omitted_value = plan.is_default_unset ? Value::make_unset() : Value::make_null();
+  std::vector<ColumnOperation> json_operations(plan.json ? json_schema.columns.size() : 0);
+  for (size_t index = json_schema.get_key_count(); index < json_operations.size(); ++index) {
+    const Column& column = json_schema.columns[index];
+    const Column* planned = &json_schema == plan.schema ? &column : plan.schema->find_column(column.name);
     json_operations[index].column = &column;
     json_operations[index].value.type = column.type;
-    write.operations.push_back({&json_operations[index], json_values[index]});
+    write.operations.push_back(
+        {&json_operations[index], planned != nullptr ? json_values[planned->index] : omitted_value});
     write.static_operation_count += column.kind == ColumnKind::kStatic;
   }
   const size_t row_count = write.ranges.size() + write.clustering_keys.size();

@@ -24,8 +24,8 @@ class MutationSet {
 
   void set_version(const Version& version) { version_ = version; }
 
-  // Uses evaluator.values. With `earlier_schema`, an INSERT JSON omits the columns that have been added since.
-  void add_write(const WritePlan& plan, const TableSchema* earlier_schema = nullptr);
+  // Uses evaluator.values. With `later_schema`, an INSERT JSON also assigns the columns that were added up to it.
+  void add_write(const WritePlan& plan, const TableSchema* later_schema = nullptr);
 
   absl::InlinedVector<PartitionWrite, 1>& get_partitions() { return partitions_; }
   [[nodiscard]] size_t get_size_bytes() const { return size_bytes_; }

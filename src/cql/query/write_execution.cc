@@ -65,6 +65,7 @@ class WriteExecution final : public Execution {
     Evaluator evaluator;
     MutationSet mutations;
     bool has_discarded_write = false;
+    bool has_added_columns = false;  // An INSERT JSON has nulls that its first attempt lacked.
   };
 
   void run_attempt() override {
@@ -94,17 +95,18 @@ class WriteExecution final : public Execution {
     const std::chrono::microseconds age(attempt.assigned.arrival_micros - attempt.assigned.version.clock_micros);
     if (age > Duration::zero()) attempt.mutations.set_ttl_extension(age / std::chrono::seconds(1));
     add_writes(statements_, attempt);
-    if (fenced_statements_.empty() || !attempt.evaluator.get_status().ok()) return;
+    if (fenced_attempts_.empty() || !attempt.evaluator.get_status().ok()) return;
     // A replica merges a write whose revision guard is stale. Repeating it is harmless only if it has not changed.
     Attempt earlier(*this, attempt.assigned);
-    add_writes(fenced_statements_, earlier);
+    add_writes(fenced_attempts_.back(), earlier, /*omits_added_columns=*/true);
     std::map<StoreName, std::set<std::string>> earlier_mutations;
     for (PartitionWrite& partition : earlier.mutations.get_partitions()) {
       earlier_mutations[partition.store_name].insert(partition.builder.finish_mutation());
     }
-    // The nulls that an INSERT JSON gains for added columns conflict with nothing, if they can still be written.
+    // The nulls that an INSERT JSON gains for added columns conflict with nothing.
     Attempt repeated(*this, attempt.assigned);
-    add_writes(statements_, repeated, /*omits_added_columns=*/!is_batch_committed_);
+    add_writes(statements_, repeated, /*omits_added_columns=*/true);
+    attempt.has_added_columns = attempt.mutations.get_size_bytes() != repeated.mutations.get_size_bytes();
     attempt.evaluator.record_error(repeated.evaluator.get_status());
     for (PartitionWrite& partition : repeated.mutations.get_partitions()) {
       const auto mutations = earlier_mutations.find(partition.store_name);
@@ -133,13 +135,26 @@ class WriteExecution final : public Execution {
         }
         const size_t statement_index = &bound - statements.data();
         const size_t write_index = &write - bound.plan->writes.data();
-        const TableSchema* earlier_schema =
-            omits_added_columns ? fenced_statements_[statement_index].plan->writes[write_index].schema : nullptr;
         attempt.evaluator.set_generated_values(&generated_values_[{statement_index, write_index}]);
-        attempt.mutations.add_write(write, earlier_schema);
+        attempt.mutations.add_write(find_original_plan(write, statement_index, write_index),
+                                    omits_added_columns ? nullptr : write.schema);
         if (!attempt.evaluator.get_status().ok()) return;
       }
     }
+  }
+
+  // Returns the first plan of `write` that may have taken effect in the same store with the same default TTL, or else
+  // `write`. Its values stay valid when columns and fields are added, whereas a new plan may encode them differently.
+  [[nodiscard]] const WritePlan& find_original_plan(const WritePlan& write, size_t statement_index,
+                                                    size_t write_index) const {
+    for (const std::vector<BoundStatement>& statements : fenced_attempts_) {
+      const WritePlan& earlier = statements[statement_index].plan->writes[write_index];
+      if (earlier.schema->store_name == write.schema->store_name &&
+          earlier.schema->default_ttl_seconds == write.schema->default_ttl_seconds) {
+        return earlier;
+      }
+    }
+    return write;
   }
 
   // Whether the write is ordered before the TRUNCATE or DROP that ended the table's previous generation.
@@ -151,13 +166,13 @@ class WriteExecution final : public Execution {
     return written != written_tables_.end() && written->second != table.store_name;
   }
 
-  // The version keeps its clock reading. A logged batch needs a new one, because its removed intents carry the old.
+  // The version keeps its clock reading. An aborted batch needs a new one, because its removed intents carry the old.
   void repeat_fenced_write() {
-    if (assigned_ && has_intents_) assigned_->prepare_repetition();
+    if (assigned_ && has_intents_ && !is_batch_committed_) assigned_->prepare_repetition();
     if (effect_ == Effect::kNone) {
       list_rows_.clear();
     } else {
-      fenced_statements_.assign(statements_.begin(), statements_.end());
+      fenced_attempts_.emplace_back(statements_.begin(), statements_.end());
     }
     refresh_plans();
   }
@@ -200,16 +215,21 @@ class WriteExecution final : public Execution {
       work_.charge_cost(static_cast<int64_t>(count));
     is_single_partition_ = mutations.get_partitions().size() <= 1;
     has_intents_ = needs_intents;
+    clock::AssignedVersion admitted = attempt.assigned;
+    if (is_batch_committed_) admitted.max_visible_micros = 0;  // If it was late, it has passed its conflict search.
     if (attempt.has_discarded_write) {
       context_.database.discard_write(attempt.assigned, await_write(std::nullopt));
       // A late write is refused, and must have no effect on its other tables.
       if (!attempt.assigned.is_certain()) return finish_write();
     } else if (is_batch_committed_) {
-      clock::AssignedVersion admitted = attempt.assigned;
-      admitted.max_visible_micros = 0;  // If the batch was late, it has passed its conflict search.
       context_.database.discard_write(admitted, await_write(std::nullopt));
     }
-    if (!is_batch_committed_) needs_intents ? write_logged_batch(attempt) : write_mutations(attempt);
+    if (!is_batch_committed_ && needs_intents) {
+      write_logged_batch(attempt);
+    } else if (!is_batch_committed_ || attempt.has_added_columns) {
+      // With the version of a committed batch, its mutations change only the added columns.
+      write_mutations(attempt, admitted);
+    }
     finish_write();
   }
 
@@ -354,13 +374,13 @@ class WriteExecution final : public Execution {
     context_.database.write_batch(attempt.assigned, std::move(parts), await_write(std::nullopt));
   }
 
-  void write_mutations(Attempt& attempt) {
+  void write_mutations(Attempt& attempt, const clock::AssignedVersion& assigned) {
     const std::set<StoreName> skipped_stores = written_stores_;
     for (PartitionWrite& partition : attempt.mutations.get_partitions()) {
       if (skipped_stores.contains(partition.store_name)) continue;
       batch::Part part = finish_part(partition, attempt.assigned.version);
       add_revision_guards(part.mutation, make_revision_guards(partition.store_name));
-      context_.database.write_mutation(attempt.assigned, part.shard_id, std::move(part.mutation),
+      context_.database.write_mutation(assigned, part.shard_id, std::move(part.mutation),
                                        await_write(partition.store_name));
     }
   }
@@ -445,8 +465,9 @@ class WriteExecution final : public Execution {
   bool has_delayed_list_read_ = false;
   bool has_repeated_list_read_ = false;
   MemoryReservation reservation_{context_.memory, &work_};  // For list_bytes_.
-  std::vector<BoundStatement> fenced_statements_;  // With the plans of a fenced attempt that may have taken effect.
-  bool is_batch_committed_ = false;                // That attempt was a logged batch, and has taken effect.
+  // The statements and plans of each fenced attempt that may have taken effect.
+  std::vector<std::vector<BoundStatement>> fenced_attempts_;
+  bool is_batch_committed_ = false;  // One of them was a logged batch, and has taken effect.
 
   // Of the current attempt.
   bool is_single_partition_ = false;
