@@ -17,6 +17,8 @@ constexpr uint8_t kHasRevisionGuards = 0x40;  // Format 3.
 constexpr uint8_t kKeepsRowMarkers = 0x80;
 constexpr uint8_t kKnownFlags = 0xcf;
 
+constexpr uint64_t kReadsNewestPrefix = 0x01;  // A flag of the extension.
+
 constexpr size_t kInitialCapacityBytes = 127;
 
 // The cell selection and the extension are each sent as the start of a leading clustering range with one of these ends,
@@ -69,6 +71,7 @@ void append_extension(std::string& output, const ReadRequest& request, std::stri
   std::string extension(1, kCarrierTag);
   append_sized(extension, revision_guards);
   append_cell_ranges(extension, request.list_ranges);
+  if (request.reads_newest_prefix) append_varint(extension, kReadsNewestPrefix);
   append_sized(output, extension);
   append_sized(output, kExtensionEnd);
 }
@@ -79,6 +82,8 @@ bool read_extension(std::string_view extension, ReadRequest& request) {
   request.revision_guards += reader.read_sized();
   read_cell_ranges(reader, request.list_ranges);
   if (!request.cell_ranges) request.list_ranges.clear();
+  const uint64_t flags = reader.is_at_end() ? 0 : reader.read_varint();
+  request.reads_newest_prefix = request.cell_ranges && (flags & kReadsNewestPrefix) != 0;
   return reader.is_ok();
 }
 
@@ -87,8 +92,8 @@ void append_ranges(std::string& output, const ReadRequest& request, std::string_
     return !ranges.empty() && is_carrier(ranges.front().start, ranges.front().end, carrier_end);
   };
   const bool has_selection = request.row_cost_limit != 0 || request.cell_ranges || starts_with_carrier(kSelectionEnd);
-  const bool has_extension =
-      !revision_guards.empty() || !request.list_ranges.empty() || starts_with_carrier(kExtensionEnd);
+  const bool has_extension = !revision_guards.empty() || !request.list_ranges.empty() || request.reads_newest_prefix ||
+                             starts_with_carrier(kExtensionEnd);
   const size_t carrier_count = (has_selection ? 1 : 0) + (has_extension ? 1 : 0);
   const bool needs_unbounded_range = carrier_count > 0 && request.ranges.empty();
   append_varint(output, request.ranges.size() + carrier_count + (needs_unbounded_range ? 1 : 0));

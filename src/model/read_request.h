@@ -59,6 +59,10 @@ struct ReadRequest {
   // such keys, or all of them with their stored keys, which are longer.
   std::vector<CellRange> list_ranges;
 
+  // With `cell_ranges`, from format 4 on: a row of which cells are omitted starts with a cell of attribute 0. It has
+  // the version of the row's newest live cell, and the sized prefix of its value (docs/formats/keys.md).
+  bool reads_newest_prefix = false;
+
   // If the cells read of one row and its static row cost more, the result is kOversizedResult. Zero stands for
   // kMaxRowCostBytes, and makes the read fail instead.
   uint32_t row_cost_limit = 0;

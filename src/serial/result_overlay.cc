@@ -67,6 +67,7 @@ std::optional<std::string> encode_live_rows(const ReadRequest& request, const Pa
 std::optional<std::string> overlay_mutation(const ReadRequest& request, std::string_view rows,
                                             std::string_view mutation) {
   if (!request.list_ranges.empty()) return std::nullopt;  // The mutation may shift the indexes.
+  if (request.reads_newest_prefix) return std::nullopt;   // It may delete the newest cell.
   const bool names_rows = !request.ranges.empty() && std::ranges::all_of(request.ranges, is_row_range);
   PartitionRecords records;
   if (names_rows) {

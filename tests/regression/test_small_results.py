@@ -6,7 +6,7 @@ from cassandra.cluster import Session
 
 from support.cluster import LocalCluster
 from support.large_rows import create_keyspace, execute_with_retries
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 
 
 def read_first_column(session: Session, query: str) -> object:
@@ -20,7 +20,7 @@ def read_first_column(session: Session, query: str) -> object:
     ("port_type", "port"),
     [
         pytest.param("frozen<berth>", "{country: 'NL', number: 1}", id="user_type"),
-        pytest.param("decimal", "1.50", id="decimal", marks=mark_open_bug("K117")),
+        pytest.param("decimal", "1.50", id="decimal"),
     ],
 )
 def test_key_of_large_row_is_selected(cluster: LocalCluster, port_type: str, port: str) -> None:
@@ -39,6 +39,25 @@ def test_key_of_large_row_is_selected(cluster: LocalCluster, port_type: str, por
         "SELECT count(*) FROM large.calls GROUP BY ship, port",
     )
     check_promise([read_first_column(session, query) for query in queries], [[1]] * 3, "the first columns")
+
+
+@pytest.mark.parametrize("note_size", [1, 5000])
+def test_decimal_key_has_the_scale_of_an_unselected_newest_cell(cluster: LocalCluster, note_size: int) -> None:
+    session = cluster.connect_node(0)
+    create_keyspace(
+        session,
+        "CREATE TABLE large.bids (lane int, rate decimal, owner text STATIC, tons int, note text, "
+        "PRIMARY KEY (lane, rate))",
+    )
+    queries = [f"SELECT {columns} FROM large.bids" for columns in ("rate", "rate, tons, owner", "rate, note")]
+    for text, expected_rate in (
+        ("INSERT INTO large.bids (lane, rate, owner, tons) VALUES (1, 1.5, 'owner', 1)", "1.5"),
+        (f"UPDATE large.bids SET note = '{'x' * note_size}' WHERE lane = 1 AND rate = 1.500", "1.500"),
+        ("DELETE note FROM large.bids WHERE lane = 1 AND rate = 1.50", "1.5"),
+    ):
+        execute_with_retries(session, text)
+        rates = [str(row[0]) for query in queries for row in execute_with_retries(session, query)]
+        check_promise(rates, [expected_rate] * len(queries), f"the keys after {text:.40}")
 
 
 def test_order_by_with_in_keeps_only_the_limit(cluster: LocalCluster) -> None:

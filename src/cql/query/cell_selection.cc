@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/catalog.h"
 #include "cql/query/generic_functions.h"
 #include "cql/query/plan.h"
 #include "cql/types/ordered_encoding.h"
@@ -32,7 +33,7 @@ bool needs_newest_cell(const Column& column) {
 void add_used_cells(const Expression& expression, CellSelection& selection) {
   if (selects_stored_elements(expression)) return selection.element_selections.push_back(expression);
   if (const Column* column = expression.column; column != nullptr && column->is_primary_key()) {
-    selection.selects_all_cells |= needs_newest_cell(*column);
+    selection.uses_clustering_scales |= needs_newest_cell(*column);
   } else if (column != nullptr) {
     selection.column_ranges.push_back(make_column_range(*column));
   }
@@ -80,18 +81,22 @@ void append_list_ranges(const WritePlan& write, std::vector<CellRange>& ranges) 
 CellSelection plan_cell_selection(const SelectPlan& plan) {
   // SELECT * also has to see the attributes that its schema lacks.
   if (plan.is_wildcard || plan.schema->is_virtual) return {};
-  CellSelection selection{.selects_all_cells =
+  CellSelection selection{.selects_all_cells = false,
+                          .uses_clustering_scales =
                               plan.group_column_count && std::ranges::any_of(plan.schema->columns, needs_newest_cell)};
   for (const Expression& selector : plan.selectors) add_used_cells(selector, selection);
   for (const Aggregate& aggregate : plan.aggregates) add_used_cells(aggregate.argument, selection);
   for (const Condition& filter : plan.restrictions.filters) add_used_cells(filter.left, selection);
   normalize_cell_ranges(selection.column_ranges);
   const size_t column_count = plan.schema->columns.size() - plan.schema->get_key_count();
-  return selection.selects_all_cells || selection.column_ranges.size() == column_count ? CellSelection{} : selection;
+  return selection.column_ranges.size() == column_count ? CellSelection{} : selection;
 }
 
 void evaluate_cell_selection(const CellSelection& selection, Evaluator& evaluator, ReadRequest& request) {
   if (selection.selects_all_cells) return;
+  // A replica of release 0.4 would select the cells and ignore reads_newest_prefix.
+  if (selection.uses_clustering_scales && !evaluator.context.catalog.is_format_active(format::kFormat4)) return;
+  request.reads_newest_prefix = selection.uses_clustering_scales;
   std::vector<CellRange>& ranges = request.cell_ranges.emplace(selection.column_ranges);
   if (selection.element_selections.empty()) return;
   size_t key_bytes = 0;

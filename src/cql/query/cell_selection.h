@@ -13,6 +13,7 @@ struct WritePlan;
 // The stored cells that a SELECT uses.
 struct CellSelection {
   bool selects_all_cells = true;
+  bool uses_clustering_scales = false;
   std::vector<CellRange> column_ranges;        // Of the columns that are used whole. Normalized.
   std::vector<Expression> element_selections;  // Elements and slices whose keys are the same for every row.
 };

@@ -48,8 +48,25 @@ absl::Status scan_list_slices(RecordSource& source, const StoredRow& row, std::s
   return absl::OkStatus();
 }
 
+// Appends the cell of ReadRequest::reads_newest_prefix, unless `row` has no live cell.
+absl::Status append_newest_prefix(RecordSource& source, const StoredRow& row, ClockMicros now_micros,
+                                  RecordWriter& writer) {
+  const CellRange all_cells;
+  Version version;
+  std::string prefix;
+  TIDEMARK_RETURN_IF_ERROR(scan_cells(source, row, {&all_cells, 1}, [&](const Cell& cell) {
+    if (cell.version < version || !is_live_cell(cell, Version{}, now_micros)) return true;
+    version = cell.version;
+    prefix.clear();
+    append_sized(prefix, ByteReader(cell.value).read_sized());
+    return true;
+  }));
+  if (!prefix.empty()) writer.append_cell({.value = prefix, .version = version});
+  return absl::OkStatus();
+}
+
 absl::StatusOr<LiveCells> copy_live_cells(RecordSource& source, StoredRow row, const ReadRequest& request,
-                                          size_t max_cost_bytes, std::string& buffer) {
+                                          size_t max_cost_bytes, std::string& buffer, bool is_static) {
   std::string split_record;
   if (is_split_record(row.record)) row.record = split_record = row.record;
   const CellRange all_cells;
@@ -57,10 +74,14 @@ absl::StatusOr<LiveCells> copy_live_cells(RecordSource& source, StoredRow row, c
   buffer.clear();
   RecordWriter writer(buffer, get_record_format(row.record), Version{},
                       std::min(row.record.size(), request.cell_ranges ? kMaxUnselectedBytes : max_cost_bytes));
+  if (request.reads_newest_prefix && !is_static) {
+    TIDEMARK_RETURN_IF_ERROR(append_newest_prefix(source, row, request.now_micros, writer));
+  }
   const auto copy_cell = [&](const Cell& cell) {
     if (!is_live_cell(cell, Version{}, request.now_micros)) return true;
     cells.is_live = true;
     if (cell.attribute_id == kRowMarkerId && !request.keeps_row_markers) return true;
+    if (cell.attribute_id == 0 && request.reads_newest_prefix) return true;
     cells.cost_bytes += get_cell_cost(cell);
     if (cells.cost_bytes > max_cost_bytes) return false;
     writer.append_cell(cell);
@@ -86,15 +107,15 @@ absl::StatusOr<LiveCells> copy_live_cells(RecordSource& source, StoredRow row, c
 }  // namespace
 
 absl::StatusOr<LiveCells> read_live_cells(RecordSource& source, const StoredRow& row, const ReadRequest& request,
-                                          size_t max_cost_bytes, std::string& buffer) {
+                                          size_t max_cost_bytes, std::string& buffer, bool is_static) {
   LiveCells cells;
   if (!request.keeps_row_markers && (!request.cell_ranges || row.record.size() <= kMaxUnselectedBytes)) {
     cells.record = find_live_prefix(row.record, row.covering_version, request.now_micros);
     cells.is_live = !cells.record.empty();
   }
   if (!cells.is_live) {
-    TIDEMARK_ASSIGN_OR_RETURN(cells, copy_live_cells(source, row, request, max_cost_bytes, buffer));
-  } else if (request.cell_ranges && request.cell_ranges->empty()) {
+    TIDEMARK_ASSIGN_OR_RETURN(cells, copy_live_cells(source, row, request, max_cost_bytes, buffer, is_static));
+  } else if (request.cell_ranges && request.cell_ranges->empty() && !request.reads_newest_prefix) {
     cells.record = {};
   } else if (cells.record.size() * kMaxCostPerByte > max_cost_bytes) {
     cells.cost_bytes = compute_cost(cells.record);

@@ -20,6 +20,6 @@ struct LiveCells {
 // Returns the live cells of `row` that `request` selects; a small row may have others too. The result points into
 // `row.record` or `buffer`. Returns OutOfRange as soon as their cost exceeds `max_cost_bytes`.
 absl::StatusOr<LiveCells> read_live_cells(RecordSource& source, const StoredRow& row, const ReadRequest& request,
-                                          size_t max_cost_bytes, std::string& buffer);
+                                          size_t max_cost_bytes, std::string& buffer, bool is_static = false);
 
 }  // namespace tidemark::storage

@@ -84,7 +84,7 @@ class PageReader {
     if (!request_.reads_static_cells) return;
     const absl::StatusOr<LiveCells> cells = read_live_cells(
         source_, {make_record_key(partition_prefix_, kind), record, tombstones_.get_partition_version()}, request_,
-        max_row_cost_bytes_, static_cells_);
+        max_row_cost_bytes_, static_cells_, /*is_static=*/true);
     status_.Update(cells.status());
     if (!cells.ok()) return;
     static_row_ = *cells;
