@@ -1,9 +1,8 @@
 # K239: After `ALTER TYPE ... ADD`, prepared writes of running clients silently omit the new field
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of clients and connectors
 - **Test:** `tests/regression/test_prepared_user_type.py`
-- **Known issue:** After `ALTER TYPE ... ADD`, running Go and Node.js clients can keep binding the old type, so their acknowledged writes store null in the new field, as on Cassandra. Restart all clients before they use the field.
 
 ## Symptom
 
@@ -22,3 +21,9 @@ their drivers encode only the fields that they know.
 ## Evidence
 
 The test failed in 3 of 3 runs. With the field created before the statement is prepared, it passed in 2 of 2.
+
+## Fix
+
+The id stays, because the Python and Java drivers reject a changed one and 0.4 computes the same. gocql and the Node.js driver encode
+every field that they know, so a shorter value reveals outdated metadata. Such a request gets `Unprepared`, on each connection for 1 s from
+the first one. The limit ends the loop of a client that sends short values deliberately. The test passes with the fix.

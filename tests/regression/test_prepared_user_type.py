@@ -6,7 +6,7 @@ import subprocess
 
 from support.cluster import REPLICATION, ROOT_DIRECTORY, LocalCluster
 from support.driver_clients import CLIENT_DIRECTORY
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 
 INSERT = "INSERT INTO app.customers (id, address) VALUES (?, ?)"
 
@@ -30,7 +30,6 @@ def insert_address(client: subprocess.Popen[str], customer_id: int, address: dic
     return str(json.loads(client.stdout.readline()))
 
 
-@mark_open_bug("K239")
 def test_acknowledged_write_stores_added_field(new_cluster: LocalCluster) -> None:
     new_cluster.start(loop_count=1)
     session = new_cluster.connect_node(0)

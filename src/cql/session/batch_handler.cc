@@ -92,6 +92,9 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
     if (entry.is_prepared) add_prepared_size(statement);
     entries_[index] = {statement.dml,
                        absl::MakeConstSpan(message_.values).subspan(entry.first_value_index, entry.value_count)};
+    if (const std::optional<PreparedId> id = entry.is_prepared ? decode_prepared_id(entry.statement) : std::nullopt) {
+      status_.Update(check_bound_user_types(*request_->client, *id, *statement.dml, entries_[index].values));
+    }
   }
 
   void add_prepared_size(const CompiledStatement& statement) {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 
+#include "base/scheduler.h"
 #include "cql/session/prepared_cache.h"
 
 namespace tidemark::cql {
@@ -27,10 +29,23 @@ class StaleIdTracker {
     }
   }
 
+  // Whether to refuse a request that binds a user type without its last fields. `type_bytes` identifies the revision of
+  // the statement's types. The refusals last long enough for the requests that were encoded before the driver prepared
+  // again, and then end, because such a value is valid.
+  bool should_refuse_short_value(const PreparedId& id, size_t type_bytes, MonotonicTime now) {
+    if (first_refusal_times_.size() >= kMaxEntryCount && !first_refusal_times_.contains({id, type_bytes})) {
+      first_refusal_times_.erase(
+          std::ranges::min_element(first_refusal_times_, {}, [](const auto& entry) { return entry.second; }));
+    }
+    return now < first_refusal_times_.try_emplace({id, type_bytes}, now).first->second + kShortValueRefusalTime;
+  }
+
  private:
+  static constexpr Duration kShortValueRefusalTime = std::chrono::seconds(1);
   static constexpr size_t kMaxEntryCount = 256;
 
   std::map<PreparedId, bool> entries_;  // Whether each refused id is superseded.
+  std::map<std::pair<PreparedId, size_t>, MonotonicTime> first_refusal_times_;
 };
 
 }  // namespace tidemark::cql

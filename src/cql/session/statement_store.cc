@@ -6,6 +6,7 @@
 #include "cql/protocol/response.h"
 #include "cql/schema/statement_access.h"
 #include "cql/syntax/text.h"
+#include "cql/types/value.h"
 
 namespace tidemark::cql {
 namespace {
@@ -81,7 +82,36 @@ absl::Status finish_compilation(ClientState& client, CompiledStatement& statemen
   return absl::OkStatus();
 }
 
+// Whether `bytes`, which may be malformed, holds a user type value with some but not all of its fields.
+bool lacks_fields(const Type& type, std::string_view bytes) {
+  if (type.is_scalar() || bytes.empty()) return false;
+  if (type.is_collection() && type.parameters.front()->is_scalar() && type.parameters.back()->is_scalar()) return false;
+  ByteReader reader(bytes);
+  if (type.is_collection()) reader.read_bytes(sizeof(int32_t));
+  size_t index = 0;
+  for (; reader.is_ok() && !reader.is_at_end(); ++index) {
+    if (lacks_fields(*get_component_type(type, index), read_value(reader).bytes)) return true;
+  }
+  return reader.is_ok() && type.kind == TypeKind::kUserType && index < type.parameters.size();
+}
+
 }  // namespace
+
+absl::Status check_bound_user_types(ClientState& client, const PreparedId& id, const Statement& statement,
+                                    absl::Span<const Value> values) {
+  const std::vector<ColumnSpecification>& columns = statement.get_bind_columns();
+  for (size_t index = 0; index < std::min(columns.size(), values.size()); ++index) {
+    if (!lacks_fields(*columns[index].type, values[index].bytes)) continue;
+    const bool adopts_fields = client.driver_name.find("gocql") != std::string::npos ||
+                               client.driver_name.find("Node.js") != std::string::npos;
+    if (!adopts_fields ||
+        !client.stale_ids.should_refuse_short_value(id, statement.get_type_bytes(), client.loop.scheduler.get_time())) {
+      break;
+    }
+    return refuse_prepared_id(client, encode_prepared_id(id));
+  }
+  return absl::OkStatus();
+}
 
 void compile_for_client(ClientRequest& request, std::string_view text, std::string_view default_keyspace,
                         catalog::ResultCallback<CompiledPointer> on_done) {

@@ -37,4 +37,9 @@ absl::Status refuse_prepared_id(ClientState& client, std::string_view id_bytes);
 // The error of an unprepared statement whose table changed during each attempt to execute it.
 absl::Status make_schema_race_error();
 
+// Returns kUnprepared if `values` show that the driver encodes a user type of `statement` without its added fields, and
+// would adopt them if it prepared again. The id cannot express that, because other drivers reject a changed id.
+absl::Status check_bound_user_types(ClientState& client, const PreparedId& id, const Statement& statement,
+                                    absl::Span<const Value> values);
+
 }  // namespace tidemark::cql
