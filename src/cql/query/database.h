@@ -12,11 +12,18 @@
 
 namespace tidemark::cql {
 
+struct QualifiedName;
+
 // What statements need from the node, bound to one event loop. Each callback runs exactly once, on that loop, possibly
 // inside the call.
 class Database {
  public:
   virtual ~Database() = default;
+
+  // For statistics: the first read or write between these two calls belongs to a statement on `table`, which outlives
+  // them.
+  virtual void begin_statement(const QualifiedName& /*table*/) {}
+  virtual void end_statement() {}
 
   // The clock of RequestStart.
   [[nodiscard]] virtual MonotonicTime get_hardware_time() const = 0;

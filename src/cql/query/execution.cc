@@ -84,7 +84,12 @@ void Execution::confirm_descriptors() {
   run_steps(read_count, read_count, std::move(read_descriptor),
             [self = shared_from_this(), has_changed](const absl::Status& status) {
               if (!status.ok()) return self->fail_execution(status);
-              *has_changed ? self->update_plans(true) : self->begin_attempt();
+              if (*has_changed) return self->update_plans(true);
+              const std::shared_ptr<Statement> statement = self->statements_.front().statement;
+              Database& database = self->context_.database;
+              if (!statement->get_accesses().empty()) database.begin_statement(statement->get_accesses().front().table);
+              self->begin_attempt();
+              database.end_statement();
             });
 }
 

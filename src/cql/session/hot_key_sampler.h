@@ -16,11 +16,10 @@ class HotKeySampler final : public Database {
  public:
   HotKeySampler(Scheduler& scheduler, Database& database) : scheduler_(scheduler), database_(database) {}
 
-  // The first read or write between these two calls belongs to a statement on `table`, which outlives them.
-  void begin_statement(const QualifiedName& table) {
+  void begin_statement(const QualifiedName& table) override {
     if (--skip_count_ == 0) start_sample(table);
   }
-  void end_statement() { sampled_table_ = nullptr; }
+  void end_statement() override { sampled_table_ = nullptr; }
 
   std::vector<HotKey> get_hot_keys();
 

@@ -76,7 +76,7 @@ class FakeCluster::Node final : public Scheduler,
     };
     host_ = CatalogHost::create_host(
         {static_cast<NodeId>(index_ + 1), static_cast<RegionIndex>(index_ % kReplicaCount), ShardId{}, *this, *this,
-         *this, format::kOldestFormatGate, cluster_.compile_table_ ? cluster_.compile_table_ : copy_descriptor,
+         *this, cluster_.format_gate_, cluster_.compile_table_ ? cluster_.compile_table_ : copy_descriptor,
          validate_types, cluster_.options_},
         create_node_cache(cluster_.options_));
     if (index_ >= kReplicaCount) return;
@@ -190,8 +190,8 @@ class FakeCluster::Node final : public Scheduler,
   std::unique_ptr<CatalogHost> host_;
 };
 
-FakeCluster::FakeCluster(uint64_t seed, Options options, TableCompiler compile_table)
-    : options_(options), compile_table_(std::move(compile_table)), simulator_(seed) {
+FakeCluster::FakeCluster(uint64_t seed, Options options, TableCompiler compile_table, format::FormatVersion format)
+    : options_(options), compile_table_(std::move(compile_table)), format_gate_(format), simulator_(seed) {
   for (auto& store : replica_stores_) store = std::make_unique<storage::MemoryStore>(*this);
   for (size_t index = 0; index < kNodeCount; ++index) start_node(index);
 }

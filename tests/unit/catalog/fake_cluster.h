@@ -31,7 +31,8 @@ class FakeCluster final : public Scheduler {
   static constexpr size_t kNodeCount = 6;
 
   // Without `compile_table`, a cached table's compiled_schema is its TableDescriptor.
-  explicit FakeCluster(uint64_t seed = 1, Options options = {}, TableCompiler compile_table = nullptr);
+  explicit FakeCluster(uint64_t seed = 1, Options options = {}, TableCompiler compile_table = nullptr,
+                       format::FormatVersion format = format::kOldestFormat);
   FakeCluster(const FakeCluster&) = delete;
   FakeCluster& operator=(const FakeCluster&) = delete;
   ~FakeCluster() override;
@@ -82,6 +83,7 @@ class FakeCluster final : public Scheduler {
 
   Options options_;
   TableCompiler compile_table_;
+  format::FormatGate format_gate_;
   Faults faults_;
   simulation::Simulator simulator_;
   storage::MemoryStore committed_store_{*this};  // What strong reads see.

@@ -43,7 +43,7 @@ Topology make_test_topology(size_t node_count) {
 }
 
 SessionHarness::SessionHarness(SessionOptions options)
-    : cluster(1, {}, compile_table),
+    : cluster(1, {}, compile_table, format::kNewestFormat),
       service(std::move(options)),
       host(service,
            {.scheduler = cluster,
