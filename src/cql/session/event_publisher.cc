@@ -162,7 +162,11 @@ void EventPublisher::publish_schema_event(ClientState& client, const catalog::Sc
   if (subscription.queued_events.size() == kMaxQueuedEventCount) {
     subscription.queued_events.clear();
     client.has_failed = true;
-    return client.send_frame(kEventStreamId, Opcode::kEvent, encode_schema_event(event));
+    // The frame wakes the connection. The role may have no permission for `event`, so it names a public keyspace.
+    return client.send_frame(kEventStreamId, Opcode::kEvent,
+                             encode_schema_event({.change = catalog::SchemaEvent::Change::kUpdated,
+                                                  .target = Target::kKeyspace,
+                                                  .keyspace_name = "system"}));
   }
   subscription.queued_events.push_back(event);
   if (subscription.send_timer == nullptr) {
