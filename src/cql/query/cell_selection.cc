@@ -5,6 +5,7 @@
 #include "catalog/catalog.h"
 #include "cql/query/generic_functions.h"
 #include "cql/query/plan.h"
+#include "cql/query/query_context.h"
 #include "cql/types/ordered_encoding.h"
 
 namespace tidemark::cql {
