@@ -1,9 +1,8 @@
 # K51: A long list that 0.3 returns cannot be read after the upgrade
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model tester of upgrades
 - **Test:** `tests/regression/test_long_list_upgrade.py`
-- **Known issue:** A list above the limit on a row's selected cells (about 130,000 integers at 256 MiB) cannot be read whole, although 0.3 returned it. Read slices such as `l[0..49999]`, or raise `memory_limit_mib`.
 
 ## Symptom
 
@@ -15,13 +14,20 @@ The selected cells of a row are limited to 5% of the memory limit, at 64 bytes m
 
 ## Fix
 
-`l[7]` and `l[100..199]` select list elements at the replica, so every element is readable, before finalization too.
+`l[7]` and `l[100..199]` select list elements at the replica, so every element is readable.
 
-The whole list still gets an error, which names the limit. Reading it in slices inside the coordinator was rejected,
-because a concurrent write shifts the indexes between two reads. The coordinator really holds
-64 bytes per decoded cell, so the charge cannot be lowered. Packing
-the elements at the replica was not tried.
+When a `SELECT` meets a large row, it also asks the replica to pack each collection into one cell, without versions or list keys.
+The coordinator builds the value from that without decoding cells. An element then counts 4 bytes more instead of 64, so the
+limit at 256 MiB is 1.4 million integers. Older replicas ignore the request, so it needs no format.
+
+Collections are not packed for `SERIAL` reads, for `writetime` or `ttl`, or in tables whose clustering key can hold a decimal.
+Functions, filters and `SELECT JSON` keep the limit on the elements of a value. Those queries need slices, and get an error that
+names the limit.
+
+## Failed attempts
+
+Reading the list in slices inside the coordinator was rejected, because a concurrent write shifts the indexes between two reads.
 
 ## Evidence
 
-The slices are read in both formats; that test fails on 0.4. The test of the whole list fails as expected, and so does the reproduction.
+The slices and the whole list are read before and after finalization. Without packing, the read of the whole list failed.

@@ -17,7 +17,8 @@ constexpr uint8_t kHasRevisionGuards = 0x40;  // Format 3.
 constexpr uint8_t kKeepsRowMarkers = 0x80;
 constexpr uint8_t kKnownFlags = 0xcf;
 
-constexpr uint64_t kReadsNewestPrefix = 0x01;  // A flag of the extension.
+constexpr uint64_t kReadsNewestPrefix = 0x01;     // A flag of the extension.
+constexpr uint64_t kHasPackedCollections = 0x02;  // Likewise.
 
 constexpr size_t kInitialCapacityBytes = 127;
 
@@ -71,7 +72,12 @@ void append_extension(std::string& output, const ReadRequest& request, std::stri
   std::string extension(1, kCarrierTag);
   append_sized(extension, revision_guards);
   append_cell_ranges(extension, request.list_ranges);
-  if (request.reads_newest_prefix) append_varint(extension, kReadsNewestPrefix);
+  const uint64_t flags = (request.reads_newest_prefix ? kReadsNewestPrefix : 0) |
+                         (request.packed_collections.empty() ? 0 : kHasPackedCollections);
+  if (flags != 0) append_varint(extension, flags);
+  if (!request.packed_collections.empty()) append_varint(extension, request.packed_collections.size());
+  for (const PackedCollection& collection : request.packed_collections)
+    append_varint(extension, uint64_t{collection.attribute_id} * 2 + (collection.omits_keys ? 1 : 0));
   append_sized(output, extension);
   append_sized(output, kExtensionEnd);
 }
@@ -84,6 +90,11 @@ bool read_extension(std::string_view extension, ReadRequest& request) {
   if (!request.cell_ranges) request.list_ranges.clear();
   const uint64_t flags = reader.is_at_end() ? 0 : reader.read_varint();
   request.reads_newest_prefix = request.cell_ranges && (flags & kReadsNewestPrefix) != 0;
+  for (uint64_t count = (flags & kHasPackedCollections) != 0 ? reader.read_varint() : 0; count > 0 && reader.is_ok();
+       --count) {
+    const uint64_t field = reader.read_varint();
+    request.packed_collections.push_back({static_cast<AttributeId>(field / 2), field % 2 != 0});
+  }
   return reader.is_ok();
 }
 
@@ -93,7 +104,7 @@ void append_ranges(std::string& output, const ReadRequest& request, std::string_
   };
   const bool has_selection = request.row_cost_limit != 0 || request.cell_ranges || starts_with_carrier(kSelectionEnd);
   const bool has_extension = !revision_guards.empty() || !request.list_ranges.empty() || request.reads_newest_prefix ||
-                             starts_with_carrier(kExtensionEnd);
+                             !request.packed_collections.empty() || starts_with_carrier(kExtensionEnd);
   const size_t carrier_count = (has_selection ? 1 : 0) + (has_extension ? 1 : 0);
   const bool needs_unbounded_range = carrier_count > 0 && request.ranges.empty();
   append_varint(output, request.ranges.size() + carrier_count + (needs_unbounded_range ? 1 : 0));

@@ -28,6 +28,15 @@ inline size_t get_cell_cost(const Cell& cell) {
 // A page with such a row still fits into one message between nodes.
 inline constexpr uint32_t kMaxRowCostBytes = uint32_t{56} << 20;
 
+// A collection whose live elements a replica may return as one element with an empty key. Its value has the sized key
+// and the sized value of each.
+struct PackedCollection {
+  AttributeId attribute_id = 0;
+  bool omits_keys = false;  // The keys in that value are empty.
+
+  bool operator==(const PackedCollection&) const = default;
+};
+
 // Selects one page of live rows from one store in one shard. model/read_result.h decodes the answer.
 struct ReadRequest {
   StoreName store_name;
@@ -62,6 +71,8 @@ struct ReadRequest {
   // With `cell_ranges`, from format 4 on: a row of which cells are omitted starts with a cell of attribute 0. It has
   // the version of the row's newest live cell, and the sized prefix of its value (docs/formats/keys.md).
   bool reads_newest_prefix = false;
+
+  std::vector<PackedCollection> packed_collections;  // Ascending.
 
   // If the cells read of one row and its static row cost more, the result is kOversizedResult. Zero stands for
   // kMaxRowCostBytes, and makes the read fail instead.

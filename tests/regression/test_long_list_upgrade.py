@@ -3,8 +3,8 @@
 import pytest
 
 from support.cluster import LocalCluster
-from support.item_table import run_statement, try_statement
-from support.promises import check_promise, mark_open_bug
+from support.item_table import run_statement, start_item_cluster, try_statement
+from support.promises import check_promise
 from support.release_clusters import start_release_cluster, switch_release
 from support.releases import finalize_upgrade
 
@@ -38,8 +38,25 @@ def test_every_element_is_readable_in_slices(new_cluster: LocalCluster, is_final
         check_promise(result, [(elements[start : start + ELEMENTS_PER_SLICE],)], text)
 
 
-@mark_open_bug("K51")
 def test_list_is_readable_whole(new_cluster: LocalCluster) -> None:
     elements = upgrade_long_list(new_cluster)
+    check_promise(try_statement(new_cluster, 0, SELECT_LIST, retry_seconds=10), [(elements,)], SELECT_LIST)
     finalize_upgrade(new_cluster)
     check_promise(try_statement(new_cluster, 0, SELECT_LIST, retry_seconds=3), [(elements,)], SELECT_LIST)
+
+
+def test_long_collections_of_each_kind_are_readable_whole(new_cluster: LocalCluster) -> None:
+    start_item_cluster(new_cluster)
+    columns = "k int, c int, l list<int>, m map<int, int>, n int, s set<int> static"
+    run_statement(new_cluster, 0, f"CREATE TABLE IF NOT EXISTS app.t ({columns}, PRIMARY KEY (k, c))")
+    numbers = list(range(100_000))
+    for start in range(0, len(numbers), ELEMENTS_PER_WRITE):
+        entries = {key: -key for key in numbers[start : start + ELEMENTS_PER_WRITE]}
+        changes = f"l = [3, 1, 3], m = m + {entries}, n = 7, s = s + {set(entries)}"
+        run_statement(new_cluster, 0, f"UPDATE app.t SET {changes} WHERE k = 1 AND c = 2")
+
+    ((_, _, set_value, list_value, map_value, number),) = run_statement(new_cluster, 0, "SELECT * FROM app.t")
+    assert (list(set_value), list_value, number) == (numbers, [3, 1, 3], 7)
+    assert dict(map_value) == {key: -key for key in numbers}
+    (row,) = run_statement(new_cluster, 0, "SELECT l, l[1], ttl(l), m[5], s FROM app.t WHERE k = 1")
+    assert (row[0], row[1], len(row[2]), row[3], list(row[4])) == ([3, 1, 3], 1, 3, -5, numbers)

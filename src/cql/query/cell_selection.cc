@@ -1,6 +1,7 @@
 #include "cql/query/cell_selection.h"
 
 #include <algorithm>
+#include <set>
 
 #include "catalog/catalog.h"
 #include "cql/query/generic_functions.h"
@@ -39,6 +40,13 @@ void add_used_cells(const Expression& expression, CellSelection& selection) {
     selection.column_ranges.push_back(make_column_range(*column));
   }
   for (const Expression& argument : expression.arguments) add_used_cells(argument, selection);
+}
+
+// Adds the attributes whose cells `expression` reads individually.
+void add_inspected_attributes(const Expression& expression, std::set<AttributeId>& attribute_ids) {
+  const Column* column = expression.selects_elements ? expression.arguments.front().column : expression.column;
+  if (column != nullptr && expression.kind != Expression::Kind::kColumn) attribute_ids.insert(column->attribute_id);
+  for (const Expression& argument : expression.arguments) add_inspected_attributes(argument, attribute_ids);
 }
 
 CellRange evaluate_element_range(const Expression& expression, Evaluator& evaluator) {
@@ -91,6 +99,22 @@ CellSelection plan_cell_selection(const SelectPlan& plan) {
   normalize_cell_ranges(selection.column_ranges);
   const size_t column_count = plan.schema->columns.size() - plan.schema->get_key_count();
   return selection.column_ranges.size() == column_count ? CellSelection{} : selection;
+}
+
+std::vector<PackedCollection> list_packable_collections(const SelectPlan& plan) {
+  // The scales of a clustering key are taken from the newest cell.
+  if (plan.schema->has_clustering_scales) return {};
+  std::set<AttributeId> inspected_ids;
+  for (const Expression& selector : plan.selectors) add_inspected_attributes(selector, inspected_ids);
+  for (const Aggregate& aggregate : plan.aggregates) add_inspected_attributes(aggregate.argument, inspected_ids);
+  for (const Condition& filter : plan.restrictions.filters) add_inspected_attributes(filter.left, inspected_ids);
+  std::vector<PackedCollection> collections;
+  for (const uint16_t index : plan.schema->indexes_by_attribute_id) {
+    const Column& column = plan.schema->columns[index];
+    if (column.type->is_multi_cell() && column.type->is_collection() && !inspected_ids.contains(column.attribute_id))
+      collections.push_back({.attribute_id = column.attribute_id, .omits_keys = column.type->kind == TypeKind::kList});
+  }
+  return collections;
 }
 
 void evaluate_cell_selection(const CellSelection& selection, Evaluator& evaluator, ReadRequest& request) {

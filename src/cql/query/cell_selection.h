@@ -26,6 +26,9 @@ void append_list_ranges(const WritePlan& write, std::vector<CellRange>& ranges);
 
 CellSelection plan_cell_selection(const SelectPlan& plan);
 
+// Returns the collections of which `plan` needs only the value, and not the versions, expiry or indexes of elements.
+std::vector<PackedCollection> list_packable_collections(const SelectPlan& plan);
+
 // Sets `cell_ranges` and `list_ranges` of `request`. Errors go to the evaluator.
 void evaluate_cell_selection(const CellSelection& selection, Evaluator& evaluator, ReadRequest& request);
 

@@ -117,10 +117,13 @@ Value RowView::assemble_elements(const Column& column) {
     bytes = join_value(type, fields);
     return {bytes};
   }
-  append_big_endian(bytes, static_cast<int32_t>(cells.size()));
-  for (const Cell& cell : cells) {
-    std::string_view key = cell.element_key;
-    std::string_view value = cell.value;
+  const bool is_packed = cells[0].element_key.empty();  // See PackedCollection.
+  ByteReader packed(cells[0].value);
+  size_t count = 0;
+  bytes.resize(sizeof(int32_t));
+  for (; is_packed ? packed.is_ok() && !packed.is_at_end() : count < cells.size(); ++count) {
+    std::string_view key = is_packed ? packed.read_sized() : cells[count].element_key;
+    std::string_view value = is_packed ? packed.read_sized() : cells[count].value;
     ByteReader scales(column.has_key_scales ? take_scales(value) : std::string_view());
     if (type.kind != TypeKind::kList)
       append_value(bytes, {decode_key(key, *type.parameters[0], false, column.has_key_scales ? &scales : nullptr)});
@@ -129,6 +132,7 @@ Value RowView::assemble_elements(const Column& column) {
     bytes.clear();
     return Value::make_null();
   }
+  bytes.replace(0, sizeof(int32_t), encode_number(static_cast<int32_t>(count)));
   return {bytes};
 }
 

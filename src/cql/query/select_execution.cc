@@ -211,6 +211,8 @@ class SelectExecution final : public Execution {
     request_.row_cost_limit = static_cast<uint32_t>(
         has_large_rows_ && count == 1 ? max_row_bytes : std::min<size_t>(max_row_bytes, request_.byte_limit));
     if (has_large_rows_ && !try_reserving(request_.row_cost_limit)) return wait_for_memory();
+    // A proposer merges undecided writes into the cells of a serial read.
+    if (has_large_rows_ && !is_serial()) request_.packed_collections = list_packable_collections(get_select());
     start_position_ = request_.resume_position;
     has_whole_budget_ = count == 1;
     reads_.add_operations(count);

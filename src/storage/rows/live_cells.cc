@@ -65,6 +65,53 @@ absl::Status append_newest_prefix(RecordSource& source, const StoredRow& row, Cl
   return absl::OkStatus();
 }
 
+// Appends cells to a record, and applies ReadRequest::packed_collections.
+class PackingWriter {
+ public:
+  PackingWriter(RecordWriter& writer, std::span<const PackedCollection> collections)
+      : writer_(writer), collections_(collections) {}
+
+  // Adds the cost of `cell` to `cost_bytes`. Returns false, without appending it, if the sum exceeds `max_cost_bytes`.
+  bool append_cell(Cell cell, size_t& cost_bytes, size_t max_cost_bytes) {
+    while (!collections_.empty() && collections_.front().attribute_id < cell.attribute_id) finish_collection();
+    const bool is_packed =
+        cell.is_element && !collections_.empty() && collections_.front().attribute_id == cell.attribute_id;
+    if (is_packed && collections_.front().omits_keys) cell.element_key = {};
+    cost_bytes +=
+        is_packed ? kPackedElementOverheadBytes + cell.element_key.size() + cell.value.size() : get_cell_cost(cell);
+    if (cost_bytes > max_cost_bytes) return false;
+    if (is_packed) {
+      append_sized(elements_, cell.element_key);
+      append_sized(elements_, cell.value);
+      version_ = cell.version;
+    } else {
+      writer_.append_cell(cell);
+    }
+    return true;
+  }
+
+  // Must follow the last cell.
+  void finish_collection() {
+    if (collections_.empty()) return;
+    if (!elements_.empty()) {
+      writer_.append_cell({.attribute_id = collections_.front().attribute_id,
+                           .is_element = true,
+                           .value = elements_,
+                           .version = version_});
+    }
+    elements_.clear();
+    collections_ = collections_.subspan(1);
+  }
+
+ private:
+  static constexpr size_t kPackedElementOverheadBytes = 4;
+
+  RecordWriter& writer_;
+  std::span<const PackedCollection> collections_;  // Those that are not finished.
+  std::string elements_;                           // Of the first of them.
+  Version version_;
+};
+
 absl::StatusOr<LiveCells> copy_live_cells(RecordSource& source, StoredRow row, const ReadRequest& request,
                                           size_t max_cost_bytes, std::string& buffer, bool is_static) {
   std::string split_record;
@@ -77,19 +124,18 @@ absl::StatusOr<LiveCells> copy_live_cells(RecordSource& source, StoredRow row, c
   if (request.reads_newest_prefix && !is_static) {
     TIDEMARK_RETURN_IF_ERROR(append_newest_prefix(source, row, request.now_micros, writer));
   }
+  PackingWriter packing_writer(writer, request.packed_collections);
   const auto copy_cell = [&](const Cell& cell) {
     if (!is_live_cell(cell, Version{}, request.now_micros)) return true;
     cells.is_live = true;
     if (cell.attribute_id == kRowMarkerId && !request.keeps_row_markers) return true;
     if (cell.attribute_id == 0 && request.reads_newest_prefix) return true;
-    cells.cost_bytes += get_cell_cost(cell);
-    if (cells.cost_bytes > max_cost_bytes) return false;
-    writer.append_cell(cell);
-    return true;
+    return packing_writer.append_cell(cell, cells.cost_bytes, max_cost_bytes);
   };
   const std::span ranges = request.cell_ranges ? std::span(*request.cell_ranges) : std::span(&all_cells, 1);
   TIDEMARK_RETURN_IF_ERROR(request.list_ranges.empty() ? scan_cells(source, row, ranges, copy_cell)
                                                        : scan_list_slices(source, row, ranges, request, copy_cell));
+  if (cells.cost_bytes <= max_cost_bytes) packing_writer.finish_collection();
   writer.finish_record();
   cells.record = buffer;
   if (!request.cell_ranges || cells.is_live) return cells;
@@ -109,7 +155,8 @@ absl::StatusOr<LiveCells> copy_live_cells(RecordSource& source, StoredRow row, c
 absl::StatusOr<LiveCells> read_live_cells(RecordSource& source, const StoredRow& row, const ReadRequest& request,
                                           size_t max_cost_bytes, std::string& buffer, bool is_static) {
   LiveCells cells;
-  if (!request.keeps_row_markers && (!request.cell_ranges || row.record.size() <= kMaxUnselectedBytes)) {
+  const bool selects_stored_cells = !request.cell_ranges && request.packed_collections.empty();
+  if (!request.keeps_row_markers && (selects_stored_cells || row.record.size() <= kMaxUnselectedBytes)) {
     cells.record = find_live_prefix(row.record, row.covering_version, request.now_micros);
     cells.is_live = !cells.record.empty();
   }
