@@ -5,7 +5,7 @@ import subprocess
 import time
 
 from support.cluster import BINARY, LocalCluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.waiting import wait_until
 
 NEW_NODE_COUNT = 6
@@ -13,7 +13,6 @@ NEW_NODE_COUNT = 6
 REGISTRATION_SECONDS = 12
 
 
-@mark_open_bug("K235", is_deterministic=False)
 def test_status_answers_while_new_nodes_wait_for_registration(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     cluster.start(loop_count=1, memory_mib=256)
@@ -28,6 +27,7 @@ def test_status_answers_while_new_nodes_wait_for_registration(new_cluster: Local
             wait_until(lambda: count_applicants() >= NEW_NODE_COUNT // 2, "new nodes have tried to register")
             time.sleep(REGISTRATION_SECONDS)
             result = cluster.run_admin("status", check=False)
+            wait_until(lambda: count_applicants() == NEW_NODE_COUNT, "the seed lists every new node for `recover`")
         finally:
             addition.kill()
     check_promise("256 without a quorum" in result.stdout, True, f"status reports the outage; stderr={result.stderr!r}")

@@ -29,7 +29,7 @@ namespace tidemark::server {
 namespace {
 
 // Each has its own threads. A handler waits only for handlers of earlier queues, so nodes cannot deadlock each other.
-enum class Queue : uint8_t { kNodeState, kNodeDisk, kClusterState, kClusterScan };
+enum class Queue : uint8_t { kNodeState, kNodeDisk, kClusterState, kClusterScan, kMemberChange, kRegistration };
 
 struct Endpoint {
   std::string method;
@@ -45,11 +45,13 @@ Endpoint make_get_endpoint(Queue queue, Reply (*function)(const NodeHandles&)) {
           }};
 }
 
-template <typename Request, typename Reply>
-Endpoint make_post_endpoint(Queue queue, absl::StatusOr<Reply> (*function)(const NodeHandles&, const Request&)) {
-  return {"POST", queue, [function](const NodeHandles& node, const std::string& body) {
+template <typename Request, typename Reply, typename... State>
+Endpoint make_post_endpoint(Queue queue,
+                            absl::StatusOr<Reply> (*function)(const NodeHandles&, const Request&, State&...),
+                            const std::shared_ptr<State>&... state) {
+  return {"POST", queue, [function, state...](const NodeHandles& node, const std::string& body) {
             const absl::StatusOr<Request> request = decode_json<Request>(body);
-            return request.ok() ? make_json_response(function(node, *request)) : make_json_response(request);
+            return request.ok() ? make_json_response(function(node, *request, *state...)) : make_json_response(request);
           }};
 }
 
@@ -101,7 +103,8 @@ std::map<std::string, Endpoint> make_endpoints() {
       {"/v1/node/repair", make_post_endpoint(Queue::kNodeState, handle_repair_request)},
       {"/v1/node/compact", make_post_endpoint(Queue::kClusterScan, compact_shards)},
       {"/v1/rebalance", make_get_endpoint(Queue::kNodeState, collect_rebalance_status)},
-      {"/v1/members/register", make_post_endpoint(Queue::kClusterState, handle_registration)},
+      {"/v1/members/register",
+       make_post_endpoint(Queue::kRegistration, handle_registration, std::make_shared<std::set<uint32_t>>())},
       {"/v1/node/copies", make_post_endpoint(Queue::kClusterScan, report_copies)},
       {"/v1/node/copy-catalogs", make_post_endpoint(Queue::kClusterScan, report_copy_catalogs)},
       {"/v1/node/scan-copies", make_post_endpoint(Queue::kClusterScan, handle_scan_request)},
@@ -113,7 +116,7 @@ std::map<std::string, Endpoint> make_endpoints() {
       {"/v1/clock/confirm-jump", make_post_endpoint(Queue::kNodeState, confirm_time_jump)},
       {"/v1/clock/ceiling", make_post_endpoint(Queue::kNodeState, handle_ceiling_request)},
       {"/v1/clock/replace-servers", make_post_endpoint(Queue::kClusterState, replace_lost_time_servers)},
-      {"/v1/members/change", make_post_endpoint(Queue::kClusterState, handle_member_change)},
+      {"/v1/members/change", make_post_endpoint(Queue::kMemberChange, handle_member_change)},
       {"/v1/backup/schema", make_post_endpoint(Queue::kClusterScan, read_schema_page)},
       {"/v1/backup/snapshot", make_post_endpoint(Queue::kClusterScan, handle_snapshot_request)},
       {"/v1/backup/stores", make_post_endpoint(Queue::kClusterScan, list_shard_stores)},
@@ -173,8 +176,10 @@ class Server final : public AdminServer {
         [this, &endpoint, request = std::move(request), respond = std::move(respond)]() mutable {
           HttpResponse response = run_handler(endpoint, request);
           if (request.method == "POST") {
-            endpoint.queue == Queue::kClusterScan ? event_log_.log_repeated_request(request, response)
-                                                  : AdminEventLog::log_operation(request, response);
+            const bool is_repeated = endpoint.queue == Queue::kClusterScan ||
+                                     (endpoint.queue == Queue::kRegistration && response.status_code != 200);
+            is_repeated ? event_log_.log_repeated_request(request, response)
+                        : AdminEventLog::log_operation(request, response);
           }
           respond(std::move(response));
         });
@@ -193,8 +198,12 @@ class Server final : public AdminServer {
   AdminEventLog event_log_;
   std::unique_ptr<HttpServer> http_server_;
   // By Queue. Destroyed first, because their tasks hold connections.
-  std::array<WorkerPool, 4> workers_ = {
-      {{"admin-node", 2}, {"admin-disk", 2}, {"admin-status", 4}, {"admin-verify", 32}}};
+  std::array<WorkerPool, 6> workers_ = {{{"admin-node", 2},
+                                         {"admin-disk", 2},
+                                         {"admin-status", 4},
+                                         {"admin-verify", 32},
+                                         {"admin-members", 4},
+                                         {"admin-register", kMaxConcurrentRegistrations + 1}}};
 };
 
 }  // namespace

@@ -78,14 +78,24 @@ RebalanceStatus collect_rebalance_status(const NodeHandles& node) {
                       [&] { return summarize_rebalance(node.membership.get_record(), node.membership); });
 }
 
-absl::StatusOr<RebalanceStatus> handle_registration(const NodeHandles& node, const Member& member) {
+absl::StatusOr<RebalanceStatus> handle_registration(const NodeHandles& node, const Member& member,
+                                                    std::set<uint32_t>& registering_ids) {
   net::EventLoop& loop = node.loops.front().loop;
-  loop.run_task_and_wait([&] {
+  const bool is_admitted = call_on_loop(loop, [&] {
+    // Another seed may have registered an applicant that this node refused.
+    std::erase_if(*node.applicants, [&](const auto& entry) {
+      return cluster::find_member(node.membership.get_record(), NodeId{entry.first}) != nullptr;
+    });
     if (node.applicants->size() < cluster::kMaxMemberCount) (*node.applicants)[member.node_id()] = member;
+    return registering_ids.size() < kMaxConcurrentRegistrations && registering_ids.insert(member.node_id()).second;
   });
+  if (!is_admitted) return absl::UnavailableError("earlier registrations are still waiting for the cluster record");
   auto status =
       commit_change(node, [member](ClusterRecord& record) { return cluster::register_member(record, member); });
-  if (status.ok()) loop.run_task_and_wait([&] { node.applicants->erase(member.node_id()); });
+  loop.run_task_and_wait([&] {
+    registering_ids.erase(member.node_id());
+    if (status.ok()) node.applicants->erase(member.node_id());
+  });
   return status;
 }
 
