@@ -205,12 +205,13 @@ void BatchWriter::recover_batch(const Version& version, std::vector<Part> parts,
       });
 }
 
-void BatchWriter::remove_intents(const Version& version, const std::vector<ShardId>& shard_ids) {
+void BatchWriter::remove_intents(const Version& version, const std::vector<ShardId>& shard_ids, Task on_done) {
   const std::optional<Version> removal_version = assign_version_();
-  if (!removal_version) return;
-  for (const ShardId shard_id : shard_ids) {
-    shard_client_.write_mutation(shard_id, make_intent_removal(version, *removal_version), [](const WriteResult&) {});
-  }
+  if (!removal_version) return on_done();
+  const auto remove_intent = [&](ShardId shard_id, Callback<WriteResult> on_written) {
+    shard_client_.write_mutation(shard_id, make_intent_removal(version, *removal_version), std::move(on_written));
+  };
+  send_requests(shard_ids, remove_intent, [on_done = std::move(on_done)](const ResultSet&) mutable { on_done(); });
 }
 
 }  // namespace tidemark::batch

@@ -33,8 +33,9 @@ class BatchWriter {
   // part unless every shard does.
   void recover_batch(const Version& version, std::vector<Part> parts, Callback<replication::WriteResult> on_done);
 
-  // Does not wait. An intent whose removal fails is found by an IntentResolver.
-  void remove_intents(const Version& version, const std::vector<ShardId>& shard_ids);
+  // Calls `on_done` once each removal has ended. An intent whose removal fails is found by an IntentResolver.
+  void remove_intents(
+      const Version& version, const std::vector<ShardId>& shard_ids, Task on_done = [] {});
 
  private:
   void resolve_stale_batch(const Version& version, std::vector<Part> parts, Callback<replication::WriteResult> on_done);

@@ -16,13 +16,18 @@ constexpr size_t kMaxResolutionCount = 64;
 constexpr size_t kMaxResolvingBytes = size_t{4} << 20;
 // Each region starts to resolve about this much of one batch per status interval, so that few resolve it at once.
 constexpr size_t kBytesPerInterval = size_t{1} << 20;
+// An estimate of the calls, the probe and the removal that a resolution sends to each shard.
+constexpr size_t kShardOverheadBytes = size_t{2} << 10;
+// A loop that is resolving n times this much starts another batch (n + 1)^2 times less often.
+constexpr size_t kBacklogUnitBytes = size_t{128} << 10;
 constexpr Duration kCallTimeout = std::chrono::seconds(5);
 
 size_t estimate_batch_bytes(const Intent& intent) {
   size_t size_bytes = 0;
   for (const Part& part : intent.parts) size_bytes += part.mutation.size();
   // The other intents of a batch with one large intent may be small.
-  return std::max(size_bytes, std::min(size_bytes * intent.shard_ids.size(), kMaxResolvingBytes));
+  return std::max(size_bytes, std::min(size_bytes * intent.shard_ids.size(), kMaxResolvingBytes)) +
+         kShardOverheadBytes * intent.shard_ids.size();
 }
 
 }  // namespace
@@ -98,7 +103,9 @@ void IntentResolver::try_resolution(const Intent& intent, size_t max_resolution_
   const size_t size_bytes = estimate_batch_bytes(intent);
   // All shards of a batch find it at about the same time; on average one of them acts in this many status intervals.
   const size_t interval_count = 1 + size_bytes / kBytesPerInterval;
-  if (scheduler_.generate_random() % (intent.shard_ids.size() * interval_count) == 0)
+  // While a batch waits in this loop's backlog, other loops start it too and repeat its writes.
+  const size_t backlog_factor = 1 + resolving_bytes_ / kBacklogUnitBytes;
+  if (scheduler_.generate_random() % (intent.shard_ids.size() * interval_count * backlog_factor * backlog_factor) == 0)
     start_resolution(intent, size_bytes);
 }
 
@@ -171,8 +178,9 @@ void IntentResolver::handle_reply(Resolution& resolution, ShardId shard_id,
   // The batch has either finished or can never commit. In both cases only its other intents remain to be removed.
   resolution.is_decided = intents && intents->empty() && is_closed;
   if (!resolution.is_decided) return;
-  writer_.remove_intents(version, resolution.shard_ids);
-  finish_resolution(version, resolution.size_bytes);
+  writer_.remove_intents(version, resolution.shard_ids, [this, version, size_bytes = resolution.size_bytes] {
+    finish_resolution(version, size_bytes);
+  });
 }
 
 }  // namespace tidemark::batch

@@ -1,5 +1,6 @@
 #include "batch/paced_shard_client.h"
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -9,28 +10,47 @@ namespace {
 using replication::Outcome;
 using replication::WriteResult;
 
-// The write that reaches this limit may exceed it.
-constexpr size_t kMaxRunningBytes = size_t{128} << 10;
+constexpr size_t kMaxWindowBytes = size_t{128} << 10;
+// An estimate of the headers, acknowledgements and confirmations of one write.
+constexpr size_t kWriteOverheadBytes = 256;
+// Below the delays after which coordinators hedge a write and replicas offer it, which multiplies its traffic.
+constexpr Duration kMaxQueueingDelay = std::chrono::milliseconds(200);
+// Origins refuse a write other than a batch part once its version is older than Options::closed_timestamp_lag.
+constexpr Duration kRemovalQueueTimeout = std::chrono::seconds(5);
 constexpr int kMaxAttemptCount = 3;
 // A failed write may still occupy the links. It counts as running for a random time of up to this much per byte.
 constexpr std::chrono::nanoseconds kMaxDrainTimePerByte(4000);
+
+size_t estimate_write_bytes(const replication::WriteRequest& request) {
+  return request.mutation.size() + kWriteOverheadBytes;
+}
 
 }  // namespace
 
 void PacedShardClient::write_mutation(ShardId shard_id, replication::WriteRequest request,
                                       Callback<WriteResult> on_done) {
-  // The version of any other write expires while it waits.
-  if (!request.is_batch_part) return shard_client_.write_mutation(shard_id, std::move(request), std::move(on_done));
-  waiting_writes_.push_back({shard_id, std::move(request), std::move(on_done)});
+  if (running_bytes_ == 0) {
+    window_bytes_ = kMinWindowBytes;
+    base_latency_ = kMaxBaseLatency;
+  }
+  // The removal of an intent goes first, because its version expires while it waits.
+  const auto position = request.is_batch_part ? waiting_writes_.end() : waiting_writes_.begin();
+  waiting_writes_.insert(position, {shard_id, std::move(request), std::move(on_done), scheduler_.get_time()});
   start_writes();
 }
 
 void PacedShardClient::start_writes() {
   if (std::exchange(is_starting_, true)) return;
-  while (!waiting_writes_.empty() && running_bytes_ < kMaxRunningBytes) {
+  while (!waiting_writes_.empty() && running_bytes_ < window_bytes_) {
     Write write = std::move(waiting_writes_.front());
     waiting_writes_.pop_front();
-    running_bytes_ += write.request.mutation.size();
+    const MonotonicTime now = scheduler_.get_time();
+    if (!write.request.is_batch_part && now - write.start_time > kRemovalQueueTimeout) {
+      write.on_done({Outcome::kTimeout});
+      continue;
+    }
+    write.start_time = now;
+    running_bytes_ += estimate_write_bytes(write.request);
     const ShardId shard_id = write.shard_id;
     replication::WriteRequest request = write.request;
     shard_client_.write_mutation(shard_id, std::move(request),
@@ -41,8 +61,25 @@ void PacedShardClient::start_writes() {
   is_starting_ = false;
 }
 
+void PacedShardClient::adjust_window(const Write& write, Outcome outcome) {
+  // A refusal says nothing about the links, and a write sent before the last decrease nothing about this window.
+  if (outcome == Outcome::kUnavailable || outcome == Outcome::kFenced || write.start_time < decrease_time_) return;
+  const MonotonicTime now = scheduler_.get_time();
+  const Duration latency = now - write.start_time;
+  if (outcome != Outcome::kSuccess || latency > base_latency_ + kMaxQueueingDelay) {
+    window_bytes_ = std::max(window_bytes_ / 2, kMinWindowBytes);
+    decrease_time_ = now;
+    return;
+  }
+  base_latency_ = std::min(base_latency_, latency);
+  if (running_bytes_ < window_bytes_) return;
+  const size_t growth_bytes = kMinWindowBytes * estimate_write_bytes(write.request) / running_bytes_;
+  window_bytes_ = std::min(window_bytes_ + growth_bytes, kMaxWindowBytes);
+}
+
 void PacedShardClient::handle_result(Write write, const WriteResult& result) {
-  const size_t size_bytes = write.request.mutation.size();
+  adjust_window(write, result.outcome);
+  const size_t size_bytes = estimate_write_bytes(write.request);
   const auto release_bytes = [this, size_bytes] {
     running_bytes_ -= size_bytes;
     start_writes();
@@ -53,6 +90,7 @@ void PacedShardClient::handle_result(Write write, const WriteResult& result) {
   }
   const auto drained_bytes = static_cast<int64_t>(scheduler_.generate_random() % size_bytes);
   scheduler_.schedule_task(kMaxDrainTimePerByte * drained_bytes, release_bytes);
+  if (!write.request.is_batch_part) return write.on_done(result);
   if (++write.attempt_count < kMaxAttemptCount) return waiting_writes_.push_front(std::move(write));
   // The batch's other parts in this shard would fail too, and delay those of other shards.
   std::vector<Callback<WriteResult>> callbacks;

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 from support.cluster import LocalCluster
 from support.item_table import create_item_table, make_insert, open_calibrated_client
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.shard_requests import send_statements
 from support.stamped_client import ACKNOWLEDGED, get_outcome
 
@@ -24,7 +24,6 @@ def make_batch(index: int) -> str:
     return f"BEGIN BATCH UPDATE app.items SET value = '{value}' WHERE id IN {keys} APPLY BATCH"
 
 
-@mark_open_bug("K241", is_deterministic=False)
 def test_writes_succeed_after_batch_recovery_on_narrow_links(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     cluster.start("--bandwidth", BANDWIDTH_MBIT, wan="reference", loop_count=LOOP_COUNT, memory_mib=1024)
