@@ -1,9 +1,8 @@
 # K241: On a narrow WAN, the recovery of logged batches still stops writes indefinitely
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of the core
 - **Test:** `tests/regression/test_batch_recovery_congestion.py::test_writes_succeed_after_batch_recovery_on_narrow_links`
-- **Known issue:** With about 5 Mbit/s of WAN bandwidth per event loop, the recovery of hundreds of timed-out logged batches can saturate the links indefinitely. Most writes then fail, and the batches stay unfinished. Provide more bandwidth.
 
 ## Symptom
 
@@ -18,6 +17,19 @@ only mutation bytes. It admits thousands of probes and small parts, each of whic
 links queue. One failed probe makes `recover_batch` start again, without a backoff. A node without other load hedged 2,000 writes
 per second.
 
+The removals of intents bypassed the window, and every loop of every region resolved the same batches while they waited.
+
+## Fix
+
+The window counts 256 bytes of overhead per write, and includes removals. It starts at 8 KiB, grows by as much per round trip up
+to 128 KiB, and is halved when a write times out or takes 200 ms more than the fastest one. An abort counts as running until its
+removals end. A loop starts another batch with a probability that falls with the square of its backlog.
+
+## Cost
+
+Recovery needs 15 round trips to reach its former window, and sends at most about 400 writes per loop at once. The minimum window
+is per loop, so links must still carry 8 KiB, or one part, per loop within the write timeout. No format changes.
+
 ## Evidence
 
 With a wait of 45 s, the test failed in 2 of 2 runs, and passed in 2 of 2 with `UNLOGGED` batches. With 100 batches of 50 KB, none
@@ -25,3 +37,7 @@ was applied and 80% of writes failed, in 2 of 2 trials.
 
 At 100 Mbit/s, 500 batches of 100 rows stopped most writes in 1 of 2 runs with 16 loops. With 4 loops, all 6 trials at 50 or
 100 Mbit/s recovered.
+
+With the fix, the test passes. In a trial of its workload, all 10,000 rows existed 22 s after the heal, and no write failed during
+the recovery. None failed during that of 100 batches of 50 KB either. In both trials, writes still failed for up to 15 s after the
+heal, before the recovery began.

@@ -1,9 +1,8 @@
 # K242: After a node addition, reads through a node with a full disk fail
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of the core
 - **Test:** `tests/regression/test_full_disk_routing.py::test_node_with_full_disk_reads_from_added_nodes`
-- **Known issue:** A node with a full disk does not learn of moved replicas, so after `node add` its clients' reads can get `Unavailable`. Free space on it, or stop it.
 
 ## Symptom
 
@@ -15,6 +14,17 @@ get `Unavailable`, while another node reads them all (DISK.1). If its own region
 `Membership::adopt_record` (`cluster/membership.cc`) installs a cluster record only once it is stored. The node therefore keeps
 sending requests to the former replicas. Why the shards that kept two of them fail too was not traced.
 
+## Fix
+
+A decided record updates the coordinators' routes and the peers' addresses at once (`ShardHost::update_routes`). The node's own
+replicas still follow only durable records.
+
+## Cost
+
+No format changes. Until its disk has space, the node keeps the stored record's time servers and shows drivers its topology.
+
 ## Evidence
 
 The test failed in 2 of 2 runs, and two trials with a node added in each region also failed reads. Without the full disk it passed.
+
+With the fix, the test passes, also with a node added in each region and with nodes that register after the disk is full.

@@ -209,6 +209,7 @@ void Membership::adopt_record(ClusterRecord record) {
   }
   if (!validate_record(record).ok()) return;
   adopted_revision_ = record.revision();
+  environment_.on_adoption(record);
   std::string bytes = record.SerializeAsString();
   if (const Member* member = find_member(record, environment_.node_id);
       member == nullptr || member->state() == Member::DEPARTED) {

@@ -31,6 +31,9 @@ struct MembershipEnvironment {
   std::function<void(const absl::Status&)> on_unsupported_format;
   // A member, possibly this one, has called announce_start.
   std::function<void(NodeId)> on_member_start = [](NodeId) {};
+  // The cluster has decided this record, which may never become durable here. Use it only to route requests. Revisions
+  // increase, and each call precedes the record's on_change.
+  std::function<void(const ClusterRecord&)> on_adoption = [](const ClusterRecord&) {};
 };
 
 // Spreads the cluster record and the members' liveness. Each second, a node probes at most three fixed neighbors. The

@@ -33,18 +33,26 @@ class LoopShardHost final : public ShardHost {
       : context_(std::move(environment)) {
     for (const auto& [shard_id, assignment] : assignments) {
       const size_t index = to_underlying(shard_id);
-      slots_[index] = std::make_unique<ReplicaSlot>(context_, shard_id, coordinated_shards_[index].assignment,
+      slots_[index] = std::make_unique<ReplicaSlot>(context_, shard_id, durable_assignments_[index],
                                                     [this] { repair_scheduler_.request_planning(); });
       update_assignment(shard_id, assignment);
     }
   }
 
   void update_assignment(ShardId shard_id, const ShardAssignment& assignment) override {
+    const size_t index = to_underlying(shard_id);
+    const ShardAssignment previous = std::exchange(durable_assignments_[index], assignment);
+    if (previous == assignment) return;
+    // Otherwise the routes already follow this assignment or a later one.
+    if (coordinated_shards_[index].assignment == previous) update_routes(shard_id, assignment);
+    slots_[index]->get_replica().follow_assignment();
+  }
+
+  void update_routes(ShardId shard_id, const ShardAssignment& assignment) override {
     CoordinatedShard& shard = coordinated_shards_[to_underlying(shard_id)];
     if (std::exchange(shard.assignment, assignment) == assignment) return;
     shard.routes = assignment.placement;
     context_.relay_transport.add_nodes(assignment.placement);
-    slots_[to_underlying(shard_id)]->get_replica().follow_assignment();
   }
 
   void write_mutation(ShardId shard_id, WriteRequest request, Callback<WriteResult> on_done) override {
@@ -292,6 +300,7 @@ class LoopShardHost final : public ShardHost {
   }
 
   HostContext context_;
+  std::array<ShardAssignment, kShardCount> durable_assignments_;
   CoordinatedShards coordinated_shards_;
   WriteCoordinator write_coordinator_{context_, coordinated_shards_};
   ReadCoordinator read_coordinator_{context_, coordinated_shards_};

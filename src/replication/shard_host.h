@@ -65,6 +65,10 @@ class ShardHost : public ShardClient {
   // Applies a durable change of the cluster record: starts, hands over or removes this node's replica as needed.
   virtual void update_assignment(ShardId shard_id, const ShardAssignment& assignment) = 0;
 
+  // Sends this node's requests by a decided assignment that is not durable yet; its replica is not affected. A caller
+  // that uses this must pass every assignment here, in order, before it passes it to update_assignment.
+  virtual void update_routes(ShardId shard_id, const ShardAssignment& assignment) = 0;
+
   // While draining, the replicas refuse new writes as origins, so that coordinators use other replicas, and
   // renew no read lease.
   virtual void set_draining(bool is_draining) = 0;

@@ -167,7 +167,8 @@ absl::Status NodeRuntime::create_cluster_services(const cluster::ClusterRecord& 
           .persist_record = make_file_writer(cluster::kRecordFileName, *loops_.front()),
           .on_change = [this] { handle_membership_change(); },
           .on_unsupported_format = [this](const absl::Status& failure) { stop_signal_.report_failure(failure); },
-          .on_member_start = [this](NodeId node_id) { handle_member_start(node_id); }},
+          .on_member_start = [this](NodeId node_id) { handle_member_start(node_id); },
+          .on_adoption = std::bind_front(&NodeRuntime::update_routes, this)},
       record);
   clock_synchronizer_ = clock::ClockSynchronizer::start_synchronizer(
       {.node_id = config_.node_id,
@@ -255,7 +256,7 @@ void NodeRuntime::connect_peers() {
   loops_.front()->run_task_and_wait([this] {
     network_->set_muted(false);
     is_observing_ = false;
-    network_->get_directory().set_addresses(make_peer_addresses(membership_->get_record()));
+    update_peer_addresses();
     network_->start_accepting();
     membership_->start_gossip();
     rebalancer_->start_rounds();
@@ -377,6 +378,25 @@ void NodeRuntime::activate_format(format::FormatVersion format, Task on_done) {
   });
 }
 
+void NodeRuntime::update_peer_addresses() {
+  absl::flat_hash_map<NodeId, net::SocketAddress> addresses = adopted_addresses_;
+  addresses.merge(make_peer_addresses(membership_->get_record()));
+  network_->get_directory().set_addresses(std::move(addresses));
+}
+
+// Does not wait for the record to be durable, so that a node with a full disk still reaches replicas that have moved.
+void NodeRuntime::update_routes(const cluster::ClusterRecord& adopted_record) {
+  adopted_addresses_ = make_peer_addresses(adopted_record);
+  update_peer_addresses();
+  for (size_t loop_index = 0; loop_index < services_.size(); ++loop_index) {
+    services_[loop_index]->loop.post_task(
+        [&host = *services_[loop_index]->shard_host,
+         assignments = make_loop_assignments(adopted_record, loop_index, services_.size())] {
+          for (const auto& [shard_id, assignment] : assignments) host.update_routes(shard_id, assignment);
+        });
+  }
+}
+
 void NodeRuntime::handle_membership_change() {
   const cluster::ClusterRecord& record = membership_->get_record();
   if (const absl::Status removal = cluster::check_not_removed(record, config_.node_id); !removal.ok()) {
@@ -388,7 +408,7 @@ void NodeRuntime::handle_membership_change() {
   mark_exchange_->select_neighbors(record);
   token_exchange_->select_holders(record);
   if (founding_id_ == 0) founding_id_ = record.founding_id();
-  network_->get_directory().set_addresses(make_peer_addresses(record));
+  update_peer_addresses();
   if (!data_directory_->get_format_gate().is_active(record.active_format())) {
     activate_format(record.active_format(), [] {});
   }

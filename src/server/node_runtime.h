@@ -73,6 +73,8 @@ class NodeRuntime {
   void activate_format(format::FormatVersion format, Task on_done);  // Thread-safe.
   // Called on the first loop.
   void handle_membership_change();
+  void update_routes(const cluster::ClusterRecord& adopted_record);
+  void update_peer_addresses();
   void handle_member_start(NodeId node_id);
   void visit_replica_statuses(const cluster::ReplicaStatusVisitor& visitor);
   void distribute_client(net::FileDescriptor socket);
@@ -106,6 +108,7 @@ class NodeRuntime {
 
   // Used on the first loop.
   std::unique_ptr<cluster::Membership> membership_;
+  absl::flat_hash_map<NodeId, net::SocketAddress> adopted_addresses_;  // Of the newest record, durable or not.
   std::unique_ptr<clock::ServerReplacer> server_replacer_;
   std::unique_ptr<cluster::Rebalancer> rebalancer_;
   std::shared_ptr<catalog::NodeCache> catalog_cache_;

@@ -22,13 +22,19 @@ MembershipNode::MembershipNode(Cluster& cluster, Node& node, const cluster::Reba
       boot_(*node.get_boot()),
       on_record_(std::move(on_record)),
       catalog_node_(cluster, node, {}),
-      membership_({.node_id = node.get_id(),
-                   .scheduler = boot_.process,
-                   .transport = boot_.transport,
-                   .persist_record = [this](const std::string& bytes,
-                                            Task on_durable) { store_record(bytes, std::move(on_durable)); },
-                   .on_change = [this] { follow_record(); }},
-                  node.get_disk().record),
+      membership_(
+          {.node_id = node.get_id(),
+           .scheduler = boot_.process,
+           .transport = boot_.transport,
+           .persist_record = [this](const std::string& bytes,
+                                    Task on_durable) { store_record(bytes, std::move(on_durable)); },
+           .on_change = [this] { follow_record(); },
+           .on_adoption =
+               [this](const ClusterRecord& record) {
+                 for (const auto& [shard_id, assignment] : make_assignments(record, cluster_.options.shard_count))
+                   boot_.host->update_routes(shard_id, assignment);
+               }},
+          node.get_disk().record),
       rebalancer_({.node_id = node.get_id(),
                    .scheduler = boot_.process,
                    .transport = boot_.transport,
