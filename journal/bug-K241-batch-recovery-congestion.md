@@ -1,8 +1,9 @@
 # K241: On a narrow WAN, the recovery of logged batches still stops writes indefinitely
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a model tester of the core
 - **Test:** `tests/regression/test_batch_recovery_congestion.py::test_writes_succeed_after_batch_recovery_on_narrow_links`
+- **Known issue:** On links of 20 Mbit/s, a partition during 5 MB of logged batches can still leave the links saturated, so that writes keep failing. Provide more bandwidth.
 
 ## Symptom
 
@@ -39,5 +40,4 @@ At 100 Mbit/s, 500 batches of 100 rows stopped most writes in 1 of 2 runs with 1
 100 Mbit/s recovered.
 
 With the fix, the test passes. In a trial of its workload, all 10,000 rows existed 22 s after the heal, and no write failed during
-the recovery. None failed during that of 100 batches of 50 KB either. In both trials, writes still failed for up to 15 s after the
-heal, before the recovery began.
+the recovery. With 100 batches of 50 KB, one of two trials still failed nearly all writes for 100 s.

@@ -21,7 +21,7 @@ replicas still follow only durable records.
 
 ## Cost
 
-No format changes. Until its disk has space, the node keeps the stored record's time servers and shows drivers its topology.
+No format changes. Until its disk has space, the node shows drivers the stored record's topology.
 
 ## Evidence
 
