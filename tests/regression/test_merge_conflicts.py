@@ -59,3 +59,19 @@ def test_type_fields_added_on_both_sides_are_merged(new_cluster: LocalCluster) -
     result = try_recover(cluster)
     assert result.returncode == 0 or "Type app.address has different fields" in result.stdout
     check_promise(result.returncode, 0, "exit status of the merge")
+
+
+def test_duration_field_in_primary_key_stops_merge(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    start_item_cluster(cluster)
+    run_statement(cluster, 1, "CREATE TYPE IF NOT EXISTS app.address (city text)")
+    run_on_both_sides(
+        cluster,
+        "ALTER TYPE app.address ADD IF NOT EXISTS stay duration",
+        "CREATE TABLE IF NOT EXISTS app.homes (home frozen<address> PRIMARY KEY)",
+    )
+    result = try_recover(cluster)
+    check_promise((result.returncode, "Table app.homes cannot use" in result.stdout), (1, True), "the refusal")
+    run_statement(cluster, 0, "DROP TABLE IF EXISTS app.homes")
+    recover_cluster(cluster)
+    check_promise(count_items(cluster, 0, "further"), 100, "merged rows")

@@ -1,5 +1,6 @@
 """`recover` returns when every shard has two voting replicas (RECOVER.1, RECOVER.2)."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -56,3 +57,15 @@ def test_recover_ends_if_absent_node_returns_meanwhile(new_cluster: LocalCluster
         result = recovery.result()
     check_promise(result.returncode, 0, f"exit status after {result.stderr[-200:]!r}")
     check_promise(cluster.read_cluster_status()["unavailable_shard_count"], 0, "shards without a quorum")
+
+
+def test_running_nodes_with_inconsistent_directories_are_not_absent(new_cluster: LocalCluster) -> None:
+    cluster = new_cluster
+    start_item_cluster(cluster)
+    cluster.kill_nodes(1, 2)
+    for index in (1, 2):
+        shutil.rmtree(cluster.nodes[index].data_directory / "rows")
+    cluster.restart_nodes(1, 2, wait=False)
+    result = try_recover(cluster)
+    assert result.returncode == 0, result.stdout + result.stderr
+    check_promise(("fence" in result.stdout, "no usable copy" in result.stdout), (False, True), result.stdout)

@@ -32,7 +32,11 @@ absl::StatusOr<ShardSurvey> survey_shards(const ClusterSurvey& survey, const Rec
     const auto shard_id = static_cast<ShardId>(index);
     if (!survey.list_old_release_replicas(shard_id).empty()) continue;
     if (auto plan = plan_recovery(shard_id, get_assignment(survey.record, shard_id), copies.by_shard[index], policy)) {
-      shards.blocked_shards.push_back({std::move(copies.by_shard[index]), *std::move(plan)});
+      std::vector<uint32_t> waiting_ids;
+      absl::c_copy_if(plan->absent_node_ids(), std::back_inserter(waiting_ids), [&](uint32_t node_id) {
+        return survey.identities.contains(node_id) && !survey.identities.at(node_id).inconsistency().empty();
+      });
+      shards.blocked_shards.push_back({std::move(copies.by_shard[index]), *std::move(plan), std::move(waiting_ids)});
     }
   }
   return shards;
@@ -42,7 +46,7 @@ absl::StatusOr<ShardSurvey> survey_shards(const ClusterSurvey& survey, const Rec
 std::string find_obstacles(const ClusterSurvey& survey, const RecoveryOptions& options, const ShardSurvey& shards) {
   std::set<uint32_t> needed_ids;
   bool has_empty_shard = false;
-  for (const auto& [copies, plan] : shards.blocked_shards) {
+  for (const auto& [copies, plan, waiting_ids] : shards.blocked_shards) {
     const auto assignment = get_assignment(survey.record, static_cast<ShardId>(plan.shard_id()));
     std::set<uint32_t> absent_ids;
     for (RegionIndex region = 0; region < kReplicaCount; ++region) {
@@ -76,7 +80,7 @@ std::vector<replication::proto::RecoveryPlan> list_plans(const ShardSurvey& shar
 // Names the absent nodes whose copies cannot return, because their removal has begun.
 std::string describe_leaving_nodes(const ClusterSurvey& survey, const ShardSurvey& shards) {
   std::set<uint32_t> node_ids;
-  for (const auto& [copies, plan] : shards.blocked_shards) {
+  for (const auto& [copies, plan, waiting_ids] : shards.blocked_shards) {
     for (const uint32_t node_id : plan.absent_node_ids()) {
       const cluster::Member* member = find_member(survey.record, NodeId{node_id});
       if (plan.may_lack_writes() && member != nullptr && member->state() == cluster::Member::LEAVING)

@@ -68,8 +68,11 @@ std::vector<Row> describe_copies(const BlockedShard& shard) {
     }
     rows.push_back({std::to_string(copy.holder().node_id()), state, get_action_name(copy, shard.plan)});
   }
-  for (const uint32_t node_id : shard.plan.absent_node_ids())
-    rows.push_back({std::to_string(node_id), "absent", "fence"});
+  for (const uint32_t node_id : shard.plan.absent_node_ids()) {
+    const bool is_waiting = absl::c_linear_search(shard.waiting_node_ids, node_id);
+    rows.push_back(
+        {std::to_string(node_id), is_waiting ? "no usable copy" : "absent", is_waiting ? "rebuild" : "fence"});
+  }
   return rows;
 }
 
@@ -108,7 +111,7 @@ std::string make_summary(const std::vector<BlockedShard>& shards) {
   size_t conflict_count = 0;
   size_t damaged_count = 0;
   std::set<uint32_t> discarded_ids;
-  for (const auto& [copies, plan] : shards) {
+  for (const auto& [copies, plan, waiting_ids] : shards) {
     const bool has_copy = !plan.kept_node_ids().empty();
     empty_count += has_copy ? 0 : 1;
     const bool only_discards = plan.holders().empty() && !plan.discarded_node_ids().empty();

@@ -9,6 +9,7 @@
 #include "catalog/recovery_ids.h"
 #include "catalog/register_ancestry.h"
 #include "cluster/record_shard.h"
+#include "cql/schema/table_compiler.h"
 #include "model/mutation.h"
 #include "model/revision_floor.h"
 #include "replication/recovery_history.h"
@@ -150,6 +151,7 @@ class CatalogPlanner {
     for (History& returning : returning_histories) {
       std::erase_if(returning, [&](const auto& entry) { return is_dropped_table(entry.first, entry.second, current); });
       merge_history(merged, returning, is_movable, effects_);
+      check_merged_types(merged, current, returning);
       add_roles(returning, role_histories_.returning_roles);
     }
     add_roles(merged, role_histories_.merged_roles);
@@ -173,6 +175,29 @@ class CatalogPlanner {
         shard.plan->add_mutations(make_publish_mutation(key, record));
       }
       record_live_table(key, record);
+    }
+  }
+
+  // One side may have added a field that the other side's use of its type forbids.
+  void check_merged_types(const History& merged, const History& current, const History& returning) {
+    for (const auto& [key, record] : merged) {
+      const std::optional<TableDescriptor> table = parse_visible_table(key, record);
+      if (!table) continue;
+      catalog::TypeUses uses;
+      for (const catalog::Attribute& attribute : table->attributes()) {
+        if (!attribute.user_type_names().empty()) uses.attributes.emplace_back(&*table, &attribute);
+      }
+      if (uses.attributes.empty()) continue;
+      const RegisterKey keyspace_key = make_descriptor_key(DescriptorKind::kKeyspace, key.partition);
+      const auto validate_uses = [&](const History& history) {
+        const auto keyspace = catalog::parse_descriptor<catalog::KeyspaceDescriptor>(
+            history.contains(keyspace_key) ? history.at(keyspace_key) : RegisterRecord());
+        return keyspace.ok() ? cql::validate_types(*keyspace, uses) : keyspace.status();
+      };
+      // Earlier releases accepted tables that are invalid on both sides.
+      const absl::Status status = validate_uses(merged);
+      if (!status.ok() && (validate_uses(current).ok() || validate_uses(returning).ok()))
+        effects_.conflicts.insert(describe_key(key) + " cannot use the merged types: " + std::string(status.message()));
     }
   }
 
