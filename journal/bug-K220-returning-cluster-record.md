@@ -21,13 +21,18 @@ A recovery raises the revision of the record's register, as it does for descript
 derives its revision from that one, and so supersedes every lost revision. Without such a change the returning record still wins,
 which keeps the lost changes.
 
+That alone caused a worse bug: a member that only the lost history had added stayed unknown, and its writes were never merged. A
+returning node now sends its record to the members, which add its lost members and moves (`merge_lost_changes`), and waits to start
+until they have. If it reaches no member at its start, it proposes them once it has learned of the recovery; a crash just then loses them.
+
 A node whose manifest has a later format than the record writes that format into the record, so a lost finalization returns too.
 
 ## Cost
 
-Each recovery skips at least 262,144 revisions. No format changes. If both sides have changed the members, the lost side's changes
-must be repeated.
+Each recovery skips at least 262,144 revisions. No format changes. If both sides have changed the members, the lost side's removals
+and spares must be repeated.
 
 ## Evidence
 
 `test_returning_node_does_not_lower_active_format` failed in 3 of 3 runs before the fix, and passes with it.
+`test_writes_of_lost_member_are_merged` covers the merge; with only the revision step, its scenario merged 100 of 200 rows.

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from support.cluster import LocalCluster
 from support.item_table import make_insert, start_item_cluster, try_statement
 from support.promises import check_promise
@@ -11,6 +13,7 @@ from support.recovery_accidents import (
     poll_result,
     recover_from_lagging_node,
     stop_lagging_node,
+    try_recover,
     write_items,
 )
 from support.stamped_client import ACKNOWLEDGED
@@ -87,3 +90,34 @@ def test_lost_finalization_returns_with_absent_node(new_cluster: LocalCluster, t
     assert cluster.read_cluster_status()["active_format"] == 3
     cluster.restart_nodes(1, wait=False)
     check_promise(poll_result(lambda: cluster.read_cluster_status()["active_format"], 4, 30), 4, "active format")
+
+
+@pytest.mark.parametrize("returning_indexes", [(1, 4), (4,)])
+def test_writes_of_lost_member_are_merged(
+    new_cluster: LocalCluster, tmp_path: Path, returning_indexes: tuple[int, ...]
+) -> None:
+    """Both sides have changed the members, and node 4 is unknown to the recovered one."""
+    cluster = new_cluster
+    start_item_cluster(cluster, config={"rebalance.max_moves_per_node": 128})
+    save_disk_image(cluster, tmp_path / "image")
+    lost_id = cluster.start_spare_nodes(2)[1]
+    cluster.run_admin("node", "add", lost_id)
+    write_items(cluster, 1, range(200), "further")
+    recover_from_disk_image(cluster, tmp_path / "image")
+    (later_id,) = cluster.start_spare_nodes(1)
+    write_items(cluster, 0, range(200, 400), "later")
+
+    def list_added_members() -> set[int]:
+        return {node["node_id"] for node in cluster.read_cluster_status()["nodes"]} & {lost_id, later_id}
+
+    cluster.restart_nodes(*returning_indexes, wait=False)
+    check_promise(poll_result(list_added_members, {lost_id, later_id}, 60), {lost_id, later_id}, "added members")
+    if 1 not in returning_indexes:
+        cluster.restart_nodes(1, wait=False)
+
+    def count_merged_items() -> list[int]:
+        if try_recover(cluster, timeout_seconds=30).returncode != 0:  # Copies are still learning of the recovery.
+            return []
+        return [count_items(cluster, 0, value) for value in ("further", "later")]
+
+    check_promise(poll_result(count_merged_items, [200, 200], 60), [200, 200], "rows of both sides")

@@ -6,6 +6,7 @@
 
 #include "base/loop_assignment.h"
 #include "base/status_macros.h"
+#include "cluster/record_merge.h"
 #include "server/admin/loop_call.h"
 #include "server/admin/node_report.h"
 #include "server/recovery/copy_access.h"
@@ -135,8 +136,21 @@ absl::StatusOr<CopyReports> recover_copies(const NodeHandles& node, const Recove
   return reports;
 }
 
+absl::Status merge_record(const NodeHandles& node, const ClusterRecord& earlier) {
+  const auto editor = [earlier](ClusterRecord& record) {
+    merge_lost_changes(record, earlier);
+    return absl::OkStatus();
+  };
+  return change_record(node, editor).status();
+}
+
 absl::StatusOr<ClusterRecord> replace_record(const NodeHandles& node, const ClusterRecord& record) {
   TIDEMARK_RETURN_IF_ERROR(validate_record(record));
+  if (has_skipped_revisions(copy_record(node), record)) {
+    TIDEMARK_RETURN_IF_ERROR(merge_record(node, record));
+    return absl::FailedPreconditionError(
+        "the record precedes a recovery, so only its lost members and moves were added");
+  }
   const auto editor = [record](ClusterRecord& current) {
     if (current.revision() != record.revision() || current.cluster_id() != record.cluster_id() ||
         current.founding_id() != record.founding_id() || current.active_format() != record.active_format()) {

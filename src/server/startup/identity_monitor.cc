@@ -3,9 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/founding.h"
+#include "cluster/record_merge.h"
 #include "server/admin/json.h"
 #include "server/admin/loop_call.h"
 #include "server/admin/node_report.h"
+#include "server/admin/replica_recovery.h"
 #include "server/startup/lineage.h"
 #include "server/startup/member_records.h"
 
@@ -80,7 +82,10 @@ absl::Status settle_founding_id(const NodeHandles& node) {
 }
 
 IdentityMonitor::IdentityMonitor(const NodeHandles& node, StopSignal& stop_signal)
-    : node_(node), stop_signal_(stop_signal), thread_("identity", kRoundInterval, [this] {
+    : node_(node),
+      stop_signal_(stop_signal),
+      initial_record_(copy_record(node)),
+      thread_("identity", kRoundInterval, [this] {
         try {
           run_round();
         } catch (const std::runtime_error& error) {  // Asio throws when the process is out of descriptors.
@@ -100,15 +105,26 @@ void IdentityMonitor::run_round() {
   // Gossip cannot update the record if every node's state/ is old.
   if (is_first_live_member && !is_record_refreshed_) is_record_refreshed_ = propose_founding_id(node_).ok();
   if (is_founding_id_settled_) restore_active_format(node_).IgnoreError();  // The next round repeats it.
+  merge_initial_record();
   if (liveness.down_ids.empty()) return;
   const ClusterRecord record = copy_record(node_);
   if (is_first_live_member) offer_seed(record, liveness.down_ids);
   if (liveness.down_ids.size() > liveness.live_ids.size() && round_count_ % kRoundsPerForeignCheck == 0) {
     if (const absl::Status status = check_not_foreign(node_.config, make_http_caller(node_.config), record);
-        !status.ok()) {
+        !status.ok() && !absl::IsUnavailable(status)) {
       stop_signal_.report_failure(status);
     }
   }
+}
+
+// For a node that reached no member while it started.
+void IdentityMonitor::merge_initial_record() {
+  if (!initial_record_) return;
+  const ClusterRecord& earlier = *initial_record_;
+  const auto has_skipped = [&] { return has_skipped_revisions(node_.membership.get_record(), earlier); };
+  if (!call_on_loop(node_.loops.front().loop, has_skipped)) return;
+  ClusterRecord merged = copy_record(node_);
+  if (!merge_lost_changes(merged, earlier) || merge_record(node_, earlier).ok()) initial_record_.reset();
 }
 
 void IdentityMonitor::offer_seed(const ClusterRecord& record, const std::vector<NodeId>& down_ids) const {

@@ -22,10 +22,12 @@ class IdentityMonitor {
 
  private:
   void run_round();
+  void merge_initial_record();
   void offer_seed(const cluster::ClusterRecord& record, const std::vector<NodeId>& down_ids) const;
 
   const NodeHandles& node_;
   StopSignal& stop_signal_;
+  std::optional<cluster::ClusterRecord> initial_record_;  // Until a recovered record includes its members and moves.
   size_t round_count_ = 0;
   bool is_founding_id_settled_ = false;
   bool is_record_refreshed_ = false;

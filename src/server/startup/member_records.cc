@@ -5,6 +5,7 @@
 
 #include "base/status_macros.h"
 #include "cluster/founding.h"
+#include "cluster/record_merge.h"
 #include "server/admin/json.h"
 #include "server/admin/node_report.h"
 #include "server/startup/directory_owner.h"
@@ -41,6 +42,18 @@ FetchedRecords fetch_records(const HttpCaller& make_calls, const std::vector<Add
 
 size_t count_same_cluster(const std::vector<ClusterRecord>& records, const ClusterRecord& record) {
   return absl::c_count_if(records, [&](const ClusterRecord& other) { return is_same_cluster(record, other); });
+}
+
+absl::Status offer_lost_changes(const HttpCaller& make_calls, const std::vector<Address>& addresses,
+                                const ClusterRecord& record) {
+  std::vector<HttpCall> calls;
+  calls.reserve(addresses.size());
+  for (const Address& address : addresses)
+    calls.push_back({.address = address, .path = "/v1/record/replace", .json_body = encode_json(record)});
+  make_calls(calls);
+  return absl::UnavailableError(
+      "a recovery has lost members or moves that this node knows; adding them needs a quorum and a member on this "
+      "release");
 }
 
 }  // namespace
@@ -132,6 +145,8 @@ absl::Status check_not_foreign(const Config& config, const HttpCaller& make_call
   for (const ClusterRecord& fetched : records) {
     if (is_outnumbered || !is_same_cluster(record, fetched) || fetched.revision() <= record.revision()) continue;
     TIDEMARK_RETURN_IF_ERROR(cluster::check_not_removed(fetched, config.node_id));
+    if (ClusterRecord merged = fetched; validate_record(fetched).ok() && merge_lost_changes(merged, record))
+      return offer_lost_changes(make_calls, addresses, record);
   }
   return is_outnumbered ? make_foreign_directory_error(config) : absl::OkStatus();
 }

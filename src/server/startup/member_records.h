@@ -42,6 +42,7 @@ uint64_t find_majority_id(const std::vector<uint64_t>& founding_ids);
 
 // Returns FailedPrecondition if most members, this node included, belong to another cluster than `record`, or if a
 // later revision of `record` has removed this node.
+// If one lacks members or moves of `record`, sends those to the members and returns Unavailable.
 absl::Status check_not_foreign(const Config& config, const HttpCaller& make_calls,
                                const cluster::ClusterRecord& record);
 

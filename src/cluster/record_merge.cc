@@ -1,0 +1,61 @@
+#include "cluster/record_merge.h"
+
+#include "cluster/member_changes.h"
+
+namespace tidemark::cluster {
+namespace {
+
+// Below the revision step of every recovery.
+constexpr uint64_t kMinSkippedRevisionCount = 50'000;
+
+bool merge_member(ClusterRecord& record, const Member& member) {
+  const NodeId node_id{member.node_id()};
+  if (member.state() == Member::SPARE || member.state() == Member::DEPARTED || find_member(record, node_id) != nullptr)
+    return false;
+  // Fails if the node has been removed, or if another one has its address.
+  ClusterRecord extended = record;
+  if (!register_member(extended, member).ok()) return false;
+  set_member_state(extended, node_id, member.state());
+  record = std::move(extended);
+  return true;
+}
+
+bool merge_move(ClusterRecord& record, const ClusterRecord& earlier, ShardId shard_id, RegionIndex region) {
+  const replication::ShardAssignment lost = get_assignment(earlier, shard_id);
+  if (lost.move_counts[region] <= get_assignment(record, shard_id).move_counts[region]) return false;
+  const std::array node_ids{lost.placement[region], lost.get_assignee(region)};
+  for (const NodeId node_id : node_ids) {
+    const Member* member = find_member(record, node_id);
+    if (member == nullptr || member->region() != region || member->state() == Member::DEPARTED) return false;
+  }
+  for (const NodeId node_id : node_ids) {
+    if (find_member(record, node_id)->state() == Member::SPARE) set_member_state(record, node_id, Member::ACTIVE);
+  }
+  ShardPlacement& shard = *record.mutable_shards(to_underlying(shard_id));
+  shard.mutable_incoming_ids()->Resize(kReplicaCount, 0);
+  shard.mutable_move_counts()->Resize(kReplicaCount, 0);
+  shard.set_node_ids(region, to_underlying(lost.placement[region]));
+  shard.set_incoming_ids(region, to_underlying(lost.incoming[region]));
+  shard.set_move_counts(region, lost.move_counts[region]);
+  return true;
+}
+
+}  // namespace
+
+bool has_skipped_revisions(const ClusterRecord& record, const ClusterRecord& earlier) {
+  return record.cluster_id() == earlier.cluster_id() && record.founding_id() == earlier.founding_id() &&
+         record.revision() >= earlier.revision() + kMinSkippedRevisionCount;
+}
+
+bool merge_lost_changes(ClusterRecord& record, const ClusterRecord& earlier) {
+  if (!has_skipped_revisions(record, earlier)) return false;
+  bool has_changed = false;
+  for (const Member& member : earlier.members()) has_changed |= merge_member(record, member);
+  for (size_t index = 0; index < kShardCount; ++index) {
+    for (RegionIndex region = 0; region < kReplicaCount; ++region)
+      has_changed |= merge_move(record, earlier, static_cast<ShardId>(index), region);
+  }
+  return has_changed;
+}
+
+}  // namespace tidemark::cluster
