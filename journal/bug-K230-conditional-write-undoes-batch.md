@@ -1,9 +1,8 @@
 # K230: Without a fault, a conditional write undoes a logged batch that edits a list
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of the core
 - **Test:** `tests/regression/test_conditional_write_beside_batch.py`
-- **Known issue:** On a healthy cluster, a conditional write can overwrite a concurrent logged batch that edits a list by value, or undo its delete although the batch started 180 ms later. Make all writes to such a cell conditional.
 
 ## Symptom
 
@@ -20,7 +19,18 @@ On the reference WAN, a logged batch through Europe changes a row, and removes a
 ballot. This batch keeps the version of its timestamp, but sends its parts only after three round trips: the list read, the guard
 reads of `BatchWriter::write_batch`, and the intents. Neither the condition nor `find_later_writes` sees an intent.
 
+## Fix
+
+The parts of a batch pass the `SlowWriteGuard` of K140. A batch whose part a conditional write may have overwritten unseen is not
+acknowledged.
+
+## Cost
+
+Such a batch gets `WriteTimeout` of type `BATCH`, also without a fault. All its parts are applied, below the conditional write.
+
 ## Evidence
 
 In three runs, 105 to 108 of 482 deletes were undone, and 40 of 40 values were lost. With `UNLOGGED` batches both tests passed.
 Logged batches without the list edit lost none of 1,146 deletes and none of 120 values.
+
+Those runs preceded the fix. With it, both tests pass.

@@ -130,7 +130,8 @@ struct WriteReplyMessage {
   uint64_t epoch = 0;
   ClockMicros clock_micros = 0;
   std::optional<LeaseReport> lease;
-  TIDEMARK_FIELDS(request_id, state, region, attempt, sequence, epoch, clock_micros, lease)
+  std::optional<ClockMicros> ballot_micros;  // Since release 0.5. See StreamSet::get_ballot_micros.
+  TIDEMARK_FIELDS(request_id, state, region, attempt, sequence, epoch, clock_micros, lease, ballot_micros)
 };
 
 struct AppendMessage {
@@ -168,8 +169,9 @@ struct AcknowledgementMessage {
   Sequence through = 0;  // Every entry up to here is committed or durable on the sender.
   bool has_gap = false;  // The sender refused an entry; the origin resends its pending entries.
   ClockMicros clock_micros = 0;
-  List<Sequence> fenced_sequences;  // The uncommitted entries up to `through` that met a drop fence.
-  TIDEMARK_FIELDS(header, through, has_gap, clock_micros, fenced_sequences)
+  List<Sequence> fenced_sequences;           // The uncommitted entries up to `through` that met a drop fence.
+  std::optional<ClockMicros> ballot_micros;  // As in WriteReplyMessage.
+  TIDEMARK_FIELDS(header, through, has_gap, clock_micros, fenced_sequences, ballot_micros)
 };
 
 enum class ReadMode : uint8_t {

@@ -101,6 +101,9 @@ class LocalReplica {
   [[nodiscard]] virtual std::optional<std::vector<uint64_t>> list_tables_written_after(
       ClockMicros max_micros) const = 0;
 
+  // Returns an upper bound on the versions that this replica holds in the partitions with that PartitionHash.
+  [[nodiscard]] virtual ClockMicros get_max_version_micros(uint32_t /*partition_hash*/) const { return UINT64_MAX; }
+
   // Reads this replica's store, without a read floor.
   virtual void read_local(std::string_view request, Callback<absl::StatusOr<std::string>> on_done) = 0;
 };

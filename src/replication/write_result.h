@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <memory>
+#include <string>
 
 #include "base/ids.h"
 
@@ -36,10 +38,12 @@ struct WriteResult {
   Effect effect = get_usual_effect(outcome);
   // On success: the highest version clock reading of the replicas that logged the write, taken during the request.
   ClockMicros replica_clock_micros = 0;
+  // On success: the mutation, if one of those replicas may have promised a higher ballot to a conditional write.
+  std::shared_ptr<const std::string> contended_mutation;
 };
 
 // The result of a request that consists of two independent writes. Commutative, associative and idempotent.
-constexpr WriteResult combine_results(const WriteResult& left, const WriteResult& right) {
+inline WriteResult combine_results(const WriteResult& left, const WriteResult& right) {
   return {std::max(left.outcome, right.outcome), left.effect == right.effect ? left.effect : Effect::kUnknown,
           std::max(left.replica_clock_micros, right.replica_clock_micros)};
 }

@@ -7,16 +7,21 @@ namespace {
 
 using replication::LocalReplica;
 
-// Makes `mutation` durable, then runs `read_request`. Drops `on_read` if the read fails.
+// Drops `on_read` if the read fails.
+void read_state(LocalReplica& replica, const std::string& read_request, Callback<InstanceState> on_read) {
+  replica.read_local(read_request, [on_read = std::move(on_read)](const absl::StatusOr<std::string>& rows) mutable {
+    if (absl::StatusOr<InstanceState> state = decode_instance(rows); state.ok()) on_read(*std::move(state));
+  });
+}
+
+// Makes `mutation` durable, then calls read_state.
 void write_then_read(LocalReplica& replica, std::string mutation, std::string read_request,
                      Callback<InstanceState> on_read) {
   replica.request_closed_timestamp();  // So that the rows are purged.
-  replica.write_local(std::move(mutation), [&replica, read_request = std::move(read_request),
-                                            on_read = std::move(on_read)]() mutable {
-    replica.read_local(read_request, [on_read = std::move(on_read)](const absl::StatusOr<std::string>& rows) mutable {
-      if (absl::StatusOr<InstanceState> state = decode_instance(rows); state.ok()) on_read(*std::move(state));
-    });
-  });
+  replica.write_local(std::move(mutation),
+                      [&replica, read_request = std::move(read_request), on_read = std::move(on_read)]() mutable {
+                        read_state(replica, read_request, std::move(on_read));
+                      });
 }
 
 AcceptorReply cast_vote(const LocalReplica& replica, const InstanceState& state, const Version& ballot) {
@@ -26,7 +31,18 @@ AcceptorReply cast_vote(const LocalReplica& replica, const InstanceState& state,
   return reply;
 }
 
+Callback<InstanceState> reply_with_vote(const LocalReplica& replica, const Version& ballot,
+                                        Callback<std::string> reply) {
+  return [&replica, ballot, reply = std::move(reply)](const InstanceState& state) mutable {
+    reply(cast_vote(replica, state, ballot).SerializeAsString());
+  };
+}
+
 }  // namespace
+
+void handle_probe(LocalReplica& replica, const std::string& instance_key, Callback<std::string> reply) {
+  read_state(replica, make_ballot_read(instance_key), reply_with_vote(replica, kProbeBallot, std::move(reply)));
+}
 
 void handle_prepare(LocalReplica& replica, const std::string& instance_key, const Prepare& prepare,
                     Callback<std::string> reply) {
@@ -50,10 +66,7 @@ void handle_accept(LocalReplica& replica, const std::string& instance_key, const
                    Callback<std::string> reply) {
   const Version ballot = decode_version(accept.ballot());
   write_then_read(replica, make_accept_mutation(instance_key, ballot, accept.decision()),
-                  make_ballot_read(instance_key),
-                  [&replica, ballot, reply = std::move(reply)](const InstanceState& state) mutable {
-                    reply(cast_vote(replica, state, ballot).SerializeAsString());
-                  });
+                  make_ballot_read(instance_key), reply_with_vote(replica, ballot, std::move(reply)));
 }
 
 }  // namespace tidemark::serial

@@ -16,4 +16,7 @@ void handle_prepare(replication::LocalReplica& replica, const std::string& insta
 void handle_accept(replication::LocalReplica& replica, const std::string& instance_key, const Accept& accept,
                    Callback<std::string> reply);
 
+// As handle_prepare for kProbeBallot, without a write. It misses the promises that are still being logged.
+void handle_probe(replication::LocalReplica& replica, const std::string& instance_key, Callback<std::string> reply);
+
 }  // namespace tidemark::serial

@@ -156,6 +156,14 @@ std::string make_verdict_read(std::string_view instance_key, std::vector<uint64_
   return encode_read_request(request);
 }
 
+std::string make_verdict_scan(std::string_view instance_key, ClockMicros min_version_micros) {
+  ReadRequest request = make_read(std::string(instance_key));
+  request.ranges.push_back({std::string(kVerdictRowPrefix), {}});
+  // The earlier verdicts have expired at this time.
+  request.now_micros = min_version_micros + std::chrono::microseconds(kStateTtl).count() - 1;
+  return encode_read_request(request);
+}
+
 std::string make_ballot_scan(std::string resume_position) {
   ReadRequest request = make_read(std::nullopt);
   request.resume_position = std::move(resume_position);

@@ -17,6 +17,9 @@ namespace tidemark::serial {
 
 std::string make_instance_key(const StoreName& store_name, std::string_view partition_key);
 
+// Below every real ballot. Its promise has no effect.
+inline constexpr Version kProbeBallot{.clock_micros = 1};
+
 std::string encode_version(const Version& version);
 // Returns the zero version for bytes that are too short. A mutation starts with its version.
 Version decode_version(std::string_view bytes);
@@ -58,6 +61,7 @@ replication::WriteRequest make_commit_request(std::string decision);
 std::string make_ballot_read(std::string_view instance_key);
 std::string make_decision_read(std::string_view instance_key);
 std::string make_verdict_read(std::string_view instance_key, std::vector<uint64_t> operation_ids);
+std::string make_verdict_scan(std::string_view instance_key, ClockMicros min_version_micros);
 std::string make_ballot_scan(std::string resume_position);  // Of all instances of a shard.
 
 // Returns the instances in a read result by key. Passes on the error of `rows`; returns DataLoss for malformed rows.

@@ -21,7 +21,7 @@ void SerialService::handle_call(replication::LocalReplica& replica, NodeId calle
       return proposer_.submit_operation(replica.get_shard_id(), request.instance_key(), replica.get_closed_micros(),
                                         caller_id, std::move(*request.mutable_operation()), std::move(reply));
     case Request::kPrepare:
-      return handle_prepare(replica, request.instance_key(), request.prepare(), std::move(reply));
+      return start_prepare(replica, request, std::move(reply));
     case Request::kAccept:
       if (request.accept().has_first_vote_epoch())
         return cast_second_vote(replica.get_shard_id(), std::move(request), std::move(reply));
@@ -32,6 +32,17 @@ void SerialService::handle_call(replication::LocalReplica& replica, NodeId calle
     case Request::CALL_NOT_SET:
       return;
   }
+}
+
+void SerialService::start_prepare(replication::LocalReplica& replica, const Request& request,
+                                  Callback<std::string> reply) {
+  std::weak_ptr<void>& last_prepare = last_prepares_[to_underlying(replica.get_shard_id())];
+  const bool is_probe = decode_version(request.prepare().ballot()) == kProbeBallot;
+  if (is_probe && last_prepare.expired()) return handle_probe(replica, request.instance_key(), std::move(reply));
+  const auto shared_reply = std::make_shared<Callback<std::string>>(std::move(reply));
+  if (!is_probe) last_prepare = shared_reply;
+  handle_prepare(replica, request.instance_key(), request.prepare(),
+                 [shared_reply](std::string promise) { (*shared_reply)(std::move(promise)); });
 }
 
 // Calls this node's own acceptor, because only a call reports the epoch of a vote.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <memory>
 #include <string>
 
 #include "replication/environment.h"
@@ -29,6 +31,7 @@ class SerialService final : public replication::ShardService, public replication
                           Callback<ClockMicros> on_done) override;
 
  private:
+  void start_prepare(replication::LocalReplica& replica, const Request& request, Callback<std::string> reply);
   void cast_second_vote(ShardId shard_id, Request request, Callback<std::string> reply);
   void scan_instances(ShardId shard_id, std::string resume_position, ClockMicros first_micros, ClockMicros last_micros,
                       Callback<ClockMicros> on_done);
@@ -36,6 +39,7 @@ class SerialService final : public replication::ShardService, public replication
   const Environment environment_;
   replication::IntentSource& other_intents_;
   Proposer proposer_{environment_};
+  std::array<std::weak_ptr<void>, kShardCount> last_prepares_;             // By shard. Each expires when its call ends.
   ByteBudget decision_budget_{kReplicaCount * environment_.budget_bytes};  // Of those that are being accepted.
 };
 

@@ -9,6 +9,7 @@
 #include "model/mutation.h"
 #include "model/record.h"
 #include "model/write_conflict.h"
+#include "replication/partition_hash.h"
 #include "storage/rows/fragment_key.h"
 #include "storage/rows/record_pieces.h"
 #include "storage/rows/snapshot_chunk.h"
@@ -40,6 +41,9 @@ struct SearchRequest {
   size_t max_chunk_bytes = kMaxChunkBytes;
   size_t max_chunk_count = SIZE_MAX;
   replication::ReadLevel read_level = replication::ReadLevel::kStrong;
+  // The search ends early if the replica knows that all versions in `partition` are below `min_version_micros`.
+  std::optional<replication::PartitionHash> partition;
+  ClockMicros min_version_micros = 0;
 };
 
 // Searches the stored records of one shard. Reads return no tombstones, so it fetches the records as the scrub does.
@@ -74,6 +78,7 @@ class RecordSearch : public std::enable_shared_from_this<RecordSearch> {
     request.mutable_range()->set_start_cursor(next_key < start_key ? storage::encode_record_cursor({.key = start_key})
                                                                    : cursor);
     request.mutable_range()->set_end_cursor(storage::encode_record_cursor({.key = end_key_}));
+    if (search_.partition) request.set_partition_hash(*search_.partition);
     request.set_max_bytes(search_.chunk_bytes);
     search_.chunk_bytes = std::min(search_.chunk_bytes * kChunkGrowthFactor, search_.max_chunk_bytes);
     cluster::call_scrub_service(shard_client_, search_.shard_id, region_, request,
@@ -90,6 +95,8 @@ class RecordSearch : public std::enable_shared_from_this<RecordSearch> {
     }
     if (std::ranges::any_of(*records, std::cref(search_.has_conflict)))
       return on_done_(absl::AbortedError("a later write conflicts"));
+    if (reply.has_max_version_micros() && reply.max_version_micros() < search_.min_version_micros)
+      return on_done_(absl::OkStatus());
     reply.next_cursor().empty() ? on_done_(absl::OkStatus()) : fetch_chunk(search_.advance_cursor(reply.next_cursor()));
   }
 
@@ -122,6 +129,8 @@ SearchRequest make_partition_search(const batch::Part& part, const std::shared_p
   std::string prefix;
   storage::append_partition_prefix(prefix, part.shard_id, header.store_name, header.partition_key);
   SearchRequest search{part.shard_id};
+  if (!is_system_store(header.store_name)) search.partition = replication::hash_written_partition(header);
+  search.min_version_micros = header.version.clock_micros;
   search.key_ranges.push_back({storage::make_record_key(prefix, RecordKind::kPartitionTombstones),
                                storage::make_record_key(prefix, RecordKind::kRow)});
   for (const ClusteringRange& range : detector->list_row_ranges()) {

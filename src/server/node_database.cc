@@ -48,8 +48,7 @@ void NodeDatabase::write_mutation(const AssignedVersion& assigned, ShardId shard
   if (!assigned.is_certain()) [[unlikely]] {
     return write_late_parts(assigned, {{shard_id, std::move(mutation)}}, /*is_batch=*/false, std::move(on_done));
   }
-  environment_.shard_client.write_mutation(shard_id, {std::move(mutation), assigned.version.clock_micros},
-                                           std::move(on_done));
+  guarded_client_.write_mutation(shard_id, {std::move(mutation), assigned.version.clock_micros}, std::move(on_done));
 }
 
 void NodeDatabase::write_batch(const AssignedVersion& assigned, std::vector<batch::Part> parts,
@@ -88,8 +87,8 @@ void NodeDatabase::write_late_parts(const AssignedVersion& assigned, std::vector
         if (is_batch)
           return batch_writer_.write_batch(assigned.version, std::move(admission.parts), std::move(on_done));
         batch::Part& part = admission.parts.front();
-        environment_.shard_client.write_mutation(
-            part.shard_id, {std::move(part.mutation), assigned.version.clock_micros}, std::move(on_done));
+        guarded_client_.write_mutation(part.shard_id, {std::move(part.mutation), assigned.version.clock_micros},
+                                       std::move(on_done));
       });
 }
 

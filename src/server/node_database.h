@@ -4,6 +4,7 @@
 #include "cql/query/database.h"
 #include "format/format_gate.h"
 #include "server/late_write_gate.h"
+#include "server/slow_write_guard.h"
 
 namespace tidemark::server {
 
@@ -78,7 +79,11 @@ class NodeDatabase final : public cql::Database {
   DatabaseEnvironment environment_;
   serial::PendingWrites pending_conditional_writes_;
   LateWriteGate late_write_gate_{environment_.scheduler, environment_.shard_client};
-  batch::BatchWriter batch_writer_{environment_.shard_client, [this] { return assign_removal_version(); }};
+  SlowWriteGuard guarded_client_{
+      {environment_.region, environment_.scheduler, environment_.shard_client}, environment_.format_gate, [this] {
+        return environment_.clock.read_reference().latest / std::chrono::microseconds(1);
+      }};
+  batch::BatchWriter batch_writer_{guarded_client_, [this] { return assign_removal_version(); }};
 };
 
 }  // namespace tidemark::server

@@ -23,7 +23,7 @@ from support.item_table import (
     run_statement,
     start_item_cluster,
 )
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, CqlError, StampedClient, get_outcome
 from support.waiting import wait_until
 
@@ -113,7 +113,6 @@ def test_condition_sees_a_plain_write_that_is_in_flight(new_cluster: LocalCluste
     check_promise(values.count("conditional"), 0, "plain writes that neither preceded nor followed the conditional one")
 
 
-@mark_open_bug("K140", is_deterministic=False)
 def test_condition_sees_a_plain_write_that_a_partition_delays(new_cluster: LocalCluster) -> None:
     east, _, europe = start_clients(new_cluster)
     for key in range(5):

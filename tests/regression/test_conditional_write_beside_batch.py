@@ -4,7 +4,7 @@ import time
 
 from support.cluster import LocalCluster
 from support.item_table import make_insert, open_calibrated_client, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.release_clusters import insert_items
 from support.stamped_client import ACKNOWLEDGED, get_outcome
 
@@ -25,7 +25,6 @@ def make_batch(statement: str, key: int) -> str:
     return f"BEGIN BATCH {statement}; UPDATE app.queues SET jobs = jobs - [1], state = 1 WHERE id = {key}; APPLY BATCH"
 
 
-@mark_open_bug("K230", is_deterministic=False)
 def test_queued_conditional_write_keeps_delete_of_later_batch(new_cluster: LocalCluster) -> None:
     start_job_cluster(new_cluster)
     claims, batches = [], {}
@@ -44,7 +43,6 @@ def test_queued_conditional_write_keeps_delete_of_later_batch(new_cluster: Local
     check_promise(len(deleted_jobs & stored_jobs), 0, f"rows that exist after {len(deleted_jobs)} deletes")
 
 
-@mark_open_bug("K230", is_deterministic=False)
 def test_condition_sees_earlier_batch(new_cluster: LocalCluster) -> None:
     start_job_cluster(new_cluster)
     insert_items(new_cluster, 0, range(ITEM_COUNT), "initial")

@@ -9,9 +9,17 @@ from support.cluster import LocalCluster, open_cluster
 from support.item_table import open_calibrated_client, run_statement, start_item_cluster, try_statement
 from support.promises import check_promise, mark_open_bug
 from support.stamped_client import get_outcome
+from support.waiting import wait_until
 
 ELEMENT_COUNT = 3_200_000
 ELEMENTS_PER_WRITE = 20_000
+CONDITIONAL_DELETE = "DELETE members FROM app.sets WHERE id = 1 IF n >= 0"
+
+
+def measure_read(cluster: LocalCluster, index: int) -> float:
+    start_time = time.monotonic()
+    run_statement(cluster, index, "SELECT n FROM app.sets WHERE id = 1")
+    return time.monotonic() - start_time
 
 
 @pytest.fixture(scope="module")
@@ -23,6 +31,8 @@ def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCl
         for first in range(0, ELEMENT_COUNT, ELEMENTS_PER_WRITE):
             elements = ",".join(map(str, range(first, first + ELEMENTS_PER_WRITE)))
             run_statement(cluster, 0, f"UPDATE app.sets SET members = members + {{{elements}}} WHERE id = 1")
+        # Every read of the row takes seconds until the replicas have caught up and split it.
+        wait_until(lambda: max(measure_read(cluster, index) for index in range(3)) < 0.5, "plain reads are fast", 120)
         yield cluster
 
 
@@ -47,6 +57,13 @@ def test_delayed_conditional_write_restores_no_element_of_large_set(shared_clust
 
 
 @mark_open_bug("K153", is_deterministic=False)
+def test_conditional_write_deletes_large_set_beside_later_write(shared_cluster: LocalCluster) -> None:
+    with open_calibrated_client(shared_cluster, 0) as client:
+        delete = client.send_statement(CONDITIONAL_DELETE)
+        get_outcome(client.send_statement("UPDATE app.sets SET n = 2 WHERE id = 1"))
+        check_promise(get_outcome(delete), [(True,)], "the result of a conditional delete")
+
+
 def test_conditional_write_deletes_large_set(shared_cluster: LocalCluster) -> None:
-    outcome = try_statement(shared_cluster, 0, "DELETE members FROM app.sets WHERE id = 1 IF n >= 0")
+    outcome = try_statement(shared_cluster, 0, CONDITIONAL_DELETE, retry_seconds=20)
     check_promise(outcome, [(True,)], "the result of an uncontended conditional delete")

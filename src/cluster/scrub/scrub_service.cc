@@ -52,8 +52,12 @@ void ScrubService::handle_call(replication::LocalReplica& replica, NodeId /*call
                                Callback<std::string> reply) {
   ScrubRequest request;
   if (!request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return;
+  const auto partition_hash = request.has_partition_hash() ? std::optional(request.partition_hash()) : std::nullopt;
   handle_request(replica.get_shard_id(), std::move(request),
-                 [reply = std::move(reply)](const ScrubReply& result) mutable { reply(result.SerializeAsString()); });
+                 [&replica, partition_hash, reply = std::move(reply)](ScrubReply result) mutable {
+                   if (partition_hash) result.set_max_version_micros(replica.get_max_version_micros(*partition_hash));
+                   reply(result.SerializeAsString());
+                 });
 }
 
 void ScrubService::handle_request(ShardId shard_id, ScrubRequest request, Callback<ScrubReply> on_done) {

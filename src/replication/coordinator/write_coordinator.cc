@@ -147,6 +147,7 @@ void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& r
   Write* write = writes_.find_request(reply.request_id);
   if (write == nullptr || reply.region >= kReplicaCount || reply.attempt >= kMaxAttemptCount) return;
   write->replica_clock_micros = std::max(write->replica_clock_micros, reply.clock_micros);
+  write->ballot_micros = std::max(write->ballot_micros, reply.ballot_micros.value_or(0));
   switch (reply.state) {
     case WriteState::kCommitted:
       return handle_commit(reply.request_id, *write, reply);
@@ -215,6 +216,8 @@ void WriteCoordinator::handle_receipt(RequestId id, Write& write, const WriteRep
 }
 
 void WriteCoordinator::acknowledge_durable_write(RequestId id, Write& write) {
+  if (!write.durable_time && write.request.version_micros != 0 && write.ballot_micros >= write.request.version_micros)
+    write.contended_mutation = std::make_shared<std::string>(std::exchange(write.request.mutation, {}));
   // No regional read concerns an unversioned mutation.
   if (write.is_in_floor && (write.lease_wait.is_skipped() || write.request.version_micros == 0)) {
     return finish_write(id, write, Outcome::kSuccess);
@@ -237,7 +240,8 @@ void WriteCoordinator::acknowledge_durable_write(RequestId id, Write& write) {
   shards_[to_underlying(write.shard_id)].receipt_floor.add_write(write.receipt_sequences,
                                                                  write.quorum_epoch.value_or(0));
   writes_.set_timer(id, write, deadline);
-  std::exchange(write.on_done, nullptr)({Outcome::kSuccess, Effect::kCommitted, write.replica_clock_micros});
+  std::exchange(write.on_done, nullptr)(
+      {Outcome::kSuccess, Effect::kCommitted, write.replica_clock_micros, std::move(write.contended_mutation)});
 }
 
 // A home replica that is slow, or cut off from this node only, would otherwise renew its lease and delay every write.
@@ -267,7 +271,8 @@ void WriteCoordinator::finish_write(RequestId id, Write& write, Outcome outcome)
   Callback<WriteResult> on_done = std::move(write.on_done);
   const bool is_committed = outcome == Outcome::kSuccess || (outcome == Outcome::kTimeout && write.durable_time);
   const Effect failure_effect = write.open_attempts == 0 ? Effect::kNone : Effect::kUnknown;
-  const WriteResult result{outcome, is_committed ? Effect::kCommitted : failure_effect, write.replica_clock_micros};
+  const WriteResult result{outcome, is_committed ? Effect::kCommitted : failure_effect, write.replica_clock_micros,
+                           std::move(write.contended_mutation)};
   writes_.erase_request(id);
   if (on_done) return on_done(result);
   shard.receipt_floor.remove_write();

@@ -40,6 +40,8 @@ class WriteCoordinator {
     Vector receipt_sequences{};
     std::optional<uint64_t> quorum_epoch;  // Of two receipts.
     ClockMicros replica_clock_micros = 0;
+    ClockMicros ballot_micros = 0;  // The highest of the replies.
+    std::shared_ptr<const std::string> contended_mutation;
     std::optional<MonotonicTime> durable_time;  // When two replicas were known to hold it.
     bool is_in_floor = false;                   // The floor covers it.
     LeaseWait lease_wait;

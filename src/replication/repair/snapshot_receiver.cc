@@ -221,6 +221,7 @@ void SnapshotReceiver::finish_transfer(RegionIndex source) {
     Vector fork_counts{};
     fork_counts[source] = make_vector(source_state.fork_counts())[source];
     store_vector(fork_counts, received.mutable_fork_counts());
+    received.set_ballot_micros(source_state.ballot_micros());
     state_.streams.merge_state(received);
     state_.merge_purge_horizon(source_state);
     state_.streams.request_closed_timestamp();

@@ -126,10 +126,11 @@ void Follower::defer_acknowledgement() {
   context_.scheduler.defer_task(state_.lifetime.guard_callback([this] {
     is_acknowledgement_deferred_ = false;
     if (!state_.peers[origin_region_].is_verified) return;
-    context_.send_message(
-        state_.peers.get_holder(origin_region_).node_id, state_.shard_id, MessageType::kAcknowledgement,
-        AcknowledgementMessage{state_.make_header(origin_region_), durable_through_, std::exchange(has_gap_, false),
-                               context_.read_clock().value_or(0), fenced_sequences_});
+    context_.send_message(state_.peers.get_holder(origin_region_).node_id, state_.shard_id,
+                          MessageType::kAcknowledgement,
+                          AcknowledgementMessage{state_.make_header(origin_region_), durable_through_,
+                                                 std::exchange(has_gap_, false), context_.read_clock().value_or(0),
+                                                 fenced_sequences_, state_.streams.get_ballot_micros()});
   }));
 }
 

@@ -110,6 +110,7 @@ void Origin::handle_durable_entry(const Entry& entry, LogPosition position) {
 
 void Origin::record_acknowledgement(const AcknowledgementMessage& acknowledgement) {
   const RegionIndex region = acknowledgement.header.region;
+  state_.streams.record_ballot(acknowledgement.ballot_micros.value_or(0));
   auto pending = std::ranges::upper_bound(pending_.begin(), pending_.begin() + static_cast<ptrdiff_t>(sent_count_),
                                           acknowledgement.through, {}, &PendingEntry::sequence);
   while (pending != pending_.begin() && !(--pending)->synced_regions[region]) {

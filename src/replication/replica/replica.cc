@@ -204,6 +204,7 @@ void Replica::handle_tick() {
 
 void Replica::write_local(std::string_view mutation, Task on_done) {
   if (!state_.lifecycle.is_running()) return;
+  state_.streams.record_local_write(mutation);
   context_.log_writer.append_record(
       RecordType::kLocal, state_.shard_id, LocalRecord{mutation},
       [this, on_done = std::move(on_done)](LogPosition position, std::string_view body) mutable {
@@ -217,6 +218,7 @@ void Replica::write_local(std::string_view mutation, Task on_done) {
 
 void Replica::apply_local_record(const LocalRecord& record) {
   context_.store.apply_mutation(state_.shard_id, record.mutation);
+  state_.streams.record_local_write(record.mutation);  // For a replay.
   state_.request_checkpoint();
 }
 

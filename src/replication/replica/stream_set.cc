@@ -43,10 +43,22 @@ ApplyResult StreamSet::apply_entry(const Entry& entry) {
 void StreamSet::record_version(std::string_view mutation) {
   const std::optional<MutationHeader> header = read_mutation_header(mutation);
   const ClockMicros version_micros = get_row_version_micros(header);
-  if (version_micros != 0) latest_versions_.add_version(header->store_name.table_id, version_micros);
-  if (!has_clock_passed(version_micros)) {
-    future_versions_.add_version(hash_written_partition(*header), version_micros, clock_micros_);
-  }
+  if (version_micros == 0) return;
+  const PartitionHash partition = hash_written_partition(*header);
+  latest_versions_.add_version(header->store_name.table_id, version_micros);
+  latest_versions_.add_partition_version(partition, version_micros);
+  if (!has_clock_passed(version_micros)) future_versions_.add_version(partition, version_micros, clock_micros_);
+}
+
+void StreamSet::record_local_write(std::string_view mutation) {
+  const std::optional<MutationHeader> header = read_mutation_header(mutation) ;
+  if (header && header->store_name == kSerialStore) record_ballot(header->version.clock_micros);
+}
+
+std::optional<ClockMicros> StreamSet::get_ballot_micros() const {
+  const ClockMicros lag_micros = environment_.options.closed_timestamp_lag / std::chrono::microseconds(1);
+  return ballot_micros_ != 0 && ballot_micros_ + lag_micros > clock_micros_ ? std::optional(ballot_micros_)
+                                                                            : std::nullopt;
 }
 
 void StreamSet::bound_untracked_versions() {
@@ -147,6 +159,7 @@ void StreamSet::report_progress() {
 
 void StreamSet::merge_state(const proto::ShardState& state) {
   has_untracked_rows_ = true;
+  record_ballot(state.ballot_micros());
   for (const proto::EntryRange& jump : state.jumps()) {
     if (jump.stream() < kReplicaCount) record_jump(jump.stream(), {jump.after(), jump.through()});
   }
@@ -163,6 +176,7 @@ void StreamSet::merge_state(const proto::ShardState& state) {
 }
 
 void StreamSet::store_state(proto::ShardState& state) const {
+  state.set_ballot_micros(get_ballot_micros().value_or(0));
   store_vector(get_applied(), state.mutable_applied());
   store_vector(get_visible(), state.mutable_visible());
   store_vector(fork_counts_, state.mutable_fork_counts());

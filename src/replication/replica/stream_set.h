@@ -144,6 +144,16 @@ class StreamSet {
   [[nodiscard]] std::optional<std::vector<uint64_t>> list_tables_written_after(ClockMicros max_micros) const {
     return has_untracked_rows_ ? std::nullopt : latest_versions_.list_tables_after(max_micros);
   }
+  [[nodiscard]] ClockMicros get_max_version_micros(PartitionHash partition) const {
+    return has_untracked_rows_ ? UINT64_MAX : latest_versions_.get_max_version_micros(partition);
+  }
+
+  // Records the ballot of `mutation`, if it is the Paxos state of a conditional write.
+  void record_local_write(std::string_view mutation);
+  void record_ballot(ClockMicros ballot_micros) { ballot_micros_ = std::max(ballot_micros_, ballot_micros); }
+  // An upper bound on the ballots of conditional writes that this replica has promised, and that its peers had promised
+  // when they acknowledged its entries. Returns nullopt if that is below the version of every new plain write.
+  [[nodiscard]] std::optional<ClockMicros> get_ballot_micros() const;
 
  private:
   void record_jump(RegionIndex stream, SequenceRange range);
@@ -172,6 +182,7 @@ class StreamSet {
   LatestVersions latest_versions_;
   bool has_untracked_rows_ = true;  // From a restart or a snapshot, and not yet bounded in latest_versions_.
   ClockMicros clock_micros_ = 0;    // The latest reading, which saves another for any version up to it.
+  ClockMicros ballot_micros_ = 0;
   Vector fork_counts_{};
   Sequence own_logged_sequence_ = 0;
   Vector flushed_applied_{};
