@@ -1,9 +1,8 @@
 # K155: An old decision blocks the conditional writes of its partition
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model tester, from the code; shown in the simulation
 - **Test:** `tests/simulation/serial_failover_test.cc`
-- **Known issue:** If a replica fails during a conditional write, returns over 10 s later while another is unreachable, and fails again at once, that partition's conditional writes and `SERIAL` reads fail until it returns.
 
 ## Symptom
 
@@ -16,8 +15,8 @@ Only the first replica had held its closed timestamp below the decision, so no o
 
 ## Fix
 
-If only one of two promises has an old decision, the proposer waits for the third, and uses the quorum without that replica. If
-the third does not answer, the decision may have been chosen and must be proposed; that case remains.
+As for K41, no origin closes past a decision that any replica holds, so any two replicas can commit it. Beside an origin of release 0.4,
+an earlier measure narrows the gap: if only one of two promises has an old decision, the proposer waits for the third.
 
 ## Cost
 
@@ -26,4 +25,4 @@ Such a round waits up to 1.5 s for a silent third replica.
 ## Evidence
 
 `OldDecisionDoesNotBlockThePartition` failed without the fix and passes with it.
-`OldDecisionDoesNotBlockThePartitionAfterTwoFailures` expects the remaining failure. Neither was tried on real processes.
+`OldDecisionDoesNotBlockThePartitionAfterTwoFailures` does so too. Neither was tried on real processes.

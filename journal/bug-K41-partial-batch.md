@@ -1,9 +1,8 @@
 # K41: A logged batch stays half visible while one replica is down
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model tester of the known issues
 - **Test:** `tests/regression/test_late_batch_intents.py::test_batch_is_atomic_without_origin_of_late_intent`
-- **Known issue:** If a node is cut off for over 10 s during a logged batch, and fails again just while that batch is being recovered, the batch stays partial until the node returns or is replaced.
 
 ## Symptom
 
@@ -17,18 +16,17 @@ wrote the remaining parts regardless.
 
 ## Fix
 
-The resolver first writes a part without effect to every shard of the batch, and writes no real part unless all accept it.
+Each replica reports in its status how far its intents permit closing, and an origin closes only as far as all three permit. Every
+origin therefore accepts the parts of a late batch. A replica that applies a late intent searches for it again, so it also resolves it.
 
-## What remains
-
-If that origin fails between the probe and the last part, the batch is partial until it returns. Accepting a part below an origin's own closed
-timestamp would end that. It was not built: purging, backups and conditional writes all rely on no entry following its stream's
-closed timestamp, so it needs a new format and changes to all three.
+The resolver still first writes a part without effect to every shard, which narrows the gap beside an origin of an older release.
 
 ## Cost
 
-One more write per shard and one more round trip for each recovered batch. No format changes; resolvers of older releases do not probe.
+Closed timestamps follow up to a status interval later. A recovered batch takes one more write per shard and one more round trip. No
+format changes.
 
 ## Evidence
 
-The first case of the test failed without the fix, and passes with it. The second shows what remains. The reproduction held in 3 of 3 runs.
+Both cases of the test failed without the fix, and pass with it. With the probe alone, the reproduction held in 3 of 3 runs, but the
+second case failed.

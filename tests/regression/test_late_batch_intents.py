@@ -10,7 +10,7 @@ import pytest
 from support.cluster import LocalCluster, Node
 from support.file_damage import LOG_SEGMENTS
 from support.item_table import find_shard_keys, make_insert
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import StampedClient
 from support.stamped_statements import CREATE_KEYSPACE, run_statements
 from support.waiting import wait_until
@@ -18,9 +18,7 @@ from support.waiting import wait_until
 BATCH_COUNT = 5
 
 
-@pytest.mark.parametrize(
-    "is_recovery_running", [False, pytest.param(True, marks=mark_open_bug("K41", is_deterministic=False))]
-)
+@pytest.mark.parametrize("is_recovery_running", [False, True])
 def test_batch_is_atomic_without_origin_of_late_intent(new_cluster: LocalCluster, is_recovery_running: bool) -> None:
     cluster = new_cluster
     cluster.start(wan="none", loop_count=1, memory_mib=256)

@@ -1,6 +1,4 @@
 // Conditional writes beside a failed replica, in virtual time.
-#include <gtest/gtest-spi.h>
-
 #include "serial/instance_rows.h"
 #include "serial/serial.pb.h"
 #include "serial/serial_client.h"
@@ -119,10 +117,9 @@ TEST_F(SerialFailoverTest, OldDecisionDoesNotBlockThePartition) {
   EXPECT_TRUE(write_conditionally(2));
 }
 
-// K155 is open for two overlapping failures, so the first write is expected to fail.
 TEST_F(SerialFailoverTest, OldDecisionDoesNotBlockThePartitionAfterTwoFailures) {
   restart_holder_of_old_decision(/*is_third_replica_paused=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(write_conditionally(2)), "write_conditionally");
+  EXPECT_TRUE(write_conditionally(2));
   get_node(1).start_node();
   run_plain_writes(10s);
   EXPECT_TRUE(write_conditionally(2));

@@ -23,7 +23,7 @@ class Origin {
   // Sends all pending entries to one peer again.
   void resend_pending(RegionIndex peer_region);
 
-  // Publishes a closed timestamp if tombstones are waiting for one, as far as batch intents permit. Called
+  // Publishes a closed timestamp if tombstones are waiting for one, as far as every replica's intents permit. Called
   // periodically.
   void publish_closed_timestamp();
 
@@ -58,7 +58,7 @@ class Origin {
   [[nodiscard]] bool is_version_acceptable(ClockMicros version_micros, ClockMicros now_micros,
                                            bool is_batch_part) const;
   [[nodiscard]] ClockMicros get_published_closed_micros() const;
-  void append_closed_timestamp(ClockMicros closed_micros);
+  void update_closable_time(ClockMicros now_micros);
   void append_entry(PendingEntry pending, ClockMicros now_micros);
   void add_pending_bytes(std::string_view mutation);
   void log_entry(PendingEntry pending);
@@ -96,7 +96,7 @@ class Origin {
   bool has_appended_since_boot_ = false;
   ClockMicros closed_micros_ = 0;
   ClockMicros close_target_micros_ = 0;
-  // The latest candidate for closed_micros_. No intent up to it is accepted, because the search might miss it.
+  // The latest candidate for the closable time. No intent up to it is accepted, because the search might miss it.
   ClockMicros closing_micros_ = 0;
   bool is_searching_intents_ = false;
   bool is_resend_check_scheduled_ = false;

@@ -18,18 +18,33 @@ ClockMicros Origin::get_published_closed_micros() const {
   return std::max(closed_micros_, state_.streams[context_.region].get_closed_micros());
 }
 
+// An origin that closed past a peer's unfinished batch or decision could not complete it after that peer's failure.
 void Origin::publish_closed_timestamp() {
   const std::optional<ClockMicros> now_micros = context_.read_clock();
   if (find_refusal(now_micros)) return;
+  update_closable_time(*now_micros);
+  const auto [first, second] = get_other_regions(context_.region);
+  // A peer's closed timestamp also vouches for the third replica.
+  const ClockMicros peer_limit_micros =
+      std::max({std::min(state_.peers[first].closable_micros, state_.peers[second].closable_micros),
+                state_.streams[first].get_closed_micros(), state_.streams[second].get_closed_micros()});
+  const ClockMicros closed_micros = std::min(state_.streams.get_closable_micros(), peer_limit_micros);
+  if (closed_micros <= get_published_closed_micros()) return;
+  closed_micros_ = closed_micros;
+  append_entry({.closed_micros = closed_micros_}, *now_micros);
+}
+
+void Origin::update_closable_time(ClockMicros now_micros) {
   const ClockMicros lag_micros = to_micros(context_.options.closed_timestamp_lag);
   if (state_.streams.take_closed_timestamp_request()) {
     // One further step of lag_micros, because the store rounds its purge times up by as much.
-    close_target_micros_ = *now_micros + 2 * to_micros(context_.options.max_version_lead) + lag_micros;
+    close_target_micros_ = now_micros + 2 * to_micros(context_.options.max_version_lead) + lag_micros;
   }
-  if (closed_micros_ >= close_target_micros_ || *now_micros < closed_micros_ + 2 * lag_micros) return;
-  const ClockMicros published_micros = get_published_closed_micros();
-  closing_micros_ = std::max(closing_micros_, *now_micros - lag_micros);
-  if (closing_micros_ <= published_micros || std::exchange(is_searching_intents_, true)) return;
+  const ClockMicros previous_micros = state_.streams.get_closable_micros();
+  if (previous_micros >= close_target_micros_ || now_micros < previous_micros + 2 * lag_micros) return;
+  const ClockMicros first_micros = std::max(previous_micros, get_published_closed_micros());
+  closing_micros_ = std::max(closing_micros_, now_micros - lag_micros);
+  if (closing_micros_ <= first_micros || std::exchange(is_searching_intents_, true)) return;
   // Each intent that this stream has accepted is pending now or is in the store.
   ClockMicros limit_micros = closing_micros_;
   for (const PendingEntry& pending : pending_) {
@@ -37,16 +52,13 @@ void Origin::publish_closed_timestamp() {
         std::min(limit_micros, context_.intent_source->get_closure_limit(pending.mutation).value_or(limit_micros));
   }
   context_.intent_source->find_closure_limit(
-      state_.shard_id, published_micros, std::max(published_micros, limit_micros),
-      state_.lifetime.guard_callback([this](ClockMicros closed_micros) { append_closed_timestamp(closed_micros); }));
-}
-
-void Origin::append_closed_timestamp(ClockMicros closed_micros) {
-  is_searching_intents_ = false;
-  const std::optional<ClockMicros> now_micros = context_.read_clock();
-  if (!now_micros || find_refusal(now_micros) || closed_micros <= get_published_closed_micros()) return;
-  closed_micros_ = closed_micros;
-  append_entry({.closed_micros = closed_micros_}, *now_micros);
+      state_.shard_id, first_micros, std::max(first_micros, limit_micros),
+      state_.lifetime.guard_callback([this, previous_micros](ClockMicros closable_micros) {
+        is_searching_intents_ = false;
+        // The search may have missed a late intent that has lowered the time since.
+        if (state_.streams.get_closable_micros() == previous_micros)
+          state_.streams.set_closable_micros(closable_micros);
+      }));
 }
 
 }  // namespace tidemark::replication

@@ -28,9 +28,7 @@ class ReplicaSlot final : public LocalReplica {
   [[nodiscard]] ClockMicros get_max_version_micros(uint32_t partition_hash) const override {
     return get_state().streams.get_max_version_micros(partition_hash);
   }
-  void write_local(std::string mutation, Task on_done) override {
-    replica_->write_local(mutation, std::move(on_done));
-  }
+  void write_local(std::string mutation, Task on_done) override { replica_->write_local(mutation, std::move(on_done)); }
   void read_local(std::string_view request, Callback<absl::StatusOr<std::string>> on_done) override {
     context_.store.read_rows(shard_id_, request, std::move(on_done));
   }

@@ -42,6 +42,8 @@ ApplyResult StreamSet::apply_entry(const Entry& entry) {
 
 void StreamSet::record_version(std::string_view mutation) {
   const std::optional<MutationHeader> header = read_mutation_header(mutation);
+  if (header && header->store_name == kIntentStore)
+    closable_micros_ = std::min(closable_micros_, header->version.clock_micros);
   const ClockMicros version_micros = get_row_version_micros(header);
   if (version_micros == 0) return;
   const PartitionHash partition = hash_written_partition(*header);
@@ -51,7 +53,7 @@ void StreamSet::record_version(std::string_view mutation) {
 }
 
 void StreamSet::record_local_write(std::string_view mutation) {
-  const std::optional<MutationHeader> header = read_mutation_header(mutation) ;
+  const std::optional<MutationHeader> header = read_mutation_header(mutation);
   if (header && header->store_name == kSerialStore) record_ballot(header->version.clock_micros);
 }
 

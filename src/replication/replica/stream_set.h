@@ -90,6 +90,9 @@ class StreamSet {
 
   // Closed timestamps must pass the present, so that the tombstones of new mutations can be purged.
   void request_closed_timestamp() { needs_closed_timestamp_ = true; }
+  // The highest closed timestamp that this replica's intents and decisions permit. A late intent lowers it.
+  [[nodiscard]] ClockMicros get_closable_micros() const { return closable_micros_; }
+  void set_closable_micros(ClockMicros closable_micros) { closable_micros_ = closable_micros; }
   [[nodiscard]] bool take_closed_timestamp_request() { return std::exchange(needs_closed_timestamp_, false); }
   // Whether a durable field has changed since the last call.
   [[nodiscard]] bool take_change_flag() { return std::exchange(has_changed_, false); }
@@ -187,6 +190,7 @@ class StreamSet {
   Sequence own_logged_sequence_ = 0;
   Vector flushed_applied_{};
   ClockMicros flushed_closed_micros_ = 0;
+  ClockMicros closable_micros_ = 0;
   Vector overdue_{};
   std::optional<MonotonicTime> lag_start_;
   Vector past_commits_{};
