@@ -242,8 +242,8 @@ PLANTED_BUGS = [
     PlantedBug(
         "trusting an old disk",
         "src/replication/replica/peer_tracker.cc",
-        "disk.disk_id() == context_.disk_evidence.get_disk_id()",
-        "false",
+        "(offset == 0 || offset == get_mark_id_offset())",
+        "(false && offset == 0)",
     ),
     PlantedBug(
         "voting on one peer's word",
