@@ -76,15 +76,15 @@ CASES: dict[str, tuple[str, list[Operation], list[Operation], list[Operation]]] 
     ),
     "invalid write is visible": (
         "P1 value without a write",
-        [replace(SECOND, outcome=Outcome.INVALID), make_access("create_table", 5), make_read(1, {STATUS: 2})],
-        [make_delete(3, None)],
-        [make_delete(1, None)],
+        [make_access("create_table", 5), make_read(1, {STATUS: 2}), make_delete(1, None)],
+        [replace(SECOND, outcome=Outcome.INVALID)],
+        [UNKNOWN_SECOND],
     ),
     "invalid write outlives its table": (
         "P1 value without a write",
         [replace(SECOND, outcome=Outcome.INVALID), make_access("create_table", 5), make_delete(1, None)],
-        [make_read(3, {STATUS: 2})],
         [make_read(3, {STATUS: 2}, "b")],
+        [make_read(3, {}, "b")],
     ),
     "one region acknowledges": (
         "P1 two replicas",

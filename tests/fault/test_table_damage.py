@@ -142,6 +142,10 @@ def test_same_damage_on_two_replicas_is_repaired_after_a_crash_of_all_nodes(clus
     writer.check_rows(cluster, 1)
 
 
+def list_lost_ranges(cluster: LocalCluster) -> list[object]:
+    return json.loads(cluster.run_admin("repair", "--json", check=False).stdout)["lost_ranges"]
+
+
 def test_row_without_an_intact_copy_is_refused_until_the_operator_accepts_its_loss(cluster: LocalCluster) -> None:
     _, keys = write_table_files(cluster)
     cluster.kill_nodes(0, 1, 2)
@@ -153,11 +157,7 @@ def test_row_without_an_intact_copy_is_refused_until_the_operator_accepts_its_lo
     assert keys[100] in list_unreadable_keys(cluster, 0, [keys[0], keys[100]])
     for node in cluster.nodes:
         cluster.run_admin("compact", index=node.index)
-
-    def list_lost_ranges() -> list[object]:
-        return json.loads(cluster.run_admin("repair", "--json", check=False).stdout)["lost_ranges"]
-
-    wait_until(list_lost_ranges, "the node reports the loss")
+    wait_until(lambda: list_lost_ranges(cluster), "the node reports the loss")
     assert list_unreadable_keys(cluster, 0, [*keys[:70], keys[100], *keys[120:130]]) == [keys[100]]
 
     cluster.run_admin("repair", "--accept-loss")
@@ -166,3 +166,20 @@ def test_row_without_an_intact_copy_is_refused_until_the_operator_accepts_its_lo
     remaining_keys = {row.key for row in cluster.connect_node(1).execute(f"SELECT key FROM {KEYSPACE}.rows")}
     nearby_keys = {key for index in range(100, ROW_COUNT, 50) for key in keys[index - 3 : index + 4]}
     assert keys[100] in set(keys) - remaining_keys <= nearby_keys
+
+
+def test_one_row_without_an_intact_copy_leaves_its_neighbors_readable(cluster: LocalCluster) -> None:
+    _, keys = write_table_files(cluster)
+    cluster.kill_nodes(0, 1, 2)
+    for node in cluster.nodes:
+        flip_byte(*locate_row(cluster, node.index, keys[100]))
+    cluster.restart_nodes(0, 1, 2)
+    assert keys[100] in list_unreadable_keys(cluster, 0, [keys[0], keys[100]])
+    wait_until(lambda: list_lost_ranges(cluster), "the node reports the loss")
+    assert list_unreadable_keys(cluster, 0, [*keys[:90], keys[100], *keys[110:]]) == [keys[100]]
+
+    cluster.run_admin("repair", "--accept-loss")
+    wait_until_repaired(cluster, 0, 1, 2)
+    cluster.verify_replicas()
+    remaining_keys = {row.key for row in cluster.connect_node(1).execute(f"SELECT key FROM {KEYSPACE}.rows")}
+    assert keys[100] in set(keys) - remaining_keys <= set(keys[97:104])

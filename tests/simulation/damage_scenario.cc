@@ -232,8 +232,8 @@ void check_repair(Cluster& cluster) {
     return std::none_of(cluster.nodes.begin(), cluster.nodes.end(),
                         [](const auto& node) { return get_damaged_ranges(*node) != nullptr; });
   };
-  // A snapshot of a damaged source ends by its timeout, and the repair may need several snapshots.
-  if (cluster.simulator.run_until(is_repaired, seconds(120))) return;
+  check_convergence(cluster);
+  if (cluster.simulator.run_until(is_repaired, seconds(60))) return;
   std::vector<uint32_t> node_ids;
   for (const auto& node : cluster.nodes) {
     if (get_damaged_ranges(*node)) node_ids.push_back(to_underlying(node->get_id()));

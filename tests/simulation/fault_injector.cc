@@ -242,7 +242,9 @@ void FaultInjector::corrupt_log() {
   if (simulator_.draw_chance(0.5)) {
     const uint64_t size_bytes =
         node.get_files().open_file(path, storage::OpenMode::kDirectRead).value()->get_size().value();
-    node.get_files().truncate_file(path, simulator_.draw_index(size_bytes + 1));
+    // Half of the truncations leave an empty file.
+    node.get_files().truncate_file(
+        path, std::max<uint64_t>(simulator_.draw_index(2 * size_bytes + 1), size_bytes) - size_bytes);
   } else {
     node.get_files().remove_entry(path).IgnoreError();
   }

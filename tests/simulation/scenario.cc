@@ -48,18 +48,6 @@ void check_no_fork(Cluster& cluster) {
   }
 }
 
-// Whether each shard's three placed replicas vote and are equal. The target of a move may still be copying.
-bool have_voters_converged(const Cluster& cluster) {
-  return std::ranges::all_of(cluster.assignments, [&](const auto& element) {
-    const auto first = cluster.get_node(element.second.placement[0]).find_replica_status(element.first);
-    return std::ranges::all_of(element.second.placement, [&](NodeId node_id) {
-      const auto status = cluster.get_node(node_id).find_replica_status(element.first);
-      return status && status->phase == replication::ReplicaPhase::kActive && status->applied == first->applied &&
-             status->pending_entry_count == 0 && !status->is_receiving_snapshot;
-    });
-  });
-}
-
 std::string describe_unready_clocks(const Cluster& cluster) {
   std::string description;
   for (const auto& node : cluster.nodes) {
@@ -97,12 +85,7 @@ void check_convergence(Cluster& cluster) {
   const auto has_converged = [&cluster] {
     return cluster.find_divergence().empty() && describe_unready_clocks(cluster).empty();
   };
-  // P2 does not limit the duration of a move, which some seeds throttle to 2 KB/s.
-  const auto wait_for_moves = [&] {
-    return !cluster.is_fully_replicated() && have_voters_converged(cluster) &&
-           cluster.simulator.run_until(has_converged, seconds(90));
-  };
-  if (!cluster.simulator.run_until(has_converged, seconds(30)) && !wait_for_moves()) {
+  if (!cluster.simulator.run_until(has_converged, seconds(30))) {
     throw Violation("P2: no convergence within 30 s:{}{}", cluster.find_divergence(), describe_unready_clocks(cluster));
   }
 }

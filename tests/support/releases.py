@@ -88,9 +88,10 @@ def replace_binary(cluster: LocalCluster, index: int, binary: Path) -> None:
     cluster.restart_nodes(index, binary=binary)
 
 
-def check_logs(cluster: LocalCluster) -> None:
+def check_logs(cluster: LocalCluster, expected_error: str | None = None) -> None:
     """A node that cannot read its data rebuilds it from its peers, so that only its log shows the failure."""
     for node in cluster.nodes:
         lines = node.log_file.read_text(errors="replace").splitlines()
         errors = [line for line in lines if re.search("level=error|check failed|DATA_LOSS", line)]
+        errors = [line for line in errors if expected_error is None or expected_error not in line]
         assert not errors, f"node {node.index} logged an error: {errors[0]}"

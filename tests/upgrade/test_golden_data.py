@@ -3,6 +3,8 @@
 import json
 import subprocess
 import time
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -11,6 +13,7 @@ from cassandra.query import SimpleStatement
 
 from support.cluster import BINARY, LocalCluster
 from support.releases import RELEASES, check_logs, finalize_upgrade
+from support.waiting import wait_until
 from support.wall_clock import WallClock
 
 
@@ -24,11 +27,43 @@ def check_answers(cluster: LocalCluster, credentials: tuple[str, str], answers: 
         session.execute("TRUNCATE golden.events")
     cluster.close_sessions()
     cluster.verify_replicas()
-    check_logs(cluster)
 
 
+def start_after_short_outage(cluster: LocalCluster, config: Mapping[str, object]) -> dict[str, str]:
+    """The wall clocks are a minute past the last write, so the nodes need no operator. Returns their environment."""
+    clock = WallClock(cluster.directory)
+    clock.set_offset((cluster.directory / "expected.json").stat().st_mtime + 60 - time.time())
+    flags = [f"--env={name}={value}" for name, value in clock.make_environment().items()]
+    cluster.start(*flags, binary=BINARY, config=config)
+    return clock.make_environment()
+
+
+def start_at_current_time(cluster: LocalCluster, config: Mapping[str, object]) -> dict[str, str]:
+    """Runs `recover` only while the nodes report a time jump that needs confirmation. Returns their environment."""
+    with ThreadPoolExecutor(1) as executor:
+        start = executor.submit(cluster.start, binary=BINARY, config=config)
+
+        def confirm_time_jump() -> bool:
+            if start.done():
+                return True
+            cluster.read_status()
+            report = json.loads(cluster.run_admin("recover", "--dry-run", "--json").stdout)
+            if [problem["kind"] for problem in report["problems"]] == ["time_jump"]:
+                cluster.run_admin("recover", "--yes")
+            return False
+
+        wait_until(confirm_time_jump, "the start ends", 180, ignored_errors=(RuntimeError,))
+        start.result()
+    return {}
+
+
+@pytest.mark.parametrize("start_cluster", [start_after_short_outage, start_at_current_time])
 @pytest.mark.parametrize("release", [release["name"] for release in RELEASES[:-1]])
-def test_golden_data_is_readable_before_and_after_conversion(new_cluster: LocalCluster, release: str) -> None:
+def test_golden_data_is_readable_before_and_after_conversion(
+    new_cluster: LocalCluster,
+    release: str,
+    start_cluster: Callable[[LocalCluster, Mapping[str, object]], dict[str, str]],
+) -> None:
     cluster = new_cluster
     cluster.directory.mkdir()
     archive = Path(__file__).parent / "golden" / f"{release}.tar.xz"
@@ -37,16 +72,15 @@ def test_golden_data_is_readable_before_and_after_conversion(new_cluster: LocalC
     # The stored cluster record names other ports. Without it, a node derives the record from its configuration.
     for index in range(3):
         (cluster.directory / f"node{index}/data/state/cluster-record").unlink()
-    # The nodes start just after the data was written, because a later start needs an operator to confirm the time.
-    clock = WallClock(cluster.directory)
-    clock.set_offset((cluster.directory / "expected.json").stat().st_mtime + 60 - time.time())
-    flags = [f"--env={name}={value}" for name, value in clock.make_environment().items()]
-    cluster.start(*flags, binary=BINARY, config=expected["config"])
+    environment = start_cluster(cluster, expected["config"])
+    expected_error = "confirm the time with `tidemark recover`" if start_cluster is start_at_current_time else None
     credentials = tuple(expected["reader"])
     check_answers(cluster, credentials, expected["answers"])
+    check_logs(cluster, expected_error)
 
     finalize_upgrade(cluster)
     for node in cluster.nodes:
         cluster.run_admin("compact", index=node.index)
-    cluster.restart_nodes(0, 1, 2)
+    cluster.restart_nodes(0, 1, 2, environment=environment)
     check_answers(cluster, credentials, expected["answers"])
+    check_logs(cluster, expected_error)

@@ -47,16 +47,9 @@ class PartitionCheck:
     ) -> None:
         """`changes` has the writes that were not refused. Some reads must also reflect `required_batches`."""
         self._partition = partition
-        truncations = [write for write, change in changes.items() if change.partition is None and write.may_take_effect]
+        truncations = [write for write, change in changes.items() if change.partition is None]
         # For each write, the TRUNCATE and DROP statements that it races with.
         self._races = {write: [other for other in truncations if write.overlaps(other)] for write in changes}
-        self._invalid_puts = {
-            (cell, write.id): write
-            for write, change in changes.items()
-            if not write.may_take_effect and self._races[write]
-            for cell in change.puts
-        }
-        changes = {write: change for write, change in changes.items() if write.may_take_effect}
         self._changes = changes
         self._required_batches = required_batches
         self._cluster_time = cluster_time
@@ -112,7 +105,7 @@ class PartitionCheck:
     def _check_read(self, operation: Operation, read: Read) -> Iterator[Violation]:
         shown: dict[Cell, Operation] = {}
         for cell, value in read.cells.get(self._partition, []):
-            write = self._puts.get(cell, {}).get(value) or self._invalid_puts.get((cell, value))
+            write = self._puts.get(cell, {}).get(value)
             if not write or write.start > operation.end or not read.span.contains_cell(cell):
                 message = f"partition {self._partition} {cell} has the value {value} of a refused or unknown write"
                 yield Violation("P1 value without a write", message, [operation])
@@ -128,11 +121,9 @@ class PartitionCheck:
             known |= {
                 write for write in self._changes if write.region == operation.region and write.is_before(operation)
             }
-        # A write can be visible in a table that is being truncated or dropped, before it is repeated or refused.
+        # A write can be visible in a table that is being truncated or dropped, before it is repeated or times out.
         if any(truncation not in known for write in shown.values() for truncation in self._races[write]):
             return
-        for write in (write for write in shown.values() if not write.may_take_effect):
-            yield Violation("P1 value without a write", "the write was Invalid", [write, operation])
         yield from self._check_list_order(operation, shown)
         known |= self._changes.keys() & self._required_batches.get(operation, set())
         cells = [

@@ -41,7 +41,7 @@ def check_partitions(history: list[Operation]) -> Iterator[Violation]:
     changes: dict[tuple[str, int | None], dict[Operation, Change]] = defaultdict(dict)
     reads: dict[tuple[str, int | None], list[Operation]] = defaultdict(list)
     for operation in history:
-        for change in operation.changes if operation.may_take_effect or operation.outcome is Outcome.INVALID else []:
+        for change in operation.changes if operation.may_take_effect else []:
             changes[change.table, change.partition][operation] = change
     keys = set(changes)
     for operation, read in list_reads(history):

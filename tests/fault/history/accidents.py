@@ -9,10 +9,11 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from fault.history.faults import Fault, FaultKind, choose_disk_to_lose, damage_disk
-from fault.history.faulty_cluster import FaultyCluster
+from fault.history.faulty_cluster import OPERATOR_DELAY_SECONDS, FaultyCluster
 from support.recovery import read_refusal, replace_directory, run_recover
 from support.releases import read_tree
 from support.small_files import SMALL_FILE_PATTERNS
+from support.waiting import wait_until
 
 DATA_PARTS = ["rows", "log", "journal"]
 DAY_SECONDS = 24 * 3600
@@ -119,10 +120,15 @@ def mount_two_old_disks(target: FaultyCluster, generator: random.Random) -> Faul
         sources = {index: copy_running_disk(target, index) for index in generator.sample(target.member_indexes, 2)}
         time.sleep(2)
         [description] = run_on_temporary_disks(target, sources)
-        # The peers have seen boots of the old disks, so now the right ones look old too.
-        report = run_recover(target.cluster, "--yes", index=target.member_indexes[0])
+        # The peers have seen boots of the old disks, so now the right ones look old too. P7 requires a wait for the
+        # operator only in a shard that has both, and then neither node becomes ready.
+        needed_recover = False
+        try:
+            wait_until(lambda: any(map(target.is_ready, sources)), "one of the nodes is ready", OPERATOR_DELAY_SECONDS)
+        except TimeoutError:
+            needed_recover = run_recover(target.cluster, "--yes", index=target.member_indexes[0])["is_applied"]
         target.wait_until_recovered()
-        yield f"{description}, needed_recover={report['is_applied']}"
+        yield f"{description}, needed_recover={needed_recover}"
 
 
 def restore_some_parts(target: FaultyCluster, generator: random.Random) -> Fault:

@@ -28,12 +28,14 @@ struct DiskFaults {
   std::atomic<bool> is_full = false;
   // Spares the MANIFEST and OPTIONS files, which a background change of options syncs at any time.
   std::atomic<bool> fails_next_sync = false;
+  // Each sync of the MANIFEST decrements it, and the one that reaches zero fails.
+  std::atomic<int> manifest_sync_countdown = 0;
 };
 
 class FaultyFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  FaultyFile(std::unique_ptr<rocksdb::FSWritableFile> file, DiskFaults& faults, bool is_table_file)
-      : FSWritableFileOwnerWrapper(std::move(file)), faults_(faults), is_table_file_(is_table_file) {}
+  FaultyFile(std::unique_ptr<rocksdb::FSWritableFile> file, DiskFaults& faults, std::string path)
+      : FSWritableFileOwnerWrapper(std::move(file)), faults_(faults), path_(std::move(path)) {}
 
   using FSWritableFileOwnerWrapper::PositionedAppend;
 
@@ -47,14 +49,18 @@ class FaultyFile final : public rocksdb::FSWritableFileOwnerWrapper {
   }
 
   IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
-    return is_table_file_ && faults_.fails_next_sync.exchange(false)
-               ? IOStatus::IOError("injected")
-               : FSWritableFileOwnerWrapper::Sync(options, context);
+    return consume_sync_fault() ? IOStatus::IOError("injected") : FSWritableFileOwnerWrapper::Sync(options, context);
   }
 
  private:
+  bool consume_sync_fault() {
+    if (path_.find("/MANIFEST-") != std::string::npos) return --faults_.manifest_sync_countdown == 0;
+    const bool is_table_file = path_.ends_with(".sst") || path_.find("STAGED-") != std::string::npos;
+    return is_table_file && faults_.fails_next_sync.exchange(false);
+  }
+
   DiskFaults& faults_;
-  const bool is_table_file_;
+  const std::string path_;
 };
 
 class FaultyFileSystem final : public rocksdb::FileSystemWrapper {
@@ -67,8 +73,7 @@ class FaultyFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file, IODebugContext* context) override {
     IOStatus status = target()->NewWritableFile(path, options, file, context);
-    const bool is_table_file = path.ends_with(".sst") || path.find("STAGED-") != std::string::npos;
-    if (status.ok()) *file = std::make_unique<FaultyFile>(std::move(*file), *faults_, is_table_file);
+    if (status.ok()) *file = std::make_unique<FaultyFile>(std::move(*file), *faults_, path);
     return status;
   }
 
@@ -220,6 +225,23 @@ TEST_F(RowStoreFaultTest, FailedSyncIsFinal) {
   EXPECT_TRUE(store_->is_overloaded());
   EXPECT_EQ(read_partition("second").size(), kRowCount);
 }
+
+// The first flush syncs the MANIFEST once, and the change of options that follows it a second time.
+class ManifestSyncFaultTest : public RowStoreFixture, public testing::WithParamInterface<int> {};
+
+TEST_P(ManifestSyncFaultTest, FailedSyncIsFinal) {
+  const auto faults = std::make_shared<DiskFaults>();
+  options_.file_system = std::make_shared<FaultyFileSystem>(faults);
+  ASSERT_TRUE(reopen_store().ok());
+  faults->manifest_sync_countdown = GetParam();
+  for (size_t index = 0; index < kRowCount; ++index) write_row("first", std::to_string(index), 1, "value");
+  store_->wait_for_flush(FlushUrgency::kImmediate, [] {});
+  loop_.run_until([&] { return !get_failures().empty(); });
+  EXPECT_FALSE(absl::IsDataLoss(get_failures().front()));
+  EXPECT_EQ(read_partition("first").size(), kRowCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(SyncNumbers, ManifestSyncFaultTest, testing::Values(1, 2));
 
 TEST_F(RowStoreFaultTest, PageCacheMissIsNeitherErrorNorCachedAsAbsent) {
   const net::FileDescriptor table_file(::open(find_file(".sst").c_str(), O_RDONLY | O_CLOEXEC));
