@@ -101,6 +101,15 @@ absl::Status ask_for_confirmation(const AdminClient& client, const Options& opti
   return absl::AbortedError("the cluster has changed meanwhile, and nothing was changed; run the command again");
 }
 
+absl::Status apply_remedies(const std::vector<Problem>& problems, const Options& options) {
+  for (const Problem& problem : problems) {
+    TIDEMARK_RETURN_IF_ERROR(problem.apply_remedy());
+    TIDEMARK_RETURN_IF_ERROR(
+        retry_with_progress(std::chrono::seconds(options.timeout_seconds), problem.check_progress));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status resolve_problems(const AdminClient& client, const Options& options, Diagnosis& diagnosis,
                               bool& is_applied) {
   const std::vector<Problem>& problems = diagnosis.problems;
@@ -110,12 +119,17 @@ absl::Status resolve_problems(const AdminClient& client, const Options& options,
   }
   if (!options.is_confirmed) TIDEMARK_RETURN_IF_ERROR(ask_for_confirmation(client, options, diagnosis));
   is_applied = true;
-  for (const Problem& problem : problems) {
-    TIDEMARK_RETURN_IF_ERROR(problem.apply_remedy());
-    TIDEMARK_RETURN_IF_ERROR(
-        retry_with_progress(std::chrono::seconds(options.timeout_seconds), problem.check_progress));
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    absl::Status status = apply_remedies(problems, options);
+    if (status.ok() || problems.front().kind != "absent_members" || attempt_count == kMaxRoundCount) return status;
+    // That remedy is a compare-and-set of the cluster record, which the nodes change too.
+    const std::vector<Problem> confirmed_problems = problems;
+    const uint64_t revision = diagnosis.survey.record.revision();
+    if (!diagnose_cluster(client, options, diagnosis).ok() || diagnosis.survey.record.revision() == revision ||
+        !std::ranges::equal(confirmed_problems, problems, &Problem::has_same_consequences)) {
+      return status;
+    }
   }
-  return absl::OkStatus();
 }
 
 // Resolves the problems that the first round's remedies reveal. The options that give up data do not extend to them.
