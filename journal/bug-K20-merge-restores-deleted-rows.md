@@ -39,3 +39,4 @@ checkpoint, which earlier releases drop. A cell that the newer copy lost to `rep
 
 `test_merge_with_old_copy_keeps_purged_rows_deleted` failed before the fix, and passes with it.
 `test_merge_stops_if_absent_rows_may_be_deleted` shows the refusal.
+`test_accepted_merge_separates_deleted_rows_from_missed_ones` is expected to fail.

@@ -16,7 +16,7 @@ from support.item_table import (
     start_item_cluster,
     try_statement,
 )
-from support.promises import check_promise
+from support.promises import check_promise, mark_open_bug
 from support.purging import count_purged_rows
 from support.recovery_accidents import (
     count_items,
@@ -106,8 +106,8 @@ def test_merge_with_old_copy_keeps_purged_rows_deleted(new_cluster: LocalCluster
     assert run_statement(cluster, 1, "SELECT name, numbers FROM app.sets") == expected_row
 
 
-def test_merge_stops_if_absent_rows_may_be_deleted(new_cluster: LocalCluster, tmp_path: Path) -> None:
-    cluster = new_cluster
+def return_volume_after_purge(cluster: LocalCluster, tmp_path: Path) -> None:
+    """Node 1 returns with 40 rows that the others missed. They have deleted and purged the keys of 20."""
     start_item_cluster(cluster)
     stop_lagging_node(cluster)
     write_items(cluster, 1, range(-20, 20), "further")
@@ -120,6 +120,11 @@ def test_merge_stops_if_absent_rows_may_be_deleted(new_cluster: LocalCluster, tm
     cluster.restore_disk(1, tmp_path / "volume")
     start_returning_node(cluster)
 
+
+def test_merge_stops_if_absent_rows_may_be_deleted(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster = new_cluster
+    return_volume_after_purge(cluster, tmp_path)
+
     result = try_recover(cluster)
 
     check_promise(count_items(cluster, 0, "further"), 0, "merged rows, of which 20 are deleted")
@@ -127,3 +132,10 @@ def test_merge_stops_if_absent_rows_may_be_deleted(new_cluster: LocalCluster, tm
     assert "app.items has cells that nodes" in result.stderr
     recover_cluster(cluster, "--accept-undeleted-rows")
     assert count_items(cluster, 0, "further") >= 20
+
+
+@mark_open_bug("K20")
+def test_accepted_merge_separates_deleted_rows_from_missed_ones(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    return_volume_after_purge(new_cluster, tmp_path)
+    recover_cluster(new_cluster, "--accept-undeleted-rows")
+    check_promise(count_items(new_cluster, 0, "further"), 20, "merged rows")
