@@ -1,9 +1,8 @@
 # K194: A backup holds a late write without the partition's earlier write
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model tester of backup
 - **Test:** `tests/regression/test_snapshot_beside_paused_node.py::test_partition_holds_the_writes_before_a_late_write`
-- **Known issue:** Beside a paused node, a backup can hold the write of a client whose clock is behind, but not an earlier logged batch to the same partition, or writes around that batch. All were made during the snapshot. Run NTP on clients.
 
 ## Symptom
 
@@ -18,13 +17,26 @@ version of its timestamp.
 
 ## Fix
 
-A kept write raises the cut of its partition to the versions that the replica applied before it. Open: a partition with
-a part of a logged batch above the cut, which the snapshot must omit. The late write would have to be omitted too, but a
-replica cannot tell it from a timely one. Coordinators would have to report the late writes that they release after the
-cut; that was not built.
+A first fix raised the cut of a partition to the versions that the replica had applied before a kept write. It failed for a
+partition with a part of a logged batch above the cut, which the snapshot must omit.
+
+The cut is now a time after all pins, and the snapshot omits every write that started after it. A replica cannot tell a
+late write from a timely one, so a further step, `LIST_LATE_WRITES`, collects from the coordinators the versions below the cut
+whose requests arrived after it. A late write is acknowledged only once the cluster time has passed the upper bound on its arrival,
+so whatever follows an omitted write is omitted too.
+
+A coordinator may not report, because it is paused or has no current replica. If one of its writes reached a replica after the cut,
+and after the version of an omitted write of that partition, the replica leaves the snapshot (`select_cut_mutations`). If no
+replica of a shard remains, the command takes another snapshot.
+
+## Cost
+
+One more admin round trip for each snapshot. A late write can wait for the clock's uncertainty, which its strong read normally
+covers. A backup fails if such unreported writes disturb every attempt of its retry period.
 
 ## Evidence
 
 The test failed in 3 of 3 runs. It passed without the pause, and also with correct clocks.
 
-With the fix, the case without batches passes, and the new case with batches fails as expected.
+The case with batches failed with the first fix. Both cases pass with the second. The rule for unreported writes has only a
+unit test, `CutOmitsReportedLateWriteAndRejectsUnreportedOne`.

@@ -26,12 +26,12 @@ void IntentRecorder::handle_user_mutation(ShardId shard_id, std::string_view mut
   const MutexLock lock(mutex_);
   max_version_micros_ = std::max(max_version_micros_, version.clock_micros);
   if (!records_mutations_ || recording_.overflowed_shards[to_underlying(shard_id)]) return;
-  std::vector<std::string>& mutations = recording_.mutations[shard_id];
+  auto& mutations = recording_.mutations[shard_id];
   if (mutation_bytes_ + mutation.size() <= max_bytes_ / 2) {
-    mutation_bytes_ += kMutationOverheadBytes + mutations.emplace_back(mutation).size();
+    mutation_bytes_ += kMutationOverheadBytes + mutations.emplace_back(mutation, read_max_time_()).first.size();
     return;
   }
-  for (const std::string& discarded : mutations) mutation_bytes_ -= kMutationOverheadBytes + discarded.size();
+  for (const auto& discarded : mutations) mutation_bytes_ -= kMutationOverheadBytes + discarded.first.size();
   recording_.mutations.erase(shard_id);
   recording_.overflowed_shards.set(to_underlying(shard_id));
 }
@@ -71,13 +71,13 @@ void IntentRecorder::add_intent(ShardId shard_id, batch::Intent intent) {
   size_bytes_ += kIntentOverheadBytes + intent.shard_ids.size() * sizeof(ShardId);
   for (const batch::Part& part : intent.parts) size_bytes_ += sizeof(part) + part.mutation.size();
   if (size_bytes_ > max_bytes_) return recording_.intents.clear();
+  recording_.intent_arrival_micros.try_emplace(intent.version, read_max_time_());
   auto& shard_intents = recording_.intents[intent.version];
   shard_intents.emplace(shard_id, std::move(intent));
 }
 
 absl::StatusOr<IntentRecorder::Recording> IntentRecorder::take_recording() {
   const MutexLock lock(mutex_);
-  records_mutations_ = false;
   if (size_bytes_ <= max_bytes_) return std::exchange(recording_, {});
   return absl::ResourceExhaustedError(
       fmt::format("the logged batches during the snapshot exceed {} bytes; raise memory_limit_mib", max_bytes_));

@@ -3,6 +3,7 @@
 #include <absl/status/status.h>
 
 #include <bitset>
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -17,11 +18,13 @@ namespace tidemark::backup {
 using RecordedIntents = std::map<Version, std::map<ShardId, batch::Intent>>;
 
 // Collects the batch intents that a node's replicas hold at some time during its life, removed ones included, and
-// the mutations of user stores that they apply between start_mutations and take_recording. Thread-safe.
+// the mutations of user stores that they apply after start_mutations. Thread-safe.
 class IntentRecorder final : public lifecycle::StoreObserver {
  public:
-  // `max_bytes` limits the intents, and half of it the mutations.
-  explicit IntentRecorder(size_t max_bytes) : max_bytes_(max_bytes) {}
+  // `max_bytes` limits the intents, and half of it the mutations. `read_max_time` is thread-safe, and returns an upper
+  // bound on the cluster time.
+  IntentRecorder(size_t max_bytes, std::function<ClockMicros()> read_max_time)
+      : max_bytes_(max_bytes), read_max_time_(std::move(read_max_time)) {}
 
   void handle_system_mutation(ShardId shard_id, std::string_view mutation) override;
   void handle_user_mutation(ShardId shard_id, std::string_view mutation) override;
@@ -37,18 +40,20 @@ class IntentRecorder final : public lifecycle::StoreObserver {
 
   struct Recording {
     RecordedIntents intents;
-    std::bitset<kShardCount> incomplete_shards;  // Intents may have passed through them unseen.
-    std::map<ShardId, std::vector<std::string>> mutations;
+    std::map<Version, ClockMicros> intent_arrival_micros;  // Of the first intent of each batch.
+    std::bitset<kShardCount> incomplete_shards;            // Intents may have passed through them unseen.
+    std::map<ShardId, std::vector<std::pair<std::string, ClockMicros>>> mutations;  // With their arrival times.
     std::bitset<kShardCount> overflowed_shards;  // Their mutations exceeded the limit, and were discarded.
   };
 
-  // Returns ResourceExhausted if the intents exceeded `max_bytes`. A further call returns the later intents.
+  // Returns ResourceExhausted if the intents exceeded `max_bytes`. A further call returns the later writes.
   absl::StatusOr<Recording> take_recording();
 
  private:
   void add_intent(ShardId shard_id, batch::Intent intent);
 
   const size_t max_bytes_;
+  const std::function<ClockMicros()> read_max_time_;
   Mutex mutex_;
   Recording recording_ ABSL_GUARDED_BY(mutex_);
   size_t size_bytes_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -241,7 +241,12 @@ AssignedVersion VersionAssigner::assign_client_version(RequestStart start, Clock
       std::max<ClockMicros>(start.micros + clock_.get_version_lead() / kMicrosecond, min_micros);
   const uint32_t counter =
       kFirstBackdatedCounter + backdated_count_++ % (kRepetitionCounterStep - kFirstBackdatedCounter);
-  return {{version_micros, counter, last_version_.writer_id}, start, latest, max_visible_micros, now};
+  const AssignedVersion assigned{
+      {version_micros, counter, last_version_.writer_id}, start, latest, max_visible_micros, now};
+  if (!assigned.is_certain()) [[unlikely]] {
+    clock_.get_late_version_recorder().record_version(assigned.version, max_visible_micros);
+  }
+  return assigned;
 }
 
 bool VersionAssigner::should_await_samples(const ClockBounds& bounds, MonotonicTime now, Duration age) {
@@ -267,7 +272,8 @@ std::optional<Duration> VersionAssigner::get_acknowledgement_delay(AssignedVersi
                                                                    ClockMicros replica_clock_micros) {
   const ClockBounds bounds = clock_.get_bounds();
   const MonotonicTime now = clock_.get_hardware_time();
-  const ClockMicros version_micros = assigned.version.clock_micros;
+  // A late write also waits for max_visible_micros, by which the snapshot of a backup orders it.
+  const ClockMicros version_micros = std::max(assigned.version.clock_micros, assigned.max_visible_micros);
   const ClockMicros earliest = bounds.get_earliest(std::min(now, bounds.expiry_time));
   const ClockMicros implied_latest = assigned.arrival_micros + get_max_advance_micros(now - assigned.assignment_time);
   if (std::max(replica_clock_micros, earliest) > implied_latest) {

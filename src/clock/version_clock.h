@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "base/scheduler.h"
 #include "clock/client_clock.h"
+#include "clock/late_version_recorder.h"
 #include "model/version.h"
 
 namespace tidemark::clock {
@@ -104,6 +105,8 @@ class VersionClock {
   // The reading, even if read_clock withholds it. Zero until the first synchronization.
   [[nodiscard]] ClockMicros get_raw_reading() const;
 
+  LateVersionRecorder& get_late_version_recorder() { return late_version_recorder_; }
+
  private:
   void store_bounds(const ClockBounds& bounds);
   void advance_reading(const ClockBounds& bounds, bool has_run_unbounded);
@@ -127,6 +130,7 @@ class VersionClock {
   std::atomic<Duration> version_lead_ = TimestampTranslation().lead;
   std::atomic<bool> is_contradicted_ = false;
   std::atomic<bool> is_used_ = false;
+  LateVersionRecorder late_version_recorder_;
 };
 
 struct AssignedVersion {

@@ -14,7 +14,7 @@ import pytest
 from support.backups import run_transfer, start_admin_command
 from support.cluster import LocalCluster
 from support.item_table import make_insert, open_calibrated_client, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import CqlError, get_wall_micros
 
 PARTITION_COUNT = 8
@@ -54,9 +54,7 @@ def test_truncation_after_pinning_keeps_archived_row(new_cluster: LocalCluster, 
     check_promise(rows, {(1, "invoice")}, "BACKUP.1, BACKUP.3: the rows of both restored tables")
 
 
-@pytest.mark.parametrize(
-    "has_batches", [False, pytest.param(True, marks=mark_open_bug("K194", is_deterministic=False))]
-)
+@pytest.mark.parametrize("has_batches", [False, True])
 def test_partition_holds_the_writes_before_a_late_write(
     new_cluster: LocalCluster, tmp_path: Path, has_batches: bool
 ) -> None:

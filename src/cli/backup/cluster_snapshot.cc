@@ -23,6 +23,8 @@ constexpr Duration kNoticeTimeout = std::chrono::seconds(2);
 constexpr Duration kRenewalInterval = std::chrono::seconds(15);
 constexpr Duration kPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kRetryDelay = std::chrono::seconds(1);
+// They fill 620 kB of the 1 MiB that a request may have.
+constexpr int kMaxLateWriteCount = 20'000;
 
 uint64_t generate_id() {
   std::random_device random;
@@ -128,7 +130,16 @@ absl::Status ClusterSnapshot::run_steps() {
       request.set_max_version_micros(std::max(request.max_version_micros(), reply.max_version_micros()));
   }
   TIDEMARK_ASSIGN_OR_RETURN(replies, run_step(SnapshotRequest::LIST_BATCHES, request));
-  return run_step(SnapshotRequest::MERGE_BATCHES, select_committed_batches(replies)).status();
+  SnapshotRequest merge_request = select_committed_batches(replies);
+  if (request.has_max_version_micros()) {
+    TIDEMARK_ASSIGN_OR_RETURN(replies, run_step(SnapshotRequest::LIST_LATE_WRITES, request));
+    backup::LateWrites& late_writes = *merge_request.mutable_late_writes();
+    for (const auto& [address, reply] : replies) {
+      if (late_writes.versions_size() + reply.late_writes().versions_size() <= kMaxLateWriteCount)
+        late_writes.MergeFrom(reply.late_writes());
+    }
+  }
+  return run_step(SnapshotRequest::MERGE_BATCHES, std::move(merge_request)).status();
 }
 
 absl::StatusOr<ClusterSnapshot::Replies> ClusterSnapshot::run_step(SnapshotRequest::Step step,
@@ -137,7 +148,7 @@ absl::StatusOr<ClusterSnapshot::Replies> ClusterSnapshot::run_step(SnapshotReque
   request.set_step(step);
   auto results = call_participants(request);
   Replies replies;
-  std::string last_error = "no replica is current";
+  std::string last_error = "no replica is current and knows the order of the concurrent writes";
   participant_addresses_.clear();
   holders_.assign(kShardCount, {});
   for (auto& [address, reply] : results) {

@@ -6,9 +6,9 @@
 #include <set>
 #include <thread>
 
+#include "backup/snapshot_cut.h"
 #include "base/loop_assignment.h"
 #include "base/status_macros.h"
-#include "model/mutation.h"
 #include "server/admin/loop_call.h"
 
 namespace tidemark::server {
@@ -23,6 +23,7 @@ using PinnedPointer = std::unique_ptr<storage::PinnedShard>;
 constexpr int kReadAttemptCount = 2;
 // Of the memory limit.
 constexpr size_t kIntentMemoryDivisor = 8;
+constexpr size_t kLateVersionMemoryDivisor = 128;
 constexpr Duration kVersionWaitTimeout = std::chrono::seconds(5);
 constexpr Duration kVersionPollInterval = std::chrono::milliseconds(5);
 
@@ -84,46 +85,17 @@ absl::Status wait_for_cluster_time(const NodeHandles& node, ClockMicros clock_mi
   return absl::OkStatus();
 }
 
-Version get_version(std::string_view mutation) {
-  return read_mutation_header(mutation).value_or(MutationHeader{}).version;
+ClockMicros read_max_cluster_time(const clock::VersionClock& clock) {
+  return clock.read_reference().latest / std::chrono::microseconds(1);
 }
 
-std::string get_partition_prefix(ShardId shard_id, std::string_view mutation) {
-  const MutationHeader header = read_mutation_header(mutation).value_or(MutationHeader{});
-  std::string prefix;
-  storage::append_partition_prefix(prefix, shard_id, header.store_name, header.partition_key);
-  return prefix;
-}
-
-// Removes the mutations above `max_version_micros`. A late write has a lower version than writes that preceded it, so
-// a kept mutation raises the limit of its partition to the versions that were applied before it. The limit stays for a
-// partition with a part of a later batch, which the snapshot omits.
-void remove_later_mutations(backup::IntentRecorder::Recording& recording, ClockMicros max_version_micros) {
-  struct Partition {
-    bool has_later_batch = false;
-    ClockMicros max_applied_micros = 0;
-    ClockMicros max_kept_micros = 0;
-  };
-  std::map<std::string, Partition> partitions;
-  for (const auto& [version, shard_intents] : recording.intents) {
-    if (version.clock_micros <= max_version_micros) continue;
-    for (const auto& [shard_id, intent] : shard_intents) {
-      for (const batch::Part& part : intent.parts)
-        partitions[get_partition_prefix(shard_id, part.mutation)].has_later_batch = true;
-    }
+std::set<Version> decode_versions(const google::protobuf::RepeatedPtrField<std::string>& encoded_versions) {
+  std::set<Version> versions;
+  for (const std::string& encoded : encoded_versions) {
+    ByteReader reader(encoded);
+    versions.insert(read_version(reader));
   }
-  for (auto& [shard_id, mutations] : recording.mutations) {
-    const auto is_later = [&, shard = shard_id](const std::string& mutation) {
-      return get_version(mutation).clock_micros >
-             std::max(max_version_micros, partitions[get_partition_prefix(shard, mutation)].max_kept_micros);
-    };
-    for (const std::string& mutation : mutations) {
-      Partition& partition = partitions[get_partition_prefix(shard_id, mutation)];
-      partition.max_applied_micros = std::max(partition.max_applied_micros, get_version(mutation).clock_micros);
-      if (!partition.has_later_batch && !is_later(mutation)) partition.max_kept_micros = partition.max_applied_micros;
-    }
-    std::erase_if(mutations, is_later);
-  }
+  return versions;
 }
 
 absl::Status make_stale_error(const NodeHandles& node) {
@@ -135,7 +107,8 @@ absl::Status make_stale_error(const NodeHandles& node) {
 
 absl::StatusOr<backup::SnapshotReply> NodeSnapshot::run_step(const NodeHandles& node, const SnapshotRequest& request) {
   const MutexLock lock(mutex_);
-  if (request.step() != finished_step_ + 1) {
+  const bool lists_late_writes = request.step() == SnapshotRequest::LIST_LATE_WRITES;
+  if (finished_step_ != (lists_late_writes ? SnapshotRequest::LIST_BATCHES : request.step() - 1)) {
     return absl::FailedPreconditionError(
         fmt::format("step={} does not follow step {}", static_cast<int>(request.step()), finished_step_));
   }
@@ -146,18 +119,20 @@ absl::StatusOr<backup::SnapshotReply> NodeSnapshot::run_step(const NodeHandles& 
       break;
     case SnapshotRequest::PIN_SHARDS:
       pin_shards(node);
-      reply.set_max_version_micros(recorder_->get_max_version_micros());
+      reply.set_max_version_micros(std::max(recorder_->get_max_version_micros(), read_max_cluster_time(node.clock)));
       break;
     case SnapshotRequest::LIST_BATCHES:
       TIDEMARK_RETURN_IF_ERROR(list_batches(node, request, reply));
       break;
+    case SnapshotRequest::LIST_LATE_WRITES:
+      *reply.mutable_late_writes() = list_late_writes(node);
+      break;
     default:
       pin_schema(node);
-      TIDEMARK_RETURN_IF_ERROR(merge_mutations());
-      TIDEMARK_RETURN_IF_ERROR(merge_batches(request));
+      TIDEMARK_RETURN_IF_ERROR(merge_mutations(request));
   }
   if (views_.empty()) return make_stale_error(node);
-  ++finished_step_;
+  if (!lists_late_writes) ++finished_step_;
   reply.set_clock_micros(node.clock.read_clock().value_or(0));
   for (const auto& [shard_id, view] : views_) reply.add_shards(to_underlying(shard_id));
   return reply;
@@ -176,11 +151,14 @@ absl::StatusOr<std::shared_ptr<storage::PinnedShard>> NodeSnapshot::get_schema_s
 }
 
 absl::Status NodeSnapshot::record_intents(const NodeHandles& node) {
-  recorder_ = std::make_shared<backup::IntentRecorder>(node.config.memory_limit_bytes / kIntentMemoryDivisor);
+  recorder_ = std::make_shared<backup::IntentRecorder>(node.config.memory_limit_bytes / kIntentMemoryDivisor,
+                                                       [&clock = node.clock] { return read_max_cluster_time(clock); });
   for (size_t index = 0; index < node.loops.size(); ++index) {
     node.loops[index].loop.run_task_and_wait(
         [&, recorder = recorder_] { node.data_directory.get_replica_store(index).add_observer(recorder); });
   }
+  late_versions_ = node.clock.get_late_version_recorder().start_recording(node.config.memory_limit_bytes /
+                                                                          kLateVersionMemoryDivisor);
   for (PinningReplica& replica : pin_replicas(node, [](ShardId /*shard_id*/) { return true; })) {
     TIDEMARK_RETURN_IF_ERROR(recorder_->add_stored_intents(replica.status.shard_id, *replica.shard.get()));
     views_[replica.status.shard_id] = nullptr;
@@ -199,20 +177,17 @@ void NodeSnapshot::pin_shards(const NodeHandles& node) {
   std::erase_if(views_, [](const auto& entry) { return entry.second == nullptr; });
 }
 
-// A write that was acknowledged before one of the snapshot's writes started has a lower version, and the strong reads
-// start after its acknowledgement. It is therefore pinned or recorded.
+// The strong reads start after max_version_micros, so every write that was acknowledged by then is pinned or recorded.
 absl::Status NodeSnapshot::list_batches(const NodeHandles& node, const SnapshotRequest& request,
                                         backup::SnapshotReply& reply) {
   TIDEMARK_RETURN_IF_ERROR(wait_for_cluster_time(node, request.max_version_micros()));
   remove_stale_replicas(node);
   TIDEMARK_ASSIGN_OR_RETURN(recording_, recorder_->take_recording());
-  const auto is_later = [&](const Version& version) { return version.clock_micros > request.max_version_micros(); };
-  remove_later_mutations(recording_, request.max_version_micros());
-  if (request.has_max_version_micros())
-    std::erase_if(recording_.intents, [&](const auto& entry) { return is_later(entry.first); });
+  max_version_micros_ = request.max_version_micros();
   const auto& incomplete_shards = recording_.incomplete_shards;
   std::erase_if(views_, [&](const auto& entry) { return incomplete_shards[to_underlying(entry.first)]; });
   for (const auto& [version, shard_intents] : recording_.intents) {
+    if (request.has_max_version_micros() && version.clock_micros > max_version_micros_) continue;
     for (const auto& [shard_id, intent] : shard_intents) {
       if (!request.has_max_version_micros() || !recording_.overflowed_shards[to_underlying(shard_id)]) continue;
       return absl::ResourceExhaustedError(
@@ -229,6 +204,19 @@ absl::Status NodeSnapshot::list_batches(const NodeHandles& node, const SnapshotR
   return absl::OkStatus();
 }
 
+// All nodes have taken their recordings, so a version that is assigned later is in none of them.
+backup::LateWrites NodeSnapshot::list_late_writes(const NodeHandles& node) {
+  backup::LateWrites late_writes;
+  const auto versions = node.clock.get_late_version_recorder().list_versions(*late_versions_, max_version_micros_);
+  if (!versions) return late_writes;
+  for (const Version& version : *versions) append_version(*late_writes.add_versions(), version);
+  for (const LoopHandles& handles : node.loops) {
+    const auto assigned = call_on_loop(handles.loop, [&] { return handles.database.assign_current_version(); });
+    if (assigned) late_writes.add_writer_ids(assigned->version.writer_id);
+  }
+  return late_writes;
+}
+
 void NodeSnapshot::pin_schema(const NodeHandles& node) {
   remove_stale_replicas(node);
   for (PinningReplica& replica : pin_replicas(node, [](ShardId /*shard_id*/) { return true; }))
@@ -237,34 +225,24 @@ void NodeSnapshot::pin_schema(const NodeHandles& node) {
                             ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) { return !schema_shards_.contains(entry.first); });
 }
 
-// Merges the recorded mutations that are no batch parts. A replica can apply a part before its intent, but has applied
-// the intent by the strong read of pin_schema.
-absl::Status NodeSnapshot::merge_mutations() {
+// Must follow the strong read of pin_schema, which completes the later recording.
+absl::Status NodeSnapshot::merge_mutations(const SnapshotRequest& request) {
+  late_versions_.reset();
+  const backup::IntentRecorder::Recording recording = std::exchange(recording_, {});
   TIDEMARK_ASSIGN_OR_RETURN(const auto later_recording, std::exchange(recorder_, nullptr)->take_recording());
-  std::erase_if(views_,
-                [&](const auto& entry) { return later_recording.incomplete_shards[to_underlying(entry.first)]; });
+  const backup::LateWrites& late_writes = request.late_writes();
+  const backup::SnapshotCut cut{
+      .max_version_micros = max_version_micros_,
+      .batch_versions = decode_versions(request.batch_versions()),
+      .late_versions = decode_versions(late_writes.versions()),
+      .reported_writer_ids = {late_writes.writer_ids().begin(), late_writes.writer_ids().end()}};
+  backup::CutSelection selection = backup::select_cut_mutations(cut, recording, later_recording);
+  const auto unusable_shards = later_recording.incomplete_shards | selection.uncertain_shards;
+  std::erase_if(views_, [&](const auto& entry) { return unusable_shards[to_underlying(entry.first)]; });
   for (const auto& [shard_id, view] : views_) {
-    for (const std::string& mutation : std::exchange(recording_.mutations[shard_id], {})) {
-      const Version version = get_version(mutation);
-      if (!recording_.intents.contains(version) && !later_recording.intents.contains(version))
-        TIDEMARK_RETURN_IF_ERROR(view->merge_part(mutation));
-    }
+    for (const std::string_view mutation : selection.mutations[shard_id])
+      TIDEMARK_RETURN_IF_ERROR(view->merge_part(mutation));
   }
-  return absl::OkStatus();
-}
-
-absl::Status NodeSnapshot::merge_batches(const SnapshotRequest& request) {
-  for (const std::string& version : request.batch_versions()) {
-    ByteReader reader(version);
-    const auto found = recording_.intents.find(read_version(reader));
-    if (found == recording_.intents.end()) continue;
-    for (const auto& [shard_id, intent] : found->second) {
-      if (!views_.contains(shard_id)) continue;
-      for (const batch::Part& part : intent.parts)
-        TIDEMARK_RETURN_IF_ERROR(views_.at(shard_id)->merge_part(part.mutation));
-    }
-  }
-  recording_ = {};
   return absl::OkStatus();
 }
 

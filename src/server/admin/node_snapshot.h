@@ -41,9 +41,9 @@ class NodeSnapshot {
   void pin_shards(const NodeHandles& node) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   absl::Status list_batches(const NodeHandles& node, const backup::SnapshotRequest& request,
                             backup::SnapshotReply& reply) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  backup::LateWrites list_late_writes(const NodeHandles& node) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void pin_schema(const NodeHandles& node) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  absl::Status merge_mutations() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  absl::Status merge_batches(const backup::SnapshotRequest& request) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  absl::Status merge_mutations(const backup::SnapshotRequest& request) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void remove_stale_replicas(const NodeHandles& node) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   std::array<FileJob, kShardCount> file_jobs_;
@@ -52,6 +52,8 @@ class NodeSnapshot {
   std::map<ShardId, std::shared_ptr<backup::ShardView>> views_ ABSL_GUARDED_BY(mutex_);  // Null before PIN_SHARDS.
   std::shared_ptr<backup::IntentRecorder> recorder_ ABSL_GUARDED_BY(mutex_);
   backup::IntentRecorder::Recording recording_ ABSL_GUARDED_BY(mutex_);  // Taken in LIST_BATCHES.
+  ClockMicros max_version_micros_ ABSL_GUARDED_BY(mutex_) = 0;           // Of the LIST_BATCHES request.
+  std::shared_ptr<clock::LateVersionRecorder::Recording> late_versions_ ABSL_GUARDED_BY(mutex_);
   std::map<ShardId, std::shared_ptr<storage::PinnedShard>> schema_shards_ ABSL_GUARDED_BY(mutex_);
 };
 

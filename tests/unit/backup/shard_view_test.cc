@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "backup/intent_recorder.h"
+#include "backup/snapshot_cut.h"
 #include "backup/store.h"
 #include "model/mutation.h"
 #include "support/memory_store.h"
@@ -123,7 +124,7 @@ TEST_F(ShardViewTest, RecorderKeepsStoredAndRemovedIntentsWithinItsLimit) {
         .mutation;
   };
   store_.apply_mutation(shard_id_, make_intent(10));
-  IntentRecorder recorder(2000);
+  IntentRecorder recorder(2000, [] { return 70; });
   ASSERT_TRUE(recorder.add_stored_intents(shard_id_, *pin_shard()).ok());
   recorder.handle_system_mutation(shard_id_, make_intent(20));
   recorder.handle_system_mutation(shard_id_, batch::make_intent_removal({20}, {21}).mutation);
@@ -136,7 +137,7 @@ TEST_F(ShardViewTest, RecorderKeepsStoredAndRemovedIntentsWithinItsLimit) {
 }
 
 TEST_F(ShardViewTest, RecorderKeepsMutationsOfItsWindowAndMarksOverflowedShards) {
-  IntentRecorder recorder(2000);
+  IntentRecorder recorder(2000, [] { return 70; });
   const auto other_shard_id = static_cast<ShardId>(to_underlying(shard_id_) ^ 1);
   recorder.handle_user_mutation(shard_id_, make_write(50, "a", "before"));
   recorder.start_mutations();
@@ -145,11 +146,35 @@ TEST_F(ShardViewTest, RecorderKeepsMutationsOfItsWindowAndMarksOverflowedShards)
     recorder.handle_user_mutation(other_shard_id, make_write(time, "a", "v"));
   EXPECT_EQ(recorder.get_max_version_micros(), 50);
   const IntentRecorder::Recording recording = recorder.take_recording().value();
-  EXPECT_THAT(recording.mutations, ElementsAre(testing::Pair(shard_id_, ElementsAre(make_write(20, "a", "kept")))));
+  EXPECT_THAT(recording.mutations,
+              ElementsAre(testing::Pair(shard_id_, ElementsAre(testing::Pair(make_write(20, "a", "kept"), 70)))));
   EXPECT_TRUE(recording.overflowed_shards[to_underlying(other_shard_id)]);
   EXPECT_EQ(recording.overflowed_shards.count(), 1);
   recorder.handle_user_mutation(shard_id_, make_write(60, "a", "after"));
-  EXPECT_TRUE(recorder.take_recording().value().mutations.empty());
+  EXPECT_THAT(recorder.take_recording().value().mutations,
+              ElementsAre(testing::Pair(shard_id_, ElementsAre(testing::Pair(make_write(60, "a", "after"), 70)))));
+}
+
+TEST_F(ShardViewTest, CutOmitsReportedLateWriteAndRejectsUnreportedOne) {
+  const std::string late_write = make_write(90, "b", "late");
+  const auto select_mutations = [&](const SnapshotCut& cut, ClockMicros arrival_micros, bool is_batch_recorded_later) {
+    std::array<IntentRecorder::Recording, 2> recordings;
+    recordings[0].mutations[shard_id_] = {{late_write, arrival_micros}};
+    IntentRecorder::Recording& recording = recordings[is_batch_recorded_later ? 1 : 0];
+    recording.intents[{110}][shard_id_] = {{110}, {shard_id_}, {{shard_id_, make_write(110, "a", "batch")}}};
+    recording.intent_arrival_micros[{110}] = 105;
+    CutSelection selection = select_cut_mutations(cut, recordings[0], recordings[1]);
+    return std::pair(selection.mutations[shard_id_].size(), selection.uncertain_shards.any());
+  };
+  for (const bool is_later : {false, true}) {
+    SnapshotCut cut{.max_version_micros = 100};
+    EXPECT_THAT(select_mutations(cut, 120, is_later), testing::Pair(1, true));
+    EXPECT_THAT(select_mutations(cut, 110, is_later), testing::Pair(1, false));
+    cut.reported_writer_ids = {0};
+    EXPECT_THAT(select_mutations(cut, 120, is_later), testing::Pair(1, false));
+    cut.late_versions = {Version{90}};
+    EXPECT_THAT(select_mutations(cut, 120, is_later), testing::Pair(0, false));
+  }
 }
 
 }  // namespace
