@@ -2,7 +2,7 @@
 
 - **State:** open, not reached
 - **Found by:** the scenario on 300 machines, with release 0.3
-- **Test:** None shows it yet
+- **Test:** `tests/regression/test_convergence_on_saturated_node.py`
 - **Known issue:** A node whose CPU is saturated can take over a minute to converge after a partition, instead of 30 s. Keep spare CPU.
 
 ## Symptom
@@ -11,6 +11,11 @@ The busiest node had 1.6 million writes to import, on a core that live traffic s
 
 ## Evidence
 
-Two attempts to show it on three local nodes converged in time: 30 s of 20,000 offered updates/s beside a partition, then 2%
-of a core; and as many appends beside a killed node, then 5%. Neither had live traffic during the catch-up, and the machine
-was busy, so they do not refute it. A test that cannot fail was not added.
+The test cuts a node off for 12 s of appends, and then leaves it 1% of the time. 30 s later it still reported a lag of 42 s. In a
+similar run with a restarted node and 2%, the lag was zero without the appends, and 51 s with them.
+
+Two earlier attempts with 20,000 writes/s converged in time.
+
+## Fix
+
+None was built. The work grows with the outage, so only a limit on the writes during an outage could bound it.

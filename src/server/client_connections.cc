@@ -107,7 +107,8 @@ class ClientConnections::Client final : private net::ConnectionHandler {
     const cql::Admission admission =
         owner_.drain_deadline_ ? select_drain_admission(session_.get_driver_name()) : kAccept;
     const bool is_overdue = owner_.drain_deadline_ && owner_.loop_.get_iteration_time() >= *owner_.drain_deadline_;
-    return admission == kAccept && (is_overdue || connection_.is_input_stale()) ? kRefuse : admission;
+    if (admission != kAccept || !(is_overdue || connection_.is_input_stale())) return admission;
+    return owner_.drain_deadline_ ? kRefuse : kRefuseLater;
   }
 
   void start_closing() {

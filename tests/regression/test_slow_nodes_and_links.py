@@ -2,23 +2,23 @@
 
 import os
 import time
+from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
 from cassandra import ConsistencyLevel, DriverException
 from cassandra.cluster import EXEC_PROFILE_DEFAULT, ExecutionProfile, NoHostAvailable
-from cassandra.concurrent import execute_concurrent_with_args
 from cassandra.policies import ConstantSpeculativeExecutionPolicy, DCAwareRoundRobinPolicy, TokenAwarePolicy
 from cassandra.protocol import ErrorMessage
 
 from support.cluster import LocalCluster
-from support.item_table import run_statement, start_item_cluster
+from support.item_table import open_calibrated_client, run_statement, start_item_cluster
 from support.promises import check_promise, mark_open_bug
+from support.stamped_client import CqlError, get_outcome
 
 WORKER_COUNT = 16
 
 
-@mark_open_bug("K38", is_deterministic=False)
 def test_pause_of_one_node_fails_no_request_with_recommended_settings(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, node_count=6, wan="reference")
     profile = ExecutionProfile(
@@ -56,9 +56,13 @@ def test_pause_of_one_node_fails_no_request_with_recommended_settings(new_cluste
 @mark_open_bug("K30", is_deterministic=False)
 def test_concurrent_large_writes_succeed_despite_packet_loss(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, wan="lossy", memory_mib=1024)
-    run_statement(new_cluster, 0, "CREATE TABLE app.blobs (id int PRIMARY KEY, value blob)")
-    session = new_cluster.connect_node(0)
-    insert = session.prepare("INSERT INTO app.blobs (id, value) VALUES (?, ?)")
-    rows = [(key, os.urandom(1_000_000)) for key in range(80)]
-    results = execute_concurrent_with_args(session, insert, rows, WORKER_COUNT, raise_on_first_error=False)
-    check_promise({type(result).__name__ for is_success, result in results if not is_success}, set(), "errors")
+    run_statement(new_cluster, 0, "CREATE TABLE app.blobs (id int PRIMARY KEY, value text)")
+    texts = [
+        f"INSERT INTO app.blobs (id, value) VALUES ({key}, '{b64encode(os.urandom(750_000)).decode()}')"
+        for key in range(80)
+    ]
+    # The Python driver fails requests by itself, with ConnectionBusy, whenever its socket's buffer is full.
+    with open_calibrated_client(new_cluster, 0) as client, ThreadPoolExecutor(WORKER_COUNT) as executor:
+        outcomes = list(executor.map(lambda text: get_outcome(client.send_statement(text)), texts))
+    check_promise([str(outcome) for outcome in outcomes if isinstance(outcome, CqlError)], [], "errors")
+    assert not any(isinstance(outcome, Exception) for outcome in outcomes)

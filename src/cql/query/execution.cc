@@ -192,16 +192,18 @@ void Execution::handle_evaluation_error(const Evaluator& evaluator) {
 }
 
 void Execution::wait_for_clock() {
+  // After a pause, an old request waits for better samples although a new one has a version at once.
+  if (++clock_wait_count_ <= kMaxClockWaitCount) {
+    context_.scheduler.schedule_task(kClockWaitInterval, [self = shared_from_this()] { self->run_attempt(); });
+    return;
+  }
   if (context_.database.assign_current_version() && context_.database.read_clock() && !work_.get_version()) {
     return fail_execution(
         make_unavailable_error(consistency_,
                                "The request was stamped before this node started or the cluster time jumped, so the "
                                "node did not execute it. It was delayed, or the client's clock is behind"));
   }
-  if (++clock_wait_count_ > kMaxClockWaitCount) {
-    return fail_execution(make_unavailable_error(consistency_, "The node's clock is not synchronized with its peers"));
-  }
-  context_.scheduler.schedule_task(kClockWaitInterval, [self = shared_from_this()] { self->run_attempt(); });
+  fail_execution(make_unavailable_error(consistency_, "The node's clock is not synchronized with its peers"));
 }
 
 replication::ReadLevel Execution::get_read_level() const {

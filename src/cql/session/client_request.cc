@@ -184,6 +184,11 @@ void ClientRequest::send_encoded_error(const absl::Status& error, std::string_vi
   client->send_frame(stream_id, Opcode::kError, body);
 }
 
+void ClientRequest::send_delayed_refusal(const absl::Status& error) {
+  finish_request(error, 0);
+  client->send_delayed_refusal(stream_id, error);
+}
+
 void ClientRequest::send_result(const absl::StatusOr<QueryResult>& result) {
   if (!result.ok()) return send_error(result.status());
   held_bytes_ = result->held_bytes;

@@ -46,6 +46,8 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
   void send_response(Opcode response_opcode, std::string_view body, absl::Span<const std::string> warnings = {});
   void send_error(const absl::Status& error);
   void send_encoded_error(const absl::Status& error, std::string_view body);
+  // See ClientState::send_delayed_refusal.
+  void send_delayed_refusal(const absl::Status& error);
   void send_result(const absl::StatusOr<QueryResult>& result);
 
   // These require that the request has started.

@@ -23,6 +23,9 @@ constexpr size_t kRestrictedReadBytes = 1024;
 // An incomplete frame above this size is refused once none of its bytes have arrived for this time.
 constexpr size_t kMaxStalledFrameBytes = size_t{64} << 10;
 constexpr Duration kStalledFrameTimeout = std::chrono::seconds(15);
+// Covers a write whose coordinator first waits for the stalled replica.
+constexpr Duration kRefusalDelay = std::chrono::seconds(1);
+constexpr size_t kMaxDelayedRefusalCount = 2048;
 
 }  // namespace
 
@@ -45,6 +48,20 @@ void ClientState::send_prebuilt_frame(StreamId stream_id, std::string_view frame
   output_[frame_offset + kStreamIdOffset + 1] = static_cast<char>(stream_id);
   count_output();
   if (frame_offset == 0) on_change_();
+}
+
+void ClientState::send_delayed_refusal(StreamId stream_id, const absl::Status& error) {
+  if (refused_stream_ids_.size() == kMaxDelayedRefusalCount) flush_delayed_refusals();
+  refused_stream_ids_.push_back(stream_id);
+  refusal_error_ = error;
+  pending_bytes += sizeof(StreamId);
+  if (!refusal_timer_.is_running()) refusal_timer_.start_timer(kRefusalDelay);
+}
+
+void ClientState::flush_delayed_refusals() {
+  pending_bytes -= refused_stream_ids_.size() * sizeof(StreamId);
+  const std::string body = encode_error(refusal_error_);
+  for (const StreamId stream_id : std::exchange(refused_stream_ids_, {})) send_frame(stream_id, Opcode::kError, body);
 }
 
 void ClientState::take_output(std::string& buffer) {

@@ -29,6 +29,9 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
                   absl::Span<const std::string> warnings = {});
   // Appends a complete `frame` whose stream id is replaced.
   void send_prebuilt_frame(StreamId stream_id, std::string_view frame);
+  // Sends `error` once a speculative attempt on another node has had time to succeed. A driver that has no host left
+  // for a retry fails the request without waiting for that attempt. `error` must be the same in all calls.
+  void send_delayed_refusal(StreamId stream_id, const absl::Status& error);
   // As those of Session.
   void take_output(std::string& buffer);
   void release_output();
@@ -109,6 +112,7 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   [[nodiscard]] bool is_output_restricted() const;
   void count_output();
   void refuse_stalled_frame();
+  void flush_delayed_refusals();
 
   Task on_change_;
   std::string output_;
@@ -116,6 +120,9 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   MemoryReservation output_reservation_{loop.node.output_memory, this};
   std::shared_ptr<TenantAccount> frame_account_;  // Pays for partial_frame. Null if it began before the login.
   Timer frame_timer_{loop.scheduler, [this] { refuse_stalled_frame(); }};
+  std::vector<StreamId> refused_stream_ids_;  // They count in pending_bytes.
+  absl::Status refusal_error_;
+  Timer refusal_timer_{loop.scheduler, [this] { flush_delayed_refusals(); }};
   std::shared_ptr<TenantAccount> connection_account_;
 };
 

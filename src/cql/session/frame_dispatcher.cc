@@ -152,6 +152,7 @@ void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std:
         client->backlog.record_age(request->stamp.get_queue_delay(), request->arrival_time);
       if (admission == Admission::kAccept) return submit_statement_request(request);
       request->tenant = client->select_tenant(nullptr);
+      if (admission == Admission::kRefuseLater) return request->send_delayed_refusal(make_refusal_error(admission));
       request->send_error(make_refusal_error(admission));
   }
 }
@@ -175,7 +176,11 @@ size_t consume_frame(const ClientPointer& client, std::string_view bytes, Admiss
     // A backlog of large statements is refused without being buffered. Only a statement is that large.
     if (admission != Admission::kAccept && header.body_bytes > kMaxHandshakeRequestBytes) {
       client->discarded_bytes = frame_bytes - bytes.size();
-      send_error(*client, header, make_refusal_error(admission));
+      if (admission == Admission::kRefuseLater && header.stream_id >= 0) {
+        client->send_delayed_refusal(header.stream_id, make_refusal_error(admission));
+      } else {
+        send_error(*client, header, make_refusal_error(admission));
+      }
       return bytes.size();
     }
   }

@@ -82,10 +82,12 @@ class SessionHost {
 
 enum class Admission : uint8_t {
   kAccept,
-  // Statements get an Unavailable error and are not executed, while handshakes and heartbeats still work. For bytes
-  // that waited in the socket while the node was stalled, and for a node that is draining.
+  // Statements get an Unavailable error and are not executed, while handshakes and heartbeats still work. For a node
+  // that is draining.
   kRefuse,
-  // The same with an IsBootstrapping error, after which some drivers try every other node instead of one.
+  // The same, but the error is delayed. For bytes that waited in the socket while the node was stalled.
+  kRefuseLater,
+  // As kRefuse, with an IsBootstrapping error, after which some drivers try every other node instead of one.
   kRedirect,
 };
 

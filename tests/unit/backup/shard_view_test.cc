@@ -6,6 +6,7 @@
 #include "backup/intent_recorder.h"
 #include "backup/snapshot_cut.h"
 #include "backup/store.h"
+#include "model/logical_counter.h"
 #include "model/mutation.h"
 #include "support/memory_store.h"
 #include "support/task_queue.h"
@@ -156,7 +157,9 @@ TEST_F(ShardViewTest, RecorderKeepsMutationsOfItsWindowAndMarksOverflowedShards)
 }
 
 TEST_F(ShardViewTest, CutOmitsReportedLateWriteAndRejectsUnreportedOne) {
-  const std::string late_write = make_write(90, "b", "late");
+  const Version late_version{.clock_micros = 90, .logical_counter = kFirstBackdatedCounter};
+  std::string late_write = make_write(90, "b", "late");
+  stamp_mutation(late_write, late_version);
   const auto select_mutations = [&](const SnapshotCut& cut, ClockMicros arrival_micros, bool is_batch_recorded_later) {
     std::array<IntentRecorder::Recording, 2> recordings;
     recordings[0].mutations[shard_id_] = {{late_write, arrival_micros}};
@@ -172,7 +175,7 @@ TEST_F(ShardViewTest, CutOmitsReportedLateWriteAndRejectsUnreportedOne) {
     EXPECT_THAT(select_mutations(cut, 110, is_later), testing::Pair(1, false));
     cut.reported_writer_ids = {0};
     EXPECT_THAT(select_mutations(cut, 120, is_later), testing::Pair(1, false));
-    cut.late_versions = {Version{90}};
+    cut.late_versions = {late_version};
     EXPECT_THAT(select_mutations(cut, 120, is_later), testing::Pair(0, false));
   }
 }
