@@ -1,9 +1,8 @@
 # K70: Four results differ silently from Cassandra's
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model tester of clients
 - **Test:** `tests/regression/test_query_results.py`
-- **Known issue:** Unlike on Cassandra, the `inet` literal `'::ffff:10.0.0.1'` is another key than `'10.0.0.1'`. Use one form.
 
 ## Symptom
 
@@ -23,4 +22,14 @@ apply only to columns that are created in format 4, as decimal scales do since f
 
 ## Evidence
 
-The tests failed before the fix. All but that of the address pass with it.
+The tests failed before the fix.
+
+## Mapped addresses
+
+A table that is created in format 4 has `unmaps_addresses`, with which literals, `INSERT JSON` and `fromJson` give four bytes. The flag belongs
+to the table, so that a literal means the same in all of its columns. Older tables keep their keys reachable and so keep the difference, which
+`docs/cql.md` lists. The test of the address failed without the flag and passes with it; `test_mapped_address_upgrade.py` covers older tables.
+
+## Cost
+
+One descriptor field in format 4. A backup of such a table with an `inet` restores only into a finalized cluster.

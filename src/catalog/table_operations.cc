@@ -118,6 +118,31 @@ absl::Status copy_value_encodings(const Environment& environment, const TableDes
   return absl::OkStatus();
 }
 
+// Whether an attribute of `table` has the type inet, or has a user type while a user type of `keyspace` has such a
+// field.
+bool may_contain_address(const KeyspaceDescriptor& keyspace, const TableDescriptor& table) {
+  const auto names_inet = [](const auto& definition) {
+    return definition.cql_type().find("inet") != std::string::npos;
+  };
+  const bool has_inet_field = std::ranges::any_of(
+      keyspace.user_types(), [&](const UserType& type) { return std::ranges::any_of(type.fields(), names_inet); });
+  return std::ranges::any_of(table.attributes(), [&](const Attribute& attribute) {
+    return names_inet(attribute) || (has_inet_field && !attribute.user_type_names().empty());
+  });
+}
+
+// Sets unmaps_addresses. A restored table keeps the value with which its keys were written.
+absl::Status assign_address_parsing(const Environment& environment, const KeyspaceDescriptor& keyspace,
+                                    bool is_restored, TableDescriptor& table) {
+  const bool is_supported = environment.format_gate.is_active(format::kFormat4);
+  if (is_restored && table.unmaps_addresses() && !is_supported && may_contain_address(keyspace, table)) {
+    return absl::FailedPreconditionError(
+        fmt::format("table {} was created in format 4; run 'tidemark upgrade finalize' first", table.name()));
+  }
+  table.set_unmaps_addresses(is_supported && (!is_restored || table.unmaps_addresses()));
+  return absl::OkStatus();
+}
+
 bool has_attribute_kind(const TableDescriptor& table, AttributeKind kind) {
   return std::any_of(table.attributes().begin(), table.attributes().end(),
                      [kind](const Attribute& attribute) { return attribute.kind() == kind; });
@@ -155,6 +180,7 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   const bool is_restored = definition.table_id() != 0;
   TIDEMARK_RETURN_IF_ERROR(is_restored ? copy_value_encodings(context.environment, definition, table)
                                        : validate_attributes(context.environment, keyspace, table, 0));
+  TIDEMARK_RETURN_IF_ERROR(assign_address_parsing(context.environment, keyspace, is_restored, table));
   table.set_table_id(generate_object_id(context));
   table.set_keyspace_id(keyspace.keyspace_id());
   table.set_keyspace_revision(parent.revision());

@@ -4,7 +4,7 @@ from support.cluster import LocalCluster
 from support.item_table import run_statement
 from support.promises import check_promise
 from support.release_clusters import start_release_cluster, switch_release
-from support.releases import get_old_binary
+from support.releases import finalize_upgrade, get_old_binary
 
 
 def test_mapped_address_keys_survive_upgrade_and_rollback(new_cluster: LocalCluster) -> None:
@@ -27,3 +27,21 @@ def test_mapped_address_keys_survive_upgrade_and_rollback(new_cluster: LocalClus
         ([(1,)], [], [(2,)]),
         "BRIEF.8: the old row after the upgrade, the table after its delete, and the new row after the rollback",
     )
+
+
+def test_finalization_changes_mapped_addresses_only_in_new_tables(new_cluster: LocalCluster) -> None:
+    def create_table(table: str) -> None:
+        run_statement(new_cluster, 0, f"CREATE TABLE IF NOT EXISTS app.{table} (address inet PRIMARY KEY, value int)")
+        run_statement(new_cluster, 0, f"INSERT INTO app.{table} (address, value) VALUES ('::ffff:10.0.0.1', 1)")
+
+    start_release_cluster(new_cluster, "0.4")
+    switch_release(new_cluster, 0, 1, 2)
+    create_table("earlier")
+    finalize_upgrade(new_cluster)
+    create_table("later")
+    rows = [
+        run_statement(new_cluster, 0, f"SELECT value FROM app.{table} WHERE address = '{address}'")
+        for table in ("earlier", "later")
+        for address in ("::ffff:10.0.0.1", "10.0.0.1")
+    ]
+    check_promise(rows, [[(1,)], [], [(1,)], [(1,)]], "the rows of both literals in both tables")

@@ -11,7 +11,7 @@ from cassandra.cluster import Session
 from cassandra.concurrent import execute_concurrent_with_args
 
 from support.cluster import REPLICATION, LocalCluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 
 
 def test_row_without_selected_cells_uses_no_scales_of_another(cluster: LocalCluster) -> None:
@@ -50,7 +50,6 @@ def test_equal_decimals_form_one_group(session: Session) -> None:
     check_promise([tuple(row) for row in rows], [(1.5, 60), (2, 40)], "groups")
 
 
-@mark_open_bug("K70")
 @pytest.mark.usefixtures("keyspace")
 def test_mapped_address_literal_is_its_ipv4_address(session: Session) -> None:
     session.execute("CREATE TABLE hosts (address inet PRIMARY KEY, name text)")
@@ -62,6 +61,14 @@ def test_mapped_address_literal_is_its_ipv4_address(session: Session) -> None:
         for key in ("'10.0.0.1'", mapped_bytes)
     ]
     check_promise(names, [["literal"], ["bytes"]], "rows of the two keys")
+
+
+@pytest.mark.usefixtures("keyspace")
+def test_mapped_address_in_json_is_its_ipv4_address(session: Session) -> None:
+    session.execute("CREATE TABLE hosts (address inet PRIMARY KEY, peers list<inet>)")
+    session.execute("""INSERT INTO hosts JSON '{"address": "::ffff:10.0.0.1", "peers": ["::ffff:10.0.0.2", "::1"]}'""")
+    rows = session.execute("""SELECT * FROM hosts WHERE address = fromJson('"::ffff:10.0.0.1"')""")
+    check_promise([tuple(row) for row in rows], [("10.0.0.1", ["10.0.0.2", "::1"])], "rows")
 
 
 @pytest.mark.usefixtures("keyspace")

@@ -57,7 +57,7 @@ TermCompiler::Result TermCompiler::compile_call(const Term& term, const TypePtr&
     return make_invalid_error("fromJson() cannot be used in the selection clause, or elsewhere without a known type");
   TIDEMARK_ASSIGN_OR_RETURN(Expression text, compile_term(term.children[0], get_scalar_type(TypeKind::kText),
                                                           fmt::format("arg0(system.{})", term.text)));
-  return make_from_json(expected, std::move(text));
+  return make_from_json(expected, std::move(text), schema_.unmaps_addresses);
 }
 
 TermCompiler::Result TermCompiler::compile_operation(const Term& term, const TypePtr& expected,

@@ -265,12 +265,12 @@ Expression make_element_selection(Expression collection, std::vector<Expression>
   return call;
 }
 
-Expression make_from_json(const TypePtr& type, Expression text) {
+Expression make_from_json(const TypePtr& type, Expression text, bool unmaps_addresses) {
   return make_call(
-      type, {std::move(text)}, make_strict([type](Arguments arguments, Evaluator& evaluator) {
+      type, {std::move(text)}, make_strict([type, unmaps_addresses](Arguments arguments, Evaluator& evaluator) {
         if (!evaluator.charge_json(*type, arguments[0].bytes.size())) return Value::make_null();
         const absl::StatusOr<Term> json = parse_json(arguments[0].bytes, evaluator.get_limits().get_max_token_count());
-        const auto bytes = json.ok() ? convert_json(*type, *json) : json.status();
+        const auto bytes = json.ok() ? convert_json(*type, *json, unmaps_addresses) : json.status();
         if (absl::IsNotFound(bytes.status())) return evaluator.record_error(bytes.status());
         if (!bytes.ok()) {
           return evaluator.record_error(make_function_error("from_json", std::string(bytes.status().message())));

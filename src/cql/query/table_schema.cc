@@ -83,7 +83,8 @@ absl::StatusOr<std::shared_ptr<const TableSchema>> TableSchema::create_schema(
       .keyspace_id = table.keyspace_id(),
       .default_ttl_seconds = table.options().default_ttl_seconds(),
       .generation_start_micros = catalog::find_generation_start(table).value_or(0),
-      .is_truncated = table.generation_start().is_truncation()};
+      .is_truncated = table.generation_start().is_truncation(),
+      .unmaps_addresses = table.unmaps_addresses()};
   std::vector<const catalog::Attribute*> attributes;
   for (const catalog::Attribute& attribute : table.attributes()) {
     // Release 0.3 accepted more, and could not write to such a table afterwards.

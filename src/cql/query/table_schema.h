@@ -48,6 +48,7 @@ struct TableSchema {
   ClockMicros generation_start_micros = 0;  // Of the creation or the last truncation; zero if it was not recorded.
   bool is_truncated = false;                // A truncation began the generation.
   bool is_virtual = false;
+  bool unmaps_addresses = false;       // See parse_scalar.
   bool has_clustering_scales = false;  // A clustering column has_key_scales.
   // The partition key, the clustering columns, the static columns, then the regular columns.
   std::vector<Column> columns;

@@ -54,7 +54,8 @@ bool exceeds_double_precision(std::string_view text) {
   return rounded && compare_values(*get_scalar_type(TypeKind::kDecimal), *decimal, *rounded) != 0;
 }
 
-absl::StatusOr<Expression> compile_constant(const Term& term, TypePtr type, std::string_view receiver) {
+absl::StatusOr<Expression> compile_constant(const Term& term, TypePtr type, std::string_view receiver,
+                                            bool unmaps_addresses = false) {
   if (!type) {
     TypeKind kind = classify_constant(term).default_kind;
     if (kind == TypeKind::kInt && !parse_scalar(kind, term.text)) kind = TypeKind::kBigint;
@@ -65,7 +66,7 @@ absl::StatusOr<Expression> compile_constant(const Term& term, TypePtr type, std:
     return make_invalid_error("Invalid {} constant ({}) for \"{}\" of type {}", classify_constant(term).name, term.text,
                               receiver, format_type(*type));
   }
-  std::optional<std::string> bytes = parse_scalar(type->kind, term.text);
+  std::optional<std::string> bytes = parse_scalar(type->kind, term.text, unmaps_addresses);
   if (!bytes) {
     return make_invalid_error("Unable to make {} from '{}' for \"{}\". {}", format_type(*type), term.text, receiver,
                               describe_scalar_syntax(type->kind));
@@ -187,7 +188,7 @@ TermCompiler::Result TermCompiler::dispatch_term(const Term& term, const TypePtr
     case TermKind::kWildcard:
       return Expression{.type = expected};
     default:
-      return compile_constant(term, expected, receiver);
+      return compile_constant(term, expected, receiver, schema_.unmaps_addresses);
   }
 }
 

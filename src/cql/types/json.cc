@@ -94,9 +94,11 @@ absl::StatusOr<std::vector<const Term*>> arrange_components(const Type& type, co
   return components;
 }
 
-absl::StatusOr<OptionalBytes> convert_term(const Type& type, const Term& json, size_t& field_count);
+absl::StatusOr<OptionalBytes> convert_term(const Type& type, const Term& json, bool unmaps_addresses,
+                                           size_t& field_count);
 
-absl::StatusOr<OptionalBytes> convert_composite(const Type& type, const Term& json, size_t& field_count) {
+absl::StatusOr<OptionalBytes> convert_composite(const Type& type, const Term& json, bool unmaps_addresses,
+                                                size_t& field_count) {
   field_count += type.field_names.size();
   if (field_count > kMaxFieldCount) {
     return make_invalid_error("The user type values of the JSON document have more than {} fields", kMaxFieldCount);
@@ -106,8 +108,8 @@ absl::StatusOr<OptionalBytes> convert_composite(const Type& type, const Term& js
   ValueList values;
   for (size_t index = 0; index < components.size(); ++index) {
     if (components[index] != nullptr) {
-      TIDEMARK_ASSIGN_OR_RETURN(converted[index],
-                                convert_term(*get_component_type(type, index), *components[index], field_count));
+      TIDEMARK_ASSIGN_OR_RETURN(converted[index], convert_term(*get_component_type(type, index), *components[index],
+                                                               unmaps_addresses, field_count));
     }
     if (!converted[index] && type.is_collection()) {
       return make_invalid_error("Error decoding JSON: invalid null element in {}", get_type_name(type.kind));
@@ -117,14 +119,15 @@ absl::StatusOr<OptionalBytes> convert_composite(const Type& type, const Term& js
   return join_value(type, values);
 }
 
-absl::StatusOr<OptionalBytes> convert_term(const Type& type, const Term& json, size_t& field_count) {
+absl::StatusOr<OptionalBytes> convert_term(const Type& type, const Term& json, bool unmaps_addresses,
+                                           size_t& field_count) {
   if (json.kind == TermKind::kNull) return std::nullopt;
   if (type.is_scalar()) {
     OptionalBytes bytes;
     // Unlike in CQL, a number is not a date or a time.
     const bool needs_string = type.kind == TypeKind::kDate || type.kind == TypeKind::kTime;
     if (json.kind == TermKind::kString || (!needs_string && accepts_constant(type.kind, json)))
-      bytes = parse_scalar(type.kind, json.text);
+      bytes = parse_scalar(type.kind, json.text, unmaps_addresses);
     if (!bytes && json.kind == TermKind::kString && json.text.empty() && type.kind != TypeKind::kBlob &&
         validate_value(type, "").ok()) {
       bytes = "";
@@ -132,9 +135,9 @@ absl::StatusOr<OptionalBytes> convert_term(const Type& type, const Term& json, s
     if (!bytes) return make_mismatch_error(type, json);
     return bytes;
   }
-  if (json.kind != TermKind::kString) return convert_composite(type, json, field_count);
+  if (json.kind != TermKind::kString) return convert_composite(type, json, unmaps_addresses, field_count);
   TIDEMARK_ASSIGN_OR_RETURN(const Term nested_json, parse_json(json.text));
-  return convert_composite(type, nested_json, field_count);
+  return convert_composite(type, nested_json, unmaps_addresses, field_count);
 }
 
 bool append_json_string(std::string& output, std::string_view text, size_t max_bytes = SIZE_MAX) {
@@ -174,9 +177,9 @@ absl::StatusOr<Term> parse_json(std::string_view text, size_t max_term_count) {
   return TermBuilder(max_term_count).build_term(text);
 }
 
-absl::StatusOr<std::optional<std::string>> convert_json(const Type& type, const Term& json) {
+absl::StatusOr<std::optional<std::string>> convert_json(const Type& type, const Term& json, bool unmaps_addresses) {
   size_t field_count = 0;
-  return convert_term(type, json, field_count);
+  return convert_term(type, json, unmaps_addresses, field_count);
 }
 
 std::string decode_json_name(std::string_view key) {

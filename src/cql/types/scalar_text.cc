@@ -44,12 +44,14 @@ OptionalBytes parse_uuid(TypeKind kind, std::string_view text) {
   return kind == TypeKind::kUuid || get_uuid_version(*uuid) == 1 ? uuid : std::nullopt;
 }
 
-OptionalBytes parse_inet(const std::string& text) {
+OptionalBytes parse_inet(const std::string& text, bool unmaps_addresses) {
+  constexpr std::string_view kMappedPrefix("\0\0\0\0\0\0\0\0\0\0\xff\xff", 12);
   char address[16];
   if (text.find('\0') != std::string::npos) return std::nullopt;
   if (inet_pton(AF_INET, text.c_str(), address) == 1) return std::string(address, 4);
-  if (inet_pton(AF_INET6, text.c_str(), address) == 1) return std::string(address, 16);
-  return std::nullopt;
+  if (inet_pton(AF_INET6, text.c_str(), address) != 1) return std::nullopt;
+  const std::string bytes(address, 16);
+  return unmaps_addresses && bytes.starts_with(kMappedPrefix) ? bytes.substr(kMappedPrefix.size()) : bytes;
 }
 
 // Formats as Java does, including all eight groups of an IPv6 address.
@@ -121,7 +123,7 @@ bool accepts_constant(TypeKind kind, const Term& constant) {
   }
 }
 
-std::optional<std::string> parse_scalar(TypeKind kind, std::string_view text) {
+std::optional<std::string> parse_scalar(TypeKind kind, std::string_view text, bool unmaps_addresses) {
   switch (kind) {
     case TypeKind::kText:
     case TypeKind::kAscii:
@@ -148,7 +150,7 @@ std::optional<std::string> parse_scalar(TypeKind kind, std::string_view text) {
     case TypeKind::kTimeuuid:
       return parse_uuid(kind, text);
     case TypeKind::kInet:
-      return text.empty() ? "" : parse_inet(std::string(text));
+      return text.empty() ? "" : parse_inet(std::string(text), unmaps_addresses);
     case TypeKind::kTimestamp:
       return text.empty() ? "" : encode_optional(parse_timestamp(text));
     case TypeKind::kDate:

@@ -14,7 +14,8 @@ namespace tidemark::cql {
 bool accepts_constant(TypeKind kind, const Term& constant);
 
 // Returns the valid value that `text`, without quotes, denotes, or nullopt if it is malformed or out of range.
-std::optional<std::string> parse_scalar(TypeKind kind, std::string_view text);
+// With `unmaps_addresses`, an IPv4-mapped address gives the 4 bytes of its IPv4 address, as in Cassandra.
+std::optional<std::string> parse_scalar(TypeKind kind, std::string_view text, bool unmaps_addresses = false);
 
 // Describes the text that parse_scalar accepts, for error messages.
 std::string_view describe_scalar_syntax(TypeKind kind);
