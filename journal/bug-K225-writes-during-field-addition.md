@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a model tester of clients
-- **Test:** `tests/regression/test_statement_anomalies.py::test_writes_succeed_while_their_user_type_gains_fields`
+- **Test:** `tests/regression/test_statement_anomalies.py::test_write_in_flight_survives_the_addition_of_a_field`
 
 ## Symptom
 
@@ -19,4 +19,5 @@ In the same run, no write without such a literal got that error.
 ## Fix
 
 That was the cause. A fenced write is now repeated with the plan of its first attempt, as long as the table's store and default TTL are
-unchanged. A value without the added fields is valid for the grown type. The test failed without the fix and passes with it.
+unchanged. A value without the added fields is valid for the grown type. In the test, 189 batches failed without the fix, and none with it.
+The earlier test, which has no WAN delay, passed in 2 of 2 runs without the fix.

@@ -30,8 +30,8 @@ fault, and is allowed 1.5 s. A write that starts in between overlaps the stateme
 `test_briefly_delayed_truncate_keeps_overlapping_write` shows it. A limit of 250 ms would refuse every removal of a table that is being
 written. Keeping such writes needs a truncation by version in the store, which was not attempted.
 
-A stalled statement that conflicts with nothing still takes effect after more than the 1.5 s of P9.5. A `CREATE IF NOT EXISTS` of a table,
-type or keyspace within 1 s of the last addition is not recorded.
+A stalled statement that conflicts with nothing still takes effect after more than the 1.5 s of P9.5. A `CREATE IF NOT EXISTS` of a table
+or keyspace within 1 s of the last addition is not recorded.
 
 ## Cost
 

@@ -28,7 +28,7 @@ The tests failed before the fix.
 
 A table that is created in format 4 has `unmaps_addresses`, with which literals, `INSERT JSON` and `fromJson` give four bytes. The flag belongs
 to the table, so that a literal means the same in all of its columns. Older tables keep their keys reachable and so keep the difference, which
-`docs/cql.md` lists. The test of the address failed without the flag and passes with it; `test_mapped_address_upgrade.py` covers older tables.
+`docs/cql.md` lists. The test of the address passes with the flag; `test_mapped_address_upgrade.py` covers older tables.
 
 ## Cost
 

@@ -69,3 +69,29 @@ def test_update_by_index_is_not_lost_to_the_assignment_that_it_read(new_cluster:
             f"SELECT items FROM app.lists WHERE id = {key}", consistency_level=ConsistencyLevel.QUORUM
         )
         check_promise(east.execute(query).one()[0], expected, "the list")
+
+
+def test_write_in_flight_survives_the_addition_of_a_field(new_cluster: LocalCluster) -> None:
+    new_cluster.start(wan="reference")
+    east, europe = (new_cluster.connect_node(index, schema_metadata_enabled=False) for index in (0, 2))
+    east.execute(f"CREATE KEYSPACE app WITH replication = {REPLICATION}")
+    east.execute("CREATE TYPE app.point (x int)")
+    east.execute("CREATE TABLE app.points (id int PRIMARY KEY, value frozen<point>)")
+    updates = " ".join(f"UPDATE app.points SET value = {{x: 1}} WHERE id = {key};" for key in range(2))
+    update = europe.prepare(f"BEGIN BATCH {updates} APPLY BATCH")
+    new_cluster.degrade_nodes(2, delay=150)  # A batch then outlasts the delay of the addition's floor.
+    writes = []
+    with ThreadPoolExecutor(1) as executor:
+        additions = [executor.submit(east.execute, f"ALTER TYPE app.point ADD y{index} int") for index in range(5)]
+        while not additions[-1].done():
+            writes.append(europe.execute_async(update))
+            time.sleep(0.02)
+    assert any(addition.exception() is None for addition in additions)
+    errors = []
+    for write in writes:
+        try:
+            write.result()
+        except REQUEST_ERRORS as error:
+            errors.append(str(error))
+    assert len(errors) < len(writes)
+    check_promise(sum("changed during the write" in error for error in errors), 0, "writes that the additions failed")
