@@ -31,3 +31,5 @@ proposer.
 The test passed in its first two runs with the fix. A similar load got 2 errors in one of six runs, both for writes that started
 before the pause, so the test remains an expected failure. `SerialFailoverTest.ContendedOverwritesSucceedWithoutTheFirstRegion`
 checks the steady state in the simulation; it was not run without the fix.
+
+After the fixes of K186 and K140, one of five runs of the test got 2 errors, 3 s after the pause. No further fix was built.

@@ -59,8 +59,10 @@ def test_delayed_conditional_write_restores_no_element_of_large_set(shared_clust
 @mark_open_bug("K153", is_deterministic=False)
 def test_conditional_write_deletes_large_set_beside_later_write(shared_cluster: LocalCluster) -> None:
     with open_calibrated_client(shared_cluster, 0) as client:
-        delete = client.send_statement(CONDITIONAL_DELETE)
-        get_outcome(client.send_statement("UPDATE app.sets SET n = 2 WHERE id = 1"))
+        delete_frame, delete = client.stamp_statement(CONDITIONAL_DELETE)
+        update_frame, update = client.stamp_statement("UPDATE app.sets SET n = 2 WHERE id = 1")
+        client.send_bytes(delete_frame + update_frame)
+        get_outcome(update)
         check_promise(get_outcome(delete), [(True,)], "the result of a conditional delete")
 
 
