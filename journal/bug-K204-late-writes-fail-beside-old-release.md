@@ -1,9 +1,8 @@
 # K204: Beside release 0.3, a busy client's inserts of new keys fail
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of write order
 - **Test:** `tests/regression/test_late_writes_beside_old_release.py::test_late_inserts_succeed_beside_old_replicas`
-- **Known issue:** While nodes of release 0.3 remain, writes that arrive over 50 ms old are limited to tens per second, and then get `Overloaded`. Avoid bulk loads with thousands of requests in flight, or upgrade through 0.4.
 
 ## Symptom
 
@@ -17,7 +16,19 @@ Every late write now needs a conflict search, whereas 0.4 admitted a queued burs
 second from replicas of 0.3, which send up to 256 KiB per search. `LateWriteGate` (`server/late_write_gate.cc`) refuses a
 write after 7 s.
 
+## Fix
+
+A write whose search the pacer would delay is logged with the version of its timestamp, and then read back (`server/write_readback.cc`).
+Release 0.3 serves that read cheaply. A live cell that it returns has lost to no tombstone, and the other cells show every remaining
+conflict. Only a write that is not confirmed this way waits for the paced search.
+
+A higher rate was rejected, because unpaced searches drew 60 MB/s from such replicas.
+
+## Cost
+
+In that state, a late write with a conflict gets `WriteTimeout` after it was committed. It loses to the conflicting write, but its other cells
+take effect. Late writes whose cells are deleted at once still need the paced search.
+
 ## Evidence
 
-Both loads had no error with 0.4 beside 0.3, and with this release on all six nodes. The second then took at most 1 s instead
-of 17 s.
+The test was an expected failure, and passes. A second one checks that no losing write is acknowledged while searches are paced.

@@ -1,9 +1,9 @@
 # K219: When a node's links become slower, a second of its committed writes times out
 
-- **State:** open, not reached
+- **State:** partly fixed
 - **Found by:** a model tester of recovery
 - **Test:** `tests/regression/test_link_delay_increase.py::test_writes_succeed_when_link_delay_rises`
-- **Known issue:** If a node's link delay suddenly rises by about 150 ms, the writes that it coordinates during the next second get `WriteTimeout` after 7 s, although they are committed.
+- **Known issue:** If a node's link delay suddenly rises by about 150 ms, contended writes and large ones beyond 2 MiB per event loop get `WriteTimeout` during the next second, although they are committed.
 
 ## Symptom
 
@@ -19,10 +19,19 @@ higher by more than the lead.
 ## Why K14's fix stays
 
 A stop of the hardware clock with a slower return path gives the same polls as a slower outgoing path without a stop. Comparing with the
-poll's midpoint would end these timeouts, but acknowledge a write that can lose in the first case, which is worse. The link case of
-`test_slow_disks_and_links_delay_writes` passed before that fix, and is now an expected failure of this bug.
+poll's midpoint would end these timeouts, but acknowledge a write that can lose in the first case, which is worse.
+
+## Fix
+
+If a poll confirms only a higher bound, the committed write is checked as a late one up to that bound, and acknowledged if nothing
+conflicts (`server/node_database.cc`). A write with a conflict must still time out, for the reason above.
+
+## Cost
+
+The check needs a copy of each write until its acknowledgement. Copies above 1 KiB share 2 MiB per event loop, and a write without one
+times out as before (`test_large_writes_succeed_when_link_delay_rises`).
 
 ## Evidence
 
-The promise was broken in 3 of 3 runs.
-It held in the control: release 0.4, or 100 ms.
+The promise was broken in 3 of 3 runs before the fix. The test and the link case of `test_slow_disks_and_links_delay_writes` pass with
+it, and so does the test of K14.

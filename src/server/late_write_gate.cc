@@ -1,6 +1,7 @@
 #include "server/late_write_gate.h"
 
 #include "server/conflict_search.h"
+#include "server/write_readback.h"
 
 namespace tidemark::server {
 namespace {
@@ -29,9 +30,24 @@ struct LateWriteGate::HeldWrite {
 
 void LateWriteGate::admit_write(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts,
                                 Callback<Admission> on_done) {
-  start_search_when_allowed(
+  if (!pacer_.try_start_search(get_first_shard(parts), scheduler_.get_time()))
+    return on_done({Outcome::kSuccess, std::move(parts), /*needs_confirmation=*/true});
+  start_search(
       std::make_shared<HeldWrite>(HeldWrite{assigned.max_visible_micros, scheduler_.get_time(), std::move(on_done),
                                             std::make_shared<std::vector<batch::Part>>(std::move(parts))}));
+}
+
+void LateWriteGate::confirm_write(ClockMicros max_visible_micros, const SharedParts& parts, Callback<bool> on_done) {
+  read_back_write(shard_client_, parts, max_visible_micros,
+                  [this, max_visible_micros, parts, on_done = std::move(on_done)](bool is_confirmed) mutable {
+                    if (is_confirmed) return on_done(true);
+                    auto on_searched = [on_done = std::move(on_done)](const Admission& admission) mutable {
+                      on_done(admission.outcome == Outcome::kSuccess);
+                    };
+                    start_search_when_allowed(std::make_shared<HeldWrite>(
+                        HeldWrite{max_visible_micros, scheduler_.get_time(), std::move(on_searched),
+                                  std::make_shared<std::vector<batch::Part>>(*parts)}));
+                  });
 }
 
 void LateWriteGate::start_search_when_allowed(const std::shared_ptr<HeldWrite>& write) {

@@ -22,14 +22,20 @@ class LateWriteGate {
   struct Admission {
     // kTimeout if the order stayed uncertain, and kUnavailable if the replicas could not be read.
     replication::Outcome outcome{};
-    std::vector<batch::Part> parts;  // On success: those that no later write has superseded.
+    std::vector<batch::Part> parts;   // On success: those that no later write has superseded.
+    bool needs_confirmation = false;  // No search has run, so confirm_write must precede the acknowledgement.
   };
+  using SharedParts = std::shared_ptr<std::vector<batch::Part>>;
 
   LateWriteGate(Scheduler& scheduler, replication::ShardClient& shard_client)
       : scheduler_(scheduler), shard_client_(shard_client) {}
 
-  // Admits the stamped `parts` once a search finds no conflict. `on_done` may run inside the call.
+  // Admits the stamped `parts` once a search finds no conflict, or at once if the SearchPacer would delay that search.
+  // `on_done` may run inside the call.
   void admit_write(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts, Callback<Admission> on_done);
+
+  // Reports whether the committed `parts` conflict with no write up to `max_visible_micros`.
+  void confirm_write(ClockMicros max_visible_micros, const SharedParts& parts, Callback<bool> on_done);
 
  private:
   struct HeldWrite;

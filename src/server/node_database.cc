@@ -1,7 +1,9 @@
 #include "server/node_database.h"
 
+#include "clock/timeouts.h"
 #include "model/token.h"
 #include "replication/environment.h"
+#include "replication/write_timeouts.h"
 #include "serial/timeouts.h"
 #include "server/conflict_search.h"
 
@@ -11,6 +13,7 @@ namespace {
 using clock::AssignedVersion;
 using replication::Effect;
 using replication::Outcome;
+using replication::to_micros;
 using replication::WriteResult;
 
 // How long a conditional write waits for the cluster time to pass its version.
@@ -22,6 +25,24 @@ static_assert(kMaxSearchAge + replication::Options{}.request_timeout < replicati
 // So that each failed write of a sequential client counts toward its recalibration.
 constexpr Duration kRefusalDelay = clock::kRecalibrationInterval * 11 / 10;
 static_assert(kRefusalDelay <= LateWriteGate::kEvidenceTimeout);
+// A copy up to the first size is about as large as the rest of a request's state. Larger ones share the second, per
+// loop.
+constexpr size_t kMaxUncountedCopyBytes = 1024;
+constexpr size_t kMaxCopiedBytes = size_t{2} << 20;
+
+// Returns the upper bound at the assignment that a later poll confirms, if it exceeds what the version lead covers.
+std::optional<ClockMicros> find_raised_upper_bound(const clock::VersionClock& version_clock,
+                                                   const AssignedVersion& assigned) {
+  const ClockMicros covered_micros = assigned.arrival_micros + to_micros(version_clock.get_version_lead());
+  // The first step is just below the lead, of which get_acknowledgement_delay deducts the rate error.
+  for (Duration excess = -std::chrono::milliseconds(1); excess <= clock::kClockLease;
+       excess += clock::kMaxSynchronizationError) {
+    const ClockMicros max_micros = covered_micros + excess / std::chrono::microseconds(1);
+    if (version_clock.is_upper_bound_confirmed(assigned.assignment_time, max_micros))
+      return excess > Duration::zero() ? std::optional(max_micros) : std::nullopt;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -44,7 +65,9 @@ void NodeDatabase::write_mutation(const AssignedVersion& assigned, ShardId shard
         });
     return;
   }
-  on_done = acknowledge_on_success(assigned, std::move(on_done));
+  LateWriteGate::SharedParts copy = reserve_copy(mutation.size());
+  if (copy != nullptr) copy->push_back({shard_id, mutation});
+  on_done = acknowledge_on_success(assigned, std::move(copy), std::move(on_done));
   if (!assigned.is_certain()) [[unlikely]] {
     return write_late_parts(assigned, {{shard_id, std::move(mutation)}}, /*is_batch=*/false, std::move(on_done));
   }
@@ -61,7 +84,11 @@ void NodeDatabase::write_batch(const AssignedVersion& assigned, std::vector<batc
         });
     return;
   }
-  on_done = acknowledge_on_success(assigned, std::move(on_done));
+  size_t size_bytes = 0;
+  for (const batch::Part& part : parts) size_bytes += sizeof(part) + part.mutation.size();
+  LateWriteGate::SharedParts copy = reserve_copy(size_bytes);
+  if (copy != nullptr) *copy = parts;
+  on_done = acknowledge_on_success(assigned, std::move(copy), std::move(on_done));
   if (!assigned.is_certain())
     return write_late_parts(assigned, std::move(parts), /*is_batch=*/true, std::move(on_done));
   batch_writer_.write_batch(assigned.version, std::move(parts), std::move(on_done));
@@ -84,6 +111,19 @@ void NodeDatabase::write_late_parts(const AssignedVersion& assigned, std::vector
         if (admission.outcome != Outcome::kSuccess) return on_done({admission.outcome, Effect::kNone});
         if (get_age(assigned) > kMaxSearchAge) return on_done({Outcome::kTimeout, Effect::kNone});
         if (admission.parts.empty()) return on_done({Outcome::kSuccess});
+        if (admission.needs_confirmation) {
+          on_done = [this, assigned, copy = std::make_shared<std::vector<batch::Part>>(admission.parts),
+                     on_done = std::move(on_done)](const WriteResult& result) mutable {
+            if (result.outcome != Outcome::kSuccess) return on_done(result);
+            late_write_gate_.confirm_write(
+                assigned.max_visible_micros, copy,
+                [this, assigned, result, on_done = std::move(on_done)](bool is_confirmed) mutable {
+                  on_done(is_confirmed && get_age(assigned) <= kMaxSearchAge
+                              ? result
+                              : WriteResult{Outcome::kTimeout, Effect::kCommitted});
+                });
+          };
+        }
         if (is_batch)
           return batch_writer_.write_batch(assigned.version, std::move(admission.parts), std::move(on_done));
         batch::Part& part = admission.parts.front();
@@ -98,7 +138,7 @@ void NodeDatabase::discard_write(AssignedVersion assigned, Callback<WriteResult>
   if (!assigned.is_certain()) return refuse_old_write(std::move(on_done));
   // No replica's clock vouches for the version.
   assigned.is_suspect = true;
-  acknowledge_write(assigned, 0, std::move(on_done));
+  acknowledge_write(assigned, 0, /*copy=*/nullptr, std::move(on_done));
 }
 
 void NodeDatabase::run_serial_request(const serial::RequestTimes& times, serial::SerialRequest request,
@@ -145,25 +185,53 @@ void NodeDatabase::refuse_old_write(Callback<WriteResult> on_done) {
   });
 }
 
+LateWriteGate::SharedParts NodeDatabase::reserve_copy(size_t size_bytes) {
+  using Parts = std::vector<batch::Part>;
+  if (size_bytes <= kMaxUncountedCopyBytes) return std::make_shared<Parts>();
+  if (*copied_bytes_ + size_bytes > kMaxCopiedBytes) return nullptr;
+  *copied_bytes_ += size_bytes;
+  return {std::make_unique<Parts>().release(), [copied_bytes = copied_bytes_, size_bytes](Parts* parts) {
+            *copied_bytes -= size_bytes;
+            std::default_delete<Parts>()(parts);
+          }};
+}
+
 Callback<WriteResult> NodeDatabase::acknowledge_on_success(const AssignedVersion& assigned,
+                                                           LateWriteGate::SharedParts copy,
                                                            Callback<WriteResult> on_done) {
   environment_.clock.report_use();
-  return [this, assigned, on_done = std::move(on_done)](const WriteResult& result) mutable {
+  return [this, assigned, copy = std::move(copy), on_done = std::move(on_done)](const WriteResult& result) mutable {
     if (result.outcome != Outcome::kSuccess) return on_done(result);
-    acknowledge_write(assigned, result.replica_clock_micros, std::move(on_done));
+    acknowledge_write(assigned, result.replica_clock_micros, std::move(copy), std::move(on_done));
   };
 }
 
 void NodeDatabase::acknowledge_write(AssignedVersion assigned, ClockMicros replica_clock_micros,
-                                     Callback<WriteResult> on_done) {
+                                     LateWriteGate::SharedParts copy, Callback<WriteResult> on_done) {
   const std::optional<Duration> delay =
       environment_.version_assigner.get_acknowledgement_delay(assigned, replica_clock_micros);
   if (!delay) {
     on_done({Outcome::kTimeout, Effect::kCommitted});
   } else if (assigned.is_suspect) {
-    environment_.scheduler.schedule_task(*delay, [this, assigned, on_done = std::move(on_done)]() mutable {
-      acknowledge_write(assigned, 0, std::move(on_done));
-    });
+    if (const auto polled_micros =
+            copy != nullptr ? find_raised_upper_bound(environment_.clock, assigned) : std::nullopt) {
+      // A slower link and a stop of the hardware clock give the same polls, so the write is checked as a late one.
+      const ClockMicros max_visible_micros = *polled_micros + to_micros(clock::kMaxSynchronizationError);
+      return late_write_gate_.confirm_write(
+          max_visible_micros, copy,
+          [this, assigned, max_visible_micros, copy, on_done = std::move(on_done)](bool is_confirmed) mutable {
+            if (is_confirmed && get_age(assigned) <= clock::kMaxWriteAge) {
+              assigned.arrival_micros = max_visible_micros;
+            } else {
+              copy.reset();  // A faster poll may still confirm the old bound.
+            }
+            acknowledge_write(assigned, 0, std::move(copy), std::move(on_done));
+          });
+    }
+    environment_.scheduler.schedule_task(
+        *delay, [this, assigned, copy = std::move(copy), on_done = std::move(on_done)]() mutable {
+          acknowledge_write(assigned, 0, std::move(copy), std::move(on_done));
+        });
   } else if (*delay <= Duration::zero()) {
     on_done({Outcome::kSuccess});
   } else {

@@ -71,12 +71,17 @@ class NodeDatabase final : public cql::Database {
   // Writes `parts` once their order is certain: as a logged batch, or else as one mutation.
   void write_late_parts(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts, bool is_batch,
                         Callback<replication::WriteResult> on_done);
+  // Returns an empty vector for a copy of `size_bytes`, or null if the copies of large writes would exceed their limit.
+  LateWriteGate::SharedParts reserve_copy(size_t size_bytes);
+  // `copy` is null, or holds the parts of the write in case its order needs a confirmation after the commit.
   Callback<replication::WriteResult> acknowledge_on_success(const clock::AssignedVersion& assigned,
+                                                            LateWriteGate::SharedParts copy,
                                                             Callback<replication::WriteResult> on_done);
   void acknowledge_write(clock::AssignedVersion assigned, ClockMicros replica_clock_micros,
-                         Callback<replication::WriteResult> on_done);
+                         LateWriteGate::SharedParts copy, Callback<replication::WriteResult> on_done);
 
   DatabaseEnvironment environment_;
+  std::shared_ptr<size_t> copied_bytes_ = std::make_shared<size_t>(0);  // Of the live results of reserve_copy.
   serial::PendingWrites pending_conditional_writes_;
   LateWriteGate late_write_gate_{environment_.scheduler, environment_.shard_client};
   SlowWriteGuard guarded_client_{

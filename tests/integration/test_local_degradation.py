@@ -9,14 +9,14 @@ from cassandra import WriteTimeout
 from support.cluster import LocalCluster, open_cluster
 from support.list_appender import create_table
 from support.native_client import NativeClient, Opcode
-from support.promises import BrokenPromiseError, mark_open_bug
+from support.promises import BrokenPromiseError
 
 INSERT = "INSERT INTO shop.orders (id, items) VALUES (1, [1])"
 
 
 @pytest.mark.parametrize(
     "faults",
-    [{"disk_iops": 5}, pytest.param({"delay": 100, "jitter": 5}, marks=mark_open_bug("K219", is_deterministic=False))],
+    [{"disk_iops": 5}, {"delay": 100, "jitter": 5}],
 )
 def test_slow_disks_and_links_delay_writes(tmp_path: Path, faults: dict[str, float]) -> None:
     with open_cluster(tmp_path / "a space: and a colon") as cluster:
