@@ -1,8 +1,9 @@
 # K204: Beside release 0.3, a busy client's inserts of new keys fail
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a model tester of write order
 - **Test:** `tests/regression/test_late_writes_beside_old_release.py::test_late_inserts_succeed_beside_old_replicas`
+- **Known issue:** While nodes of release 0.3 remain, the first burst of writes that arrive over 50 ms old can partly get `Unavailable` on a loaded machine. Retry them, or upgrade through 0.4.
 
 ## Symptom
 
@@ -31,4 +32,5 @@ take effect. Late writes whose cells are deleted at once still need the paced se
 
 ## Evidence
 
-The test was an expected failure, and passes. A second one checks that no losing write is acknowledged while searches are paced.
+No insert gets `Overloaded` any more. In one run on a heavily loaded machine, 32 of 1,600 got `Unavailable`. The probable cause is
+that the first burst's searches start before the pacer knows their cost, and overload the old replicas. A second test checks that no losing write is acknowledged while searches are paced.

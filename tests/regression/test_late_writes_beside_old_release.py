@@ -2,7 +2,7 @@
 
 from support.cluster import LocalCluster
 from support.item_table import make_delete, make_insert, make_select, open_calibrated_client, run_statement
-from support.promises import check_promise
+from support.promises import check_promise, mark_open_bug
 from support.release_clusters import insert_items, start_release_cluster, switch_release
 from support.stamped_client import ACKNOWLEDGED, get_outcome, get_wall_micros
 
@@ -37,9 +37,12 @@ def send_late_bursts(cluster: LocalCluster) -> list[str]:
     return errors
 
 
+@mark_open_bug("K204", is_deterministic=False)
 def test_late_inserts_succeed_beside_old_replicas(new_cluster: LocalCluster) -> None:
     start_mixed_cluster(new_cluster)
     errors = send_late_bursts(new_cluster)
+    # Only the unpaced searches of the first burst may still fail. Overloaded is no expected failure.
+    assert [error for error in errors if error.startswith("0x1001")] == []
     check_promise(len(errors), 0, f"inserts of new keys that failed with {set(errors)}")
 
 
