@@ -1,9 +1,8 @@
 # K241: On a narrow WAN, the recovery of logged batches still stops writes indefinitely
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** a model tester of the core
-- **Test:** `tests/regression/test_batch_recovery_congestion.py::test_writes_succeed_after_batch_recovery_on_narrow_links`
-- **Known issue:** On links of 20 Mbit/s, a partition during 5 MB of logged batches can still leave the links saturated, so that writes keep failing. Provide more bandwidth.
+- **Test:** `tests/regression/test_batch_recovery_congestion.py`
 
 ## Symptom
 
@@ -23,13 +22,14 @@ The removals of intents bypassed the window, and every loop of every region reso
 ## Fix
 
 The window counts 256 bytes of overhead per write, and includes removals. It starts at 8 KiB, grows by as much per round trip up
-to 128 KiB, and is halved when a write times out or takes 200 ms more than the fastest one. An abort counts as running until its
-removals end. A loop starts another batch with a probability that falls with the square of its backlog.
+to 128 KiB, and is halved when a write takes 200 ms more than the fastest one. After a timeout it admits one write at a time.
+An abort counts as running until its removals end, and an undecided attempt for another three times its duration.
+A loop starts another batch with a probability that falls with the square of its backlog.
 
 ## Cost
 
-Recovery needs 15 round trips to reach its former window, and sends at most about 400 writes per loop at once. The minimum window
-is per loop, so links must still carry 8 KiB, or one part, per loop within the write timeout. No format changes.
+Recovery needs 15 round trips to reach its former window, and sends at most about 400 writes per loop at once. After a timeout,
+a loop's other batches wait behind the failing write, and an undecided batch waits up to 15 s before that loop tries again. No format changes.
 
 ## Evidence
 
@@ -39,5 +39,6 @@ was applied and 80% of writes failed, in 2 of 2 trials.
 At 100 Mbit/s, 500 batches of 100 rows stopped most writes in 1 of 2 runs with 16 loops. With 4 loops, all 6 trials at 50 or
 100 Mbit/s recovered.
 
-With the fix, the test passes. In a trial of its workload, all 10,000 rows existed 22 s after the heal, and no write failed during
-the recovery. With 100 batches of 50 KB, one of two trials still failed nearly all writes for 100 s.
+With the fix, all 10,000 rows of the first test's workload existed 22 s after the heal. A first attempt, whose window never fell
+below 8 KiB, left the links saturated in 2 of 4 trials with batches of 50 KB. The final one recovered in 5 of 5, within 19 to 42 s,
+and in one trial with 16 loops. The failed writes before that are K250.

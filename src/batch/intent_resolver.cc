@@ -21,6 +21,8 @@ constexpr size_t kShardOverheadBytes = size_t{2} << 10;
 // A loop that is resolving n times this much starts another batch (n + 1)^2 times less often.
 constexpr size_t kBacklogUnitBytes = size_t{128} << 10;
 constexpr Duration kCallTimeout = std::chrono::seconds(5);
+// An undecided resolution counts as running for this multiple of its duration, since slow replies indicate full links.
+constexpr int kRetryDelayFactor = 3;
 
 size_t estimate_batch_bytes(const Intent& intent) {
   size_t size_bytes = 0;
@@ -38,6 +40,7 @@ struct IntentResolver::Resolution {
   std::vector<ShardId> shard_ids;
   size_t size_bytes = 0;
   size_t open_call_count = 0;
+  MonotonicTime start_time;
   std::set<ShardId> found_shard_ids;
   std::vector<Part> parts;
   bool is_decided = false;
@@ -112,8 +115,8 @@ void IntentResolver::try_resolution(const Intent& intent, size_t max_resolution_
 void IntentResolver::start_resolution(const Intent& intent, size_t size_bytes) {
   if (!resolving_versions_.insert(intent.version).second) return;
   resolving_bytes_ += size_bytes;
-  const auto resolution =
-      std::make_shared<Resolution>(Resolution{intent.version, intent.shard_ids, size_bytes, intent.shard_ids.size()});
+  const auto resolution = std::make_shared<Resolution>(
+      Resolution{intent.version, intent.shard_ids, size_bytes, intent.shard_ids.size(), scheduler_.get_time()});
   for (const ShardId shard_id : intent.shard_ids) request_intent(resolution, shard_id, region_);
 }
 
@@ -135,8 +138,10 @@ void IntentResolver::request_intent(const std::shared_ptr<Resolution>& resolutio
         }
         TIDEMARK_CHECK(resolution->open_call_count > 0, "batch {} got more replies than it sent calls",
                        resolution->version.clock_micros);
-        if (--resolution->open_call_count == 0 && !resolution->is_decided)
-          finish_resolution(resolution->version, resolution->size_bytes);
+        if (--resolution->open_call_count > 0 || resolution->is_decided) return;
+        scheduler_.schedule_task(
+            kRetryDelayFactor * std::min(scheduler_.get_time() - resolution->start_time, kCallTimeout),
+            [this, resolution] { finish_resolution(resolution->version, resolution->size_bytes); });
       });
 }
 

@@ -30,7 +30,7 @@ size_t estimate_write_bytes(const replication::WriteRequest& request) {
 void PacedShardClient::write_mutation(ShardId shard_id, replication::WriteRequest request,
                                       Callback<WriteResult> on_done) {
   if (running_bytes_ == 0) {
-    window_bytes_ = kMinWindowBytes;
+    window_bytes_ = std::min(window_bytes_, kInitialWindowBytes);
     base_latency_ = kMaxBaseLatency;
   }
   // The removal of an intent goes first, because its version expires while it waits.
@@ -62,18 +62,30 @@ void PacedShardClient::start_writes() {
 }
 
 void PacedShardClient::adjust_window(const Write& write, Outcome outcome) {
-  // A refusal says nothing about the links, and a write sent before the last decrease nothing about this window.
-  if (outcome == Outcome::kUnavailable || outcome == Outcome::kFenced || write.start_time < decrease_time_) return;
+  // A write that was sent before the last decrease measures an earlier window.
+  if (write.start_time < decrease_time_) return;
   const MonotonicTime now = scheduler_.get_time();
   const Duration latency = now - write.start_time;
+  if (outcome == Outcome::kTimeout) {
+    // Each attempt of the write stays pending at its origin, which resends it until the links have drained.
+    window_bytes_ = 1;
+    decrease_time_ = now;
+    return;
+  }
+  if (window_bytes_ < kInitialWindowBytes) {
+    window_bytes_ += kWriteOverheadBytes;
+    return;
+  }
+  // The latency of a refusal does not measure the links.
+  if (outcome == Outcome::kUnavailable || outcome == Outcome::kFenced) return;
   if (outcome != Outcome::kSuccess || latency > base_latency_ + kMaxQueueingDelay) {
-    window_bytes_ = std::max(window_bytes_ / 2, kMinWindowBytes);
+    window_bytes_ = std::max(window_bytes_ / 2, kInitialWindowBytes);
     decrease_time_ = now;
     return;
   }
   base_latency_ = std::min(base_latency_, latency);
   if (running_bytes_ < window_bytes_) return;
-  const size_t growth_bytes = kMinWindowBytes * estimate_write_bytes(write.request) / running_bytes_;
+  const size_t growth_bytes = kInitialWindowBytes * estimate_write_bytes(write.request) / running_bytes_;
   window_bytes_ = std::min(window_bytes_ + growth_bytes, kMaxWindowBytes);
 }
 

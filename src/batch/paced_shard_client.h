@@ -8,7 +8,7 @@ namespace tidemark::batch {
 
 // Bounds the bytes that the recovery of batches writes at once from one event loop, and repeats a write that failed.
 // Without that, recovery can fill the links and the origins' windows, fail for that reason, and start again for ever.
-// The window grows additively, and is halved when latency shows that the links queue.
+// The window grows additively, is halved when the links queue, and shrinks to one write after a timeout.
 // The references must outlive it, and it must outlive the loop's last task.
 class PacedShardClient final : public replication::ShardClient {
  public:
@@ -27,8 +27,8 @@ class PacedShardClient final : public replication::ShardClient {
   }
 
  private:
-  // Also the initial window, and its growth per round trip.
-  static constexpr size_t kMinWindowBytes = size_t{8} << 10;
+  // Also the window's growth per round trip.
+  static constexpr size_t kInitialWindowBytes = size_t{8} << 10;
   static constexpr Duration kMaxBaseLatency = std::chrono::milliseconds(500);
 
   struct Write {
@@ -47,8 +47,8 @@ class PacedShardClient final : public replication::ShardClient {
   replication::ShardClient& shard_client_;
   std::deque<Write> waiting_writes_;
   size_t running_bytes_ = 0;
-  size_t window_bytes_ = kMinWindowBytes;    // The write that reaches this limit may exceed it.
-  Duration base_latency_ = kMaxBaseLatency;  // The minimum since the client was last idle.
+  size_t window_bytes_ = kInitialWindowBytes;  // The write that reaches this limit may exceed it.
+  Duration base_latency_ = kMaxBaseLatency;    // The minimum since the client was last idle.
   MonotonicTime decrease_time_;
   bool is_starting_ = false;  // Keeps writes that end inside their call from recursing.
 };
