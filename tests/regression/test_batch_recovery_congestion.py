@@ -38,10 +38,14 @@ def send_batches_during_partition(
     cluster.heal_partitions()
 
 
-def accepts_most_writes(cluster: LocalCluster) -> bool:
+def count_failed_writes(cluster: LocalCluster) -> int:
     probes = [make_insert(-1 - key, "probe") for key in range(PROBE_COUNT)]
     outcomes = [outcome for node in cluster.nodes for outcome in send_statements(cluster, node.index, probes)]
-    return 2 * outcomes.count(ACKNOWLEDGED) >= len(outcomes)
+    return len(outcomes) - outcomes.count(ACKNOWLEDGED)
+
+
+def accepts_most_writes(cluster: LocalCluster) -> bool:
+    return 2 * count_failed_writes(cluster) <= PROBE_COUNT * len(cluster.nodes)
 
 
 def test_writes_succeed_after_batch_recovery_on_narrow_links(new_cluster: LocalCluster) -> None:
@@ -61,4 +65,4 @@ def test_batch_recovery_lets_congested_links_drain(new_cluster: LocalCluster) ->
 def test_writes_succeed_once_pending_entries_are_transferred(new_cluster: LocalCluster) -> None:
     send_batches_during_partition(new_cluster, "UNLOGGED BATCH", batch_count=100, row_count=10, value_bytes=5000)
     time.sleep(8)  # Twice the time in which BANDWIDTH_MBIT carries the 5 MB to both peers.
-    check_promise(accepts_most_writes(new_cluster), True, "most writes succeed")
+    check_promise(count_failed_writes(new_cluster), 0, "failed writes")
