@@ -151,7 +151,7 @@ def test_clock_that_is_slightly_behind_is_calibrated_quickly(shared_cluster: Loc
     check_refusal_limit(table, session, range(40), max_refused_count=RECALIBRATION_COUNT)
 
 
-@mark_open_bug("K184", is_deterministic=False)  # Fails if the keyspace is younger than the lag.
+@mark_open_bug("K184")
 def test_new_client_that_is_seconds_behind_creates_and_alters_a_table(
     shared_cluster: LocalCluster, table: OrderTable
 ) -> None:

@@ -22,13 +22,8 @@ Duration RequestStamp::get_queue_delay() const {
   return get_age() - (has_timestamp_ ? stamper_.min_age_ : Duration::zero());
 }
 
-Duration RequestStamp::get_apparent_lag() const {
-  return has_timestamp_ ? std::min(stamper_.min_age_, stamper_.open_time_ - stamper_.min_start_time_)
-                        : Duration::zero();
-}
-
 RequestStamper::RequestStamper(Database& database, std::function<ClockMicros()> read_wall_clock)
-    : database_(database), read_wall_clock_(std::move(read_wall_clock)), open_time_(database.get_hardware_time()) {}
+    : database_(database), read_wall_clock_(std::move(read_wall_clock)), client_clock_(database.get_hardware_time()) {}
 
 clock::RequestStart RequestStamper::estimate_start(std::optional<int64_t> timestamp_micros,
                                                    MonotonicTime arrival_time) {
@@ -56,7 +51,6 @@ void RequestStamper::add_request(RequestStamp& stamp, std::optional<int64_t> tim
   if (timestamp_micros) {
     stamp.has_timestamp_ = true;
     min_age_ = std::min(min_age_, stamp.start_.arrival_time - stamp.start_.time);
-    min_start_time_ = std::min(min_start_time_, stamp.start_.time);
     // A request that was stamped before its predecessor may be a resend, and keeps its earlier position.
     stamp.is_first_attempt_ = stamp.start_.micros > last_start_micros_ || *timestamp_micros >= last_timestamp_micros_;
     if (stamp.is_first_attempt_) {

@@ -29,8 +29,6 @@ class RequestStamp {
   [[nodiscard]] Duration get_age() const;
   // The excess of the age over the connection's lowest, which leaves out a constant lag.
   [[nodiscard]] Duration get_queue_delay() const;
-  // The part of the age that all requests of the connection have had, and that no delay on the connection explains.
-  [[nodiscard]] Duration get_apparent_lag() const;
 
  private:
   friend class RequestStamper;
@@ -61,9 +59,7 @@ class RequestStamper {
 
   Database& database_;
   const std::function<ClockMicros()> read_wall_clock_;
-  const MonotonicTime open_time_;
-  MonotonicTime min_start_time_ = open_time_;  // The earliest start of a request, or open_time_.
-  clock::ClientClock client_clock_{open_time_};
+  clock::ClientClock client_clock_;
   // The timestamp and arrival of the first request, until the first synchronization lets client_clock_ take it.
   std::optional<std::pair<int64_t, MonotonicTime>> unsynchronized_request_;
   Duration min_age_ = Duration::max();  // Of the requests with a timestamp, at their arrival.

@@ -45,16 +45,6 @@ bool is_read_only(const SchemaStatement& statement) {
          lists_roles(statement);
 }
 
-// The catalog refuses an addition that would undo a later statement, so a client whose clock is behind may make one.
-bool is_too_old(const SchemaStatement& statement, const RequestStamp& stamp) {
-  const bool is_addition =
-      std::holds_alternative<CreateKeyspace>(statement) || std::holds_alternative<CreateTable>(statement) ||
-      std::holds_alternative<CreateType>(statement) || std::holds_alternative<AddColumns>(statement) ||
-      std::holds_alternative<AddTypeField>(statement);
-  const Duration lag = is_addition ? stamp.get_apparent_lag() : Duration::zero();
-  return stamp.get_age() > std::min(kMaxSchemaChangeAge + lag, clock::kMaxWriteAge);
-}
-
 void reserve_change_memory(const RequestPointer& request, size_t size_bytes, Task on_reserved) {
   const ClientState& client = *request->client;
   client.loop.schema_change_queue->reserve_memory(
@@ -77,8 +67,7 @@ void execute_schema_statement(const RequestPointer& request, const QueryOptions&
     return request->send_error(
         make_invalid_error("Invalid amount of bind variables: expected 0, got {}", options.values.size()));
   }
-  if (!is_read_only(*request->statement->schema_statement) &&
-      is_too_old(*request->statement->schema_statement, request->stamp)) {
+  if (!is_read_only(*request->statement->schema_statement) && request->stamp.get_age() > kMaxSchemaChangeAge) {
     return request->send_error(make_write_timeout_error(
         options.consistency, "SIMPLE",
         "The statement was delayed, or the client's clock stepped back; an earlier attempt may have taken effect"));
