@@ -21,31 +21,31 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K14](bug-K14-hardware-clock-stop.md) | After a short stop of a hardware clock, acknowledged deletes lose | fixed | `tests/regression/test_clock_faults.py::test_delete_wins_after_a_short_stop_of_the_hardware_clock` |
 | [K15](bug-K15-replaced-replica-floor-lease.md) | A replaced replica might renew a peer's floor lease | refuted | `tests/regression/test_replaced_replica_floor_lease.py` |
 | [K16](bug-K16-forgotten-vote.md) | A forgotten Paxos vote completes a quorum | fixed | `ForgottenVoteTest.OldDiskRegainsVoteWhoseQuorumCompletesAfterItsRestart` in `tests/simulation/disk_evidence_test.cc` |
-| [K17](bug-K17-imported-lists.md) | An import corrupts, repeats or keeps list elements | partly fixed | `tests/regression/test_imported_lists.py` |
+| [K17](bug-K17-imported-lists.md) | An import corrupts, repeats or keeps list elements | partly fixed | `tests/regression/test_imported_lists.py`, `tests/regression/test_import_of_repeated_list_value.py` |
 | [K18](bug-K18-full-disk-expired-row.md) | On an isolated node with a full disk, an expired row returns | fixed | `tests/regression/test_clock_faults.py::test_expired_row_does_not_return_after_a_full_disk` |
 | [K19](bug-K19-scrub-skips-busy-range.md) | The scrub never repairs a range that keeps changing | fixed | `tests/regression/test_scrub_of_busy_range.py` |
-| [K20](bug-K20-merge-restores-deleted-rows.md) | A merge restores deleted rows | open, not reached | `tests/regression/test_merge_of_rows.py` |
-| [K21](bug-K21-lost-disk-and-power-loss.md) | A lost disk and a peer after a power loss wait for each other | partly fixed | `tests/upgrade/test_mixed_recovery.py`, `tests/regression/test_lost_disk_after_power_loss.py` |
+| [K20](bug-K20-merge-restores-deleted-rows.md) | A merge restores deleted rows | partly fixed | `tests/regression/test_merge_of_rows.py`, `simulate --scenario accident` |
+| [K21](bug-K21-lost-disk-and-power-loss.md) | A lost disk and a peer after a power loss wait for each other | impossible | `tests/upgrade/test_mixed_recovery.py`, `tests/regression/test_lost_disk_after_power_loss.py` |
 | [K22](bug-K22-orphaned-entries.md) | Replicas stay resynchronizing after log damage | fixed | `OrphanedEntryTest.PeersResynchronizeWithoutOrphanedEntries` in `tests/simulation/orphaned_entry_test.cc` |
 | [K23](bug-K23-move-to-recovered-copy.md) | A move to the node of a recovered copy never ends | fixed | `RecoveryTest.MoveCompletesToNodeWhoseCopyWasKeptByRecovery` in `tests/simulation/recovery_test.cc` |
 | [K24](bug-K24-second-origin-crash.md) | After an origin's second crash, strong reads wait for it | open, not reached | `tests/regression/test_second_origin_crash.py` |
-| [K25](bug-K25-compaction-fills-disk.md) | A compaction that fills the disk keeps its output | partly fixed | `RowStoreFaultTest.CompactionThatFillsTheDiskRemovesItsOutput` in `tests/unit/storage/row_store_fault_test.cc` |
+| [K25](bug-K25-compaction-fills-disk.md) | A compaction that fills the disk keeps its output | partly fixed | `RowStoreFaultTest.CompactionThatFillsTheDiskRemovesItsOutput` in `tests/unit/storage/row_store_fault_test.cc`, `tests/regression/test_removal_space.py` |
 | [K26](bug-K26-flapping-link-restarts-rebuild.md) | A rebuild over a flapping link starts again forever | fixed | `tests/regression/test_flapping_rebuild.py` |
 | [K27](bug-K27-largest-writes.md) | Writes of the largest size exceed the memory limit | fixed | `tests/regression/test_request_memory.py::test_largest_writes_stay_within_the_memory_limit`, `tests/fault/test_unsplit_rows.py::test_tombstones_stop_enlarging_a_row_until_finalization` |
-| [K28](bug-K28-unread-responses.md) | Connections that do not read, and restore bodies, exceed the memory limit | partly fixed | `tests/regression/test_unread_responses.py::test_unread_pages_are_counted`, `tests/regression/test_unread_responses.py::test_unread_responses_before_login_are_bounded`, `tests/regression/test_maintenance_memory.py::test_concurrent_restore_bodies` |
+| [K28](bug-K28-unread-responses.md) | Connections that do not read, and restore bodies, exceed the memory limit | partly fixed | `tests/regression/test_unread_responses.py`, `tests/regression/test_maintenance_memory.py::test_concurrent_restore_bodies` |
 | [K29](bug-K29-damaged-small-files.md) | A damaged manifest stops a node, and a damaged flush mark costs its disk | fixed | `tests/fault/test_small_files.py` |
 | [K30](bug-K30-large-writes-under-packet-loss.md) | Concurrent writes of 1 MB fail under packet loss | open, not reached | `tests/regression/test_slow_nodes_and_links.py::test_concurrent_large_writes_succeed_despite_packet_loss` |
 | [K31](bug-K31-login-guesses.md) | The limit on password guesses can be bypassed, reveals roles and locks them out | fixed | `tests/regression/test_login_guesses.py` |
 | [K32](bug-K32-cut-off-node-accepts-old-password.md) | A cut-off node accepts a replaced password for up to 60 s | refuted | None |
 | [K33](bug-K33-any-certificate-of-the-ca-is-a-node.md) | Any certificate of the nodes' CA is trusted as a node | refuted | None |
 | [K34](bug-K34-rollback-after-damage.md) | "Rollback: possible" is untrue after damage | fixed | `tests/regression/test_reupgrade.py::test_rollback_is_offered_only_once_damaged_journal_is_rewritten` |
-| [K35](bug-K35-slow-convergence.md) | Convergence took 76 s on a saturated node | open, not reached | None shows it yet |
-| [K36](bug-K36-time-server-beside-old-release.md) | Failed time servers are not replaced beside a coordinator of release 0.3 | open, not reached | `tests/regression/test_time_server_beside_old_release.py` |
+| [K35](bug-K35-slow-convergence.md) | Convergence took 76 s on a saturated node | open, not reached | `tests/regression/test_convergence_on_saturated_node.py` |
+| [K36](bug-K36-time-server-beside-old-release.md) | Failed time servers are not replaced beside a coordinator of release 0.3 | partly fixed | `tests/regression/test_time_server_beside_old_release.py` |
 | [K37](bug-K37-clock-behind-fails-overwrites.md) | A client whose clock is behind cannot overwrite recent values | impossible | `tests/regression/test_write_order.py::test_clock_that_is_behind_overwrites_recent_value` |
-| [K38](bug-K38-resumed-node-fails-requests.md) | A pause of 1.5 s fails requests with the recommended settings | open, not reached | `tests/regression/test_slow_nodes_and_links.py::test_pause_of_one_node_fails_no_request_with_recommended_settings` |
+| [K38](bug-K38-resumed-node-fails-requests.md) | A pause of 1.5 s fails requests with the recommended settings | fixed | `tests/regression/test_slow_nodes_and_links.py::test_pause_of_one_node_fails_no_request_with_recommended_settings` |
 | [K39](bug-K39-backup-across-rolling-restart.md) | A backup fails, and cannot resume, across a rolling restart | open, not reached | `tests/regression/test_backup_snapshot.py::test_backup_resumes_after_rolling_restart` |
 | [K40](bug-K40-costly-decimals.md) | Statements on decimals block an event loop or their tenant | partly fixed | `tests/regression/test_tenant_blocking.py::test_condition_on_large_decimals_does_not_occupy_an_event_loop`, `tests/regression/test_tenant_blocking.py::test_element_selection_encodes_its_key_once`, `tests/regression/test_tenant_blocking.py::test_large_decimal_exponent_does_not_block_its_tenant` |
-| [K41](bug-K41-partial-batch.md) | A logged batch stays half visible while one replica is down | partly fixed | `tests/regression/test_late_batch_intents.py::test_batch_is_atomic_without_origin_of_late_intent` |
+| [K41](bug-K41-partial-batch.md) | A logged batch stays half visible while one replica is down | fixed | `tests/regression/test_late_batch_intents.py::test_batch_is_atomic_without_origin_of_late_intent` |
 | [K42](bug-K42-failed-removal.md) | A timed-out TRUNCATE or DROP erases later writes | fixed | `tests/regression/test_interrupted_removals.py::test_failed_removal_keeps_later_rows` |
 | [K43](bug-K43-delayed-restore.md) | Requests of a killed or suspended restore undo later writes and revocations | fixed | `tests/regression/test_repeated_restore.py::test_requests_of_killed_restore_keep_later_writes`, `tests/regression/test_repeated_restore.py::test_suspended_restore_keeps_later_writes_and_revocations` |
 | [K44](bug-K44-unguarded-batch.md) | A refused logged batch is resent without guards | fixed | `tests/regression/test_stale_schema.py::test_logged_batch_uses_returned_change` |
@@ -55,7 +55,7 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K48](bug-K48-renewed-disk-id-after-rollback.md) | A renewed disk id does not survive a rollback | fixed | `tests/regression/test_rollback_disk_identity.py` |
 | [K49](bug-K49-boot-record-outlives-rollback.md) | An old copy votes on a boot record from before a rollback | fixed | `tests/regression/test_reupgrade.py::test_old_copy_does_not_vote_on_boot_record_from_before_rollback` |
 | [K50](bug-K50-second-founding-id.md) | A disk replaced on 0.3 gives the cluster a second founding id | fixed | `tests/regression/test_reupgrade.py::test_reupgrade_and_finalization_succeed_after_disk_was_replaced_on_old_release` |
-| [K51](bug-K51-long-list-after-upgrade.md) | A long list that 0.3 returns cannot be read after the upgrade | partly fixed | `tests/regression/test_long_list_upgrade.py` |
+| [K51](bug-K51-long-list-after-upgrade.md) | A long list that 0.3 returns cannot be read after the upgrade | fixed | `tests/regression/test_long_list_upgrade.py` |
 | [K52](bug-K52-range-deletes-after-repair.md) | Range deletes are undone after the repair of a block | fixed | `tests/regression/test_repair_of_range_tombstones.py`, `tests/unit/storage/fragment_recovery_test.cc`, `tests/unit/cluster/repair_model_test.cc` |
 | [K53](bug-K53-repair-truncates-row.md) | The repair of a block truncates a large row | fixed | `tests/regression/test_repair_of_large_rows.py`, `tests/unit/cluster/repair_model_test.cc` |
 | [K54](bug-K54-deleted-elements-after-repair.md) | Elements of a deleted row return after the repair of a block | fixed | `tests/regression/test_repair_of_purged_rows.py`, `tests/unit/storage/fragment_recovery_test.cc` |
@@ -74,7 +74,7 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K67](bug-K67-freed-decimal-scales.md) | A SELECT with a decimal clustering column reads freed memory | fixed | `tests/regression/test_query_results.py::test_row_without_selected_cells_uses_no_scales_of_another` |
 | [K68](bug-K68-oversized-compressed-request.md) | An oversized compressed request closes the connection | fixed | `tests/regression/test_framing.py::test_oversized_compressed_request_keeps_the_connection` |
 | [K69](bug-K69-group-by-decimals.md) | GROUP BY splits equal decimals | fixed | `tests/regression/test_query_results.py::test_equal_decimals_form_one_group` |
-| [K70](bug-K70-scalar-results.md) | Four results differ silently from Cassandra's | partly fixed | `tests/regression/test_query_results.py` |
+| [K70](bug-K70-scalar-results.md) | Four results differ silently from Cassandra's | fixed | `tests/regression/test_query_results.py` |
 | [K71](bug-K71-later-truncate.md) | A later TRUNCATE or DROP removes rows from a backup | fixed | `tests/regression/test_backup_snapshot.py::test_later_truncate_and_drop_beside_paused_node_keep_rows`, `tests/regression/test_backup_snapshot.py::test_delayed_snapshot_that_misses_truncated_rows_fails` |
 | [K72](bug-K72-torn-partition.md) | A backup holds a logged batch without the earlier writes of its partition | fixed | `tests/regression/test_backup_snapshot.py::test_partition_holds_the_writes_before_its_logged_batches` |
 | [K73](bug-K73-unnormalized-import-keys.md) | Imported rows cannot be read or deleted by key | fixed | `tests/differential/test_migration.py::test_keys_with_unsorted_maps_can_be_read_and_deleted`, `tests/differential/test_migration.py::test_copy_refuses_keys_that_differ_only_in_map_order` |
@@ -83,7 +83,7 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K76](bug-K76-shortened-ttls.md) | A pause of the source shortens imported TTLs | fixed | `tests/regression/test_import_faults.py::test_pause_of_source_keeps_ttls` |
 | [K77](bug-K77-decimal-key-scale.md) | A restore changes the scale of a decimal key | fixed | `tests/regression/test_backup_files.py::test_restore_keeps_scale_of_decimal_key` |
 | [K78](bug-K78-group-readable-files.md) | Files of `backup --on-nodes` are readable by the group | fixed | `tests/regression/test_backup_files.py::test_files_that_nodes_write_are_private` |
-| [K79](bug-K79-merge-after-schema-changes.md) | A merge after schema changes erases rows and undoes role changes | partly fixed | `tests/regression/test_merge_of_tables.py`, `tests/regression/test_recovery_of_roles.py`, `tests/regression/test_merge_conflicts.py`, `simulate --scenario schema_accident` |
+| [K79](bug-K79-merge-after-schema-changes.md) | A merge after schema changes erases rows and undoes role changes | partly fixed | `tests/regression/test_merge_of_tables.py`, `tests/regression/test_recovery_of_roles.py`, `tests/regression/test_merge_conflicts.py`, `tests/regression/test_merge_of_truncations.py`, `simulate --scenario schema_accident` |
 | [K80](bug-K80-cached-lost-descriptor.md) | Running nodes keep a lost descriptor | fixed | `tests/regression/test_recovery_of_tables.py`, `tests/regression/test_recovery_of_roles.py` |
 | [K81](bug-K81-floors-outlive-descriptors.md) | Descriptors go back, but floors and fences do not | partly fixed | `tests/regression/test_recovery_of_tables.py` |
 | [K82](bug-K82-repair-erases-further-writes.md) | A table repair erases the returning copy's further writes | fixed | `tests/regression/test_recovery_with_damage.py` |
@@ -105,7 +105,7 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K98](bug-K98-relay-outlives-neighbor.md) | Event loops without a replica relay through a dead neighbor forever | fixed | `tests/regression/test_relay_expiry.py` |
 | [K99](bug-K99-local-reads-in-cut-off-region.md) | LOCAL_ONE reads fail in a region that is cut off | partly fixed | `tests/regression/test_cut_off_region_reads.py` |
 | [K100](bug-K100-restart-in-new-mount-namespace.md) | A process restart in a new mount namespace counts as a power loss | partly fixed | `tests/regression/test_mount_namespace_restart.py` |
-| [K101](bug-K101-redirected-move-drops-quorum.md) | Removing a move's dead target takes the vote from its source | partly fixed | `tests/regression/test_move_faults.py` |
+| [K101](bug-K101-redirected-move-drops-quorum.md) | Removing a move's dead target takes the vote from its source | fixed | `tests/regression/test_move_faults.py` |
 | [K102](bug-K102-replace-of-full-disk.md) | Replacing a node with a full disk never ends | fixed | `tests/regression/test_move_faults.py::test_node_with_full_disk_is_replaced` |
 | [K103](bug-K103-removed-node-stops-rolled-back-cluster.md) | A removed node that began a finalization stops every rolled-back node | fixed | `tests/regression/test_roll_safety.py::test_removed_node_that_began_finalization_does_not_stop_rolled_back_nodes` |
 | [K104](bug-K104-recover-completion.md) | `recover` waits for a day, or reports success too early | fixed | `tests/regression/test_recover_completion.py`, `tests/regression/test_recovery_without_clock.py` |
@@ -113,17 +113,17 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K106](bug-K106-unrestorable-backup.md) | A backup with many narrow rows, or a role with many grants, cannot be restored | fixed | `tests/regression/test_restore_of_narrow_rows.py::test_shard_with_many_narrow_rows_is_restored`, `tests/regression/test_restored_roles.py::test_role_with_many_grants_is_restored` |
 | [K107](bug-K107-old-backup-command-loops.md) | The backup command of release 0.3 loops on a newer node | fixed | `tests/regression/test_backup_files.py::test_command_of_release_0_3_copies_large_partition_once` |
 | [K108](bug-K108-truncated-table-file.md) | Compacting a truncated table file aborts the node | fixed | `tests/regression/test_truncated_table_file.py` |
-| [K109](bug-K109-deleted-large-row.md) | After a very large row is deleted, scans of its table time out | open, not reached | `tests/regression/test_deleted_large_row.py` |
+| [K109](bug-K109-deleted-large-row.md) | After a very large row is deleted, scans of its table time out | partly fixed | `tests/regression/test_deleted_large_row.py` |
 | [K110](bug-K110-stalled-log-reader.md) | A stalled reader of the log output hangs the node | fixed | `tests/regression/test_node_process_faults.py::test_node_serves_and_stops_while_nobody_reads_its_log` |
 | [K111](bug-K111-sigterm-on-full-disk.md) | A node that starts on a full disk ignores SIGTERM | fixed | `tests/regression/test_node_process_faults.py::test_node_that_starts_on_a_full_disk_obeys_sigterm` |
 | [K112](bug-K112-self-restart-leaks-connection.md) | A node that restarts itself leaks an admin connection | fixed | `tests/regression/test_node_process_faults.py::test_self_restart_closes_every_admin_connection` |
-| [K113](bug-K113-writes-during-column-addition.md) | ALTER TABLE ADD fails concurrent prepared writes that call now() | partly fixed | `tests/regression/test_writes_during_column_addition.py::test_write_is_repeated_with_the_same_values` |
+| [K113](bug-K113-writes-during-column-addition.md) | ALTER TABLE ADD fails concurrent prepared writes that call now() | fixed | `tests/regression/test_writes_during_column_addition.py::test_write_is_repeated_with_the_same_values` |
 | [K114](bug-K114-contended-conditional-writes.md) | Contended conditional writes fail beside one failed node | partly fixed | `tests/regression/test_conditional_availability.py::test_contended_writes_succeed_beside_a_paused_proposer` |
 | [K115](bug-K115-keyspace-creator.md) | An interrupted CREATE KEYSPACE locks out its creator | fixed | `tests/regression/test_keyspace_creator.py::test_interrupted_creation_grants_to_creator` |
 | [K116](bug-K116-import-failures.md) | An import fails on a large row, and cannot be repeated after a kill in its last step | fixed | `tests/regression/test_import_faults.py::test_row_above_the_read_limit_is_compared`, `tests/regression/test_import_faults.py::test_copy_that_was_killed_in_its_last_step_can_be_repeated`, `tests/differential/test_migration.py::test_row_above_the_read_limit_is_imported` |
-| [K117](bug-K117-small-results-refused.md) | Small results are refused as too large | partly fixed | `tests/regression/test_small_results.py::test_key_of_large_row_is_selected`, `tests/regression/test_small_results.py::test_order_by_with_in_keeps_only_the_limit` |
+| [K117](bug-K117-small-results-refused.md) | Small results are refused as too large | fixed | `tests/regression/test_small_results.py::test_key_of_large_row_is_selected`, `tests/regression/test_small_results.py::test_order_by_with_in_keeps_only_the_limit` |
 | [K118](bug-K118-reloaded-token.md) | SIGHUP does not reload the token of outgoing calls | fixed | `tests/regression/test_node_process_faults.py::test_empty_node_joins_with_its_reloaded_token` |
-| [K119](bug-K119-access-checks.md) | Four gaps in access checks | partly fixed | `tests/regression/test_access_checks.py` |
+| [K119](bug-K119-access-checks.md) | Four gaps in access checks | fixed | `tests/regression/test_access_checks.py` |
 | [K120](bug-K120-inspect-passes-lost-directory.md) | `inspect` passes a directory that start-up discards | fixed | `tests/regression/test_inspect_of_damaged_manifest.py` |
 | [K121](bug-K121-spilling-without-userfaultfd.md) | Without userfaultfd, resident memory can briefly pass the limit | open, not reached | `tests/regression/test_spilling_in_sandbox.py::test_row_above_the_memory_limit_is_read_without_userfaultfd` |
 | [K122](bug-K122-write-from-before-restart.md) | A write from before a restart gets a wrong error | fixed | `tests/regression/test_write_order.py::test_write_from_before_a_restart_gets_a_true_error` |
@@ -144,7 +144,7 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K137](bug-K137-cancelled-removal-reports-success.md) | `node remove` exits with 0 after `node add` has cancelled the removal | fixed | `tests/regression/test_node_remove_command.py::test_remove_fails_after_its_removal_is_cancelled` |
 | [K138](bug-K138-roll-ignores-begun-finalization.md) | After an interrupted finalization of format 3, release 0.5 permits a roll to 0.3 that leaves a node down | fixed | `tests/regression/test_rollback_target_check.py::test_roll_refuses_release_0_3_after_interrupted_finalization_of_format_3` |
 | [K139](bug-K139-removed-node-changes-directory.md) | A node that was removed while it was down rewrites its data directory when it is started | fixed | `tests/regression/test_node_remove_command.py::test_node_that_was_removed_while_down_changes_no_file` |
-| [K140](bug-K140-plain-write-in-flight.md) | A conditional write overwrites a plain write that it did not see | partly fixed | `tests/regression/test_conditional_order.py::test_condition_sees_a_plain_write_that_a_partition_delays` |
+| [K140](bug-K140-plain-write-in-flight.md) | A conditional write overwrites a plain write that it did not see | fixed | `tests/regression/test_conditional_order.py::test_condition_sees_a_plain_write_that_a_partition_delays` |
 | [K141](bug-K141-expiry-across-nodes.md) | A QUORUM read returns a row that another node reported as expired | fixed | `tests/regression/test_expiry_across_nodes.py::test_quorum_read_does_not_return_expired_row` |
 | [K142](bug-K142-list-edit-before-later-write.md) | A list update by index is lost to a slightly later prepend | fixed | `tests/regression/test_list_edit_before_later_write.py::test_acknowledged_list_update_survives_later_prepend` |
 | [K143](bug-K143-second-bad-block.md) | A second bad block of one table file is dropped without a repair | fixed | `tests/unit/storage/table_salvager_test.cc` |
@@ -152,14 +152,14 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K145](bug-K145-range-tombstone-behind-cursor.md) | A snapshot misses a part of a range tombstone | fixed | `tests/unit/storage/fragment_recovery_test.cc` |
 | [K146](bug-K146-query-holds-read-memory.md) | One tenant's slow query makes other tenants' reads above 64 KiB fail | fixed | `tests/regression/test_tenant_read_memory.py::test_slow_query_leaves_memory_for_other_tenants` |
 | [K147](bug-K147-unpaged-describe-is-partial.md) | DESCRIBE SCHEMA without paging returns part of the schema | fixed | `tests/regression/test_schema_listings.py::test_describe_schema_lists_all_tables` |
-| [K148](bug-K148-granted-keyspace-has-no-event.md) | A connected driver does not learn of a keyspace that its role is granted | open, not reached | `tests/regression/test_schema_listings.py::test_driver_learns_of_granted_keyspace` |
+| [K148](bug-K148-granted-keyspace-has-no-event.md) | A connected driver does not learn of a keyspace that its role is granted | fixed | `tests/regression/test_schema_listings.py::test_driver_learns_of_granted_keyspace` |
 | [K149](bug-K149-grouped-page-never-ends-early.md) | A page of GROUP BY does not end after 0.7 s | fixed | `tests/regression/test_grouped_paging.py::test_slow_page_ends_early` |
 | [K150](bug-K150-bind-marker-names.md) | Some bind markers have other names than in Cassandra | fixed | `tests/regression/test_cassandra_compatibility.py::test_bind_markers_have_cassandra_names` |
 | [K151](bug-K151-cassandra-statements-refused.md) | Some literals and selectors that Cassandra accepts are refused | fixed | `tests/regression/test_cassandra_compatibility.py::test_cassandra_statement_is_accepted` |
-| [K152](bug-K152-prepared-error-reveals-tables.md) | A prepared statement reveals which tables a re-created keyspace has | open, not reached | `tests/regression/test_recreated_keyspace_privacy.py::test_former_tenant_cannot_detect_tables` |
-| [K153](bug-K153-conditional-write-on-large-row.md) | Conditional writes to a large row time out | partly fixed | `tests/regression/test_conditional_write_on_large_row.py::test_conditional_write_deletes_large_set` |
+| [K152](bug-K152-prepared-error-reveals-tables.md) | A prepared statement reveals which tables a re-created keyspace has | fixed | `tests/regression/test_recreated_keyspace_privacy.py::test_former_tenant_cannot_detect_tables` |
+| [K153](bug-K153-conditional-write-on-large-row.md) | Conditional writes to a large row time out | partly fixed | `tests/regression/test_conditional_write_on_large_row.py` |
 | [K154](bug-K154-response-estimate-blocks-tenants.md) | After one large result, a tenant's next slow query makes other tenants' single-row writes fail | fixed | `tests/regression/test_response_estimate.py::test_query_after_large_result_admits_other_tenants` |
-| [K155](bug-K155-old-decision-blocks-partition.md) | An old decision blocks the conditional writes of its partition | partly fixed | `tests/simulation/serial_failover_test.cc` |
+| [K155](bug-K155-old-decision-blocks-partition.md) | An old decision blocks the conditional writes of its partition | fixed | `tests/simulation/serial_failover_test.cc` |
 | [K156](bug-K156-full-keyspace-prevents-restore.md) | One keyspace at the size limit of a definition makes the restore of the whole cluster fail | fixed | `tests/regression/test_restore_of_full_keyspace.py::test_keyspace_at_definition_size_limit_does_not_prevent_restore` |
 | [K157](bug-K157-status-misses-time-server-link.md) | The status is healthy while a link between time servers is down | fixed | `tests/regression/test_healthy_status_conditions.py::test_healthy_cluster_with_link_down_between_time_servers_survives_region_loss` |
 | [K158](bug-K158-status-misses-stalled-row-store.md) | The status is healthy while the row stores refuse all writes | fixed | `tests/regression/test_healthy_status_conditions.py::test_cluster_whose_row_stores_refuse_writes_is_not_healthy` |
@@ -176,11 +176,11 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K169](bug-K169-alter-keyspace-during-restore.md) | A restore ignores an `ALTER KEYSPACE` that runs meanwhile | fixed | `tests/regression/test_repeated_restore.py::test_restore_keeps_table_quota_that_was_set_meanwhile`, `tests/regression/test_repeated_restore.py::test_restore_fails_once_alter_keyspace_has_opened_its_keyspace` |
 | [K170](bug-K170-alter-type-during-import.md) | An import succeeds without the values of a field that the source has gained | fixed | `tests/regression/test_import_faults.py::test_copy_fails_if_type_of_source_gains_field` |
 | [K171](bug-K171-move-discards-vote.md) | A move discards the other copy of a vote that log damage has taken | fixed | `DamagedVoteTest.MoveDoesNotDiscardTheOnlyOtherCopyOfTheVote` in `tests/simulation/orphaned_entry_test.cc` |
-| [K172](bug-K172-format-2-restart-needs-both-peers.md) | In formats 1 and 2, a process restart beside a failed node stops writes | open, not reached | `tests/regression/test_format_2_availability.py::test_process_restart_needs_one_peer` |
+| [K172](bug-K172-format-2-restart-needs-both-peers.md) | In formats 1 and 2, a process restart beside a failed node stops writes | impossible | `tests/regression/test_format_2_availability.py::test_process_restart_needs_one_peer` |
 | [K173](bug-K173-format-2-local-quorum-leaves-region.md) | In formats 1 and 2, every LOCAL_QUORUM read leaves its region | open, not reached | `tests/regression/test_format_2_availability.py::test_local_quorum_stays_in_its_region` |
 | [K174](bug-K174-old-keyspace-definitions.md) | Cached tables retain old definitions of their keyspace | fixed | `tests/regression/test_schema_memory.py::test_cached_tables_release_old_keyspace_definitions` |
 | [K175](bug-K175-manifest-repair-drops-renewal-feature.md) | After the repair of its manifest, an old copy votes on release 0.3 | fixed | `tests/regression/test_lost_renewal_feature.py` |
-| [K176](bug-K176-version-lead-beside-old-release.md) | Beside release 0.4, an insert undoes a delete that started 120 ms later | partly fixed | `tests/regression/test_mixed_release_order.py::test_insert_does_not_undo_later_delete` |
+| [K176](bug-K176-version-lead-beside-old-release.md) | Beside release 0.4, an insert undoes a delete that started 120 ms later | fixed | `tests/regression/test_mixed_release_order.py::test_insert_does_not_undo_later_delete` |
 | [K177](bug-K177-removal-misses-prepended-element.md) | An acknowledged list removal misses an acknowledged prepend | fixed | `tests/regression/test_list_edits.py::test_acknowledged_removal_removes_prepended_element` |
 | [K178](bug-K178-list-edits-time-out.md) | Concurrent list edits run one at a time and fail, even on different partitions | partly fixed | `tests/regression/test_list_edits.py` |
 | [K179](bug-K179-batch-edit-hits-assigned-list.md) | A list edit changes the elements that the same batch assigns | fixed | `tests/regression/test_list_edits.py::test_removal_in_batch_spares_assigned_elements` |
@@ -188,49 +188,70 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K181](bug-K181-queued-conditional-write-undoes-delete.md) | A queued conditional write undoes a delete that started 290 ms later | fixed | `tests/regression/test_queued_conditional_write.py::test_queued_conditional_write_keeps_later_delete` |
 | [K182](bug-K182-committed-batch-reported-as-not-executed.md) | A committed logged batch is reported as not executed | fixed | `tests/regression/test_late_batch_answer.py::test_batch_that_is_reported_as_not_executed_has_no_effect` |
 | [K183](bug-K183-connection-keeps-wrong-offset.md) | After a step of the servers' wall clocks, a connection with a nearly correct clock refuses all writes | fixed | `tests/regression/test_clock_offsets.py::test_client_near_the_wall_clocks_of_the_servers_can_write` |
-| [K184](bug-K184-lagging-client-is-refused.md) | A client whose clock is 2 s behind cannot create a table, and one 10 s behind cannot write | open, not reached | `tests/regression/test_clock_offsets.py::test_lagging_client_executes_statement_without_conflict` |
-| [K185](bug-K185-upgraded-node-uses-stale-schema.md) | Beside release 0.3, an upgraded node still uses an outdated schema | open, not reached | `tests/regression/test_stale_schema_beside_old_release.py` |
-| [K186](bug-K186-pipelined-conditional-writes-reordered.md) | A conditional write overtakes an earlier one of its connection | open, not reached | `tests/regression/test_pipelined_statements.py::test_conditional_delete_follows_pipelined_conditional_insert` |
-| [K187](bug-K187-pipelined-role-statements-reordered.md) | A role statement with a password undoes the next statement of its connection | open, not reached | `tests/regression/test_pipelined_statements.py::test_role_drop_follows_pipelined_creation` |
+| [K184](bug-K184-lagging-client-is-refused.md) | A client whose clock is 2 s behind cannot create a table, and one 10 s behind cannot write | open, tried without success | `tests/regression/test_clock_offsets.py::test_lagging_client_executes_statement_without_conflict` |
+| [K185](bug-K185-upgraded-node-uses-stale-schema.md) | Beside release 0.3, an upgraded node still uses an outdated schema | fixed | `tests/regression/test_stale_schema_beside_old_release.py` |
+| [K186](bug-K186-pipelined-conditional-writes-reordered.md) | A conditional write overtakes an earlier one of its connection | partly fixed | `tests/regression/test_pipelined_statements.py` |
+| [K187](bug-K187-pipelined-role-statements-reordered.md) | A role statement with a password undoes the next statement of its connection | fixed | `tests/regression/test_pipelined_statements.py` |
 | [K188](bug-K188-replayed-values-shift.md) | Beside a TRUNCATE, a batch stores the result of uuid() for now() | fixed | `tests/regression/test_generated_values.py::test_now_returns_a_timeuuid_while_another_table_of_the_batch_is_truncated` |
-| [K189](bug-K189-suspended-client-blocks-tenant.md) | One suspended client makes its tenant's other reads and driver connections fail indefinitely | partly fixed | `tests/regression/test_shared_budgets.py::test_suspended_client_leaves_its_tenant_able_to_read` |
-| [K190](bug-K190-incomplete-frames-fill-queues.md) | Two incomplete frames still make other tenants' pipelined writes fail | open, not reached | `tests/regression/test_shared_budgets.py::test_incomplete_frames_leave_queue_memory_for_other_tenants` |
-| [K191](bug-K191-slow-query-refuses-batches.md) | One slow query makes its tenant's batches above 128 KiB fail | partly fixed | `tests/regression/test_shared_budgets.py::test_slow_query_admits_batches_of_its_tenant` |
-| [K192](bug-K192-slow-write-holds-write-window.md) | One tenant's slow write makes other tenants' writes above 64 KiB fail | open, not reached | `tests/regression/test_shared_budgets.py::test_slow_write_leaves_the_write_window_to_other_tenants` |
+| [K189](bug-K189-suspended-client-blocks-tenant.md) | One suspended client makes its tenant's other reads and driver connections fail indefinitely | fixed | `tests/regression/test_shared_budgets.py::test_suspended_client_leaves_its_tenant_able_to_read` |
+| [K190](bug-K190-incomplete-frames-fill-queues.md) | Two incomplete frames still make other tenants' pipelined writes fail | fixed | `tests/regression/test_shared_budgets.py::test_incomplete_frames_leave_queue_memory_for_other_tenants` |
+| [K191](bug-K191-slow-query-refuses-batches.md) | One slow query makes its tenant's batches above 128 KiB fail | fixed | `tests/regression/test_shared_budgets.py::test_slow_query_admits_batches_of_its_tenant` |
+| [K192](bug-K192-slow-write-holds-write-window.md) | One tenant's slow write makes other tenants' writes above 64 KiB fail | fixed | `tests/regression/test_shared_budgets.py::test_slow_write_leaves_the_write_window_to_other_tenants` |
 | [K193](bug-K193-truncation-inside-snapshot.md) | A TRUNCATE after a backup has pinned its rows still empties the table in the backup | fixed | `tests/regression/test_snapshot_beside_paused_node.py::test_truncation_after_pinning_keeps_archived_row` |
-| [K194](bug-K194-late-write-tears-backup.md) | A backup holds a late write without the partition's earlier write | partly fixed | `tests/regression/test_snapshot_beside_paused_node.py::test_partition_holds_the_writes_before_a_late_write` |
+| [K194](bug-K194-late-write-tears-backup.md) | A backup holds a late write without the partition's earlier write | fixed | `tests/regression/test_snapshot_beside_paused_node.py::test_partition_holds_the_writes_before_a_late_write` |
 | [K195](bug-K195-restore-killed-in-last-step.md) | A restore that is killed in its last step cannot be repeated | fixed | `tests/regression/test_restore_killed_in_last_step.py::test_restore_that_was_killed_in_its_last_step_can_be_repeated` |
 | [K196](bug-K196-mapped-address-after-upgrade.md) | Rows keyed by an IPv4-mapped literal cannot be read or deleted after an upgrade or a rollback | fixed | `tests/regression/test_mapped_address_upgrade.py::test_mapped_address_keys_survive_upgrade_and_rollback` |
-| [K197](bug-K197-uncounted-prepared-constants.md) | A prepared write with a large constant bypasses admission, and other tenants' small writes fail | open, not reached | `tests/regression/test_prepared_literals.py::test_prepared_write_with_large_constant_spares_other_tenants` |
+| [K197](bug-K197-uncounted-prepared-constants.md) | A prepared write with a large constant bypasses admission, and other tenants' small writes fail | fixed | `tests/regression/test_prepared_literals.py::test_prepared_write_with_large_constant_spares_other_tenants` |
 | [K198](bug-K198-large-login-skips-guess-limit.md) | A login request above 2,048 bytes tests a superuser password without the guess limit | fixed | `tests/regression/test_large_login_request.py::test_large_request_cannot_test_superuser_passwords_without_hashes` |
 | [K199](bug-K199-self-restart-aborts.md) | A node that restarts itself can abort instead | fixed | `tests/unit/server/process_control_test.cc` |
 | [K200](bug-K200-backup-buffer-beside-slow-node.md) | Beside one slow node, a backup under heavy writes with logged batches never succeeds | fixed | `tests/regression/test_backup_under_write_load.py::test_backup_succeeds_beside_slow_node_and_large_writes` |
 | [K201](bug-K201-import-repeated-list-value.md) | An import keeps a doubled list element if an append of the same value is in flight | fixed | `tests/regression/test_import_of_repeated_list_value.py::test_append_in_flight_does_not_hide_doubled_element` |
-| [K202](bug-K202-stalled-type-drop.md) | A stalled DROP TYPE undoes a later CREATE TYPE IF NOT EXISTS | open, not reached | `tests/regression/test_stalled_type_drop.py::test_stalled_drop_keeps_type_that_is_created_after_another` |
+| [K202](bug-K202-stalled-type-drop.md) | A stalled DROP TYPE undoes a later CREATE TYPE IF NOT EXISTS | fixed | `tests/regression/test_stalled_type_drop.py::test_stalled_drop_keeps_type_that_is_created_after_another` |
 | [K203](bug-K203-list-update-lost-to-append.md) | A list update by index is lost to a slightly later append | fixed | `tests/regression/test_list_edit_before_append.py::test_acknowledged_list_update_survives_later_append` |
-| [K204](bug-K204-late-writes-fail-beside-old-release.md) | Beside release 0.3, a busy client's inserts of new keys fail | open, not reached | `tests/regression/test_late_writes_beside_old_release.py::test_late_inserts_succeed_beside_old_replicas` |
-| [K205](bug-K205-uncounted-query-state.md) | Concurrent prepared reads take a node past its memory limit | open, not reached | `tests/regression/test_query_state_memory.py::test_constants_of_prepared_filter_are_counted`, `tests/regression/test_query_state_memory.py::test_reads_of_wide_table_are_counted` |
+| [K204](bug-K204-late-writes-fail-beside-old-release.md) | Beside release 0.3, a busy client's inserts of new keys fail | partly fixed | `tests/regression/test_late_writes_beside_old_release.py::test_late_inserts_succeed_beside_old_replicas` |
+| [K205](bug-K205-uncounted-query-state.md) | Concurrent prepared reads take a node past its memory limit | fixed | `tests/regression/test_query_state_memory.py::test_constants_of_prepared_filter_are_counted`, `tests/regression/test_query_state_memory.py::test_reads_of_wide_table_are_counted` |
 | [K206](bug-K206-late-batch-is-partial.md) | A logged batch of a lagging client is applied in part after a TRUNCATE | fixed | `tests/regression/test_late_batch_after_truncate.py::test_batch_of_lagging_client_is_atomic_after_truncate` |
 | [K207](bug-K207-drop-returns-after-block.md) | `DROP TABLE` returns when only its write block was decided | fixed | `simulate --scenario catalog` |
-| [K208](bug-K208-removal-hits-reassigned-list.md) | A removal by value removes another value of a concurrently assigned list | partly fixed | `tests/regression/test_list_edit_beside_assignment.py` |
+| [K208](bug-K208-removal-hits-reassigned-list.md) | A removal by value removes another value of a concurrently assigned list | fixed | `tests/regression/test_list_edit_beside_assignment.py` |
 | [K209](bug-K209-abandoned-restore-lifts-table-quota.md) | The keyspace of an abandoned restore has no table quota | fixed | `tests/regression/test_abandoned_restore.py::test_opened_keyspace_keeps_its_table_quota` |
-| [K210](bug-K210-running-plans-retain-tables.md) | One small batch over tables with a large user type exceeds the memory limit | open, not reached | `tests/regression/test_running_plan_memory.py::test_batch_over_tables_with_one_large_user_type` |
+| [K210](bug-K210-running-plans-retain-tables.md) | One small batch over tables with a large user type exceeds the memory limit | fixed | `tests/regression/test_running_plan_memory.py::test_batch_over_tables_with_one_large_user_type` |
 | [K211](bug-K211-merge-after-long-history.md) | After 64 updates of one descriptor, a merge erases a keyspace or restores an old password | fixed | `tests/regression/test_merge_of_catalog_histories.py::test_keyspace_with_reused_name_and_long_history_is_merged`, `tests/regression/test_merge_of_catalog_histories.py::test_role_with_long_history_keeps_later_password` |
 | [K212](bug-K212-merge-joins-tenants.md) | A merge gives one tenant's tables to another tenant whose keyspace has the same name | fixed | `tests/regression/test_merge_of_catalog_histories.py::test_keyspaces_of_two_tenants_with_one_name_stay_isolated` |
 | [K213](bug-K213-merge-drops-table-options.md) | A merge drops the returning copy's table options if the other side changed the table in any way | fixed | `tests/regression/test_merge_of_catalog_histories.py::test_removed_default_ttl_stays_removed` |
 | [K214](bug-K214-merge-undoes-later-truncate.md) | Before format 4, a merge undoes a TRUNCATE if the returning copy has truncated the table too | fixed | `tests/regression/test_merge_of_truncations.py::test_rows_stay_truncated_before_format_4` |
 | [K215](bug-K215-second-returning-copy.md) | The merge of a second returning copy loses its rows of a table that both sides created | fixed | `tests/regression/test_merge_of_two_copies.py` |
 | [K216](bug-K216-verify-fails-after-recovery.md) | After a recovery that involves a TRUNCATE, verify keeps failing | fixed | `tests/regression/test_merge_of_truncations.py` |
-| [K217](bug-K217-slow-disk-stops-local-reads.md) | A cut-off node with slow syncs refuses all local reads | open, not reached | `tests/regression/test_slow_disk_without_clock.py::test_cut_off_node_with_slow_syncs_answers_local_reads` |
-| [K218](bug-K218-concurrent-type-changes.md) | Concurrent changes of a large user type exceed the memory limit and fail other tenants | open, not reached | `tests/regression/test_concurrent_type_changes.py::test_concurrent_field_additions_spare_other_tenants` |
-| [K219](bug-K219-slower-links-time-out-writes.md) | When a node's links become slower, a second of its committed writes times out | open, not reached | `tests/regression/test_link_delay_increase.py::test_writes_succeed_when_link_delay_rises` |
-| [K220](bug-K220-returning-cluster-record.md) | A returning node's cluster record undoes a finalization or a node addition | open, not reached | `tests/regression/test_return_after_image_recovery.py::test_returning_node_does_not_lower_active_format` |
-| [K221](bug-K221-returning-mark-stops-cluster.md) | After a recovery from an old image, the absent node's return stops all recovered shards | open, not reached | `tests/regression/test_return_after_image_recovery.py::test_returning_node_does_not_end_recovered_quorums` |
+| [K217](bug-K217-slow-disk-stops-local-reads.md) | A cut-off node with slow syncs refuses all local reads | fixed | `tests/regression/test_slow_disk_without_clock.py::test_cut_off_node_with_slow_syncs_answers_local_reads` |
+| [K218](bug-K218-concurrent-type-changes.md) | Concurrent changes of a large user type exceed the memory limit and fail other tenants | fixed | `tests/regression/test_concurrent_type_changes.py::test_concurrent_field_additions_spare_other_tenants` |
+| [K219](bug-K219-slower-links-time-out-writes.md) | When a node's links become slower, a second of its committed writes times out | partly fixed | `tests/regression/test_link_delay_increase.py::test_writes_succeed_when_link_delay_rises` |
+| [K220](bug-K220-returning-cluster-record.md) | A returning node's cluster record undoes a finalization or a node addition | fixed | `tests/regression/test_return_after_image_recovery.py` |
+| [K221](bug-K221-returning-mark-stops-cluster.md) | After a recovery from an old image, the absent node's return stops all recovered shards | fixed | `tests/regression/test_return_after_image_recovery.py::test_returning_node_does_not_end_recovered_quorums` |
 | [K222](bug-K222-idle-shard-keeps-tombstones.md) | An idle shard may never purge its last tombstones | fixed | `tests/fault/test_tombstone_purge.py::test_deleted_rows_stay_deleted_after_the_purge` |
-| [K223](bug-K223-drop-with-stale-keyspace.md) | `DROP TABLE IF EXISTS` succeeds without dropping a table of a re-created keyspace | open, not reached | `tests/regression/test_drop_with_stale_keyspace.py::test_acknowledged_drop_removes_table_of_recreated_keyspace` |
-| [K224](bug-K224-long-constant-changes-result-type.md) | A product with a long constant has another type than on 0.4 | open, not reached | `tests/regression/test_statement_anomalies.py::test_product_with_a_long_constant_has_the_type_of_release_0_4` |
-| [K225](bug-K225-writes-during-field-addition.md) | `ALTER TYPE ... ADD` fails concurrent writes with a literal of that type | open, not reached | `tests/regression/test_statement_anomalies.py::test_writes_succeed_while_their_user_type_gains_fields` |
-| [K226](bug-K226-index-update-lost-to-assignment.md) | A list update by index is lost to a slightly later assignment | open, not reached | `tests/regression/test_statement_anomalies.py::test_update_by_index_is_not_lost_to_the_assignment_that_it_read` |
+| [K223](bug-K223-drop-with-stale-keyspace.md) | `DROP TABLE IF EXISTS` succeeds without dropping a table of a re-created keyspace | fixed | `tests/regression/test_drop_with_stale_keyspace.py::test_acknowledged_drop_removes_table_of_recreated_keyspace` |
+| [K224](bug-K224-long-constant-changes-result-type.md) | A product with a long constant has another type than on 0.4 | fixed | `tests/regression/test_statement_anomalies.py::test_product_with_a_long_constant_has_the_type_of_release_0_4` |
+| [K225](bug-K225-writes-during-field-addition.md) | `ALTER TYPE ... ADD` fails concurrent writes with a literal of that type | fixed | `tests/regression/test_statement_anomalies.py::test_write_in_flight_survives_the_addition_of_a_field` |
+| [K226](bug-K226-index-update-lost-to-assignment.md) | A list update by index is lost to a slightly later assignment | fixed | `tests/regression/test_statement_anomalies.py::test_update_by_index_is_not_lost_to_the_assignment_that_it_read` |
 | [K227](bug-K227-recover-confirms-only-summary.md) | `recover` confirms only its summary, not which copies it deletes | fixed | `tests/unit/cli/shard_report_test.cc` |
 | [K228](bug-K228-roll-mixes-three-releases.md) | `upgrade roll` combines releases that cannot run together | fixed | `tests/regression/test_rollback_target_check.py::test_roll_refuses_unsupported_combination` |
 | [K229](bug-K229-default-roll-stops.md) | With its default limits, a roll to 0.5 stops under write load | fixed | `RegressionTest.LatencyThatTheReleaseAddsIsExpected` in `tests/unit/cli/roll_test.cc` |
+| [K230](bug-K230-conditional-write-undoes-batch.md) | Without a fault, a conditional write undoes a logged batch that edits a list | fixed | `tests/regression/test_conditional_write_beside_batch.py` |
+| [K231](bug-K231-short-wall-clock-step.md) | After a wall clock step of 3 s, a nearly correct client's schema statements and conditional writes fail | fixed | `tests/regression/test_short_wall_clock_step.py::test_client_near_stepped_wall_clocks_executes_all_statements` |
+| [K232](bug-K232-full-move-target.md) | Removing or replacing a move's target with a full disk never ends | fixed | `tests/regression/test_full_move_target.py::test_move_target_with_full_disk_is_removed` |
+| [K233](bug-K233-stalled-log-terminal.md) | A stalled terminal on standard error hangs the node | fixed | `tests/regression/test_stalled_log_terminal.py::test_node_serves_and_stops_beside_stalled_terminal` |
+| [K234](bug-K234-restore-shadows-merged-writes.md) | A restore before a merge hides the returning copy's later updates | fixed | `tests/regression/test_merge_after_restore.py::test_update_after_backup_survives_restore_and_merge` |
+| [K235](bug-K235-registrations-block-recover.md) | New nodes that cannot register block `recover` and `status` | fixed | `tests/regression/test_registration_without_quorum.py::test_status_answers_while_new_nodes_wait_for_registration` |
+| [K236](bug-K236-stale-move-refuses-merge.md) | Before format 4, a record of an earlier merge makes `recover` refuse a later one | fixed | `tests/regression/test_merge_after_earlier_merge.py::test_truncate_on_one_side_is_merged_after_an_undone_truncate` |
+| [K237](bug-K237-aggregate-element-key.md) | `ttl` of an element whose key is an aggregate aborts the node | fixed | `tests/regression/test_aggregate_element_key.py` |
+| [K238](bug-K238-listing-with-stale-role.md) | A node that has missed a GRANT denies an existing table at QUORUM | fixed | `tests/regression/test_listing_with_stale_role.py` |
+| [K239](bug-K239-prepared-write-omits-added-field.md) | After `ALTER TYPE ... ADD`, prepared writes of running clients silently omit the new field | fixed | `tests/regression/test_prepared_user_type.py` |
+| [K240](bug-K240-table-created-during-import.md) | An import ends without comparing a table that was created during the copy | fixed | `tests/regression/test_table_created_during_import.py` |
+| [K241](bug-K241-batch-recovery-congestion.md) | On a narrow WAN, the recovery of logged batches still stops writes indefinitely | fixed | `tests/regression/test_batch_recovery_congestion.py` |
+| [K242](bug-K242-full-disk-keeps-old-placement.md) | After a node addition, reads through a node with a full disk fail | fixed | `tests/regression/test_full_disk_routing.py::test_node_with_full_disk_reads_from_added_nodes` |
+| [K243](bug-K243-loss-acceptance-stays-in-force.md) | `repair --accept-loss` accepts a loss that is found after it has ended | fixed | `tests/regression/test_loss_acceptance.py::test_acceptance_ends_with_its_command` |
+| [K244](bug-K244-readable-block-is-discarded.md) | A block that becomes readable again is discarded | fixed | `tests/regression/test_loss_acceptance.py::test_block_that_becomes_readable_again_loses_no_row` |
+| [K245](bug-K245-consecutive-log-damage.md) | Consecutive damaged records in two logs stop the shards, although no write is lost | open, not reached | `tests/fault/test_log_damage.py::test_consecutive_damaged_records_in_two_logs_are_repaired` |
+| [K246](bug-K246-recreated-role-gains-grant.md) | A merge gives a re-created role the later grants of its predecessor | fixed | `tests/regression/test_merge_of_catalog_histories.py::test_recreated_role_gains_no_grant_of_its_predecessor` |
+| [K247](bug-K247-merged-type-invalid-in-key.md) | A merge of types puts a duration into a primary key | fixed | `tests/regression/test_merge_conflicts.py::test_duration_field_in_primary_key_stops_merge` |
+| [K248](bug-K248-waiting-node-listed-as-absent.md) | `recover` lists running nodes as absent | fixed | `tests/regression/test_recover_completion.py::test_running_nodes_with_inconsistent_directories_are_not_absent` |
+| [K249](bug-K249-recover-races-with-record-change.md) | `recover --remove-absent-nodes` fails when a node changes the cluster record | fixed | `tests/regression/test_recover_record_race.py` |
+| [K250](bug-K250-resends-fill-narrow-links.md) | On a narrow WAN, writes fail for many times the transfer time of a partition's backlog | open, not reached | `tests/regression/test_batch_recovery_congestion.py::test_writes_succeed_once_pending_entries_are_transferred` |
