@@ -1,9 +1,9 @@
 # K105: One pending entry keeps the whole log, past its cap
 
-- **State:** open, not reached
+- **State:** partly fixed
 - **Found by:** model testers of replication and of storage
 - **Test:** `tests/regression/test_log_cap_with_pending_entry.py`
-- **Known issue:** While a shard with a write in flight has no quorum, the log of its remaining node grows past `log_cap_mib`, and can fill the disk. Restore the quorum, if necessary with `tidemark recover`.
+- **Known issue:** Before format 3, or if the replica also misses entries, a shard without a quorum can make the log of its remaining node grow past `log_cap_mib` and fill the disk. Restore the quorum, if necessary with `tidemark recover`.
 
 ## Symptom
 
@@ -17,9 +17,17 @@ be one of the two copies of an acknowledged write, so the cap must not drop it.
 
 ## Fix
 
-None was built. Old pending and unconfirmed entries would have to be logged again at the end of the log, in a way that the
-replay and the log repair of all compatible releases read correctly.
+Once a replica's pending and unconfirmed entries are older than the cap, and all its committed ones are flushed, the
+`Checkpointer` appends them again and releases the log before the copies. The replay of release 0.4 already accepts repeated entries.
+
+Open: formats 1 and 2, because it was not checked that release 0.3 replays repeated entries; and committed entries beyond a
+gap in a stream, which are not in memory and would have to be read from the log. The second case has no test.
+
+## Cost
+
+Those entries are written again at most once in 20 checkpoint cycles.
 
 ## Evidence
 
-The test fails as expected.
+The test failed without the fix. It passes in format 3, and fails as expected in format 2. In one run that killed the node after
+the release of the log, all 64 pending writes were committed when the quorum returned.

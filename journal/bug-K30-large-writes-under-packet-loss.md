@@ -7,9 +7,15 @@
 
 ## Symptom
 
-With real loss they timed out. The test uses the emulated lossy WAN, where some of 80 writes, 16 at a time, are refused
-instead (P13.3). Whether both have one cause is not known.
+With real loss they timed out. On the emulated lossy WAN with 5% further loss, some of 80 writes, 16 at a time, are refused with
+`Overloaded` instead (P13.3). Whether both have one cause is not known.
 
 ## Cause
 
-Not traced. [packet-loss.md](packet-loss.md) has the earlier work on large values.
+The refusals are those of a connection that sheds load (`ConnectionBacklog`), although the client's concurrency is bounded. The
+timeouts were not traced. [packet-loss.md](packet-loss.md) has the earlier work on large values.
+
+## Evidence
+
+The first test showed something else: the Python driver raised `ConnectionBusy` for its own full socket, and that test also
+failed without any loss. With a client that blocks instead, the case with 0.5% loss failed in 1 of 8 runs, and the other in 2 of 2.

@@ -309,7 +309,9 @@ class LoopShardHost final : public ShardHost {
   BacklogKeeper backlog_keeper_{context_};
   BacklogServer backlog_server_{context_};
   RepairScheduler repair_scheduler_{context_, [this] { start_snapshots(); }};
-  Checkpointer checkpointer_{context_};
+  Checkpointer checkpointer_{context_, [this](ShardId shard_id) -> const Origin& {
+                               return slots_[to_underlying(shard_id)]->get_replica().get_origin();
+                             }};
   std::array<std::unique_ptr<ReplicaSlot>, kShardCount> slots_;
   size_t tick_count_ = 0;
   GapSurvey gap_survey_{context_};

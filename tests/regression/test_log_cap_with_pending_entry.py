@@ -2,6 +2,8 @@
 
 import os
 
+import pytest
+
 from support.cluster import LocalCluster
 from support.file_damage import read_metric
 from support.item_table import make_insert, start_item_cluster
@@ -17,10 +19,15 @@ WRITTEN_BYTES = 330 << 20
 VALUE_BYTES = 100_000
 
 
-@mark_open_bug("K105", is_deterministic=False)
-def test_log_is_released_beside_pending_entry(new_cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("initial_format", [pytest.param(2, marks=mark_open_bug("K105", is_deterministic=False)), 3])
+def test_log_is_released_beside_pending_entry(new_cluster: LocalCluster, initial_format: int) -> None:
     cluster = new_cluster
-    start_item_cluster(cluster, node_count=6, memory_mib=512, config={"log_cap_mib": LOG_CAP_MIB})
+    start_item_cluster(
+        cluster,
+        node_count=6,
+        memory_mib=512,
+        config={"log_cap_mib": LOG_CAP_MIB, "cluster.initial_format": initial_format},
+    )
     keys = [
         SHARD_KEYS[shard["shard"]]
         for shard in cluster.read_cluster_status()["shards"]
@@ -39,3 +46,7 @@ def test_log_is_released_beside_pending_entry(new_cluster: LocalCluster) -> None
     # The timeout exceeds two flush intervals.
     is_released = poll_result(lambda: read_metric(cluster, 0, "log_retained_bytes") <= MAX_RETAINED_BYTES, True, 72)
     check_promise(is_released, True, f"the log retains at most {MAX_RETAINED_BYTES} bytes")
+
+    cluster.kill_nodes(0)
+    cluster.restart_nodes(0, 1, 2)
+    cluster.verify_replicas()

@@ -6,6 +6,7 @@ from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
+import pytest
 from cassandra import ConsistencyLevel, DriverException
 from cassandra.cluster import EXEC_PROFILE_DEFAULT, ExecutionProfile, NoHostAvailable
 from cassandra.policies import ConstantSpeculativeExecutionPolicy, DCAwareRoundRobinPolicy, TokenAwarePolicy
@@ -54,9 +55,14 @@ def test_pause_of_one_node_fails_no_request_with_recommended_settings(new_cluste
 
 
 @mark_open_bug("K30", is_deterministic=False)
-def test_concurrent_large_writes_succeed_despite_packet_loss(new_cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("added_loss_percent", [0, 5])
+def test_concurrent_large_writes_succeed_despite_packet_loss(
+    new_cluster: LocalCluster, added_loss_percent: int
+) -> None:
     start_item_cluster(new_cluster, wan="lossy", memory_mib=1024)
     run_statement(new_cluster, 0, "CREATE TABLE app.blobs (id int PRIMARY KEY, value text)")
+    if added_loss_percent:  # The emulator has no congestion window, so its loss costs less throughput than real loss.
+        new_cluster.degrade_nodes(0, loss=added_loss_percent)
     texts = [
         f"INSERT INTO app.blobs (id, value) VALUES ({key}, '{b64encode(os.urandom(750_000)).decode()}')"
         for key in range(80)

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <vector>
 
+#include "replication/replica/origin.h"
 #include "replication/replica/replica_state.h"
 
 namespace tidemark::replication {
 namespace {
 
 constexpr uint64_t kCyclesPerLogSummary = 4;
+constexpr uint64_t kCyclesPerEntryCopy = 20;
 
 // A removal deletes the checkpoint, so the log record that announced it is kept until it has finished. A join must not
 // become durable through a checkpoint, which lacks the inherited pending entries.
@@ -34,6 +36,16 @@ bool is_merging_fork(const ReplicaState& replica) {
 bool may_purge(const ReplicaState* replica) {
   return replica != nullptr && replica->lifecycle.is_active() && !replica->snapshot_demand.has_transfer() &&
          !is_merging_fork(*replica);
+}
+
+// Whether each durable entry of the replica is either in the flushed prefix of its stream, pending or unconfirmed.
+bool has_flushed_all_commits(const ReplicaState& replica) {
+  const StreamSet& streams = replica.streams;
+  for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) {
+    if (!streams.get_held_entries(stream).is_empty()) return false;
+  }
+  return replica.lifecycle.is_active() && !streams.is_fetching_own_entries() && !streams.is_own_tail_open() &&
+         streams.get_committed() == streams.get_flushed_applied();
 }
 
 }  // namespace
@@ -101,6 +113,7 @@ void Checkpointer::release_log() {
   LogPosition needed_position = flushed_position_;
   for (ReplicaState* replica : context_.replicas) {
     if (replica == nullptr || !replica->exists()) continue;
+    LogPosition unflushed_position = end_position;
     for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) {
       LogIndex& index = replica->streams.get_archive(stream).get_log_index();
       index.trim_before(context_.log.get_begin_position());
@@ -108,12 +121,40 @@ void Checkpointer::release_log() {
       const Sequence peers_applied = replica->is_outgoing() ? 0
                                                             : std::min(replica->peers[first].applied[stream],
                                                                        replica->peers[second].applied[stream]);
-      needed_position = std::min(
-          {needed_position, index.find_start(replica->streams.get_flushed_applied()[stream]).value_or(end_position),
-           std::max(cap_position, index.find_start(peers_applied).value_or(end_position))});
+      unflushed_position = std::min(
+          unflushed_position, index.find_start(replica->streams.get_flushed_applied()[stream]).value_or(end_position));
+      needed_position =
+          std::min(needed_position, std::max(cap_position, index.find_start(peers_applied).value_or(end_position)));
     }
+    unflushed_position = std::max(unflushed_position, copied_positions_[to_underlying(replica->shard_id)]);
+    needed_position = std::min(needed_position, unflushed_position);
+    if (unflushed_position < std::min(cap_position, flushed_position_) && cycle_count_ % kCyclesPerEntryCopy == 0)
+      copy_uncommitted_entries(*replica);
   }
   context_.log.release_before(needed_position);
+}
+
+void Checkpointer::copy_uncommitted_entries(ReplicaState& replica) {
+  // Every release that reads format 3 replays repeated entries.
+  if (!context_.format_gate.is_active(format::kFormat3) || !has_flushed_all_commits(replica)) return;
+  google::protobuf::RepeatedPtrField<std::string> entries;
+  get_origin_(replica.shard_id).export_pending(entries);
+  if (entries.empty()) return;
+  const LogPosition start_position = context_.log_writer.get_completed_position();
+  for (const std::string& encoded : entries) {
+    const Entry entry = decode_logged_entry(encoded, start_position);
+    context_.log_writer.append_record(
+        entry.stream == context_.region ? RecordType::kEntry : RecordType::kUnconfirmedEntry, replica.shard_id, entry,
+        [&replica](LogPosition position, std::string_view body) {
+          replica.streams.index_entry(decode_logged_entry(body, position), position);
+        });
+  }
+  // After progress, a replay could meet the record that commits an entry before the entry's copy.
+  context_.log_writer.call_when_durable(
+      replica.lifetime.guard_callback([this, &replica, start_position, committed = replica.streams.get_committed()] {
+        if (has_flushed_all_commits(replica) && replica.streams.get_committed() == committed)
+          copied_positions_[to_underlying(replica.shard_id)] = start_position;
+      }));
 }
 
 }  // namespace tidemark::replication

@@ -47,6 +47,8 @@ class Replica {
   [[nodiscard]] absl::Status settle_displaced_copy() { return phase_controller_.settle_displaced_copy(); }
   [[nodiscard]] absl::Status apply_plan(const proto::RecoveryPlan& plan) { return phase_controller_.apply_plan(plan); }
 
+  [[nodiscard]] const Origin& get_origin() const { return origin_; }
+
   // See LocalReplica.
   void write_local(std::string_view mutation, Task on_done);
 
