@@ -1,0 +1,23 @@
+# K267: After an import, a list update by index overwrites another element
+
+- **State:** open, not reached
+- **Found by:** a model tester of request order
+- **Test:** `tests/regression/test_edit_of_imported_list.py`
+- **Known issue:** If a list was updated by index during an import and then aligned again by its comparison, a later update by index can overwrite an earlier element. Assign such lists again after the import.
+
+## Symptom
+
+During an import, dual writes append to a list, update index 0, and remove a value while the second comparison runs. The import
+exits with 0, and both sides hold `[X, b, c, e]`. Afterwards, `SET stops[2] = 'Y'` succeeds and gives `[Y, b, c, e]`: the
+acknowledged `X` is lost (CQL.1, P1.5).
+
+## Cause
+
+`align_list_elements` (`cli/import/import_row.cc`) gives leading elements 21-byte keys with the prefix of assigned ones, and gives
+those behind a live element that element's key plus a suffix. `get_assigned_element_key` (`model/list_element_key.h`), from the
+fix of K208, cuts every such key to 21 bytes. `RowWriter::set_list_element` then writes to the updated key of the live element. By
+the code, `delete_list_element` likewise deletes a live element that was updated in place before format 4.
+
+## Evidence
+
+The test failed in 2 of 2 runs. Without the update of index 0, it passed in its one run.
