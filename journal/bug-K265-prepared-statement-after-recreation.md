@@ -1,0 +1,21 @@
+# K265: A tenant's prepared statement with a user type does not survive its table's re-creation
+
+- **State:** open
+- **Found by:** a model tester of the catalog's fixes
+- **Test:** `tests/regression/test_prepared_after_recreation.py`
+- **Known issue:** If a tenant executes a prepared statement that binds a user type while its table is dropped, the statement still fails after the table is created again. Prepare it again.
+
+## Symptom
+
+The table has the same definition as before, but every execution fails in the Python driver with "ID mismatch while trying to
+reprepare" (DRIVER.4). The Node.js driver gets "re-created with other types". While the table is missing, that driver also reports
+`NoHostAvailableError` instead of "does not exist".
+
+## Cause
+
+Since the fix of K152, `StatementPlanner::update_plan` answers `Unprepared` for a missing table, so the driver has to prepare again. The
+id of a statement that binds a user type includes the table's id (`append_signature`), so it has changed by then.
+
+## Evidence
+
+It showed in 3 of 3 trials with the two drivers, and in 0 of 3 before that fix. Without an execution between the drop and the creation, the test passes.
