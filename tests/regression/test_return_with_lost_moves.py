@@ -11,7 +11,7 @@ from support.shard_requests import write_all_shards
 GOSSIP_TIMEOUT_SECONDS = 30
 
 
-@mark_open_bug("K253")
+@mark_open_bug("K253", is_deterministic=False)
 def test_lost_moves_do_not_end_recovered_quorums(new_cluster: LocalCluster, tmp_path: Path) -> None:
     cluster = new_cluster
     start_item_cluster(cluster, config={"rebalance.max_moves_per_node": 128})
