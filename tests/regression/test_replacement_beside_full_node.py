@@ -3,14 +3,13 @@
 from support.cluster import LocalCluster
 from support.faulty_disk import FaultyDisk
 from support.item_table import start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.shard_requests import write_all_shards
 
 # In the first region, whose three nodes hold 86, 85 and 85 replicas.
 REPLACED_INDEX, FULL_INDEX = 3, 6
 
 
-@mark_open_bug("K255")
 def test_replacement_is_accepted_beside_full_node(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster, node_count=7)
