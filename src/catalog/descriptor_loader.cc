@@ -7,6 +7,7 @@
 #include "catalog/table_operations.h"
 #include "catalog/type_usage.h"
 #include "catalog/write_block.h"
+#include "catalog/write_pause.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -167,6 +168,10 @@ void DescriptorLoader::finish_table_read(const std::shared_ptr<TableRead>& read)
     return is_strong ? await_write_block(read, *table) : read_again();
   }
   if (table->state() == OBJECT_STATE_TRUNCATING) return is_strong ? await_truncation(read, *table) : read_again();
+  if (is_write_paused(context_, *table)) {
+    return context_.environment.scheduler.schedule_task(kTruncationPollInterval,
+                                                        [this, read] { start_table_read(read); });
+  }
   absl::StatusOr<TablePointer> cached =
       cache_record<CachedTable>(read->key, record, read->read_time, [&](CachedTable& built) -> absl::Status {
         built.keyspace = keyspace;

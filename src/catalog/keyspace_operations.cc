@@ -162,7 +162,7 @@ void run_drop(Context& context, const KeyspaceDrop& drop, ChangeCallback on_done
         if (get_block_id(keyspace) == 0) return run_drop(context, drop, std::move(on_done));
         enforce_write_block(
             context, keyspace.keyspace_id(), {keyspace.keyspace_id(), result->revision}, get_block_id(keyspace),
-            drop.statement, make_store_lister(context, *result, drop.statement),
+            drop.statement, kRemovalTolerance, make_store_lister(context, *result, drop.statement),
             [&context, drop = drop, on_done = std::move(on_done)](const absl::StatusOr<EnforcedBlock>& block) mutable {
               if (!block.ok()) return on_done(block.status());
               drop.enforced_block_id = block->block_id;

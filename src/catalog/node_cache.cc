@@ -1,6 +1,7 @@
 #include "catalog/node_cache.h"
 
 #include "base/bytes.h"
+#include "catalog/write_pause.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -50,6 +51,14 @@ void NodeCache::renew_descriptor(std::string_view cache_key) {
 }
 
 void NodeCache::invalidate_descriptor(std::string cache_key, uint64_t revision) {
+  ByteReader reader(cache_key);
+  const std::string_view partition = reader.read_sized();
+  const auto name_offset = static_cast<size_t>(partition.data() - cache_key.data()) + partition.size();
+  if (cache_key[name_offset] == kWritePausePrefix) {
+    // The next request for the paused table misses the cache, and waits in DescriptorLoader.
+    if (const DescriptorPointer paused = find_descriptor(std::string(cache_key).erase(name_offset, 1)))
+      paused->is_superseded = true;
+  }
   replace_entry(make_marker(std::move(cache_key), revision), 0, /*replaces_equal_revision=*/false);
 }
 

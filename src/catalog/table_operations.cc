@@ -8,6 +8,7 @@
 #include "catalog/recovery_ids.h"
 #include "catalog/type_usage.h"
 #include "catalog/write_block.h"
+#include "catalog/write_pause.h"
 #include "model/mutation.h"
 
 namespace tidemark::catalog {
@@ -208,6 +209,7 @@ struct Removal {
   ObjectState state{};  // OBJECT_STATE_TRUNCATING or OBJECT_STATE_DROPPING.
   Conditional conditional{};
   StatementPointer statement;
+  Duration write_tolerance = kRemovalTolerance;  // How much later than `statement` a removed write may have started.
   std::optional<EnforcedBlock> block;
   StoreName blocked_store;
   // As of the editor's last run: the statement's result, and whether it has yet to enforce a block.
@@ -305,6 +307,7 @@ void run_fenced_operation(Context& context, const std::shared_ptr<Removal>& remo
         const StoreName store_name = get_store_name(table);
         enforce_write_block(
             context, table.keyspace_id(), {table.table_id(), result->revision}, get_block_id(table), removal->statement,
+            removal->write_tolerance,
             [store_name](ResultCallback<std::vector<StoreName>> on_listed) { on_listed(std::vector{store_name}); },
             [&context, removal, store_name,
              on_done = std::move(on_done)](const absl::StatusOr<EnforcedBlock>& block) mutable {
@@ -401,9 +404,14 @@ void alter_table(Context& context, const TableReference& reference, Editor<Table
 
 void truncate_table(Context& context, const TableReference& reference, const StatementPointer& statement,
                     ChangeCallback on_done) {
-  run_fenced_operation(
-      context, std::make_shared<Removal>(Removal{reference, OBJECT_STATE_TRUNCATING, Conditional::kNo, statement}),
-      std::move(on_done));
+  const auto removal =
+      std::make_shared<Removal>(Removal{reference, OBJECT_STATE_TRUNCATING, Conditional::kNo, statement});
+  // Before format 4, some coordinators may ignore a pause and write until the floor stops them.
+  if (context.environment.format_gate.is_active(format::kFormat4)) {
+    send_write_pause(context.environment, make_table_key(reference), statement);
+    removal->write_tolerance = kStatementTolerance;
+  }
+  run_fenced_operation(context, removal, std::move(on_done));
 }
 
 void drop_table(Context& context, const TableReference& reference, Conditional conditional,

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "catalog/paxos/paxos_timeouts.h"
+#include "catalog/write_pause.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -72,18 +73,18 @@ void rule_out_writes(replication::ShardClient& shard_client, const StatementPoin
 }
 
 // Yields EnforcedBlock::removal_micros. The writes have stopped, so the search misses none that is acknowledged.
-void choose_removal_time(const Environment& environment, const StatementPointer& statement,
+void choose_removal_time(const Environment& environment, const StatementPointer& statement, Duration tolerance,
                          const StoreLister& list_stores, ResultCallback<ClockMicros> on_done) {
   const ClockMicros now_micros = environment.read_clock().value_or(0);
   if (statement == nullptr) return on_done(now_micros);
   const std::optional<ClockMicros> start_micros = statement->find_start_micros();
-  if (!statement->is_delayed() && statement->get_age() <= kRemovalTolerance) {
+  if (!statement->is_delayed() && statement->get_age() <= tolerance) {
     return on_done(now_micros == 0 ? 0 : std::max(now_micros, start_micros.value_or(0)));
   }
   if (statement->get_age() > kUpdateTimeout) return on_done(absl::DeadlineExceededError("it timed out"));
   if (!start_micros) return on_done(absl::UnavailableError("the clock is not synchronized"));
   const ClockMicros max_micros =
-      *start_micros + (statement->is_delayed() ? 0 : kRemovalTolerance / std::chrono::microseconds(1));
+      *start_micros + (statement->is_delayed() ? 0 : tolerance / std::chrono::microseconds(1));
   StatusCallback report_result = [max_micros, on_done = std::move(on_done)](const absl::Status& status) mutable {
     status.ok() ? on_done(max_micros) : on_done(status);
   };
@@ -102,6 +103,31 @@ void choose_removal_time(const Environment& environment, const StatementPointer&
 
 }  // namespace
 
+void send_write_pause(const Environment& environment, const RegisterKey& key, const StatementPointer& statement) {
+  if (statement == nullptr) return;
+  const std::optional<ClockMicros> start_micros = statement->find_start_micros();
+  if (!start_micros) return;
+  CatalogRequest request;
+  request.mutable_notify()->set_partition(key.partition);
+  request.mutable_notify()->set_name(kWritePausePrefix + key.name);
+  request.mutable_notify()->set_revision(*start_micros);
+  for (RegionIndex region = 0; region < kReplicaCount; ++region) {
+    environment.shard_client.call_replica(
+        get_partition_shard(key.partition),
+        {region, replication::ServiceId::kCatalog, request.SerializeAsString(), kNotifyTimeout},
+        [](const absl::StatusOr<replication::CallReply>& /*reply*/) {});
+  }
+}
+
+bool is_write_paused(const Context& context, const TableDescriptor& table) {
+  RegisterKey key = make_descriptor_key(DescriptorKind::kTable, table.keyspace_name(), table.name());
+  key.name.insert(0, 1, kWritePausePrefix);
+  const DescriptorPointer pause = context.cache.find_descriptor(make_cache_key(key));
+  if (pause == nullptr || pause->revision <= find_generation_start(table)) return false;
+  const std::optional<ClockMicros> now_micros = context.environment.read_clock();
+  return now_micros && *now_micros < pause->revision + kRemovalTolerance / std::chrono::microseconds(1);
+}
+
 std::optional<Duration> find_block_age(const Environment& environment, const WriteBlock& block) {
   const std::optional<ClockMicros> now_micros = environment.read_clock();
   if (!now_micros || block.start_micros() == 0) return std::nullopt;
@@ -109,19 +135,20 @@ std::optional<Duration> find_block_age(const Environment& environment, const Wri
 }
 
 void enforce_write_block(Context& context, uint64_t keyspace_id, const ObjectRevision& floor, uint64_t block_id,
-                         StatementPointer statement, StoreLister list_stores, ResultCallback<EnforcedBlock> on_done) {
+                         StatementPointer statement, Duration tolerance, StoreLister list_stores,
+                         ResultCallback<EnforcedBlock> on_done) {
   ResultCallback<ClockMicros> report_result =
       [block_id, on_done = std::move(on_done)](const absl::StatusOr<ClockMicros>& removal_micros) mutable {
         if (!removal_micros.ok()) return on_done(make_cancellation_error(removal_micros.status()));
         on_done(EnforcedBlock{block_id, *removal_micros});
       };
-  context.fence_queue.write_fence(keyspace_id, make_floor_mutation(floor),
-                                  [&context, statement = std::move(statement), list_stores = std::move(list_stores),
-                                   report_result = std::move(report_result)](const absl::Status& status) mutable {
-                                    if (!status.ok()) return report_result(status);
-                                    choose_removal_time(context.environment, statement, list_stores,
-                                                        std::move(report_result));
-                                  });
+  context.fence_queue.write_fence(
+      keyspace_id, make_floor_mutation(floor),
+      [&context, tolerance, statement = std::move(statement), list_stores = std::move(list_stores),
+       report_result = std::move(report_result)](const absl::Status& status) mutable {
+        if (!status.ok()) return report_result(status);
+        choose_removal_time(context.environment, statement, tolerance, list_stores, std::move(report_result));
+      });
 }
 
 }  // namespace tidemark::catalog

@@ -50,8 +50,9 @@ struct EnforcedBlock {
 using StoreLister = std::function<void(ResultCallback<std::vector<StoreName>>)>;
 
 // Writes `floor`, a revision with the block `block_id`, to every shard. Fails with DeadlineExceeded if that fails, or
-// if the stores may hold a write that started more than kRemovalTolerance after `statement`.
+// if the stores may hold a write that started more than `tolerance` after `statement`.
 void enforce_write_block(Context& context, uint64_t keyspace_id, const ObjectRevision& floor, uint64_t block_id,
-                         StatementPointer statement, StoreLister list_stores, ResultCallback<EnforcedBlock> on_done);
+                         StatementPointer statement, Duration tolerance, StoreLister list_stores,
+                         ResultCallback<EnforcedBlock> on_done);
 
 }  // namespace tidemark::catalog

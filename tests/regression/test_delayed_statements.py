@@ -1,13 +1,15 @@
 """A schema or role statement that stalls or is delayed undoes no later statement or write (K6)."""
 
+import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.cluster import LocalCluster
 from support.promises import check_promise, mark_open_bug
-from support.stamped_client import StampedClient, get_outcome
+from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome
 from support.stamped_statements import CREATE_KEYSPACE, get_final_outcomes, run_statements
 
 CREATE_TABLE = "CREATE TABLE IF NOT EXISTS %s (id int PRIMARY KEY)"
@@ -95,7 +97,6 @@ def test_password_change_behind_bcrypt_loses_to_later_alter(clients: Clients) ->
     check_promise(rows[0][2], False, "LOGIN of the role")
 
 
-@mark_open_bug("K6", is_deterministic=False)
 def test_briefly_delayed_truncate_keeps_overlapping_write(new_cluster: LocalCluster, clients: Clients) -> None:
     direct, stalled = clients
     query = "SELECT id FROM app.items WHERE id = 1"
@@ -107,3 +108,40 @@ def test_briefly_delayed_truncate_keeps_overlapping_write(new_cluster: LocalClus
     run_statements(direct, "INSERT INTO app.items (id) VALUES (1)")
     get_outcome(future)
     check_promise(run_statements(direct, query), [[(1,)]], "the row whose write started 350 ms after the TRUNCATE")
+
+
+@mark_open_bug("K6", is_deterministic=False)
+def test_briefly_delayed_drop_keeps_overlapping_write(new_cluster: LocalCluster, clients: Clients) -> None:
+    direct, stalled = clients
+    run_statements(stalled, CREATE_TABLE % "app.items")
+    run_statements(direct, "SELECT id FROM app.items WHERE id = 1")
+    new_cluster.degrade_nodes(2, delay=150)
+    drop = stalled.send_statement("DROP TABLE app.items")
+    time.sleep(0.35)
+    insert = direct.send_statement("INSERT INTO app.items (id) VALUES (1)")
+    is_write_removed = get_outcome(insert) == ACKNOWLEDGED and not isinstance(get_outcome(drop), Exception)
+    check_promise(is_write_removed, False, "whether DROP TABLE removed a write that started 350 ms after it")
+
+
+def test_truncate_succeeds_under_write_load(clients: Clients) -> None:
+    run_statements(clients[0], CREATE_TABLE % "app.items")
+    stop_event = threading.Event()
+
+    def send_writes(client: StampedClient) -> None:
+        key = 0
+        while not stop_event.wait(0.02):
+            key += 1
+            client.send_statement(f"INSERT INTO app.items (id) VALUES ({key})")
+
+    outcomes = []
+    with ThreadPoolExecutor() as executor:
+        writers = [executor.submit(send_writes, client) for client in clients]
+        try:
+            for client in clients * 4:
+                time.sleep(1)
+                outcomes.append(get_outcome(client.send_statement("TRUNCATE app.items")))
+        finally:
+            stop_event.set()
+        for writer in writers:
+            writer.result()
+    check_promise(outcomes, [ACKNOWLEDGED] * len(outcomes), "the results of TRUNCATE without a fault")
