@@ -1,9 +1,8 @@
 # K267: After an import, a list update by index overwrites another element
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of request order
 - **Test:** `tests/regression/test_edit_of_imported_list.py`
-- **Known issue:** If a list was updated by index during an import and then aligned again by its comparison, a later update by index can overwrite an earlier element. Assign such lists again after the import.
 
 ## Symptom
 
@@ -18,6 +17,12 @@ those behind a live element that element's key plus a suffix. `get_assigned_elem
 fix of K208, cuts every such key to 21 bytes. `RowWriter::set_list_element` then writes to the updated key of the live element. By
 the code, `delete_list_element` likewise deletes a live element that was updated in place before format 4.
 
+## Fix
+
+`get_assigned_element_key` accepts only a 21-byte key, alone or followed by the byte 1. Elements with longer keys are edited in place.
+
 ## Evidence
 
 The test failed in 2 of 2 runs. Without the update of index 0, it passed in its one run.
+
+Those runs preceded the fix. The test passes with it.

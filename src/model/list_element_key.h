@@ -13,7 +13,9 @@ namespace tidemark {
 inline std::string_view get_assigned_element_key(std::string_view element_key) {
   constexpr std::string_view kPrefix("\1\0\0\0\0\0\0\0\0", 1 + sizeof(ClockMicros));
   constexpr size_t kKeyBytes = kPrefix.size() + 3 * sizeof(uint32_t);
-  const bool is_assigned = element_key.size() >= kKeyBytes && element_key.starts_with(kPrefix);
+  // An import derives the keys of other elements from an assigned key, with longer suffixes.
+  const bool is_updated = element_key.size() == kKeyBytes + 1 && element_key.ends_with('\1');
+  const bool is_assigned = (element_key.size() == kKeyBytes || is_updated) && element_key.starts_with(kPrefix);
   return element_key.substr(0, is_assigned ? kKeyBytes : 0);
 }
 

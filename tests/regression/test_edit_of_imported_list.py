@@ -6,13 +6,12 @@ from pathlib import Path
 from support.backups import start_admin_command
 from support.cluster import LocalCluster
 from support.imports import open_migration
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.waiting import wait_until
 
 UPDATE = "UPDATE shop.routes SET {} WHERE id = 0"
 
 
-@mark_open_bug("K267", is_deterministic=False)
 def test_edit_by_index_keeps_other_elements_of_realigned_list(cluster: LocalCluster, tmp_path: Path) -> None:
     with open_migration(cluster, tmp_path / "source", "routes (id int PRIMARY KEY, stops list<text>)") as migration:
 
