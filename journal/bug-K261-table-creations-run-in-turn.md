@@ -1,9 +1,8 @@
 # K261: CREATE KEYSPACE IF NOT EXISTS makes table creations run in turn and time out
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of request order
 - **Test:** `tests/regression/test_shared_connection_load.py::test_table_creations_succeed_beside_repeated_keyspace_creations`
-- **Known issue:** If one connection sends `CREATE KEYSPACE IF NOT EXISTS` before each of that keyspace's table creations without awaiting them, they run in turn. At 10 tables per second, most get `WriteTimeout`, unlike on 0.4. Create the keyspace once.
 
 ## Symptom
 
@@ -16,8 +15,19 @@ Since the fix of K187, `SchemaSequencer::try_start_change` (`cql/session/schema_
 directions. A keyspace creation thus waits for earlier table creations, and the next table for it. It gets `is_repeated_creation`
 only when it waits for another creation of the keyspace. Statements expire after 1.5 s.
 
+## Fix
+
+A keyspace creation waits only for earlier changes of the keyspace itself. If the keyspace exists, the creation changes nothing.
+
+## Cost
+
+A change inside an absent keyspace can succeed instead of failing if a later creation of that keyspace overtakes it, as on 0.4.
+Alternating creations and alterations of one table still run in turn.
+
 ## Evidence
 
 In three runs, 46 to 56 of 80 statements failed. Release 0.4 failed none in two runs, and passes the test. Synchronous threads got
 no error, but 64 of them created only 144 tables in a run of 4 s, against 676 on 0.4. Alternating `CREATE TABLE IF NOT EXISTS` and
 `ADD IF NOT EXISTS` on one table likewise fell from 435 pairs to 168.
+
+Those runs preceded the fix. The test passes with it.

@@ -5,7 +5,7 @@ from collections import Counter
 
 from support.cluster import REPLICATION, LocalCluster
 from support.item_table import open_calibrated_client, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import get_outcome
 
 PAIR_COUNT = 40
@@ -25,7 +25,6 @@ def check_alternating_statements(cluster: LocalCluster, pairs: list[tuple[str, s
     check_promise(errors.total() <= MAX_ERROR_COUNT, True, f"whether at most {MAX_ERROR_COUNT} fail, given {errors}")
 
 
-@mark_open_bug("K260")
 def test_conditional_inserts_succeed_beside_list_edits_of_other_rows(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, wan="reference")
     table = "app.routes (firm int, id int, stops list<int>, PRIMARY KEY (firm, id))"
@@ -40,7 +39,6 @@ def test_conditional_inserts_succeed_beside_list_edits_of_other_rows(new_cluster
     check_alternating_statements(new_cluster, pairs)
 
 
-@mark_open_bug("K261")
 def test_table_creations_succeed_beside_repeated_keyspace_creations(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, wan="reference")
     pairs = [

@@ -141,8 +141,9 @@ class ConditionalExecution final : public Execution {
     if (attempt.is_refuted) return send_result();
     if (has_failed) return handle_evaluation_error(evaluator);
 
-    MutationSet& mutations = attempt.mutations.get_partitions().empty() ? attempt.range_deletions : attempt.mutations;
-    accesses_ = mutations.make_partition_accesses(ListAccess::Kind::kConditionalWrite);
+    accesses_ = attempt.mutations.make_row_accesses(ListAccess::Kind::kConditionalWrite);
+    for (const ListAccess& access : attempt.range_deletions.make_row_accesses(ListAccess::Kind::kConditionalWrite))
+      accesses_.push_back(access);
     work_.try_start_list_accesses(accesses_, nullptr);
     read_request_ = attempt.conditions.make_read_request(attempt.partition_key, list_rows_);
     if (skips_first_rows_ && read_request_.ranges.empty()) read_request_.ranges = {make_row_range("")};
@@ -173,7 +174,7 @@ class ConditionalExecution final : public Execution {
 
   [[nodiscard]] Duration get_age() const { return context_.database.get_hardware_time() - start_time_; }
 
-  // Returns false, and runs `step` later, while an earlier plain write of the connection to the partition is
+  // Returns false, and runs `step` later, while an earlier plain write of the connection to the same rows is
   // unanswered, or an earlier conditional one has not been submitted. The proposer keeps the order of submitted ones.
   bool try_start_step(void (ConditionalExecution::*step)()) {
     if (!work_.try_start_list_accesses(accesses_, std::bind_front(step, share_as<ConditionalExecution>())))

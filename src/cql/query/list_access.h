@@ -14,7 +14,7 @@ struct ListAccess {
     kRemovalByValue,
     kUpdateByIndex,
     kOtherEdit,
-    // The other kinds concern all columns of a partition.
+    // The other kinds concern all columns.
     kPlainWrite,
     kConditionalWrite,
     kSubmittedWrite,  // A conditional write that has been sent to its proposer.

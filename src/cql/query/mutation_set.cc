@@ -22,6 +22,10 @@ int64_t hash_partition(const PartitionWrite& partition) {
   return compute_token(partition.key) ^ static_cast<int64_t>(partition.store_name.table_id);
 }
 
+std::optional<int64_t> hash_row(std::optional<std::string_view> clustering_key) {
+  return clustering_key ? std::optional(compute_token(*clustering_key)) : std::nullopt;
+}
+
 ListAccess::Kind combine_kinds(ListAccess::Kind left, ListAccess::Kind right) {
   return left == right ? left : ListAccess::Kind::kOtherEdit;
 }
@@ -161,13 +165,17 @@ bool MutationSet::update_size(PartitionWrite& partition) {
 void MutationSet::add_deletion(const EvaluatedWrite& write, PartitionWrite& partition) {
   const Restrictions& restrictions = write.plan.restrictions;
   const bool selects_rows = restrictions.clustering_prefix_size == write.plan.schema->clustering_count;
-  if (!selects_rows) add_list_access(ListAccess::Kind::kBlindWrite, partition, std::nullopt);
+  if (!selects_rows) {
+    add_list_access(ListAccess::Kind::kBlindWrite, partition, std::nullopt);
+    add_row_access(partition, std::nullopt);
+  }
   if (!selects_rows && !restrictions.has_clustering_key_condition()) return partition.builder.delete_partition();
   for (const ClusteringRange& range : write.ranges) {
     evaluator_.charge_work(kWorkBytesPerRow + range.start.size() + range.end.size());
     if (!update_size(partition)) return;
     if (selects_rows) {
       add_list_access(ListAccess::Kind::kBlindWrite, partition, range.start);
+      add_row_access(partition, range.start);
       partition.builder.begin_row(range.start);
       partition.builder.delete_row();
     } else {
@@ -176,10 +184,17 @@ void MutationSet::add_deletion(const EvaluatedWrite& write, PartitionWrite& part
   }
 }
 
-ListAccesses MutationSet::make_partition_accesses(ListAccess::Kind kind) const {
+ListAccesses MutationSet::make_row_accesses(ListAccess::Kind kind) const {
   if (partitions_.size() > kMaxListAccessCount) return {{kind}};
   ListAccesses accesses;
-  for (const PartitionWrite& partition : partitions_) accesses.push_back({kind, hash_partition(partition)});
+  if (row_accesses_.size() > kMaxListAccessCount) {
+    for (const PartitionWrite& partition : partitions_) accesses.push_back({kind, hash_partition(partition)});
+    return accesses;
+  }
+  for (const ListAccess& access : row_accesses_) accesses.push_back({kind, access.partition, access.row});
+  // Any condition may read the static row. This access also orders all conditional writes of the partition.
+  if (kind == ListAccess::Kind::kConditionalWrite && !row_accesses_.empty())
+    accesses.push_back({kind, row_accesses_[0].partition, hash_row("")});
   return accesses;
 }
 
@@ -194,8 +209,12 @@ void MutationSet::add_list_access(ListAccess::Kind kind, const PartitionWrite& p
     list_accesses_ = {combined};
     return;
   }
-  list_accesses_.push_back(
-      {kind, hash_partition(partition), clustering_key ? std::optional(compute_token(*clustering_key)) : std::nullopt});
+  list_accesses_.push_back({kind, hash_partition(partition), hash_row(clustering_key)});
+}
+
+void MutationSet::add_row_access(const PartitionWrite& partition, std::optional<std::string_view> clustering_key) {
+  if (row_accesses_.size() <= kMaxListAccessCount)
+    row_accesses_.push_back({ListAccess::Kind::kPlainWrite, hash_partition(partition), hash_row(clustering_key)});
 }
 
 void MutationSet::add_rows(const EvaluatedWrite& write, PartitionWrite& partition) {
@@ -209,7 +228,10 @@ void MutationSet::add_rows(const EvaluatedWrite& write, PartitionWrite& partitio
     }
     writer.finish_row();
   };
+  // The conditions of a statement without a clustering key may read any row.
+  if (write.plan.is_static_only) add_row_access(partition, std::nullopt);
   if (static_count > 0) {
+    add_row_access(partition, "");
     if (const auto kind = classify_list_access(operations.first(static_count))) add_list_access(*kind, partition, "");
     partition.builder.begin_static_row();
     RowWriter writer(partition, nullptr, nullptr, write.ttl_seconds, evaluator_, list_rows_);
@@ -223,6 +245,7 @@ void MutationSet::add_rows(const EvaluatedWrite& write, PartitionWrite& partitio
     evaluator_.charge_work(kWorkBytesPerRow + key.size());
     if (!update_size(partition)) return;
     if (list_access_kind) add_list_access(*list_access_kind, partition, key);
+    add_row_access(partition, key);
     partition.builder.begin_row(key);
     const std::string* scales = write.clustering_scales.empty() ? nullptr : &write.clustering_scales[index];
     RowWriter writer(partition, &key, scales, write.ttl_seconds, evaluator_, list_rows_);

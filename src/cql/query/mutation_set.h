@@ -31,8 +31,8 @@ class MutationSet {
   [[nodiscard]] size_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] size_t get_row_count() const { return row_count_; }
   [[nodiscard]] const ListAccesses& get_list_accesses() const { return list_accesses_; }
-  // Returns accesses of `kind` that cover all written partitions.
-  [[nodiscard]] ListAccesses make_partition_accesses(ListAccess::Kind kind) const;
+  // Returns accesses of `kind` that cover all written rows, and for a conditional write the static row.
+  [[nodiscard]] ListAccesses make_row_accesses(ListAccess::Kind kind) const;
 
   // Returns the values of an INSERT JSON by column index, to which the plan's markers refer. Uses evaluator.values.
   ValueList evaluate_json_columns(const WritePlan& plan);
@@ -58,6 +58,7 @@ class MutationSet {
   // `clustering_key` is empty for the static row, and absent for all rows.
   void add_list_access(ListAccess::Kind kind, const PartitionWrite& partition,
                        std::optional<std::string_view> clustering_key);
+  void add_row_access(const PartitionWrite& partition, std::optional<std::string_view> clustering_key);
 
   Evaluator& evaluator_;
   ListRows& list_rows_;
@@ -65,6 +66,7 @@ class MutationSet {
   absl::InlinedVector<PartitionWrite, 1> partitions_;
   absl::flat_hash_map<std::pair<StoreName, std::string>, size_t> partition_indexes_;  // Omits the first partition.
   ListAccesses list_accesses_;
+  ListAccesses row_accesses_;  // Incomplete once its size exceeds kMaxListAccessCount.
   std::optional<Version> version_;
   uint32_t ttl_extension_seconds_ = 0;
   size_t size_bytes_ = 0;

@@ -186,7 +186,7 @@ class WriteExecution final : public Execution {
           make_unsupported_error("A logged batch across partitions or tables in format 1",
                                  "run 'tidemark upgrade finalize', or use an UNLOGGED batch for independent writes"));
     }
-    ListAccesses accesses = mutations.make_partition_accesses(ListAccess::Kind::kPlainWrite);
+    ListAccesses accesses = mutations.make_row_accesses(ListAccess::Kind::kPlainWrite);
     accesses.insert(accesses.end(), mutations.get_list_accesses().begin(), mutations.get_list_accesses().end());
     if (!work_.try_start_list_accesses(accesses,
                                        [self = share_as<WriteExecution>()] { self->resume_after_predecessor(); })) {

@@ -80,10 +80,13 @@ bool SchemaSequencer::try_start_change(RequestId request_id, std::shared_ptr<con
   auto position = changes_.try_emplace(request_id).first;
   Change& change = position->second;
   change.statement = std::move(statement);
+  const bool is_keyspace_creation = access.type == ObjectType::kKeyspace && access.action == Action::kCreate;
   while (position != changes_.begin()) {
     Change& earlier = (--position)->second;
     const Access earlier_access = std::visit(AccessVisitor(), *earlier.statement);
     if (!affects_access(earlier_access, access) && !affects_access(access, earlier_access)) continue;
+    // A keyspace creation has an effect only if the keyspace is absent, and then has no contents to wait for.
+    if (is_keyspace_creation && earlier_access.type != ObjectType::kKeyspace) continue;
     if (access.action == Action::kCreate && earlier_access.action == Action::kCreate) {
       // Only the first of many creations takes effect, so the others need not run in turn.
       if (earlier.is_repeated_creation) continue;
