@@ -112,9 +112,12 @@ void NodeDatabase::write_late_parts(const AssignedVersion& assigned, std::vector
         if (get_age(assigned) > kMaxSearchAge) return on_done({Outcome::kTimeout, Effect::kNone});
         if (admission.parts.empty()) return on_done({Outcome::kSuccess});
         if (admission.needs_confirmation) {
-          on_done = [this, assigned, copy = std::make_shared<std::vector<batch::Part>>(admission.parts),
+          on_done = [this, assigned, is_batch, copy = std::make_shared<std::vector<batch::Part>>(admission.parts),
                      on_done = std::move(on_done)](const WriteResult& result) mutable {
-            if (result.outcome != Outcome::kSuccess) return on_done(result);
+            // The caller also acknowledges a fenced batch that is committed, without another conflict search.
+            const bool is_fenced_commit =
+                is_batch && result.outcome == Outcome::kFenced && result.effect == Effect::kCommitted;
+            if (result.outcome != Outcome::kSuccess && !is_fenced_commit) return on_done(result);
             late_write_gate_.confirm_write(
                 assigned.max_visible_micros, copy,
                 [this, assigned, result, on_done = std::move(on_done)](bool is_confirmed) mutable {
