@@ -1,9 +1,8 @@
 # K264: Repeated `CREATE TYPE IF NOT EXISTS` makes table statements time out
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a model tester of the catalog's fixes
 - **Test:** `tests/regression/test_repeated_type_creation.py`
-- **Known issue:** While several clients keep repeating `CREATE TYPE IF NOT EXISTS`, creating, truncating or dropping a table of that keyspace can get `WriteTimeout` after 8 s. Create the types once.
 
 ## Symptom
 
@@ -18,3 +17,18 @@ than once per second. By the code, a table's proposal starts again whenever its 
 ## Evidence
 
 It showed in 2 of 2 runs, and in 0 of 2 before that fix. There, none of 79 statements failed, and the client created 59 tables.
+
+## Fix
+
+The recording of creations without effect pauses for 1 s in every 1.5 s of cluster time (`get_recording_delay`). A creation that needs a
+record waits and then runs again, so K202 stays fixed. The test failed without the fix and passes with it. The first workload had no
+timeout in 2 runs, and its client created 46 and 60 tables.
+
+## Failed attempts
+
+With a pause in every 2 s, a `TRUNCATE` still took up to 7.5 s.
+
+## Cost
+
+`CREATE TYPE IF NOT EXISTS` of an existing type can wait up to 1 s if it follows another. In that workload it takes 0.7 s on average, and
+`TRUNCATE` up to 3.8 s.

@@ -31,6 +31,24 @@ Ordering make_type_ordering(const StatementPointer& statement, ChangeKind kind, 
           .group_subject_id = kAllTypesSubject};
 }
 
+// Returns how long `statement`, a creation without effect, must wait before it records its start. Each revision of
+// `keyspace` restarts its tables' proposals, so the recording pauses for kCreationRecordingInterval once per period.
+Duration get_recording_delay(const Context& context, const KeyspaceDescriptor& keyspace,
+                             const StatementPointer& statement) {
+  constexpr ClockMicros kPauseMicros = kCreationRecordingInterval / std::chrono::microseconds(1);
+  constexpr ClockMicros kPeriodMicros = kPauseMicros * 3 / 2;
+  const auto& subjects = keyspace.statement_times().subjects();
+  const auto group =
+      absl::c_find_if(subjects, [](const SubjectTimes& subject) { return subject.subject_id() == kAllTypesSubject; });
+  if (statement == nullptr || group == subjects.end()) return {};
+  const ClockMicros recorded_micros = group->addition_micros();
+  if (statement->find_start_micros() <= recorded_micros + kRecordingInterval / std::chrono::microseconds(1)) return {};
+  const ClockMicros now_micros = context.environment.read_clock().value_or(0);
+  const ClockMicros resume_micros = recorded_micros + kPauseMicros;
+  if (now_micros / kPeriodMicros <= recorded_micros / kPeriodMicros || now_micros >= resume_micros) return {};
+  return std::chrono::microseconds(resume_micros - now_micros);
+}
+
 absl::StatusOr<Edit> mark_type(KeyspaceDescriptor& keyspace, const std::string& type_name, uint64_t drop_id,
                                Conditional conditional) {
   const int index = find_type_index(keyspace, type_name);
@@ -55,11 +73,14 @@ void create_type(Context& context, const std::string& keyspace_name, uint64_t ke
   type.clear_drop_id();
   const Ordering ordering = make_type_ordering(statement, ChangeKind::kAddition, type.name());
   const auto is_being_dropped = std::make_shared<bool>();  // As of the editor's last run.
-  auto add_type = [&context, type, is_being_dropped,
+  const auto recording_delay = std::make_shared<Duration>();
+  auto add_type = [&context, type, statement, is_being_dropped, recording_delay,
                    conditional](KeyspaceDescriptor& keyspace) -> absl::StatusOr<Edit> {
     const int index = find_type_index(keyspace, type.name());
     *is_being_dropped = conditional == Conditional::kYes && index >= 0 && keyspace.user_types(index).drop_id() != 0;
-    if (*is_being_dropped) return Edit{};
+    const bool is_skipped = conditional == Conditional::kYes && index >= 0 && !*is_being_dropped;
+    *recording_delay = is_skipped ? get_recording_delay(context, keyspace, statement) : Duration::zero();
+    if (*is_being_dropped || *recording_delay > Duration::zero()) return Edit{};
     if (index >= 0) {
       return skip_or_fail(
           conditional, absl::AlreadyExistsError(fmt::format("A user type with name '{}' already exists", type.name())));
@@ -76,7 +97,8 @@ void create_type(Context& context, const std::string& keyspace_name, uint64_t ke
       require_keyspace(keyspace_name, keyspace_id, std::move(add_type)),
       [=, &context, on_done = std::move(on_done)](const UpdatedKeyspace& result) mutable {
         if (!result.ok()) return on_done(result.status());
-        if (result->is_changed || !*is_being_dropped) return on_done(result->is_changed);
+        const bool is_deferred = *recording_delay > Duration::zero();
+        if (result->is_changed || (!*is_being_dropped && !is_deferred)) return on_done(result->is_changed);
         StatusCallback repeat_creation = [=, &context,
                                           on_done = std::move(on_done)](const absl::Status& status) mutable {
           // After these two errors, the drop has ended without effect.
@@ -85,6 +107,12 @@ void create_type(Context& context, const std::string& keyspace_name, uint64_t ke
           }
           on_done(absl::UnavailableError(fmt::format("Type {} is still being dropped", type.name())));
         };
+        if (is_deferred) {
+          context.environment.scheduler.schedule_task(
+              *recording_delay,
+              [repeat_creation = std::move(repeat_creation)]() mutable { repeat_creation(absl::OkStatus()); });
+          return;
+        }
         const KeyspaceDescriptor& keyspace = result->descriptor;
         const int index = find_type_index(keyspace, type.name());
         if (index < 0 || keyspace.user_types(index).drop_id() == 0) return repeat_creation(absl::OkStatus());

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from support.cluster import LocalCluster
 from support.item_table import open_calibrated_client, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import get_outcome
 
 CREATE_TYPE = "CREATE TYPE IF NOT EXISTS app.address (street text)"
@@ -32,7 +32,6 @@ def create_tables(cluster: LocalCluster, index: int) -> list[str]:
     return outcomes
 
 
-@mark_open_bug("K264", is_deterministic=False)
 def test_tables_are_created_during_repeated_type_creation(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, wan="reference")
     run_statement(new_cluster, 0, CREATE_TYPE)
