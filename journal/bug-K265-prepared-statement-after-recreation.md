@@ -1,9 +1,8 @@
 # K265: A tenant's prepared statement with a user type does not survive its table's re-creation
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a model tester of the catalog's fixes
 - **Test:** `tests/regression/test_prepared_after_recreation.py`
-- **Known issue:** If a tenant executes a prepared statement that binds a user type while its table is dropped, the statement still fails after the table is created again. Prepare it again.
 
 ## Symptom
 
@@ -19,3 +18,8 @@ id of a statement that binds a user type includes the table's id (`append_signat
 ## Evidence
 
 It showed in 3 of 3 trials with the two drivers, and in 0 of 3 before that fix. Without an execution between the drop and the creation, the test passes.
+
+## Fix
+
+The error of a missing table carries its keyspace's id (`catalog/missing_table.h`). The statement gets `Unprepared` only if one of its
+keyspaces is missing or has another id. The test passes with the fix, and so does that of K152.

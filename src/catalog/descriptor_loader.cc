@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/fan_in.h"
+#include "catalog/missing_table.h"
 #include "catalog/register_ancestry.h"
 #include "catalog/table_operations.h"
 #include "catalog/type_usage.h"
@@ -161,7 +162,7 @@ void DescriptorLoader::finish_table_read(const std::shared_ptr<TableRead>& read)
   if (!is_visible(*table) || table->keyspace_id() != keyspace->descriptor.keyspace_id()) {
     if (!is_strong) return read_again();
     if (record.revision() != 0) context_.cache.invalidate_descriptor(make_cache_key(read->key), record.revision());
-    return read->on_done(make_not_found_error(read->key));
+    return read->on_done(attach_keyspace_id(make_not_found_error(read->key), keyspace->descriptor.keyspace_id()));
   }
   // No floor refuses a request that is planned with one of these revisions.
   if (get_block_id(*table) != 0 || get_block_id(keyspace->descriptor) != 0) {

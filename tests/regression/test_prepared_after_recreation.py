@@ -5,11 +5,11 @@ from cassandra import DriverException, InvalidRequest
 
 from support.cluster import LocalCluster
 from support.item_table import run_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.tenants import create_tenant
 
 
-@pytest.mark.parametrize("is_executed_without_table", [False, pytest.param(True, marks=mark_open_bug("K265"))])
+@pytest.mark.parametrize("is_executed_without_table", [False, True])
 def test_prepared_statement_survives_same_type_recreation(
     new_cluster: LocalCluster, is_executed_without_table: bool
 ) -> None:

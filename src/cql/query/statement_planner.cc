@@ -5,6 +5,7 @@
 #include "base/fan_in.h"
 #include "base/status_macros.h"
 #include "catalog/catalog.h"
+#include "catalog/missing_table.h"
 #include "catalog/restore_mark.h"
 #include "cql/error.h"
 #include "cql/query/limits.h"
@@ -18,6 +19,7 @@ struct TableLoads : std::enable_shared_from_this<TableLoads> {
   std::shared_ptr<StatementPlan> plan = std::make_shared<StatementPlan>();
   FanIn fan_in;
   absl::Status status;
+  bool has_same_keyspaces = true;  // Every load found the keyspace id of its TableAccess.
   Callback<const std::shared_ptr<TableLoads>&> on_done;
 
   void finish_load() {
@@ -34,8 +36,9 @@ absl::Status convert_load_error(const absl::Status& error) {
   return make_unavailable_error(Consistency::kQuorum, std::string(error.message()));
 }
 
-void load_table(QueryContext& context, WorkScheduler& work, const QualifiedName& name, size_t index, bool is_strong,
+void load_table(QueryContext& context, WorkScheduler& work, const TableAccess& access, size_t index, bool is_strong,
                 const std::shared_ptr<TableLoads>& loads) {
+  const QualifiedName& name = access.table;
   if (const auto keyspace = context.virtual_tables.find(name.keyspace); keyspace != context.virtual_tables.end()) {
     const auto table = keyspace->second.find(name.name);
     if (table != keyspace->second.end()) {
@@ -48,7 +51,9 @@ void load_table(QueryContext& context, WorkScheduler& work, const QualifiedName&
   loads->fan_in.add_operation();
   context.catalog.load_table(
       name.keyspace, name.name, is_strong ? catalog::Freshness::kStrong : catalog::Freshness::kCached,
-      [&context, &work, loads, index](absl::StatusOr<catalog::TablePointer> table) {
+      [&context, &work, loads, index, keyspace_id = access.keyspace_id](absl::StatusOr<catalog::TablePointer> table) {
+        loads->has_same_keyspaces &= table.ok() ? (*table)->keyspace->descriptor.keyspace_id() == keyspace_id
+                                                : catalog::has_keyspace_id(table.status(), keyspace_id);
         if (table.ok() && loads->status.ok()) {
           auto schema = std::static_pointer_cast<const TableSchema>((*table)->compiled_schema);
           loads->plan->tables[index] = {std::move(schema), *table};
@@ -117,7 +122,8 @@ void StatementPlanner::update_plan(QueryContext& context, WorkScheduler& work, s
   loads->on_done = [&context, &work, statement = std::move(statement), is_strong,
                     on_done = std::move(on_done)](const std::shared_ptr<TableLoads>& result) mutable {
     // The name may now belong to a keyspace on which the role has no permission. Compiling again checks that first.
-    if (absl::IsNotFound(result->status) && statement->prepared_plan_ && work.get_role_revision().object_id != 0) {
+    if (absl::IsNotFound(result->status) && !result->has_same_keyspaces && statement->prepared_plan_ &&
+        work.get_role_revision().object_id != 0) {
       return on_done(make_stale_error());
     }
     if (!result->status.ok()) return on_done(result->status);
@@ -136,7 +142,7 @@ void StatementPlanner::update_plan(QueryContext& context, WorkScheduler& work, s
     install();
   };
   for (size_t index = 0; index < accesses.size(); ++index) {
-    load_table(context, work, accesses[index].table, index, is_strong, loads);
+    load_table(context, work, accesses[index], index, is_strong, loads);
   }
   loads->finish_load();
 }
