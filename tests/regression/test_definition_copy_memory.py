@@ -2,7 +2,7 @@
 
 from support.cluster import LocalCluster
 from support.item_table import run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.recovery_accidents import lose_current_copies, stop_lagging_node
 from support.waiting import wait_until
 
@@ -11,7 +11,6 @@ TYPE_COUNT = 36
 FIELDS = ", ".join(f"shipment_attribute_number_{index:04} text" for index in range(250))
 
 
-@mark_open_bug("K254", is_deterministic=False)
 def test_recovery_survey_stays_within_memory_limit_after_type_changes(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster, memory_mib=MEMORY_MIB)

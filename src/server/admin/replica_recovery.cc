@@ -10,6 +10,7 @@
 #include "server/admin/loop_call.h"
 #include "server/admin/node_report.h"
 #include "server/recovery/copy_access.h"
+#include "server/recovery/definition_key.h"
 
 namespace tidemark::server {
 namespace {
@@ -68,10 +69,21 @@ absl::StatusOr<CopyTasks> run_task_slice(
   return remaining;
 }
 
+// Clears the content of each definition copy that equals the last one with its key, which `last_copies` holds.
+void clear_repeated_definitions(CopyCatalog& copy, std::map<DefinitionKey, std::string>& last_copies) {
+  for (catalog::DefinitionCopy& definition : *copy.mutable_definition_copies()) {
+    const std::string serialized_copy = definition.SerializeAsString();
+    if (std::exchange(last_copies[get_definition_key(definition)], serialized_copy) != serialized_copy) continue;
+    definition.clear_user_types();
+    definition.clear_attributes();
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<CopyCatalogs> report_copy_catalogs(const NodeHandles& node, const CopyCatalogRequest& request) {
   CopyCatalogs catalogs;
+  std::map<DefinitionKey, std::string> last_copies;
   for (const uint32_t shard_number : request.shard_ids()) {
     TIDEMARK_ASSIGN_OR_RETURN(const size_t loop_index, find_loop_index(node, shard_number));
     const CopyAccess access = get_copy_access(node, loop_index);
@@ -81,8 +93,11 @@ absl::StatusOr<CopyCatalogs> report_copy_catalogs(const NodeHandles& node, const
     if (!status) continue;
     const bool includes_registers = std::ranges::count(request.register_shard_ids(), shard_number) > 0;
     TIDEMARK_RETURN_IF_ERROR(retry_store_reads([&] {
-      const absl::StatusOr<CopyCatalog> catalog = read_copy_catalog(access, shard_id, includes_registers);
-      if (catalog.ok()) *catalogs.add_catalogs() = *catalog;
+      absl::StatusOr<CopyCatalog> catalog = read_copy_catalog(access, shard_id, includes_registers);
+      if (catalog.ok()) {
+        clear_repeated_definitions(*catalog, last_copies);
+        *catalogs.add_catalogs() = *catalog;  // A move would retain the memory of the cleared fields.
+      }
       return catalog.status();
     }));
   }

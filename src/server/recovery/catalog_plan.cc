@@ -14,6 +14,7 @@
 #include "model/revision_floor.h"
 #include "replication/recovery_history.h"
 #include "server/recovery/adoption_check.h"
+#include "server/recovery/definition_key.h"
 #include "storage/rows/record_key.h"
 
 namespace tidemark::server {
@@ -58,6 +59,11 @@ class CatalogPlanner {
 
   void add_copy(uint32_t node_id, const CopyCatalog& copy) {
     running_node_ids_.insert(node_id);
+    for (const catalog::DefinitionCopy& definition : copy.definition_copies()) {
+      const catalog::DefinitionCopy*& last_copy = last_full_definitions_[get_definition_key(definition)];
+      if (last_copy == nullptr || !definition.user_types().empty() || !definition.attributes().empty())
+        last_copy = &definition;
+    }
     Shard& shard = shards_[copy.shard_id()];
     if (shard.plan == nullptr ? copy.is_displaced() : !absl::c_linear_search(shard.plan->kept_node_ids(), node_id))
       return;
@@ -72,8 +78,10 @@ class CatalogPlanner {
       generation = std::max(generation, store.generation());
     }
     for (const auto& [object_id, revision] : copy.floors()) floors_[object_id] = std::max(floors_[object_id], revision);
-    for (const catalog::DefinitionCopy& definition : copy.definition_copies())
-      definition_copies_[definition.object_id()][{definition.revision(), definition.subject()}] = &definition;
+    for (const catalog::DefinitionCopy& definition : copy.definition_copies()) {
+      definition_copies_[definition.object_id()][{definition.revision(), definition.subject()}] =
+          last_full_definitions_.at(get_definition_key(definition));
+    }
   }
 
   CatalogPlan make_plan() {
@@ -430,7 +438,8 @@ class CatalogPlanner {
   std::map<uint64_t, uint64_t> floors_;
   // The inner key is the revision and the subject.
   std::map<uint64_t, std::map<std::pair<uint64_t, std::string>, const catalog::DefinitionCopy*>> definition_copies_;
-  std::map<uint64_t, LiveTable> live_tables_;  // After the recovery, by table id.
+  std::map<DefinitionKey, const catalog::DefinitionCopy*> last_full_definitions_;  // Of all copies.
+  std::map<uint64_t, LiveTable> live_tables_;                                      // After the recovery, by table id.
   std::vector<catalog::ObjectMove> table_moves_;
   History returning_registers_;  // Of all shards.
   RoleHistories role_histories_;
