@@ -1,9 +1,8 @@
 # K258: Selecting the decimal key of a large row fails other tenants' reads
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a model tester of the fixes for large rows
 - **Test:** `tests/regression/test_costly_row_reads.py::test_selection_of_decimal_key_fails_no_read_of_another_tenant`
-- **Known issue:** Selecting a `decimal` clustering column scans its whole row. With millions of elements that times out, and dozens of such queries fail other tenants' larger reads.
 
 ## Symptom
 
@@ -15,6 +14,14 @@ Of 512 such queries on a row of 2 million elements, 64 at a time, 508 failed (P1
 Since the fix of K117, `append_newest_prefix` in `src/storage/rows/live_cells.cc` scans every fragment, without a bound or a
 charge to the tenant. The slow read is also sent to the other replicas, so it occupies the read threads of all three.
 
+## Fix
+
+The scan counts 64 bytes for each live cell against the row's limit. A longer row gets `Invalid`, and the tenant is charged as for
+any oversized row. A replica's page also ends once the scanned bytes reach its byte limit. This reopens
+[K117](bug-K117-small-results-refused.md) for rows with that many cells.
+
 ## Evidence
 
 The test failed in 2 of 2 runs. It passed once without the key among the selectors, and once on a build before that fix.
+
+The test passes with the fix of K258.

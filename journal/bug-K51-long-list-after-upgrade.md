@@ -18,7 +18,7 @@ The selected cells of a row are limited to 5% of the memory limit, at 64 bytes m
 
 When a `SELECT` meets a large row, it also asks the replica to pack each collection into one cell, without versions or list keys.
 The coordinator builds the value from that without decoding cells. An element then counts 4 bytes more instead of 64, so the
-limit at 256 MiB is 1.4 million integers. Older replicas ignore the request, so it needs no format.
+limit for integers is that of 917,504 cells (K268). Older replicas ignore the request, so it needs no format.
 
 Collections are not packed for `SERIAL` reads, for `writetime` or `ttl`, or in tables whose clustering key can hold a decimal.
 Functions, filters and `SELECT JSON` keep the limit on the elements of a value. Those queries need slices, and get an error that

@@ -83,7 +83,6 @@ def test_condition_with_long_decimal_operands_does_not_occupy_an_event_loop(new_
         check_promise(seconds < 0.5, True, f"{seconds:.2f} s of CPU time on event loops are below 0.5 s")
 
 
-@mark_open_bug("K258", is_deterministic=False)
 def test_selection_of_decimal_key_fails_no_read_of_another_tenant(new_cluster: LocalCluster) -> None:
     with TenantCluster(new_cluster, loop_count=1) as tenants:
         client, other_client = tenants.connect_node(0), tenants.connect_node(0, "light")
@@ -126,7 +125,6 @@ def test_reads_after_bulk_load_of_a_collection_do_not_occupy_an_event_loop(new_c
         check_promise(seconds < 0.5, True, f"{seconds:.2f} s of CPU time on event loops are below 0.5 s")
 
 
-@mark_open_bug("K268", is_deterministic=False)
 def test_read_of_long_collection_succeeds_or_names_the_limit(new_cluster: LocalCluster) -> None:
     with TenantCluster(new_cluster, loop_count=1, memory_mib=1024) as tenants:
         client = tenants.connect_node(0)

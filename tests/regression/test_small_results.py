@@ -6,7 +6,7 @@ from cassandra.cluster import Session
 
 from support.cluster import LocalCluster
 from support.large_rows import create_keyspace, execute_with_retries
-from support.promises import check_promise
+from support.promises import check_promise, mark_open_bug
 
 
 def read_first_column(session: Session, query: str) -> object:
@@ -39,6 +39,18 @@ def test_key_of_large_row_is_selected(cluster: LocalCluster, port_type: str, por
         "SELECT count(*) FROM large.calls GROUP BY ship, port",
     )
     check_promise([read_first_column(session, query) for query in queries], [[1]] * 3, "the first columns")
+
+
+@mark_open_bug("K117")
+def test_decimal_key_of_row_with_many_cells_is_selected(cluster: LocalCluster) -> None:
+    session = cluster.connect_node(0)
+    create_keyspace(
+        session, "CREATE TABLE large.rates (lane int, rate decimal, ids set<int>, PRIMARY KEY (lane, rate))"
+    )
+    update = session.prepare("UPDATE large.rates SET ids = ids + ? WHERE lane = 1 AND rate = 1.50")
+    for start in range(0, 1_000_000, 5000):  # Above the limit at every memory size.
+        execute_with_retries(session, update, set(range(start, start + 5000)))
+    check_promise(read_first_column(session, "SELECT lane, rate FROM large.rates"), [1], "the first column")
 
 
 @pytest.mark.parametrize("note_size", [1, 5000])

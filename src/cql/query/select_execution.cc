@@ -332,9 +332,10 @@ class SelectExecution final : public Execution {
     if (has_whole_budget_) charge_work(request_.row_cost_limit / Evaluator::kCopiedBytesPerWorkByte);
     if (has_whole_budget_ && request_.row_cost_limit == max_row_bytes) {
       return fail_execution(make_invalid_error(
-          "The selected cells of a row exceed the limit of {} bytes, at {} bytes more for each cell; select fewer "
-          "columns, or elements and slices of a map, set or list, such as c[1..100]",
-          max_row_bytes, kCellOverheadBytes));
+          "The selected cells of a row exceed the limit of {} bytes, at {} bytes more for each cell, or of {} cells; "
+          "select fewer columns, or elements and slices of a map, set or list, such as c[1..100]{}",
+          max_row_bytes, kCellOverheadBytes, kMaxRowCostBytes / kCellOverheadBytes,
+          request_.reads_newest_prefix ? ". A clustering column with a decimal counts every cell of its row" : ""));
     }
     has_large_rows_ |= has_whole_budget_;
     request_.resume_position = start_position_;

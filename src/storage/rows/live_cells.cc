@@ -13,8 +13,8 @@ namespace {
 // Returning a record of up to this size whole is cheaper than selecting its cells.
 constexpr size_t kMaxUnselectedBytes = 1024;
 
-// A cell takes at least two bytes.
-constexpr size_t kMaxCostPerByte = kCellOverheadBytes / 2;
+constexpr size_t kMinCellBytes = 2;
+constexpr size_t kMaxCostPerByte = kCellOverheadBytes / kMinCellBytes;
 
 size_t compute_cost(std::string_view record) {
   size_t cost_bytes = 0;
@@ -48,21 +48,29 @@ absl::Status scan_list_slices(RecordSource& source, const StoredRow& row, std::s
   return absl::OkStatus();
 }
 
-// Appends the cell of ReadRequest::reads_newest_prefix, unless `row` has no live cell.
-absl::Status append_newest_prefix(RecordSource& source, const StoredRow& row, ClockMicros now_micros,
-                                  RecordWriter& writer) {
+// Appends the cell of ReadRequest::reads_newest_prefix, unless `row` has no live cell. Returns
+// LiveCells::scanned_bytes, or OutOfRange if `row` has more than `max_cell_count` live cells.
+absl::StatusOr<size_t> append_newest_prefix(RecordSource& source, const StoredRow& row, ClockMicros now_micros,
+                                            size_t max_cell_count, RecordWriter& writer) {
   const CellRange all_cells;
   Version version;
   std::string prefix;
+  size_t cell_count = 0;
+  size_t scanned_bytes = 0;
   TIDEMARK_RETURN_IF_ERROR(scan_cells(source, row, {&all_cells, 1}, [&](const Cell& cell) {
-    if (cell.version < version || !is_live_cell(cell, Version{}, now_micros)) return true;
+    if (!is_live_cell(cell, Version{}, now_micros)) return true;
+    if (cell.attribute_id != kRowMarkerId && ++cell_count > max_cell_count) return false;
+    scanned_bytes += kMinCellBytes + cell.element_key.size() + cell.value.size();
+    if (cell.version < version) return true;
     version = cell.version;
     prefix.clear();
     append_sized(prefix, ByteReader(cell.value).read_sized());
     return true;
   }));
+  if (cell_count > max_cell_count)
+    return absl::OutOfRangeError(fmt::format("a row has more than {} live cells", max_cell_count));
   if (!prefix.empty()) writer.append_cell({.value = prefix, .version = version});
-  return absl::OkStatus();
+  return scanned_bytes;
 }
 
 // Appends cells to a record, and applies ReadRequest::packed_collections.
@@ -79,6 +87,7 @@ class PackingWriter {
     if (is_packed && collections_.front().omits_keys) cell.element_key = {};
     cost_bytes +=
         is_packed ? kPackedElementOverheadBytes + cell.element_key.size() + cell.value.size() : get_cell_cost(cell);
+    if (++cell_count_ > kMaxCellCount) cost_bytes = max_cost_bytes + 1;
     if (cost_bytes > max_cost_bytes) return false;
     if (is_packed) {
       append_sized(elements_, cell.element_key);
@@ -105,11 +114,14 @@ class PackingWriter {
 
  private:
   static constexpr size_t kPackedElementOverheadBytes = 4;
+  // Bounds the duration of a read: more cells exceed every cost limit, as they do without packing.
+  static constexpr size_t kMaxCellCount = kMaxRowCostBytes / kCellOverheadBytes;
 
   RecordWriter& writer_;
   std::span<const PackedCollection> collections_;  // Those that are not finished.
   std::string elements_;                           // Of the first of them.
   Version version_;
+  size_t cell_count_ = 0;
 };
 
 absl::StatusOr<LiveCells> copy_live_cells(RecordSource& source, StoredRow row, const ReadRequest& request,
@@ -122,7 +134,8 @@ absl::StatusOr<LiveCells> copy_live_cells(RecordSource& source, StoredRow row, c
   RecordWriter writer(buffer, get_record_format(row.record), Version{},
                       std::min(row.record.size(), request.cell_ranges ? kMaxUnselectedBytes : max_cost_bytes));
   if (request.reads_newest_prefix && !is_static) {
-    TIDEMARK_RETURN_IF_ERROR(append_newest_prefix(source, row, request.now_micros, writer));
+    TIDEMARK_ASSIGN_OR_RETURN(cells.scanned_bytes, append_newest_prefix(source, row, request.now_micros,
+                                                                        max_cost_bytes / kCellOverheadBytes, writer));
   }
   PackingWriter packing_writer(writer, request.packed_collections);
   const auto copy_cell = [&](const Cell& cell) {

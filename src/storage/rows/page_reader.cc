@@ -206,7 +206,7 @@ class PageReader {
   bool begin_record(std::string_view key) {
     const uint32_t row_count = writer_.get_row_count();
     has_more_records_ = row_count >= request_.row_limit || dead_row_count_ >= request_.dead_row_limit ||
-                        (row_count > 0 && writer_.get_size_bytes() >= request_.byte_limit);
+                        (row_count > 0 && std::max(writer_.get_size_bytes(), scanned_bytes_) >= request_.byte_limit);
     if (!has_more_records_) last_key_.assign(key);
     return !has_more_records_;
   }
@@ -218,6 +218,7 @@ class PageReader {
     TIDEMARK_ASSIGN_OR_RETURN(
         const LiveCells cells,
         read_live_cells(source_, row, request_, max_row_cost_bytes_ - static_row_.cost_bytes, cells_));
+    scanned_bytes_ += cells.scanned_bytes;
     if (cells.is_live) {
       if (tracker_ != nullptr) tracker_->end_before_row(key);
       append_row({.clustering_key = clustering_key, .cells = cells.record});
@@ -245,6 +246,7 @@ class PageReader {
   absl::Status status_;  // Set by visitors, which cannot return an error.
   std::string last_key_;
   std::string cells_;
+  size_t scanned_bytes_ = 0;
   uint32_t dead_row_count_ = 0;
   bool has_more_records_ = false;
 
