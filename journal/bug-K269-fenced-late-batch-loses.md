@@ -1,9 +1,8 @@
 # K269: Beside release 0.3, a late batch that overlaps `ALTER TABLE` is acknowledged although it lost
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a model tester of the catalog's fixes
 - **Test:** `tests/regression/test_late_batch_during_column_addition.py`
-- **Known issue:** While nodes of release 0.3 remain, a logged batch from a client whose clock is behind can be acknowledged yet lose to an earlier write, if its table is altered meanwhile. Postpone schema changes until those nodes are upgraded.
 
 ## Symptom
 
@@ -19,3 +18,11 @@ has passed its search, and acknowledges it.
 ## Evidence
 
 In 3 of 3 runs, 1 to 5 of 1,800 to 3,300 batches lost. None did in the run before that fix, nor any of 1,266 batches without additions.
+
+## Fix
+
+A fenced batch that is committed is confirmed like a successful one. The test failed without the fix and passes with it.
+
+## Cost
+
+A late batch whose search is paced can also get `WriteTimeout` if it overlaps `TRUNCATE` or `DROP`, which prevents its readback.

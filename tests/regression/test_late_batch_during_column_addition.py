@@ -6,7 +6,7 @@ from typing import Any
 
 from support.cluster import LocalCluster
 from support.item_table import make_insert, make_select, open_calibrated_client, run_statement, try_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.release_clusters import insert_items, start_release_cluster, switch_release
 from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome, get_wall_micros
 
@@ -51,7 +51,6 @@ def add_columns(cluster: LocalCluster, deadline: float) -> None:
         time.sleep(ADDITION_INTERVAL_SECONDS)
 
 
-@mark_open_bug("K269", is_deterministic=False)
 def test_acknowledged_late_batch_wins_during_column_additions(new_cluster: LocalCluster) -> None:
     start_mixed_cluster(new_cluster)
     batches: dict[int, Future[Any]] = {}
