@@ -1,6 +1,6 @@
 # K266: A prepared batch of the Node.js driver omits an added field
 
-- **State:** open
+- **State:** open, not reached
 - **Found by:** a model tester of the catalog's fixes
 - **Test:** `tests/regression/test_prepared_user_type_batch.py`
 - **Known issue:** After `ALTER TYPE ... ADD`, a running Node.js client's first prepared batch is acknowledged without the new field. Restart such clients before they write the field.

@@ -10,7 +10,7 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K3](bug-K3-resend-on-new-connection.md) | An old resend takes effect as a connection's first request | fixed | `tests/regression/test_write_order.py::test_resend_on_new_connection_has_no_effect` |
 | [K4](bug-K4-client-clock-step.md) | An acknowledged write loses after a backward step of the client's clock | fixed | `tests/regression/test_write_order.py::test_write_after_backward_step_wins_or_fails` |
 | [K5](bug-K5-waiting-conditional-write.md) | A waiting conditional write undoes a later delete | fixed | `tests/regression/test_conditional_order.py::test_conditional_write_that_fails_over_undoes_no_later_write` |
-| [K6](bug-K6-stalled-schema-statement.md) | A stalled schema statement undoes a later one | partly fixed | `tests/regression/test_delayed_statements.py::test_statements_stalled_by_partition_undo_nothing` |
+| [K6](bug-K6-stalled-schema-statement.md) | A stalled schema statement undoes a later one | partly fixed | `tests/regression/test_delayed_statements.py::test_statements_stalled_by_partition_undo_nothing`, `tests/regression/test_delayed_statements.py::test_briefly_delayed_truncate_keeps_overlapping_write`, `tests/regression/test_delayed_statements.py::test_briefly_delayed_drop_keeps_overlapping_write` |
 | [K7](bug-K7-truncated-log-segment.md) | A truncated log segment discards the disk | fixed | `tests/regression/test_truncated_logs.py`, `SegmentedLogTest.DetectsEveryMissingOrTruncatedSegment` |
 | [K8](bug-K8-damaged-last-entry.md) | Damage to every copy of the last entry goes unnoticed | fixed | `tests/regression/test_truncated_logs.py::test_damaged_last_entry_is_not_lost_silently` |
 | [K9](bug-K9-blocked-repair.md) | A repair waits forever for a lagging, empty or lost replica | partly fixed | `tests/regression/test_blocked_repairs.py` |
@@ -109,7 +109,7 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K102](bug-K102-replace-of-full-disk.md) | Replacing a node with a full disk never ends | fixed | `tests/regression/test_move_faults.py::test_node_with_full_disk_is_replaced` |
 | [K103](bug-K103-removed-node-stops-rolled-back-cluster.md) | A removed node that began a finalization stops every rolled-back node | fixed | `tests/regression/test_roll_safety.py::test_removed_node_that_began_finalization_does_not_stop_rolled_back_nodes` |
 | [K104](bug-K104-recover-completion.md) | `recover` waits for a day, or reports success too early | fixed | `tests/regression/test_recover_completion.py`, `tests/regression/test_recovery_without_clock.py` |
-| [K105](bug-K105-pending-entry-pins-log.md) | One pending entry keeps the whole log, past its cap | open, not reached | `tests/regression/test_log_cap_with_pending_entry.py` |
+| [K105](bug-K105-pending-entry-pins-log.md) | One pending entry keeps the whole log, past its cap | partly fixed | `tests/regression/test_log_cap_with_pending_entry.py` |
 | [K106](bug-K106-unrestorable-backup.md) | A backup with many narrow rows, or a role with many grants, cannot be restored | fixed | `tests/regression/test_restore_of_narrow_rows.py::test_shard_with_many_narrow_rows_is_restored`, `tests/regression/test_restored_roles.py::test_role_with_many_grants_is_restored` |
 | [K107](bug-K107-old-backup-command-loops.md) | The backup command of release 0.3 loops on a newer node | fixed | `tests/regression/test_backup_files.py::test_command_of_release_0_3_copies_large_partition_once` |
 | [K108](bug-K108-truncated-table-file.md) | Compacting a truncated table file aborts the node | fixed | `tests/regression/test_truncated_table_file.py` |
@@ -121,7 +121,7 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K114](bug-K114-contended-conditional-writes.md) | Contended conditional writes fail beside one failed node | partly fixed | `tests/regression/test_conditional_availability.py::test_contended_writes_succeed_beside_a_paused_proposer` |
 | [K115](bug-K115-keyspace-creator.md) | An interrupted CREATE KEYSPACE locks out its creator | fixed | `tests/regression/test_keyspace_creator.py::test_interrupted_creation_grants_to_creator` |
 | [K116](bug-K116-import-failures.md) | An import fails on a large row, and cannot be repeated after a kill in its last step | fixed | `tests/regression/test_import_faults.py::test_row_above_the_read_limit_is_compared`, `tests/regression/test_import_faults.py::test_copy_that_was_killed_in_its_last_step_can_be_repeated`, `tests/differential/test_migration.py::test_row_above_the_read_limit_is_imported` |
-| [K117](bug-K117-small-results-refused.md) | Small results are refused as too large | fixed | `tests/regression/test_small_results.py::test_key_of_large_row_is_selected`, `tests/regression/test_small_results.py::test_order_by_with_in_keeps_only_the_limit` |
+| [K117](bug-K117-small-results-refused.md) | Small results are refused as too large | partly fixed | `tests/regression/test_small_results.py::test_key_of_large_row_is_selected`, `tests/regression/test_small_results.py::test_order_by_with_in_keeps_only_the_limit`, `tests/regression/test_small_results.py::test_decimal_key_of_row_with_many_cells_is_selected` |
 | [K118](bug-K118-reloaded-token.md) | SIGHUP does not reload the token of outgoing calls | fixed | `tests/regression/test_node_process_faults.py::test_empty_node_joins_with_its_reloaded_token` |
 | [K119](bug-K119-access-checks.md) | Four gaps in access checks | fixed | `tests/regression/test_access_checks.py` |
 | [K120](bug-K120-inspect-passes-lost-directory.md) | `inspect` passes a directory that start-up discards | fixed | `tests/regression/test_inspect_of_damaged_manifest.py` |
@@ -255,3 +255,23 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K248](bug-K248-waiting-node-listed-as-absent.md) | `recover` lists running nodes as absent | fixed | `tests/regression/test_recover_completion.py::test_running_nodes_with_inconsistent_directories_are_not_absent` |
 | [K249](bug-K249-recover-races-with-record-change.md) | `recover --remove-absent-nodes` fails when a node changes the cluster record | fixed | `tests/regression/test_recover_record_race.py` |
 | [K250](bug-K250-resends-fill-narrow-links.md) | On a narrow WAN, writes fail for many times the transfer time of a partition's backlog | open, not reached | `tests/regression/test_batch_recovery_congestion.py::test_writes_succeed_once_pending_entries_are_transferred` |
+| [K251](bug-K251-stores-of-lost-descriptors.md) | Stores whose descriptor a recovery has lost stay forever | open, not reached | `tests/regression/test_stores_of_lost_descriptors.py` |
+| [K252](bug-K252-event-overflow-skips-permission.md) | An overflowing event queue skips the permission check | fixed | `tests/unit/cql/session_test.cc`, `SessionTest.EventQueueOverflowRevealsNoRevokedKeyspace` |
+| [K253](bug-K253-returning-lost-moves.md) | A node that returns with lost moves ends recovered quorums | open, not reached | `tests/regression/test_return_with_lost_moves.py` |
+| [K254](bug-K254-definition-copy-memory.md) | Definition copies take a node past its memory limit during `recover` | fixed | `tests/regression/test_definition_copy_memory.py` |
+| [K255](bug-K255-replacement-beside-full-node.md) | `node replace` is refused because of a full node that would receive nothing | fixed | `tests/regression/test_replacement_beside_full_node.py` |
+| [K256](bug-K256-slower-batch-recovery.md) | Logged batches recover more slowly | refuted | None, because BATCH.2 names no time |
+| [K257](bug-K257-long-decimal-operands.md) | Conditions with long decimal operands block an event loop | open, not reached | `tests/regression/test_costly_row_reads.py::test_condition_with_long_decimal_operands_does_not_occupy_an_event_loop` |
+| [K258](bug-K258-decimal-key-scans-row.md) | Selecting the decimal key of a large row fails other tenants' reads | fixed | `tests/regression/test_costly_row_reads.py::test_selection_of_decimal_key_fails_no_read_of_another_tenant` |
+| [K259](bug-K259-loop-merges-unsplit-row.md) | After a bulk load of a collection, small reads of its row block an event loop | open, not reached | `tests/regression/test_costly_row_reads.py::test_reads_after_bulk_load_of_a_collection_do_not_occupy_an_event_loop` |
+| [K260](bug-K260-conditional-writes-beside-list-edits.md) | Conditional writes and list edits of different rows run in turn, and most fail | fixed | `tests/regression/test_shared_connection_load.py::test_conditional_inserts_succeed_beside_list_edits_of_other_rows` |
+| [K261](bug-K261-table-creations-run-in-turn.md) | CREATE KEYSPACE IF NOT EXISTS makes table creations run in turn and time out | fixed | `tests/regression/test_shared_connection_load.py::test_table_creations_succeed_beside_repeated_keyspace_creations` |
+| [K262](bug-K262-conditional-append-beside-slow-write.md) | A conditional append follows a slow append that its condition did not see | open, not reached | `tests/regression/test_conditional_append_beside_slow_write.py` |
+| [K263](bug-K263-requests-overtake-schema-changes.md) | A DROP overtakes the CREATE of a wide table, and a condition overtakes a TRUNCATE | open, not reached | `tests/regression/test_pipelined_schema_changes.py` |
+| [K264](bug-K264-type-creations-fail-table-statements.md) | Repeated `CREATE TYPE IF NOT EXISTS` makes table statements time out | fixed | `tests/regression/test_repeated_type_creation.py` |
+| [K265](bug-K265-prepared-statement-after-recreation.md) | A tenant's prepared statement with a user type does not survive its table's re-creation | fixed | `tests/regression/test_prepared_after_recreation.py` |
+| [K266](bug-K266-batch-omits-added-field.md) | A prepared batch of the Node.js driver omits an added field | open, not reached | `tests/regression/test_prepared_user_type_batch.py` |
+| [K267](bug-K267-index-update-of-imported-list.md) | After an import, a list update by index overwrites another element | fixed | `tests/regression/test_edit_of_imported_list.py` |
+| [K268](bug-K268-packed-read-times-out.md) | A read of a packed collection times out instead of naming the limit | fixed | `tests/regression/test_costly_row_reads.py::test_read_of_long_collection_succeeds_or_names_the_limit` |
+| [K269](bug-K269-fenced-late-batch-loses.md) | Beside release 0.3, a late batch that overlaps `ALTER TABLE` is acknowledged although it lost | fixed | `tests/regression/test_late_batch_during_column_addition.py` |
+| [K270](bug-K270-conditional-index-precedes-append.md) | A conditional edit by index misses its connection's earlier append | open, not reached | `tests/regression/test_pipelined_conditional_list_edit.py` |

@@ -22,17 +22,21 @@ def measure_read(cluster: LocalCluster, index: int) -> float:
     return time.monotonic() - start_time
 
 
+def fill_set(cluster: LocalCluster) -> None:
+    for first in range(0, ELEMENT_COUNT, ELEMENTS_PER_WRITE):
+        elements = ",".join(map(str, range(first, first + ELEMENTS_PER_WRITE)))
+        run_statement(cluster, 0, f"UPDATE app.sets SET members = members + {{{elements}}} WHERE id = 1")
+    # Every read of the row takes seconds until the replicas have caught up and split it.
+    wait_until(lambda: max(measure_read(cluster, index) for index in range(3)) < 0.5, "plain reads are fast", 120)
+
+
 @pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
     with open_cluster(tmp_path_factory.mktemp("large_row") / "cluster") as cluster:
         start_item_cluster(cluster, memory_mib=512)
         run_statement(cluster, 0, "CREATE TABLE IF NOT EXISTS app.sets (id int PRIMARY KEY, n int, members set<int>)")
         run_statement(cluster, 0, "UPDATE app.sets SET n = 0 WHERE id = 1")
-        for first in range(0, ELEMENT_COUNT, ELEMENTS_PER_WRITE):
-            elements = ",".join(map(str, range(first, first + ELEMENTS_PER_WRITE)))
-            run_statement(cluster, 0, f"UPDATE app.sets SET members = members + {{{elements}}} WHERE id = 1")
-        # Every read of the row takes seconds until the replicas have caught up and split it.
-        wait_until(lambda: max(measure_read(cluster, index) for index in range(3)) < 0.5, "plain reads are fast", 120)
+        fill_set(cluster)
         yield cluster
 
 
@@ -67,5 +71,7 @@ def test_conditional_write_deletes_large_set_beside_later_write(shared_cluster: 
 
 
 def test_conditional_write_deletes_large_set(shared_cluster: LocalCluster) -> None:
+    if run_statement(shared_cluster, 0, "SELECT members[0] FROM app.sets WHERE id = 1") != [(0,)]:
+        fill_set(shared_cluster)  # The previous test has deleted it.
     outcome = try_statement(shared_cluster, 0, CONDITIONAL_DELETE, retry_seconds=20)
     check_promise(outcome, [(True,)], "the result of an uncontended conditional delete")

@@ -5,6 +5,7 @@ import errno
 import platform
 import struct
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 from support.cluster import BINARY, LocalCluster
@@ -54,7 +55,13 @@ def test_row_above_the_memory_limit_is_read_without_userfaultfd(new_cluster: Loc
         executor.submit(new_cluster.restart_nodes, 0, 1, 2, binary=BINARY).result()
     assert all("Seccomp:\t2" in Path(f"/proc/{node.pid}/status").read_text() for node in new_cluster.read_status())
 
-    with check_memory_limit(new_cluster, SMALL_MEMORY_MIB) as watchdog:
+    wrong_keys: list[int] = []
+
+    def check_values() -> None:
+        assert not wrong_keys
+
+    with ExitStack() as stack, check_memory_limit(new_cluster, SMALL_MEMORY_MIB) as watchdog:
+        stack.callback(check_values)  # A wrong value takes precedence over the expected failure.
         sessions = [new_cluster.connect_node(index) for index in range(3)]
         sessions[0].execute("CREATE TABLE IF NOT EXISTS large.filler (k int PRIMARY KEY, v blob)")
         insert = sessions[0].prepare("INSERT INTO large.filler (k, v) VALUES (?, ?)")
@@ -67,7 +74,8 @@ def test_row_above_the_memory_limit_is_read_without_userfaultfd(new_cluster: Loc
                 execute_with_retries(sessions[0], insert, filler_key, make_value(filler_key, ELEMENT_BYTES))
             execute_with_retries(sessions[key % 3], "SELECT count(v) FROM large.filler")
             row = execute_with_retries(sessions[key % 3], f"SELECT m[{key}] FROM large.t WHERE k = 1").one()
-            assert row[0] == make_value(key, ELEMENT_BYTES)
+            if row[0] != make_value(key, ELEMENT_BYTES):
+                wrong_keys.append(key)
 
         with ThreadPoolExecutor(3) as executor:
             list(executor.map(read_element, range(0, ELEMENT_COUNT, 500)))
