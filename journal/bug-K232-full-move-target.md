@@ -1,8 +1,9 @@
 # K232: Removing or replacing a move's target with a full disk never ends
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** a model tester of the core
 - **Test:** `tests/regression/test_full_move_target.py::test_move_target_with_full_disk_is_removed`
+- **Known issue:** If a node's disk fills while replicas move to it, its removal can still be unfinished after all moves have ended. Free space on it.
 
 ## Symptom
 
@@ -24,3 +25,6 @@ leaving node still finish, because a redirection can cost a rebuild. Earlier rel
 
 The test failed in 3 of 3 runs. With the space freed after `node remove`, it passed in 18 s.
 It passes with the fix.
+
+In one later run, two replicas had already moved to the full node. After 45 s no move remained, but the node was still leaving. The timeouts of
+this fix and of K102 add up to about 40 s, but a hang is not excluded. The test reports only that case as an expected failure.

@@ -236,7 +236,7 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K229](bug-K229-default-roll-stops.md) | With its default limits, a roll to 0.5 stops under write load | fixed | `RegressionTest.LatencyThatTheReleaseAddsIsExpected` in `tests/unit/cli/roll_test.cc` |
 | [K230](bug-K230-conditional-write-undoes-batch.md) | Without a fault, a conditional write undoes a logged batch that edits a list | fixed | `tests/regression/test_conditional_write_beside_batch.py` |
 | [K231](bug-K231-short-wall-clock-step.md) | After a wall clock step of 3 s, a nearly correct client's schema statements and conditional writes fail | fixed | `tests/regression/test_short_wall_clock_step.py::test_client_near_stepped_wall_clocks_executes_all_statements` |
-| [K232](bug-K232-full-move-target.md) | Removing or replacing a move's target with a full disk never ends | fixed | `tests/regression/test_full_move_target.py::test_move_target_with_full_disk_is_removed` |
+| [K232](bug-K232-full-move-target.md) | Removing or replacing a move's target with a full disk never ends | partly fixed | `tests/regression/test_full_move_target.py::test_move_target_with_full_disk_is_removed` |
 | [K233](bug-K233-stalled-log-terminal.md) | A stalled terminal on standard error hangs the node | fixed | `tests/regression/test_stalled_log_terminal.py::test_node_serves_and_stops_beside_stalled_terminal` |
 | [K234](bug-K234-restore-shadows-merged-writes.md) | A restore before a merge hides the returning copy's later updates | fixed | `tests/regression/test_merge_after_restore.py::test_update_after_backup_survives_restore_and_merge` |
 | [K235](bug-K235-registrations-block-recover.md) | New nodes that cannot register block `recover` and `status` | fixed | `tests/regression/test_registration_without_quorum.py::test_status_answers_while_new_nodes_wait_for_registration` |

@@ -27,3 +27,11 @@ Model testers and the authors of fixes saw or read these. None has been confirme
 | `driver_scenario.cc` | It accepts any failure of a driver whose clock lags by under a minute. |
 
 The rewritten test of K30 has had no second reader.
+
+## Tests that failed at load averages of 150 to 260 on 32 cores
+
+| Test | Failure |
+| --- | --- |
+| `tests/upgrade/test_roll.py`, with 0.4 | A list append of the Python driver got no answer for 10 s, in 3 of 45 runs. The cause is unknown. |
+| `test_all_founders_are_replaced_without_failed_request` | One write was refused as late (K133), once. |
+| `test_list_above_the_memory_limit_from_the_previous_release_is_read_in_slices` | Reads of the unsplit row timed out for 60 s, once. |

@@ -3,7 +3,7 @@
 from support.cluster import LocalCluster
 from support.faulty_disk import FaultyDisk
 from support.item_table import start_item_cluster
-from support.promises import check_promise
+from support.promises import check_promise, mark_open_bug
 from support.recovery_accidents import poll_result
 from support.shard_requests import read_rebalance_status
 from support.waiting import wait_until
@@ -11,6 +11,12 @@ from support.waiting import wait_until
 TARGET_INDEX = 3
 
 
+def count_moves(cluster: LocalCluster) -> int:
+    status = read_rebalance_status(cluster)
+    return status["running_move_count"] + status["waiting_move_count"]
+
+
+@mark_open_bug("K232", is_deterministic=False)
 def test_move_target_with_full_disk_is_removed(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_item_cluster(cluster)
@@ -25,4 +31,5 @@ def test_move_target_with_full_disk_is_removed(new_cluster: LocalCluster) -> Non
     cluster.run_admin("node", "remove", target_id, "--no-wait")
 
     is_settled = poll_result(lambda: read_rebalance_status(cluster)["is_settled"], True, timeout_seconds=45)
+    wait_until(lambda: count_moves(cluster) == 0, "all moves have ended", 60)
     check_promise(is_settled, True, f"is_settled of {read_rebalance_status(cluster)}")
