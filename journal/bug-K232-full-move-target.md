@@ -28,3 +28,4 @@ It passes with the fix.
 
 In one later run, two replicas had already moved to the full node. After 45 s no move remained, but the node was still leaving. The timeouts of
 this fix and of K102 add up to about 40 s, but a hang is not excluded. The test reports only that case as an expected failure.
+Six runs with that order and a longer limit all ended, after about 42 s each.

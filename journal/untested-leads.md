@@ -4,7 +4,7 @@ Model testers and the authors of fixes saw or read these. None has been confirme
 
 | Lead | Basis |
 | --- | --- |
-| A connection closed during late logged batches and `ALTER TABLE` beside 0.3. The logs were lost, so a crash is not excluded. | 1 of 5 runs on `6318828` |
+| A connection closed during late logged batches and `ALTER TABLE` beside 0.3. The logs were lost, so a crash is not excluded. | 1 of 5 runs on `6318828`, 0 of 12 later |
 | A merge may take the cells that `repair --accept-loss` gave up for deleted ones (the fix of K20). | Code |
 | Rows of a table that was "truncated or dropped since" return as `t_recovered` if only the returning copy had the table. | Seen once |
 | An orphaned store in the `damage` simulation, at seed 250 or 297. | An intermediate build |

@@ -182,7 +182,7 @@ void QueryHarness::run_on_worker(Task computation, Task on_done) {
 
 replication::WriteResult QueryHarness::take_result() {
   if (forced_results.empty()) return {Outcome::kSuccess};
-  const replication::WriteResult result = forced_results.front();
+  replication::WriteResult result = forced_results.front();
   forced_results.pop_front();
   return result;
 }
