@@ -275,3 +275,4 @@ A bug that is neither fixed nor refuted is also among the [known issues](../READ
 | [K268](bug-K268-packed-read-times-out.md) | A read of a packed collection times out instead of naming the limit | fixed | `tests/regression/test_costly_row_reads.py::test_read_of_long_collection_succeeds_or_names_the_limit` |
 | [K269](bug-K269-fenced-late-batch-loses.md) | Beside release 0.3, a late batch that overlaps `ALTER TABLE` is acknowledged although it lost | fixed | `tests/regression/test_late_batch_during_column_addition.py` |
 | [K270](bug-K270-conditional-index-precedes-append.md) | A conditional edit by index misses its connection's earlier append | open, not reached | `tests/regression/test_pipelined_conditional_list_edit.py` |
+| [K271](bug-K271-unanswered-append-in-roll.md) | During a roll, a list append gets no answer | open, not reached | `tests/upgrade/test_roll.py`, `tests/upgrade/test_rolling_upgrade.py` |

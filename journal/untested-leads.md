@@ -32,6 +32,5 @@ The rewritten test of K30 has had no second reader.
 
 | Test | Failure |
 | --- | --- |
-| `tests/upgrade/test_roll.py`, with 0.4 | A list append of the Python driver got no answer for 10 s, in 3 of 45 runs. The cause is unknown. |
 | `test_all_founders_are_replaced_without_failed_request` | One write was refused as late (K133), once. |
 | `test_list_above_the_memory_limit_from_the_previous_release_is_read_in_slices` | Reads of the unsplit row timed out for 60 s, once. |

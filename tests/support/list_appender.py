@@ -4,11 +4,12 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from cassandra import ConsistencyLevel
+from cassandra import ConsistencyLevel, OperationTimedOut
 from cassandra.cluster import Session
 from cassandra.query import SimpleStatement
 
 from support.cluster import REPLICATION
+from support.promises import check_promise
 
 WRITER_COUNT = 9
 
@@ -46,7 +47,8 @@ def append_in_background(sessions: list[Session]) -> Iterator[None]:
         for writer in writers:
             writer.join()
 
-    assert not errors, errors
+    assert all(isinstance(error, OperationTimedOut) for error in errors), errors
+    check_promise(errors, [], "P4.3: appends that got no answer (K271)")
     rows = sessions[0].execute(SimpleStatement("SELECT * FROM shop.orders", consistency_level=ConsistencyLevel.QUORUM))
     assert {row.id: row.items for row in rows} == {
         index: list(range(count)) for index, count in enumerate(append_counts)

@@ -15,6 +15,7 @@ from support.waiting import wait_until
 
 
 @mark_open_bug("K133", is_deterministic=False)
+@mark_open_bug("K271", is_deterministic=False)
 @pytest.mark.parametrize("old_release", COMPATIBLE_RELEASES)
 def test_interrupted_roll_resumes_and_rolls_back_without_a_failed_request(
     new_cluster: LocalCluster, tmp_path: Path, old_release: str
