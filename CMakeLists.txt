@@ -11,7 +11,8 @@ include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 
 # Listed in dependency order: a module links only modules above it.
-foreach(module base model format net storage lifecycle replication batch serial catalog backup cluster clock cql server cli)
+foreach(module base model format net storage lifecycle replication batch serial catalog backup cluster clock
+               coordination cql server cli)
   add_subdirectory(src/${module})
 endforeach()
 

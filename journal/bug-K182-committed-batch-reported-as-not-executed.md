@@ -13,7 +13,7 @@ again, which doubles its appends.
 ## Cause
 
 `WriteExecution::submit_mutations` acknowledges a batch that was committed with stale guards through
-`NodeDatabase::discard_write` (`server/node_database.cc`). That refuses every late write with `Effect::kNone`, and
+`NodeDatabase::discard_write` (`coordination/node_database.cc`). That refuses every late write with `Effect::kNone`, and
 `finish_write` describes only this last result.
 
 ## Fix

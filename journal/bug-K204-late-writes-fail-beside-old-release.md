@@ -13,7 +13,7 @@ inserts fail. A client whose clock is 80 ms behind, with 100 in flight, gets 28 
 ## Cause
 
 Every late write now needs a conflict search, whereas 0.4 admitted a queued burst without one. `SearchPacer` allows 1 MiB per
-second from replicas of 0.3, which send up to 256 KiB per search. `LateWriteGate` (`server/late_write_gate.cc`) refuses a
+second from replicas of 0.3, which send up to 256 KiB per search. `LateWriteGate` (`coordination/late_write_gate.cc`) refuses a
 write after 7 s.
 
 ## Fix

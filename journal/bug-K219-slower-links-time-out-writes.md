@@ -24,7 +24,7 @@ poll's midpoint would end these timeouts, but acknowledge a write that can lose 
 ## Fix
 
 If a poll confirms only a higher bound, the committed write is checked as a late one up to that bound, and acknowledged if nothing
-conflicts (`server/node_database.cc`). A write with a conflict must still time out, for the reason above.
+conflicts (`coordination/node_database.cc`). A write with a conflict must still time out, for the reason above.
 
 ## Cost
 

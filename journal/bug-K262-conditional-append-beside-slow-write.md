@@ -14,7 +14,7 @@ Prepends give `[2, 1, 0]`. A slow `l = l - [0]` beside `l = [0, 2] IF l = [0]` i
 
 ## Cause
 
-`SlowWriteGuard::Check::search_overwrites` (`server/slow_write_guard.cc`) checks only `LaterWrites::overriding_versions`.
+`SlowWriteGuard::Check::search_overwrites` (`coordination/slow_write_guard.cc`) checks only `LaterWrites::overriding_versions`.
 `ConflictDetector` reports later appends and prepends in `list_additions`. The removal has only a tombstone for the old key, which
 the new elements do not override.
 

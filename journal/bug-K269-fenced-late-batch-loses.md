@@ -11,7 +11,7 @@ keys was acknowledged. While columns are added, some batches are acknowledged, b
 
 ## Cause
 
-Since the fix of K204, `write_late_parts` (`server/node_database.cc`) skips a paced search, and confirms the write afterwards only if its
+Since the fix of K204, `write_late_parts` (`coordination/node_database.cc`) skips a paced search, and confirms the write afterwards only if its
 outcome is `kSuccess`. A batch that is fenced but committed gets neither check. `WriteExecution::submit_mutations` assumes that it
 has passed its search, and acknowledges it.
 

@@ -12,7 +12,7 @@ another client writes the same cell within 200 ms. That breaks DRIVER.2 and P1.6
 
 ## Cause
 
-A speculative attempt keeps its timestamp, so after the recommended 200 ms it is always late. `server/late_write_gate.cc` refuses it for the
+A speculative attempt keeps its timestamp, so after the recommended 200 ms it is always late. `coordination/late_write_gate.cc` refuses it for the
 newer write, and the driver does not retry that error. This is the ambiguity of [K133](bug-K133-stalled-write-refused.md), without a
 stall of the client.
 

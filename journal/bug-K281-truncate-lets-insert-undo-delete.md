@@ -11,7 +11,7 @@ and acknowledges it. After the heal all three have succeeded, and the row exists
 
 ## Cause
 
-`has_later_value` in `server/conflict_search.cc` ignores tombstones, so the truncation proceeds and erases the delete with the old store.
+`has_later_value` in `coordination/conflict_search.cc` ignores tombstones, so the truncation proceeds and erases the delete with the old store.
 The new generation starts only 200 ms after the statement. A write that started between then and the delete enters it, where nothing
 shadows it. The write pause of [K6](bug-K6-stalled-schema-statement.md) holds exactly such writes.
 

@@ -114,7 +114,7 @@ most 4 ms before the second write.
 | `net/receive_clock.cc` | The kernel's arrival time |
 | `clock/client_clock.cc`, `clock/backlog_detector.cc` | Calibration |
 | `cql/session/request_stamper.cc` | The versions of one connection |
-| `server/node_database.cc`, `server/conflict_search.cc`, `model/write_conflict.cc` | The answer to a late write |
+| `coordination/node_database.cc`, `coordination/conflict_search.cc`, `model/write_conflict.cc` | The answer to a late write |
 
 ```sh
 make write-pairs-test                         # a million pairs of writes under pauses, partitions and delays

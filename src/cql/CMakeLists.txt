@@ -1,2 +1,1 @@
-tidemark_add_module(cql tidemark_model tidemark_batch tidemark_serial tidemark_catalog tidemark_clock gmpxx gmp
-                    tidemark_net absl::time lz4 crypt OpenSSL::Crypto)
+tidemark_add_module(cql tidemark_coordination gmpxx gmp absl::time lz4 crypt OpenSSL::Crypto)

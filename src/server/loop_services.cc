@@ -36,11 +36,11 @@ std::unique_ptr<replication::ShardHost> create_shard_host(const SharedServices& 
       make_loop_assignments(record, loop_index, shared.config.loop_count));
 }
 
-cql::NodeLoad get_node_load(const std::vector<ShardOwner>& owners) {
+cql::NodeLoad get_node_load(const std::vector<coordination::ShardOwner>& owners) {
   const MonotonicTime now = std::chrono::steady_clock::now();
   MonotonicTime oldest_time = now;
   Duration blocked_time{};
-  for (const ShardOwner& owner : owners) {
+  for (const coordination::ShardOwner& owner : owners) {
     oldest_time = std::min(oldest_time, owner.loop->get_first_post_time());
     blocked_time += owner.loop->get_blocked_time();
   }
@@ -104,7 +104,7 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
                         [&store = shared.data_directory.get_row_store()] { return store.get_write_pressure(); },
                     .enable_preemption =
                         [&owners = shared.shard_owners](MonotonicTime end_time) {
-                          for (const ShardOwner& owner : owners) owner.loop->enable_preemption(end_time);
+                          for (const coordination::ShardOwner& owner : owners) owner.loop->enable_preemption(end_time);
                         }},
                    make_topology(record, shared.config.node_id, [](NodeId) { return true; })),
       clients(loop, session_host, shared.client_tls_context, shared.max_client_count,

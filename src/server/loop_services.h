@@ -5,6 +5,7 @@
 
 #include "base/worker_pool.h"
 #include "cluster/scrub/scrubber.h"
+#include "coordination/shard_router.h"
 #include "cql/session/session.h"
 #include "lifecycle/data_directory.h"
 #include "net/peer/peer_network.h"
@@ -14,7 +15,6 @@
 #include "server/disk_identity.h"
 #include "server/memory_plan.h"
 #include "server/process_control.h"
-#include "server/shard_router.h"
 #include "server/statement_services.h"
 
 namespace tidemark::server {
@@ -29,7 +29,7 @@ struct SharedServices {
   net::PeerNetwork& network;
   clock::VersionClock& clock;
   cql::SessionService& session_service;
-  const std::vector<ShardOwner>& shard_owners;
+  const std::vector<coordination::ShardOwner>& shard_owners;
   std::shared_ptr<catalog::NodeCache> catalog_cache;
   const net::TlsContext* client_tls_context = nullptr;
   size_t max_client_count = 0;  // Per loop.
@@ -47,7 +47,7 @@ struct LoopServices {
   const NodeId node_id;
   net::EventLoop& loop;
   std::unique_ptr<replication::ShardHost> shard_host;
-  ShardRouter router;
+  coordination::ShardRouter router;
   StatementServices statements;
   cluster::Scrubber scrubber;
   cql::SessionHost session_host;

@@ -92,7 +92,7 @@ class NodeRuntime {
   clock::VersionClock clock_;
   cql::SessionService session_service_;
   MemoryMonitor memory_monitor_;
-  std::vector<ShardOwner> shard_owners_;
+  std::vector<coordination::ShardOwner> shard_owners_;
   std::vector<std::unique_ptr<LoopServices>> services_;
   std::atomic<size_t> recovered_loop_count_ = 0;
   std::atomic<bool> is_accepting_clients_ = false;

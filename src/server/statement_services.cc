@@ -1,9 +1,10 @@
 #include "server/statement_services.h"
 
 #include "base/loop_assignment.h"
+#include "coordination/conflict_search.h"
 #include "cql/query/condition_evaluator.h"
+#include "cql/query/table_schema.h"
 #include "cql/schema/table_compiler.h"
-#include "server/conflict_search.h"
 
 namespace tidemark::server {
 namespace {
@@ -24,11 +25,16 @@ std::unique_ptr<catalog::CatalogHost> create_catalog_host(const StatementEnviron
       environment.catalog_cache);
 }
 
+std::pair<StoreName, ClockMicros> read_generation(const catalog::CachedTable& table) {
+  const auto& schema = *static_cast<const cql::TableSchema*>(table.compiled_schema.get());
+  return {schema.store_name, schema.generation_start_micros};
+}
+
 }  // namespace
 
 StatementServices::StatementServices(const StatementEnvironment& environment)
     : catalog_host(create_catalog_host(environment)),
-      successor_finder({environment.scheduler, environment.shard_client}, catalog_host->get_catalog()),
+      successor_finder({environment.scheduler, environment.shard_client}, catalog_host->get_catalog(), read_generation),
       database({.scheduler = environment.scheduler,
                 .shard_client = environment.shard_client,
                 .clock = environment.clock,
@@ -36,20 +42,21 @@ StatementServices::StatementServices(const StatementEnvironment& environment)
                                      environment.loop_index},
                 .format_gate = environment.format_gate,
                 .region = environment.region,
-                .find_successor = std::bind_front(&SuccessorFinder::find_successor, &successor_finder)}),
+                .find_successor = std::bind_front(&coordination::SuccessorFinder::find_successor, &successor_finder)}),
       intent_resolver(environment.region, environment.scheduler, environment.shard_client, environment.store,
                       database.get_batch_writer()),
-      serial_service({.region = environment.region,
-                      .node_id = environment.node_id,
-                      .scheduler = environment.scheduler,
-                      .shard_client = environment.shard_client,
-                      .store = environment.store,
-                      .read_clock = [&clock = environment.clock] { return clock.read_clock(); },
-                      .evaluate_condition = cql::evaluate_conditions,
-                      .find_tested_cells = cql::find_tested_cells,
-                      .find_later_writes = std::bind_front(find_later_writes, std::ref(environment.shard_client)),
-                      .budget_bytes = environment.serial_budget_bytes},
-                     intent_resolver) {
+      serial_service(
+          {.region = environment.region,
+           .node_id = environment.node_id,
+           .scheduler = environment.scheduler,
+           .shard_client = environment.shard_client,
+           .store = environment.store,
+           .read_clock = [&clock = environment.clock] { return clock.read_clock(); },
+           .evaluate_condition = cql::evaluate_conditions,
+           .find_tested_cells = cql::find_tested_cells,
+           .find_later_writes = std::bind_front(coordination::find_later_writes, std::ref(environment.shard_client)),
+           .budget_bytes = environment.serial_budget_bytes},
+          intent_resolver) {
   replication::ShardHost& shard_host = environment.shard_host;
   shard_host.register_service(replication::ServiceId::kPaxos, catalog_host->get_paxos_service());
   shard_host.register_service(replication::ServiceId::kCatalog, catalog_host->get_catalog_service());

@@ -4,10 +4,10 @@
 
 #include "batch/intent_resolver.h"
 #include "catalog/catalog_host.h"
+#include "coordination/node_database.h"
+#include "coordination/successor_finder.h"
 #include "replication/shard_host.h"
 #include "serial/serial_service.h"
-#include "server/node_database.h"
-#include "server/successor_finder.h"
 
 namespace tidemark::server {
 
@@ -37,8 +37,8 @@ struct StatementServices {
   explicit StatementServices(const StatementEnvironment& environment);
 
   std::unique_ptr<catalog::CatalogHost> catalog_host;
-  SuccessorFinder successor_finder;
-  NodeDatabase database;
+  coordination::SuccessorFinder successor_finder;
+  coordination::NodeDatabase database;
   batch::IntentResolver intent_resolver;
   serial::SerialService serial_service;
 };

@@ -16,7 +16,7 @@ class LateWriteTest : public ScriptedCluster {
   }
 
   // Deletes the partition if `value` is nullopt.
-  Outcome send_late_write(server::NodeDatabase& database, const std::string& key,
+  Outcome send_late_write(coordination::NodeDatabase& database, const std::string& key,
                           std::optional<std::string_view> value = std::nullopt) {
     const MonotonicTime now = database.get_hardware_time();
     clock::RequestStart start = database.read_clock_reference().date_arrival(now - 500ms);
@@ -50,11 +50,11 @@ TEST_F(LateWriteTest, StopOfHardwareClockMakesNoEarlierWriteASuccessor) {
   // It receives no poll after the stop.
   clock::VersionClock stopped_clock([&] { return boot.process.get_time() - stopped_duration; });
   stopped_clock.publish_bounds(boot.clock.get_bounds());
-  server::NodeDatabase database({.scheduler = boot.process,
-                                 .shard_client = *boot.host,
-                                 .clock = stopped_clock,
-                                 .version_assigner = {stopped_clock, NodeId{4}, 0, 1},
-                                 .format_gate = get_node(4).format_gate});
+  coordination::NodeDatabase database({.scheduler = boot.process,
+                                       .shard_client = *boot.host,
+                                       .clock = stopped_clock,
+                                       .version_assigner = {stopped_clock, NodeId{4}, 0, 1},
+                                       .format_gate = get_node(4).format_gate});
   simulator_.run_for(600ms);
   const MonotonicTime stop_time = boot.process.get_time();
   simulator_.run_for(200ms);

@@ -137,12 +137,12 @@ void Node::start_services() {
 
 void Node::start_database() {
   Boot& boot = *boot_;
-  boot.database = std::make_unique<server::NodeDatabase>(
-      server::DatabaseEnvironment{.scheduler = boot.process,
-                                  .shard_client = *boot.host,
-                                  .clock = boot.clock,
-                                  .version_assigner = {boot.clock, node_id_, boot.log->get_boot_id(), 0},
-                                  .format_gate = format_gate});
+  boot.database = std::make_unique<coordination::NodeDatabase>(
+      coordination::DatabaseEnvironment{.scheduler = boot.process,
+                                        .shard_client = *boot.host,
+                                        .clock = boot.clock,
+                                        .version_assigner = {boot.clock, node_id_, boot.log->get_boot_id(), 0},
+                                        .format_gate = format_gate});
   boot.intent_resolver = std::make_unique<batch::IntentResolver>(
       get_region(node_id_), boot.process, *boot.host, boot.lifecycle->get_store(), boot.database->get_batch_writer());
   boot.host->register_service(replication::ServiceId::kBatch, *boot.intent_resolver);

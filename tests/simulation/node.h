@@ -7,8 +7,8 @@
 #include "batch/intent_resolver.h"
 #include "clock/clock_synchronizer.h"
 #include "cluster/token_exchange.h"
+#include "coordination/node_database.h"
 #include "replication/shard_host.h"
-#include "server/node_database.h"
 #include "simulation/network.h"
 #include "simulation/table_lifecycle.h"
 #include "support/memory_file_system.h"
@@ -36,7 +36,7 @@ struct Boot {
   std::unique_ptr<cluster::TokenExchange> token_exchange;
   std::unique_ptr<replication::ShardHost> host;
   bool is_log_replayed = false;
-  std::unique_ptr<server::NodeDatabase> database;
+  std::unique_ptr<coordination::NodeDatabase> database;
   std::unique_ptr<batch::IntentResolver> intent_resolver;
   // For workloads: the handlers of further protocols, and objects that end with this boot.
   std::map<Protocol, std::function<void(NodeId, std::string_view)>> message_handlers;

@@ -113,7 +113,7 @@ TEST_F(OpenBugTest, ConsecutiveDamagedRecordsInTwoLogsAreRepaired) {
 
 // A speculative attempt that costs as much as the first one lets an overload sustain itself.
 TEST_F(OpenBugTest, RepeatedAttemptJoinsTheFirstOne) {
-  server::NodeDatabase& database = *get_node(1).get_boot()->database;
+  coordination::NodeDatabase& database = *get_node(1).get_boot()->database;
   const clock::AssignedVersion assigned = database.assign_current_version().value();
   MutationBuilder builder(kStore, "key");
   builder.begin_row("");

@@ -36,7 +36,7 @@ class ReservationTest : public SerialCluster {
     simulator_.run_for(1s);
   }
 
-  server::NodeDatabase& get_database() { return *get_node(kCoordinatorId).get_boot()->database; }
+  coordination::NodeDatabase& get_database() { return *get_node(kCoordinatorId).get_boot()->database; }
   clock::AssignedVersion assign_version() { return get_database().assign_current_version().value(); }
 
   static std::string make_mutation(const clock::AssignedVersion& assigned,

@@ -44,7 +44,7 @@ class ScriptedCluster : public testing::Test {
   // Deletes the key if `value` is nullopt.
   void start_write(uint32_t node_id, const std::string& key, const std::optional<std::string>& value,
                    Callback<Answer> on_done) {
-    server::NodeDatabase& database = *get_node(node_id).get_boot()->database;
+    coordination::NodeDatabase& database = *get_node(node_id).get_boot()->database;
     const std::optional<clock::AssignedVersion> assigned = database.assign_current_version();
     if (!assigned) return on_done({replication::Outcome::kUnavailable});
     MutationBuilder builder(kStore, key);

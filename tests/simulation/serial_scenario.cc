@@ -5,13 +5,13 @@
 #include <algorithm>
 #include <deque>
 
+#include "coordination/conflict_search.h"
 #include "model/mutation.h"
 #include "model/read_result.h"
 #include "serial/footprint.h"
 #include "serial/serial_client.h"
 #include "serial/serial_service.h"
 #include "serial/timeouts.h"
-#include "server/conflict_search.h"
 #include "simulation/driver_scenario.h"
 #include "simulation/fault_injector.h"
 #include "simulation/scenario.h"
@@ -366,7 +366,7 @@ void attach_serial_service(Node& node) {
   const auto service = std::make_shared<serial::SerialService>(
       serial::Environment{get_region(node.get_id()), node.get_id(), boot.process, *boot.host,
                           boot.lifecycle->get_store(), [&boot] { return boot.clock.read_clock(); }, evaluate_condition,
-                          find_tested_cells, std::bind_front(server::find_later_writes, std::ref(*boot.host))},
+                          find_tested_cells, std::bind_front(coordination::find_later_writes, std::ref(*boot.host))},
       *boot.intent_resolver);
   boot.host->register_service(replication::ServiceId::kSerial, *service);
   boot.host->register_intent_source(*service);

@@ -110,7 +110,7 @@ void RowWorkload::send_next_request() {
 }
 
 void RowWorkload::send_write(Node& node, const Target& target, Callback<Outcome> on_done) {
-  server::NodeDatabase& database = *node.get_boot()->database;
+  coordination::NodeDatabase& database = *node.get_boot()->database;
   const std::optional<clock::AssignedVersion> assigned = database.assign_current_version();
   if (!assigned) return on_done(Outcome::kUnavailable);
   const Version version = assigned->version;

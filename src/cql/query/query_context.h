@@ -9,7 +9,7 @@
 
 #include "base/mutex.h"
 #include "base/scheduler.h"
-#include "cql/query/database.h"
+#include "coordination/database.h"
 #include "cql/query/planned_schemas.h"
 #include "cql/query/statement_memory.h"
 #include "cql/query/table_schema.h"
@@ -31,7 +31,7 @@ struct UuidSource {
 // The state that the statements of one event loop share.
 struct QueryContext {
   Scheduler& scheduler;
-  Database& database;
+  coordination::Database& database;
   catalog::TableLookup& catalog;
   StatementMemory& memory;
   // By keyspace name, then table name.

@@ -25,7 +25,7 @@ absl::Status order_named_values(const Statement& statement, const QueryOptions& 
   return absl::OkStatus();
 }
 
-QueryEngine::QueryEngine(Scheduler& scheduler, Database& database, catalog::TableLookup& catalog,
+QueryEngine::QueryEngine(Scheduler& scheduler, coordination::Database& database, catalog::TableLookup& catalog,
                          StatementMemory& memory)
     : context_(new QueryContext{scheduler, database, catalog, memory}) {}
 

@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "base/scheduler.h"
-#include "cql/query/database.h"
+#include "coordination/database.h"
 #include "cql/query/statement.h"
 #include "cql/query/statement_memory.h"
 #include "cql/query/table_schema.h"
@@ -27,7 +27,8 @@ using ResultCallback = Callback<absl::StatusOr<QueryResult>>;
 // engine must outlive the loop's last task. `work` must stay valid until `on_done` is called.
 class QueryEngine {
  public:
-  QueryEngine(Scheduler& scheduler, Database& database, catalog::TableLookup& catalog, StatementMemory& memory);
+  QueryEngine(Scheduler& scheduler, coordination::Database& database, catalog::TableLookup& catalog,
+              StatementMemory& memory);
   ~QueryEngine();
 
   [[nodiscard]] const StatementLimits& get_limits() const;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
-#include "cql/query/database.h"
+#include "coordination/database.h"
 #include "cql/query/query_engine.h"
 #include "cql/schema/schema_statement.h"
 #include "cql/session/topology.h"
@@ -16,7 +16,7 @@ namespace tidemark::cql {
 // One execution of a SchemaStatement.
 struct SchemaOperation {
   catalog::Catalog& catalog;
-  Database& database;
+  coordination::Database& database;
   Duration age{};                // Of the request, when its execution began.
   ClockMicros start_micros = 0;  // An upper bound on the cluster time of the request's start; zero without a clock.
   std::shared_ptr<const SchemaStatement> statement;

@@ -46,7 +46,7 @@ class ClientStatement final : public catalog::Statement {
     return std::max<ClockMicros>(version_micros_, *now_micros - get_age() / std::chrono::microseconds(1));
   }
 
-  Database& database_;
+  coordination::Database& database_;
   const MonotonicTime start_time_;
   const ClockMicros version_micros_;
   const bool is_delayed_;

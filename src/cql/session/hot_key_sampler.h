@@ -5,21 +5,22 @@
 #include <utility>
 #include <vector>
 
-#include "cql/query/database.h"
+#include "coordination/database.h"
 #include "cql/session/statistics.h"
 #include "cql/syntax/token_cursor.h"
 
 namespace tidemark::cql {
 
 // Forwards to a Database, and counts the partitions of a random sample of requests in bounded memory (Misra-Gries).
-class HotKeySampler final : public Database {
+class HotKeySampler final : public coordination::Database {
  public:
-  HotKeySampler(Scheduler& scheduler, Database& database) : scheduler_(scheduler), database_(database) {}
+  HotKeySampler(Scheduler& scheduler, coordination::Database& database) : scheduler_(scheduler), database_(database) {}
 
-  void begin_statement(const QualifiedName& table) override {
+  // The first read or write before end_statement belongs to a statement on `table`, which must live until then.
+  void begin_statement(const QualifiedName& table) {
     if (--skip_count_ == 0) start_sample(table);
   }
-  void end_statement() override { sampled_table_ = nullptr; }
+  void end_statement() { sampled_table_ = nullptr; }
 
   std::vector<HotKey> get_hot_keys();
 
@@ -65,7 +66,7 @@ class HotKeySampler final : public Database {
   void advance_window();
 
   Scheduler& scheduler_;
-  Database& database_;
+  coordination::Database& database_;
   uint64_t skip_count_ = 1;
   const QualifiedName* sampled_table_ = nullptr;
   int64_t window_index_ = 0;

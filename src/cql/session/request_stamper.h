@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "clock/request_start.h"
-#include "cql/query/database.h"
+#include "coordination/database.h"
 #include "cql/session/tie_tracker.h"
 
 namespace tidemark::cql {
@@ -62,7 +62,7 @@ class RequestStamp {
 class RequestStamper {
  public:
   // `read_wall_clock` reads this node's wall clock. `database` must outlive the stamper.
-  RequestStamper(Database& database, std::function<ClockMicros()> read_wall_clock)
+  RequestStamper(coordination::Database& database, std::function<ClockMicros()> read_wall_clock)
       : database_(database), read_wall_clock_(std::move(read_wall_clock)) {}
 
  private:
@@ -74,7 +74,7 @@ class RequestStamper {
   bool assign_version(RequestStamp& stamp);
   bool assign_waiting_versions();
 
-  Database& database_;
+  coordination::Database& database_;
   const std::function<ClockMicros()> read_wall_clock_;
   Duration min_age_ = Duration::max();  // Of the requests with a timestamp, at their arrival.
   uint64_t request_count_ = 0;

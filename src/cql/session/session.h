@@ -16,9 +16,12 @@ namespace tidemark::catalog {
 class Catalog;
 }
 
+namespace tidemark::coordination {
+class Database;
+}
+
 namespace tidemark::cql {
 
-class Database;
 class ClientState;
 class PasswordService;
 struct LoopState;
@@ -46,7 +49,7 @@ class SessionService {
 // The references must outlive the SessionHost, and belong to its event loop.
 struct SessionEnvironment {
   Scheduler& scheduler;
-  Database& database;
+  coordination::Database& database;
   catalog::Catalog& catalog;
   // Runs a task on the event loop. Called from other threads, never after the SessionHost's destructor has returned.
   std::function<void(Task)> post_task;

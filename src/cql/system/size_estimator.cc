@@ -28,7 +28,7 @@ constexpr int64_t kReadCost = 16;
 
 class SizeEstimator : public std::enable_shared_from_this<SizeEstimator> {
  public:
-  SizeEstimator(Database& database, WorkScheduler& work, std::vector<StoreName> store_names,
+  SizeEstimator(coordination::Database& database, WorkScheduler& work, std::vector<StoreName> store_names,
                 Callback<absl::StatusOr<std::vector<SizeEstimate>>> on_done)
       : database_(database), work_(work), store_names_(std::move(store_names)), on_done_(std::move(on_done)) {}
 
@@ -115,7 +115,7 @@ class SizeEstimator : public std::enable_shared_from_this<SizeEstimator> {
     if (reads_.finish_operation()) work_.schedule_step([self = shared_from_this()] { self->continue_estimation(); });
   }
 
-  Database& database_;
+  coordination::Database& database_;
   WorkScheduler& work_;
   const std::vector<StoreName> store_names_;
   Callback<absl::StatusOr<std::vector<SizeEstimate>>> on_done_;
@@ -127,7 +127,7 @@ class SizeEstimator : public std::enable_shared_from_this<SizeEstimator> {
 
 }  // namespace
 
-void estimate_sizes(Database& database, WorkScheduler& work, std::vector<StoreName> store_names,
+void estimate_sizes(coordination::Database& database, WorkScheduler& work, std::vector<StoreName> store_names,
                     Callback<absl::StatusOr<std::vector<SizeEstimate>>> on_done) {
   std::make_shared<SizeEstimator>(database, work, std::move(store_names), std::move(on_done))->continue_estimation();
 }

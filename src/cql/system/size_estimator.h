@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "cql/query/database.h"
+#include "coordination/database.h"
 #include "cql/query/work_scheduler.h"
 #include "model/store_name.h"
 
@@ -18,7 +18,7 @@ struct SizeEstimate {
 
 // Estimates each of `store_names` from local reads of a sample of its shards, whose cost does not grow with the data.
 // `database` and `work` must stay valid until `on_done` is called, possibly inside the call.
-void estimate_sizes(Database& database, WorkScheduler& work, std::vector<StoreName> store_names,
+void estimate_sizes(coordination::Database& database, WorkScheduler& work, std::vector<StoreName> store_names,
                     Callback<absl::StatusOr<std::vector<SizeEstimate>>> on_done);
 
 }  // namespace tidemark::cql

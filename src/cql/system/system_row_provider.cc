@@ -76,8 +76,8 @@ void append_column_rows(const Topology& /*topology*/, const KeyspaceContents& co
 }
 
 // Every node reports one range, the whole ring. A node of a large cluster may be the first owner of no range.
-void read_estimate_rows(Database& database, WorkScheduler& work, const SchemaPage& page, bool has_range_types,
-                        Callback<absl::StatusOr<VirtualRows>> on_done) {
+void read_estimate_rows(coordination::Database& database, WorkScheduler& work, const SchemaPage& page,
+                        bool has_range_types, Callback<absl::StatusOr<VirtualRows>> on_done) {
   VirtualRows result{.next_partition_key = page.next_keyspace_name, .next_clustering_text = page.next_table_name};
   std::vector<StoreName> store_names;
   for (const KeyspaceContents& contents : page.keyspaces) {

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "catalog/catalog.h"
-#include "cql/query/database.h"
+#include "coordination/database.h"
 #include "cql/query/virtual_table.h"
 #include "cql/query/work_scheduler.h"
 #include "cql/session/topology.h"
@@ -13,15 +13,15 @@ namespace tidemark::cql {
 // The rows of the system keyspaces as one role may see them, for the one request of `work`.
 class SystemRowProvider final : public VirtualRowProvider {
  public:
-  SystemRowProvider(catalog::Catalog& catalog, Database& database, WorkScheduler& work, catalog::RolePointer role,
-                    std::shared_ptr<const Topology> topology)
+  SystemRowProvider(catalog::Catalog& catalog, coordination::Database& database, WorkScheduler& work,
+                    catalog::RolePointer role, std::shared_ptr<const Topology> topology)
       : catalog_(catalog), database_(database), work_(work), role_(std::move(role)), topology_(std::move(topology)) {}
 
   void read_virtual_rows(const VirtualRead& read, Callback<absl::StatusOr<VirtualRows>> on_done) override;
 
  private:
   catalog::Catalog& catalog_;
-  Database& database_;
+  coordination::Database& database_;
   WorkScheduler& work_;
   catalog::RolePointer role_;
   std::shared_ptr<const Topology> topology_;

@@ -10,7 +10,7 @@
 #include "clock/clock_synchronizer.h"
 #include "cluster/membership.h"
 #include "cluster/scrub/scrubber.h"
-#include "cql/query/database.h"
+#include "coordination/database.h"
 #include "cql/session/session.h"
 #include "lifecycle/data_directory.h"
 #include "net/event_loop.h"
@@ -33,7 +33,7 @@ struct LoopHandles {
   cluster::Scrubber& scrubber;
   cql::SessionHost& session_host;
   catalog::Catalog& catalog;
-  cql::Database& database;
+  coordination::Database& database;
 };
 
 // What the admin endpoint may use of a running node. Everything must outlive the AdminServer.

@@ -22,7 +22,10 @@ struct TestPage {
 
 // A query engine above one MemoryStore and the keyspace "ks", in virtual time. Its descriptor cache changes only on a
 // strong load, as if every notification were lost.
-class QueryHarness : public Scheduler, public Database, public catalog::TableLookup, public WorkScheduler {
+class QueryHarness : public Scheduler,
+                     public coordination::Database,
+                     public catalog::TableLookup,
+                     public WorkScheduler {
  public:
   QueryHarness();
 

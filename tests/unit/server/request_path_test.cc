@@ -3,17 +3,20 @@
 #include <future>
 #include <thread>
 
+#include "coordination/node_database.h"
+#include "coordination/shard_router.h"
 #include "cql/session/request_stamper.h"
 #include "model/mutation.h"
 #include "server/logging.h"
-#include "server/node_database.h"
-#include "server/shard_router.h"
 #include "support/open_bugs.h"
 
 namespace tidemark::server {
 namespace {
 
 using namespace std::chrono_literals;
+using coordination::NodeDatabase;
+using coordination::ShardOwner;
+using coordination::ShardRouter;
 using replication::Outcome;
 
 constexpr ClockMicros kEarliestMicros = 1'000'000'000;

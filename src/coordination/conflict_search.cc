@@ -1,4 +1,4 @@
-#include "server/conflict_search.h"
+#include "coordination/conflict_search.h"
 
 #include <algorithm>
 #include <deque>
@@ -14,7 +14,7 @@
 #include "storage/rows/record_pieces.h"
 #include "storage/rows/snapshot_chunk.h"
 
-namespace tidemark::server {
+namespace tidemark::coordination {
 namespace {
 
 constexpr size_t kMaxConcurrentPartCount = 1024;
@@ -262,4 +262,4 @@ void rule_out_store_writes(replication::ShardClient& shard_client, const StoreNa
       report_success(std::move(on_done)));
 }
 
-}  // namespace tidemark::server
+}  // namespace tidemark::coordination

@@ -1,11 +1,10 @@
-#include "server/successor_finder.h"
+#include "coordination/successor_finder.h"
 
 #include <utility>
 
 #include "catalog/descriptor_listing.h"
-#include "cql/query/table_schema.h"
 
-namespace tidemark::server {
+namespace tidemark::coordination {
 namespace {
 
 constexpr size_t kMaxTableNameCount = 4096;
@@ -44,16 +43,15 @@ void SuccessorFinder::start_scan() {
 // The strong load awaits the outcome of a write block, and completes an unfinished truncation.
 void SuccessorFinder::load_successor(const TableName& name, Request request) {
   tables_.load_table(name.first, name.second, catalog::Freshness::kStrong,
-                     [request = std::move(request)](const absl::StatusOr<catalog::TablePointer>& loaded) mutable {
+                     [this, request = std::move(request)](const absl::StatusOr<catalog::TablePointer>& loaded) mutable {
                        if (absl::IsNotFound(loaded.status())) return request.on_done(std::optional<StoreName>());
                        if (!loaded.ok()) return request.on_done(loaded.status());
-                       const auto& schema = *static_cast<const cql::TableSchema*>((*loaded)->compiled_schema.get());
-                       const bool follows_truncation = schema.store_name.table_id == request.store_name.table_id &&
-                                                       schema.store_name.generation > request.store_name.generation &&
-                                                       schema.generation_start_micros != 0 &&
-                                                       request.version.clock_micros > schema.generation_start_micros;
-                       request.on_done(follows_truncation ? std::optional(schema.store_name) : std::nullopt);
+                       const auto [store_name, start_micros] = read_generation_(**loaded);
+                       const bool follows_truncation = store_name.table_id == request.store_name.table_id &&
+                                                       store_name.generation > request.store_name.generation &&
+                                                       start_micros != 0 && request.version.clock_micros > start_micros;
+                       request.on_done(follows_truncation ? std::optional(store_name) : std::nullopt);
                      });
 }
 
-}  // namespace tidemark::server
+}  // namespace tidemark::coordination

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "clock/version_clock.h"
-#include "cql/query/database.h"
+#include "coordination/database.h"
+#include "coordination/late_write_gate.h"
+#include "coordination/slow_write_guard.h"
 #include "format/format_gate.h"
-#include "server/late_write_gate.h"
-#include "server/slow_write_guard.h"
 
-namespace tidemark::server {
+namespace tidemark::coordination {
 
 // The references must outlive the NodeDatabase, and belong to its event loop.
 struct DatabaseEnvironment {
@@ -22,7 +22,7 @@ struct DatabaseEnvironment {
 // Gives one event loop's statements their versions, passes late writes through the LateWriteGate, and orders the
 // acknowledgements (P6 and P9 in docs/guarantees.md). Performs no I/O except through the environment, so it also runs
 // in the simulation.
-class NodeDatabase final : public cql::Database {
+class NodeDatabase final : public Database {
  public:
   explicit NodeDatabase(DatabaseEnvironment environment) : environment_(std::move(environment)) {}
 
@@ -82,4 +82,4 @@ class NodeDatabase final : public cql::Database {
                                    environment_.find_successor};
 };
 
-}  // namespace tidemark::server
+}  // namespace tidemark::coordination

@@ -1,11 +1,11 @@
-#include "server/shard_router.h"
+#include "coordination/shard_router.h"
 
 #include <memory>
 #include <optional>
 
 #include "base/loop_assignment.h"
 
-namespace tidemark::server {
+namespace tidemark::coordination {
 
 using replication::ShardClient;
 
@@ -61,4 +61,4 @@ void ShardRouter::call_replica(ShardId shard_id, replication::CallRequest reques
                 });
 }
 
-}  // namespace tidemark::server
+}  // namespace tidemark::coordination

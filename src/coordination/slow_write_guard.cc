@@ -1,7 +1,8 @@
-#include "server/slow_write_guard.h"
+#include "coordination/slow_write_guard.h"
 
 #include <algorithm>
 
+#include "coordination/conflict_search.h"
 #include "model/mutation.h"
 #include "model/read_result.h"
 #include "serial/acceptor_quorum.h"
@@ -9,9 +10,8 @@
 #include "serial/instance_rows.h"
 #include "serial/operation_order.h"
 #include "serial/timeouts.h"
-#include "server/conflict_search.h"
 
-namespace tidemark::server {
+namespace tidemark::coordination {
 
 using replication::Outcome;
 using replication::ReadLevel;
@@ -127,4 +127,4 @@ void SlowWriteGuard::call_replica(ShardId shard_id, replication::CallRequest req
   client_.shard_client.call_replica(shard_id, std::move(request), std::move(on_done));
 }
 
-}  // namespace tidemark::server
+}  // namespace tidemark::coordination

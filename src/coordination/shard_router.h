@@ -5,7 +5,7 @@
 #include "net/event_loop.h"
 #include "replication/shard_client.h"
 
-namespace tidemark::server {
+namespace tidemark::coordination {
 
 // An event loop and the ShardClient for the shards that it owns.
 struct ShardOwner {
@@ -37,4 +37,4 @@ class ShardRouter final : public replication::ShardClient {
   const std::vector<ShardOwner>& owners_;
 };
 
-}  // namespace tidemark::server
+}  // namespace tidemark::coordination

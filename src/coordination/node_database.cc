@@ -1,13 +1,13 @@
-#include "server/node_database.h"
+#include "coordination/node_database.h"
 
 #include "clock/timeouts.h"
+#include "coordination/conflict_search.h"
 #include "model/token.h"
 #include "replication/environment.h"
 #include "replication/write_timeouts.h"
 #include "serial/timeouts.h"
-#include "server/conflict_search.h"
 
-namespace tidemark::server {
+namespace tidemark::coordination {
 namespace {
 
 using clock::AssignedVersion;
@@ -206,12 +206,12 @@ void NodeDatabase::acknowledge_write(AssignedVersion assigned, ClockMicros repli
 }
 
 void NodeDatabase::rule_out_overwrites(batch::Part part, Callback<bool> on_done) {
-  server::rule_out_overwrites(environment_.shard_client, std::move(part), std::move(on_done));
+  coordination::rule_out_overwrites(environment_.shard_client, std::move(part), std::move(on_done));
 }
 
 void NodeDatabase::rule_out_store_writes(const StoreName& store_name, ClockMicros start_micros,
                                          Callback<bool> on_done) {
-  server::rule_out_store_writes(environment_.shard_client, store_name, start_micros, std::move(on_done));
+  coordination::rule_out_store_writes(environment_.shard_client, store_name, start_micros, std::move(on_done));
 }
 
 void NodeDatabase::read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
@@ -219,4 +219,4 @@ void NodeDatabase::read_rows(ShardId shard_id, replication::ReadLevel level, std
   environment_.shard_client.read_rows(shard_id, level, std::move(request), std::move(on_done));
 }
 
-}  // namespace tidemark::server
+}  // namespace tidemark::coordination

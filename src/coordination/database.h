@@ -11,20 +11,13 @@
 #include "serial/reservation_client.h"
 #include "serial/serial_client.h"
 
-namespace tidemark::cql {
-
-struct QualifiedName;
+namespace tidemark::coordination {
 
 // What statements need from the node, bound to one event loop. Each callback runs exactly once, on that loop, possibly
 // inside the call.
 class Database {
  public:
   virtual ~Database() = default;
-
-  // For statistics: the first read or write between these two calls belongs to a statement on `table`, which outlives
-  // them.
-  virtual void begin_statement(const QualifiedName& /*table*/) {}
-  virtual void end_statement() {}
 
   // The clock of RequestStart.
   [[nodiscard]] virtual MonotonicTime get_hardware_time() const = 0;
@@ -74,4 +67,4 @@ class Database {
   virtual std::optional<ClockMicros> read_clock() = 0;
 };
 
-}  // namespace tidemark::cql
+}  // namespace tidemark::coordination

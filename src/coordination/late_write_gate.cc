@@ -1,8 +1,8 @@
-#include "server/late_write_gate.h"
+#include "coordination/late_write_gate.h"
 
-#include "server/conflict_search.h"
+#include "coordination/conflict_search.h"
 
-namespace tidemark::server {
+namespace tidemark::coordination {
 namespace {
 
 using namespace std::chrono_literals;
@@ -54,4 +54,4 @@ void LateWriteGate::handle_report(const std::shared_ptr<HeldWrite>& write, const
                            [this, write] { start_search(write); });
 }
 
-}  // namespace tidemark::server
+}  // namespace tidemark::coordination

@@ -7,7 +7,7 @@
 #include "clock/version_clock.h"
 #include "replication/shard_client.h"
 
-namespace tidemark::server {
+namespace tidemark::coordination {
 
 struct ConflictReport;
 
@@ -45,4 +45,4 @@ class LateWriteGate {
   replication::ShardClient& shard_client_;
 };
 
-}  // namespace tidemark::server
+}  // namespace tidemark::coordination

@@ -7,7 +7,7 @@
 #include "model/write_conflict.h"
 #include "replication/shard_client.h"
 
-namespace tidemark::server {
+namespace tidemark::coordination {
 
 struct ConflictReport {
   // Not kSuccess if the replicas could not be read.
@@ -27,9 +27,9 @@ void search_conflicts(replication::ShardClient& shard_client,
 void find_later_writes(replication::ShardClient& shard_client, ShardId shard_id, std::string mutation,
                        Callback<absl::StatusOr<LaterWrites>> on_done);
 
-// As the functions of cql::Database.
+// As the functions of Database.
 void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part part, Callback<bool> on_done);
 void rule_out_store_writes(replication::ShardClient& shard_client, const StoreName& store_name,
                            ClockMicros start_micros, Callback<bool> on_done);
 
-}  // namespace tidemark::server
+}  // namespace tidemark::coordination

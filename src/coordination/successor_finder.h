@@ -8,14 +8,18 @@
 #include "catalog/catalog.h"
 #include "catalog/paxos/register_client.h"
 
-namespace tidemark::server {
+namespace tidemark::coordination {
 
 // Finds the stores that take the parts of logged batches after a truncation. Bound to one event loop, and must outlive
 // its last task.
 class SuccessorFinder {
  public:
-  SuccessorFinder(catalog::RegisterClient registers, catalog::TableLookup& tables)
-      : registers_(registers), tables_(tables) {}
+  // Returns a table's store, and the time of the truncation that created it, or 0. The cache keeps both only in the
+  // compiled schema.
+  using GenerationReader = std::pair<StoreName, ClockMicros> (*)(const catalog::CachedTable& table);
+
+  SuccessorFinder(catalog::RegisterClient registers, catalog::TableLookup& tables, GenerationReader read_generation)
+      : registers_(registers), tables_(tables), read_generation_(read_generation) {}
 
   // As batch::SuccessorLookup. The catalog has no index by table id, so the first calls for a table share a scan of all
   // tables.
@@ -35,10 +39,11 @@ class SuccessorFinder {
 
   const catalog::RegisterClient registers_;
   catalog::TableLookup& tables_;
+  const GenerationReader read_generation_;
   std::multimap<uint64_t, Request> waiting_requests_;  // By table id. They wait for the next scan.
   std::multimap<uint64_t, Request> scanned_requests_;  // Those whose tables the running scan has yet to find.
   bool is_scanning_ = false;
   std::map<uint64_t, TableName> table_names_;  // By table id, from earlier scans.
 };
 
-}  // namespace tidemark::server
+}  // namespace tidemark::coordination

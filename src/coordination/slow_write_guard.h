@@ -6,7 +6,7 @@
 #include "serial/reservation_client.h"
 #include "serial/serial_client.h"
 
-namespace tidemark::server {
+namespace tidemark::coordination {
 
 // A conditional write sees the plain writes below its ballot only if they have a reservation, or are durable by
 // serial::kConcurrencyWindow after it. This ShardClient reports kTimeout for any other write if a conditional one may
@@ -36,4 +36,4 @@ class SlowWriteGuard final : public replication::ShardClient {
   const std::function<ClockMicros()> read_latest_micros_;
 };
 
-}  // namespace tidemark::server
+}  // namespace tidemark::coordination

@@ -1,0 +1,1 @@
+tidemark_add_module(coordination tidemark_batch tidemark_serial tidemark_clock tidemark_net)
