@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks formatting, then runs clang-tidy, ruff, mypy and go vet.
+# Checks formatting and the uses of co_await, then runs clang-tidy, ruff, mypy and go vet.
 # Usage: lint.sh [FILE...]    The default is every file in the repository.
 # clang-tidy needs a configured build/release with its generated Protocol Buffers headers.
 set -euo pipefail
@@ -42,6 +42,7 @@ check_go_files() {
 
 if ((${#cpp_files[@]} > 0)); then
   run_check clang-format clang-format --dry-run --Werror "${cpp_files[@]}"
+  run_check coroutines build/venv/bin/python scripts/check_coroutines.py "${cpp_files[@]}"
 fi
 if ((${#source_files[@]} > 0)); then
   run_check clang-tidy build/venv/bin/python scripts/run_clang_tidy.py "${source_files[@]}"
