@@ -9,6 +9,7 @@
 #include "replication/replica/phase_controller.h"
 #include "replication/replica/read_server.h"
 #include "replication/replica/replica_state.h"
+#include "replication/replica/sealer.h"
 #include "replication/replica/tail_recovery.h"
 #include "replication/shard_host.h"
 
@@ -51,6 +52,7 @@ class Replica {
 
   // See LocalReplica.
   void write_local(std::string_view mutation, Task on_done);
+  [[nodiscard]] Sealer& get_sealer() { return sealer_; }
 
  private:
   void handle_stream_progress();
@@ -64,6 +66,7 @@ class Replica {
   Origin origin_{state_};
   std::array<Follower, kReplicaCount> followers_{{{state_, 0}, {state_, 1}, {state_, 2}}};  // By origin region.
   TailRecovery tail_recovery_{state_, origin_};
+  Sealer sealer_;
   ReadServer read_server_{state_};
   SnapshotServer snapshot_server_{state_, origin_};
   SnapshotReceiver snapshot_receiver_{state_};
