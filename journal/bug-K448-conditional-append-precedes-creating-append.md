@@ -1,9 +1,8 @@
 # K448: An append with IF EXISTS precedes the append that created its row
 
-- **State:** open
+- **State:** fixed
 - **Found by:** the simulation (`cql`, seeds 700795 and 701038 on `aeefa83` and `268ac4c`)
 - **Test:** `OperationOrderTest.DefersAppendThatTestsExistenceOfRowWithHigherAppend` in `tests/unit/serial/operation_order_test.cc`
-- **Known issue:** If a concurrent plain append creates a row, an append with `IF EXISTS` can be applied and put its element before that one. No element is lost. Create the row first.
 
 ## Symptom
 
@@ -16,8 +15,12 @@ From the code, not from a trace: the round's read sees the plain append, whose v
 
 ## Fix
 
-Not attempted. An existence test must count as a read of the list. That should apply only to a row without a marker, because
-continuous plain appends would otherwise keep every such statement from being applied.
+A conditional addition to a list now always takes a ballot above the additions that its round has read. The exemption for conditions on
+other columns was wrong as well: the plain write may have set or deleted the tested column along with its append.
+
+Proving that a condition is independent of the higher write was rejected. The rows show no tombstones, and a cell of an earlier
+conditional write can depend on that write in turn. The cost is that a continuous stream of plain appends can make a conditional
+append to the same list fail without effect, as it already could one that tests the list.
 
 ## Evidence
 

@@ -192,8 +192,7 @@ void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
     if (!cells.front().is_element && !stored.is_tombstone) record_override(stored.version);
     if (is_added_list_element(stored) && std::ranges::any_of(cells, is_added_list_element)) {
       if (is_conditional_) {
-        Version& latest = later_writes_.list_additions[stored.attribute_id];
-        latest = std::max(latest, stored.version);
+        later_writes_.latest_list_addition = std::max(later_writes_.latest_list_addition, stored.version);
       } else {
         has_concurrent_write_ |= !is_successor(stored.version);
       }

@@ -15,8 +15,8 @@ namespace tidemark {
 
 // The stored writes that have higher versions than a mutation, and do not commute with it.
 struct LaterWrites {
-  std::set<Version> overriding_versions;          // Of those that override a different change.
-  std::map<AttributeId, Version> list_additions;  // The latest addition to each list that the mutation adds to.
+  std::set<Version> overriding_versions;  // Of those that override a different change.
+  Version latest_list_addition;           // To a list that the mutation adds to.
 };
 
 // Decides from the stored records of a partition whether a mutation would give the same data with any higher version up

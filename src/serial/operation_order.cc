@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "model/read_request.h"
 #include "serial/timeouts.h"
 
 namespace tidemark::serial {
@@ -14,16 +13,6 @@ constexpr uint64_t kBallotWriterBits = ~uint64_t{0} << 40;
 // The tombstone of an overwritten collection has the previous writer_id.
 bool has_same_writer(const Version& version, const Version& start) {
   return version.writer_id == start.writer_id || version.writer_id + 1 == start.writer_id;
-}
-
-bool reads_elements(const Operation& operation, AttributeId attribute_id) {
-  const absl::StatusOr<ReadRequest> request = decode_read_request(operation.read_request());
-  if (!request.ok()) return true;
-  const std::optional<std::vector<CellRange>>& cell_ranges = request->cell_ranges;
-  const CellRange elements = make_element_range(attribute_id);
-  return !cell_ranges || std::ranges::any_of(*cell_ranges, [&](const CellRange& range) {
-    return range.start < elements.end && elements.start < range.end;
-  });
 }
 
 }  // namespace
@@ -44,7 +33,8 @@ OrderResult check_order(const Operation& operation, const Version& ballot, const
   if (start.clock_micros < latest_starts.read_micros) return {OrderCheck::kSuperseded};
 
   const ClockMicros last_concurrent_micros = start.clock_micros + kConcurrencyWindow.count();
-  Version conflict;
+  // The condition may hold only because of that addition, or of another change of its write.
+  Version conflict = later_writes.latest_list_addition;
   for (const Version& version : later_writes.overriding_versions) {
     // A ballot does not show when its operations started. One writer's requests may be from one connection.
     const bool has_started_later =
@@ -52,9 +42,6 @@ OrderResult check_order(const Operation& operation, const Version& ballot, const
                                    : version.clock_micros > last_concurrent_micros || has_same_writer(version, start);
     if (has_started_later) return {OrderCheck::kSuperseded};
     conflict = std::max(conflict, version);
-  }
-  for (const auto& [attribute_id, version] : later_writes.list_additions) {
-    if (reads_elements(operation, attribute_id)) conflict = std::max(conflict, version);
   }
   if (conflict.clock_micros < ballot.clock_micros) return {};
   return {OrderCheck::kBallotTooLow, conflict.clock_micros};

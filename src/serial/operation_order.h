@@ -18,7 +18,7 @@ Version get_start_version(const Operation& operation);
 
 enum class OrderCheck : uint8_t {
   kPassed,
-  kBallotTooLow,  // The mutation would lose to a write that the condition may have read.
+  kBallotTooLow,  // The mutation would precede a write that the condition may have read.
   kSuperseded,    // It would undo a write, or contradict a SERIAL read, that started after it.
 };
 
