@@ -1,9 +1,8 @@
 # K480: Writes to distinct rows conflict if their clustering keys share 48 bytes
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a model tester
 - **Test:** `tests/regression/lists/test_edits_with_long_clustering_keys.py`
-- **Known issue:** Rows of a partition whose clustering keys share their first 48 bytes count as one row for reservations, so concurrent list edits of distinct rows can get `WriteTimeout`, and conditional writes beside logged batches `Overloaded`, without effect.
 
 ## Symptom
 
@@ -21,4 +20,4 @@ turn until `kBlockedTimeout`. The manual says that only writes to one column of 
 
 ## Fix
 
-Not attempted. A range of a single row could carry a hash of its whole key.
+The range of a single row with a truncated key carries the hash of its whole key. Two such ranges overlap only if their hashes are equal.

@@ -5,12 +5,12 @@ from cassandra import WriteTimeout
 
 from support.cluster import LocalCluster
 from support.item_table import run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 
 ROW_COUNT = 30
 
 
-@pytest.mark.parametrize("prefix_bytes", [40, pytest.param(48, marks=mark_open_bug("K480"))])
+@pytest.mark.parametrize("prefix_bytes", [40, 48])
 def test_deletions_by_index_in_distinct_rows_succeed(new_cluster: LocalCluster, prefix_bytes: int) -> None:
     start_item_cluster(new_cluster, wan="reference")
     run_statement(

@@ -61,5 +61,20 @@ TEST(FootprintTest, StaysSmallAndCoversManyRowsWithLongKeys) {
   for (const Footprint& cell : cells) EXPECT_TRUE(do_footprints_overlap(merged, cell));
 }
 
+TEST(FootprintTest, DistinguishesRowsWithLongCommonPrefix) {
+  const auto make_rows = [](int first_index, int row_count) {
+    Footprint rows;
+    for (int index = first_index; index < first_index + row_count; ++index)
+      add_row_to_footprint(rows, std::string(60, 'x') + std::to_string(index), kAllColumns);
+    Footprint merged;
+    merge_footprints(merged, rows);
+    return merged;
+  };
+  EXPECT_FALSE(do_footprints_overlap(make_rows(0, 3), make_rows(3, 3)));
+  EXPECT_TRUE(do_footprints_overlap(make_rows(0, 3), make_rows(2, 3)));
+  // Too many rows become one range, which must still cover each.
+  for (const int index : {0, 63, 64, 99}) EXPECT_TRUE(do_footprints_overlap(make_rows(0, 100), make_rows(index, 1)));
+}
+
 }  // namespace
 }  // namespace tidemark::serial
