@@ -26,7 +26,7 @@ applies to all plain writes; that rate follows from the timeouts, and was measur
 
 ## Cost
 
-A refuted condition may show the row that a later `UPDATE` of other columns creates ([K446](bug-K446-refutation-shows-later-row.md)).
+A refuted condition fails if a later `UPDATE` of other columns may have created its row ([K446](bug-K446-refutation-shows-later-row.md)).
 It waits for earlier ones since [K444](bug-K444-refutation-omits-null-columns.md).
 
 ## Evidence

@@ -1,9 +1,8 @@
 # K446: A refuted condition shows the row of its connection's later update
 
-- **State:** open
+- **State:** fixed
 - **Found by:** the analysis of K444
 - **Test:** `tests/regression/conditional_writes/test_refutation_after_plain_write.py`
-- **Known issue:** If a later `UPDATE` of other columns on the same connection creates a row, an unanswered, refuted condition may return its null columns instead of only `[applied]`. `[applied]` itself is right. Await the conditional write.
 
 ## Symptom
 
@@ -17,4 +16,11 @@ A plain write waits only for the conditional writes that test or change its colu
 
 ## Fix
 
-Not attempted. The update would have to wait only while the row may be absent, which needs a local read before the condition is proposed.
+The sequencer records the columns of the later plain writes that pass a conditional write of their row. If the refutation has no tested
+cell or row marker, its shape depends on those columns, and the statement gets `WriteTimeout` without effect. Static rows had the same
+fault, and that of [K444](bug-K444-refutation-omits-null-columns.md) too.
+
+| Rejected | Reason |
+| --- | --- |
+| The later write waits | It restores K296 for every row, although rows with a marker or a tested value are never in doubt. |
+| It waits only if a local read finds no such cell | Another client can delete the cell after that read. |

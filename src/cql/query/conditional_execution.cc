@@ -297,6 +297,14 @@ class ConditionalExecution final : public Execution {
   }
 
   void send_result() {
+    if (rows_ && !accesses_.empty() &&
+        (work_.get_overtaking_column_mask() &
+         find_existence_columns(accesses_.front().column_mask, read_request_, *rows_)) != 0) {
+      return fail_execution(make_write_timeout_error(
+          Consistency::kSerial, "CAS",
+          "The conditional write was not applied, and a later write of this connection may have created or removed the "
+          "row that its result would show. Await a conditional write before writing its row again"));
+    }
     const auto body = std::make_shared<absl::StatusOr<std::string>>();
     run_computation(
         rows_ && rows_->size() > kMaxLoopResultBytes,

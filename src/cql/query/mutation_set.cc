@@ -18,6 +18,9 @@ constexpr size_t kRegularBitCount = 47;
 constexpr uint64_t kRowMarkerMask = uint64_t{1} << (kStaticBitCount + kRegularBitCount);
 constexpr uint64_t kFullMask = ~uint64_t{0};
 constexpr uint64_t kRowMask = kFullMask << kStaticBitCount;
+constexpr uint64_t kStaticMask = ~kRowMask;
+
+uint64_t get_static_bit(AttributeId attribute_id) { return uint64_t{1} << attribute_id % kStaticBitCount; }
 
 size_t estimate_work_bytes(const EvaluatedOperation& evaluated) {
   const size_t value_bytes = evaluated.key.bytes.size() + evaluated.value.bytes.size();
@@ -75,7 +78,7 @@ uint64_t compute_column_mask(const WritePlan& plan) {
     for (const auto& entry : entries) {
       const AttributeId id = entry.column->attribute_id;
       const bool is_static = entry.column->kind == ColumnKind::kStatic;
-      mask |= uint64_t{1} << (is_static ? id % kStaticBitCount : kStaticBitCount + id % kRegularBitCount);
+      mask |= is_static ? get_static_bit(id) : uint64_t{1} << (kStaticBitCount + id % kRegularBitCount);
     }
   };
   add_columns(plan.static_operations);
@@ -87,6 +90,7 @@ uint64_t compute_column_mask(const WritePlan& plan) {
 ListAccesses cover_whole_rows(ListAccesses accesses) {
   for (ListAccess& access : accesses) {
     if (access.row && access.is_written) access.column_mask |= kRowMask;
+    if ((access.column_mask & kStaticMask) != 0) access.column_mask |= kStaticMask;
   }
   return accesses;
 }
@@ -104,6 +108,18 @@ ListAccesses make_refuted_accesses(const ListAccesses& accesses, const ReadReque
     if (access.is_written || (access.column_mask & ~kRowMask) != 0) refuted_accesses.push_back(access);
   }
   return refuted_accesses;
+}
+
+uint64_t find_existence_columns(uint64_t column_mask, const ReadRequest& read_request, std::string_view rows) {
+  uint64_t present_static_mask = 0;
+  if (ResultRow row; ReadResultReader(rows).read_row(row)) {
+    RecordReader reader(row.static_cells);
+    for (Cell cell; reader.read_cell(cell);) present_static_mask |= get_static_bit(cell.attribute_id);
+  }
+  const bool lacks_static_cell = (column_mask & kStaticMask) != 0 && (column_mask & present_static_mask) == 0;
+  const bool lacks_row_cell = read_request.ranges.empty() ? (column_mask & kRowMask & ~kRowMarkerMask) != 0
+                                                          : count_rows_with_cells(rows) < read_request.ranges.size();
+  return ((lacks_static_cell ? kStaticMask : 0) | (lacks_row_cell ? kRowMask : 0)) & ~column_mask;
 }
 
 void MutationSet::add_write(const WritePlan& plan, const TableSchema* later_schema) {

@@ -15,7 +15,7 @@ namespace tidemark::cql {
 // Returns a bit for each column that `plan` writes or tests. Columns may share a bit, and all conditional writes do.
 uint64_t compute_column_mask(const WritePlan& plan);
 
-// Extends the `accesses` of a conditional write to all regular columns of its rows: a refutation shows whether a row
+// Extends the `accesses` of a conditional write to all columns of its rows: a refutation shows whether a row
 // exists, which a write to any of them can change.
 ListAccesses cover_whole_rows(ListAccesses accesses);
 
@@ -23,6 +23,10 @@ ListAccesses cover_whole_rows(ListAccesses accesses);
 // `rows` is a result of its `read_request`.
 ListAccesses make_refuted_accesses(const ListAccesses& accesses, const ReadRequest& read_request,
                                    std::string_view rows);
+
+// Returns the columns beyond `column_mask` on which it depends whether a refutation shows a row. `rows` is the result
+// of `read_request` for a conditional write with that mask.
+uint64_t find_existence_columns(uint64_t column_mask, const ReadRequest& read_request, std::string_view rows);
 
 // Builds the mutations of one statement or batch: one per partition and table. Errors go to the evaluator.
 class MutationSet {

@@ -58,6 +58,8 @@ class WorkScheduler : public MemoryOwner {
   virtual void mark_write_submitted(ListAccess::Kind kind) = 0;
   // Whether an earlier kRefutedWrite of the same cells was sent to its proposer after this write became one.
   [[nodiscard]] virtual bool is_refutation_outdated() const { return false; }
+  // The columns of the later plain writes of the connection to the same rows that have not waited for this write.
+  [[nodiscard]] virtual uint64_t get_overtaking_column_mask() const { return 0; }
   // Whether an earlier TRUNCATE of the connection was unanswered when the request arrived.
   [[nodiscard]] virtual bool follows_pipelined_truncation() const { return false; }
 

@@ -76,6 +76,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
   bool try_start_list_accesses(const ListAccesses& accesses, Task retry) override;
   void mark_write_submitted(ListAccess::Kind kind) override;
   [[nodiscard]] bool is_refutation_outdated() const override { return get_context().is_refutation_outdated; }
+  [[nodiscard]] uint64_t get_overtaking_column_mask() const override { return get_context().overtaking_column_mask; }
   [[nodiscard]] bool follows_pipelined_truncation() const override { return get_context().follows_truncation; }
 
   [[nodiscard]] ObjectRevision get_role_revision() const override { return role_revision_; }

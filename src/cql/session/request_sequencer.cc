@@ -1,6 +1,7 @@
 #include "cql/session/request_sequencer.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace tidemark::cql {
@@ -38,12 +39,14 @@ bool affects_write(const Footprint& change, const Footprint& write) {
          (!change.schema_access || write.may_write_object(*change.schema_access));
 }
 
+bool may_share_row(const ListAccess& left, const ListAccess& right) {
+  return (!left.partition || !right.partition || left.partition == right.partition) &&
+         (!left.row || !right.row || left.row == right.row);
+}
+
 // Whether their versions alone do not order `later` after `earlier`.
 bool has_cell_conflict(const ListAccess& later, const ListAccess& earlier) {
-  if ((later.partition && earlier.partition && later.partition != earlier.partition) ||
-      (later.row && earlier.row && later.row != earlier.row)) {
-    return false;
-  }
+  if (!may_share_row(later, earlier)) return false;
   // Each access to lists is accompanied by one of the kind kPlainWrite.
   if (later.concerns_lists() || earlier.concerns_lists()) {
     return later.concerns_lists() && earlier.concerns_lists() &&
@@ -143,20 +146,37 @@ bool RequestSequencer::try_start_stage(RequestId request_id, Stage stage, Task o
   if (barriers_.empty() && !has_read(accesses)) [[likely]] {
     return true;
   }
-  Request* const earlier = find_conflict(request_id, stage, accesses);
+  const Request& request = requests_.at(request_id);
+  Request* const earlier = find_predecessor(request_id, stage, accesses, [&](const Request& candidate) {
+    return has_conflict(request, stage, accesses, candidate);
+  });
   if (earlier != nullptr && on_change) earlier->waiters.push_back(std::move(on_change));
+  if (earlier == nullptr && stage == Stage::kCellAccess && !request.footprint.is_conditional)
+    record_overtaking(request_id, accesses);
   return earlier == nullptr;
 }
 
+void RequestSequencer::record_overtaking(RequestId request_id, const ListAccesses& accesses) {
+  find_predecessor(request_id, Stage::kCellAccess, accesses, [&accesses](Request& earlier) {
+    if (!earlier.footprint.is_conditional || !earlier.accesses) return false;
+    for (const ListAccess& access : accesses) {
+      if (std::ranges::any_of(*earlier.accesses, std::bind_front(may_share_row, access)))
+        earlier.context.overtaking_column_mask |= access.column_mask;
+    }
+    return false;
+  });
+}
+
 // Searches backwards, so that each request of a chain waits for its direct predecessor.
-RequestSequencer::Request* RequestSequencer::find_conflict(RequestId request_id, Stage stage,
-                                                           const ListAccesses& accesses) {
+RequestSequencer::Request* RequestSequencer::find_predecessor(RequestId request_id, Stage stage,
+                                                              const ListAccesses& accesses,
+                                                              absl::FunctionRef<bool(Request&)> predicate) {
   const Request& request = requests_.at(request_id);
   const auto lacks_partition = [](const ListAccess& access) { return !access.partition; };
   if ((stage == Stage::kExecution && request.footprint.affects_writes) || has_read(accesses) ||
       std::ranges::any_of(accesses, lacks_partition)) {
     for (auto position = requests_.find(request_id); position != requests_.begin();) {
-      if (has_conflict(request, stage, accesses, (--position)->second)) return &position->second;
+      if (predicate((--position)->second)) return &position->second;
     }
     return nullptr;
   }
@@ -167,7 +187,7 @@ RequestSequencer::Request* RequestSequencer::find_conflict(RequestId request_id,
   for (const int64_t key : keys) {
     for (auto position = barriers_.lower_bound({key, request_id});
          position != barriers_.begin() && (--position)->first.first == key;) {
-      if (has_conflict(request, stage, accesses, *position->second)) return position->second;
+      if (predicate(*position->second)) return position->second;
     }
   }
   return nullptr;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include <map>
 #include <memory>
@@ -41,6 +42,7 @@ class RequestSequencer {
     std::shared_ptr<const std::string> keyspace;  // kParsing. Empty if there is none.
     bool follows_truncation = false;              // kExecution. A TRUNCATE was answered after the request arrived.
     bool is_refutation_outdated = false;          // kCellAccess. See WorkScheduler.
+    uint64_t overtaking_column_mask = 0;          // See WorkScheduler.
   };
 
   // What a request leaves for the later ones.
@@ -86,7 +88,10 @@ class RequestSequencer {
     std::vector<Task> waiters;
   };
 
-  Request* find_conflict(RequestId request_id, Stage stage, const ListAccesses& accesses);
+  // Returns the latest earlier request that satisfies `predicate`, among those that can conflict with `stage`.
+  Request* find_predecessor(RequestId request_id, Stage stage, const ListAccesses& accesses,
+                            absl::FunctionRef<bool(Request&)> predicate);
+  void record_overtaking(RequestId request_id, const ListAccesses& accesses);
   [[nodiscard]] bool has_conflict(const Request& later, Stage stage, const ListAccesses& accesses,
                                   const Request& earlier) const;
   [[nodiscard]] bool has_schema_conflict(const SchemaAccess& later, const SchemaAccess& earlier) const;
