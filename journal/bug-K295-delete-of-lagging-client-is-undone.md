@@ -1,9 +1,8 @@
 # K295: A delayed insert undoes the later delete of a client whose clock is behind
 
-- **State:** open, tried without success
+- **State:** impossible
 - **Found by:** a model tester of the core
 - **Test:** `tests/regression/write_order/test_delete_of_lagging_client.py`
-- **Known issue:** As on Cassandra, an acknowledged write of a client whose clock is behind can lose to a delayed write of another client that started up to that lag earlier, at most 7 s. Run NTP on clients.
 
 ## Symptom
 
@@ -37,17 +36,26 @@ It showed in 4 of 4 trials, in 0 of 4 with a correct clock, and in 0 of 4 on rel
 Seed 1490 of the `driver` simulation failed in the same way on `be1ea84`, as the only one of the first 2,000. With forced lags, 2 of 256 seeds
 failed without a fault.
 
-## Release 0.6: an assumption
+## Why no fix exists
 
-Execution 1: the deleting client's clock is 1 s behind, and it starts 0.5 s after the insert. Execution 2: all clocks are correct, the delete starts 0.5 s
-before the insert, and is delayed by 1 s. All nodes receive the same bytes at the same times, so no order of the two is right in both. One must fail.
+Two promises conflict. By P1.6, no request fails beside a failed node, given speculative attempts and correct clocks. P9.1 would order
+writes by their starts, whatever their clients' clocks. Node 1 is dead in both executions, and node 0 receives everything:
 
-- The delete cannot fail only when the insert exists, because the insert may still be in the network or in a node that is cut off. It would have to fail
-  whenever it is late. So would every speculative attempt and every resend, and a paused node would fail its clients' writes (P1.6).
-- The insert can be timely, and logged by its origin before the delete arrives anywhere. It is committed as soon as one peer logs it too (P1), which the
-  origin cannot observe. To fail it, each late write would have to install a durable barrier on two replicas, and a stream would have to void an entry that its origin
-  has logged. That would fail timely writes of correct clocks in execution 2. It is conceivable, and was not built: this part is a cost, not a proof.
+| Time, ms | Execution 1: correct clocks | Execution 2: X's clock is 200 ms behind |
+| --- | --- | --- |
+| 0 | X stamps a delete with 0, and sends it to node 1 | |
+| 100 | Y stamps an insert with 100, and sends it to node 1 | The same |
+| 200 | X's speculative attempt reaches node 0 | X starts the delete, stamps it with 0, and it reaches node 0 |
+| 300 | Y's speculative attempt reaches node 0 | The same |
 
-P9 therefore assumes that clients' clocks agree: δ between two clients is the difference of their clocks, as on Cassandra. The limits on timestamps bound it by 8 s,
-and a write that was acknowledged before the other arrived never wins that way. The bug stays open, because the second
-point is no proof; the fence that [K441](bug-K441-delayed-write-below-conditional-write.md) needs may close it too.
+The living nodes receive the same bytes at the same times, so they act alike. In execution 1 both writes must succeed, and the row must
+exist. In execution 2 the row then exists too, although the delete started 100 ms after the insert. The same holds for any lag that
+is accepted as a delay. To refuse the insert would fail correct clients at every node failure, whenever two writes to one cell are closer together than the
+speculation delay.
+
+So δ between two clients cannot be less than the difference of their clocks, as on Cassandra. It is an assumption in `docs/guarantees.md`. The limits on timestamps
+bound it by 8 s, and a write that was acknowledged before the other arrived never wins that way.
+
+The schedule under Symptom, in which a cut-off replica has logged the insert, could be removed by itself: each late write would wait for
+all three replicas, or for a seal of the silent one's stream. That would delay every speculative attempt, and an application would
+gain no guarantee, since it cannot tell where its insert was delayed.

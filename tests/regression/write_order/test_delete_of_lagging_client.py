@@ -2,9 +2,11 @@
 
 import time
 
+import pytest
+
 from support.cluster import LocalCluster
 from support.item_table import make_delete, make_insert, make_select, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome, get_wall_micros
 from support.stamped_statements import run_statements
 
@@ -22,10 +24,23 @@ def test_delayed_insert_beats_later_delete_with_lower_timestamp(new_cluster: Loc
     check_promise(run_statement(new_cluster, 0, make_select(0)), [("earlier",)], "the row")
 
 
-@mark_open_bug("K295")
-def test_delayed_insert_loses_to_later_delete_of_lagging_client(new_cluster: LocalCluster) -> None:
+def test_equally_delayed_writes_of_two_clients_succeed_in_order(new_cluster: LocalCluster) -> None:
+    """The execution that a lagging clock cannot be told from: both requests are speculative attempts."""
+    start_item_cluster(new_cluster)
+    time.sleep(1)  # So that the table is older than the delay.
+    with StampedClient(new_cluster.nodes[0]) as deleting, StampedClient(new_cluster.nodes[0]) as inserting:
+        new_cluster.kill_nodes(1)
+        delete_micros = get_wall_micros() - 200_000
+        deleting.execute_statement(make_delete(0), timestamp_micros=delete_micros)
+        inserting.execute_statement(make_insert(0, "later"), timestamp_micros=delete_micros + 100_000)
+    check_promise(run_statement(new_cluster, 0, make_select(0)), [("later",)], "the row")
+
+
+@pytest.mark.parametrize("lag_micros", [0, 1_000_000])
+def test_insert_at_isolated_node_is_ordered_by_timestamp(new_cluster: LocalCluster, lag_micros: int) -> None:
     start_item_cluster(new_cluster)
     time.sleep(2)  # So that the table is older than the lag of 1 s.
+    checked_count = 0
     with StampedClient(new_cluster.nodes[0]) as lagging, StampedClient(new_cluster.nodes[2]) as delayed:
         for key in range(TRIAL_COUNT):
             run_statements(delayed, make_insert(-1, "ready"))
@@ -33,10 +48,16 @@ def test_delayed_insert_loses_to_later_delete_of_lagging_client(new_cluster: Loc
             insert_micros = get_wall_micros()
             insert = delayed.send_statement(make_insert(key, "deleted"), timestamp_micros=insert_micros)
             time.sleep(0.5)
-            outcome = get_outcome(lagging.send_statement(make_delete(key), timestamp_micros=insert_micros - 500_000))
+            delete_micros = insert_micros + 500_000 - lag_micros
+            outcome = get_outcome(lagging.send_statement(make_delete(key), timestamp_micros=delete_micros))
             new_cluster.heal_partitions()
-            get_outcome(insert)
-            if outcome == ACKNOWLEDGED:
-                new_cluster.verify_replicas()
-                rows = run_statement(new_cluster, 0, make_select(key))
+            is_inserted = get_outcome(insert) == ACKNOWLEDGED
+            new_cluster.verify_replicas()
+            rows = run_statement(new_cluster, 0, make_select(key))
+            if delete_micros > insert_micros and outcome == ACKNOWLEDGED:
                 check_promise(rows, [], "P9.1: the row after a delete that started 500 ms after its insert")
+                checked_count += 1
+            elif delete_micros < insert_micros and is_inserted:
+                check_promise(rows, [("deleted",)], "the row after an insert with the higher timestamp")
+                checked_count += 1
+    assert checked_count > 0, "no write with the higher timestamp was acknowledged"
