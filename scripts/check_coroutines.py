@@ -22,9 +22,9 @@ def find_operand(text: str, start: int) -> str:
     operand, depth = "", 0
     for character in text[start:]:
         depth -= character == "}"
-        if depth == 0 and character == ";":
+        if depth <= 0 and character == ";":
             break
-        operand += character if depth == 0 else ""
+        operand += character if depth <= 0 else ""
         depth += character == "{"
     return operand
 
@@ -53,7 +53,7 @@ def find_violations(source: str) -> Iterator[tuple[int, str]]:
                 line_number,
                 "co_await must be a statement, an initializer, or the value of an assignment or co_return",
             )
-        if re.search(r"[{?]|&&|\|\||\bco_await\b", REFERENCE_LAMBDA.sub("", find_operand(text, match.end()))):
+        if re.search(r"[{}?]|&&|\|\||\bco_await\b", REFERENCE_LAMBDA.sub("", find_operand(text, match.end()))):
             yield line_number, "the operand of co_await has braces, ?, && or || outside a [&] lambda; use a variable"
     for match in DEFAULT_ARGUMENT.finditer(text):
         yield text.count("\n", 0, match.start()) + 1, "a coroutine must not have a default argument"

@@ -20,7 +20,7 @@ from scripts.check_coroutines import find_violations
     ],
 )
 def test_rejects_miscompiled_statement(statement: str) -> None:
-    assert [line_number for line_number, _ in find_violations(f"start();\n{statement}")] == [2]
+    assert {line_number for line_number, _ in find_violations(f"start();\n{statement}")} == {2}
 
 
 @pytest.mark.parametrize(
