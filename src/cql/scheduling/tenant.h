@@ -21,6 +21,10 @@ namespace tidemark::cql {
 // Charged for a superuser's statements outside any keyspace.
 inline constexpr const char* kSystemTenantName = "system";
 
+inline std::string get_keyspace_tenant_name(std::string_view keyspace) {
+  return std::string("keyspace:").append(keyspace);
+}
+
 // A tenant's use of the whole node. Thread-safe.
 class TenantAccount {
  public:

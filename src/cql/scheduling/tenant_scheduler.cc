@@ -81,6 +81,11 @@ const std::shared_ptr<Tenant>& TenantScheduler::get_tenant(const std::string& na
   return tenant;
 }
 
+const std::shared_ptr<Tenant>& TenantScheduler::find_keyspace_tenant(std::string_view keyspace) {
+  const auto entry = tenants_.find(get_keyspace_tenant_name(keyspace));
+  return entry != tenants_.end() ? entry->second : get_tenant(kSystemTenantName);
+}
+
 void TenantScheduler::submit_request(ScheduledPointer request) {
   Tenant& tenant = *request->tenant;
   const MonotonicTime now = request->arrival_time;

@@ -37,6 +37,9 @@ class TenantScheduler {
 
   // Creates the tenant on first use.
   const std::shared_ptr<Tenant>& get_tenant(const std::string& name);
+  // Returns the system tenant until a statement of `keyspace` has been compiled, so that no wrong name creates a
+  // tenant.
+  const std::shared_ptr<Tenant>& find_keyspace_tenant(std::string_view keyspace);
 
   // Starts, queues or refuses `request`, whose tenant is set.
   void submit_request(ScheduledPointer request);

@@ -52,7 +52,7 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   // Counts the connection against the quota of `role_tenant`. Returns false if that is exhausted.
   bool reserve_connection();
 
-  // Returns the tenant that is charged for `statement`, which is null if it has yet to be parsed.
+  // Returns the tenant that is charged for `statement`, which may be null.
   [[nodiscard]] const std::shared_ptr<Tenant>& select_tenant(const CompiledStatement* statement) const {
     if (role_tenant != nullptr) return role_tenant;
     return statement != nullptr && statement->keyspace_tenant != nullptr ? statement->keyspace_tenant : recent_tenant;
@@ -100,7 +100,7 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   StaleIdTracker stale_ids{loop.node.stale_id_memory, this};
   catalog::RolePointer role;            // Set once the handshake is complete.
   std::shared_ptr<Tenant> role_tenant;  // Null for a superuser, whose requests belong to keyspaces.
-  // For a superuser: the tenant of the previous statement, which is charged for one that has yet to be parsed.
+  // For a superuser: the tenant of the previous statement, which is charged for whatever names no table.
   std::shared_ptr<Tenant> recent_tenant;
 
  private:

@@ -68,6 +68,13 @@ struct AccessVisitor {
   Result operator()(const auto& /*listing*/) const { return std::nullopt; }
 };
 
+void add_table(Footprint::TableHashes& tables, const QualifiedName& table) {
+  const SchemaAccess access = make_access(kTable, {}, table.keyspace, table.name);
+  const std::pair hashes(access.object_hash, access.keyspace_hash);
+  auto* const successor = std::ranges::lower_bound(tables, hashes);
+  if (successor == tables.end() || *successor != hashes) tables.insert(successor, hashes);
+}
+
 // A keyword need not be preceded by a separator, as in "id=1IF EXISTS".
 bool may_contain_if_keyword(std::string_view text) {
   for (size_t index = 2; index < text.size(); ++index) {
@@ -86,12 +93,7 @@ void Footprint::add_statement(const Statement& statement) {
   writes_rows = true;
   is_conditional |= statement.is_conditional();
   writes_all_columns |= statement.writes_all_columns();
-  for (const TableAccess& written : statement.get_accesses()) {
-    const SchemaAccess access = make_access(kTable, {}, written.table.keyspace, written.table.name);
-    const std::pair hashes(access.object_hash, access.keyspace_hash);
-    auto* const successor = std::ranges::lower_bound(tables, hashes);
-    if (successor == tables.end() || *successor != hashes) tables.insert(successor, hashes);
-  }
+  for (const TableAccess& written : statement.get_accesses()) add_table(tables, written.table);
 }
 
 void Footprint::add_statement(const CompiledStatement& compiled) {
@@ -115,8 +117,12 @@ void Footprint::add_unparsed_statement(std::string_view text) {
   affects_writes |= may_affect_writes;
   changes_schema |= may_affect_writes || word == "create" || word == "grant" || word == "revoke";
   if (word != "insert" && word != "update" && word != "delete" && word != "begin") return;
-  writes_rows = may_write_any_table = true;
+  writes_rows = true;
   is_conditional = is_conditional || may_contain_if_keyword(text);
+  // An earlier USE may yet change the keyspace of an unqualified name.
+  const std::optional<QualifiedName> table = word == "begin" ? std::nullopt : find_table_name(text);
+  if (table && !table->keyspace.empty()) return add_table(tables, *table);
+  may_write_any_table = true;
 }
 
 void Footprint::add_unknown_statement() {

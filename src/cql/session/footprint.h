@@ -34,7 +34,7 @@ struct Footprint {
   // Each adds one statement.
   void add_statement(const Statement& statement);
   void add_statement(const CompiledStatement& compiled);
-  // Adds all that `text` may do, judged by its first word and by whether it contains "IF".
+  // Adds all that `text` may do, judged by its first word, its table and whether it contains "IF".
   void add_unparsed_statement(std::string_view text);
   void add_unknown_statement();
 

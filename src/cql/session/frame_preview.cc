@@ -4,6 +4,7 @@
 
 #include "cql/protocol/request.h"
 #include "cql/session/statement_store.h"
+#include "cql/syntax/lexer.h"
 
 namespace tidemark::cql {
 namespace {
@@ -18,7 +19,39 @@ void add_prepared_statement(Footprint& footprint, ClientState& client, std::stri
   source != nullptr ? footprint.add_unparsed_statement(source->text) : footprint.add_unknown_statement();
 }
 
+const std::shared_ptr<Tenant>& select_text_tenant(ClientState& client, std::string_view text,
+                                                  std::string_view default_keyspace) {
+  const std::optional<QualifiedName> table = find_table_name(text);
+  if (!table) return client.select_tenant(nullptr);
+  return client.loop.tenant_scheduler.find_keyspace_tenant(table->keyspace.empty() ? default_keyspace
+                                                                                   : table->keyspace);
+}
+
+const std::shared_ptr<Tenant>& select_prepared_tenant(ClientState& client, std::string_view id_bytes) {
+  const std::optional<PreparedId> id = decode_prepared_id(id_bytes);
+  if (!id) return client.select_tenant(nullptr);
+  if (const CompiledPointer* statement = find_prepared_statement(client, *id))
+    return client.select_tenant(statement->get());
+  const std::shared_ptr<const StatementSource> source = find_statement_source(client, *id);
+  return source != nullptr ? select_text_tenant(client, source->text, source->default_keyspace)
+                           : client.select_tenant(nullptr);
+}
+
 }  // namespace
+
+const std::shared_ptr<Tenant>& preview_tenant(ClientState& client, Opcode opcode, std::string_view body) {
+  if (client.role_tenant != nullptr) return client.role_tenant;
+  bool is_prepared = opcode == Opcode::kExecute;
+  if (opcode == Opcode::kBatch) {
+    // The kind of the batch and its entry count precede the kind of the first entry.
+    constexpr size_t kEntryKindOffset = 3;
+    if (body.size() <= kEntryKindOffset) return client.select_tenant(nullptr);
+    is_prepared = body[kEntryKindOffset] != 0;
+    body.remove_prefix(kEntryKindOffset + 1);
+  }
+  return is_prepared ? select_prepared_tenant(client, peek_prepared_id(body))
+                     : select_text_tenant(client, peek_query_text(body), client.sequencer.get_keyspace());
+}
 
 Footprint preview_footprint(const ClientRequest& request) {
   Footprint footprint;

@@ -68,6 +68,9 @@ class RequestSequencer {
 
   [[nodiscard]] const Context& get_context(RequestId request_id) const { return requests_.at(request_id).context; }
 
+  // That of the last USE that has been answered.
+  [[nodiscard]] const std::string& get_keyspace() const { return *keyspace_; }
+
   // Call when the request is answered.
   void remove_request(RequestId request_id, const Result& result);
 

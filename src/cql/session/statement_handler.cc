@@ -8,6 +8,7 @@
 #include "cql/schema/schema_executor.h"
 #include "cql/schema/statement_log.h"
 #include "cql/session/batch_handler.h"
+#include "cql/session/frame_preview.h"
 #include "cql/session/statement_store.h"
 #include "cql/system/system_row_provider.h"
 
@@ -263,7 +264,8 @@ void submit_with_current_role(const RequestPointer& request) {
       if (const CompiledPointer* statement = find_prepared_statement(client, *id)) request->set_statement(*statement);
     }
   }
-  request->tenant = client.select_tenant(request->statement.get());
+  request->tenant = request->statement != nullptr ? client.select_tenant(request->statement.get())
+                                                  : preview_tenant(client, request->opcode, request->get_body());
   client.loop.tenant_scheduler.submit_request(request);
 }
 

@@ -105,8 +105,8 @@ absl::Status finish_compilation(ClientState& client, CompiledStatement& statemen
           fmt::format("User {} has no permission on a keyspace of the statement", client.role->descriptor.name()));
     }
   }
-  statement.keyspace_tenant =
-      client.loop.tenant_scheduler.get_tenant("keyspace:" + statement.dml->get_accesses().front().table.keyspace);
+  statement.keyspace_tenant = client.loop.tenant_scheduler.get_tenant(
+      get_keyspace_tenant_name(statement.dml->get_accesses().front().table.keyspace));
   return absl::OkStatus();
 }
 

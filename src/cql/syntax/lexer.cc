@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 
@@ -109,6 +110,27 @@ size_t skip_separators(std::string_view statement, size_t offset) {
   }
 }
 
+std::string_view skip_byte_order_mark(std::string_view statement) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  return statement.substr(statement.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
+// Removes the next token from `input`. Returns kEnd if there is none.
+Token take_token(std::string_view& input) {
+  input.remove_prefix(std::min(skip_separators(input, 0), input.size()));
+  const Token token = input.empty() ? Token{} : scan_token(input);
+  input.remove_prefix(token.text.size());
+  return token;
+}
+
+bool is_any_keyword(const Token& token, std::initializer_list<const char*> keywords) {
+  return token.kind == TokenKind::kWord && std::ranges::any_of(keywords, [&token](const char* keyword) {
+           return absl::EqualsIgnoreCase(to_absl(token.text), keyword);
+         });
+}
+
+bool is_name(const Token& token) { return token.kind == TokenKind::kWord || token.kind == TokenKind::kQuotedName; }
+
 std::string enclose_in_quotes(std::string_view text, char quote) {
   std::string output(1, quote);
   for (const char character : text) output.append(character == quote ? 2 : 1, character);
@@ -125,8 +147,7 @@ absl::StatusOr<std::vector<Token>> tokenize_statement(std::string_view statement
   if (!is_valid_utf8(statement)) return make_invalid_error("The statement is not valid UTF-8");
   std::vector<Token> tokens;
   tokens.reserve(40);
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  size_t offset = statement.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0;
+  size_t offset = statement.size() - skip_byte_order_mark(statement).size();
   while ((offset = skip_separators(statement, offset)) < statement.size()) {
     const Token token = scan_token(statement.substr(offset));
     if (token.kind == TokenKind::kEnd) {
@@ -146,8 +167,24 @@ absl::StatusOr<std::vector<Token>> tokenize_statement(std::string_view statement
 }
 
 std::string_view find_first_word(std::string_view statement) {
+  statement = skip_byte_order_mark(statement);
   statement.remove_prefix(std::min(skip_separators(statement, 0), statement.size()));
   return statement.substr(0, skip_while(statement, 0, absl::ascii_isalpha));
+}
+
+std::optional<QualifiedName> find_table_name(std::string_view statement) {
+  constexpr size_t kMaxScannedBytes = 4096;
+  std::string_view input = skip_byte_order_mark(statement.substr(0, kMaxScannedBytes));
+  Token token = take_token(input);
+  if (!is_any_keyword(token, {"update", "insert", "select", "delete", "begin"})) return std::nullopt;
+  // These words are reserved, so none of them names a column.
+  while (token.kind != TokenKind::kEnd && !is_any_keyword(token, {"update", "into", "from"})) token = take_token(input);
+  const Token first = take_token(input);
+  const bool is_qualified = take_token(input).text == ".";
+  const Token last = is_qualified ? take_token(input) : first;
+  const bool may_be_truncated = statement.size() > kMaxScannedBytes && take_token(input).kind == TokenKind::kEnd;
+  if (!is_name(first) || !is_name(last) || may_be_truncated) return std::nullopt;
+  return QualifiedName{is_qualified ? decode_token(first) : "", decode_token(last)};
 }
 
 std::string decode_token(const Token& token) {

@@ -3,6 +3,7 @@
 #include <absl/status/statusor.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,12 +31,21 @@ struct Token {
   std::string_view text;  // The source text, quotes included.
 };
 
+struct QualifiedName {
+  std::string keyspace;  // Empty if the statement does not name one.
+  std::string name;
+};
+
 // Splits `statement` into tokens, the last of which is kEnd, and drops comments. The tokens refer to `statement`.
 // Fails with kSyntaxError, or with kInvalid for invalid UTF-8 or a statement past the limits above.
 absl::StatusOr<std::vector<Token>> tokenize_statement(std::string_view statement);
 
 // Returns the letters that follow the leading spaces and comments of `statement`.
 std::string_view find_first_word(std::string_view statement);
+
+// Returns the table of a SELECT, INSERT, UPDATE or DELETE, or the first one of a batch, without parsing the statement.
+// Returns nullopt for any other statement, and if the name is not within the first few kilobytes.
+std::optional<QualifiedName> find_table_name(std::string_view statement);
 
 // Returns the content of a kString or kQuotedName token, or the lower-case text of any other.
 std::string decode_token(const Token& token);

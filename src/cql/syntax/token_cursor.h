@@ -14,11 +14,6 @@ namespace tidemark::cql {
 inline constexpr int kMaxNestingDepth = 32;
 inline constexpr size_t kMaxIdentifierBytes = 65535;
 
-struct QualifiedName {
-  std::string keyspace;  // Empty if the statement does not name one.
-  std::string name;
-};
-
 // The position of a recursive-descent parser in one statement. Errors are sticky: after the first one the cursor is at
 // kEnd, every accept function returns false and every parse function returns an empty value, so a parser checks
 // finish_statement() once. Keyword arguments are lower case. The statement text must outlive the cursor.

@@ -30,7 +30,7 @@ size_t count_results(const std::vector<TestFrame>& frames) {
 
 class AdmissionControlTest : public testing::Test, public SessionHarness {
  protected:
-  // The first statement of a superuser's connection assigns it to the keyspace's tenant.
+  // A superuser's incomplete frames are charged to the keyspace of the connection's previous statement.
   AdmissionControlTest() : SessionHarness({.admission = kLimits}) {
     heavy_->receive_bytes(encode_inserts("heavy", 1, 1));
     light_->receive_bytes(encode_inserts("light", 1, 1));

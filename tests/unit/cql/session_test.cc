@@ -11,6 +11,7 @@
 #include "cql/scheduling/overload_pacer.h"
 #include "cql/schema/password.h"
 #include "cql/session/prepared_cache.h"
+#include "cql/syntax/lexer.h"
 #include "cql/system/token_ring.h"
 #include "model/token.h"
 #include "session_harness.h"
@@ -87,6 +88,43 @@ TEST_F(SessionTest, BacklogOfOneTenantDoesNotDelayAnother) {
     ASSERT_EQ(frames[index].opcode, Opcode::kResult);
     ASSERT_EQ(frames[index].stream_id, index);
   }
+}
+
+TEST_F(SessionTest, UnpreparedStatementIsChargedToItsOwnKeyspaceOnASharedConnection) {
+  ASSERT_EQ(run_request(get_session(), Opcode::kQuery, encode_query_body("USE light")).opcode, Opcode::kResult);
+  node_load.lag = 1s;
+  get_session().receive_bytes(encode_inserts("heavy", 1000));
+  // Until it is parsed, this write counts as conditional.
+  get_session().receive_bytes(
+      encode_request(1000, Opcode::kQuery, encode_query_body("INSERT INTO heavy.items (id, name) VALUES (1, 'if')")));
+  take_frames(get_session());
+
+  std::string batch("\1\0\1\0", 4);
+  append_value(batch, {"DELETE FROM light.items WHERE id = 1"});
+  batch.append("\0\0\0\1\0", 5);
+  get_session().receive_bytes(encode_request(1001, Opcode::kBatch, batch));
+  StreamId stream_id = 1002;
+  for (const char* text :
+       {"INSERT INTO light.items (id) VALUES (1)", "update /* heavy.items */ LIGHT . items SET name = '' WHERE id = 1",
+        "SELECT name AS \"from\" FROM \"light\".items WHERE id = 1", "DELETE name FROM items WHERE id = 1",
+        "\xef\xbb\xbf SELECT * FROM items WHERE id = 1",
+        "BEGIN UNLOGGED BATCH INSERT INTO light.items (id) VALUES (2) APPLY BATCH"}) {
+    get_session().receive_bytes(encode_request(stream_id++, Opcode::kQuery, encode_query_body(text)));
+  }
+  const std::vector<TestFrame> frames = take_frames(get_session());
+  EXPECT_EQ(frames.size(), 7);
+  for (const TestFrame& frame : frames) EXPECT_EQ(frame.opcode, Opcode::kResult) << frame.body;
+  node_load.lag = 0s;
+  await_frames(get_session());
+}
+
+TEST(TableNameTest, ReturnsNoNameThatTheScanLimitHasTruncated) {
+  for (size_t space_count = 4060; space_count < 4100; ++space_count) {
+    const std::string text = "UPDATE" + std::string(space_count, ' ') + R"(store."a""b" SET x = 1 WHERE id = 1)";
+    const std::optional<QualifiedName> table = find_table_name(text);
+    EXPECT_TRUE(table ? table->keyspace == "store" && table->name == "a\"b" : space_count > 4070) << space_count;
+  }
+  EXPECT_FALSE(find_table_name("REVOKE SELECT ON KEYSPACE store FROM reporter"));
 }
 
 // A heavy tenant with a standing backlog, on a node that lags.
