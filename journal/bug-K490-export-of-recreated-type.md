@@ -1,9 +1,8 @@
 # K490: An export replaces the fields of a re-created type with blobs
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a model tester
 - **Test:** `tests/regression/recovery/test_export_of_recreated_type.py`
-- **Known issue:** If a type had a field added and was then dropped and created again with other fields, `recover --export` can turn those fields into blobs without a warning, and a restored table with that type in its clustering key cannot be read.
 
 ## Symptom
 
@@ -25,3 +24,8 @@ Without the `ALTER TYPE`, the rows are restored correctly.
 From the code: every shard keeps the definition copy of the dropped type. `ExportSchema::apply_definition` skips an earlier copy only
 if `is_same_history` holds. That is false for a descriptor from `--admin` or `--schemas-from`, whose revision is 0, and for a rebuilt one,
 whose revision has a later recovery number. `reserve_fields` with `FieldConflict::kReplace` then replaces the live fields.
+
+## Fix
+
+Each table is completed by itself, with only the copies of the types that it uses. A copy is skipped if the table's schema descends from its revision;
+see [the schema of an export](export-schemas.md). `ExportSchemaTest` has the cases of a backup, a rebuilt descriptor and a real fork.

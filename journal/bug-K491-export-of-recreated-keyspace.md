@@ -1,9 +1,8 @@
 # K491: `--schemas-from` is ignored for a keyspace whose name the cluster has reused
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a model tester
-- **Test:** None yet
-- **Known issue:** If a keyspace is dropped and restored from a backup before a node returns, `recover --export` can omit that node's later rows of it, even with `--schemas-from`.
+- **Test:** `tests/unit/cli/export_schema_test.cc`, `tests/regression/recovery/test_export_of_recreated_keyspace.py`
 
 ## Symptom
 
@@ -24,3 +23,8 @@ keyspace name is taken by another id, and likewise one whose table name is taken
 
 `test_export_of_recreated_keyspace.py` of `9eb6843` shows it. It was withdrawn because its set-up failed in 1 of 9 runs: node 1 did not vote in the
 descriptors' shard within 60 s. The cause is unknown.
+
+## Fix
+
+Tables are selected by id. Where names collide, the object with frozen rows keeps the name, and the other gets its id as a suffix; see
+[the schema of an export](export-schemas.md). [K560](bug-K560-discard-of-incomplete-export.md) makes the discard refuse an export without the rows.

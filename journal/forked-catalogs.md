@@ -36,7 +36,7 @@ damage. Links to the table files would save space, but the salvage of a damaged 
 real replicas on it, without peers. The rows use the backup format, which has no versions, so the snapshot chunks are written beside them.
 
 A returning node rebuilds the copies that held nothing further, so it has shards of both histories. The rebuilt ones are left out for a table whose
-generation or types have changed since. A schema from the cluster may give a field index another meaning; that field becomes a `blob`.
+generation or types have changed since. [Its schema](export-schemas.md) has a design of its own.
 
 ## Release 0.5
 

@@ -103,8 +103,8 @@ absl::StatusOr<std::string> ShardView::copy_records(const Store& store, const st
     const storage::RecordKey& key = scanned.parsed_key;
     const bool is_row = key.kind == RecordKind::kRow;
     const auto scales = row_scales.find(scanned.key);
-    const std::string cells =
-        extract_live_cells(scanned, now_micros, scales == row_scales.end() ? nullptr : &scales->second);
+    const std::string cells = extract_live_cells(scanned, keeps_expired_cells_ ? 0 : now_micros,
+                                                 scales == row_scales.end() ? nullptr : &scales->second);
     if (!scanned.is_later_piece) is_row_counted = false;
     writer.append_record(key.store_name.table_id, key.partition_key,
                          is_row ? std::optional(key.clustering_key) : std::nullopt, cells,

@@ -23,6 +23,9 @@ class ShardView {
   // Merges a committed write or batch part, which the view may hold already. Returns Internal if it is malformed.
   absl::Status merge_part(std::string_view mutation);
 
+  // Makes copy_page copy the expired cells too. Its `now_micros` then only selects the clustering scales.
+  void keep_expired_cells() { keeps_expired_cells_ = true; }
+
   // Lacks the merged mutations.
   [[nodiscard]] storage::PinnedShard& get_pinned_shard() const { return *shard_; }
 
@@ -44,6 +47,7 @@ class ShardView {
   ShardId shard_id_;
   std::unique_ptr<storage::PinnedShard> shard_;
   ClockMicros closed_micros_;
+  bool keeps_expired_cells_ = false;
   storage::WriteBufferList parts_{std::make_shared<storage::WriteBuffer>()};
 };
 

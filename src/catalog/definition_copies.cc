@@ -70,15 +70,6 @@ bool extend_type(const UserType& copied_type, KeyspaceDescriptor& keyspace) {
   return true;
 }
 
-// Whether `keyspace` has every field of the types of `copy`, at the same index.
-bool includes_types(const KeyspaceDescriptor& keyspace, const DefinitionCopy& copy) {
-  return std::ranges::all_of(copy.user_types(), [&](const UserType& copied_type) {
-    const auto type = std::ranges::find(keyspace.user_types(), copied_type.name(), &UserType::name);
-    return type != keyspace.user_types().end() && type->fields_size() >= copied_type.fields_size() &&
-           !have_conflicting_fields(*type, copied_type);
-  });
-}
-
 }  // namespace
 
 std::string make_type_copy(const KeyspaceDescriptor& keyspace, const std::string& type_name, bool is_format5_active) {
@@ -129,6 +120,18 @@ bool have_conflicting_fields(const UserType& left, const UserType& right) {
   return left_end != left.fields().end() && right_end != right.fields().end();
 }
 
+bool includes_types(const KeyspaceDescriptor& keyspace, const DefinitionCopy& copy) {
+  return std::ranges::all_of(copy.user_types(), [&](const UserType& copied_type) {
+    const auto type = std::ranges::find(keyspace.user_types(), copied_type.name(), &UserType::name);
+    return type != keyspace.user_types().end() && type->fields_size() >= copied_type.fields_size() &&
+           !have_conflicting_fields(*type, copied_type);
+  });
+}
+
+const std::string& get_altered_type_name(const DefinitionCopy& copy) {
+  return copy.field_index() > 0 ? copy.user_types(0).name() : copy.subject();
+}
+
 bool restore_types(const DefinitionCopy& copy, KeyspaceDescriptor& keyspace) {
   auto copied_types = copy.user_types();
   if (copy.field_index() > 0 && !copied_types.empty() && !prepend_fields(copied_types[0], copy.field_index(), keyspace))
@@ -165,7 +168,7 @@ bool restore_attributes(const DefinitionCopy& copy, const KeyspaceDescriptor& ke
 
 bool reserve_fields(const DefinitionCopy& copy, FieldConflict conflict, KeyspaceDescriptor& keyspace) {
   if (copy.user_types().empty() || !copy.attributes().empty()) return false;
-  const std::string& name = copy.field_index() > 0 ? copy.user_types(0).name() : copy.subject();
+  const std::string& name = get_altered_type_name(copy);
   const auto copied_type = std::ranges::find(copy.user_types(), name, &UserType::name);
   const auto type = std::ranges::find(*keyspace.mutable_user_types(), name, &UserType::name);
   if (copied_type == copy.user_types().end() || type == keyspace.mutable_user_types()->end()) return false;

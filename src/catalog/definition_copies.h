@@ -24,6 +24,12 @@ std::string make_copy_mutation(const std::string& serialized_copy, uint64_t revi
 // Whether the two definitions have different fields at one index.
 bool have_conflicting_fields(const UserType& left, const UserType& right);
 
+// Whether `keyspace` has every field of the types of `copy`, at the same index.
+bool includes_types(const KeyspaceDescriptor& keyspace, const DefinitionCopy& copy);
+
+// For the copy of an altered type.
+const std::string& get_altered_type_name(const DefinitionCopy& copy);
+
 // These append what `copy` has beyond the descriptor, and return whether there was any.
 bool restore_types(const DefinitionCopy& copy, KeyspaceDescriptor& keyspace);
 bool restore_attributes(const DefinitionCopy& copy, const KeyspaceDescriptor& keyspace, TableDescriptor& table);

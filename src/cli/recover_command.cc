@@ -1,5 +1,6 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <iostream>
@@ -25,6 +26,7 @@ struct Options {
   RecoveryOptions recovery;
   ExportOptions copy_export;
   std::vector<std::string> discarded_directories;
+  std::vector<std::string> lost_table_ids;
   bool is_confirmed = false;
   bool is_dry_run = false;
   uint32_t timeout_seconds = 24 * 3600;
@@ -159,7 +161,8 @@ absl::Status resolve_problems(const AdminClient& client, const Options& options,
 // Resolves the problems that the first round's remedies reveal. The options that give up unexported data do not extend
 // to them.
 absl::Status run_later_rounds(const AdminClient& client, Options options, std::list<Diagnosis>& rounds) {
-  options.recovery = {.exports = std::move(options.recovery.exports)};
+  options.recovery = {.exports = std::move(options.recovery.exports),
+                      .lost_table_ids = std::move(options.recovery.lost_table_ids)};
   while (true) {
     Diagnosis& diagnosis = rounds.emplace_back();
     TIDEMARK_RETURN_IF_ERROR(diagnose_cluster(client, options, diagnosis, /*awaits_clock=*/true));
@@ -176,6 +179,12 @@ absl::Status run_later_rounds(const AdminClient& client, Options options, std::l
 
 absl::Status recover_cluster(Options options) {
   if (options.admin.url.empty()) return absl::InvalidArgumentError("--admin is required, except with --export");
+  for (const std::string& text : options.lost_table_ids) {
+    uint64_t table_id = 0;
+    if (!absl::SimpleHexAtoi(text, &table_id))
+      return absl::InvalidArgumentError(fmt::format("--accept-table-loss {:?} is not a hexadecimal table id", text));
+    options.recovery.lost_table_ids.insert(table_id);
+  }
   for (const std::string& directory : options.discarded_directories) {
     TIDEMARK_ASSIGN_OR_RETURN(options.recovery.exports.emplace_back(), verify_export(directory));
   }
@@ -204,6 +213,11 @@ void add_recover_command(CLI::App& app) {
   command.add_flag("--dry-run", options->is_dry_run, "Only report")->excludes(confirmation);
   command.add_option("--discard-exported", options->discarded_directories,
                      "Delete and rebuild the frozen or conflicting copies that this directory of --export holds");
+  command
+      .add_option("--accept-table-loss", options->lost_table_ids,
+                  "Discard the copies although their exports cannot restore all values of the tables with these ids")
+      ->delimiter(',')
+      ->needs("--discard-exported");
   command.add_flag("--accept-empty-shards", options->recovery.accepts_empty_shards,
                    "Let shards without a copy start empty");
   command.add_flag("--remove-absent-nodes", options->recovery.removes_absent_nodes,

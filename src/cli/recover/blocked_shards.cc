@@ -57,6 +57,38 @@ absl::StatusOr<ShardSurvey> survey_shards(const ClusterSurvey& survey, const Rec
   return shards;
 }
 
+using TableLosses = std::map<uint64_t, std::string>;  // Descriptions, by table id.
+
+// Returns the losses that every export of `copy` has.
+TableLosses list_copy_losses(const ClusterSurvey& survey, const RecoveryOptions& options,
+                             const replication::proto::CopyReport& copy) {
+  std::optional<TableLosses> common_losses;
+  for (const server::ExportedCopies& exported : options.exports) {
+    if (!is_copy_exported(exported, survey.record, copy)) continue;
+    TableLosses losses;
+    for (const server::ExportedCopies::Loss& loss : exported.losses()) {
+      if (absl::c_linear_search(loss.shard_ids(), copy.shard_id()) &&
+          (!common_losses || common_losses->contains(loss.table_id()))) {
+        losses[loss.table_id()] = loss.description();
+      }
+    }
+    common_losses = std::move(losses);
+  }
+  return common_losses.value_or(TableLosses());
+}
+
+// Returns what the exports of the deleted copies cannot restore.
+TableLosses list_table_losses(const ClusterSurvey& survey, const RecoveryOptions& options, const ShardSurvey& shards) {
+  TableLosses losses;
+  for (const BlockedShard& shard : shards.blocked_shards) {
+    for (const replication::proto::CopyReport& copy : shard.copies) {
+      if (absl::c_linear_search(shard.plan.discarded_node_ids(), copy.holder().node_id()))
+        losses.merge(list_copy_losses(survey, options, copy));
+    }
+  }
+  return losses;
+}
+
 // Says what the operator has to do first, if anything.
 std::string find_obstacles(const ClusterSurvey& survey, const RecoveryOptions& options, const ShardSurvey& shards) {
   std::set<uint32_t> needed_ids;
@@ -86,6 +118,16 @@ std::string find_obstacles(const ClusterSurvey& survey, const RecoveryOptions& o
   if (needs_discard) obstacles += "\nA frozen copy occupies the node of a second replica. Export and discard it first.";
   if (has_empty_shard && !options.accepts_empty_shards)
     obstacles += "\nBring a copy back, or add --accept-empty-shards.";
+  std::vector<uint64_t> table_ids;
+  for (const auto& [table_id, description] : list_table_losses(survey, options, shards)) {
+    if (!options.lost_table_ids.contains(table_id)) table_ids.push_back(table_id);
+  }
+  if (!table_ids.empty()) {
+    obstacles += fmt::format(
+        "\nExport again, with --admin and with --schemas-from a backup or another node's export; or add "
+        "--accept-table-loss {:016x}.",
+        fmt::join(table_ids, ","));
+  }
   return obstacles;
 }
 
@@ -208,6 +250,8 @@ absl::StatusOr<std::vector<Problem>> find_blocked_shards(const ClusterSurvey& su
                                    fmt::join(shards.lost_data_node_ids, ", "));
   }
   problem.summary += describe_leaving_nodes(survey, shards);
+  for (const auto& [table_id, description] : list_table_losses(survey, options, shards))
+    problem.summary += fmt::format("\nThe export CANNOT RESTORE all of table id {:016x}: {}.", table_id, description);
   for (const std::string& note : shards.notes) problem.summary += "\n" + note;
   if (survey.record.active_format() < format::kFormat5 && absl::c_any_of(list_plans(shards), forks_history)) {
     problem.summary +=

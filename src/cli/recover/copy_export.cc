@@ -14,10 +14,13 @@
 #include "cli/backup/parallel_steps.h"
 #include "cli/backup/schema_reader.h"
 #include "cli/backup/transfer_report.h"
+#include "cli/recover/copy_requests.h"
 #include "cli/recover/export_schema.h"
+#include "model/record_filter.h"
 #include "model/token.h"
 #include "replication/vector.h"
 #include "server/recovery/offline_node.h"
+#include "storage/rows/snapshot_chunk.h"
 
 namespace tidemark::cli {
 namespace {
@@ -35,12 +38,14 @@ bool is_replaced(const CopyReport& copy) {
          replication::make_holders(copy.holders())[copy.region()].generation != copy.holder().generation();
 }
 
-// Keeps the cells that have expired, which the restore omits.
+// Keeps the cells that have expired, which the restore omits, because `now_micros` only estimates the cluster time.
 absl::StatusOr<backup::ShardFile> write_rows(const server::CopyAccess& access, ShardId shard_id,
-                                             const std::vector<backup::Store>& stores, const std::string& directory) {
+                                             const std::vector<backup::Store>& stores, ClockMicros now_micros,
+                                             const std::string& directory) {
   auto pinned_shard = access.await_result<std::unique_ptr<storage::PinnedShard>>(
       [&](auto on_done) { access.store.pin_shard(shard_id, std::move(on_done)); });
-  const backup::ShardView view(shard_id, std::move(pinned_shard), /*closed_micros=*/0);
+  backup::ShardView view(shard_id, std::move(pinned_shard), /*closed_micros=*/0);
+  view.keep_expired_cells();
   backup::ShardFileWriter file(directory, to_underlying(shard_id));
   for (const backup::Store& store : stores) {
     backup::ScanPosition position;
@@ -48,7 +53,7 @@ absl::StatusOr<backup::ShardFile> write_rows(const server::CopyAccess& access, S
     for (bool is_exhausted = false; !is_exhausted;) {
       backup::RowBlockWriter writer;
       while (!is_exhausted && writer.get_size_bytes() < kBlockBytes) {
-        TIDEMARK_ASSIGN_OR_RETURN(is_exhausted, view.copy_page(store, /*now_micros=*/0, position, writer));
+        TIDEMARK_ASSIGN_OR_RETURN(is_exhausted, view.copy_page(store, now_micros, position, writer));
       }
       TIDEMARK_ASSIGN_OR_RETURN(const backup::RowBlock block, writer.finish_block(/*read_time_micros=*/0));
       TIDEMARK_RETURN_IF_ERROR(file.append_block(block));
@@ -57,11 +62,28 @@ absl::StatusOr<backup::ShardFile> write_rows(const server::CopyAccess& access, S
   return file.finish_files();
 }
 
-absl::StatusOr<backup::ShardFile> write_records(const server::CopyAccess& access, ShardId shard_id,
+absl::Status add_attribute_ids(const std::string& chunk, ExportedCatalog& copy) {
+  TIDEMARK_ASSIGN_OR_RETURN(const auto records,
+                            storage::decode_chunk(static_cast<ShardId>(copy.catalog.shard_id()), chunk));
+  for (const storage::ChunkRecord& record : records) {
+    const storage::RecordKey& key = record.parsed_key;
+    if (is_system_store(key.store_name)) continue;
+    RecordReader reader(record.record);
+    for (Cell cell; reader.read_cell(cell);) {
+      if (is_live_cell(cell, Version{}, /*now_micros=*/0)) copy.attribute_ids[key.store_name].insert(cell.attribute_id);
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Also sets the attribute ids of `copy`.
+absl::StatusOr<backup::ShardFile> write_records(const server::CopyAccess& access, ExportedCatalog& copy,
                                                 const std::string& directory) {
+  const auto shard_id = static_cast<ShardId>(copy.catalog.shard_id());
   backup::ShardFileWriter file(get_record_directory(directory), to_underlying(shard_id));
   TIDEMARK_RETURN_IF_ERROR(
-      read_chunks(access, shard_id, storage::get_shard_range(shard_id), [&](const std::string& chunk) {
+      read_chunks(access, shard_id, storage::get_shard_range(shard_id), [&](const std::string& chunk) -> absl::Status {
+        TIDEMARK_RETURN_IF_ERROR(add_attribute_ids(chunk, copy));
         backup::RowBlock block;
         block.add_table_ids(0);
         block.set_compressed_rows(chunk);
@@ -70,15 +92,30 @@ absl::StatusOr<backup::ShardFile> write_records(const server::CopyAccess& access
   return file.finish_files();
 }
 
+absl::Status add_cluster_schema(const AdminOptions& admin, ExportSchema& schema) {
+  TIDEMARK_ASSIGN_OR_RETURN(const auto client, ClusterClient::create_client({.admin = admin}));
+  TIDEMARK_ASSIGN_OR_RETURN(backup::Schema cluster_schema, read_schema(*client, "", RoleSelection::kNone));
+  schema.add_source(std::move(cluster_schema));
+  TIDEMARK_ASSIGN_OR_RETURN(const AdminClient admin_client, AdminClient::create_client(admin));
+  TIDEMARK_ASSIGN_OR_RETURN(const ClusterSurvey survey, survey_cluster(admin_client));
+  TIDEMARK_ASSIGN_OR_RETURN(const auto catalogs, fetch_catalogs(survey));
+  for (const auto& [node_id, copies] : catalogs) {
+    for (const server::CopyCatalog& copy : copies.catalogs()) {
+      if (!copy.is_displaced()) schema.add_cluster_history(copy);
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status complete_schema(const ExportOptions& options, const AdminOptions& admin, ExportSchema& schema) {
   for (const std::string& directory : options.schema_directories) {
     TIDEMARK_ASSIGN_OR_RETURN(const backup::Manifest manifest, backup::read_manifest(directory));
-    schema.add_missing_tables(manifest.schema());
+    schema.add_source(manifest.schema());
   }
-  if (schema.list_missing_tables().empty() || admin.url.empty()) return absl::OkStatus();
-  TIDEMARK_ASSIGN_OR_RETURN(const auto client, ClusterClient::create_client({.admin = admin}));
-  TIDEMARK_ASSIGN_OR_RETURN(const backup::Schema cluster_schema, read_schema(*client, "", RoleSelection::kNone));
-  schema.add_missing_tables(cluster_schema);
+  schema.select_tables();
+  if (!schema.needs_cluster() || admin.url.empty()) return absl::OkStatus();
+  TIDEMARK_RETURN_IF_ERROR(add_cluster_schema(admin, schema));
+  schema.select_tables();
   return absl::OkStatus();
 }
 
@@ -88,16 +125,17 @@ class Exporter {
 
   absl::Status write_export(const AdminOptions& admin) {
     TIDEMARK_RETURN_IF_ERROR(read_catalogs());
+    TIDEMARK_RETURN_IF_ERROR(write_record_files());
     ExportSchema schema(catalogs_);
     TIDEMARK_RETURN_IF_ERROR(complete_schema(options_, admin, schema));
-    *manifest_.mutable_schema() = schema.finish_schema();
-    if (const std::set<uint64_t> table_ids = schema.list_missing_tables(); !table_ids.empty()) {
-      report_.add_warnings(fmt::format(
-          "the tables with ids {:016x} have no schema, so only records/ has their rows; --admin or --schemas-from may "
-          "supply it",
-          fmt::join(table_ids, ", ")));
-    }
-    TIDEMARK_RETURN_IF_ERROR(write_shards(schema));
+    *manifest_.mutable_schema() = schema.get_schema();
+    for (const std::string& note : schema.get_renaming_notes()) report_.add_warnings(note);
+    add_losses(schema);
+    TIDEMARK_RETURN_IF_ERROR(write_row_files(schema));
+    exported_.set_cluster_id(node_.get_record().cluster_id());
+    exported_.mutable_copies()->Assign(node_.get_copies().begin(), node_.get_copies().end());
+    TIDEMARK_RETURN_IF_ERROR(replace_file(storage::get_posix_file_system(), options_.directory, kCopiesName,
+                                          storage::add_checksum(exported_.SerializeAsString())));
     manifest_.set_backup_id(generate_nonzero_id<uint64_t>());
     manifest_.set_cluster_name(node_.get_record().cluster_name());
     manifest_.set_start_time_micros(absl::ToUnixMicros(absl::Now()));
@@ -116,6 +154,8 @@ class Exporter {
       TIDEMARK_ASSIGN_OR_RETURN(const bool has_damage, node_.accept_damage(shard_id));
       if (has_damage || copy.is_log_damaged()) damaged_ids.push_back(copy.shard_id());
       TIDEMARK_ASSIGN_OR_RETURN(server::CopyCatalog catalog, read_copy_catalog(node_.get_access(), shard_id));
+      if (!catalog.are_stores_listed())
+        return absl::DataLossError(fmt::format("the tables of shard {} cannot be listed", copy.shard_id()));
       catalogs_.push_back({std::move(catalog), is_replaced(copy)});
     }
     if (!damaged_ids.empty()) {
@@ -125,24 +165,49 @@ class Exporter {
     return absl::OkStatus();
   }
 
-  absl::Status write_shards(const ExportSchema& schema) {
+  absl::Status write_record_files() {
     storage::FileSystem& file_system = storage::get_posix_file_system();
     TIDEMARK_RETURN_IF_ERROR(file_system.create_directory(get_record_directory(options_.directory)));
-    std::vector<backup::ShardFile> row_files(catalogs_.size());
-    std::vector<backup::ShardFile> record_files(catalogs_.size());
-    const auto write_shard = [&](size_t index) -> absl::Status {
-      const server::CopyAccess access = node_.get_access();
-      const auto shard_id = static_cast<ShardId>(catalogs_[index].catalog.shard_id());
-      TIDEMARK_ASSIGN_OR_RETURN(
-          row_files[index], write_rows(access, shard_id, schema.select_stores(catalogs_[index]), options_.directory));
-      TIDEMARK_ASSIGN_OR_RETURN(record_files[index], write_records(access, shard_id, options_.directory));
+    std::vector<backup::ShardFile> files(catalogs_.size());
+    const auto write_file = [&](size_t index) -> absl::Status {
+      TIDEMARK_ASSIGN_OR_RETURN(files[index], write_records(node_.get_access(), catalogs_[index], options_.directory));
       return absl::OkStatus();
     };
-    TIDEMARK_RETURN_IF_ERROR(run_parallel_steps("Exporting copies", catalogs_.size(), kThreadCount, write_shard));
-    server::ExportedCopies exported;
-    exported.set_cluster_id(node_.get_record().cluster_id());
-    exported.mutable_copies()->Assign(node_.get_copies().begin(), node_.get_copies().end());
-    exported.mutable_record_files()->Assign(record_files.begin(), record_files.end());
+    TIDEMARK_RETURN_IF_ERROR(run_parallel_steps("Exporting records", catalogs_.size(), kThreadCount, write_file));
+    exported_.mutable_record_files()->Assign(files.begin(), files.end());
+    return file_system.sync_directory(get_record_directory(options_.directory));
+  }
+
+  void add_losses(const ExportSchema& schema) {
+    std::map<std::pair<uint64_t, std::string>, std::vector<uint32_t>> losses;
+    for (const ExportedCatalog& copy : catalogs_) {
+      for (const auto& loss : schema.list_losses(copy)) losses[loss].push_back(copy.catalog.shard_id());
+    }
+    for (const auto& [key, shard_ids] : losses) {
+      server::ExportedCopies::Loss& loss = *exported_.add_losses();
+      loss.set_table_id(key.first);
+      loss.set_description(key.second);
+      loss.mutable_shard_ids()->Assign(shard_ids.begin(), shard_ids.end());
+      report_.add_warnings(fmt::format("table id {:016x}, in {} shards: {}", key.first, shard_ids.size(), key.second));
+    }
+    if (!losses.empty())
+      report_.add_warnings(
+          "only records/ has all values of those tables; --admin or --schemas-from may supply their schemas");
+  }
+
+  absl::Status write_row_files(const ExportSchema& schema) {
+    auto now_micros = static_cast<ClockMicros>(absl::ToUnixMicros(absl::Now()));
+    for (const CopyReport& copy : node_.get_copies())
+      now_micros = std::max<ClockMicros>(now_micros, copy.closed_micros());
+    std::vector<backup::ShardFile> row_files(catalogs_.size());
+    const auto write_file = [&](size_t index) -> absl::Status {
+      const ExportedCatalog& copy = catalogs_[index];
+      TIDEMARK_ASSIGN_OR_RETURN(row_files[index],
+                                write_rows(node_.get_access(), static_cast<ShardId>(copy.catalog.shard_id()),
+                                           schema.select_stores(copy), now_micros, options_.directory));
+      return absl::OkStatus();
+    };
+    TIDEMARK_RETURN_IF_ERROR(run_parallel_steps("Exporting rows", catalogs_.size(), kThreadCount, write_file));
     for (const backup::ShardFile& file : row_files) {
       if (file.size_bytes() == 0) continue;
       *manifest_.add_files() = file;
@@ -150,14 +215,13 @@ class Exporter {
       report_.set_size_bytes(report_.size_bytes() + static_cast<double>(file.size_bytes()));
     }
     report_.set_row_count(static_cast<double>(manifest_.row_count()));
-    TIDEMARK_RETURN_IF_ERROR(file_system.sync_directory(get_record_directory(options_.directory)));
-    return replace_file(file_system, options_.directory, kCopiesName,
-                        storage::add_checksum(exported.SerializeAsString()));
+    return absl::OkStatus();
   }
 
   const ExportOptions& options_;
   server::OfflineNode& node_;
   std::vector<ExportedCatalog> catalogs_;
+  server::ExportedCopies exported_;
   backup::Manifest manifest_;
   backup::Report report_;
 };

@@ -3,6 +3,7 @@
 #include <array>
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,7 @@ namespace tidemark::cli {
 // The operator's choices.
 struct RecoveryOptions {
   std::vector<server::ExportedCopies> exports;  // Their copies are deleted instead of being merged or kept frozen.
+  std::set<uint64_t> lost_table_ids;  // Those copies may hold values of these tables that their exports cannot restore.
   bool accepts_empty_shards = false;
   bool removes_absent_nodes = false;
   bool drops_orphaned_stores = false;

@@ -3,7 +3,6 @@
 #include <absl/algorithm/container.h>
 
 #include "backup/store.h"
-#include "catalog/recovery_ids.h"
 
 namespace tidemark::server {
 namespace {
@@ -17,14 +16,6 @@ bool is_ancestor(const RegisterRecord& earlier, const RegisterRecord& later) {
   const bool is_included =
       earlier.value().empty() || (update_id != 0 && absl::c_linear_search(later.update_ids(), update_id));
   return is_included && earlier.revision() < later.revision();
-}
-
-// Whether `revision` is one of the history of `record`, and not one that a recovery has skipped.
-bool includes_revision(const RegisterRecord& record, uint64_t revision) {
-  const auto continues_revision = [revision](uint64_t later) {
-    return revision <= later && catalog::get_recovery_number(revision) == catalog::get_recovery_number(later);
-  };
-  return continues_revision(record.revision()) || absl::c_any_of(record.continued_revisions(), continues_revision);
 }
 
 std::string describe_change(const catalog::RegisterKey& key) {

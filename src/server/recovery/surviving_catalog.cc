@@ -1,6 +1,9 @@
 #include "server/recovery/surviving_catalog.h"
 
+#include <absl/algorithm/container.h>
+
 #include "backup/store.h"
+#include "catalog/recovery_ids.h"
 
 namespace tidemark::server {
 namespace {
@@ -35,6 +38,13 @@ uint64_t get_object_id(const catalog::RegisterKey& key, const catalog::RegisterR
   if (has_kind(key.name, DescriptorKind::kRole))
     return parse_visible_descriptor<catalog::RoleDescriptor>(record).role_id();
   return parse_visible_descriptor<catalog::KeyspaceDescriptor>(record).keyspace_id();
+}
+
+bool includes_revision(const catalog::RegisterRecord& record, uint64_t revision) {
+  const auto continues_revision = [revision](uint64_t later) {
+    return revision <= later && catalog::get_recovery_number(revision) == catalog::get_recovery_number(later);
+  };
+  return continues_revision(record.revision()) || absl::c_any_of(record.continued_revisions(), continues_revision);
 }
 
 void SurvivingCatalog::add_copy(const CopyCatalog& copy) {

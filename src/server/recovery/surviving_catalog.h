@@ -26,6 +26,9 @@ std::optional<catalog::TableDescriptor> parse_visible_table(const catalog::Regis
 // Returns the id of the visible keyspace, table or role in `record`, or zero.
 uint64_t get_object_id(const catalog::RegisterKey& key, const catalog::RegisterRecord& record);
 
+// Whether `revision` is one of the history of `record`, and not one that a recovery has skipped.
+bool includes_revision(const catalog::RegisterRecord& record, uint64_t revision);
+
 struct SurvivingCatalog {
   // `copy` must outlive this object.
   void add_copy(const CopyCatalog& copy);

@@ -9,14 +9,14 @@ from support.cluster import LocalCluster
 from support.exports import export_node, restore_export
 from support.forked_histories import run_sequentially
 from support.item_table import run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.waiting import wait_until
 
 SELECT_PRICES = "SELECT JSON price, note FROM %s.prices"
 EXPECTED_ROWS = [('{"price": 1.50, "note": null}',)]
 
 
-@pytest.mark.parametrize("is_export", [False, pytest.param(True, marks=mark_open_bug("K493"))])
+@pytest.mark.parametrize("is_export", [False, True])
 def test_expired_write_does_not_set_scale(new_cluster: LocalCluster, tmp_path: Path, is_export: bool) -> None:
     cluster = new_cluster
     start_item_cluster(cluster)

@@ -8,12 +8,12 @@ from support.cluster import LocalCluster
 from support.exports import export_node, restore_export
 from support.forked_histories import run_sequentially
 from support.item_table import run_statement, try_statement
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.recovery_accidents import INTACT_INDEXES, find_name, select_partition_keys
 from support.stamped_statements import CREATE_KEYSPACE
 
 
-@pytest.mark.parametrize("has_added_field", [False, pytest.param(True, marks=mark_open_bug("K490"))])
+@pytest.mark.parametrize("has_added_field", [False, True])
 def test_export_keeps_fields_of_recreated_type(
     new_cluster: LocalCluster, tmp_path: Path, has_added_field: bool
 ) -> None:
