@@ -19,12 +19,15 @@ the rows, and so has one after a drop without the restore.
 From the code: the rebuilt shard supplies the new keyspace of the same name. `ExportSchema::add_missing_tables` skips a table whose
 keyspace name is taken by another id, and likewise one whose table name is taken.
 
-## Test
-
-`test_export_of_recreated_keyspace.py` of `9eb6843` shows it. It was withdrawn because its set-up failed in 1 of 9 runs: node 1 did not vote in the
-descriptors' shard within 60 s. The cause is unknown.
-
 ## Fix
 
 Tables are selected by id. Where names collide, the object with frozen rows keeps the name, and the other gets its id as a suffix; see
 [the schema of an export](export-schemas.md). [K560](bug-K560-discard-of-incomplete-export.md) makes the discard refuse an export without the rows.
+
+## The intermittent set-up
+
+The cluster test waited until node 1 voted in the descriptors' shard, and timed out in 1 of 9 runs. A pause of 14 s while node 0 is down reproduces that.
+Without any write, the shard then logs the closed timestamps that follow its last change. Node 1 thus has entries that the recovery lacks, and its copy
+stays frozen with the node's others. That is no bug: vectors do not tell which entries are writes, and the copy is merged or discarded with the rest.
+
+The cluster test now accepts either state of that copy, so it reaches the reused name in most runs only. The unit test always does.

@@ -1,5 +1,6 @@
 """K491: `--schemas-from` supplies the schema of frozen rows, also if the cluster has reused the keyspace's name."""
 
+import json
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,15 @@ from support.promises import check_promise
 from support.recovery_accidents import recover_from_lagging_node, start_returning_node, stop_lagging_node, write_items
 from support.stamped_statements import CREATE_KEYSPACE
 from support.waiting import wait_until
+
+
+def is_descriptor_copy_settled(cluster: LocalCluster) -> bool:
+    """Node 1 rebuilds that copy, unless it has logged a closed timestamp while node 0 was down."""
+    replicas = json.loads(cluster.fetch_admin_page("/v1/node", 1))["replicas"]
+    return any(
+        replica["shard"] == compute_shard("app") and (replica["is_voting"] or replica["phase"] == "conflicting")
+        for replica in replicas
+    )
 
 
 @pytest.mark.parametrize("restores_backup", [False, True])
@@ -30,10 +40,7 @@ def test_export_takes_schema_of_dropped_keyspace_from_backup(
     if restores_backup:
         run_transfer(cluster, "restore", tmp_path / "backup")
     start_returning_node(cluster)
-    wait_until(
-        lambda: len(cluster.read_cluster_status()["shards"][compute_shard("app")]["voting_node_ids"]) == 3,
-        "node 1 has rebuilt the shard of the descriptors",
-    )
+    wait_until(lambda: is_descriptor_copy_settled(cluster), "node 1 has rebuilt or frozen the shard of the descriptors")
 
     export_node(cluster, 1, tmp_path / "export", "--schemas-from", tmp_path / "backup")
 
