@@ -89,6 +89,8 @@ void add_start_subcommand(CLI::App& parent, const SharedOptions& options) {
   StartOptions& start = options->start;
   command.add_option("--nodes", start.node_count, "Number of nodes, assigned in turn to east, west and europe [3]")
       ->check(CLI::Range(kReplicaCount, kMaxLocalNodeCount));
+  command.add_option("--racks", start.rack_count, "Racks per region, to which its nodes are assigned in turn [0]")
+      ->check(CLI::Range(size_t{0}, kMaxLocalNodeCount));
   command.add_option("--cql-port", start.cql_port, "CQL port of all nodes; the next three are used too [9042]")
       ->check(CLI::Range(1, kMaxCqlPort));
   command.add_option("--wan", start.wan_profile, "Network between the regions [none]")

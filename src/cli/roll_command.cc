@@ -30,6 +30,7 @@ struct Options {
   std::string command;
   std::string release{format::kReleaseName};
   uint32_t max_region_percent = 34;
+  bool is_by_rack = false;
   uint32_t observation_seconds = 10;
   uint32_t timeout_seconds = 600;
   RegressionLimits limits;
@@ -121,7 +122,8 @@ class Roll {
     const BatchLimits limits{.max_node_count = batches_.empty() ? 1 : SIZE_MAX,
                              .max_region_percent = options_.max_region_percent,
                              // The release that is rolled back may be their cause.
-                             .ignores_client_failures = is_rollback(options_.release)};
+                             .ignores_client_failures = is_rollback(options_.release),
+                             .is_by_rack = options_.is_by_rack};
     absl::StatusOr<std::vector<NodeStatus>> batch;
     TIDEMARK_RETURN_IF_ERROR(retry_with_progress(timeout_, [&] {
       TIDEMARK_RETURN_IF_ERROR(check_restarted_nodes());
@@ -221,12 +223,13 @@ void add_roll_command(CLI::App& app) {
   command
       .add_option("--command", options->command,
                   "A shell command that restarts one node on the release. It gets TIDEMARK_NODE_ID, "
-                  "TIDEMARK_NODE_HOST, TIDEMARK_NODE_REGION and TIDEMARK_RELEASE")
+                  "TIDEMARK_NODE_HOST, TIDEMARK_NODE_REGION, TIDEMARK_NODE_RACK and TIDEMARK_RELEASE")
       ->required();
   command.add_option("--release", options->release, "Nodes that run it already are skipped");
   command
       .add_option("--max-region-percent", options->max_region_percent, "The share of a region that restarts at once")
       ->check(CLI::Range(0, 100));
+  command.add_flag("--by-rack", options->is_by_rack, "Restart one rack after the other");
   command.add_option("--observe-seconds", options->observation_seconds,
                      "How long each measurement of the traffic takes");
   command.add_option("--max-error-percent", options->limits.max_error_percent, "Stop if errors rise by more")

@@ -17,10 +17,12 @@ using server::NodeStatus;
 
 // Exceeds the time in which heartbeats detect a cut link, so that a second check sees any cut that preceded the first.
 constexpr Duration kStopConfirmationDelay = std::chrono::milliseconds(2500);
+constexpr int kRackColumnIndex = 1;
 
 std::vector<std::string> format_node(const NodeStatus& node) {
   const bool is_down = node.state() == server::kDownState;
   return {node.region(),
+          node.rack().empty() ? "-" : node.rack(),
           std::to_string(node.node_id()),
           node.membership() == "active" ? node.state() : fmt::format("{} ({})", node.state(), node.membership()),
           node.cql_address(),
@@ -36,11 +38,14 @@ void print_status(const ClusterStatus& status) {
   fmt::print("Cluster {:?}: active format {}, record revision {}\n\n", status.cluster_name(), status.active_format(),
              status.record_revision());
   std::vector<std::vector<std::string>> rows = {
-      {"REGION", "NODE", "STATE", "CQL ADDRESS", "RELEASE", "VOTING", "LAG", "REQUESTS/S", "UNCERTAINTY", ""}};
+      {"REGION", "RACK", "NODE", "STATE", "CQL ADDRESS", "RELEASE", "VOTING", "LAG", "REQUESTS/S", "UNCERTAINTY", ""}};
   for (const std::string& region : status.regions()) {
     for (const NodeStatus& node : status.nodes()) {
       if (node.region() == region) rows.push_back(format_node(node));
     }
+  }
+  if (std::ranges::all_of(status.nodes(), &std::string::empty, &NodeStatus::rack)) {
+    for (std::vector<std::string>& row : rows) row.erase(row.begin() + kRackColumnIndex);
   }
   print_table(rows);
   const server::Traffic& traffic = status.traffic();

@@ -1,7 +1,6 @@
 #include "clock/clock_synchronizer.h"
 
 #include <absl/algorithm/container.h>
-#include <absl/types/span.h>
 #include <spdlog/spdlog.h>
 
 #include <map>
@@ -14,6 +13,7 @@
 #include "clock/server_monitor.h"
 #include "clock/time_server.h"
 #include "clock/translation_tracker.h"
+#include "cluster/racks.h"
 #include "cluster/time_server_set.h"
 
 namespace tidemark::clock {
@@ -41,7 +41,7 @@ class Synchronizer final : public ClockSynchronizer {
     relay_selector_.update_tree(record, environment_.node_id);
     time_server_.update_regions(record);
     for (RegionIndex region = 0; region < kReplicaCount; ++region) {
-      candidate_ids_[region] = cluster::list_members(record, region, cluster::Member::ACTIVE);
+      candidate_ids_[region] = spread_over_racks(record, list_members(record, region, cluster::Member::ACTIVE));
     }
     is_small_cluster_ = record.members_size() <= kMaxSmallClusterSize;
     durable_epoch_ = record.time_servers().epoch();
@@ -173,7 +173,9 @@ class Synchronizer final : public ClockSynchronizer {
     const auto is_silent_server = [this](NodeId id) { return samples_.contains(id) && server_monitor_.is_silent(id); };
     for (const std::vector<NodeId>& member_ids : candidate_ids_) {
       if (absl::c_none_of(member_ids, is_silent_server)) continue;
-      for (const NodeId node_id : absl::MakeConstSpan(member_ids).subspan(0, kMaxPolledCandidateCount)) {
+      size_t candidate_count = 0;
+      for (const NodeId node_id : member_ids) {
+        if (!server_monitor_.is_silent(node_id) && ++candidate_count > kMaxPolledCandidateCount) break;
         // An answer must not end the exclusion of a former server that granted no leases.
         if (samples_.contains(node_id) || server_monitor_.has_withheld_leases(node_id)) continue;
         polled_candidate_ids_.insert(node_id);

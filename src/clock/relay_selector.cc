@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "cluster/racks.h"
+
 namespace tidemark::clock {
 namespace {
 
@@ -25,6 +27,7 @@ void RelaySelector::update_tree(const cluster::ClusterRecord& record, NodeId nod
     const bool is_root = absl::c_linear_search(record.time_servers().node_ids(), member.node_id());
     (is_root ? root_ids : other_ids).push_back(NodeId{member.node_id()});
   }
+  other_ids = cluster::spread_over_racks(record, other_ids);
   if (std::erase(root_ids, node_id) > 0) {
     backup_ids_ = std::move(root_ids);
     if (backup_ids_.empty() && !other_ids.empty()) backup_ids_.push_back(other_ids.front());

@@ -43,7 +43,9 @@ void ServerReplacer::propose_due_step() {
   const Duration takeover_delay =
       std::count_if(server_ids.begin(), absl::c_find(server_ids, environment_.node_id), is_live) *
       kReplacementTakeoverDelay;
-  if (!next || now < due_time_ + takeover_delay) {
+  const Duration spreading_delay =
+      next && cluster::is_spreading_change(known_record, is_live) ? kSpreadingDelay : Duration{};
+  if (!next || now < due_time_ + takeover_delay + spreading_delay) {
     if (status.epoch_evidence && known_record.active_format() >= format::kFormat5)
       propose_schedule(*status.epoch_evidence, takeover_delay);
     return;

@@ -33,12 +33,15 @@ inline constexpr std::array<Duration, 4> kRelayedMinLeases = {1500ms, 1300ms, 11
 // A time server is replaced if it has not answered for the first duration, or has granted no lease for the second.
 inline constexpr Duration kServerReplyTimeout = 1400ms;
 inline constexpr Duration kServerLeaseTimeout = 3000ms;
-// Once it has not answered for this long, the first members of its region are polled too. They may have failed with it,
-// and each that was tried as its successor would cost a further timeout.
+// Once it has not answered for this long, members of its region are polled too, until this many are not silent. They
+// may have failed with it, and each that was tried as its successor would cost a further timeout.
 inline constexpr Duration kCandidatePollDelay = 3 * kPollInterval;
 inline constexpr size_t kMaxPolledCandidateCount = 32;
 // For how long it is not selected again.
 inline constexpr Duration kServerExclusionPeriod = 15'000ms;
+// A change that only spreads the servers over racks waits this long. A new server learns only from gossip that its
+// predecessor's rack has failed.
+inline constexpr Duration kSpreadingDelay = 10'000ms;
 // How often a time server checks whether the set of servers must change.
 inline constexpr Duration kReplacementInterval = 200ms;
 // How often any other node checks whether it has become a time server or the rebalance coordinator.

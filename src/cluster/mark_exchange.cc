@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cluster/cluster_record.h"
+#include "cluster/racks.h"
 
 namespace tidemark::cluster {
 namespace {
@@ -18,16 +18,6 @@ constexpr uint64_t kRoundsPerRepetition = 10;
 
 }  // namespace
 
-std::vector<NodeId> list_neighbors(const ClusterRecord& record, NodeId node_id) {
-  const Member* member = find_member(record, node_id);
-  if (member == nullptr) return {};
-  std::vector<NodeId> node_ids = list_members(record, static_cast<RegionIndex>(member->region()), Member::ACTIVE);
-  std::erase(node_ids, node_id);
-  std::rotate(node_ids.begin(), std::upper_bound(node_ids.begin(), node_ids.end(), node_id), node_ids.end());
-  node_ids.resize(std::min(node_ids.size(), replication::kMaxTokenHolderCount));
-  return node_ids;
-}
-
 MarkExchange::MarkExchange(NeighborEnvironment environment, const ClusterRecord& record)
     : environment_(std::move(environment)) {
   select_neighbors(record);
@@ -35,7 +25,8 @@ MarkExchange::MarkExchange(NeighborEnvironment environment, const ClusterRecord&
 
 void MarkExchange::select_neighbors(const ClusterRecord& record) {
   checked_boot_ids_.clear();
-  for (const NodeId node_id : list_neighbors(record, environment_.node_id)) checked_boot_ids_[node_id] = 0;
+  for (const NodeId node_id : list_neighbors(record, environment_.node_id, replication::kMaxTokenHolderCount))
+    checked_boot_ids_[node_id] = 0;
 }
 
 void MarkExchange::run_round() {

@@ -22,9 +22,6 @@ struct NeighborEnvironment {
   std::function<void(const std::string& reason)> report_old_disk;
 };
 
-// The next two active members of the node's region, by id.
-std::vector<NodeId> list_neighbors(const ClusterRecord& record, NodeId node_id);
-
 // Lets two neighbors in the node's region remember how far its log has come, and remembers theirs. A shard's other
 // replicas do the same, but lie in other regions; so this exposes an old copy of the disk when the only replica that
 // saw its progress is cut off (P7). Bound to one event loop, and must outlive its last task.

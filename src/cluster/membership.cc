@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "cluster/racks.h"
 
 namespace tidemark::cluster {
 namespace {
@@ -106,12 +107,16 @@ void Membership::select_witnesses() {
   auto previous_reports = std::exchange(witness_reports_, {});
   const auto is_down = [](const auto& entry) { return entry.second.is_down; };
   if (!polls_witnesses_ || std::ranges::none_of(suspicions_, is_down)) return;
-  std::array<size_t, kReplicaCount> witness_counts{};
+  std::array<std::vector<NodeId>, kReplicaCount> candidate_ids;
   for (const Member& member : record_.members()) {
     const NodeId node_id{member.node_id()};
     if (node_id == environment_.node_id || member.state() == Member::DEPARTED || !is_live(node_id)) continue;
-    if (witness_counts[member.region()]++ < kMaxWitnessesPerRegion)
-      witness_reports_[node_id] = std::move(previous_reports[node_id]);
+    candidate_ids[member.region()].push_back(node_id);
+  }
+  for (const std::vector<NodeId>& node_ids : candidate_ids) {
+    std::vector<NodeId> witness_ids = spread_over_racks(record_, node_ids);
+    witness_ids.resize(std::min(witness_ids.size(), kMaxWitnessesPerRegion));
+    for (const NodeId node_id : witness_ids) witness_reports_[node_id] = std::move(previous_reports[node_id]);
   }
 }
 

@@ -121,6 +121,13 @@ absl::Status check_target_space(const ClusterRecord& record, const std::vector<N
   for (const PlannedMove& move : plan_moves(record, is_live)) {
     if (absl::c_linear_search(leaving_ids, move.source_id)) received_bytes[move.target_id] += replica_bytes;
   }
+  // A running move may have copied nothing yet.
+  for (const ShardAssignment& assignment : list_assignments(record)) {
+    for (const NodeId target_id : assignment.incoming) {
+      if (const auto found = received_bytes.find(target_id); found != received_bytes.end())
+        found->second += replica_bytes;
+    }
+  }
   for (const auto& [node_id, required_bytes] : received_bytes) {
     const auto usage = disk_usages.find(node_id);
     if (usage == disk_usages.end() || required_bytes <= usage->second.free_bytes) continue;

@@ -36,8 +36,8 @@ struct DiskUsage {
   double free_bytes = 0;
 };
 
-// Returns FailedPrecondition if the replicas of `leaving_ids` do not fit on the targets of their planned moves. A
-// target that is not in `disk_usages` is not checked.
+// Returns FailedPrecondition if the replicas of `leaving_ids` do not fit on the targets of their planned moves, beside
+// those of running moves. A target that is not in `disk_usages` is not checked.
 absl::Status check_target_space(const ClusterRecord& record, const std::vector<NodeId>& leaving_ids,
                                 const LivenessView& is_live, const std::map<NodeId, DiskUsage>& disk_usages);
 

@@ -4,6 +4,8 @@
 
 #include <optional>
 
+#include "cluster/racks.h"
+
 namespace tidemark::cluster {
 namespace {
 
@@ -18,20 +20,42 @@ void supersede_lost_epochs(ClusterRecord& record) {
     record.mutable_time_servers()->set_epoch(record.revision());
 }
 
+// See apply_rebalance_step. `holder_ids` are the region's active and leaving members.
+bool is_region_outage(const ClusterRecord& record, const std::vector<NodeId>& holder_ids, const LivenessView& is_live) {
+  struct Counts {
+    size_t member_count = 0;
+    size_t down_count = 0;
+  };
+  std::map<std::string_view, Counts> rack_counts;
+  for (const NodeId node_id : holder_ids) {
+    Counts& counts = rack_counts[find_member(record, node_id)->rack()];
+    ++counts.member_count;
+    counts.down_count += is_live(node_id) ? 0 : 1;
+  }
+  const size_t down_count = absl::c_count_if(holder_ids, std::not_fn(is_live));
+  if (down_count <= std::max<size_t>(1, holder_ids.size() / kMembersPerToleratedFailure)) return false;
+  return absl::c_none_of(rack_counts, [&](const auto& entry) {
+    const auto& [rack, counts] = entry;
+    const size_t other_count = holder_ids.size() - counts.member_count;
+    return !rack.empty() && other_count > 0 &&
+           down_count - counts.down_count <= other_count / kMembersPerToleratedFailure;
+  });
+}
+
 void replace_expired_members(ClusterRecord& record, RegionIndex region, const ClusterObservation& observation,
                              const LivenessView& is_live) {
   const std::vector<NodeId> active_ids = list_members(record, region, Member::ACTIVE);
   std::vector<NodeId> holder_ids = list_members(record, region, Member::LEAVING);
   holder_ids.insert(holder_ids.end(), active_ids.begin(), active_ids.end());
-  const size_t down_count = absl::c_count_if(holder_ids, std::not_fn(is_live));
-  if (down_count > std::max<size_t>(1, holder_ids.size() / kMembersPerToleratedFailure)) return;
+  if (is_region_outage(record, holder_ids, is_live)) return;
   for (const NodeId node_id : active_ids) {
     if (!observation.expired_ids.contains(node_id)) continue;
     const auto try_removal = [&](std::optional<NodeId> spare_id) {
       ClusterRecord changed_record = record;
       if (spare_id) set_member_state(changed_record, *spare_id, Member::ACTIVE);
       set_member_state(changed_record, node_id, Member::LEAVING);
-      if (!check_target_space(changed_record, {node_id}, is_live, observation.disk_usages).ok()) return false;
+      const std::vector<NodeId> leaving_ids = list_members(changed_record, region, Member::LEAVING);
+      if (!check_target_space(changed_record, leaving_ids, is_live, observation.disk_usages).ok()) return false;
       record = std::move(changed_record);
       return true;
     };
@@ -67,6 +91,7 @@ void remove_departed_members(ClusterRecord& record, const LivenessView& is_live)
 
 void apply_rebalance_step(ClusterRecord& record, const ClusterObservation& observation, const MoveLimits& limits) {
   const LivenessView is_live = [&observation](NodeId node_id) { return !observation.down_ids.contains(node_id); };
+  for (const auto& [node_id, rack] : observation.racks) set_member_rack(record, node_id, rack);
   for (const auto& [move, move_count] : observation.ready_moves) {
     finish_move(record, move.first, move.second, move_count);
   }

@@ -15,11 +15,14 @@ struct ClusterObservation {
   std::map<std::pair<ShardId, NodeId>, uint32_t> ready_moves;
   std::set<NodeId> stalled_ids;  // Live members whose disks accept no writes.
   std::map<NodeId, DiskUsage> disk_usages;
+  std::map<NodeId, std::string> racks;  // Of the members whose configuration differed from the record.
 };
 
 // Makes every change to `record` that is due, and none in a settled cluster:
-// - An expired member starts to leave, and a live spare of its region becomes active. This waits while more than a
-//   tenth of the region's members (at least one) are down, or its replicas do not fit on their targets.
+// - Members get their reported racks.
+// - An expired member starts to leave, and a live spare of its region becomes active. This waits while the replicas of
+//   the region's leaving members do not fit on their targets, and during an outage of the region: while more than a
+//   tenth of its members (at least one) are down, and also more than a tenth of those outside any one rack.
 // - Ready moves finish, and further ones start.
 // - A leaving member without replicas or time service departs when its region has no running move. It is deleted once
 // it is down.

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "cluster/racks.h"
 #include "cluster/record_register.h"
 
 namespace tidemark::cluster {
@@ -43,6 +44,7 @@ void Rebalancer::start_rounds() {
     environment_.measure_disk_usage([this](DiskUsage usage) { report_disk_usage(usage); });
   }
   if (environment_.membership.is_disk_stalled()) report_stalled_disk();
+  report_changed_rack();
   const bool is_coordinator = find_coordinator() == environment_.node_id;
   environment_.membership.set_polls_witnesses(is_coordinator);
   if (is_coordinator) return propose_step();
@@ -59,6 +61,11 @@ std::optional<NodeId> find_rebalance_coordinator(const Membership& membership, N
 
 NodeId Rebalancer::find_coordinator() const {
   return find_rebalance_coordinator(environment_.membership).value_or(environment_.node_id);
+}
+
+void Rebalancer::send_report(NodeId coordinator_id, const MoveReport& report) {
+  environment_.transport.send_message({.node_id = coordinator_id, .protocol = Protocol::kRebalance},
+                                      report.SerializeAsString());
 }
 
 void Rebalancer::report_ready_moves(const std::vector<replication::ReplicaStatus>& statuses) {
@@ -81,8 +88,7 @@ void Rebalancer::report_ready_moves(const std::vector<replication::ReplicaStatus
     replica.set_is_small(status.snapshot_bytes > 0 && status.snapshot_bytes <= kMaxSmallReplicaBytes);
   }
   if (report.replicas().empty() && report.retained_node_ids().empty()) return;
-  environment_.transport.send_message({.node_id = find_coordinator(), .protocol = Protocol::kRebalance},
-                                      report.SerializeAsString());
+  send_report(find_coordinator(), report);
 }
 
 // The report matters once this node is leaving, which its outdated record does not show. It is no coordinator then.
@@ -92,16 +98,23 @@ void Rebalancer::report_stalled_disk() {
   if (!coordinator_id) return;
   MoveReport report;
   report.set_is_disk_stalled(true);
-  environment_.transport.send_message({.node_id = *coordinator_id, .protocol = Protocol::kRebalance},
-                                      report.SerializeAsString());
+  send_report(*coordinator_id, report);
+}
+
+void Rebalancer::report_changed_rack() {
+  const ClusterRecord& record = environment_.membership.get_record();
+  const Member* member = find_member(record, environment_.node_id);
+  if (member == nullptr || member->rack() == environment_.rack || record.active_format() < format::kFormat5) return;
+  MoveReport report;
+  report.set_rack(environment_.rack);
+  send_report(find_coordinator(), report);
 }
 
 void Rebalancer::report_disk_usage(const DiskUsage& usage) {
   MoveReport report;
   report.set_store_bytes(static_cast<uint64_t>(usage.store_bytes));
   report.set_free_disk_bytes(static_cast<uint64_t>(usage.free_bytes));
-  environment_.transport.send_message({.node_id = find_coordinator(), .protocol = Protocol::kRebalance},
-                                      report.SerializeAsString());
+  send_report(find_coordinator(), report);
 }
 
 void Rebalancer::handle_message(NodeId sender_id, std::string_view message) {
@@ -109,6 +122,7 @@ void Rebalancer::handle_message(NodeId sender_id, std::string_view message) {
   if (!report.ParseFromArray(message.data(), static_cast<int>(message.size()))) return;
   if (find_coordinator() != environment_.node_id) return;
   if (report.is_disk_stalled()) stalled_ids_.insert(sender_id);
+  if (report.has_rack()) reported_racks_[sender_id] = report.rack();
   if (report.has_free_disk_bytes()) {
     const DiskUsage usage{static_cast<double>(report.store_bytes()), static_cast<double>(report.free_disk_bytes())};
     disk_reports_[sender_id] = {usage, environment_.scheduler.get_time()};
@@ -125,7 +139,8 @@ void Rebalancer::handle_message(NodeId sender_id, std::string_view message) {
 
 ClusterObservation Rebalancer::observe_cluster() {
   ClusterObservation observation{.ready_moves = std::exchange(ready_moves_, {}),
-                                 .stalled_ids = std::exchange(stalled_ids_, {})};
+                                 .stalled_ids = std::exchange(stalled_ids_, {}),
+                                 .racks = std::exchange(reported_racks_, {})};
   const MonotonicTime now = environment_.scheduler.get_time();
   const Duration delay = environment_.options.replacement_delay;
   std::erase_if(retention_deadlines_,

@@ -25,6 +25,7 @@ struct RebalancerEnvironment {
   // Calls the function on this loop with the statuses of this node's replicas, once for each ShardHost.
   std::function<void(const ReplicaStatusVisitor&)> visit_replica_statuses;
   RebalanceOptions options;
+  std::string rack;  // From this node's configuration.
   // Calls the function on this loop, unless the measurement fails.
   std::function<void(Callback<DiskUsage>)> measure_disk_usage = [](Callback<DiskUsage> /*on_done*/) {};
 };
@@ -48,8 +49,10 @@ class Rebalancer {
 
  private:
   [[nodiscard]] NodeId find_coordinator() const;
+  void send_report(NodeId coordinator_id, const MoveReport& report);
   void report_ready_moves(const std::vector<replication::ReplicaStatus>& statuses);
   void report_stalled_disk();
+  void report_changed_rack();
   void report_disk_usage(const DiskUsage& usage);
   ClusterObservation observe_cluster();
   void propose_step();
@@ -57,6 +60,7 @@ class Rebalancer {
   RebalancerEnvironment environment_;
   decltype(ClusterObservation::ready_moves) ready_moves_;
   std::set<NodeId> stalled_ids_;
+  decltype(ClusterObservation::racks) reported_racks_;
   std::map<NodeId, MonotonicTime> down_times_;           // When this coordinator first found each member down.
   size_t small_move_count_ = 0;                          // Consecutive reported moves of small replicas.
   std::map<NodeId, MonotonicTime> retention_deadlines_;  // See MoveReport.retained_node_ids.

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "cluster/racks.h"
 #include "cluster/record_shard.h"
 
 namespace tidemark::cluster {
@@ -13,6 +14,17 @@ constexpr size_t kMaxTimeServersPerRegion = 3;
 
 bool has_live_majority(const std::vector<NodeId>& node_ids, const LivenessView& is_live) {
   return 2 * absl::c_count_if(node_ids, is_live) > std::ssize(node_ids);
+}
+
+// The racks with several failed members. Their other members may have failed too, without being known to.
+std::set<std::string> list_failing_racks(const ClusterRecord& record, RegionIndex region, const LivenessView& is_live) {
+  std::set<std::string> affected_racks;
+  std::set<std::string> failing_racks;
+  for (const NodeId node_id : list_members(record, region, Member::ACTIVE)) {
+    const std::string& rack = find_member(record, node_id)->rack();
+    if (!rack.empty() && !is_live(node_id) && !affected_racks.insert(rack).second) failing_racks.insert(rack);
+  }
+  return failing_racks;
 }
 
 }  // namespace
@@ -42,7 +54,12 @@ std::vector<NodeId> select_time_servers(const ClusterRecord& record, const Liven
     std::erase_if(node_ids, [&](NodeId node_id) { return !is_current(node_id) && !is_live(node_id); });
     absl::c_stable_partition(node_ids, is_current);
     absl::c_stable_partition(node_ids, [&](NodeId node_id) { return node_id != record_holders[region]; });
-    absl::c_stable_partition(node_ids, is_live);
+    const std::set<std::string> failing_racks = list_failing_racks(record, region, is_live);
+    const auto live_end = absl::c_stable_partition(node_ids, is_live);
+    const auto preferred_end = std::stable_partition(node_ids.begin(), live_end, [&](NodeId node_id) {
+      return is_current(node_id) || !failing_racks.contains(find_member(record, node_id)->rack());
+    });
+    absl::c_copy(spread_over_racks(record, {node_ids.begin(), preferred_end}), node_ids.begin());
     count_per_region = std::min(count_per_region, node_ids.size());
   }
   std::vector<NodeId> selected_ids;
@@ -76,6 +93,16 @@ std::optional<TimeServerSet> plan_time_servers(const ClusterRecord& record, cons
   }
   servers.set_epoch(servers.epoch() + 1);
   return servers;
+}
+
+bool is_spreading_change(const ClusterRecord& record, const LivenessView& is_live) {
+  const TimeServerSet& servers = record.time_servers();
+  const auto can_remain = [&](NodeId node_id) {
+    const Member& member = *find_member(record, node_id);
+    return is_live(node_id) && member.state() == Member::ACTIVE && !member.rack().empty();
+  };
+  return servers.next_node_ids().empty() && absl::c_all_of(make_node_ids(servers.node_ids()), can_remain) &&
+         std::ssize(select_time_servers(record, is_live)) == servers.node_ids_size();
 }
 
 bool has_time_server_majority(const TimeServerSet& servers, const LivenessView& is_live) {

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/backoff.h"
+#include "cluster/racks.h"
 
 namespace tidemark::cluster {
 namespace {
@@ -13,10 +14,11 @@ constexpr Backoff kRequestBackoff{.first_delay = std::chrono::milliseconds(20), 
 }  // namespace
 
 TokenExchange::TokenExchange(const NeighborEnvironment& environment, const ClusterRecord& record)
-    : environment_(environment), holder_ids_(list_neighbors(record, environment.node_id)) {}
+    : environment_(environment),
+      holder_ids_(list_neighbors(record, environment.node_id, replication::kMaxTokenHolderCount)) {}
 
 void TokenExchange::select_holders(const ClusterRecord& record) {
-  holder_ids_ = list_neighbors(record, environment_.node_id);
+  holder_ids_ = list_neighbors(record, environment_.node_id, replication::kMaxTokenHolderCount);
   if (!retry_timer_.is_running()) send_requests();
 }
 

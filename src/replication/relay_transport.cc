@@ -147,11 +147,16 @@ void RelayTransport::select_neighbor() {
   const size_t first_index = own_relay_id_ == NodeId{}
                                  ? environment_.scheduler.generate_random() % kShardCount
                                  : std::ranges::find(neighbor_ids_, own_relay_id_) - neighbor_ids_.begin() + 1;
-  own_relay_id_ = {};
-  for (size_t offset = 0; offset < neighbor_ids_.size() && own_relay_id_ == NodeId{}; ++offset) {
-    const NodeId neighbor_id = neighbor_ids_[(first_index + offset) % neighbor_ids_.size()];
-    if (get_direct_state(neighbor_id) != LinkState::kDown) own_relay_id_ = neighbor_id;
-  }
+  const auto find_neighbor = [&](bool skips_own_rack) {
+    for (size_t offset = 0; offset < neighbor_ids_.size(); ++offset) {
+      const NodeId neighbor_id = neighbor_ids_[(first_index + offset) % neighbor_ids_.size()];
+      if (skips_own_rack && std::ranges::count(rack_member_ids_, neighbor_id) > 0) continue;
+      if (get_direct_state(neighbor_id) != LinkState::kDown) return neighbor_id;
+    }
+    return NodeId{};
+  };
+  own_relay_id_ = own_relay_id_ == NodeId{} ? find_neighbor(/*skips_own_rack=*/true) : NodeId{};
+  if (own_relay_id_ == NodeId{}) own_relay_id_ = find_neighbor(/*skips_own_rack=*/false);
   own_relay_expiry_time_ = environment_.scheduler.get_time() + kRelayExpiry;
 }
 

@@ -30,6 +30,9 @@ class RelayTransport final : public Transport {
   // The nodes of the assignments are the candidates for relaying, and for being reached through a relay.
   void add_nodes(const Placement& placement);
 
+  // The first neighbor that is tried is none of these, if possible.
+  void set_rack_members(std::vector<NodeId> node_ids) { rack_member_ids_ = std::move(node_ids); }
+
   // Call for each message that was not relayed.
   void record_direct_message(NodeId sender_id, MessageType type);
 
@@ -55,6 +58,7 @@ class RelayTransport final : public Transport {
   const Environment& environment_;
   absl::flat_hash_map<NodeId, RemoteNode> remote_nodes_;
   std::vector<NodeId> neighbor_ids_;
+  std::vector<NodeId> rack_member_ids_;
   std::array<Duration, kReplicaCount> round_trips_{};  // By region.
   NodeId own_relay_id_{};                              // Set while no other region answers directly.
   MonotonicTime own_relay_expiry_time_;                // Extended by each status.

@@ -55,6 +55,10 @@ class LoopShardHost final : public ShardHost {
     context_.relay_transport.add_nodes(assignment.placement);
   }
 
+  void set_rack_members(std::vector<NodeId> node_ids) override {
+    context_.relay_transport.set_rack_members(std::move(node_ids));
+  }
+
   void write_mutation(ShardId shard_id, WriteRequest request, Callback<WriteResult> on_done) override {
     write_coordinator_.start_write(shard_id, std::move(request), std::move(on_done));
   }

@@ -69,6 +69,9 @@ class ShardHost : public ShardClient {
   // that uses this must pass every assignment here, in order, before it passes it to update_assignment.
   virtual void update_routes(ShardId shard_id, const ShardAssignment& assignment) = 0;
 
+  // The nodes that may lose their WAN links together with this one.
+  virtual void set_rack_members(std::vector<NodeId> node_ids) = 0;
+
   // While draining, the replicas refuse new writes as origins, so that coordinators use other replicas, and
   // renew no read lease.
   virtual void set_draining(bool is_draining) = 0;

@@ -77,7 +77,8 @@ std::shared_ptr<const cql::Topology> make_topology(const cluster::ClusterRecord&
                                .region = static_cast<RegionIndex>(member.region()),
                                .cql_host = address.host,
                                .cql_port = address.port,
-                               .is_up = is_up(NodeId{member.node_id()})});
+                               .is_up = is_up(NodeId{member.node_id()}),
+                               .rack = member.rack()});
   }
   for (size_t shard_index = 0; shard_index < kShardCount; ++shard_index) {
     const replication::ShardAssignment assignment = cluster::get_assignment(record, static_cast<ShardId>(shard_index));

@@ -13,6 +13,7 @@
 #include <sstream>
 #include <system_error>
 
+#include "cluster/racks.h"
 #include "server/config_table.h"
 #include "server/memory_plan.h"
 
@@ -247,6 +248,7 @@ absl::StatusOr<Config> parse_config(std::string_view text, const std::string& pa
                     "peer_address",
                     "admin_address",
                     "region",
+                    "rack",
                     "advertised_cql_address",
                     "advertised_peer_address",
                     "advertised_admin_address",
@@ -260,6 +262,9 @@ absl::StatusOr<Config> parse_config(std::string_view text, const std::string& pa
   Config config;
   config.node_id = NodeId(root.read_integer("node_id", 1, cluster::kMaxNodeId));
   config.data_directory = read_path(root, "data_directory", path);
+  if (root.has_key("rack")) config.rack = root.read_string("rack");
+  if (const absl::Status validity = cluster::validate_rack(config.rack); !validity.ok())
+    root.report_error("rack", std::string(validity.message()));
   read_resources(root, config);
   config.log_cap_bytes = read_size_bytes(root, "log_cap_mib", 1, config.log_cap_bytes);
   config.log_commit_interval =

@@ -49,6 +49,8 @@ struct Config {
   std::chrono::microseconds log_commit_interval{0};  // log_commit_interval_micros = 0
   std::chrono::seconds scrub_interval{3600};         // scrub_interval_seconds = 3600
 
+  std::string rack;  // rack = "r12"
+
   // dedicated_cores = [1, 2, 3]: empty, or one core for each loop and then one for the log writer.
   std::vector<int> dedicated_cores;
   std::chrono::microseconds poll_duration{0};  // busy_poll_micros = 0

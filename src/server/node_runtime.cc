@@ -5,6 +5,7 @@
 
 #include "base/loop_assignment.h"
 #include "base/status_macros.h"
+#include "cluster/racks.h"
 #include "lifecycle/renewed_disk_id.h"
 #include "net/socket.h"
 #include "server/cluster_view.h"
@@ -144,6 +145,7 @@ absl::Status NodeRuntime::create_loop_services(const cluster::ClusterRecord& rec
                               .max_client_count = raise_descriptor_limit() / 2 / loops_.size()};
   for (const auto& loop : loops_) {
     services_.push_back(std::make_unique<LoopServices>(shared, *loop, services_.size(), record));
+    services_.back()->shard_host->set_rack_members(cluster::list_rack_members(record, config_.node_id));
     shard_owners_.push_back({.loop = loop.get(), .client = services_.back()->shard_host.get()});
   }
   return absl::OkStatus();
@@ -193,6 +195,7 @@ absl::Status NodeRuntime::create_cluster_services(const cluster::ClusterRecord& 
       .register_client = {*loops_.front(), services_.front()->router},
       .visit_replica_statuses = [this](const auto& visitor) { visit_replica_statuses(visitor); },
       .options = config_.rebalance,
+      .rack = config_.rack,
       .measure_disk_usage = std::bind_front(&NodeRuntime::measure_disk_usage, this)});
   const cluster::NeighborEnvironment neighbor_environment{
       .node_id = config_.node_id,
@@ -417,12 +420,14 @@ void NodeRuntime::handle_membership_change() {
   topology_ = topology;
   for (size_t loop_index = 0; loop_index < services_.size(); ++loop_index) {
     LoopServices& services = *services_[loop_index];
-    services.loop.post_task(
-        [this, &services, topology, assignments = make_loop_assignments(record, loop_index, services_.size())] {
-          // A member that `tidemark recover` has removed may hold the last copy of some writes, so it deletes nothing.
-          if (!has_departed_) services.update_assignments(assignments);
-          services.session_host.update_topology(topology);
-        });
+    services.loop.post_task([this, &services, topology,
+                             assignments = make_loop_assignments(record, loop_index, services_.size()),
+                             rack_member_ids = cluster::list_rack_members(record, config_.node_id)] {
+      services.shard_host->set_rack_members(rack_member_ids);
+      // A member that `tidemark recover` has removed may hold the last copy of some writes, so it deletes nothing.
+      if (!has_departed_) services.update_assignments(assignments);
+      services.session_host.update_topology(topology);
+    });
   }
 }
 

@@ -12,6 +12,9 @@ using replication::ReadLevel;
 
 class ParallelWriteTest : public ScriptedCluster {
  protected:
+  ParallelWriteTest() = default;
+  using ScriptedCluster::ScriptedCluster;
+
   void SetUp() override {
     for (const auto& node : cluster_.nodes) {
       node->get_disk().record = test::make_record(cluster_.nodes.size());  // The clock needs neighbors too.
@@ -132,6 +135,27 @@ TEST_F(ParallelWriteTest, NodeWithoutWanLinksForwardsThroughNeighborUntilTheyRet
   simulator_.run_for(2s);
   get_node(1).crash_node(false);
   EXPECT_LT(write_value(4, "key", "value").latency, 80ms * 1.1);  // The clock now depends on Europe.
+}
+
+class RackForwardingTest : public ParallelWriteTest {
+ protected:
+  RackForwardingTest() : ParallelWriteTest({.log = {.max_delay = 200us}}, /*node_count=*/9) {}
+};
+
+TEST_F(RackForwardingTest, RackWithoutWanLinksForwardsThroughAnotherRack) {
+  for (const uint32_t node_id : {4, 7}) {
+    cluster_.start_move(kShardId, NodeId{node_id});
+    check_convergence(cluster_);
+  }
+  get_node(7).get_boot()->host->set_rack_members({NodeId{1}, NodeId{7}});
+  for (int round = 0; round < 8; ++round) {
+    simulator_.run_for(5s);
+    for (const uint32_t node_id : {1, 7}) set_isolated(node_id, true);
+    const Answer answer = read_value(7, "key", ReadLevel::kStrong);
+    EXPECT_EQ(answer.value, "old");
+    EXPECT_LT(answer.latency, 600ms) << "a neighbor has timed out in round " << round;
+    for (const uint32_t node_id : {1, 7}) set_isolated(node_id, false);
+  }
 }
 
 TEST_F(ParallelWriteTest, RelayDeliversEachRequestAtMostOnceWhileLinksFailAndReturn) {

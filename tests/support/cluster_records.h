@@ -24,4 +24,13 @@ inline cluster::ClusterRecord make_record(uint32_t node_count) {
   return cluster::create_founding_record("test", {"east", "west", "europe"}, make_members(node_count)).value();
 }
 
+// In format 5. Each run of `rack_size` members of a region, by id, is a rack.
+inline cluster::ClusterRecord make_record_with_racks(uint32_t node_count, uint32_t rack_size) {
+  cluster::ClusterRecord record = make_record(node_count);
+  record.set_active_format(format::kFormat5);
+  for (cluster::Member& member : *record.mutable_members())
+    member.set_rack(fmt::format("r{}", (member.node_id() - 1) / kReplicaCount / rack_size));
+  return record;
+}
+
 }  // namespace tidemark::test

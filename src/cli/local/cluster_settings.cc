@@ -13,8 +13,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkFault, node_index, delay_mil
                                                 max_datagram_bytes, is_wan_only)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WanTopology, revision, node_count, cql_port, profile, bandwidth_mbit,
                                                 slow_nodes, cuts, link_faults, reset_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterSettings, topology, founder_count, is_direct, admin_password,
-                                                needs_init, config_values, binaries)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterSettings, topology, founder_count, rack_count, is_direct,
+                                                admin_password, needs_init, config_values, binaries)
 
 namespace {
 
@@ -86,6 +86,8 @@ std::string format_node_config(const ClusterSettings& settings, size_t node_inde
          {"region", fmt::format("\"{}\"", kRegionNames[node_index % kReplicaCount])},
          {"advertised_peer_address", quote_address(settings, node_index, settings.get_advertised_peer_port_offset())}});
   }
+  if (settings.rack_count > 0)
+    values.emplace("rack", fmt::format("\"rack{}\"", node_index / kReplicaCount % settings.rack_count + 1));
   if (!settings.admin_password.empty()) {
     values.insert({{"authentication.superuser_name", fmt::format("\"{}\"", kLocalAdminUser)},
                    {"authentication.superuser_password", fmt::format("\"{}\"", settings.admin_password)}});

@@ -20,6 +20,7 @@ inline constexpr const char* kInitialFormatKey = "cluster.initial_format";
 struct ClusterSettings {
   WanTopology topology;
   size_t founder_count = 0;    // Later nodes join through seeds.
+  size_t rack_count = 0;       // Of each region, whose nodes are assigned to them in turn.
   bool is_direct = false;      // Nodes connect to each other without the WAN emulator.
   bool needs_init = false;     // From the creation of the directory until the cluster has been founded.
   std::string admin_password;  // Empty if authentication is off.

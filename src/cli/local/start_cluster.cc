@@ -81,6 +81,7 @@ absl::Status apply_options(const StartOptions& options, ClusterSettings& setting
   if (settings.is_direct && (topology.profile != "none" || topology.bandwidth_mbit > 0)) {
     return absl::InvalidArgumentError("--wan and --bandwidth need the WAN emulator, which --direct omits");
   }
+  settings.rack_count = options.rack_count.value_or(settings.rack_count);
   if (options.binary) absl::c_fill(settings.binaries, std::filesystem::absolute(*options.binary));
   if (options.loop_count) settings.config_values["loop_count"] = std::to_string(*options.loop_count);
   if (options.memory_mib) settings.config_values["memory_limit_mib"] = std::to_string(*options.memory_mib);
@@ -132,7 +133,8 @@ absl::StatusOr<LocalCluster> start_cluster(const std::filesystem::path& director
     // Checked before anything is stored, so that the command can be repeated with another --cql-port.
     for (const size_t index : cluster.list_nodes()) TIDEMARK_RETURN_IF_ERROR(cluster.check_ports_are_free(index));
   }
-  const bool has_new_config = is_new || stored_settings->config_values != cluster.get_settings().config_values;
+  const bool has_new_config = is_new || stored_settings->config_values != cluster.get_settings().config_values ||
+                              stored_settings->rack_count != cluster.get_settings().rack_count;
   absl::Status status = launch_cluster(cluster, has_new_config, launch_options);
   if (status.ok()) return cluster;
   if (was_stopped) status.Update(cluster.stop_cluster());

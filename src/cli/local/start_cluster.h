@@ -14,6 +14,7 @@ namespace tidemark::cli {
 // The options of `tidemark local start`. An absent one keeps its stored value, or has its default in a new cluster.
 struct StartOptions {
   std::optional<size_t> node_count;
+  std::optional<size_t> rack_count;
   std::optional<int> cql_port;
   std::optional<std::string> wan_profile;
   std::optional<double> bandwidth_mbit;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <cstring>
+#include <tuple>
 
 #include "server/admin/cluster_status.h"
 
@@ -41,11 +42,15 @@ std::vector<NodeStatus> list_pending_nodes(const server::ClusterStatus& status, 
 
 absl::StatusOr<std::vector<NodeStatus>> plan_batch(const server::ClusterStatus& status, const std::string& release,
                                                    const BatchLimits& limits) {
-  const std::vector<NodeStatus> pending_nodes = list_pending_nodes(status, release);
+  std::vector<NodeStatus> pending_nodes = list_pending_nodes(status, release);
   std::vector<NodeStatus> batch;
   absl::c_copy_if(pending_nodes, std::back_inserter(batch), is_out_of_service);
   if (!batch.empty() || pending_nodes.empty()) return batch;
 
+  if (limits.is_by_rack) {
+    std::ranges::stable_sort(pending_nodes, {},
+                             [](const NodeStatus& node) { return std::tie(node.region(), node.rack()); });
+  }
   const auto can_stop = [&](const NodeStatus& node) {
     return node.can_stop() || (limits.ignores_client_failures && node.can_stop_despite_failures());
   };
@@ -63,6 +68,7 @@ absl::StatusOr<std::vector<NodeStatus>> plan_batch(const server::ClusterStatus& 
   // The nodes of one region share no shard.
   for (const NodeStatus& node : pending_nodes) {
     if (batch.size() == max_count || node.region() != first->region() || !can_stop(node)) continue;
+    if (limits.is_by_rack && node.rack() != first->rack()) continue;
     if (serves_time(node) && dispensable_count-- <= 0 && !batch.empty()) continue;
     batch.push_back(node);
   }

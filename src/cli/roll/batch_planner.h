@@ -19,6 +19,7 @@ struct BatchLimits {
   // Of a region's nodes, whose clients move to the others. One node is always allowed.
   uint32_t max_region_percent = 0;
   bool ignores_client_failures = false;
+  bool is_by_rack = false;  // A batch lies in one rack, and a rack that has begun is finished first.
 };
 
 // Returns pending nodes that may restart together: those that are down or hold no vote while unready, or else nodes of

@@ -26,6 +26,7 @@ absl::StatusOr<pid_t> spawn_command(const std::string& command, const server::No
                                      fmt::format("TIDEMARK_NODE_ID={}", node.node_id()),
                                      "TIDEMARK_NODE_HOST=" + address.host,
                                      "TIDEMARK_NODE_REGION=" + node.region(),
+                                     "TIDEMARK_NODE_RACK=" + node.rack(),
                                      "TIDEMARK_RELEASE=" + release,
                                      "/bin/sh",
                                      "-c",

@@ -16,6 +16,7 @@ struct TopologyNode {
   std::string cql_host;  // A numeric IPv4 or IPv6 address that clients can reach.
   uint16_t cql_port = 0;
   bool is_up = true;
+  std::string rack;  // Empty if it has none.
 
   bool operator==(const TopologyNode&) const = default;
 };

@@ -11,6 +11,8 @@ namespace {
 
 // The Cassandra release whose system tables these imitate. Drivers choose their queries by it.
 constexpr const char* kReleaseVersion = "5.0.0";
+// Drivers ignore a node without a rack.
+constexpr const char* kDefaultRack = "rack1";
 
 // The same on every node and in every release, so that drivers never wait for schema agreement: a change is usable on
 // all nodes once it is acknowledged.
@@ -20,8 +22,9 @@ void append_node_columns(const Topology& topology, const TopologyNode& node, con
                          VirtualRow& row) {
   std::set<std::string> token_texts;
   for (const int64_t token : tokens) token_texts.insert(std::to_string(token));
-  row.insert(row.end(), {topology.region_names[node.region], make_host_id(node.node_id), "rack1", kReleaseVersion,
-                         std::string(kSchemaVersion), encode_collection(token_texts)});
+  row.insert(row.end(), {topology.region_names[node.region], make_host_id(node.node_id),
+                         node.rack.empty() ? kDefaultRack : node.rack, kReleaseVersion, std::string(kSchemaVersion),
+                         encode_collection(token_texts)});
 }
 
 }  // namespace

@@ -61,6 +61,7 @@ void add_nodes(const cluster::ClusterRecord& record, const std::vector<absl::Sta
     NodeStatus& node = *status.add_nodes();
     node.set_node_id(member.node_id());
     node.set_region(record.region_names(static_cast<int>(member.region())));
+    node.set_rack(member.rack());
     node.set_cql_address(member.cql_address());
     node.set_admin_address(member.admin_address());
     node.set_is_time_server(absl::c_linear_search(record.time_servers().node_ids(), member.node_id()));

@@ -4,6 +4,7 @@
 
 #include "base/random_id.h"
 #include "cluster/founding.h"
+#include "cluster/racks.h"
 #include "server/admin/json.h"
 #include "server/admin/node_report.h"
 #include "server/startup/member_records.h"
@@ -17,7 +18,7 @@ absl::Status make_refusal(uint32_t node_id, std::string_view reason) {
   return absl::FailedPreconditionError(fmt::format("cannot found a cluster: node {} {}", node_id, reason));
 }
 
-// Sets the members' founding disks in `record`, and adds those that do not answer to `reply`.
+// Sets the members' founding disks and racks in `record`, and adds those that do not answer to `reply`.
 absl::Status survey_members(const Config& config, cluster::ClusterRecord& record, InitReply& reply) {
   std::vector<NodeId> node_ids;
   for (const cluster::Member& member : record.members()) node_ids.push_back(NodeId{member.node_id()});
@@ -40,6 +41,7 @@ absl::Status survey_members(const Config& config, cluster::ClusterRecord& record
     }
     previous = &*identity;
     record.mutable_members(index)->set_founding_disk_id(identity->disk_id());
+    cluster::set_member_rack(record, NodeId{node_id}, identity->rack());
   }
   return absl::OkStatus();
 }
@@ -66,6 +68,7 @@ absl::StatusOr<InitReply> init_cluster(const Config& config,
                                                      format::kNewestFormat));
   }
   cluster::ClusterRecord record = config.founding_record;
+  cluster::set_active_format(record, config.initial_format);
   InitReply reply;
   reply.set_cluster_name(record.cluster_name());
   reply.set_node_count(record.members_size());

@@ -171,6 +171,7 @@ NodeIdentity StartupPlanner::make_identity(std::string waiting_reason) const {
   identity.set_configuration_hash(
       XXH3_64bits_withSeed(configuration.data(), configuration.size(), config_.initial_format));
   identity.set_inconsistency(survey_.inconsistency);
+  identity.set_rack(config_.rack);
   return identity;
 }
 

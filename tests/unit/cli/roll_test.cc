@@ -53,6 +53,23 @@ TEST(BatchPlannerTest, IgnoresClientFailuresOnlyOnRequestAndKeepsQuorums) {
   EXPECT_EQ(batch.front().node_id(), status.nodes(1).node_id());
 }
 
+TEST(BatchPlannerTest, FinishesOneRackBeforeTheNext) {
+  server::ClusterStatus status = make_status(18);
+  for (server::NodeStatus& node : *status.mutable_nodes()) node.set_rack(std::to_string((node.node_id() - 1) / 3 % 2));
+  status.mutable_nodes(0)->set_release("new");
+  const BatchLimits limits{.max_region_percent = 100, .is_by_rack = true};
+  std::vector<std::vector<uint32_t>> batches;
+  for (int index = 0; index < 3; ++index) {
+    const std::vector<server::NodeStatus> batch = plan_batch(status, "new", limits).value();
+    std::vector<uint32_t>& node_ids = batches.emplace_back();
+    for (const server::NodeStatus& node : batch) {
+      node_ids.push_back(node.node_id());
+      status.mutable_nodes(static_cast<int>(node.node_id()) - 1)->set_release("new");
+    }
+  }
+  EXPECT_THAT(batches, ElementsAre(ElementsAre(7, 13), ElementsAre(4, 10, 16), ElementsAre(2, 8, 14)));
+}
+
 TEST(BatchPlannerTest, KeepsMajorityOfTimeServers) {
   server::ClusterStatus status = make_status(12);
   status.mutable_nodes(1)->clear_clock_uncertainty_micros();

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "clock/relay_selector.h"
 #include "clock_cluster.h"
+#include "support/cluster_records.h"
 
 namespace tidemark::clock {
 namespace {
@@ -614,6 +616,32 @@ TEST(ClockTest, CandidatesThatFailWithTheirRegionsServersAreFoundTogether) {
   }
   cluster.run_writes(1800ms);
   EXPECT_EQ(cluster.get_synchronizer(1).get_status().failed_server_ids, paused_ids);
+}
+
+TEST(ClockTest, CandidatesArePolledUntilLiveOnesAreFound) {
+  ClockCluster cluster(1, {.node_count = 135, .has_wan_delay = true});
+  start_and_settle(cluster);
+  std::set<NodeId> paused_ids;
+  for (size_t index = 0; index < 120; index += kReplicaCount) {
+    cluster.pause_node(index, 1min, /*stops_hardware_clock=*/false);
+    paused_ids.insert(NodeId(index + 1));
+  }
+  cluster.run_writes(2400ms, 1s);
+  EXPECT_EQ(cluster.get_synchronizer(1).get_status().failed_server_ids, paused_ids);
+}
+
+TEST(RelaySelectorTest, RelaysAreSpreadOverRacks) {
+  const cluster::ClusterRecord record = test::make_record_with_racks(300, 20);
+  std::map<std::string, int> child_counts;  // By the rack of the parent.
+  for (const NodeId node_id : list_members(record, 0, cluster::Member::ACTIVE)) {
+    RelaySelector selector;
+    selector.update_tree(record, node_id);
+    for (const NodeId parent_id : selector.start_poll(/*lacks_direct_bounds=*/false)) {
+      if (to_underlying(parent_id) > 9) ++child_counts[find_member(record, parent_id)->rack()];
+    }
+  }
+  EXPECT_EQ(child_counts.size(), 5);
+  EXPECT_THAT(child_counts, testing::Each(testing::Pair(testing::_, testing::Le(24))));
 }
 
 TEST(ClockTest, IsolatedServerReportsNoFailedServer) {

@@ -128,6 +128,52 @@ TEST_F(RebalanceTest, OutageStartsNoCopy) {
   EXPECT_FALSE(run_step());
 }
 
+// The members of the first region at these positions.
+std::set<NodeId> make_east_ids(uint32_t first_position, uint32_t count) {
+  std::set<NodeId> node_ids;
+  for (uint32_t index = 0; index < count; ++index) node_ids.insert(NodeId{3 * (first_position + index) + 1});
+  return node_ids;
+}
+
+TEST_F(RebalanceTest, LostRackIsReplaced) {
+  record_ = test::make_record_with_racks(300, 20);
+  std::set<NodeId> lost_ids = make_east_ids(0, 20);
+  lost_ids.merge(make_east_ids(50, 8));
+  expire_nodes(lost_ids);
+  settle_cluster();
+  EXPECT_EQ(list_members(record_, 0, Member::ACTIVE).size(), 72);
+  for (const NodeId node_id : lost_ids) EXPECT_EQ(find_member(record_, node_id), nullptr);
+}
+
+TEST_F(RebalanceTest, OutageBeyondOneRackStartsNoCopy) {
+  for (const auto& [rack_size, lost_count] : {std::pair(20, 29), {50, 100}, {100, 100}, {100, 11}}) {
+    record_ = test::make_record_with_racks(300, rack_size);
+    expire_nodes(make_east_ids(0, lost_count));
+    EXPECT_EQ(settle_cluster(), 0) << "rack_size=" << rack_size << " lost_count=" << lost_count;
+    EXPECT_EQ(list_members(record_, 0, Member::ACTIVE).size(), 100);
+  }
+}
+
+TEST_F(RebalanceTest, LostRackIsReplacedOnlyAsFarAsItsReplicasFitTogether) {
+  record_ = test::make_record_with_racks(24, 4);
+  expire_nodes(make_east_ids(0, 4));
+  // Each member has 32 replicas of one byte, so a removal adds 8 bytes to each of the four others.
+  for (const NodeId node_id : make_east_ids(4, 4)) observation_.disk_usages[node_id] = {32, 20};
+  for (int step_count = 0; step_count < 3; ++step_count) {
+    apply_rebalance_step(record_, observation_, {.max_moves_per_node = 4});
+    EXPECT_EQ(list_members(record_, 0, Member::LEAVING).size(), 2) << "step_count=" << step_count;
+  }
+}
+
+TEST_F(RebalanceTest, ReportedRackIsRecordedFromFormat5) {
+  create_cluster(3, 0);
+  observation_.racks = {{NodeId{2}, "r7"}, {NodeId{99}, "r8"}};
+  EXPECT_FALSE(run_step());
+  record_.set_active_format(format::kFormat5);
+  EXPECT_TRUE(run_step());
+  EXPECT_EQ(find_member(record_, NodeId{2})->rack(), "r7");
+}
+
 TEST_F(RebalanceTest, ReplicaStaysWhileAnotherOfItsShardIsDown) {
   create_cluster(3, 1);
   observation_.down_ids = {NodeId{2}};
