@@ -1,9 +1,8 @@
 # K492: An export fails if `manifest.json` or the cluster record is damaged
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a model tester
 - **Test:** `tests/regression/recovery/test_export_with_damaged_small_file.py`
-- **Known issue:** `recover --export` fails on a directory whose `manifest.json` or `state/cluster-record` is damaged or missing, although a node repairs either file at its start.
 
 ## Symptom
 
@@ -16,3 +15,8 @@ A member can be started first, to repair the file. Whether that works for a remo
 ## Cause
 
 From the code: `ScratchNode::open_directory` opens the copy without the repairs of `StartupPlanner`.
+
+## Fix
+
+The scratch copy gets a new manifest. The replay needs only the node's region from the cluster record, and takes it from a checkpoint or from `--admin` instead.
+A node without a record and without a checkpoint therefore needs `--admin`, and the error says so.

@@ -1,9 +1,8 @@
 # K494: After a recovery of release 0.5, a copy that lost no schema change stays frozen
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a model tester
 - **Test:** `tests/regression/recovery/test_return_after_old_recovery.py`
-- **Known issue:** After a recovery by release 0.5, a returning node can stay frozen although it has only further rows, if columns were added to one table both before the failure and after the recovery.
 
 ## Symptom
 
@@ -17,3 +16,11 @@ The rows are merged without the first addition, and also if this release runs th
 
 From the code: `ForkCheck::find_lost_revision` looks for the revision of the returning copy's floor. Release 0.5's recovery stores no
 `continued_revisions`, and the second addition has replaced the cluster's floor.
+
+## Fix
+
+Each revision of a register adds one update id. So after a single recovery that kept one copy, the ids beyond the later updates count the revisions that it
+continued, and `SurvivingCatalog::infer_continued_revisions` supplies that number.
+
+After several recoveries by release 0.5, after one that merged catalogs, or once later updates have displaced the earlier of the 64 ids, nothing stored shows which
+revisions were continued. The copy then stays frozen, which loses nothing.

@@ -22,6 +22,8 @@ uint64_t compute_recovered_revision(uint64_t recovery_generation, uint64_t max_r
 
 uint64_t get_recovery_number(uint64_t revision) { return revision >> kRevisionShift; }
 
+uint64_t get_update_count(uint64_t revision) { return revision & ((uint64_t{1} << kRevisionShift) - 1); }
+
 uint32_t compute_next_generation(uint32_t generation, uint64_t keyspace_revision) {
   return std::max(generation + 1, static_cast<uint32_t>(keyspace_revision >> kRevisionShift << kGenerationShift));
 }

@@ -16,6 +16,9 @@ uint64_t compute_recovered_revision(uint64_t recovery_generation, uint64_t max_r
 // Returns a number that grows with each recovery before `revision`, and is at least that recovery's generation.
 uint64_t get_recovery_number(uint64_t revision);
 
+// Returns the number of updates between the last recovery before `revision` and `revision`.
+uint64_t get_update_count(uint64_t revision);
+
 // Returns the generation that follows a truncation. A nonzero `keyspace_revision` requires format 4.
 uint32_t compute_next_generation(uint32_t generation, uint64_t keyspace_revision);
 

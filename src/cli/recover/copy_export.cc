@@ -228,7 +228,17 @@ class Exporter {
 
 absl::Status export_from_scratch_copy(const ExportOptions& options, const AdminOptions& admin,
                                       const std::string& scratch_directory) {
-  TIDEMARK_ASSIGN_OR_RETURN(const auto node, server::OfflineNode::open_node(options.data_directory, scratch_directory));
+  const auto fetch_record = [&]() -> absl::StatusOr<cluster::ClusterRecord> {
+    if (admin.url.empty()) {
+      return absl::FailedPreconditionError(fmt::format(
+          "the cluster record in {} is missing or damaged; add --admin, which supplies it", options.data_directory));
+    }
+    TIDEMARK_ASSIGN_OR_RETURN(const AdminClient client, AdminClient::create_client(admin));
+    TIDEMARK_ASSIGN_OR_RETURN(const ClusterSurvey survey, survey_cluster(client));
+    return survey.record;
+  };
+  TIDEMARK_ASSIGN_OR_RETURN(const auto node,
+                            server::OfflineNode::open_node(options.data_directory, scratch_directory, fetch_record));
   Exporter exporter(options, *node);
   TIDEMARK_RETURN_IF_ERROR(exporter.write_export(admin));
   exporter.print_report(admin.prints_json);

@@ -65,6 +65,7 @@ class ClusterPlanner {
         TIDEMARK_ASSIGN_OR_RETURN(catalogs_, read_catalogs_());
       }
       DividedCatalogs divided = divide_catalogs(catalogs_, plans_);
+      infer_continued_revisions(divided.surviving);
       if (!freeze_nodes(list_forked_nodes(divided))) return complete_plans(divided);
     }
   }
@@ -77,6 +78,16 @@ class ClusterPlanner {
       excluded.exported_node_ids = shard.exported_node_ids;
       if (auto plan = plan_recovery(shard_id, shard.assignment, shard.copies, excluded))
         plans_[to_underlying(shard_id)] = *std::move(plan);
+    }
+  }
+
+  void infer_continued_revisions(SurvivingCatalog& catalog) const {
+    for (const auto& [shard_id, shard] : shards_) {
+      std::map<uint64_t, replication::proto::Recovery> recoveries;
+      for (const replication::proto::CopyReport& copy : shard.copies) {
+        for (const auto& recovery : copy.recoveries()) recoveries.emplace(recovery.generation(), recovery);
+      }
+      catalog.infer_continued_revisions(to_underlying(shard_id), recoveries);
     }
   }
 

@@ -8,10 +8,10 @@
 #include "base/status_macros.h"
 #include "cluster/membership.h"
 #include "lifecycle/data_directory.h"
+#include "lifecycle/directory_layout.h"
 #include "lifecycle/directory_lock.h"
 #include "lifecycle/directory_survey.h"
 #include "lifecycle/renewed_disk_id.h"
-#include "server/cluster_view.h"
 
 namespace tidemark::server {
 namespace {
@@ -43,6 +43,12 @@ absl::Status copy_directory(const std::string& source, const std::string& target
   return absl::ErrnoToStatus(error.value(), fmt::format("cannot copy {} to {}", source, target));
 }
 
+absl::StatusOr<cluster::ClusterRecord> read_record(const lifecycle::DirectoryLayout& layout) {
+  const std::string path = layout.get_state_path() + "/" + cluster::kRecordFileName;
+  TIDEMARK_ASSIGN_OR_RETURN(const std::string bytes, read_checksummed_file(storage::get_posix_file_system(), path));
+  return cluster::decode_record(bytes);
+}
+
 class ScratchNode final : public OfflineNode {
  public:
   ScratchNode() = default;
@@ -52,16 +58,33 @@ class ScratchNode final : public OfflineNode {
     if (loop_) loop_->stop_thread();
   }
 
-  absl::Status open_directory(const std::string& path, const lifecycle::DirectoryOwner& owner) {
+  absl::Status open_directory(const std::string& path, const lifecycle::DirectorySurvey& survey,
+                              RecordFetcher fetch_record) {
+    const lifecycle::DirectoryOwner& owner = *survey.owner;
+    lifecycle::DirectoryLayout layout(storage::get_posix_file_system(), path);
+    const auto stored_record = read_record(layout);
+    if (!survey.manifest_damage.empty()) {
+      const format::FormatVersion format = stored_record.ok() ? stored_record->active_format() : format::kNewestFormat;
+      TIDEMARK_RETURN_IF_ERROR(format::check_manifest({.active_format = format}));
+      TIDEMARK_RETURN_IF_ERROR(layout.write_manifest(format::make_manifest(format)));
+    }
     TIDEMARK_ASSIGN_OR_RETURN(loop_, net::EventLoop::create_loop());
     lifecycle::DataDirectoryOptions options{.path = path, .owner = owner};
     options.row_store.on_failure = [](const absl::Status& /*failure*/) {};  // Every later read fails.
     const lifecycle::LoopBinding binding{*loop_, [this](Task task) { loop_->post_task(std::move(task)); }};
     TIDEMARK_ASSIGN_OR_RETURN(directory_, lifecycle::DataDirectory::open_directory(std::move(options), {binding}));
-    TIDEMARK_ASSIGN_OR_RETURN(const std::string bytes, directory_->read_state_file(cluster::kRecordFileName));
-    TIDEMARK_ASSIGN_OR_RETURN(record_, cluster::decode_record(bytes));
-    TIDEMARK_ASSIGN_OR_RETURN(const RegionIndex region, find_region(owner.node_id));
-    return replay_log(owner.node_id, region);
+    record_.set_cluster_id(owner.cluster_id);
+    if (stored_record.ok()) record_ = *stored_record;
+    std::optional<RegionIndex> region = find_region(owner.node_id);
+    if (!region && !stored_record.ok()) {
+      TIDEMARK_ASSIGN_OR_RETURN(record_, fetch_record());
+      if (record_.cluster_id() != owner.cluster_id)
+        return absl::FailedPreconditionError("--admin and --data-directory belong to different clusters");
+      region = find_region(owner.node_id);
+    }
+    if (region) return replay_log(owner.node_id, *region);
+    return absl::FailedPreconditionError(
+        fmt::format("neither the cluster record nor a copy names the region of node {}", to_underlying(owner.node_id)));
   }
 
   [[nodiscard]] const cluster::ClusterRecord& get_record() const override { return record_; }
@@ -81,7 +104,7 @@ class ScratchNode final : public OfflineNode {
 
  private:
   // A removed node has stored a record without itself, and then the checkpoints name its region.
-  absl::StatusOr<RegionIndex> find_region(NodeId node_id) {
+  std::optional<RegionIndex> find_region(NodeId node_id) {
     if (const cluster::Member* member = find_member(record_, node_id))
       return static_cast<RegionIndex>(member->region());
     for (size_t index = 0; index < kShardCount; ++index) {
@@ -92,8 +115,7 @@ class ScratchNode final : public OfflineNode {
       const auto own = std::ranges::find(holders, to_underlying(node_id), &replication::proto::Holder::node_id);
       if (own != holders.end()) return static_cast<RegionIndex>(own - holders.begin());
     }
-    return absl::FailedPreconditionError(
-        fmt::format("neither the cluster record nor a copy names the region of node {}", to_underlying(node_id)));
+    return std::nullopt;
   }
 
   absl::Status replay_log(NodeId node_id, RegionIndex region) {
@@ -101,6 +123,13 @@ class ScratchNode final : public OfflineNode {
     TIDEMARK_ASSIGN_OR_RETURN(const uint64_t disk_id, lifecycle::load_disk_id(*directory_, log.get_disk_id()));
     evidence_.emplace(boot_record_, /*directory_id=*/0, disk_id, log);
     const auto report_failure = [this](const std::string& reason) { replay_.set_value(absl::DataLossError(reason)); };
+    // The replay of a complete copy does not depend on its assignment.
+    std::map<ShardId, replication::ShardAssignment> assignments;
+    for (size_t index = 0; index < kShardCount; ++index) {
+      const auto shard_id = static_cast<ShardId>(index);
+      assignments[shard_id] =
+          record_.shards().empty() ? replication::ShardAssignment() : get_assignment(record_, shard_id);
+    }
     host_ = replication::ShardHost::create_host({.node_id = node_id,
                                                  .region = region,
                                                  .scheduler = *loop_,
@@ -112,7 +141,7 @@ class ScratchNode final : public OfflineNode {
                                                  .report_lost_disk = report_failure,
                                                  .report_old_disk = report_failure,
                                                  .format_gate = directory_->get_format_gate()},
-                                                make_loop_assignments(record_, 0, 1));
+                                                assignments);
     host_->register_intent_source(isolation_);
     loop_->start_thread("export");
     loop_->post_task([this] { host_->start_recovery([this] { replay_.set_value(absl::OkStatus()); }); });
@@ -141,7 +170,8 @@ class ScratchNode final : public OfflineNode {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<OfflineNode>> OfflineNode::open_node(const std::string& data_directory,
-                                                                    const std::string& scratch_directory) {
+                                                                    const std::string& scratch_directory,
+                                                                    RecordFetcher fetch_record) {
   TIDEMARK_ASSIGN_OR_RETURN(const auto lock, lifecycle::DirectoryLock::lock_directory(data_directory));
   TIDEMARK_ASSIGN_OR_RETURN(const lifecycle::DirectorySurvey survey,
                             lifecycle::survey_directory(storage::get_posix_file_system(), data_directory));
@@ -151,7 +181,7 @@ absl::StatusOr<std::unique_ptr<OfflineNode>> OfflineNode::open_node(const std::s
     return absl::FailedPreconditionError(fmt::format("{} holds no data of a node", data_directory));
   TIDEMARK_RETURN_IF_ERROR(copy_directory(data_directory, scratch_directory));
   auto node = std::make_unique<ScratchNode>();
-  TIDEMARK_RETURN_IF_ERROR(node->open_directory(scratch_directory, *survey.owner));
+  TIDEMARK_RETURN_IF_ERROR(node->open_directory(scratch_directory, survey, fetch_record));
   return node;
 }
 

@@ -1,6 +1,7 @@
 // Opens the copies of a stopped node without peers, on a scratch copy of its data directory.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <absl/status/statusor.h>
 
 #include <memory>
@@ -15,14 +16,19 @@ namespace tidemark::server {
 // The methods block.
 class OfflineNode {
  public:
+  using RecordFetcher = absl::FunctionRef<absl::StatusOr<cluster::ClusterRecord>()>;
+
   // Copies `data_directory` to the new `scratch_directory`, replays its log there, and applies every logged entry.
   // Changes no byte of `data_directory`. Returns FailedPrecondition if its node runs, or if its parts do not match.
+  // Calls `fetch_record` if the stored cluster record is unreadable, and no checkpoint names the node's region.
   static absl::StatusOr<std::unique_ptr<OfflineNode>> open_node(const std::string& data_directory,
-                                                                const std::string& scratch_directory);
+                                                                const std::string& scratch_directory,
+                                                                RecordFetcher fetch_record);
 
   // Does not remove the scratch directory.
   virtual ~OfflineNode() = default;
 
+  // If the stored one is unreadable, it may have only the cluster id.
   [[nodiscard]] virtual const cluster::ClusterRecord& get_record() const = 0;
   // The complete copies, as they were after the replay.
   [[nodiscard]] virtual const std::vector<replication::proto::CopyReport>& get_copies() const = 0;

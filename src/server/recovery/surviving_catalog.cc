@@ -59,6 +59,21 @@ void SurvivingCatalog::add_copy(const CopyCatalog& copy) {
   }
 }
 
+// Each revision adds one update id, so the ids beyond the later updates count those before the recovery, or fewer if
+// the list is full. Several recoveries, or a merge of two catalogs, make that count ambiguous.
+void SurvivingCatalog::infer_continued_revisions(uint32_t shard_id,
+                                                 const std::map<uint64_t, replication::proto::Recovery>& recoveries) {
+  for (auto& [key, record] : registers.at(shard_id)) {
+    const auto end = recoveries.upper_bound(catalog::get_recovery_number(record.revision()));
+    if (!record.continued_revisions().empty() || std::distance(recoveries.begin(), end) != 1) continue;
+    const auto kept_count =
+        absl::c_count_if(recoveries.begin()->second.fork_counts(), [](uint64_t count) { return count != 0; });
+    const auto id_count = static_cast<uint64_t>(record.update_ids_size());
+    const uint64_t later_count = catalog::get_update_count(record.revision());
+    if (kept_count == 1 && id_count > later_count) record.add_continued_revisions(id_count - later_count);
+  }
+}
+
 std::vector<catalog::DefinitionCopy> SurvivingCatalog::list_later_definitions(uint64_t object_id,
                                                                               uint64_t revision) const {
   std::vector<catalog::DefinitionCopy> later_copies;

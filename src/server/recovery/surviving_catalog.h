@@ -33,6 +33,10 @@ struct SurvivingCatalog {
   // `copy` must outlive this object.
   void add_copy(const CopyCatalog& copy);
 
+  // Gives each register of the shard the continued revision that a recovery of release 0.5 has not stored, where its
+  // update ids show it. `recoveries` are all of the shard's, by generation.
+  void infer_continued_revisions(uint32_t shard_id, const std::map<uint64_t, replication::proto::Recovery>& recoveries);
+
   // Returns the definition copies of the object with a higher revision than `revision`, in ascending order of revision.
   [[nodiscard]] std::vector<catalog::DefinitionCopy> list_later_definitions(uint64_t object_id,
                                                                             uint64_t revision) const;
