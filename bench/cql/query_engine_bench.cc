@@ -48,8 +48,9 @@ void measure_statement(ReplayingHarness& harness, std::string_view name, std::st
   for (int round = 0; round < 20; ++round) {
     const auto start_time = std::chrono::steady_clock::now();
     for (int iteration = 0; iteration < iteration_count; ++iteration) {
-      harness.engine.execute_statement(
-          harness, values.empty() ? harness.prepare_text(text).value() : prepared, options,
+      start_coroutine(
+          harness.engine.execute_statement(harness, values.empty() ? harness.prepare_text(text).value() : prepared,
+                                           options),
           [](const absl::StatusOr<QueryResult>& result) { TIDEMARK_CHECK(result.ok(), "the statement failed"); });
     }
     const std::chrono::duration<double, std::nano> elapsed = std::chrono::steady_clock::now() - start_time;

@@ -1,12 +1,9 @@
-#include "cql/query/conditional_execution.h"
-
-#include <functional>
-
 #include "base/check.h"
 #include "clock/request_start.h"
 #include "cql/error.h"
 #include "cql/query/condition_binder.h"
 #include "cql/query/condition_evaluator.h"
+#include "cql/query/execution.h"
 #include "cql/query/mutation_set.h"
 #include "cql/query/outcome_error.h"
 #include "model/mutation_extensions.h"
@@ -26,13 +23,17 @@ bool is_range_deletion(const WritePlan& write) {
          write.restrictions.clustering_prefix_size < std::max<size_t>(write.schema->clustering_count, 1);
 }
 
+ListAccesses set_kind(ListAccesses accesses, ListAccess::Kind kind) {
+  for (ListAccess& access : accesses) access.kind = kind;
+  return accesses;
+}
+
 // Sends the conditions and the finished mutation to the partition's proposer. A write that addresses list elements
 // needs their keys first: it takes them from a local read, and adds the condition that the lists are unchanged.
 class ConditionalExecution final : public Execution {
  public:
-  ConditionalExecution(QueryContext& context, WorkScheduler& work, Consistency consistency, bool is_batch,
-                       ResultCallback on_done)
-      : Execution(context, work, consistency, std::move(on_done)), is_batch_(is_batch) {}
+  ConditionalExecution(QueryContext& context, WorkScheduler& work, Consistency consistency, bool is_batch)
+      : Execution(context, work, consistency), is_batch_(is_batch) {}
 
  private:
   struct Attempt {
@@ -54,13 +55,13 @@ class ConditionalExecution final : public Execution {
     bool is_refuted = false;  // The conditions do not hold for rows_.
   };
 
-  void run_attempt() override {
+  ResultCoroutine run_attempt() override {
     if (consistency_ == Consistency::kSerial || consistency_ == Consistency::kLocalSerial) {
-      return fail_execution(
-          make_invalid_error("SERIAL and LOCAL_SERIAL are not supported as conditional update commit consistency"));
+      co_return make_invalid_error(
+          "SERIAL and LOCAL_SERIAL are not supported as conditional update commit consistency");
     }
     const std::optional<clock::AssignedVersion> assigned = work_.get_version();
-    if (!assigned) return wait_for_clock();
+    if (!assigned) co_return restart_attempt(Restart::kAfterClockWait);
     times_ = {assigned->version.clock_micros, assigned->arrival_micros};
     start_version_ = assigned->version;
     start_time_ = assigned->start.time;
@@ -70,14 +71,32 @@ class ConditionalExecution final : public Execution {
       for (const WritePlan& write : bound.plan->writes) {
         const TableSchema* previous = std::exchange(schema, write.schema);
         if (previous == nullptr || previous == schema) continue;
-        if (previous->keyspace == schema->keyspace && previous->name == schema->name) return refresh_plans();
-        return fail_execution(make_invalid_error("Batch with conditions cannot span multiple tables"));
+        if (previous->keyspace == schema->keyspace && previous->name == schema->name)
+          co_return restart_attempt(Restart::kWithNewPlans);
+        co_return make_invalid_error("Batch with conditions cannot span multiple tables");
       }
     }
     TIDEMARK_CHECK(schema != nullptr, "a conditional request with {} statements has no write", statements_.size());
     attempt_ = std::make_unique<Attempt>(*this, *schema);
-    run_computation(
-        uses_worker_, [this] { build_operation(*attempt_); }, [this] { submit_operation(*attempt_); });
+    Attempt& attempt = *attempt_;
+    co_await work_.run_computation(uses_worker_, [&] { build_operation(attempt); });
+    const Evaluator& evaluator = attempt.evaluator;
+    if (!uses_worker_)
+      work_.charge_cost(static_cast<int64_t>(evaluator.get_work_bytes() / Evaluator::kWorkBytesPerCostUnit));
+    if (evaluator.has_excess_work()) co_return handle_evaluation_error(evaluator);
+    if (attempt.is_refuted || !evaluator.get_status().ok()) co_return co_await report_failure();
+
+    declare_accesses(attempt);
+    const size_t size_bytes = attempt.condition_set.size() + attempt.mutation.size();
+    if (!work_.try_reserve_state(size_bytes)) co_return co_await handle_failure(Outcome::kOverloaded);
+    if (std::ranges::any_of(list_rows_, [](const auto& row) { return !row.second; })) co_return co_await read_lists();
+    if (size_bytes > kMaxOperationBytes) {
+      co_return make_invalid_error("The conditions and changes of a conditional write have {} bytes; the limit is {}",
+                                   size_bytes, kMaxOperationBytes);
+    }
+    const bool is_in_order = co_await check_order(attempt);
+    if (!is_in_order) co_return co_await withhold_mutation();
+    co_return co_await propose_mutation();
   }
 
   template <typename Builder>
@@ -127,16 +146,7 @@ class ConditionalExecution final : public Execution {
     }
   }
 
-  void submit_operation(Attempt& attempt) {
-    const Evaluator& evaluator = attempt.evaluator;
-    if (!uses_worker_)
-      work_.charge_cost(static_cast<int64_t>(evaluator.get_work_bytes() / Evaluator::kWorkBytesPerCostUnit));
-    if (evaluator.has_excess_work()) return handle_evaluation_error(evaluator);
-    const bool has_failed = attempt.is_refuted || !evaluator.get_status().ok();
-    if (has_failed && rows_ && !are_rows_serial_) return confirm_failure(*rows_);
-    if (has_failed && rows_) return report_failure(make_refuted_accesses(accesses_, read_request_, *rows_));
-    if (has_failed) return handle_evaluation_error(evaluator);
-
+  void declare_accesses(Attempt& attempt) {
     accesses_ = attempt.mutations.make_row_accesses(ListAccess::Kind::kConditionalWrite);
     for (const ListAccess& access : attempt.range_deletions.make_row_accesses(ListAccess::Kind::kConditionalWrite))
       accesses_.push_back(access);
@@ -146,122 +156,112 @@ class ConditionalExecution final : public Execution {
     read_request_ = attempt.conditions.make_read_request(attempt.partition_key, list_rows_);
     if (skips_first_rows_ && read_request_.ranges.empty()) read_request_.ranges = {make_row_range("")};
     read_request_.revision_guards = make_revision_guards(attempt.schema.store_name);
-    const size_t size_bytes = attempt.condition_set.size() + attempt.mutation.size();
-    if (!work_.try_reserve_state(size_bytes)) return handle_failure(Outcome::kOverloaded);
-    if (std::ranges::any_of(list_rows_, [](const auto& row) { return !row.second; })) return read_lists();
-    if (size_bytes > kMaxOperationBytes) {
-      return fail_execution(
-          make_invalid_error("The conditions and changes of a conditional write have {} bytes; the limit is {}",
-                             size_bytes, kMaxOperationBytes));
+    work_.sample_partition(attempt.schema, attempt.partition_key);
+  }
+
+  // A failure that rests on rows_ is reported only after a serial read. Those of refuted edits run concurrently, and an
+  // earlier edit that its read does not refute is proposed.
+  ResultCoroutine report_failure() {
+    if (!rows_) co_return handle_evaluation_error(attempt_->evaluator);
+    const ListAccesses accesses = make_refuted_accesses(accesses_, read_request_, *rows_);
+    const ListAccesses refutation = set_kind(accesses, ListAccess::Kind::kRefutation);
+    while (are_rows_serial_ && !work_.is_refutation_outdated()) {
+      const bool has_waited = co_await wait_for_predecessor(refutation);
+      if (has_waited) continue;
+      if (!attempt_->is_refuted) co_return handle_evaluation_error(attempt_->evaluator);
+      co_return co_await encode_result();
     }
-    check_order(attempt);
-  }
-
-  // A proposer does not order a serial read after the connection's earlier writes, so those that can change its result
-  // must have been answered.
-  void confirm_failure(std::string_view rows) {
-    const ListAccesses accesses = make_refuted_accesses(accesses_, read_request_, rows);
-    if (!work_.try_start_list_accesses(accesses, [self = share_as<ConditionalExecution>()] { self->read_lists(); }))
-      return;
+    // A proposer does not order a serial read after the connection's earlier writes, so those that can change its
+    // result must have been answered.
+    const bool has_waited = co_await wait_for_predecessor(accesses);
+    if (has_waited) co_return co_await read_lists();
     work_.mark_write_submitted(ListAccess::Kind::kRefutedWrite);
-    run_serial_request({read_request_});
-  }
-
-  // The serial reads of refuted edits run concurrently, and an earlier edit that its read does not refute is proposed.
-  void report_failure(ListAccesses accesses) {
-    if (work_.is_refutation_outdated()) return confirm_failure(rows_.value_or(""));
-    for (ListAccess& access : accesses) access.kind = ListAccess::Kind::kRefutation;
-    if (!work_.try_start_list_accesses(
-            accesses, [self = share_as<ConditionalExecution>(), accesses] { self->report_failure(accesses); }))
-      return;
-    attempt_->is_refuted ? send_result() : handle_evaluation_error(attempt_->evaluator);
+    serial::SerialRequest request{read_request_};
+    co_return co_await decide_request(request);
   }
 
   // The mutation gets the version of its decision, so a late one could undo what started after it (P9).
-  void check_order(Attempt& attempt) {
+  Coroutine<bool> check_order(const Attempt& attempt) {
     const TableSchema& table = attempt.schema;
-    if (table.store_name.generation > 1 && times_.start_micros <= table.generation_start_micros)
-      return withhold_mutation();
-    if (get_age() <= clock::kMaxTimelyAge) return propose_mutation();
+    if (table.store_name.generation > 1 && times_.start_micros <= table.generation_start_micros) co_return false;
+    if (get_age() <= clock::kMaxTimelyAge) co_return true;
     // The proposer checks the order, and unlike this search it accepts the writes that started earlier.
-    if (has_timely_list_read_) return propose_mutation();
+    if (has_timely_list_read_) co_return true;
     batch::Part part{get_partition_shard(attempt.partition_key), attempt.mutation};
     stamp_mutation(part.mutation, start_version_);
-    context_.database.rule_out_overwrites(std::move(part), [this, self = shared_from_this()](bool is_free) {
-      is_free ? propose_mutation() : withhold_mutation();
-    });
+    co_return co_await await_callback<bool>(
+        [&](auto on_done) { context_.database.rule_out_overwrites(std::move(part), std::move(on_done)); });
   }
 
   [[nodiscard]] Duration get_age() const { return context_.database.get_hardware_time() - start_time_; }
 
   // Waits while an earlier plain write of the connection to the same rows is unanswered, or an earlier conditional one
   // has not been submitted. The proposer keeps the order of submitted ones.
-  void propose_mutation() {
-    // The writes for which an edit waits may change its lists.
-    const auto retry = list_rows_.empty() ? &ConditionalExecution::propose_mutation : &ConditionalExecution::read_lists;
-    if (!work_.try_start_list_accesses(cover_whole_rows(accesses_),
-                                       std::bind_front(retry, share_as<ConditionalExecution>())))
-      return;
+  ResultCoroutine propose_mutation() {
+    const ListAccesses accesses = cover_whole_rows(accesses_);
+    for (bool has_waited = true; has_waited;) {
+      has_waited = co_await wait_for_predecessor(accesses);
+      // The writes for which an edit waits may change its lists.
+      if (has_waited && !list_rows_.empty()) co_return co_await read_lists();
+    }
     work_.mark_write_submitted(list_rows_.empty() ? ListAccess::Kind::kSubmittedWrite
                                                   : ListAccess::Kind::kSubmittedEdit);
-    run_serial_request(
-        {read_request_, std::move(attempt_->condition_set), std::move(attempt_->mutation), start_version_});
+    serial::SerialRequest request{read_request_, std::move(attempt_->condition_set), std::move(attempt_->mutation),
+                                  start_version_};
+    co_return co_await decide_request(request);
   }
 
   // The answer is "not applied" if a serial read refutes the conditions, and a timeout otherwise. A proposer does not
   // order that read among the connection's writes, so it follows the answers to earlier ones, and later ones wait.
-  void withhold_mutation() {
-    ListAccesses accesses = cover_whole_rows(accesses_);
-    for (ListAccess& access : accesses) access.kind = ListAccess::Kind::kRefutation;
-    if (!work_.try_start_list_accesses(accesses,
-                                       [self = share_as<ConditionalExecution>()] { self->withhold_mutation(); }))
-      return;
+  ResultCoroutine withhold_mutation() {
+    const ListAccesses accesses = set_kind(cover_whole_rows(accesses_), ListAccess::Kind::kRefutation);
+    for (bool has_waited = true; has_waited;) has_waited = co_await wait_for_predecessor(accesses);
     work_.mark_write_submitted(ListAccess::Kind::kSubmittedEdit);
-    context_.database.run_serial_request(
-        times_, {read_request_}, [this, self = shared_from_this()](serial::SerialResult result) {
-          if (result.outcome != Outcome::kSuccess) return handle_failure(result.outcome);
-          if (!serial::is_complete_result(read_request_, result.rows)) return handle_incomplete_rows();
-          rows_ = std::move(result.rows);
-          run_computation(
-              uses_worker_ || rows_->size() > kMaxLoopResultBytes,
-              [this] {
-                attempt_->is_refuted = !evaluate_conditions(attempt_->conditions.encode_conditions({}), *rows_);
-              },
-              [this] { attempt_->is_refuted ? send_result() : handle_failure(Outcome::kTimeout); });
-        });
+    serial::SerialResult result = co_await await_callback<serial::SerialResult>(
+        [&](auto on_done) { context_.database.run_serial_request(times_, {read_request_}, std::move(on_done)); });
+    if (result.outcome != Outcome::kSuccess) co_return co_await handle_failure(result.outcome);
+    if (!serial::is_complete_result(read_request_, result.rows)) co_return handle_incomplete_rows();
+    rows_ = std::move(result.rows);
+    const bool is_costly = uses_worker_ || rows_->size() > kMaxLoopResultBytes;
+    co_await work_.run_computation(is_costly, [&] {
+      attempt_->is_refuted = !evaluate_conditions(attempt_->conditions.encode_conditions({}), *rows_);
+    });
+    if (!attempt_->is_refuted) co_return co_await handle_failure(Outcome::kTimeout);
+    co_return co_await encode_result();
   }
 
-  void read_lists() {
+  Coroutine<absl::Status> read_lists() {
     has_timely_list_read_ |= get_age() <= clock::kMaxTimelyAge;
     read_request_.now_micros = times_.arrival_micros;
-    context_.database.read_rows(get_partition_shard(read_request_.partition_key.value_or("")),
-                                replication::ReadLevel::kUnprobed, encode_read_request(read_request_),
-                                [this, self = shared_from_this()](replication::ReadResult result) {
-                                  if (result.outcome == Outcome::kFenced) return handle_failure(result.outcome);
-                                  if (result.outcome != Outcome::kSuccess) return handle_failure(Outcome::kUnavailable);
-                                  retry_with_rows(std::move(result.rows), /*are_serial=*/false);
-                                });
+    replication::ReadResult result = co_await await_callback<replication::ReadResult>([&](auto on_done) {
+      context_.database.read_rows(get_partition_shard(read_request_.partition_key.value_or("")),
+                                  replication::ReadLevel::kUnprobed, encode_read_request(read_request_),
+                                  std::move(on_done));
+    });
+    if (result.outcome == Outcome::kSuccess) co_return retry_with_rows(std::move(result.rows), /*are_serial=*/false);
+    const Outcome outcome = result.outcome == Outcome::kFenced ? Outcome::kFenced : Outcome::kUnavailable;
+    co_return co_await handle_failure(outcome);
   }
 
-  void run_serial_request(serial::SerialRequest request) {
+  // Consumes `request`.
+  ResultCoroutine decide_request(serial::SerialRequest& request) {
     // About the cost of its messages and log records, relative to those of a plain write.
     constexpr int64_t kSerialRequestCost = 8;
     work_.charge_cost(kSerialRequestCost);
-    context_.database.run_serial_request(
-        times_, std::move(request), [this, self = shared_from_this()](serial::SerialResult result) {
-          // The connection's later conditional writes must wait until this one has been submitted again.
-          if (result.outcome == Outcome::kFenced || result.is_too_large)
-            work_.mark_write_submitted(ListAccess::Kind::kConditionalWrite);
-          if (result.outcome != Outcome::kSuccess) return handle_failure(result.outcome);
-          if (result.is_too_large) return handle_incomplete_rows();
-          if (!result.is_applied && !list_rows_.empty())
-            return retry_with_rows(std::move(result.rows), /*are_serial=*/true);
-          rows_ = result.is_applied ? std::nullopt : std::optional(std::move(result.rows));
-          send_result();
-        });
+    serial::SerialResult result = co_await await_callback<serial::SerialResult>(
+        [&](auto on_done) { context_.database.run_serial_request(times_, std::move(request), std::move(on_done)); });
+    // The connection's later conditional writes must wait until this one has been submitted again.
+    if (result.outcome == Outcome::kFenced || result.is_too_large)
+      work_.mark_write_submitted(ListAccess::Kind::kConditionalWrite);
+    if (result.outcome != Outcome::kSuccess) co_return co_await handle_failure(result.outcome);
+    if (result.is_too_large) co_return handle_incomplete_rows();
+    if (!result.is_applied && !list_rows_.empty())
+      co_return retry_with_rows(std::move(result.rows), /*are_serial=*/true);
+    rows_ = result.is_applied ? std::nullopt : std::optional(std::move(result.rows));
+    co_return co_await encode_result();
   }
 
-  void retry_with_rows(std::string rows, bool are_serial) {
+  absl::Status retry_with_rows(std::string rows, bool are_serial) {
     if (!serial::is_complete_result(read_request_, rows)) return handle_incomplete_rows();
     for (auto& [key, record] : list_rows_) {
       record.emplace();
@@ -273,45 +273,43 @@ class ConditionalExecution final : public Execution {
     }
     rows_ = std::move(rows);
     are_rows_serial_ = are_serial;
-    work_.schedule_step([self = share_as<ConditionalExecution>()] { self->run_attempt(); });
+    return restart_attempt(Restart::kInLaterStep);
   }
 
   // A static condition reads the partition's first rows only for its result.
-  void handle_incomplete_rows() {
-    if (read_request_.ranges.empty() && !std::exchange(skips_first_rows_, true)) {
-      return work_.schedule_step([self = share_as<ConditionalExecution>()] { self->run_attempt(); });
-    }
-    fail_execution(make_invalid_error("The conditions would read more than {} bytes", read_request_.byte_limit));
+  absl::Status handle_incomplete_rows() {
+    if (read_request_.ranges.empty() && !std::exchange(skips_first_rows_, true))
+      return restart_attempt(Restart::kInLaterStep);
+    return make_invalid_error("The conditions would read more than {} bytes", read_request_.byte_limit);
   }
 
-  void handle_failure(Outcome outcome) {
+  Coroutine<absl::Status> handle_failure(Outcome outcome) {
     if (outcome == Outcome::kTimeout) {
-      return fail_execution(make_write_timeout_error(
+      co_return make_write_timeout_error(
           Consistency::kSerial, "CAS",
-          "The conditional write was not confirmed in time; it may still take effect. A SERIAL read shows the result"));
+          "The conditional write was not confirmed in time; it may still take effect. A SERIAL read shows the result");
     }
-    if (outcome != Outcome::kFenced) return fail_execution(make_outcome_error(Consistency::kSerial, outcome));
+    if (outcome != Outcome::kFenced) co_return make_outcome_error(Consistency::kSerial, outcome);
     rows_.reset();
     list_rows_.clear();
-    work_.schedule_step([self = share_as<ConditionalExecution>()] { self->refresh_plans(); });
+    co_await work_.await_step();
+    co_return restart_attempt(Restart::kWithNewPlans);
   }
 
-  void send_result() {
+  ResultCoroutine encode_result() {
     if (rows_ && !accesses_.empty() &&
         (work_.get_overtaking_column_mask() &
          find_existence_columns(accesses_.front().column_mask, read_request_, *rows_)) != 0) {
-      return fail_execution(make_write_timeout_error(
+      co_return make_write_timeout_error(
           Consistency::kSerial, "CAS",
           "The conditional write was not applied, and a later write of this connection may have created or removed the "
-          "row that its result would show. Await a conditional write before writing its row again"));
+          "row that its result would show. Await a conditional write before writing its row again");
     }
-    const auto body = std::make_shared<absl::StatusOr<std::string>>();
-    run_computation(
-        rows_ && rows_->size() > kMaxLoopResultBytes,
-        [this, body] { *body = attempt_->conditions.encode_result(rows_); },
-        [this, body] {
-          body->ok() ? finish_execution(QueryResult{*std::move(*body)}) : fail_execution(body->status());
-        });
+    absl::StatusOr<std::string> body;
+    const bool is_costly = rows_ && rows_->size() > kMaxLoopResultBytes;
+    co_await work_.run_computation(is_costly, [&] { body = attempt_->conditions.encode_result(rows_); });
+    if (!body.ok()) co_return body.status();
+    co_return QueryResult{*std::move(body)};
   }
 
   const bool is_batch_;
@@ -330,10 +328,9 @@ class ConditionalExecution final : public Execution {
 
 }  // namespace
 
-std::shared_ptr<Execution> create_conditional_execution(QueryContext& context, WorkScheduler& work,
-                                                        Consistency consistency, bool is_batch,
-                                                        ResultCallback on_done) {
-  return std::make_shared<ConditionalExecution>(context, work, consistency, is_batch, std::move(on_done));
+std::unique_ptr<Execution> create_conditional_execution(QueryContext& context, WorkScheduler& work,
+                                                        Consistency consistency, bool is_batch) {
+  return std::make_unique<ConditionalExecution>(context, work, consistency, is_batch);
 }
 
 }  // namespace tidemark::cql

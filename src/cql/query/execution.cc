@@ -22,66 +22,63 @@ constexpr auto kClockWaitInterval = std::chrono::milliseconds(10);
 
 }  // namespace
 
-void Execution::start_execution(absl::Span<const BatchEntry> entries) {
+ResultCoroutine Execution::execute_entries(absl::Span<BatchEntry> entries) {
+  absl::Status status = copy_entries(entries);
+  const auto has_current_plan = [this](const BoundStatement& bound) {
+    return StatementPlanner::has_current_plan(context_, *bound.statement);
+  };
+  if (status.ok() && !std::ranges::all_of(statements_, has_current_plan))
+    status = co_await update_plans(/*is_strong=*/false);
+  if (status.ok()) status = bind_plans();
+  absl::StatusOr<QueryResult> result;
+  while (true) {
+    if (status.ok()) {
+      result = co_await run_attempt();
+      status = result.status();
+    }
+    if (!restart_) break;
+    const Restart restart = *std::exchange(restart_, std::nullopt);
+    status = co_await prepare_restart(restart);
+  }
+  if (!status.ok()) result = finish_failure(std::move(status));
+  co_await work_.run_computation(statements_.size() > kMaxLoopStatementCount, [&] { statements_.clear(); });
+  co_return result;
+}
+
+absl::Status Execution::copy_entries(absl::Span<BatchEntry> entries) {
   size_t size_bytes = 0;
   for (const BatchEntry& entry : entries) {
     const size_t marker_count = entry.statement->get_bind_columns().size();
     if (entry.values.size() != marker_count) {
-      return finish_execution(
-          make_invalid_error("Invalid amount of bind variables: there were {} markers(?) in CQL but {} bound variables",
-                             marker_count, entry.values.size()));
+      return make_invalid_error(
+          "Invalid amount of bind variables: there were {} markers(?) in CQL but {} bound variables", marker_count,
+          entry.values.size());
     }
     for (const Value& value : entry.values) size_bytes += value.bytes.size();
   }
   value_bytes_ = std::make_unique_for_overwrite<char[]>(size_bytes);
   char* copy = value_bytes_.get();
   statements_.resize(entries.size());
-  bool are_plans_current = true;
   for (size_t index = 0; index < entries.size(); ++index) {
     BoundStatement& bound = statements_[index];
-    bound.statement = entries[index].statement;
+    bound.statement = std::move(entries[index].statement);
     bound.values.reserve(entries[index].values.size());
     for (const Value& value : entries[index].values) {
       bound.values.push_back({{copy, value.bytes.size()}, value.state});
       copy += value.bytes.copy(copy, value.bytes.size());
     }
-    are_plans_current = are_plans_current && StatementPlanner::has_current_plan(context_, *bound.statement);
   }
-  are_plans_current ? begin_attempt() : update_plans(false);
+  return absl::OkStatus();
 }
 
-void Execution::update_plans(bool is_strong) {
-  absl::flat_hash_set<const Statement*> updated_statements;
-  for (size_t index = 0; index < statements_.size(); ++index) {
-    const std::shared_ptr<Statement>& statement = statements_[index].statement;
-    if (!updated_statements.insert(statement.get()).second) continue;
-    plan_updates_.add_operation();
-    StatementPlanner::update_plan(
-        context_, work_, statement, is_strong, [self = shared_from_this(), index](absl::Status status) {
-          if (!status.ok() && get_error_code(status) == ErrorCode::kUnprepared) {
-            status = make_error(ErrorCode::kUnprepared, std::string(status.message()), std::to_string(index));
-          }
-          self->update_status_.Update(status);
-          self->finish_update();
-        });
-  }
-  finish_update();
-}
-
-void Execution::finish_update() {
-  if (!plan_updates_.finish_operation()) return;
-  update_status_.ok() ? begin_attempt() : fail_execution(update_status_);
-}
-
-void Execution::begin_attempt() {
+absl::Status Execution::bind_plans() {
   planned_tables_.clear();
   for (BoundStatement& bound : statements_) {
     bound.plan = StatementPlanner::get_plan(*bound.statement);
     for (const PlannedTable& table : bound.plan->tables) {
       if (!table.cached_table || absl::c_linear_search(planned_tables_, table.cached_table.get())) continue;
       planned_tables_.push_back(table.cached_table.get());
-      if (absl::Status status = StatementPlanner::retain_table(work_, table); !status.ok())
-        return fail_execution(std::move(status));
+      TIDEMARK_RETURN_IF_ERROR(StatementPlanner::retain_table(work_, table));
     }
     for (size_t index = 0; index < bound.values.size(); ++index) {
       if (!bound.values[index].is_present()) continue;
@@ -92,28 +89,40 @@ void Execution::begin_attempt() {
           make_unknown_name_error("{} (bind variable {}, {})", std::string(status.message()), index, column.name));
     }
   }
-  run_attempt();
+  return absl::OkStatus();
 }
 
-void Execution::finish_execution(absl::StatusOr<QueryResult> result) {
-  if (statements_.size() <= kMaxLoopStatementCount) return std::exchange(on_done_, nullptr)(std::move(result));
-  work_.run_on_worker([statements = std::move(statements_)]() mutable { statements.clear(); },
-                      [on_done = std::exchange(on_done_, nullptr), result = std::move(result)]() mutable {
-                        on_done(std::move(result));
-                      });
+Coroutine<absl::Status> Execution::prepare_restart(Restart restart) {
+  if (restart == Restart::kWithNewPlans) co_return co_await refresh_plans();
+  if (restart == Restart::kAfterClockWait) co_return co_await wait_for_clock();
+  if (restart == Restart::kAfterMemoryWait) co_return co_await wait_for_memory();
+  if (restart == Restart::kInLaterStep) co_await work_.await_step();
+  co_return absl::OkStatus();
 }
 
-void Execution::refresh_plans() {
-  if (++refresh_count_ > kMaxRefreshCount) {
-    return fail_execution(
-        make_unavailable_error(consistency_, "The table is being changed, dropped or truncated repeatedly"));
+Coroutine<absl::Status> Execution::update_plans(bool is_strong) {
+  absl::Status result;
+  CallbackGroup updates;
+  absl::flat_hash_set<const Statement*> updated_statements;
+  for (size_t index = 0; index < statements_.size(); ++index) {
+    Statement& statement = *statements_[index].statement;
+    if (!updated_statements.insert(&statement).second) continue;
+    start_coroutine(StatementPlanner::update_plan(context_, work_, statement, is_strong),
+                    updates.make_callback([&result, index](absl::Status status) {
+                      if (!status.ok() && get_error_code(status) == ErrorCode::kUnprepared) {
+                        status =
+                            make_error(ErrorCode::kUnprepared, std::string(status.message()), std::to_string(index));
+                      }
+                      result.Update(status);
+                    }));
   }
-  renew_authorization([self = shared_from_this()](const absl::Status& status) {
-    status.ok() ? self->update_plans(true) : self->fail_execution(status);
-  });
+  co_await updates.wait_for_all();
+  co_return result;
 }
 
-void Execution::renew_authorization(Callback<absl::Status> on_done) {
+Coroutine<absl::Status> Execution::refresh_plans() {
+  if (++refresh_count_ > kMaxRefreshCount)
+    co_return make_unavailable_error(consistency_, "The table is being changed, dropped or truncated repeatedly");
   std::set<uint64_t> keyspace_ids;
   uint32_t permissions = 0;
   for (const BoundStatement& bound : statements_) {
@@ -122,7 +131,35 @@ void Execution::renew_authorization(Callback<absl::Status> on_done) {
     if (bound.statement->is_conditional()) permissions |= catalog::PERMISSION_SELECT;
   }
   keyspace_ids.erase(0);  // Of a virtual table.
-  work_.renew_authorization(std::move(keyspace_ids), permissions, std::move(on_done));
+  TIDEMARK_CO_RETURN_IF_ERROR(co_await await_callback<absl::Status>(
+      [&](auto on_done) { work_.renew_authorization(std::move(keyspace_ids), permissions, std::move(on_done)); }));
+  TIDEMARK_CO_RETURN_IF_ERROR(co_await update_plans(/*is_strong=*/true));
+  co_return bind_plans();
+}
+
+// Fails if the clock has been unsynchronized for too long.
+Coroutine<absl::Status> Execution::wait_for_clock() {
+  const bool is_write = statements_.empty() || !statements_.front().statement->is_select();
+  TIDEMARK_CO_ASSIGN_OR_RETURN(const Duration hold_time, work_.check_timestamp(is_write));
+  // After a pause, an old request waits for better samples although a new one has a version at once.
+  if (hold_time > Duration::zero() || ++clock_wait_count_ <= kMaxClockWaitCount) {
+    const Duration delay = hold_time > Duration::zero() ? hold_time : kClockWaitInterval;
+    co_await sleep_for(context_.scheduler, delay);
+    co_return absl::OkStatus();
+  }
+  if (context_.database.assign_current_version() && context_.database.read_clock() && !work_.get_version()) {
+    co_return make_unavailable_error(
+        consistency_,
+        "The request was stamped before this node started or the cluster time jumped, so the "
+        "node did not execute it. It was delayed, or the client's clock is behind");
+  }
+  co_return make_unavailable_error(consistency_, "The node's clock is not synchronized with its peers");
+}
+
+Coroutine<bool> Execution::wait_for_predecessor(const ListAccesses& accesses) {
+  if (work_.try_start_list_accesses(accesses, nullptr)) co_return false;
+  co_await await_callback([&](Task on_change) { work_.try_start_list_accesses(accesses, std::move(on_change)); });
+  co_return true;
 }
 
 std::string Execution::make_revision_guards(const StoreName& store_name) const {
@@ -138,34 +175,19 @@ std::string Execution::make_revision_guards(const StoreName& store_name) const {
   return guards;
 }
 
-void Execution::handle_error(absl::Status error) {
-  absl::IsNotFound(error) && !has_refreshed_plans() ? refresh_plans() : fail_execution(std::move(error));
+absl::Status Execution::restart_attempt(Restart restart) {
+  restart_ = restart;
+  return absl::CancelledError();
 }
 
-void Execution::handle_evaluation_error(const Evaluator& evaluator) {
+absl::Status Execution::handle_error(absl::Status error) {
+  return absl::IsNotFound(error) && !has_refreshed_plans() ? restart_attempt(Restart::kWithNewPlans) : std::move(error);
+}
+
+absl::Status Execution::handle_evaluation_error(const Evaluator& evaluator) {
   if (!evaluator.has_excess_work()) return handle_error(evaluator.get_status());
   uses_worker_ = true;
-  run_attempt();
-}
-
-void Execution::wait_for_clock() {
-  const absl::StatusOr<Duration> hold_time =
-      work_.check_timestamp(/*is_write=*/statements_.empty() || !statements_.front().statement->is_select());
-  if (!hold_time.ok()) return fail_execution(hold_time.status());
-  if (*hold_time > Duration::zero())
-    return context_.scheduler.schedule_task(*hold_time, [self = shared_from_this()] { self->run_attempt(); });
-  // After a pause, an old request waits for better samples although a new one has a version at once.
-  if (++clock_wait_count_ <= kMaxClockWaitCount) {
-    context_.scheduler.schedule_task(kClockWaitInterval, [self = shared_from_this()] { self->run_attempt(); });
-    return;
-  }
-  if (context_.database.assign_current_version() && context_.database.read_clock() && !work_.get_version()) {
-    return fail_execution(
-        make_unavailable_error(consistency_,
-                               "The request was stamped before this node started or the cluster time jumped, so the "
-                               "node did not execute it. It was delayed, or the client's clock is behind"));
-  }
-  fail_execution(make_unavailable_error(consistency_, "The node's clock is not synchronized with its peers"));
+  return restart_attempt(Restart::kAtOnce);
 }
 
 replication::ReadLevel Execution::get_read_level() const {

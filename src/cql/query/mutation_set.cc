@@ -124,7 +124,7 @@ uint64_t find_existence_columns(uint64_t column_mask, const ReadRequest& read_re
 
 void MutationSet::add_write(const WritePlan& plan, const TableSchema* later_schema) {
   column_mask_ |= compute_column_mask(plan);
-  EvaluatedWrite write{.plan = plan, .ttl_seconds = evaluate_ttl(plan)};
+  EvaluatedWrite write{.plan = plan, .ttl_seconds = evaluate_ttl(plan, later_schema)};
   const Arguments bound_values = evaluator_.values;
   const ValueList json_values = plan.json ? evaluate_json_columns(plan) : ValueList();
   if (plan.json) evaluator_.values = json_values;
@@ -200,9 +200,15 @@ ValueList MutationSet::evaluate_json_columns(const WritePlan& plan) {
   return values;
 }
 
-uint32_t MutationSet::evaluate_ttl(const WritePlan& plan) {
+uint32_t MutationSet::evaluate_ttl(const WritePlan& plan, const TableSchema* later_schema) {
   const Value value = plan.ttl ? evaluator_.evaluate_expression(*plan.ttl) : Value::make_unset();
-  if (value.is_unset()) return plan.schema->default_ttl_seconds;
+  if (value.is_unset()) {
+    if (later_schema != nullptr && later_schema->default_ttl_seconds != plan.schema->default_ttl_seconds &&
+        plan.kind != WriteKind::kDelete) {
+      evaluator_.record_error(make_changed_write_error());
+    }
+    return plan.schema->default_ttl_seconds;
+  }
   const auto ttl_seconds = decode_number<int32_t>(value.bytes);
   if (ttl_seconds < 0)
     evaluator_.record_error(make_invalid_error("A TTL must be greater or equal to 0, but was {}", ttl_seconds));

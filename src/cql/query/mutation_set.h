@@ -28,6 +28,9 @@ ListAccesses make_refuted_accesses(const ListAccesses& accesses, const ReadReque
 // of `read_request` for a conditional write with that mask.
 uint64_t find_existence_columns(uint64_t column_mask, const ReadRequest& read_request, std::string_view rows);
 
+// The error of a write that may have taken effect, and that its repetition would change.
+inline absl::Status make_changed_write_error() { return absl::AbortedError("the schema changed during the write"); }
+
 // Builds the mutations of one statement or batch: one per partition and table. Errors go to the evaluator.
 class MutationSet {
  public:
@@ -37,7 +40,8 @@ class MutationSet {
 
   void set_versions(const PlainWriteVersions& versions) { versions_ = versions; }
 
-  // Uses evaluator.values. With `later_schema`, an INSERT JSON also assigns the columns that were added up to it.
+  // Uses evaluator.values. `later_schema` is set for the repetition of a write whose table has changed: an INSERT JSON
+  // also assigns the added columns, and a write that uses a changed default TTL fails.
   void add_write(const WritePlan& plan, const TableSchema* later_schema = nullptr);
 
   absl::InlinedVector<PartitionWrite, 1>& get_partitions() { return partitions_; }
@@ -63,7 +67,7 @@ class MutationSet {
     size_t static_operation_count = 0;
   };
 
-  uint32_t evaluate_ttl(const WritePlan& plan);
+  uint32_t evaluate_ttl(const WritePlan& plan, const TableSchema* later_schema);
   PartitionWrite& find_partition(const StoreName& store_name, std::string key);
   // Returns false once the mutations exceed their limit or an error has occurred.
   bool update_size(PartitionWrite& partition);

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "cql/error.h"
-#include "cql/query/conditional_execution.h"
 #include "cql/query/execution.h"
 #include "cql/query/statement_planner.h"
 
@@ -42,47 +41,45 @@ void QueryEngine::register_virtual_table(std::shared_ptr<const TableSchema> tabl
   slot = std::move(table);
 }
 
-void QueryEngine::prepare_statement(WorkScheduler& work, const std::shared_ptr<Statement>& statement,
-                                    Callback<absl::Status> on_done) {
-  if (StatementPlanner::has_current_plan(*context_, *statement)) return on_done(absl::OkStatus());
-  StatementPlanner::update_plan(*context_, work, statement, false, std::move(on_done));
+Coroutine<absl::Status> QueryEngine::prepare_statement(WorkScheduler& work, Statement& statement) {
+  if (StatementPlanner::has_current_plan(*context_, statement)) co_return absl::OkStatus();
+  co_return co_await StatementPlanner::update_plan(*context_, work, statement, /*is_strong=*/false);
 }
 
-void QueryEngine::execute_statement(WorkScheduler& work, const std::shared_ptr<Statement>& statement,
-                                    const QueryOptions& options, ResultCallback on_done) {
-  BatchEntry entry{statement, options.values};
+ResultCoroutine QueryEngine::execute_statement(WorkScheduler& work, std::shared_ptr<Statement> statement,
+                                               const QueryOptions& options) {
+  BatchEntry entry{std::move(statement), options.values};
   std::vector<Value> named_values;
   if (!options.value_names.empty()) {
-    if (absl::Status status = order_named_values(*statement, options, named_values); !status.ok())
-      return on_done(status);
+    TIDEMARK_CO_RETURN_IF_ERROR(order_named_values(*entry.statement, options, named_values));
     entry.values = named_values;
   }
-  const StatementPlan& plan = *StatementPlanner::get_plan(*statement);
-  if (statement->is_conditional()) [[unlikely]] {
-    return create_conditional_execution(*context_, work, options.consistency, plan.is_batch, std::move(on_done))
-        ->start_execution({&entry, 1});
+  const StatementPlan& plan = *StatementPlanner::get_plan(*entry.statement);
+  std::unique_ptr<Execution> execution;
+  if (entry.statement->is_conditional()) {
+    execution = create_conditional_execution(*context_, work, options.consistency, plan.is_batch);
+  } else if (plan.select) {
+    execution = create_select_execution(*context_, work, options);
+  } else {
+    execution = create_write_execution(*context_, work, options.consistency, plan.is_logged);
   }
-  (plan.select ? create_select_execution(*context_, work, options, std::move(on_done))
-               : create_write_execution(*context_, work, options.consistency, plan.is_logged, std::move(on_done)))
-      ->start_execution({&entry, 1});
+  co_return co_await execution->execute_entries(absl::MakeSpan(&entry, 1));
 }
 
-void QueryEngine::execute_batch(WorkScheduler& work, BatchKind kind, absl::Span<const BatchEntry> entries,
-                                Consistency consistency, ResultCallback on_done) {
-  if (kind == BatchKind::kCounter) return on_done(make_unsupported_error("A counter batch"));
+ResultCoroutine QueryEngine::execute_batch(WorkScheduler& work, BatchKind kind, std::vector<BatchEntry> entries,
+                                           Consistency consistency) {
+  if (kind == BatchKind::kCounter) co_return make_unsupported_error("A counter batch");
   for (const BatchEntry& entry : entries) {
     const StatementPlan& plan = *StatementPlanner::get_plan(*entry.statement);
-    if (plan.select || plan.is_batch) {
-      return on_done(
-          make_invalid_error("Invalid statement in batch: only UPDATE, INSERT and DELETE statements are allowed."));
-    }
+    if (plan.select || plan.is_batch)
+      co_return make_invalid_error(
+          "Invalid statement in batch: only UPDATE, INSERT and DELETE statements are allowed.");
   }
-  if (std::ranges::any_of(entries, [](const BatchEntry& entry) { return entry.statement->is_conditional(); })) {
-    return create_conditional_execution(*context_, work, consistency, /*is_batch=*/true, std::move(on_done))
-        ->start_execution(entries);
-  }
-  create_write_execution(*context_, work, consistency, kind == BatchKind::kLogged, std::move(on_done))
-      ->start_execution(entries);
+  const std::unique_ptr<Execution> execution =
+      std::ranges::any_of(entries, [](const BatchEntry& entry) { return entry.statement->is_conditional(); })
+          ? create_conditional_execution(*context_, work, consistency, /*is_batch=*/true)
+          : create_write_execution(*context_, work, consistency, kind == BatchKind::kLogged);
+  co_return co_await execution->execute_entries(absl::MakeSpan(entries));
 }
 
 }  // namespace tidemark::cql

@@ -20,11 +20,10 @@ namespace tidemark::cql {
 
 struct QueryContext;
 
-using ResultCallback = Callback<absl::StatusOr<QueryResult>>;
+using ResultCoroutine = Coroutine<absl::StatusOr<QueryResult>>;
 
-// Plans and executes DML statements on one event loop. Each callback runs exactly once, on that loop, possibly inside
-// the call. Errors carry a code and details (cql/error.h). The constructor's arguments must outlive the engine, and the
-// engine must outlive the loop's last task. `work` must stay valid until `on_done` is called.
+// Plans and executes DML statements on one event loop. Errors carry a code and details (cql/error.h). The constructor's
+// arguments must outlive the engine, and the engine must outlive the loop's last task.
 class QueryEngine {
  public:
   QueryEngine(Scheduler& scheduler, coordination::Database& database, catalog::TableLookup& catalog,
@@ -41,16 +40,15 @@ class QueryEngine {
   void register_virtual_table(std::shared_ptr<const TableSchema> table);
 
   // Resolves the statement's tables, columns and types. Reads the catalog strongly before it reports an unknown name.
-  void prepare_statement(WorkScheduler& work, const std::shared_ptr<Statement>& statement,
-                         Callback<absl::Status> on_done);
+  Coroutine<absl::Status> prepare_statement(WorkScheduler& work, Statement& statement);
 
-  // `statement` must be prepared, as must those of a batch.
-  void execute_statement(WorkScheduler& work, const std::shared_ptr<Statement>& statement, const QueryOptions& options,
-                         ResultCallback on_done);
+  // `statement` must be prepared, as must those of a batch. Both copy what they need of the views before they suspend.
+  ResultCoroutine execute_statement(WorkScheduler& work, std::shared_ptr<Statement> statement,
+                                    const QueryOptions& options);
 
   // Executes a BATCH message. With kUnprepared, the error's details hold the decimal index of the stale entry.
-  void execute_batch(WorkScheduler& work, BatchKind kind, absl::Span<const BatchEntry> entries, Consistency consistency,
-                     ResultCallback on_done);
+  ResultCoroutine execute_batch(WorkScheduler& work, BatchKind kind, std::vector<BatchEntry> entries,
+                                Consistency consistency);
 
  private:
   std::unique_ptr<QueryContext> context_;

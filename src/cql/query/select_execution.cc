@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "base/fan_in.h"
 #include "base/status_macros.h"
 #include "cql/error.h"
 #include "cql/query/execution.h"
@@ -46,8 +45,8 @@ constexpr int kMaxLostSnapshotCount = 2;
 // is read again from a snapshot, which the replica keeps for the rest of the source.
 class SelectExecution final : public Execution {
  public:
-  SelectExecution(QueryContext& context, WorkScheduler& work, const QueryOptions& options, ResultCallback on_done)
-      : Execution(context, work, options.consistency, std::move(on_done)),
+  SelectExecution(QueryContext& context, WorkScheduler& work, const QueryOptions& options)
+      : Execution(context, work, options.consistency),
         page_size_(options.page_size),
         skips_metadata_(options.skip_metadata),
         accepts_empty_pages_(options.accepts_empty_pages),
@@ -55,25 +54,125 @@ class SelectExecution final : public Execution {
         virtual_rows_(options.virtual_rows) {}
 
  private:
+  enum class Progress : uint8_t {
+    kNextSource,
+    kSameSource,  // It must be read again, or further.
+    kPageFull,
+    kLastRowAdded,
+    kSourcesExhausted,
+  };
+
   [[nodiscard]] const StatementPlan& get_plan() const { return *statements_[0].plan; }
   [[nodiscard]] const SelectPlan& get_select() const { return *get_plan().select; }
 
-  void run_attempt() override {
+  ResultCoroutine run_attempt() override {
+    TIDEMARK_CO_RETURN_IF_ERROR(create_evaluator());
+    co_await work_.run_computation(uses_worker_, [&] { evaluator_->record_error(select_sources()); });
+    if (!uses_worker_) charge_work(evaluator_->get_work_bytes());
+    if (!evaluator_->get_status().ok()) co_return handle_evaluation_error(*evaluator_);
+    start_page();
+    Progress progress = Progress::kSourcesExhausted;
+    if (source_index_ < sources_.get_count()) {
+      if (!try_reserving(0) || !try_reserve_initial_state()) co_return restart_attempt(Restart::kAfterMemoryWait);
+      if (is_serial() && fence_micros_ == 0) co_return co_await await_earlier_writes();
+      TIDEMARK_CO_ASSIGN_OR_RETURN(progress, co_await fill_page());
+    }
+    if (progress == Progress::kSourcesExhausted) {
+      const bool is_costly =
+          (!get_select().aggregates.empty() && uses_worker_) || builder_->get_sorted_bytes() > kMaxLoopResultBytes;
+      co_await work_.run_computation(is_costly, [&] { builder_->finish_rows(); });
+      TIDEMARK_CO_RETURN_IF_ERROR(check_rows());
+    }
+    // No later read may evaluate expiry at an earlier time.
+    while (lead_micros_ != 0) {
+      const std::optional<ClockMicros> now_micros = context_.database.read_clock();
+      if (!now_micros) co_return restart_attempt(Restart::kAfterClockWait);
+      if (*now_micros >= evaluator_->now_micros) break;
+      co_await sleep_for(context_.scheduler, std::chrono::microseconds(evaluator_->now_micros - *now_micros));
+    }
+    // The next page probably spans as many sources as this one.
+    state_.parallel_read_count = state_.source_index - first_source_index_ + 1;
+    co_return QueryResult{.body = builder_->build_body(progress == Progress::kPageFull), .held_bytes = max_held_bytes_};
+  }
+
+  // Reads and consumes sources until the page ends.
+  Coroutine<absl::StatusOr<Progress>> fill_page() {
+    size_t read_count = estimates_shard_count() ? 1 : kFirstParallelReadCount;
+    if (state_.parallel_read_count != 0) read_count = state_.parallel_read_count;
+    while (true) {
+      TIDEMARK_CO_RETURN_IF_ERROR(start_reads(read_count));
+      co_await reads_.wait_for_all();
+      if (lacks_memory_) co_return restart_attempt(Restart::kAfterMemoryWait);
+      if (needs_durable_reading_ && reading_limit_micros_ != 0) co_return restart_attempt(Restart::kAfterClockWait);
+      TIDEMARK_CO_RETURN_IF_ERROR(check_rows());
+      task_work_bytes_ = 0;
+      Progress progress = Progress::kNextSource;
+      while (progress == Progress::kNextSource && consumed_count_ < results_.size()) {
+        TIDEMARK_CO_ASSIGN_OR_RETURN(progress, co_await consume_result(results_[consumed_count_]));
+      }
+      if (progress == Progress::kSameSource) {
+        read_count = 1;
+      } else if (progress == Progress::kNextSource) {
+        if (source_index_ == sources_.get_count()) co_return Progress::kSourcesExhausted;
+        read_count = estimates_shard_count() ? estimate_shard_count() : results_.size() * 8;
+        if (try_end_early()) co_return Progress::kPageFull;
+      } else {
+        co_return progress;
+      }
+      TIDEMARK_CO_RETURN_IF_ERROR(check_page_timeout());
+      co_await work_.await_step();
+    }
+  }
+
+  // Passes the result of the current source to builder_. Other requests run between the slices of its rows.
+  Coroutine<absl::StatusOr<Progress>> consume_result(ReadResult& result) {
+    if (result.outcome == Outcome::kFenced) co_return restart_attempt(Restart::kWithNewPlans);
+    if (result.outcome != Outcome::kSuccess) {
+      if (request_.snapshot_id != 0 && ++lost_snapshot_count_ <= kMaxLostSnapshotCount)
+        co_return restart_attempt(Restart::kInLaterStep);
+      co_return make_outcome_error(consistency_, result.outcome);
+    }
+    read_source_count_ = source_index_ + 1;
+    if (result.rows == kOversizedResult) co_return handle_oversized_row();
+    result_bytes_ -= result.rows.size();
+    current_rows_ = std::exchange(result.rows, {});
+    ReadResultReader reader(current_rows_);
+    unread_count_ = reader.get_row_count();
+    consumed_row_count_ += unread_count_;
+    incomplete_token_ = find_incomplete_token(reader);
+    for (bool is_source_done = false; !is_source_done;) {
+      if (!try_reserving(0)) co_return restart_attempt(Restart::kAfterMemoryWait);
+      if (unread_count_ > 0 && (uses_worker_ || are_rows_costly())) {
+        TIDEMARK_CO_RETURN_IF_ERROR(check_page_timeout());
+        task_work_bytes_ = 0;
+        co_await work_.run_computation(/*needs_worker=*/true,
+                                       [&] { is_source_done = add_rows(reader, kWorkBytesPerComputation); });
+      } else {
+        const size_t initial_work_bytes = task_work_bytes_;
+        is_source_done = add_rows(reader, kWorkBytesPerTask);
+        charge_work(task_work_bytes_ - initial_work_bytes);
+        if (is_source_done) break;
+        TIDEMARK_CO_RETURN_IF_ERROR(check_page_timeout());
+        co_await work_.await_step();
+      }
+      task_work_bytes_ = 0;
+    }
+    co_return finish_source(reader);
+  }
+
+  absl::Status create_evaluator() {
     const bool is_virtual = get_select().schema->is_virtual;
     const std::optional<ClockMicros> now_micros = read_evaluation_time();
-    if (!now_micros && !is_virtual) return wait_for_clock();
-    if (consistency_ == Consistency::kAny && !is_virtual) {
-      return fail_execution(make_invalid_error("ANY ConsistencyLevel is only supported for writes"));
-    }
-    if (skips_metadata_ && get_plan().has_new_result_columns) {
-      return fail_execution(make_error(ErrorCode::kUnprepared, "The result columns have changed"));
-    }
+    if (!now_micros && !is_virtual) return restart_attempt(Restart::kAfterClockWait);
+    if (consistency_ == Consistency::kAny && !is_virtual)
+      return make_invalid_error("ANY ConsistencyLevel is only supported for writes");
+    if (skips_metadata_ && get_plan().has_new_result_columns)
+      return make_error(ErrorCode::kUnprepared, "The result columns have changed");
     // Another node may already have reported an expiry up to the upper bound of the cluster time.
     lead_micros_ =
         !is_virtual && get_read_level() == replication::ReadLevel::kStrong ? get_clock_lead_micros(*now_micros) : 0;
     evaluator_.emplace(context_, statements_[0].values, now_micros.value_or(0) + lead_micros_, !uses_worker_);
-    run_computation(
-        uses_worker_, [this] { evaluator_->record_error(select_sources()); }, [this] { start_reading(); });
+    return absl::OkStatus();
   }
 
   // The next boot may repeat the time after the durable limit, so a withheld reading serves only a local read whose
@@ -90,22 +189,22 @@ class SelectExecution final : public Execution {
 
   // Reads at reading_limit_micros_ and then at the withheld reading, and sets needs_durable_reading_ if the rows
   // differ.
-  void read_at_both_times(ShardId shard_id, ReadResult& destination) {
+  Coroutine<ReadResult> read_at_both_times(ShardId shard_id) {
     const ClockMicros now_micros = std::exchange(request_.now_micros, reading_limit_micros_);
-    std::string earlier_request = encode_request();
+    std::string request = encode_request();
     request_.now_micros = now_micros;
-    context_.database.read_rows(
-        shard_id, replication::ReadLevel::kLocal, std::move(earlier_request),
-        [self = share_as<SelectExecution>(), shard_id, request = encode_request(), &destination](ReadResult earlier) {
-          if (earlier.outcome != Outcome::kSuccess) return self->store_result(std::move(earlier), destination);
-          self->context_.database.read_rows(
-              shard_id, replication::ReadLevel::kLocal, request,
-              [self, earlier_hash = std::hash<std::string>()(earlier.rows), &destination](ReadResult result) {
-                self->needs_durable_reading_ |=
-                    result.outcome == Outcome::kSuccess && std::hash<std::string>()(result.rows) != earlier_hash;
-                self->store_result(std::move(result), destination);
-              });
-        });
+    std::string second_request = encode_request();
+    const auto start_read = [&](auto on_done) {
+      context_.database.read_rows(shard_id, replication::ReadLevel::kLocal, std::move(request), std::move(on_done));
+    };
+    ReadResult result = co_await await_callback<ReadResult>(start_read);
+    if (result.outcome != Outcome::kSuccess) co_return result;
+    const size_t first_hash = std::hash<std::string>()(std::exchange(result.rows, {}));
+    request = std::move(second_request);
+    result = co_await await_callback<ReadResult>(start_read);
+    needs_durable_reading_ |=
+        result.outcome == Outcome::kSuccess && std::hash<std::string>()(result.rows) != first_hash;
+    co_return result;
   }
 
   [[nodiscard]] ClockMicros get_clock_lead_micros(ClockMicros now_micros) const {
@@ -113,35 +212,28 @@ class SelectExecution final : public Execution {
     return std::clamp(lead, Duration::zero(), kMaxClockLead) / std::chrono::microseconds(1);
   }
 
-  void start_reading() {
-    if (!uses_worker_) charge_work(evaluator_->get_work_bytes());
-    if (!evaluator_->get_status().ok()) return handle_evaluation_error(*evaluator_);
+  void start_page() {
     evaluator_->clear_values();
     request_.revision_guards = make_revision_guards(request_.store_name);
     results_.clear();
     restart_token_.reset();
-    row_reader_.reset();
     consumed_count_ = 0;
     consumed_row_count_ = 0;
     result_bytes_ = 0;
     read_source_count_ = 0;
     is_page_complete_ = false;
     start_time_ = context_.scheduler.get_time();
-    if (source_index_ >= sources_.get_count()) return finish_page(false);
-    if (!try_reserving(0) || !try_reserve_initial_state()) return wait_for_memory();
-    if (is_serial() && fence_micros_ == 0) return await_earlier_writes();
-    if (state_.parallel_read_count != 0) return read_sources(state_.parallel_read_count);
-    read_sources(estimates_shard_count() ? 1 : kFirstParallelReadCount);
+    if (!sources_.is_scan() && !get_select().schema->is_virtual && source_index_ < sources_.get_count())
+      work_.sample_partition(*get_select().schema, sources_.get_partition_key(source_index_));
   }
 
   // A SERIAL read settles the conditional writes that started before it, also those that no replica has received yet.
-  void await_earlier_writes() {
+  Coroutine<absl::Status> await_earlier_writes() {
     const std::optional<clock::AssignedVersion> assigned = work_.get_version();
-    if (!assigned) return wait_for_clock();
+    if (!assigned) co_return restart_attempt(Restart::kAfterClockWait);
     fence_micros_ = std::max(assigned->version.clock_micros, assigned->arrival_micros);
-    context_.scheduler.schedule_task(serial::kSettlementDelay, [self = share_as<SelectExecution>()] {
-      self->work_.schedule_step([self] { self->run_attempt(); });
-    });
+    co_await sleep_for(context_.scheduler, serial::kSettlementDelay);
+    co_return restart_attempt(Restart::kInLaterStep);
   }
 
   absl::Status select_sources() {
@@ -193,7 +285,7 @@ class SelectExecution final : public Execution {
   }
 
   // Reads up to `count` sources from the current one, whose earlier result, if any, has been consumed.
-  void read_sources(size_t count) {
+  absl::Status start_reads(size_t count) {
     size_t request_bytes = 1;
     for (const ClusteringRange& range : request_.ranges) request_bytes += range.start.size() + range.end.size();
     if (request_.cell_ranges) {
@@ -211,7 +303,7 @@ class SelectExecution final : public Execution {
     const size_t max_row_bytes = context_.memory.limits.max_row_bytes;
     request_.row_cost_limit = static_cast<uint32_t>(
         has_large_rows_ && count == 1 ? max_row_bytes : std::min<size_t>(max_row_bytes, request_.byte_limit));
-    if (has_large_rows_ && !try_reserving(request_.row_cost_limit)) return wait_for_memory();
+    if (has_large_rows_ && !try_reserving(request_.row_cost_limit)) return restart_attempt(Restart::kAfterMemoryWait);
     // A proposer merges undecided writes into the cells of a serial read.
     if (has_large_rows_ && !is_serial()) request_.packed_collections = list_packable_collections(get_select());
     start_position_ = request_.resume_position;
@@ -219,15 +311,14 @@ class SelectExecution final : public Execution {
     // The first read of a serial source settles its conditional writes.
     request_.opens_snapshot = needs_snapshot_ && has_whole_budget_ && request_.snapshot_id == 0 &&
                               (!is_serial() || source_index_ < read_source_count_);
-    reads_.add_operations(count);
     send_reads(0, count);
+    return absl::OkStatus();
   }
 
   void send_reads(size_t first_offset, size_t count) {
     for (size_t offset = first_offset; offset < count; ++offset) {
       if (offset > first_offset && !work_.has_credit()) {
-        return work_.schedule_step(
-            [self = share_as<SelectExecution>(), offset, count] { self->send_reads(offset, count); });
+        return work_.schedule_step(reads_.make_callback([this, offset, count] { send_reads(offset, count); }));
       }
       // The request's own unit pays for one read by key.
       work_.charge_cost(sources_.is_scan() ? kRangeReadCost : sources_.get_count() > 1 ? 1 : 0);
@@ -235,7 +326,6 @@ class SelectExecution final : public Execution {
       read_source(source_index_ + offset, results_[consumed_count_ + offset]);
       request_.resume_position.clear();
     }
-    finish_read();
   }
 
   [[nodiscard]] std::string encode_request() const {
@@ -252,32 +342,30 @@ class SelectExecution final : public Execution {
       return context_.database.run_serial_request(
           {.start_micros = context_.database.read_clock().value_or(0)},
           {.read_request = request_, .fence_micros = fence_micros_},
-          [self = share_as<SelectExecution>(), &destination](serial::SerialResult result) {
-            self->store_result({result.outcome, std::move(result.rows)}, destination);
-          });
+          reads_.make_callback([this, &destination](serial::SerialResult result) {
+            store_result({result.outcome, std::move(result.rows)}, destination);
+          }));
     }
     if (!get_select().schema->is_virtual) {
-      if (reading_limit_micros_ != 0) return read_at_both_times(sources_.get_shard(index), destination);
+      auto on_done = reads_.make_callback(
+          [this, &destination](ReadResult result) { store_result(std::move(result), destination); });
+      if (reading_limit_micros_ != 0)
+        return start_coroutine(read_at_both_times(sources_.get_shard(index)), std::move(on_done));
       // A result raises the node's read floor of its shard, so further reads of the source need no other region. That
       // of a serial read does not.
       const bool has_floor = index < read_source_count_ && !(is_serial() && request_.opens_snapshot);
       const replication::ReadLevel level = has_floor ? replication::ReadLevel::kLocal : get_read_level();
-      return context_.database.read_rows(sources_.get_shard(index), level, encode_request(),
-                                         [self = share_as<SelectExecution>(), &destination](ReadResult result) {
-                                           self->store_result(std::move(result), destination);
-                                         });
+      return context_.database.read_rows(sources_.get_shard(index), level, encode_request(), std::move(on_done));
     }
     VirtualRead read = make_virtual_read(get_plan(), request_, *evaluator_);
     read.is_local = get_read_level() == replication::ReadLevel::kLocal;
     virtual_rows_->read_virtual_rows(
-        read, [self = share_as<SelectExecution>(), &destination, request = request_](absl::StatusOr<VirtualRows> rows) {
-          self->evaluator_->record_error(rows.status());
-          if (rows.ok())
-            destination = {Outcome::kSuccess, encode_virtual_rows(*self->get_select().schema, request, *rows)};
-          self->charge_rows(destination.rows);
-          self->result_bytes_ += destination.rows.size();
-          self->finish_read();
-        });
+        read, reads_.make_callback([this, &destination, request = request_](absl::StatusOr<VirtualRows> rows) {
+          evaluator_->record_error(rows.status());
+          if (rows.ok()) destination = {Outcome::kSuccess, encode_virtual_rows(*get_select().schema, request, *rows)};
+          charge_rows(destination.rows);
+          result_bytes_ += destination.rows.size();
+        }));
   }
 
   void charge_work(size_t work_bytes) {
@@ -295,62 +383,22 @@ class SelectExecution final : public Execution {
     result_bytes_ += result.rows.size();
     lacks_memory_ = lacks_memory_ || !try_reserving(0);
     if (!lacks_memory_) destination = std::move(result);
-    finish_read();
-  }
-
-  void finish_read() {
-    if (!reads_.finish_operation()) return;
-    if (lacks_memory_) return wait_for_memory();
-    if (needs_durable_reading_ && reading_limit_micros_ != 0) return wait_for_clock();
-    evaluator_->get_status().ok() ? consume_results() : handle_row_error();
-  }
-
-  void consume_results() {
-    task_work_bytes_ = 0;
-    while (consumed_count_ < results_.size()) {
-      if (!row_reader_) {
-        ReadResult& result = results_[consumed_count_];
-        if (result.outcome == Outcome::kFenced) return refresh_plans();
-        if (result.outcome != Outcome::kSuccess && request_.snapshot_id != 0 &&
-            ++lost_snapshot_count_ <= kMaxLostSnapshotCount) {
-          return restart_page();
-        }
-        if (result.outcome != Outcome::kSuccess)
-          return fail_execution(make_outcome_error(consistency_, result.outcome));
-        read_source_count_ = source_index_ + 1;
-        if (result.rows == kOversizedResult) return read_oversized_row();
-        result_bytes_ -= result.rows.size();
-        current_rows_ = std::exchange(result.rows, {});
-        unread_count_ = row_reader_.emplace(current_rows_).get_row_count();
-        consumed_row_count_ += unread_count_;
-        incomplete_token_ = find_incomplete_token();
-      }
-      if (!try_reserving(0)) return wait_for_memory();
-      if (unread_count_ > 0 && (uses_worker_ || are_rows_costly())) return add_rows_on_worker();
-      const size_t initial_work_bytes = task_work_bytes_;
-      const bool is_source_done = add_rows(kWorkBytesPerTask);
-      charge_work(task_work_bytes_ - initial_work_bytes);
-      if (!is_source_done) return schedule_consumption();
-      if (!finish_source()) return;
-    }
-    if (source_index_ == sources_.get_count()) return finish_page(false);
-    continue_reading(estimates_shard_count() ? estimate_shard_count() : results_.size() * 8);
   }
 
   // Repeats the current read alone, and then with the node's limit for one row.
-  void read_oversized_row() {
+  absl::StatusOr<Progress> handle_oversized_row() {
     const size_t max_row_bytes = context_.memory.limits.max_row_bytes;
     if (has_whole_budget_) charge_work(request_.row_cost_limit / Evaluator::kCopiedBytesPerWorkByte);
     if (has_whole_budget_ && request_.row_cost_limit == max_row_bytes) {
-      return fail_execution(make_invalid_error(
+      return make_invalid_error(
           "The selected cells of a row exceed the limit of {} bytes, at {} bytes more for each cell, or of {} cells; "
           "select fewer columns, or elements and slices of a map, set or list, such as c[1..100]{}",
           max_row_bytes, kCellOverheadBytes, kMaxRowCostBytes / kCellOverheadBytes,
-          request_.reads_newest_prefix ? ". A clustering column with a decimal counts every cell of its row" : ""));
+          request_.reads_newest_prefix ? ". A clustering column with a decimal counts every cell of its row" : "");
     }
     has_large_rows_ |= has_whole_budget_;
     request_.resume_position = start_position_;
-    schedule_reads(1);
+    return Progress::kSameSource;
   }
 
   [[nodiscard]] size_t get_state_bytes() const { return sources_.get_key_bytes() + builder_->get_state_bytes(); }
@@ -374,10 +422,9 @@ class SelectExecution final : public Execution {
     return false;
   }
 
-  // Frees everything, and starts the page again once its memory is reserved.
-  void wait_for_memory() {
+  // Frees everything, and waits until the page's memory is reserved.
+  Coroutine<absl::Status> wait_for_memory() override {
     lacks_memory_ = false;
-    row_reader_.reset();
     results_.clear();
     builder_.reset();
     // Unlike an assignment, these also free the capacity.
@@ -386,14 +433,12 @@ class SelectExecution final : public Execution {
     evaluator_->clear_values();
     std::string().swap(current_rows_);
     reservation_.release_bytes();
-    if (++memory_poll_count_ > kMaxMemoryPollCount) {
-      return fail_execution(make_error(ErrorCode::kOverloaded, "Other reads hold the node's memory for large results"));
+    while (++memory_poll_count_ <= kMaxMemoryPollCount) {
+      co_await sleep_for(context_.scheduler, kMemoryPollInterval);
+      if (work_.try_reserve_state(initial_state_bytes_) && reservation_.try_resize(min_reserved_bytes_))
+        co_return absl::OkStatus();
     }
-    context_.scheduler.schedule_task(kMemoryPollInterval, [self = share_as<SelectExecution>()] {
-      const bool is_reserved = self->work_.try_reserve_state(self->initial_state_bytes_) &&
-                               self->reservation_.try_resize(self->min_reserved_bytes_);
-      is_reserved ? self->run_attempt() : self->wait_for_memory();
-    });
+    co_return make_error(ErrorCode::kOverloaded, "Other reads hold the node's memory for large results");
   }
 
   static std::optional<tidemark::Token> get_position_token(std::string_view resume_position) {
@@ -408,9 +453,9 @@ class SelectExecution final : public Execution {
   }
 
   // Returns the token of the partition in which the current result stops, if that has to be read again.
-  [[nodiscard]] std::optional<tidemark::Token> find_incomplete_token() const {
-    const std::optional<tidemark::Token> token = get_position_token(row_reader_->get_resume_position());
-    if (!token || get_select().schema->is_virtual || row_reader_->get_snapshot_id() != 0 || should_end_early())
+  [[nodiscard]] std::optional<tidemark::Token> find_incomplete_token(const ReadResultReader& reader) const {
+    const std::optional<tidemark::Token> token = get_position_token(reader.get_resume_position());
+    if (!token || get_select().schema->is_virtual || reader.get_snapshot_id() != 0 || should_end_early())
       return std::nullopt;
     if (builder_->returns_every_row() && unread_count_ >= builder_->get_read_row_limit()) return std::nullopt;
     if (!has_whole_budget_ || !has_started_at(*token)) return token;
@@ -419,13 +464,13 @@ class SelectExecution final : public Execution {
     return may_complete_page && !needs_snapshot_ ? std::nullopt : token;
   }
 
-  void read_incomplete_partition() {
+  absl::StatusOr<Progress> handle_incomplete_partition() {
     const bool has_same_start = has_started_at(*incomplete_token_);
     if (has_whole_budget_ && has_same_start) require_snapshot();
-    if (needs_durable_reading_ && reading_limit_micros_ != 0) return restart_page();
+    if (needs_durable_reading_ && reading_limit_micros_ != 0) return restart_attempt(Restart::kInLaterStep);
     request_.resume_position = has_same_start ? start_position_ : "";
     if (!has_same_start) restart_token_ = incomplete_token_;
-    schedule_reads(1);
+    return Progress::kSameSource;
   }
 
   void require_snapshot() {
@@ -434,19 +479,17 @@ class SelectExecution final : public Execution {
   }
 
   // Follows a read that has stopped inside a partition, and whose rows the page already has.
-  void continue_partition() {
+  absl::StatusOr<Progress> continue_partition() {
     restart_token_.reset();
-    if (needs_snapshot_ || get_select().schema->is_virtual || should_end_early()) return continue_reading(1);
+    if (needs_snapshot_ || get_select().schema->is_virtual || should_end_early())
+      return try_end_early() ? Progress::kPageFull : Progress::kSameSource;
     if (builder_->returns_every_row() && builder_->can_end_early() && current_rows_.size() >= kReadBudgetBytes &&
         builder_->has_rows()) {
-      return end_page_early();
+      save_position();
+      return Progress::kPageFull;
     }
     require_snapshot();
-    restart_page();
-  }
-
-  void restart_page() {
-    work_.schedule_step([self = share_as<SelectExecution>()] { self->run_attempt(); });
+    return restart_attempt(Restart::kInLaterStep);
   }
 
   // Whether one row of the current source may exceed the work limit, or hold very many elements.
@@ -458,10 +501,10 @@ class SelectExecution final : public Execution {
   }
 
   // Passes the rows of the current source to builder_. Returns false if it stopped because of `max_work_bytes`.
-  bool add_rows(size_t max_work_bytes) {
+  bool add_rows(ReadResultReader& reader, size_t max_work_bytes) {
     for (ResultRow row; !is_page_complete_ && evaluator_->get_status().ok(); --unread_count_) {
       if (unread_count_ > 0 && task_work_bytes_ > max_work_bytes) return false;
-      if (!row_reader_->read_row(row)) break;
+      if (!reader.read_row(row)) break;
       if (incomplete_token_ && compute_token(row.partition_key) == *incomplete_token_) break;
       is_page_complete_ = !builder_->add_row(row, source_index_);
       task_work_bytes_ += kWorkBytesPerRow + evaluator_->get_work_bytes();
@@ -469,58 +512,35 @@ class SelectExecution final : public Execution {
     return true;
   }
 
-  // In slices, between which the worker serves the tenant's other requests and the page's timeout is checked.
-  void add_rows_on_worker() {
-    work_.run_on_worker(
-        [this] {
-          task_work_bytes_ = 0;
-          is_source_done_ = add_rows(kWorkBytesPerComputation);
-        },
-        [self = share_as<SelectExecution>()] {
-          if (self->is_source_done_ && !self->finish_source()) return;
-          self->is_overdue() ? self->fail_with_timeout() : self->consume_results();
-        });
-  }
-
-  // Returns whether consumption continues with the next source. Otherwise it has started the next step itself.
-  bool finish_source() {
-    const ReadResultReader reader = *std::exchange(row_reader_, std::nullopt);
+  absl::StatusOr<Progress> finish_source(const ReadResultReader& reader) {
     if (!reader.is_ok()) evaluator_->record_error(absl::InternalError("a replica returned a malformed read result"));
     request_.resume_position = reader.get_resume_position();
     request_.snapshot_id = reader.get_snapshot_id();
     // An attribute that a strong read of the schema does not reveal was lost in a recovery, or added during this
     // request.
-    if (builder_->has_stale_schema(has_refreshed_plans())) {
-      refresh_plans();
-    } else if (!evaluator_->get_status().ok()) {
-      handle_row_error();
-    } else if (is_page_complete_) {
+    if (builder_->has_stale_schema(has_refreshed_plans())) return restart_attempt(Restart::kWithNewPlans);
+    TIDEMARK_RETURN_IF_ERROR(check_rows());
+    if (is_page_complete_) {
       const bool is_exhausted = unread_count_ == 0 && request_.resume_position.empty() &&
                                 source_index_ + 1 == sources_.get_count() && get_select().aggregates.empty();
-      send_page(!is_exhausted);
-    } else if (incomplete_token_) {
-      read_incomplete_partition();
-    } else if (!request_.resume_position.empty()) {
-      continue_partition();
-    } else {
-      ++consumed_count_;
-      advance_source();
-      return true;
+      return is_exhausted ? Progress::kLastRowAdded : Progress::kPageFull;
     }
-    return false;
+    if (incomplete_token_) return handle_incomplete_partition();
+    if (!request_.resume_position.empty()) return continue_partition();
+    ++consumed_count_;
+    advance_source();
+    return Progress::kNextSource;
   }
 
-  [[nodiscard]] bool is_overdue() const { return context_.scheduler.get_time() - start_time_ > kMaxPageDuration; }
-
-  void schedule_consumption() {
-    if (is_overdue()) return fail_with_timeout();
-    work_.schedule_step([self = share_as<SelectExecution>()] { self->consume_results(); });
+  absl::Status check_rows() {
+    return evaluator_->has_excess_work() ? handle_evaluation_error(*evaluator_) : evaluator_->get_status();
   }
 
-  void fail_with_timeout() {
-    fail_execution(make_read_timeout_error(
+  [[nodiscard]] absl::Status check_page_timeout() const {
+    if (context_.scheduler.get_time() - start_time_ <= kMaxPageDuration) return absl::OkStatus();
+    return make_read_timeout_error(
         consistency_,
-        fmt::format("The query did not finish within {} s; use paging or restrict it", kMaxPageDuration.count())));
+        fmt::format("The query did not finish within {} s; use paging or restrict it", kMaxPageDuration.count()));
   }
 
   [[nodiscard]] bool estimates_shard_count() const { return sources_.is_scan() && builder_->returns_every_row(); }
@@ -546,49 +566,16 @@ class SelectExecution final : public Execution {
     return has_exceeded_page_duration() && builder_->can_end_early() && (may_be_empty || builder_->has_rows());
   }
 
-  void continue_reading(size_t count) {
+  bool try_end_early() {
     if (has_exceeded_page_duration()) builder_->end_after_group();
-    should_end_early() ? end_page_early() : schedule_reads(count);
+    if (!should_end_early()) return false;
+    save_position();
+    return true;
   }
 
-  void end_page_early() {
+  void save_position() {
     state_.source_index = source_index_;
     state_.resume_position = request_.resume_position;
-    finish_page(true);
-  }
-
-  // Lets other requests run first, which also keeps the stack shallow when reads complete inside the call.
-  void schedule_reads(size_t count) {
-    if (is_overdue()) return fail_with_timeout();
-    work_.schedule_step([self = share_as<SelectExecution>(), count] { self->read_sources(count); });
-  }
-
-  void finish_page(bool has_more_rows) {
-    if (has_more_rows) return send_page(true);
-    const bool is_costly = !get_select().aggregates.empty() && uses_worker_;
-    run_computation(
-        is_costly || builder_->get_sorted_bytes() > kMaxLoopResultBytes, [this] { builder_->finish_rows(); },
-        [this] { evaluator_->get_status().ok() ? send_page(false) : handle_row_error(); });
-  }
-
-  void handle_row_error() {
-    evaluator_->has_excess_work() ? handle_evaluation_error(*evaluator_) : fail_execution(evaluator_->get_status());
-  }
-
-  void send_page(bool has_more_rows) {
-    if (lead_micros_ != 0) {
-      // No later read may evaluate expiry at an earlier time.
-      const std::optional<ClockMicros> now_micros = context_.database.read_clock();
-      if (!now_micros) return wait_for_clock();
-      if (*now_micros < evaluator_->now_micros) {
-        return context_.scheduler.schedule_task(
-            std::chrono::microseconds(evaluator_->now_micros - *now_micros),
-            [self = share_as<SelectExecution>(), has_more_rows] { self->send_page(has_more_rows); });
-      }
-    }
-    // The next page probably spans as many sources as this one.
-    state_.parallel_read_count = state_.source_index - first_source_index_ + 1;
-    finish_execution(QueryResult{.body = builder_->build_body(has_more_rows), .held_bytes = max_held_bytes_});
   }
 
   const int32_t page_size_;
@@ -614,14 +601,12 @@ class SelectExecution final : public Execution {
   absl::InlinedVector<ReadResult, 1> results_;  // Element consumed_count_ belongs to the current source.
   size_t consumed_count_ = 0;
   std::string current_rows_;
-  std::optional<ReadResultReader> row_reader_;  // Reads current_rows_, possibly over several tasks.
   uint32_t unread_count_ = 0;
   size_t consumed_row_count_ = 0;
   tidemark::Token page_start_token_ = 0;  // Only its offset within a shard is used.
-  FanIn reads_;
+  CallbackGroup reads_;
   size_t task_work_bytes_ = 0;  // Since the loop last ran other tasks.
   bool is_page_complete_ = false;
-  bool is_source_done_ = false;  // The result of add_rows on a worker.
   MonotonicTime start_time_;
   size_t read_source_count_ = 0;          // The sources below this index have returned a result.
   ClockMicros reading_limit_micros_ = 0;  // Nonzero if the evaluation time is a withheld reading.
@@ -641,9 +626,9 @@ class SelectExecution final : public Execution {
 
 }  // namespace
 
-std::shared_ptr<Execution> create_select_execution(QueryContext& context, WorkScheduler& work,
-                                                   const QueryOptions& options, ResultCallback on_done) {
-  return std::make_shared<SelectExecution>(context, work, options, std::move(on_done));
+std::unique_ptr<Execution> create_select_execution(QueryContext& context, WorkScheduler& work,
+                                                   const QueryOptions& options) {
+  return std::make_unique<SelectExecution>(context, work, options);
 }
 
 }  // namespace tidemark::cql

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/fan_in.h"
 #include "base/status_macros.h"
 #include "catalog/catalog.h"
 #include "catalog/missing_table.h"
@@ -15,16 +14,11 @@ namespace tidemark::cql {
 namespace {
 
 // The descriptor loads of one update_plan call.
-struct TableLoads : std::enable_shared_from_this<TableLoads> {
+struct TableLoads {
   std::shared_ptr<StatementPlan> plan = std::make_shared<StatementPlan>();
-  FanIn fan_in;
+  CallbackGroup group;
   absl::Status status;
   bool has_same_keyspaces = true;  // Every load found the keyspace id of its TableAccess.
-  Callback<const std::shared_ptr<TableLoads>&> on_done;
-
-  void finish_load() {
-    if (fan_in.finish_operation()) on_done(shared_from_this());
-  }
 };
 
 absl::Status make_stale_error() {
@@ -37,34 +31,33 @@ absl::Status convert_load_error(const absl::Status& error) {
 }
 
 void load_table(QueryContext& context, WorkScheduler& work, const TableAccess& access, size_t index,
-                catalog::Freshness freshness, const std::shared_ptr<TableLoads>& loads) {
+                catalog::Freshness freshness, TableLoads& loads) {
   const QualifiedName& name = access.table;
   if (const auto keyspace = context.virtual_tables.find(name.keyspace); keyspace != context.virtual_tables.end()) {
     const auto table = keyspace->second.find(name.name);
     if (table != keyspace->second.end()) {
-      loads->plan->tables[index].schema = table->second;
+      loads.plan->tables[index].schema = table->second;
     } else {
-      loads->status.Update(make_invalid_error("table {} does not exist in keyspace {}", name.name, name.keyspace));
+      loads.status.Update(make_invalid_error("table {} does not exist in keyspace {}", name.name, name.keyspace));
     }
     return;
   }
-  loads->fan_in.add_operation();
   context.catalog.load_table(
       name.keyspace, name.name, freshness,
-      [&context, &work, loads, index, keyspace_id = access.keyspace_id](absl::StatusOr<catalog::TablePointer> table) {
-        loads->has_same_keyspaces &= table.ok() ? (*table)->keyspace->descriptor.keyspace_id() == keyspace_id
-                                                : catalog::has_keyspace_id(table.status(), keyspace_id);
-        if (table.ok() && loads->status.ok()) {
+      loads.group.make_callback([&context, &work, &loads, index,
+                                 keyspace_id = access.keyspace_id](absl::StatusOr<catalog::TablePointer> table) {
+        loads.has_same_keyspaces &= table.ok() ? (*table)->keyspace->descriptor.keyspace_id() == keyspace_id
+                                               : catalog::has_keyspace_id(table.status(), keyspace_id);
+        if (table.ok() && loads.status.ok()) {
           auto schema = std::static_pointer_cast<const TableSchema>((*table)->compiled_schema);
-          loads->plan->tables[index] = {std::move(schema), *table};
-          loads->status = StatementPlanner::retain_table(work, loads->plan->tables[index]);
-          if (!loads->status.ok()) loads->plan->tables[index] = {};
+          loads.plan->tables[index] = {std::move(schema), *table};
+          loads.status = StatementPlanner::retain_table(work, loads.plan->tables[index]);
+          if (!loads.status.ok()) loads.plan->tables[index] = {};
           context.planned_schemas.add_descriptor(table->get(), (*table)->size_bytes);
           context.planned_schemas.add_descriptor((*table)->keyspace.get(), (*table)->keyspace->size_bytes);
         }
-        loads->status.Update(convert_load_error(table.status()));
-        loads->finish_load();
-      });
+        loads.status.Update(convert_load_error(table.status()));
+      }));
 }
 
 TermCompiler make_compiler(StatementPlan& plan, size_t table_index) {
@@ -114,40 +107,31 @@ absl::Status StatementPlanner::retain_table(WorkScheduler& work, const PlannedTa
                                           : absl::OkStatus();
 }
 
-void StatementPlanner::update_plan(QueryContext& context, WorkScheduler& work, std::shared_ptr<Statement> statement,
-                                   bool is_strong, Callback<absl::Status> on_done) {
-  const std::vector<TableAccess>& accesses = statement->accesses_;
-  const catalog::Freshness freshness = is_strong                ? catalog::Freshness::kStrong
-                                       : statement->is_select() ? catalog::Freshness::kReadable
-                                                                : catalog::Freshness::kCached;
-  const auto loads = std::make_shared<TableLoads>();
-  loads->plan->tables.resize(accesses.size());
-  loads->on_done = [&context, &work, statement = std::move(statement), is_strong,
-                    on_done = std::move(on_done)](const std::shared_ptr<TableLoads>& result) mutable {
-    // The name may now belong to a keyspace on which the role has no permission. Compiling again checks that first.
-    if (absl::IsNotFound(result->status) && !result->has_same_keyspaces && statement->prepared_plan_ &&
-        work.get_role_revision().object_id != 0) {
-      return on_done(make_stale_error());
-    }
-    if (!result->status.ok()) return on_done(result->status);
-    const Statement& planned = *statement;
-    const auto build = [&planned, &result = *result] { result.status = build_plan(planned, *result.plan); };
-    auto install = [&context, &work, statement = std::move(statement), is_strong, result,
-                    on_done = std::move(on_done)]() mutable {
-      absl::Status status = check_keyspaces(*statement, *result->plan);
-      status.Update(result->status);
-      if (status.ok()) status = install_plan(*statement, std::move(result->plan));
-      if (status.ok() || is_strong) return on_done(status);
-      update_plan(context, work, std::move(statement), true, std::move(on_done));
-    };
-    if (planned.syntax_->text_bytes > kMaxLoopTextBytes) return work.run_on_worker(build, std::move(install));
-    build();
-    install();
-  };
-  for (size_t index = 0; index < accesses.size(); ++index) {
+Coroutine<absl::Status> StatementPlanner::update_plan(QueryContext& context, WorkScheduler& work, Statement& statement,
+                                                      bool is_strong) {
+  const std::vector<TableAccess>& accesses = statement.accesses_;
+  const catalog::Freshness freshness = is_strong               ? catalog::Freshness::kStrong
+                                       : statement.is_select() ? catalog::Freshness::kReadable
+                                                               : catalog::Freshness::kCached;
+  TableLoads loads;
+  loads.plan->tables.resize(accesses.size());
+  for (size_t index = 0; index < accesses.size(); ++index)
     load_table(context, work, accesses[index], index, freshness, loads);
+  co_await loads.group.wait_for_all();
+  // The name may now belong to a keyspace on which the role has no permission. Compiling again checks that first.
+  if (absl::IsNotFound(loads.status) && !loads.has_same_keyspaces && statement.prepared_plan_ &&
+      work.get_role_revision().object_id != 0) {
+    co_return make_stale_error();
   }
-  loads->finish_load();
+  TIDEMARK_CO_RETURN_IF_ERROR(loads.status);
+  co_await work.run_computation(statement.syntax_->text_bytes > kMaxLoopTextBytes,
+                                [&] { loads.status = build_plan(statement, *loads.plan); });
+  absl::Status status = check_keyspaces(statement, *loads.plan);
+  status.Update(loads.status);
+  if (status.ok()) status = install_plan(statement, std::move(loads.plan));
+  if (status.ok() || is_strong) co_return status;
+  loads.plan.reset();
+  co_return co_await update_plan(context, work, statement, /*is_strong=*/true);
 }
 
 absl::Status StatementPlanner::build_plan(const Statement& statement, StatementPlan& plan) {

@@ -21,8 +21,8 @@ class StatementPlanner {
 
   // Plans the statement for the cached descriptors, or, if `is_strong`, for the latest. An error always rests on the
   // latest. Fails with kUnprepared if the bind types or keyspaces are no longer those of the first plan.
-  static void update_plan(QueryContext& context, WorkScheduler& work, std::shared_ptr<Statement> statement,
-                          bool is_strong, Callback<absl::Status> on_done);
+  static Coroutine<absl::Status> update_plan(QueryContext& context, WorkScheduler& work, Statement& statement,
+                                             bool is_strong);
 
   // Calls WorkScheduler::retain_definition for `table` and its keyspace, unless they are small.
   static absl::Status retain_table(WorkScheduler& work, const PlannedTable& table);

@@ -6,13 +6,15 @@
 #include <set>
 #include <span>
 
-#include "base/scheduler.h"
+#include "base/coroutine.h"
 #include "clock/version_clock.h"
 #include "cql/query/list_access.h"
 #include "cql/query/statement_memory.h"
 #include "model/revision_floor.h"
 
 namespace tidemark::cql {
+
+struct TableSchema;
 
 // Decides when and where the work of one request runs, so that a costly request cannot occupy its event loop. Called
 // on that loop. A cost unit is about the work of one small write.
@@ -26,9 +28,26 @@ class WorkScheduler : public MemoryOwner {
 
   // Runs `step` in a later task, once the tenant has credit.
   virtual void schedule_step(Task step) = 0;
+  auto await_step() {
+    return await_callback([&](Task step) { schedule_step(std::move(step)); });
+  }
 
   // Runs `computation` on another thread, then `on_done` on the loop, which also destroys both.
   virtual void run_on_worker(Task computation, Task on_done) = 0;
+  // Runs `computation` at once, or on a worker. It may then touch nothing that the loop uses meanwhile.
+  template <typename Computation>
+  auto run_computation(bool needs_worker, const Computation& computation) {
+    return await_callback([&](auto on_done) {
+      if (needs_worker) [[unlikely]] {
+        return run_on_worker(computation, std::move(on_done));
+      }
+      computation();
+      on_done();
+    });
+  }
+
+  // For statistics: the first partition that a statement reads or writes.
+  virtual void sample_partition(const TableSchema& /*table*/, std::string_view /*partition_key*/) {}
 
   // Whether the request has waited for worker threads for so long that its client may have given up.
   [[nodiscard]] virtual bool is_expired() const = 0;

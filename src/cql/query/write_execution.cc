@@ -1,11 +1,9 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
-#include <functional>
 #include <map>
 #include <set>
 
-#include "base/fan_in.h"
 #include "cql/error.h"
 #include "cql/query/execution.h"
 #include "cql/query/mutation_set.h"
@@ -55,20 +53,30 @@ uint32_t find_commutation_class(const ListAccesses& list_accesses) {
   return 0;
 }
 
-// Consumes the builders of `partition`.
-serial::PartitionCells find_used_cells(PartitionWrite& partition, const Version& version) {
+// Consumes `builder`.
+batch::Part finish_part(const PartitionWrite& partition, MutationBuilder& builder, const Version& version) {
+  batch::Part part{get_partition_shard(partition.key), builder.finish_mutation()};
+  stamp_mutation(part.mutation, version);
+  return part;
+}
+
+serial::PartitionCells find_used_cells(const PartitionWrite& partition, const Version& version) {
   serial::PartitionCells cells{get_partition_shard(partition.key), partition.store_name, partition.key};
-  const auto add_cells = [&](serial::Footprint& footprint, MutationBuilder& builder) {
-    std::string mutation = builder.finish_mutation();
-    stamp_mutation(mutation, version);
-    serial::add_to_footprint(footprint, mutation);
+  const auto add_cells = [&](MutationBuilder builder) {
+    serial::add_to_footprint(cells.footprint, finish_part(partition, builder, version).mutation);
   };
   if (partition.read_lists) {
-    add_cells(cells.footprint, *partition.read_lists);
+    add_cells(*partition.read_lists);
     cells.read_footprint = cells.footprint;
   }
-  add_cells(cells.footprint, partition.builder);
+  add_cells(partition.builder);
   return cells;
+}
+
+// Whether `plan` is an INSERT JSON that assigns null to a column which only `later_schema` has.
+bool assigns_added_column(const WritePlan& plan, const TableSchema& later_schema) {
+  const auto is_added = [&](const Column& column) { return plan.schema->find_column(column.name) == nullptr; };
+  return plan.json && !plan.is_default_unset && std::ranges::any_of(later_schema.columns, is_added);
 }
 
 absl::Status make_expiry_error() {
@@ -76,251 +84,63 @@ absl::Status make_expiry_error() {
                     "The write waited too long for other costly statements, and was not executed");
 }
 
+// A write or batch without conditions. It is repeated if a replica answers kFenced, because a table or the role has
+// changed. With Effect::kNone nothing was written, and the repetition uses the new plans. Otherwise a replica may have
+// merged the mutations anyway, so a store that still exists gets the same ones again.
 class WriteExecution final : public Execution {
  public:
-  WriteExecution(QueryContext& context, WorkScheduler& work, Consistency consistency, bool is_logged,
-                 ResultCallback on_done)
-      : Execution(context, work, consistency, std::move(on_done)), is_logged_(is_logged) {}
+  WriteExecution(QueryContext& context, WorkScheduler& work, Consistency consistency, bool is_logged)
+      : Execution(context, work, consistency), is_logged_(is_logged) {}
 
  private:
-  // The evaluation of all statements.
-  struct Attempt {
-    Attempt(WriteExecution& execution, const clock::AssignedVersion& assigned_version)
-        : assigned(assigned_version),
-          evaluator(execution.context_, {}, assigned.arrival_micros, !execution.uses_worker_),
-          mutations(evaluator, execution.list_rows_) {}
-
-    const clock::AssignedVersion assigned;
-    Evaluator evaluator;
-    MutationSet mutations;
-    ClockMicros removal_micros = 0;  // The latest removal time of the tables whose writes are discarded.
-    bool has_discarded_write = false;
-    bool has_added_columns = false;  // An INSERT JSON has nulls that its first attempt lacked.
+  // With the bound values, assigned_ and list_rows_, this determines the mutations of one WritePlan.
+  struct WriteInputs {
+    std::vector<std::string> generated_values;
+    std::shared_ptr<const WritePlan> sent_plan;  // The first one that may have taken effect in its store.
   };
 
-  void run_attempt() override {
-    if (consistency_ == Consistency::kSerial || consistency_ == Consistency::kLocalSerial) {
-      return fail_execution(make_unsupported_error("A write without IF at a serial consistency level"));
-    }
-    if (work_.is_expired()) return fail_execution(make_expiry_error());
-    if (!assigned_) assigned_ = work_.get_version();
-    if (!assigned_) return wait_for_clock();
-    if (std::ranges::any_of(statements_, has_deletion)) assigned_->rank_as_delete();
-    follows_truncation_ = work_.follows_pipelined_truncation();
-    if (uses_worker_) [[unlikely]] {
-      return run_attempt_on_worker(*assigned_);
-    }
-    Attempt attempt(*this, *assigned_);
-    build_mutations(attempt);
-    work_.charge_cost(static_cast<int64_t>(attempt.evaluator.get_work_bytes() / Evaluator::kWorkBytesPerCostUnit));
-    submit_mutations(attempt);
-  }
+  struct Evaluation {
+    explicit Evaluation(WriteExecution& execution)
+        : evaluator(execution.context_, {}, execution.assigned_.arrival_micros, !execution.uses_worker_),
+          mutations(evaluator, execution.list_rows_),
+          follows_truncation(execution.work_.follows_pipelined_truncation()) {}
 
-  void run_attempt_on_worker(const clock::AssignedVersion& assigned) {
-    const auto attempt = std::make_shared<Attempt>(*this, assigned);
-    run_computation(
-        /*needs_worker=*/true, [this, attempt] { build_mutations(*attempt); },
-        [this, attempt] { work_.is_expired() ? fail_execution(make_expiry_error()) : submit_mutations(*attempt); });
-  }
+    Evaluator evaluator;
+    MutationSet mutations;
+    const bool follows_truncation;   // A worker thread must not call work_.
+    ClockMicros removal_micros = 0;  // The latest removal time of the tables whose writes are discarded.
+    bool has_discarded_write = false;
+    bool has_added_columns = false;  // See assigns_added_column.
+  };
 
-  void build_mutations(Attempt& attempt) {
-    add_writes(statements_, attempt);
-    if (fenced_attempts_.empty() || !attempt.evaluator.get_status().ok()) return;
-    // A replica merges a write whose revision guard is stale. Repeating it is harmless only if it has not changed.
-    Attempt earlier(*this, attempt.assigned);
-    add_writes(fenced_attempts_.back(), earlier, /*omits_added_columns=*/true);
-    std::map<StoreName, std::set<std::string>> earlier_mutations;
-    for (PartitionWrite& partition : earlier.mutations.get_partitions()) {
-      earlier_mutations[partition.store_name].insert(partition.builder.finish_mutation());
-    }
-    // The nulls that an INSERT JSON gains for added columns conflict with nothing.
-    Attempt repeated(*this, attempt.assigned);
-    add_writes(statements_, repeated, /*omits_added_columns=*/true);
-    attempt.has_added_columns = attempt.mutations.get_size_bytes() != repeated.mutations.get_size_bytes();
-    attempt.evaluator.record_error(repeated.evaluator.get_status());
-    for (PartitionWrite& partition : repeated.mutations.get_partitions()) {
-      const auto mutations = earlier_mutations.find(partition.store_name);
-      if (mutations == earlier_mutations.end() ? is_batch_committed_
-                                               : !mutations->second.contains(partition.builder.finish_mutation())) {
-        attempt.evaluator.record_error(absl::AbortedError("the schema or the role changed during the write"));
-      }
-    }
-  }
-
-  void add_writes(absl::Span<const BoundStatement> statements, Attempt& attempt, bool omits_added_columns = false) {
-    // A late write may have started after any element that was visible at its arrival.
-    const clock::AssignedVersion& assigned = attempt.assigned;
-    attempt.mutations.set_versions(
-        {assigned.version, assigned.is_certain() ? assigned.version : Version{assigned.max_visible_micros + 1}});
-    for (const BoundStatement& bound : statements) {
-      attempt.evaluator.values = bound.values;
-      for (const WritePlan& write : bound.plan->writes) {
-        if (precedes_generation(attempt.assigned, *write.schema)) [[unlikely]] {
-          attempt.has_discarded_write = true;
-          attempt.removal_micros = std::max(attempt.removal_micros, write.schema->generation_start_micros);
-          // Success needs a removal that overlapped the write. A DROP may have finished before it started.
-          if (!write.schema->is_truncated && !written_tables_.contains({write.schema->keyspace, write.schema->name})) {
-            attempt.evaluator.record_error(make_timeout_error("The table was created again after the request started"));
-            return;
-          }
-          // In the new generation, the write could undo a later delete that the truncation has removed.
-          if (follows_truncation_) {
-            attempt.evaluator.record_error(
-                make_timeout_error("The write overlapped a preceding TRUNCATE of its connection; execute it again"));
-            return;
-          }
-          continue;
-        }
-        const size_t statement_index = &bound - statements.data();
-        const size_t write_index = &write - bound.plan->writes.data();
-        attempt.evaluator.set_generated_values(&generated_values_[{statement_index, write_index}]);
-        attempt.mutations.add_write(find_original_plan(write, statement_index, write_index),
-                                    omits_added_columns ? nullptr : write.schema);
-        if (!attempt.evaluator.get_status().ok()) return;
-      }
-    }
-  }
-
-  // Returns the first plan of `write` that may have taken effect in the same store with the same default TTL, or else
-  // `write`. Its values stay valid when columns and fields are added, whereas a new plan may encode them differently.
-  [[nodiscard]] const WritePlan& find_original_plan(const WritePlan& write, size_t statement_index,
-                                                    size_t write_index) const {
-    for (const std::vector<BoundStatement>& statements : fenced_attempts_) {
-      const WritePlan& earlier = statements[statement_index].plan->writes[write_index];
-      if (earlier.schema->store_name == write.schema->store_name &&
-          earlier.schema->default_ttl_seconds == write.schema->default_ttl_seconds) {
-        return earlier;
-      }
-    }
-    return write;
-  }
-
-  // Whether the write is ordered before the TRUNCATE or DROP that ended the table's previous generation.
-  [[nodiscard]] bool precedes_generation(const clock::AssignedVersion& assigned, const TableSchema& table) const {
-    if (table.store_name.generation > 1 && assigned.version.clock_micros <= table.generation_start_micros) return true;
-    if (written_tables_.empty()) return false;
-    const auto written = written_tables_.find({table.keyspace, table.name});
-    return written != written_tables_.end() && written->second != table.store_name;
-  }
-
-  // The version keeps its clock reading. An aborted batch needs a new one, because its removed intents carry the old.
-  void repeat_fenced_write() {
-    if (assigned_ && has_intents_ && !is_batch_committed_ && !assigned_->prepare_repetition())
-      return fail_execution(
-          make_unavailable_error(consistency_, "The tables of the batch are being changed repeatedly"));
-    if (effect_ == Effect::kNone) {
-      list_rows_.clear();
-    } else {
-      fenced_attempts_.emplace_back(statements_.begin(), statements_.end());
-    }
-    refresh_plans();
-  }
-
-  void submit_mutations(Attempt& attempt) {
-    if (!attempt.evaluator.get_status().ok()) return handle_evaluation_error(attempt.evaluator);
-    // Release 0.5 decides a removal before its time, and a recovery can set the cluster time back.
-    if (attempt.has_discarded_write && context_.database.read_clock().value_or(0) < attempt.removal_micros) {
-      return fail_execution(make_timeout_error(
-          "The write precedes a TRUNCATE that is dated in the future. If this persists, truncate the table again"));
-    }
-    MutationSet& mutations = attempt.mutations;
-    const bool needs_intents = is_logged_ && mutations.get_partitions().size() > 1;
-    ListAccesses accesses = mutations.make_row_accesses(ListAccess::Kind::kPlainWrite);
-    accesses.insert(accesses.end(), mutations.get_list_accesses().begin(), mutations.get_list_accesses().end());
-    for (ListAccess& access : accesses) access.column_mask = mutations.get_column_mask();
-    if (!work_.try_start_list_accesses(accesses,
-                                       [self = share_as<WriteExecution>()] { self->resume_after_predecessor(); })) {
-      return;
-    }
-    if (!list_rows_.empty() && !std::exchange(has_delayed_list_read_, true)) {
-      // Lists are read after the version lead, in which the timely writes with lower versions replicate or reserve.
-      const clock::RequestStart& start = attempt.assigned.start;
-      const std::chrono::microseconds lead(attempt.assigned.version.clock_micros - start.micros);
-      return repeat_list_read(start.time + std::min<Duration>(lead, kReplicationWait));
-    }
+  ResultCoroutine run_attempt() override {
+    if (consistency_ == Consistency::kSerial || consistency_ == Consistency::kLocalSerial)
+      co_return make_unsupported_error("A write without IF at a serial consistency level");
+    if (work_.is_expired()) co_return make_expiry_error();
+    if (!try_assign_version()) co_return restart_attempt(Restart::kAfterClockWait);
+    evaluation_.reset();
+    TIDEMARK_CO_RETURN_IF_ERROR(co_await prepare_mutations());
     // A condition or a list edit sees the writes that are sent at their arrival, and the reservations of the others.
-    const bool is_slow = needs_intents || !list_rows_.empty() || !attempt.assigned.is_certain() || is_delayed(attempt);
-    if (is_slow &&
-        !std::ranges::all_of(mutations.get_partitions(), std::bind_front(&WriteExecution::is_reserved, this)))
-      return reserve_cells(attempt);
-    if (std::any_of(list_rows_.begin(), list_rows_.end(), [](const auto& row) { return !row.second; }))
-      return read_list_rows(attempt.assigned.arrival_micros);
-    if (std::ranges::any_of(mutations.get_partitions(), &PartitionWrite::addresses_later_element)) {
-      return fail_execution(describe_timeout(Effect::kNone));
+    if (needs_intents() || !list_rows_.empty() || !assigned_.is_certain() || is_delayed()) [[unlikely]] {
+      // Lists are read after the version lead, in which the timely writes with lower versions replicate or reserve.
+      if (!list_rows_.empty()) co_await sleep_until_age(std::min<Duration>(get_version_lead(), kReplicationWait));
+      TIDEMARK_CO_RETURN_IF_ERROR(co_await reserve_cells());
+      TIDEMARK_CO_RETURN_IF_ERROR(co_await resolve_list_edits());
+      TIDEMARK_CO_RETURN_IF_ERROR(co_await prepare_mutations());
     }
-    if (std::ranges::any_of(mutations.get_partitions(), &PartitionWrite::removes_updated_element) &&
-        !std::exchange(has_repeated_list_read_, true)) {
-      return repeat_list_read(attempt.assigned.start.time + kReplicationWait);
-    }
-    if (std::exchange(has_unchecked_indexes_, false) && start_index_checks(attempt)) return;
-    if (!try_order_write(attempt)) {
-      return fail_execution(make_timeout_error(
-          "The write was not executed: it has the timestamp of another write to its partition on this connection, and "
-          "a delete wins whichever was sent first. Execute it again, and use strictly increasing timestamps"));
-    }
-    mutation_bytes_ = estimate_held_bytes(mutations);
-    if (!work_.try_reserve_state(mutation_bytes_)) return wait_for_memory();
-    if (const size_t count = mutations.get_partitions().size(); count > 1)
-      work_.charge_cost(static_cast<int64_t>(count));
-    is_single_partition_ = mutations.get_partitions().size() <= 1;
-    has_intents_ = needs_intents;
-    clock::AssignedVersion admitted = attempt.assigned;
-    if (is_batch_committed_) admitted.max_visible_micros = 0;  // If it was late, it has passed its conflict search.
-    if (attempt.has_discarded_write) {
-      context_.database.discard_write(attempt.assigned, await_write(std::nullopt));
-      // A late write is refused, and must have no effect on its other tables.
-      if (!attempt.assigned.is_certain()) return finish_write();
-    } else if (is_batch_committed_) {
-      context_.database.discard_write(admitted, await_write(std::nullopt));
-    }
-    if (!is_batch_committed_ && needs_intents) {
-      write_logged_batch(attempt);
-    } else if (!is_batch_committed_ || attempt.has_added_columns) {
-      // With the version of a committed batch, its mutations change only the added columns.
-      write_mutations(attempt, admitted);
-    }
-    finish_write();
+    TIDEMARK_CO_RETURN_IF_ERROR(start_writes());
+    evaluation_.reset();
+    co_await operations_.wait_for_all();
+    co_return finish_attempt();
   }
 
-  // A wait for the CPU does not count, because reservations would add to an overload.
-  [[nodiscard]] bool is_delayed(const Attempt& attempt) const {
-    if (has_waited_) return true;
-    if (uses_worker_ || work_.get_processing_time() < kMinSuspensionTime) return false;
-    const ClockMicros latest_micros = context_.database.read_clock_reference().latest / std::chrono::microseconds(1);
-    return latest_micros >= attempt.assigned.version.clock_micros;
-  }
-
-  [[nodiscard]] bool is_reserved(const PartitionWrite& partition) const {
-    return reserved_stores_.contains(partition.store_name);
-  }
-
-  // Consumes the mutations, which the next attempt builds again.
-  void reserve_cells(Attempt& attempt) {
-    mutation_bytes_ = estimate_held_bytes(attempt.mutations);
-    if (!work_.try_reserve_state(mutation_bytes_)) return wait_for_memory();
-    const Version& version = attempt.assigned.version;
-    serial::ReservationRequest request{version.clock_micros,
-                                       find_commutation_class(attempt.mutations.get_list_accesses())};
-    for (PartitionWrite& partition : attempt.mutations.get_partitions()) {
-      if (!is_reserved(partition)) request.partitions.push_back(find_used_cells(partition, version));
-    }
-    for (const serial::PartitionCells& cells : request.partitions) reserved_stores_.insert(cells.store_name);
-    context_.database.reserve_cells(std::move(request), [this,
-                                                         self = shared_from_this()](serial::ReservationResult result) {
-      if (result.outcome == Outcome::kTimeout) {
-        return fail_execution(make_timeout_error(
-            "The request was not executed: a conditional write or a list edit of the same columns overtook it, or an "
-            "earlier write of its lists is unfinished. An earlier attempt may have taken effect; execute it again"));
-      }
-      if (result.outcome != Outcome::kSuccess) return fail_execution(make_outcome_error(consistency_, result.outcome));
-      reservation_releases_.push_back(std::move(result.release_cells));
-      run_attempt();
-    });
-  }
-
-  // Call it unless the write may still take effect.
-  void release_cells() {
-    for (Callback<bool>& release : std::exchange(reservation_releases_, {})) release(effect_ != Effect::kNone);
+  bool try_assign_version() {
+    if (assigned_.version != Version{}) return true;
+    const std::optional<clock::AssignedVersion> assigned = work_.get_version();
+    if (!assigned) return false;
+    assigned_ = *assigned;
+    if (std::ranges::any_of(statements_, has_deletion)) assigned_.rank_as_delete();
+    return true;
   }
 
   static bool has_deletion(const BoundStatement& bound) {
@@ -328,78 +148,239 @@ class WriteExecution final : public Execution {
                                [](const WritePlan& plan) { return plan.kind == WriteKind::kDelete; });
   }
 
-  bool try_order_write(Attempt& attempt) {
-    absl::InlinedVector<uint64_t, 1> hashes;
-    for (const PartitionWrite& partition : attempt.mutations.get_partitions())
-      hashes.push_back(std::hash<std::string>()(partition.key) ^ partition.store_name.table_id);
-    return work_.try_order_write(attempt.assigned.version, hashes);
+  // Sets evaluation_, and waits until the connection's order and the node's memory permit its mutations. They are freed
+  // during such a wait.
+  Coroutine<absl::Status> prepare_mutations() {
+    while (true) {
+      if (evaluation_ == nullptr) {
+        evaluation_ = std::make_unique<Evaluation>(*this);
+        co_await work_.run_computation(uses_worker_, [&] { build_mutations(*evaluation_); });
+        const Evaluator& evaluator = evaluation_->evaluator;
+        if (!uses_worker_)
+          work_.charge_cost(static_cast<int64_t>(evaluator.get_work_bytes() / Evaluator::kWorkBytesPerCostUnit));
+        if (evaluator.has_excess_work()) {
+          uses_worker_ = true;
+          evaluation_.reset();
+          continue;
+        }
+      }
+      TIDEMARK_CO_RETURN_IF_ERROR(check_evaluation());
+      mutation_bytes_ = estimate_held_bytes(evaluation_->mutations);
+      const ListAccesses accesses = list_accesses();
+      const bool is_in_order = work_.try_start_list_accesses(accesses, nullptr);
+      if (is_in_order && work_.try_reserve_state(mutation_bytes_)) co_return absl::OkStatus();
+      evaluation_.reset();
+      if (is_in_order) {
+        TIDEMARK_CO_RETURN_IF_ERROR(co_await wait_for_memory());
+      } else {
+        has_waited_ = co_await wait_for_predecessor(accesses);
+        // An old write fails at once, so that a long series of dependent writes ends soon after clock::kMaxWriteAge.
+        if (get_age() > clock::kMaxWriteAge) co_return describe_timeout(Effect::kNone);
+      }
+    }
   }
 
-  // Reads the lists again at the hardware time `read_time`.
-  void repeat_list_read(MonotonicTime read_time) {
-    const Duration delay = std::max<Duration>(read_time - context_.database.get_hardware_time(), {});
-    context_.scheduler.schedule_task(delay, [self = share_as<WriteExecution>()] {
-      self->list_rows_.clear();
-      self->list_bytes_ = 0;
-      self->run_attempt();
+  // Calls `visit_write(bound, write, inputs)` for each WritePlan of the request.
+  template <typename Visitor>
+  void visit_writes(Visitor visit_write) {
+    size_t index = 0;
+    for (const BoundStatement& bound : statements_) {
+      for (const WritePlan& write : bound.plan->writes) {
+        if (index == inputs_.size()) inputs_.emplace_back();
+        visit_write(bound, write, inputs_[index++]);
+      }
+    }
+  }
+
+  void build_mutations(Evaluation& evaluation) {
+    Evaluator& evaluator = evaluation.evaluator;
+    // A late write may have started after any element that was visible at its arrival.
+    evaluation.mutations.set_versions(
+        {assigned_.version, assigned_.is_certain() ? assigned_.version : Version{assigned_.max_visible_micros + 1}});
+    visit_writes([&](const BoundStatement& bound, const WritePlan& write, WriteInputs& inputs) {
+      if (!evaluator.get_status().ok()) return;
+      if (precedes_generation(*write.schema)) [[unlikely]] {
+        return discard_write(*write.schema, evaluation);
+      }
+      evaluator.values = bound.values;
+      evaluator.set_generated_values(&inputs.generated_values);
+      if (!is_repetition(write, inputs)) {
+        if (is_batch_committed_) evaluator.record_error(make_changed_write_error());
+        return evaluation.mutations.add_write(write);
+      }
+      // The values of the sent plan stay valid when columns and fields are added. A new one may encode them
+      // differently.
+      evaluation.mutations.add_write(*inputs.sent_plan, write.schema);
+      evaluation.has_added_columns |= assigns_added_column(*inputs.sent_plan, *write.schema);
     });
   }
 
-  // An old write fails at once, so that a long series of dependent writes ends soon after clock::kMaxWriteAge.
-  void resume_after_predecessor() {
-    has_waited_ = true;
-    const bool is_old =
-        assigned_ && context_.database.get_hardware_time() - assigned_->start.time > clock::kMaxWriteAge;
-    is_old ? fail_execution(describe_timeout(Effect::kNone)) : run_attempt();
+  static bool is_repetition(const WritePlan& write, const WriteInputs& inputs) {
+    return inputs.sent_plan != nullptr && inputs.sent_plan->schema->store_name == write.schema->store_name;
+  }
+
+  // Whether the write is ordered before the TRUNCATE or DROP that ended the table's previous generation.
+  [[nodiscard]] bool precedes_generation(const TableSchema& table) const {
+    if (table.store_name.generation > 1 && assigned_.version.clock_micros <= table.generation_start_micros) return true;
+    if (written_tables_.empty()) return false;
+    const auto written = written_tables_.find({table.keyspace, table.name});
+    return written != written_tables_.end() && written->second != table.store_name;
+  }
+
+  void discard_write(const TableSchema& table, Evaluation& evaluation) const {
+    evaluation.has_discarded_write = true;
+    evaluation.removal_micros = std::max(evaluation.removal_micros, table.generation_start_micros);
+    // Success needs a removal that overlapped the write. A DROP may have finished before it started.
+    if (!table.is_truncated && !written_tables_.contains({table.keyspace, table.name}))
+      evaluation.evaluator.record_error(make_timeout_error("The table was created again after the request started"));
+    // In the new generation, the write could undo a later delete that the truncation has removed.
+    if (evaluation.follows_truncation) {
+      evaluation.evaluator.record_error(
+          make_timeout_error("The write overlapped a preceding TRUNCATE of its connection; execute it again"));
+    }
+  }
+
+  absl::Status check_evaluation() {
+    if (work_.is_expired()) return make_expiry_error();
+    if (!evaluation_->evaluator.get_status().ok()) return handle_error(evaluation_->evaluator.get_status());
+    // Release 0.5 decides a removal before its time, and a recovery can set the cluster time back.
+    if (evaluation_->has_discarded_write && context_.database.read_clock().value_or(0) < evaluation_->removal_micros) {
+      return make_timeout_error(
+          "The write precedes a TRUNCATE that is dated in the future. If this persists, truncate the table again");
+    }
+    return absl::OkStatus();
+  }
+
+  [[nodiscard]] ListAccesses list_accesses() const {
+    const MutationSet& mutations = evaluation_->mutations;
+    ListAccesses accesses = mutations.make_row_accesses(ListAccess::Kind::kPlainWrite);
+    accesses.insert(accesses.end(), mutations.get_list_accesses().begin(), mutations.get_list_accesses().end());
+    for (ListAccess& access : accesses) access.column_mask = mutations.get_column_mask();
+    return accesses;
+  }
+
+  Coroutine<absl::Status> wait_for_memory() override {
+    for (int poll_count = 0; poll_count < kMaxMemoryPollCount; ++poll_count) {
+      co_await sleep_for(context_.scheduler, kMemoryPollInterval);
+      if (work_.try_reserve_state(mutation_bytes_)) co_return absl::OkStatus();
+    }
+    co_return make_expiry_error();
+  }
+
+  [[nodiscard]] absl::Span<PartitionWrite> get_partitions() const {
+    return absl::MakeSpan(evaluation_->mutations.get_partitions());
+  }
+  [[nodiscard]] bool needs_intents() const { return is_logged_ && get_partitions().size() > 1; }
+  [[nodiscard]] Duration get_age() const { return context_.database.get_hardware_time() - assigned_.start.time; }
+  [[nodiscard]] std::chrono::microseconds get_version_lead() const {
+    return std::chrono::microseconds(assigned_.version.clock_micros - assigned_.start.micros);
+  }
+  [[nodiscard]] ClockMicros read_latest_micros() const {
+    return context_.database.read_clock_reference().latest / std::chrono::microseconds(1);
+  }
+
+  Coroutine<> sleep_until_age(Duration age) {
+    co_await sleep_for(context_.scheduler, std::max(age - get_age(), Duration::zero()));
+  }
+
+  // A wait for the CPU does not count, because reservations would add to an overload.
+  [[nodiscard]] bool is_delayed() const {
+    return has_waited_ || (!uses_worker_ && work_.get_processing_time() >= kMinSuspensionTime &&
+                           read_latest_micros() >= assigned_.version.clock_micros);
+  }
+
+  Coroutine<absl::Status> reserve_cells() {
+    serial::ReservationRequest request{assigned_.version.clock_micros,
+                                       find_commutation_class(evaluation_->mutations.get_list_accesses())};
+    for (const PartitionWrite& partition : get_partitions()) {
+      if (!reserved_stores_.contains(partition.store_name))
+        request.partitions.push_back(find_used_cells(partition, assigned_.version));
+    }
+    if (request.partitions.empty()) co_return absl::OkStatus();
+    for (const serial::PartitionCells& cells : request.partitions) reserved_stores_.insert(cells.store_name);
+    serial::ReservationResult result = co_await await_callback<serial::ReservationResult>(
+        [&](auto on_done) { context_.database.reserve_cells(std::move(request), std::move(on_done)); });
+    if (result.outcome == Outcome::kTimeout) {
+      co_return make_timeout_error(
+          "The request was not executed: a conditional write or a list edit of the same columns overtook it, or an "
+          "earlier write of its lists is unfinished. An earlier attempt may have taken effect; execute it again");
+    }
+    if (result.outcome != Outcome::kSuccess) co_return make_outcome_error(consistency_, result.outcome);
+    reservation_releases_.push_back(std::move(result.release_cells));
+    co_return absl::OkStatus();
+  }
+
+  // Call it unless the write may still take effect.
+  void release_cells() {
+    for (Callback<bool>& release : std::exchange(reservation_releases_, {})) release(effect_ != Effect::kNone);
+  }
+
+  // Reads the lists that the write addresses by index or value, and evaluates it with their elements.
+  Coroutine<absl::Status> resolve_list_edits() {
+    std::vector<ListRows::value_type*> rows;
+    for (ListRows::value_type& row : list_rows_) {
+      if (!row.second) rows.push_back(&row);
+    }
+    if (rows.empty()) co_return absl::OkStatus();
+    for (bool is_first_read = true;; is_first_read = false) {
+      evaluation_.reset();
+      TIDEMARK_CO_RETURN_IF_ERROR(co_await read_list_rows(rows));
+      TIDEMARK_CO_RETURN_IF_ERROR(co_await prepare_mutations());
+      if (std::ranges::any_of(get_partitions(), &PartitionWrite::addresses_later_element))
+        co_return describe_timeout(Effect::kNone);
+      if (!is_first_read || std::ranges::none_of(get_partitions(), &PartitionWrite::removes_updated_element)) break;
+      co_await sleep_until_age(kReplicationWait);
+      list_bytes_ = 0;
+    }
+    co_return co_await check_list_indexes();
+  }
+
+  Coroutine<absl::Status> read_list_rows(const std::vector<ListRows::value_type*>& rows) {
+    std::map<StoreName, std::vector<CellRange>> list_cells;
+    Outcome outcome = Outcome::kSuccess;
+    bool is_oversized = false;
+    for (ListRows::value_type* row : rows) {
+      const auto store_row = [&, row](const replication::ReadResult& result) {
+        ResultRow stored;
+        list_bytes_ += result.rows.size();
+        is_oversized |= result.rows == kOversizedResult;
+        if (reservation_.try_resize(list_bytes_)) {
+          ReadResultReader(result.rows).read_row(stored);
+        } else {
+          outcome = Outcome::kOverloaded;
+        }
+        row->second = row->first.clustering_key ? stored.cells : stored.static_cells;
+        if (result.outcome != Outcome::kSuccess) outcome = result.outcome;
+      };
+      context_.database.read_rows(get_partition_shard(row->first.partition_key), replication::ReadLevel::kStrong,
+                                  make_list_read(row->first, list_cells), operations_.make_callback(store_row));
+    }
+    co_await operations_.wait_for_all();
+    if (is_oversized) {
+      co_return make_invalid_error("The lists of a row that are changed by index or value exceed the limit of {} bytes",
+                                   get_list_row_limit());
+    }
+    if (outcome == Outcome::kSuccess) co_return absl::OkStatus();
+    for (const ListRows::value_type* row : rows) list_rows_.erase(ListRowKey(row->first));
+    co_return outcome == Outcome::kFenced ? restart_attempt(Restart::kWithNewPlans)
+                                          : make_outcome_error(consistency_, outcome);
   }
 
   // The indexes were resolved in the present lists. They are wrong if elements were shifted by a write that started
-  // after another attempt of this one could be acknowledged, or that may have preceded this late one. Returns false if
-  // the reads cannot have seen such a write.
-  bool start_index_checks(Attempt& attempt) {
-    const ClockMicros version_micros = attempt.assigned.version.clock_micros;
-    const ClockMicros lead_micros = version_micros - attempt.assigned.start.micros;
-    const Version max_concurrent_version{version_micros + (attempt.assigned.is_certain() ? lead_micros : 0)};
-    const ClockMicros latest_micros = context_.database.read_clock_reference().latest / std::chrono::microseconds(1);
-    if (latest_micros <= max_concurrent_version.clock_micros) return false;
-    for (PartitionWrite& partition : attempt.mutations.get_partitions()) {
+  // after another attempt of this one could be acknowledged, or that may have preceded this late one.
+  Coroutine<absl::Status> check_list_indexes() {
+    const Version max_concurrent_version{assigned_.version.clock_micros +
+                                         (assigned_.is_certain() ? get_version_lead().count() : 0)};
+    if (read_latest_micros() <= max_concurrent_version.clock_micros) co_return absl::OkStatus();
+    bool are_unchanged = true;
+    for (PartitionWrite& partition : get_partitions()) {
       if (!partition.index_probe) continue;
-      batch::Part probe{get_partition_shard(partition.key), partition.index_probe->finish_mutation()};
-      stamp_mutation(probe.mutation, max_concurrent_version);
-      operations_.add_operation();
-      context_.database.rule_out_overwrites(std::move(probe), [self = share_as<WriteExecution>()](bool is_unchanged) {
-        self->has_shifted_index_ |= !is_unchanged;
-        self->finish_index_check();
-      });
+      context_.database.rule_out_overwrites(
+          finish_part(partition, *partition.index_probe, max_concurrent_version),
+          operations_.make_callback([&](bool is_unchanged) { are_unchanged &= is_unchanged; }));
     }
-    finish_index_check();
-    return true;
-  }
-
-  void finish_index_check() {
-    if (!operations_.finish_operation()) return;
-    has_shifted_index_ ? fail_execution(describe_timeout(Effect::kNone)) : run_attempt();
-  }
-
-  // The mutations are built again once their memory is reserved.
-  void wait_for_memory(int poll_count = 0) {
-    if (poll_count == kMaxMemoryPollCount) return fail_execution(make_expiry_error());
-    context_.scheduler.schedule_task(kMemoryPollInterval, [self = share_as<WriteExecution>(), poll_count] {
-      self->work_.try_reserve_state(self->mutation_bytes_) ? self->run_attempt()
-                                                           : self->wait_for_memory(poll_count + 1);
-    });
-  }
-
-  // An error that lets a driver retry would be wrong once a part has been written.
-  void fail_execution(absl::Status error) override {
-    if (effect_ != Effect::kNone) {
-      // `error` describes only the repetition.
-      error = make_timeout_error("The write may have taken effect in part: " +
-                                 absl::StrReplaceAll(error.message(), {{"not executed", "not repeated"}}));
-    } else {
-      release_cells();
-    }
-    finish_execution(std::move(error));
+    co_await operations_.wait_for_all();
+    co_return are_unchanged ? absl::OkStatus() : describe_timeout(Effect::kNone);
   }
 
   [[nodiscard]] std::vector<CellRange> select_list_cells(const StoreName& store_name) const {
@@ -419,7 +400,7 @@ class WriteExecution final : public Execution {
   }
 
   // `list_cells` caches the results of select_list_cells.
-  [[nodiscard]] std::string make_list_read(const ListRowKey& key, ClockMicros now_micros,
+  [[nodiscard]] std::string make_list_read(const ListRowKey& key,
                                            std::map<StoreName, std::vector<CellRange>>& list_cells) const {
     const bool is_static = !key.clustering_key;
     if (!list_cells.contains(key.store_name)) list_cells[key.store_name] = select_list_cells(key.store_name);
@@ -430,121 +411,117 @@ class WriteExecution final : public Execution {
                               .returns_static_only_rows = is_static,
                               .cell_ranges = list_cells[key.store_name],
                               .row_cost_limit = get_list_row_limit(),
-                              .now_micros = now_micros};
+                              .now_micros = assigned_.arrival_micros};
     return encode_read_request(request);
   }
 
-  void read_list_rows(ClockMicros now_micros) {
-    std::map<StoreName, std::vector<CellRange>> list_cells;
-    for (auto& [key, record] : list_rows_) {
-      if (record) continue;
-      const bool is_static = !key.clustering_key;
-      operations_.add_operation();
-      context_.database.read_rows(
-          get_partition_shard(key.partition_key), replication::ReadLevel::kStrong,
-          make_list_read(key, now_micros, list_cells),
-          [self = share_as<WriteExecution>(), &record = record, is_static](const replication::ReadResult& result) {
-            ResultRow row;
-            self->list_bytes_ += result.rows.size();
-            self->has_oversized_list_ |= result.rows == kOversizedResult;
-            if (self->reservation_.try_resize(self->list_bytes_)) {
-              ReadResultReader(result.rows).read_row(row);
-            } else {
-              self->read_outcome_ = Outcome::kOverloaded;
-            }
-            record = is_static ? row.static_cells : row.cells;
-            if (result.outcome != Outcome::kSuccess) self->read_outcome_ = result.outcome;
-            self->finish_list_read();
-          });
+  // Consumes the mutations. operations_ then ends with result_.
+  absl::Status start_writes() {
+    const absl::Span<PartitionWrite> partitions = get_partitions();
+    absl::InlinedVector<uint64_t, 1> hashes;
+    for (const PartitionWrite& partition : partitions)
+      hashes.push_back(std::hash<std::string>()(partition.key) ^ partition.store_name.table_id);
+    if (!work_.try_order_write(assigned_.version, hashes)) {
+      return make_timeout_error(
+          "The write was not executed: it has the timestamp of another write to its partition on this connection, and "
+          "a delete wins whichever was sent first. Execute it again, and use strictly increasing timestamps");
     }
-    finish_list_read();
-  }
-
-  void finish_list_read() {
-    if (!operations_.finish_operation()) return;
-    if (has_oversized_list_) {
-      return fail_execution(make_invalid_error(
-          "The lists of a row that are changed by index or value exceed the limit of {} bytes", get_list_row_limit()));
+    is_single_partition_ = partitions.size() <= 1;
+    has_intents_ = needs_intents();
+    if (!is_single_partition_) work_.charge_cost(static_cast<int64_t>(partitions.size()));
+    if (!partitions.empty() && !evaluation_->has_discarded_write)
+      work_.sample_partition(*statements_.front().plan->writes.front().schema, partitions.front().key);
+    clock::AssignedVersion admitted = assigned_;
+    if (is_batch_committed_) admitted.max_visible_micros = 0;  // If it was late, it has passed its conflict search.
+    if (evaluation_->has_discarded_write) {
+      context_.database.discard_write(assigned_, make_result_callback(std::nullopt));
+      // A late write is refused, and must have no effect on its other tables.
+      if (!assigned_.is_certain()) return absl::OkStatus();
+    } else if (is_batch_committed_) {
+      context_.database.discard_write(admitted, make_result_callback(std::nullopt));
     }
-    const Outcome outcome = std::exchange(read_outcome_, Outcome::kSuccess);
-    has_unchecked_indexes_ = outcome == Outcome::kSuccess;
-    if (outcome == Outcome::kSuccess) return run_attempt();
-    list_rows_.clear();
-    outcome == Outcome::kFenced ? refresh_plans() : fail_execution(make_outcome_error(consistency_, outcome));
+    if (!is_batch_committed_ && has_intents_) {
+      write_logged_batch();
+    } else if (!is_batch_committed_ || evaluation_->has_added_columns) {
+      // With the version of a committed batch, its mutations change only the added columns.
+      write_mutations(admitted);
+    }
+    return absl::OkStatus();
   }
 
-  static batch::Part finish_part(PartitionWrite& partition, const Version& version) {
-    batch::Part part{get_partition_shard(partition.key), partition.builder.finish_mutation()};
-    stamp_mutation(part.mutation, version);
-    return part;
-  }
-
-  void write_logged_batch(Attempt& attempt) {
+  void write_logged_batch() {
     std::vector<batch::Part> parts;
-    for (PartitionWrite& partition : attempt.mutations.get_partitions()) {
-      parts.push_back(finish_part(partition, attempt.assigned.version));
+    for (PartitionWrite& partition : get_partitions()) {
+      parts.push_back(finish_part(partition, partition.builder, assigned_.version));
       parts.back().revision_guards = make_revision_guards(partition.store_name);
     }
-    context_.database.write_batch(attempt.assigned, std::move(parts), await_write(std::nullopt));
+    context_.database.write_batch(assigned_, std::move(parts), make_result_callback(std::nullopt));
   }
 
-  void write_mutations(Attempt& attempt, const clock::AssignedVersion& assigned) {
+  void write_mutations(const clock::AssignedVersion& admitted) {
     const std::set<StoreName> skipped_stores = written_stores_;
-    for (PartitionWrite& partition : attempt.mutations.get_partitions()) {
+    for (PartitionWrite& partition : get_partitions()) {
       if (skipped_stores.contains(partition.store_name)) continue;
-      batch::Part part = finish_part(partition, attempt.assigned.version);
+      batch::Part part = finish_part(partition, partition.builder, assigned_.version);
       add_revision_guards(part.mutation, make_revision_guards(partition.store_name));
-      context_.database.write_mutation(assigned, part.shard_id, std::move(part.mutation),
-                                       await_write(partition.store_name));
+      context_.database.write_mutation(admitted, part.shard_id, std::move(part.mutation),
+                                       make_result_callback(partition.store_name));
     }
   }
 
-  // Returns the callback for one write of this attempt. `store_name` is set for a single mutation.
-  Callback<WriteResult> await_write(std::optional<StoreName> store_name) {
-    operations_.add_operation();
-    return [self = share_as<WriteExecution>(), store_name](const WriteResult& result) {
-      self->record_result(store_name, result);
-      self->finish_write();
-    };
+  // `store_name` is set for a single mutation.
+  Callback<WriteResult> make_result_callback(std::optional<StoreName> store_name) {
+    return operations_.make_callback([this, store_name](const WriteResult& result) {
+      result_ = combine_results(result_.value_or(result), result);
+      if (result.effect != Effect::kNone) effect_ = Effect::kUnknown;
+      is_batch_committed_ |= has_intents_ && result.outcome == Outcome::kFenced && result.effect == Effect::kCommitted;
+      if (!store_name || is_single_partition_) return;
+      if (result.outcome == Outcome::kFenced) fenced_stores_.insert(*store_name);
+      if (result.outcome == Outcome::kSuccess) written_stores_.insert(*store_name);
+    });
   }
 
-  void record_result(const std::optional<StoreName>& store_name, const WriteResult& result) {
-    result_ = combine_results(result_.value_or(result), result);
-    if (result.effect != Effect::kNone) effect_ = Effect::kUnknown;
-    is_batch_committed_ |= has_intents_ && result.outcome == Outcome::kFenced && result.effect == Effect::kCommitted;
-    if (!store_name || is_single_partition_) return;
-    if (result.outcome == Outcome::kFenced) fenced_stores_.insert(*store_name);
-    if (result.outcome == Outcome::kSuccess) written_stores_.insert(*store_name);
-  }
-
-  void finish_write() {
-    if (!operations_.finish_operation()) return;
+  absl::StatusOr<QueryResult> finish_attempt() {
     const WriteResult result = std::exchange(result_, std::nullopt).value_or(WriteResult{Outcome::kSuccess});
     if (result.outcome == Outcome::kSuccess) {
       release_cells();
-      return finish_execution(QueryResult{.body = encode_number(kVoidResultKind), .held_bytes = list_bytes_});
+      return QueryResult{.body = encode_number(kVoidResultKind), .held_bytes = list_bytes_};
     }
-    if (result.outcome == Outcome::kTimeout) {
-      // The replicas write the missing parts of a committed batch later.
-      if (effect_ == Effect::kNone || (result.effect == Effect::kCommitted && !has_intents_)) release_cells();
-      const Effect earlier_effect = is_batch_committed_ ? Effect::kCommitted : effect_;
-      return finish_execution(describe_timeout(result.effect == Effect::kNone ? earlier_effect : result.effect));
-    }
-    if (result.outcome != Outcome::kFenced) return fail_execution(make_outcome_error(consistency_, result.outcome));
-    record_written_tables();
-    // A fence ends the whole store, so the next attempt repeats all writes to its table and no others.
-    for (const StoreName& store_name : std::exchange(fenced_stores_, {})) written_stores_.erase(store_name);
-    repeat_fenced_write();
+    if (result.outcome == Outcome::kFenced) return prepare_repetition();
+    if (result.outcome != Outcome::kTimeout) return make_outcome_error(consistency_, result.outcome);
+    // The replicas write the missing parts of a committed batch later.
+    if (result.effect == Effect::kCommitted && !has_intents_) release_cells();
+    has_timed_out_ = true;
+    const Effect earlier_effect = is_batch_committed_ ? Effect::kCommitted : effect_;
+    return describe_timeout(result.effect == Effect::kNone ? earlier_effect : result.effect);
   }
 
-  void record_written_tables() {
-    for (const BoundStatement& bound : statements_) {
-      for (const WritePlan& write : bound.plan->writes) {
-        const TableSchema& table = *write.schema;
-        if (written_stores_.contains(table.store_name))
-          written_tables_[{table.keyspace, table.name}] = table.store_name;
-      }
+  absl::Status prepare_repetition() {
+    // The version keeps its clock reading. An aborted batch needs a new one, because its removed intents carry the old.
+    if (has_intents_ && !is_batch_committed_ && !assigned_.prepare_repetition())
+      return make_unavailable_error(consistency_, "The tables of the batch are being changed repeatedly");
+    if (effect_ == Effect::kNone) {
+      list_rows_.clear();
+      fenced_stores_.clear();
+      return restart_attempt(Restart::kWithNewPlans);
     }
+    visit_writes([this](const BoundStatement& bound, const WritePlan& write, WriteInputs& inputs) {
+      if (!is_repetition(write, inputs)) inputs.sent_plan = {bound.plan, &write};
+      const TableSchema& table = *write.schema;
+      if (written_stores_.contains(table.store_name)) written_tables_[{table.keyspace, table.name}] = table.store_name;
+    });
+    // A fence ends the whole store, so the next attempt repeats all writes to its table and no others.
+    for (const StoreName& store_name : std::exchange(fenced_stores_, {})) written_stores_.erase(store_name);
+    return restart_attempt(Restart::kWithNewPlans);
+  }
+
+  // An error that lets a driver retry would be wrong once a part has been written.
+  absl::Status finish_failure(absl::Status error) override {
+    if (effect_ == Effect::kNone) release_cells();
+    if (effect_ == Effect::kNone || has_timed_out_) return error;
+    // `error` describes only the repetition.
+    return make_timeout_error("The write may have taken effect in part: " +
+                              absl::StrReplaceAll(error.message(), {{"not executed", "not repeated"}}));
   }
 
   [[nodiscard]] absl::Status describe_timeout(Effect effect) const {
@@ -568,43 +545,37 @@ class WriteExecution final : public Execution {
   }
 
   const bool is_logged_;
-  std::optional<clock::AssignedVersion> assigned_;
-  Effect effect_ = Effect::kNone;  // Of all attempts so far.
-  std::set<StoreName> written_stores_;
-  std::map<std::pair<std::string, std::string>, StoreName> written_tables_;  // By keyspace and name; set at a fence.
-  // By statement index and write index, because a repetition may skip writes.
-  std::map<std::pair<size_t, size_t>, std::vector<std::string>> generated_values_;
+  clock::AssignedVersion assigned_;
+  absl::InlinedVector<WriteInputs, 1> inputs_;  // In the order of visit_writes.
   ListRows list_rows_;
   size_t list_bytes_ = 0;
-  size_t mutation_bytes_ = 0;
-  bool follows_truncation_ = false;  // A worker thread must not call work_.
-  bool has_waited_ = false;          // For an earlier request of the connection.
+  MemoryReservation reservation_{context_.memory, &work_};  // For list_bytes_.
+  bool has_waited_ = false;                                 // For an earlier request of the connection.
   std::set<StoreName> reserved_stores_;
   std::vector<Callback<bool>> reservation_releases_;
-  bool has_oversized_list_ = false;
-  bool has_unchecked_indexes_ = false;
-  bool has_shifted_index_ = false;
-  bool has_delayed_list_read_ = false;
-  bool has_repeated_list_read_ = false;
-  MemoryReservation reservation_{context_.memory, &work_};  // For list_bytes_.
-  // The statements and plans of each fenced attempt that may have taken effect.
-  std::vector<std::vector<BoundStatement>> fenced_attempts_;
-  bool is_batch_committed_ = false;  // One of them was a logged batch, and has taken effect.
+
+  // The results of all attempts so far.
+  Effect effect_ = Effect::kNone;
+  bool is_batch_committed_ = false;  // A fenced one was a logged batch, and has taken effect.
+  bool has_timed_out_ = false;
+  std::set<StoreName> written_stores_;
+  std::map<std::pair<std::string, std::string>, StoreName> written_tables_;  // By keyspace and name; set at a fence.
 
   // Of the current attempt.
+  std::unique_ptr<Evaluation> evaluation_;
+  size_t mutation_bytes_ = 0;
   bool is_single_partition_ = false;
   bool has_intents_ = false;
-  FanIn operations_;
-  Outcome read_outcome_ = Outcome::kSuccess;
+  CallbackGroup operations_;
   std::optional<WriteResult> result_;
   std::set<StoreName> fenced_stores_;
 };
 
 }  // namespace
 
-std::shared_ptr<Execution> create_write_execution(QueryContext& context, WorkScheduler& work, Consistency consistency,
-                                                  bool is_logged, ResultCallback on_done) {
-  return std::make_shared<WriteExecution>(context, work, consistency, is_logged, std::move(on_done));
+std::unique_ptr<Execution> create_write_execution(QueryContext& context, WorkScheduler& work, Consistency consistency,
+                                                  bool is_logged) {
+  return std::make_unique<WriteExecution>(context, work, consistency, is_logged);
 }
 
 }  // namespace tidemark::cql

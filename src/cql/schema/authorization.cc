@@ -10,7 +10,6 @@ namespace {
 using catalog::Freshness;
 using catalog::KeyspacePointer;
 using catalog::RolePointer;
-using KeyspaceCallback = catalog::ResultCallback<KeyspacePointer>;
 
 bool has_grant_on_name(const catalog::RoleDescriptor& role, std::string_view keyspace_name, uint32_t permissions) {
   return has_permission(role, 0, permissions) ||
@@ -19,20 +18,18 @@ bool has_grant_on_name(const catalog::RoleDescriptor& role, std::string_view key
          });
 }
 
-void check_keyspace(catalog::Catalog& catalog, const RolePointer& role, const std::string& keyspace_name,
-                    uint32_t permissions, Freshness freshness, KeyspaceCallback on_done) {
-  if (!has_grant_on_name(role->descriptor, keyspace_name, permissions)) {
-    return on_done(make_permission_error(role->descriptor, keyspace_name, permissions));
-  }
-  if (keyspace_name.empty()) return on_done(KeyspacePointer());
-  catalog.load_keyspace(
-      keyspace_name, freshness,
-      [role, permissions, on_done = std::move(on_done)](absl::StatusOr<KeyspacePointer> keyspace) mutable {
-        if (keyspace.ok() && !has_permission(role->descriptor, (*keyspace)->descriptor.keyspace_id(), permissions)) {
-          return on_done(make_permission_error(role->descriptor, (*keyspace)->descriptor.name(), permissions));
-        }
-        on_done(std::move(keyspace));
-      });
+Coroutine<absl::StatusOr<KeyspacePointer>> check_keyspace(catalog::Catalog& catalog,
+                                                          const catalog::RoleDescriptor& role,
+                                                          const std::string& keyspace_name, uint32_t permissions,
+                                                          Freshness freshness) {
+  if (!has_grant_on_name(role, keyspace_name, permissions))
+    co_return make_permission_error(role, keyspace_name, permissions);
+  if (keyspace_name.empty()) co_return KeyspacePointer();
+  absl::StatusOr<KeyspacePointer> keyspace = co_await await_callback<absl::StatusOr<KeyspacePointer>>(
+      [&](auto on_done) { catalog.load_keyspace(keyspace_name, freshness, std::move(on_done)); });
+  if (keyspace.ok() && !has_permission(role, (*keyspace)->descriptor.keyspace_id(), permissions))
+    co_return make_permission_error(role, keyspace_name, permissions);
+  co_return keyspace;
 }
 
 }  // namespace
@@ -60,23 +57,15 @@ absl::Status check_role_current(const catalog::RoleDescriptor& role, const absl:
   return make_error(ErrorCode::kUnauthorized, fmt::format("Role {} was dropped or may no longer log in", role.name()));
 }
 
-void authorize_keyspace(catalog::Catalog& catalog, RolePointer role, std::string keyspace_name, uint32_t permissions,
-                        Freshness freshness, KeyspaceCallback on_done) {
-  auto retry_if_refused = [&catalog, role, keyspace_name, permissions,
-                           on_done = std::move(on_done)](absl::StatusOr<KeyspacePointer> keyspace) mutable {
-    if (keyspace.ok() || get_error_code(keyspace.status()) != ErrorCode::kUnauthorized) {
-      return on_done(std::move(keyspace));
-    }
-    catalog.load_role(role->descriptor.name(), Freshness::kStrong,
-                      [&catalog, role, keyspace_name, permissions,
-                       on_done = std::move(on_done)](const absl::StatusOr<RolePointer>& latest) mutable {
-                        const absl::Status status = check_role_current(role->descriptor, latest);
-                        if (!status.ok()) return on_done(status);
-                        check_keyspace(catalog, *latest, keyspace_name, permissions, Freshness::kStrong,
-                                       std::move(on_done));
-                      });
-  };
-  check_keyspace(catalog, role, keyspace_name, permissions, freshness, std::move(retry_if_refused));
+Coroutine<absl::StatusOr<KeyspacePointer>> authorize_keyspace(catalog::Catalog& catalog, RolePointer role,
+                                                              const std::string& keyspace_name, uint32_t permissions,
+                                                              Freshness freshness) {
+  absl::StatusOr<KeyspacePointer> keyspace =
+      co_await check_keyspace(catalog, role->descriptor, keyspace_name, permissions, freshness);
+  if (keyspace.ok() || get_error_code(keyspace.status()) != ErrorCode::kUnauthorized) co_return keyspace;
+  const absl::StatusOr<RolePointer> latest = co_await load_latest_role(catalog, role->descriptor.name());
+  TIDEMARK_CO_RETURN_IF_ERROR(check_role_current(role->descriptor, latest));
+  co_return co_await check_keyspace(catalog, (*latest)->descriptor, keyspace_name, permissions, Freshness::kStrong);
 }
 
 }  // namespace tidemark::cql

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/coroutine.h"
 #include "catalog/catalog.h"
 
 // Permission checks. Their errors are the same whether or not another tenant's keyspace exists.
@@ -35,11 +36,18 @@ absl::Status make_permission_error(const catalog::RoleDescriptor& role, std::str
 absl::Status check_role_current(const catalog::RoleDescriptor& role,
                                 const absl::StatusOr<catalog::RolePointer>& latest);
 
+inline auto load_latest_role(catalog::Catalog& catalog, std::string_view role_name) {
+  return await_callback<absl::StatusOr<catalog::RolePointer>>(
+      [&](auto on_done) { catalog.load_role(role_name, catalog::Freshness::kStrong, std::move(on_done)); });
+}
+
 // Loads the keyspace if `role` has at least one of the `permissions` bits on it. Reads the role and the keyspace
 // strongly before it refuses. Fails with kUnauthorized, or with a catalog error such as NotFound. With an empty
 // `keyspace_name` it checks ALL KEYSPACES, and yields null.
-void authorize_keyspace(catalog::Catalog& catalog, catalog::RolePointer role, std::string keyspace_name,
-                        uint32_t permissions, catalog::Freshness freshness,
-                        catalog::ResultCallback<catalog::KeyspacePointer> on_done);
+Coroutine<absl::StatusOr<catalog::KeyspacePointer>> authorize_keyspace(catalog::Catalog& catalog,
+                                                                       catalog::RolePointer role,
+                                                                       const std::string& keyspace_name,
+                                                                       uint32_t permissions,
+                                                                       catalog::Freshness freshness);
 
 }  // namespace tidemark::cql

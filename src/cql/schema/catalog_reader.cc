@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "base/fan_in.h"
 #include "catalog/descriptor_listing.h"
 #include "cql/error.h"
 #include "cql/schema/authorization.h"
@@ -14,7 +13,6 @@ namespace {
 
 using catalog::KeyspaceDescriptor;
 using catalog::Page;
-using catalog::ResultCallback;
 using catalog::TableDescriptor;
 
 constexpr size_t kParallelKeyspaceCount = 64;
@@ -24,52 +22,64 @@ constexpr size_t kMaxUndividedBytes = size_t{6} << 20;
 // Of serialized keyspace descriptors, which hold the user types. Above the size of any one.
 constexpr size_t kMaxListedBytes = size_t{1280} << 10;
 
-template <typename Descriptor>
-using PageReader = std::function<void(std::string cursor, ResultCallback<Page<Descriptor>>)>;
-
-template <typename Descriptor>
-void visit_descriptors(const PageReader<Descriptor>& read_page, std::function<void(Descriptor)> visit_descriptor,
-                       Callback<absl::Status> on_done, std::string cursor = {}) {
-  read_page(std::move(cursor), [read_page, visit_descriptor = std::move(visit_descriptor),
-                                on_done = std::move(on_done)](absl::StatusOr<Page<Descriptor>> page) mutable {
-    if (!page.ok()) return on_done(page.status());
-    for (Descriptor& descriptor : std::exchange(page->descriptors, {})) visit_descriptor(std::move(descriptor));
-    if (page->next_cursor.empty()) return on_done(absl::OkStatus());
-    visit_descriptors<Descriptor>(read_page, std::move(visit_descriptor), std::move(on_done), page->next_cursor);
-  });
+// `read_page` takes a cursor and a callback.
+template <typename Descriptor, typename PageReader>
+Coroutine<absl::Status> visit_descriptors(PageReader read_page, std::function<void(Descriptor)> visit_descriptor) {
+  std::string cursor;
+  const auto start_read = [&](auto on_done) { read_page(cursor, std::move(on_done)); };
+  do {
+    TIDEMARK_CO_ASSIGN_OR_RETURN(Page<Descriptor> page,
+                                 co_await await_callback<absl::StatusOr<Page<Descriptor>>>(start_read));
+    for (Descriptor& descriptor : page.descriptors) visit_descriptor(std::move(descriptor));
+    cursor = std::move(page.next_cursor);
+  } while (!cursor.empty());
+  co_return absl::OkStatus();
 }
 
 // Finds the candidate keyspaces, then reads them in groups of kParallelKeyspaceCount.
-class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
+class SchemaReader {
  public:
-  SchemaReader(catalog::Catalog& catalog, catalog::RolePointer role, SchemaRequest request,
-               ResultCallback<SchemaPage> on_done)
-      : catalog_(catalog), role_(std::move(role)), request_(std::move(request)), on_done_(std::move(on_done)) {}
+  SchemaReader(catalog::Catalog& catalog, const catalog::RoleDescriptor& role, const SchemaRequest& request)
+      : catalog_(catalog), role_(role), request_(request) {}
 
-  // The grants decide which keyspaces are read, so a cached role could hide an existing one.
-  void start_reading() {
-    if (role_->descriptor.role_id() == 0 || request_.fallback != catalog::Fallback::kNone) return find_candidates();
-    catalog_.load_role(role_->descriptor.name(), catalog::Freshness::kStrong,
-                       [this, self = shared_from_this()](const absl::StatusOr<catalog::RolePointer>& latest) {
-                         const absl::Status status = check_role_current(role_->descriptor, latest);
-                         if (!status.ok()) return on_done_(status);
-                         role_ = *latest;
-                         find_candidates();
-                       });
+  Coroutine<absl::StatusOr<SchemaPage>> read_page() {
+    TIDEMARK_CO_RETURN_IF_ERROR(co_await find_candidates());
+    size_t table_count = 0;
+    while (!candidates_.empty() && !page_.next_keyspace_name) {
+      if (page_bytes_ > kTargetPageBytes ||
+          (request_.table_count_hint != 0 && table_count >= request_.table_count_hint)) {
+        page_.next_keyspace_name = candidates_.begin()->first;
+        break;
+      }
+      TIDEMARK_CO_RETURN_IF_ERROR(co_await read_next_group());
+      for (auto& [name, candidate] : group_) {
+        if (is_after_page(name)) break;
+        page_bytes_ += candidate.size_bytes;
+        if (request_.needs_keyspace && !candidate.has_keyspace) continue;
+        table_count += candidate.contents.tables.size();
+        page_.keyspaces.push_back(std::move(candidate.contents));
+      }
+      group_.clear();
+    }
+    if (!page_.next_keyspace_name) page_.next_keyspace_name = first_omitted_name_;
+    co_return std::move(page_);
   }
 
  private:
-  void find_candidates() {
-    const bool sees_all = is_visible(0);
+  Coroutine<absl::Status> find_candidates() {
     for (const KeyspaceContents& contents : get_system_keyspaces()) add_candidate(contents.keyspace.name());
-    if (!sees_all) {
-      for (const catalog::Grant& grant : role_->descriptor.grants()) add_candidate(grant.keyspace_name());
+    if (!is_visible(0)) {
+      for (const catalog::Grant& grant : role_.grants()) add_candidate(grant.keyspace_name());
     } else if (request_.keyspace_names) {
       for (const std::string& name : *request_.keyspace_names) add_candidate(name);
     } else {
-      return list_keyspaces();
+      co_return co_await visit_descriptors<KeyspaceDescriptor>(
+          [&](const std::string& cursor, auto on_done) {
+            catalog_.list_keyspaces(cursor, std::move(on_done), request_.fallback);
+          },
+          [&](KeyspaceDescriptor keyspace) { add_listed_keyspace(std::move(keyspace)); });
     }
-    read_next_group();
+    co_return absl::OkStatus();
   }
 
   struct Candidate {
@@ -79,7 +89,7 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
   };
 
   [[nodiscard]] bool is_visible(uint64_t keyspace_id) const {
-    return has_permission(role_->descriptor, keyspace_id, catalog::PERMISSION_ALL);
+    return has_permission(role_, keyspace_id, catalog::PERMISSION_ALL);
   }
 
   // Returns null if the request excludes the keyspace.
@@ -90,17 +100,6 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
     Candidate& candidate = candidates_[name];
     candidate.contents.keyspace.set_name(name);
     return &candidate;
-  }
-
-  void list_keyspaces() {
-    visit_descriptors<KeyspaceDescriptor>(
-        [&catalog = catalog_, fallback = request_.fallback](std::string cursor, auto on_page) {
-          catalog.list_keyspaces(std::move(cursor), std::move(on_page), fallback);
-        },
-        [this](KeyspaceDescriptor keyspace) { add_listed_keyspace(std::move(keyspace)); },
-        [this, self = shared_from_this()](const absl::Status& status) {
-          status.ok() ? read_next_group() : on_done_(status);
-        });
   }
 
   // Keyspaces arrive in token order. Keeps the first ones, in name order, that fit into kMaxListedBytes.
@@ -117,19 +116,28 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
     }
   }
 
-  void read_next_group() {
+  Coroutine<absl::Status> read_next_group() {
     while (!candidates_.empty() && group_.size() < kParallelKeyspaceCount) {
       group_.insert(candidates_.extract(candidates_.begin()));
     }
+    absl::Status result;
+    CallbackGroup reads;
+    const auto record_status = [&](const absl::Status& status) {
+      if (!absl::IsNotFound(status)) result.Update(status);
+    };
     for (auto& [name, candidate] : group_) {
       if (is_system_keyspace(name)) {
         copy_system_keyspace(candidate);
         continue;
       }
-      if (request_.needs_keyspace && !candidate.has_keyspace) read_keyspace(candidate, catalog::Freshness::kStrong);
-      if (request_.needs_tables) read_tables(name, candidate);
+      if (request_.needs_keyspace && !candidate.has_keyspace)
+        start_coroutine(read_keyspace(name, candidate), reads.make_callback(record_status));
+      if (request_.needs_tables)
+        start_coroutine(request_.table_name ? read_table(name, candidate) : list_tables(name, candidate),
+                        reads.make_callback(record_status));
     }
-    finish_read(absl::OkStatus());
+    co_await reads.wait_for_all();
+    co_return result;
   }
 
   void copy_system_keyspace(Candidate& candidate) const {
@@ -144,66 +152,57 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
     }
   }
 
-  void read_keyspace(Candidate& candidate, catalog::Freshness freshness) {
-    reads_.add_operation();
-    catalog_.load_keyspace(std::string(candidate.contents.keyspace.name()), freshness,
-                           [this, self = shared_from_this(), &candidate,
-                            freshness](const absl::StatusOr<catalog::KeyspacePointer>& keyspace) {
-                             if (keyspace.ok() && is_visible((*keyspace)->descriptor.keyspace_id())) {
-                               candidate.contents.keyspace = (*keyspace)->descriptor;
-                               candidate.has_keyspace = true;
-                               candidate.size_bytes += candidate.contents.keyspace.ByteSizeLong();
-                               limit_page();
-                             }
-                             const bool is_unreachable =
-                                 absl::IsUnavailable(keyspace.status()) || absl::IsDeadlineExceeded(keyspace.status());
-                             if (!is_unreachable || freshness == catalog::Freshness::kCached ||
-                                 request_.fallback == catalog::Fallback::kNone)
-                               return finish_read(keyspace.status());
-                             // Like the catalog's listings: drivers must be able to connect to a node that is cut off.
-                             read_keyspace(candidate, catalog::Freshness::kCached);
-                             finish_read(absl::OkStatus());
-                           });
-  }
-
-  void read_tables(const std::string& keyspace_name, Candidate& candidate) {
-    reads_.add_operation();
-    if (!request_.table_name) {
-      const std::string first_name =
-          keyspace_name == request_.first_keyspace_name ? request_.first_table_name.value_or("") : "";
-      return list_tables(keyspace_name,
-                         first_name.empty() ? "" : catalog::make_table_cursor(keyspace_name, first_name));
+  Coroutine<absl::Status> read_keyspace(const std::string& name, Candidate& candidate) {
+    using Result = absl::StatusOr<catalog::KeyspacePointer>;
+    catalog::Freshness freshness = catalog::Freshness::kStrong;
+    const auto start_load = [&](auto on_done) { catalog_.load_keyspace(name, freshness, std::move(on_done)); };
+    Result keyspace = co_await await_callback<Result>(start_load);
+    // Like the catalog's listings: drivers must be able to connect to a node that is cut off.
+    if (request_.fallback != catalog::Fallback::kNone &&
+        (absl::IsUnavailable(keyspace.status()) || absl::IsDeadlineExceeded(keyspace.status()))) {
+      freshness = catalog::Freshness::kCached;
+      keyspace = co_await await_callback<Result>(start_load);
     }
-    if (!validate_object_name("Table", *request_.table_name).ok()) return finish_read(absl::OkStatus());
-    catalog_.read_table(
-        keyspace_name, *request_.table_name,
-        [this, self = shared_from_this(), &candidate](absl::StatusOr<TableDescriptor> table) {
-          if (table.ok()) add_table(candidate, std::move(*table));
-          limit_page();
-          finish_read(table.status());
-        },
-        request_.fallback);
+    if (keyspace.ok() && is_visible((*keyspace)->descriptor.keyspace_id())) {
+      candidate.contents.keyspace = (*keyspace)->descriptor;
+      candidate.has_keyspace = true;
+      candidate.size_bytes += candidate.contents.keyspace.ByteSizeLong();
+      limit_page();
+    }
+    co_return keyspace.status();
   }
 
-  void list_tables(const std::string& keyspace_name, std::string cursor) {
-    catalog_.list_tables(
-        keyspace_name, std::move(cursor),
-        [this, self = shared_from_this(), keyspace_name](absl::StatusOr<Page<TableDescriptor>> page) {
-          if (!page.ok()) return finish_read(page.status());
-          Candidate& candidate = group_.at(keyspace_name);
-          for (TableDescriptor& table : page->descriptors) add_table(candidate, std::move(table));
-          limit_page();
-          if (candidate.size_bytes > kMaxUndividedBytes) {
-            return finish_read(
-                make_invalid_error("The table definitions of keyspace {} exceed {} bytes; select "
-                                   "single tables, or page through system_schema in ascending order",
-                                   keyspace_name, kMaxUndividedBytes));
-          }
-          const bool is_page_full = page_.next_keyspace_name && *page_.next_keyspace_name <= keyspace_name;
-          page->next_cursor.empty() || is_page_full ? finish_read(absl::OkStatus())
-                                                    : list_tables(keyspace_name, page->next_cursor);
-        },
-        request_.fallback);
+  Coroutine<absl::Status> read_table(const std::string& keyspace_name, Candidate& candidate) {
+    if (!validate_object_name("Table", *request_.table_name).ok()) co_return absl::OkStatus();
+    absl::StatusOr<TableDescriptor> table = co_await await_callback<absl::StatusOr<TableDescriptor>>([&](auto on_done) {
+      catalog_.read_table(keyspace_name, *request_.table_name, std::move(on_done), request_.fallback);
+    });
+    if (table.ok()) add_table(candidate, std::move(*table));
+    limit_page();
+    co_return table.status();
+  }
+
+  Coroutine<absl::Status> list_tables(const std::string& keyspace_name, Candidate& candidate) {
+    const std::string first_name =
+        keyspace_name == request_.first_keyspace_name ? request_.first_table_name.value_or("") : "";
+    std::string cursor = first_name.empty() ? "" : catalog::make_table_cursor(keyspace_name, first_name);
+    const auto start_read = [&](auto on_done) {
+      catalog_.list_tables(keyspace_name, cursor, std::move(on_done), request_.fallback);
+    };
+    do {
+      TIDEMARK_CO_ASSIGN_OR_RETURN(Page<TableDescriptor> page,
+                                   co_await await_callback<absl::StatusOr<Page<TableDescriptor>>>(start_read));
+      for (TableDescriptor& table : page.descriptors) add_table(candidate, std::move(table));
+      limit_page();
+      if (candidate.size_bytes > kMaxUndividedBytes) {
+        co_return make_invalid_error(
+            "The table definitions of keyspace {} exceed {} bytes; select "
+            "single tables, or page through system_schema in ascending order",
+            keyspace_name, kMaxUndividedBytes);
+      }
+      cursor = std::move(page.next_cursor);
+    } while (!cursor.empty() && (!page_.next_keyspace_name || *page_.next_keyspace_name > keyspace_name));
+    co_return absl::OkStatus();
   }
 
   void add_table(Candidate& candidate, TableDescriptor table) const {
@@ -243,55 +242,37 @@ class SchemaReader : public std::enable_shared_from_this<SchemaReader> {
     }
   }
 
-  void finish_read(const absl::Status& status) {
-    if (!absl::IsNotFound(status)) status_.Update(status);
-    if (!reads_.finish_operation()) return;
-    if (!status_.ok()) return on_done_(status_);
-    for (auto& [name, candidate] : std::exchange(group_, {})) {
-      if (is_after_page(name)) break;
-      page_bytes_ += candidate.size_bytes;
-      if (request_.needs_keyspace && !candidate.has_keyspace) continue;
-      table_count_ += candidate.contents.tables.size();
-      page_.keyspaces.push_back(std::move(candidate.contents));
-    }
-    if (!candidates_.empty() && !page_.next_keyspace_name) {
-      if (page_bytes_ <= kTargetPageBytes &&
-          (request_.table_count_hint == 0 || table_count_ < request_.table_count_hint))
-        return read_next_group();
-      page_.next_keyspace_name = candidates_.begin()->first;
-    }
-    if (!page_.next_keyspace_name) page_.next_keyspace_name = first_omitted_name_;
-    on_done_(std::move(page_));
-  }
-
   catalog::Catalog& catalog_;
-  catalog::RolePointer role_;
-  SchemaRequest request_;
-  ResultCallback<SchemaPage> on_done_;
+  const catalog::RoleDescriptor& role_;
+  const SchemaRequest& request_;
   std::map<std::string, Candidate> candidates_;
   size_t listed_bytes_ = 0;                        // Of the descriptors that the listing has put into candidates_.
   std::optional<std::string> first_omitted_name_;  // It and the later listed keyspaces are left to the next page.
   std::map<std::string, Candidate> group_;         // Being read.
-  FanIn reads_;
-  size_t table_count_ = 0;
-  size_t page_bytes_ = 0;  // Without group_.
-  absl::Status status_;
+  size_t page_bytes_ = 0;                          // Without group_.
   SchemaPage page_;
 };
 
 }  // namespace
 
-void read_schema(catalog::Catalog& catalog, catalog::RolePointer role, SchemaRequest request,
-                 ResultCallback<SchemaPage> on_done) {
+Coroutine<absl::StatusOr<SchemaPage>> read_schema(catalog::Catalog& catalog, catalog::RolePointer role,
+                                                  SchemaRequest request) {
   if (request.keyspace_names) std::sort(request.keyspace_names->begin(), request.keyspace_names->end());
-  std::make_shared<SchemaReader>(catalog, std::move(role), std::move(request), std::move(on_done))->start_reading();
+  // The grants decide which keyspaces are read, so a cached role could hide an existing one.
+  if (role->descriptor.role_id() != 0 && request.fallback == catalog::Fallback::kNone) {
+    const absl::StatusOr<catalog::RolePointer> latest = co_await load_latest_role(catalog, role->descriptor.name());
+    TIDEMARK_CO_RETURN_IF_ERROR(check_role_current(role->descriptor, latest));
+    role = *latest;
+  }
+  SchemaReader reader(catalog, role->descriptor, request);
+  co_return co_await reader.read_page();
 }
 
-void visit_roles(catalog::Catalog& catalog, std::function<void(catalog::RoleDescriptor)> visit_role,
-                 Callback<absl::Status> on_done) {
-  visit_descriptors<catalog::RoleDescriptor>(
-      [&catalog](std::string cursor, auto on_page) { catalog.list_roles(std::move(cursor), std::move(on_page)); },
-      std::move(visit_role), std::move(on_done));
+Coroutine<absl::Status> visit_roles(catalog::Catalog& catalog,
+                                    std::function<void(catalog::RoleDescriptor)> visit_role) {
+  return visit_descriptors<catalog::RoleDescriptor>(
+      [&catalog](const std::string& cursor, auto on_done) { catalog.list_roles(cursor, std::move(on_done)); },
+      std::move(visit_role));
 }
 
 }  // namespace tidemark::cql

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/coroutine.h"
 #include "catalog/catalog.h"
 
 // Reads the part of the catalog that a role may see: the system keyspaces, and those on which it has any permission.
@@ -37,11 +38,10 @@ struct SchemaPage {
 
 // Without a fallback, reflects every change that was acknowledged before the call. Missing and invisible objects are
 // omitted.
-void read_schema(catalog::Catalog& catalog, catalog::RolePointer role, SchemaRequest request,
-                 catalog::ResultCallback<SchemaPage> on_done);
+Coroutine<absl::StatusOr<SchemaPage>> read_schema(catalog::Catalog& catalog, catalog::RolePointer role,
+                                                  SchemaRequest request);
 
 // Visits the stored roles in no particular order, holding one catalog page at a time.
-void visit_roles(catalog::Catalog& catalog, std::function<void(catalog::RoleDescriptor)> visit_role,
-                 Callback<absl::Status> on_done);
+Coroutine<absl::Status> visit_roles(catalog::Catalog& catalog, std::function<void(catalog::RoleDescriptor)> visit_role);
 
 }  // namespace tidemark::cql

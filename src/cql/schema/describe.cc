@@ -80,63 +80,61 @@ size_t count_text_bytes(const std::vector<Row>& rows) {
   return size_bytes;
 }
 
-void finish_page(SchemaOperation& operation, const Describe& statement, const SchemaPage& page,
-                 const std::vector<Row>& rows) {
+absl::StatusOr<QueryResult> encode_page(const Describe& statement, const SchemaPage& page,
+                                        const std::vector<Row>& rows) {
   const QualifiedName& name = statement.name;
   if (rows.empty() && page.keyspaces.empty() && !name.keyspace.empty()) {
-    return operation.on_done(make_invalid_error("Keyspace '{}' not found", name.keyspace));
+    return make_invalid_error("Keyspace '{}' not found", name.keyspace);
   }
   if (rows.empty() && !name.name.empty()) {
-    return operation.on_done(make_invalid_error("{} '{}' not found in keyspace '{}'",
-                                                statement.target == Target::kType ? "Type" : "Table", name.name,
-                                                name.keyspace));
+    return make_invalid_error("{} '{}' not found in keyspace '{}'",
+                              statement.target == Target::kType ? "Type" : "Table", name.name, name.keyspace);
   }
   std::vector<const char*> column_names = {"keyspace_name", "type", "name"};
   if (get_selection(statement.target).has_statements) column_names.push_back("create_statement");
-  operation.finish_with_body(encode_text_rows(column_names, rows, page.next_keyspace_name.value_or("")));
+  return QueryResult{encode_text_rows(column_names, rows, page.next_keyspace_name.value_or(""))};
 }
 
-// Adds the objects from `position` on to `rows`.
-// Runs `fallback` instead, if it is given, when the statement's keyspace is not visible.
-void describe_objects(const OperationPointer& operation, const Describe& statement, const std::string& position,
-                      std::vector<Row> rows = {}, const std::optional<Describe>& fallback = std::nullopt) {
-  SchemaRequest request{.first_keyspace_name = position,
+// Describes `fallback` instead, unless it is null, if the statement's keyspace is not visible.
+ResultCoroutine describe_objects(const SchemaOperation& operation, const Describe& statement,
+                                 const Describe* fallback) {
+  SchemaRequest request{.first_keyspace_name = operation.paging_state,
                         .needs_tables = get_selection(statement.target).has_tables,
-                        .table_count_hint = static_cast<size_t>(std::max(operation->page_size, 0))};
+                        .table_count_hint = static_cast<size_t>(std::max(operation.page_size, 0))};
   if (!statement.name.keyspace.empty()) request.keyspace_names = {{statement.name.keyspace}};
   if (statement.target == Target::kTable) request.table_name = statement.name.name;
-  read_schema(operation->catalog, operation->role, std::move(request),
-              [operation, statement, fallback, rows = std::move(rows)](const absl::StatusOr<SchemaPage>& page) mutable {
-                if (!page.ok()) return operation->finish_with_error(page.status());
-                if (page->keyspaces.empty() && fallback)
-                  return describe_objects(operation, *fallback, operation->paging_state);
-                for (const KeyspaceContents& contents : page->keyspaces) {
-                  if (statement.target == Target::kSchema && is_system_keyspace(contents.keyspace.name())) continue;
-                  append_rows(*operation, statement, contents, rows);
-                }
-                // Some drivers take an empty page for the end of the result.
-                if (!page->next_keyspace_name || (operation->page_size > 0 && !rows.empty()))
-                  return finish_page(*operation, statement, *page, rows);
-                if (count_text_bytes(rows) > kMaxUnpagedBytes) {
-                  return operation->on_done(make_invalid_error(
-                      "The description exceeds the limit of {} bytes; enable paging", kMaxUnpagedBytes));
-                }
-                describe_objects(operation, statement, *page->next_keyspace_name, std::move(rows));
-              });
+  std::vector<Row> rows;
+  while (true) {
+    TIDEMARK_CO_ASSIGN_OR_RETURN(const SchemaPage page,
+                                 co_await read_schema(operation.catalog, operation.role, request));
+    if (page.keyspaces.empty() && fallback != nullptr)
+      co_return co_await describe_objects(operation, *fallback, nullptr);
+    for (const KeyspaceContents& contents : page.keyspaces) {
+      if (statement.target == Target::kSchema && is_system_keyspace(contents.keyspace.name())) continue;
+      append_rows(operation, statement, contents, rows);
+    }
+    // Some drivers take an empty page for the end of the result.
+    if (!page.next_keyspace_name || (operation.page_size > 0 && !rows.empty()))
+      co_return encode_page(statement, page, rows);
+    if (count_text_bytes(rows) > kMaxUnpagedBytes)
+      co_return make_invalid_error("The description exceeds the limit of {} bytes; enable paging", kMaxUnpagedBytes);
+    request.first_keyspace_name = *page.next_keyspace_name;
+    fallback = nullptr;
+  }
 }
 
 }  // namespace
 
-void execute_statement(const OperationPointer& operation, const Describe& statement) {
+ResultCoroutine execute_statement(const OperationPointer& operation, const Describe& statement) {
   if (statement.target == Target::kCluster) {
     const Row row = {operation->topology->cluster_name, "Murmur3Partitioner", "Tidemark"};
-    return operation->finish_with_body(encode_text_rows({"cluster", "partitioner", "snitch"}, {row}));
+    co_return QueryResult{encode_text_rows({"cluster", "partitioner", "snitch"}, {row})};
   }
-  if (statement.target != Target::kKeyspaceOrTable)
-    return describe_objects(operation, statement, operation->paging_state);
-  std::optional<Describe> table;
-  if (!statement.name.keyspace.empty()) table = {Target::kTable, statement.name};
-  describe_objects(operation, {Target::kKeyspace, {statement.name.name}}, operation->paging_state, {}, table);
+  if (statement.target != Target::kKeyspaceOrTable) co_return co_await describe_objects(*operation, statement, nullptr);
+  const Describe keyspace{Target::kKeyspace, {statement.name.name}};
+  const Describe table{Target::kTable, statement.name};
+  const Describe* fallback = statement.name.keyspace.empty() ? nullptr : &table;
+  co_return co_await describe_objects(*operation, keyspace, fallback);
 }
 
 }  // namespace tidemark::cql

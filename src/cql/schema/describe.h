@@ -6,6 +6,6 @@ namespace tidemark::cql {
 
 // Pages end after a whole keyspace and resume by name, so concurrent schema changes never fail the next page.
 // `statement` is part of `operation`.
-void execute_statement(const OperationPointer& operation, const Describe& statement);
+ResultCoroutine execute_statement(const OperationPointer& operation, const Describe& statement);
 
 }  // namespace tidemark::cql

@@ -41,17 +41,13 @@ absl::Status check_definition(const SchemaOperation& operation, const DefineRole
   return statement.options ? parse_role_quotas(*statement.options).status() : absl::OkStatus();
 }
 
-catalog::ChangeCallback finish_with_void(const OperationPointer& operation, Conditional if_exists = Conditional::kNo) {
-  return [operation, if_exists](const absl::StatusOr<bool>& is_changed) {
-    if (is_changed.ok() || (if_exists == Conditional::kYes && absl::IsNotFound(is_changed.status()))) {
-      return operation->finish_with_body(encode_void_result());
-    }
-    operation->finish_with_error(is_changed.status());
-  };
+absl::StatusOr<QueryResult> make_void_result(const absl::Status& status) {
+  if (!status.ok()) return status;
+  return QueryResult{encode_void_result()};
 }
 
 void store_role(const OperationPointer& operation, const DefineRole& statement,
-                const std::optional<std::string>& password_hash) {
+                const std::optional<std::string>& password_hash, catalog::ChangeCallback on_done) {
   const auto apply_options = [operation, &statement, password_hash](RoleDescriptor& role) {
     if (password_hash) role.set_password_hash(*password_hash);
     if (statement.can_login) role.set_can_login(*statement.can_login);
@@ -62,7 +58,7 @@ void store_role(const OperationPointer& operation, const DefineRole& statement,
     RoleDescriptor role;
     role.set_name(statement.role_name);
     apply_options(role);
-    return operation->catalog.create_role(std::move(role), statement.conditional, finish_with_void(operation),
+    return operation->catalog.create_role(std::move(role), statement.conditional, std::move(on_done),
                                           operation->catalog_statement);
   }
   const auto edit_role = [operation, apply_options](RoleDescriptor& role) {
@@ -72,56 +68,38 @@ void store_role(const OperationPointer& operation, const DefineRole& statement,
     apply_options(role);
     return absl::OkStatus();
   };
-  operation->catalog.alter_role(statement.role_name, edit_role, finish_with_void(operation, statement.conditional),
-                                operation->catalog_statement);
-}
-
-void store_grant(const OperationPointer& operation, const ChangePermissions& statement, uint64_t keyspace_id) {
-  catalog::Grant grant;
-  grant.set_keyspace_name(statement.keyspace);
-  grant.set_keyspace_id(keyspace_id);
-  grant.set_permissions(statement.permissions);
-  if (statement.is_grant) {
-    operation->catalog.grant_permissions(statement.role_name, grant, finish_with_void(operation),
-                                         operation->catalog_statement);
-  } else {
-    operation->catalog.revoke_permissions(statement.role_name, grant, finish_with_void(operation),
-                                          operation->catalog_statement);
-  }
-}
-
-// A tenant must not learn of other tenants' roles, nor make its keyspace appear in their schema.
-void check_grantee(const OperationPointer& operation, const ChangePermissions& statement, uint64_t keyspace_id) {
-  if (operation->role->descriptor.is_superuser()) return store_grant(operation, statement, keyspace_id);
-  operation->catalog.load_role(
-      statement.role_name, catalog::Freshness::kStrong,
-      [operation, &statement, keyspace_id](const absl::StatusOr<catalog::RolePointer>& grantee) {
-        if (!grantee.ok() && !absl::IsNotFound(grantee.status())) return operation->finish_with_error(grantee.status());
-        if (grantee.ok() && !(*grantee)->descriptor.is_superuser() &&
-            has_permission((*grantee)->descriptor, keyspace_id, catalog::PERMISSION_ALL)) {
-          return store_grant(operation, statement, keyspace_id);
-        }
-        operation->on_done(make_unauthorized_error(
-            fmt::format("Only superusers may change the permissions of a role that has none on {}",
-                        format_resource(statement.keyspace))));
-      });
+  operation->catalog.alter_role(statement.role_name, edit_role, std::move(on_done), operation->catalog_statement);
 }
 
 // Checks AUTHORIZE and then each permission of the statement, lowest bit first: a role passes on only what it has.
-void authorize_grant(const OperationPointer& operation, const ChangePermissions& statement, uint32_t unchecked_bits) {
-  const uint32_t permission = unchecked_bits & ~(unchecked_bits - 1);
-  const uint32_t remaining_bits = operation->role->descriptor.is_superuser() ? 0 : unchecked_bits & ~permission;
-  authorize_keyspace(operation->catalog, operation->role, statement.keyspace, permission,
-                     remaining_bits == 0 ? catalog::Freshness::kStrong : catalog::Freshness::kCached,
-                     [operation, &statement, remaining_bits](const absl::StatusOr<catalog::KeyspacePointer>& keyspace) {
-                       if (!keyspace.ok()) return operation->finish_with_error(keyspace.status());
-                       if (remaining_bits != 0) return authorize_grant(operation, statement, remaining_bits);
-                       if (*keyspace) {
-                         const absl::Status status = check_keyspace_order(*operation, (*keyspace)->descriptor);
-                         if (!status.ok()) return operation->finish_with_error(status);
-                       }
-                       check_grantee(operation, statement, *keyspace ? (*keyspace)->descriptor.keyspace_id() : 0);
-                     });
+// Yields the id of the keyspace, or 0 for ALL KEYSPACES.
+Coroutine<absl::StatusOr<uint64_t>> authorize_grant(const SchemaOperation& operation,
+                                                    const ChangePermissions& statement) {
+  catalog::KeyspacePointer keyspace;
+  for (uint32_t bits = statement.permissions | catalog::PERMISSION_AUTHORIZE; bits != 0;) {
+    const uint32_t permission = bits & -bits;
+    bits = operation.role->descriptor.is_superuser() ? 0 : bits & ~permission;
+    const catalog::Freshness freshness = bits == 0 ? catalog::Freshness::kStrong : catalog::Freshness::kCached;
+    TIDEMARK_CO_ASSIGN_OR_RETURN(keyspace, co_await authorize_keyspace(operation.catalog, operation.role,
+                                                                       statement.keyspace, permission, freshness));
+  }
+  if (keyspace == nullptr) co_return uint64_t{0};
+  TIDEMARK_CO_RETURN_IF_ERROR(check_keyspace_order(operation, keyspace->descriptor));
+  co_return keyspace->descriptor.keyspace_id();
+}
+
+// A tenant must not learn of other tenants' roles, nor make its keyspace appear in their schema.
+Coroutine<absl::Status> check_grantee(const SchemaOperation& operation, const ChangePermissions& statement,
+                                      uint64_t keyspace_id) {
+  const absl::StatusOr<catalog::RolePointer> grantee =
+      co_await load_latest_role(operation.catalog, statement.role_name);
+  if (!grantee.ok() && !absl::IsNotFound(grantee.status())) co_return grantee.status();
+  if (grantee.ok() && !(*grantee)->descriptor.is_superuser() &&
+      has_permission((*grantee)->descriptor, keyspace_id, catalog::PERMISSION_ALL)) {
+    co_return absl::OkStatus();
+  }
+  co_return make_unauthorized_error(fmt::format(
+      "Only superusers may change the permissions of a role that has none on {}", format_resource(statement.keyspace)));
 }
 
 }  // namespace
@@ -131,32 +109,47 @@ absl::Status check_authentication_enabled(const SchemaOperation& operation) {
   return make_unauthorized_error("Roles and permissions require authentication, which is disabled on this node");
 }
 
-void execute_statement(const OperationPointer& operation, const DefineRole& statement) {
-  const absl::Status status = check_definition(*operation, statement);
-  if (!status.ok()) return operation->on_done(status);
-  if (!statement.password) return store_role(operation, statement, statement.password_hash);
-  operation->hash_password(*statement.password, [operation, &statement](const absl::StatusOr<std::string>& hash) {
-    if (!hash.ok()) return operation->on_done(hash.status());
-    store_role(operation, statement, *hash);
+ResultCoroutine execute_statement(const OperationPointer& operation, const DefineRole& statement) {
+  TIDEMARK_CO_RETURN_IF_ERROR(check_definition(*operation, statement));
+  std::optional<std::string> password_hash = statement.password_hash;
+  if (statement.password) {
+    const auto start_hashing = [&](auto on_done) { operation->hash_password(*statement.password, std::move(on_done)); };
+    TIDEMARK_CO_ASSIGN_OR_RETURN(password_hash, co_await await_callback<absl::StatusOr<std::string>>(start_hashing));
+  }
+  const absl::StatusOr<bool> is_changed =
+      co_await await_change([&](auto on_done) { store_role(operation, statement, password_hash, std::move(on_done)); });
+  const bool may_be_missing = !statement.is_creation && statement.conditional == Conditional::kYes;
+  co_return make_void_result(may_be_missing && absl::IsNotFound(is_changed.status()) ? absl::OkStatus()
+                                                                                     : is_changed.status());
+}
+
+ResultCoroutine execute_statement(const OperationPointer& operation, const DropRole& statement) {
+  TIDEMARK_CO_RETURN_IF_ERROR(check_role_editable(*operation, statement.role_name));
+  if (statement.role_name == operation->role->descriptor.name())
+    co_return make_invalid_error("Cannot DROP the role of the current login");
+  const absl::StatusOr<bool> is_dropped = co_await await_change([&](auto on_done) {
+    operation->catalog.drop_role(statement.role_name, statement.conditional, std::move(on_done),
+                                 operation->catalog_statement);
   });
+  co_return make_void_result(is_dropped.status());
 }
 
-void execute_statement(const OperationPointer& operation, const DropRole& statement) {
-  const RoleDescriptor& caller = operation->role->descriptor;
-  absl::Status status = check_role_editable(*operation, statement.role_name);
-  if (statement.role_name == caller.name())
-    status.Update(make_invalid_error("Cannot DROP the role of the current login"));
-  if (!status.ok()) return operation->on_done(status);
-  operation->catalog.drop_role(statement.role_name, statement.conditional, finish_with_void(operation),
-                               operation->catalog_statement);
-}
-
-void execute_statement(const OperationPointer& operation, const ChangePermissions& statement) {
-  const absl::Status status = operation->role->descriptor.is_superuser()
-                                  ? check_role_editable(*operation, statement.role_name)
-                                  : absl::OkStatus();
-  if (!status.ok()) return operation->on_done(status);
-  authorize_grant(operation, statement, statement.permissions | catalog::PERMISSION_AUTHORIZE);
+ResultCoroutine execute_statement(const OperationPointer& operation, const ChangePermissions& statement) {
+  const bool is_superuser = operation->role->descriptor.is_superuser();
+  if (is_superuser) TIDEMARK_CO_RETURN_IF_ERROR(check_role_editable(*operation, statement.role_name));
+  TIDEMARK_CO_ASSIGN_OR_RETURN(const uint64_t keyspace_id, co_await authorize_grant(*operation, statement));
+  if (!is_superuser) TIDEMARK_CO_RETURN_IF_ERROR(co_await check_grantee(*operation, statement, keyspace_id));
+  catalog::Grant grant;
+  grant.set_keyspace_name(statement.keyspace);
+  grant.set_keyspace_id(keyspace_id);
+  grant.set_permissions(statement.permissions);
+  const auto change_permissions =
+      statement.is_grant ? &catalog::Catalog::grant_permissions : &catalog::Catalog::revoke_permissions;
+  const absl::StatusOr<bool> is_changed = co_await await_change([&](auto on_done) {
+    (operation->catalog.*change_permissions)(statement.role_name, grant, std::move(on_done),
+                                             operation->catalog_statement);
+  });
+  co_return make_void_result(is_changed.status());
 }
 
 }  // namespace tidemark::cql

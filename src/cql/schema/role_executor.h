@@ -5,9 +5,9 @@
 // The role and permission statements. `statement` is part of `operation`.
 namespace tidemark::cql {
 
-void execute_statement(const OperationPointer& operation, const DefineRole& statement);
-void execute_statement(const OperationPointer& operation, const DropRole& statement);
-void execute_statement(const OperationPointer& operation, const ChangePermissions& statement);
+ResultCoroutine execute_statement(const OperationPointer& operation, const DefineRole& statement);
+ResultCoroutine execute_statement(const OperationPointer& operation, const DropRole& statement);
+ResultCoroutine execute_statement(const OperationPointer& operation, const ChangePermissions& statement);
 
 // Returns an Unauthorized error on a node without authentication.
 absl::Status check_authentication_enabled(const SchemaOperation& operation);

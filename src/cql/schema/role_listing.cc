@@ -35,17 +35,17 @@ class ListingPage {
     });
   }
 
-  void send_page() const {
+  [[nodiscard]] absl::StatusOr<QueryResult> encode_page() const {
     if (!next_key_.empty() && operation_->page_size <= 0) {
-      return operation_->on_done(make_invalid_error(
-          "The listing exceeds the limit of {} bytes; enable paging, or name a role with OF", kMaxRoleListingBytes));
+      return make_invalid_error("The listing exceeds the limit of {} bytes; enable paging, or name a role with OF",
+                                kMaxRoleListingBytes);
     }
     // A result without rows ends with the row count.
     std::string body = encode_rows_result(columns_, {}, next_key_);
     body.resize(body.size() - sizeof(int32_t));
     append_big_endian(body, static_cast<int32_t>(rows_.size()));
     for (const auto& [key, row] : rows_) body += row;
-    operation_->finish_with_body(std::move(body));
+    return QueryResult{std::move(body)};
   }
 
  private:
@@ -77,34 +77,26 @@ class ListingPage {
 };
 
 // Lists what select_role has selected for `role_name`.
-void send_listing(const OperationPointer& operation, const std::optional<std::string>& role_name,
-                  const catalog::RolePointer& selected_role, ListingPage empty_page) {
-  const auto page = std::make_shared<ListingPage>(std::move(empty_page));
+ResultCoroutine fill_listing(const SchemaOperation& operation, const std::optional<std::string>& role_name,
+                             const catalog::RolePointer& selected_role, ListingPage page) {
   RoleDescriptor superuser;
-  superuser.set_name(operation->superuser_name);
+  superuser.set_name(operation.superuser_name);
   superuser.set_is_superuser(true);
   superuser.set_can_login(true);
-  page->add_role(selected_role != nullptr ? selected_role->descriptor : superuser);
-  if (selected_role != nullptr || role_name) return page->send_page();
-  visit_roles(
-      operation->catalog, [page](const RoleDescriptor& role) { page->add_role(role); },
-      [operation, page](const absl::Status& status) {
-        status.ok() ? page->send_page() : operation->finish_with_error(status);
-      });
+  page.add_role(selected_role != nullptr ? selected_role->descriptor : superuser);
+  if (selected_role == nullptr && !role_name)
+    TIDEMARK_CO_RETURN_IF_ERROR(
+        co_await visit_roles(operation.catalog, [&](const RoleDescriptor& role) { page.add_role(role); }));
+  co_return page.encode_page();
 }
 
-// Calls `on_selected` with the one stored role that the statement lists, or with null if it lists all roles or the
-// configured superuser. Otherwise fails the operation.
-void select_role(const OperationPointer& operation, const std::optional<std::string>& role_name,
-                 const std::function<void(const catalog::RolePointer&)>& on_selected) {
-  const RoleDescriptor& caller = operation->role->descriptor;
-  const absl::Status status = check_authentication_enabled(*operation);
-  if (!status.ok()) return operation->on_done(status);
-  if (role_name ? *role_name == operation->superuser_name : caller.is_superuser()) return on_selected(nullptr);
-  operation->catalog.load_role(role_name.value_or(caller.name()), catalog::Freshness::kStrong,
-                               [operation, on_selected](const absl::StatusOr<catalog::RolePointer>& role) {
-                                 role.ok() ? on_selected(*role) : operation->finish_with_error(role.status());
-                               });
+// Yields the one stored role that the statement lists, or null if it lists all roles or the configured superuser.
+Coroutine<absl::StatusOr<catalog::RolePointer>> select_role(const SchemaOperation& operation,
+                                                            const std::optional<std::string>& role_name) {
+  const RoleDescriptor& caller = operation.role->descriptor;
+  TIDEMARK_CO_RETURN_IF_ERROR(check_authentication_enabled(operation));
+  if (role_name ? *role_name == operation.superuser_name : caller.is_superuser()) co_return catalog::RolePointer();
+  co_return co_await load_latest_role(operation.catalog, role_name.value_or(caller.name()));
 }
 
 ColumnSpecification make_column(const char* table_name, const char* column_name, TypeKind kind = TypeKind::kText) {
@@ -156,45 +148,32 @@ ListingPage make_permission_page(const OperationPointer& operation, const ListPe
           }};
 }
 
-// Calls `on_read` with `keyspace_ids` and those of all pages of `request`, or fails the operation.
-void read_keyspace_ids(const OperationPointer& operation, const SchemaRequest& request, KeyspaceIds keyspace_ids,
-                       const std::function<void(KeyspaceIds)>& on_read) {
-  read_schema(operation->catalog, operation->role, request,
-              [operation, request = request, keyspace_ids = std::move(keyspace_ids),
-               on_read](const absl::StatusOr<SchemaPage>& page) mutable {
-                if (!page.ok()) return operation->finish_with_error(page.status());
-                for (const KeyspaceContents& contents : page->keyspaces) {
-                  keyspace_ids.insert(contents.keyspace.keyspace_id());
-                }
-                if (!page->next_keyspace_name) return on_read(std::move(keyspace_ids));
-                request.first_keyspace_name = *page->next_keyspace_name;
-                read_keyspace_ids(operation, request, std::move(keyspace_ids), on_read);
-              });
-}
-
 }  // namespace
 
-void execute_statement(const OperationPointer& operation, const ListRoles& statement) {
-  select_role(operation, statement.role_name, [operation, &statement](const catalog::RolePointer& role) {
-    send_listing(operation, statement.role_name, role,
-                 statement.is_user_list ? make_user_page(operation) : make_role_page(operation));
-  });
+ResultCoroutine execute_statement(const OperationPointer& operation, const ListRoles& statement) {
+  TIDEMARK_CO_ASSIGN_OR_RETURN(const catalog::RolePointer role, co_await select_role(*operation, statement.role_name));
+  ListingPage page = statement.is_user_list ? make_user_page(operation) : make_role_page(operation);
+  co_return co_await fill_listing(*operation, statement.role_name, role, std::move(page));
 }
 
-void execute_statement(const OperationPointer& operation, const ListPermissions& statement) {
-  select_role(operation, statement.role_name, [operation, &statement](const catalog::RolePointer& role) {
-    SchemaRequest request;
-    if (role != nullptr || statement.role_name) request.keyspace_names.emplace();
-    if (role != nullptr) {
-      for (const catalog::Grant& grant : role->descriptor.grants()) {
-        request.keyspace_names->push_back(grant.keyspace_name());
-      }
-    }
-    read_keyspace_ids(operation, request, {}, [operation, &statement, role](KeyspaceIds keyspace_ids) {
-      send_listing(operation, statement.role_name, role,
-                   make_permission_page(operation, statement, std::move(keyspace_ids)));
-    });
-  });
+ResultCoroutine execute_statement(const OperationPointer& operation, const ListPermissions& statement) {
+  TIDEMARK_CO_ASSIGN_OR_RETURN(const catalog::RolePointer role, co_await select_role(*operation, statement.role_name));
+  SchemaRequest request;
+  if (role != nullptr || statement.role_name) request.keyspace_names.emplace();
+  if (role != nullptr) {
+    for (const catalog::Grant& grant : role->descriptor.grants())
+      request.keyspace_names->push_back(grant.keyspace_name());
+  }
+  KeyspaceIds keyspace_ids;
+  while (true) {
+    TIDEMARK_CO_ASSIGN_OR_RETURN(const SchemaPage page,
+                                 co_await read_schema(operation->catalog, operation->role, request));
+    for (const KeyspaceContents& contents : page.keyspaces) keyspace_ids.insert(contents.keyspace.keyspace_id());
+    if (!page.next_keyspace_name) break;
+    request.first_keyspace_name = *page.next_keyspace_name;
+  }
+  co_return co_await fill_listing(*operation, statement.role_name, role,
+                                  make_permission_page(operation, statement, std::move(keyspace_ids)));
 }
 
 }  // namespace tidemark::cql

@@ -8,7 +8,7 @@ namespace tidemark::cql {
 // The memory of one page of such a listing. A longer listing needs a client that pages.
 inline constexpr size_t kMaxRoleListingBytes = size_t{8} << 20;
 
-void execute_statement(const OperationPointer& operation, const ListRoles& statement);
-void execute_statement(const OperationPointer& operation, const ListPermissions& statement);
+ResultCoroutine execute_statement(const OperationPointer& operation, const ListRoles& statement);
+ResultCoroutine execute_statement(const OperationPointer& operation, const ListPermissions& statement);
 
 }  // namespace tidemark::cql

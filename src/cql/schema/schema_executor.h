@@ -13,7 +13,7 @@
 
 namespace tidemark::cql {
 
-// One execution of a SchemaStatement.
+// One execution of a SchemaStatement. The editors that it passes to the catalog share it.
 struct SchemaOperation {
   catalog::Catalog& catalog;
   coordination::Database& database;
@@ -25,23 +25,22 @@ struct SchemaOperation {
   std::string superuser_name;  // The superuser of the configuration; empty without authentication.
   // Hashes a password off the event loop, and calls back on it.
   std::function<void(std::string password, catalog::ResultCallback<std::string> on_hashed)> hash_password;
-  // Reserves memory until `on_done`, and calls back, possibly inside the call. If there is none, it ends the request.
-  // Reset by its use.
-  std::function<void(size_t size_bytes, Task on_reserved)> reserve_memory;
+  // Reserves memory until the request ends, and yields whether it had to wait. Reset by its use.
+  std::function<Coroutine<absl::StatusOr<bool>>(size_t size_bytes)> reserve_memory;
   int32_t page_size = 0;
   std::string paging_state;
-  ResultCallback on_done;  // Runs exactly once, possibly inside execute_operation.
   std::vector<std::string> warnings;
   catalog::StatementPointer catalog_statement;  // Set by execute_operation.
-
-  void finish_with_body(std::string body) { on_done(QueryResult{std::move(body), std::move(warnings)}); }
-
-  // Converts a catalog error; passes on one that has a CQL code.
-  void finish_with_error(const absl::Status& error);
 };
 using OperationPointer = std::shared_ptr<SchemaOperation>;
 
+// Awaits a catalog function that takes a ChangeCallback.
+template <typename Starter>
+auto await_change(const Starter& start_change) {
+  return await_callback<absl::StatusOr<bool>>(start_change);
+}
+
 // Authorizes and executes the operation's statement. USE only checks the keyspace: the caller then makes it current.
-void execute_operation(const OperationPointer& operation);
+ResultCoroutine execute_operation(const OperationPointer& operation);
 
 }  // namespace tidemark::cql

@@ -33,22 +33,6 @@ struct AccessVisitor {
   KeyspaceAccess operator()(const auto& /*statement*/) const { return {}; }
 };
 
-// Checks the permissions one at a time, lowest bit first.
-void authorize_access(catalog::Catalog& catalog, const catalog::RolePointer& role, KeyspaceAccess access,
-                      Callback<absl::Status> on_done) {
-  if (access.permissions == 0) return on_done(absl::OkStatus());
-  const uint32_t permission = access.permissions & ~(access.permissions - 1);
-  access.permissions &= ~permission;
-  authorize_keyspace(catalog, role, access.keyspace_name, permission, catalog::Freshness::kCached,
-                     [&catalog, role, access,
-                      on_done = std::move(on_done)](const absl::StatusOr<catalog::KeyspacePointer>& keyspace) mutable {
-                       if (!keyspace.ok() && !absl::IsNotFound(keyspace.status())) {
-                         return on_done(convert_catalog_error(keyspace.status()));
-                       }
-                       authorize_access(catalog, role, std::move(access), std::move(on_done));
-                     });
-}
-
 }  // namespace
 
 KeyspaceAccess get_keyspace_access(const SchemaStatement& statement) { return std::visit(AccessVisitor(), statement); }
@@ -73,11 +57,17 @@ absl::Status check_superuser_access(const catalog::RoleDescriptor& caller, const
   return make_error(ErrorCode::kUnauthorized, "Only superusers may list other roles");
 }
 
-void authorize_preparation(catalog::Catalog& catalog, const catalog::RolePointer& role,
-                           const SchemaStatement& statement, Callback<absl::Status> on_done) {
-  const absl::Status status = check_superuser_access(role->descriptor, statement);
-  if (!status.ok() || role->descriptor.is_superuser()) return on_done(status);
-  authorize_access(catalog, role, get_keyspace_access(statement), std::move(on_done));
+Coroutine<absl::Status> authorize_preparation(catalog::Catalog& catalog, catalog::RolePointer role,
+                                              const SchemaStatement& statement) {
+  if (role->descriptor.is_superuser()) co_return absl::OkStatus();
+  TIDEMARK_CO_RETURN_IF_ERROR(check_superuser_access(role->descriptor, statement));
+  const KeyspaceAccess access = get_keyspace_access(statement);
+  for (uint32_t bits = access.permissions; bits != 0; bits &= bits - 1) {
+    const absl::StatusOr<catalog::KeyspacePointer> keyspace =
+        co_await authorize_keyspace(catalog, role, access.keyspace_name, bits & -bits, catalog::Freshness::kCached);
+    if (!keyspace.ok() && !absl::IsNotFound(keyspace.status())) co_return convert_catalog_error(keyspace.status());
+  }
+  co_return absl::OkStatus();
 }
 
 }  // namespace tidemark::cql

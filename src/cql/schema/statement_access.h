@@ -1,6 +1,7 @@
 // The permissions that schema statements need, for their execution and for PREPARE.
 #pragma once
 
+#include "base/coroutine.h"
 #include "cql/schema/schema_statement.h"
 
 namespace tidemark::cql {
@@ -16,7 +17,7 @@ KeyspaceAccess get_keyspace_access(const SchemaStatement& statement);
 absl::Status check_superuser_access(const catalog::RoleDescriptor& caller, const SchemaStatement& statement);
 
 // Checks both without executing `statement`. A missing keyspace is no error.
-void authorize_preparation(catalog::Catalog& catalog, const catalog::RolePointer& role,
-                           const SchemaStatement& statement, Callback<absl::Status> on_done);
+Coroutine<absl::Status> authorize_preparation(catalog::Catalog& catalog, catalog::RolePointer role,
+                                              const SchemaStatement& statement);
 
 }  // namespace tidemark::cql

@@ -6,7 +6,6 @@
 #include <map>
 
 #include "base/check.h"
-#include "base/fan_in.h"
 #include "cql/error.h"
 #include "cql/protocol/request.h"
 #include "cql/session/statement_store.h"
@@ -24,17 +23,19 @@ constexpr size_t kEntriesPerCostUnit = 64;
 // A small batch never waits for credit.
 constexpr size_t kMinEntriesPerStep = 16;
 
-// Compiles the entries concurrently, then executes them.
-class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
+// Compiles the entries of one batch concurrently.
+class BatchCompiler {
  public:
-  BatchExecution(RequestPointer request, BatchMessage message)
-      : request_(std::move(request)), message_(std::move(message)) {}
+  BatchCompiler(ClientRequest& request, const BatchMessage& message)
+      : request_(request), message_(message), entries_(message.entries.size()) {}
 
-  void compile_entries() {
-    entries_.resize(message_.entries.size());
-    prepared_text_bytes_ = 0;
-    prepared_term_count_ = 0;
-    compile_entries_from(0);
+  Coroutine<absl::StatusOr<std::vector<BatchEntry>>> compile_entries() {
+    start_coroutine(start_compilations(), compilations_.make_callback([] {}));
+    co_await compilations_.wait_for_all();
+    TIDEMARK_CO_RETURN_IF_ERROR(status_);
+    TIDEMARK_CO_RETURN_IF_ERROR(
+        check_batch_user_types(*request_.client, entries_, [this](size_t index) { return find_entry_id(index); }));
+    co_return std::move(entries_);
   }
 
  private:
@@ -43,30 +44,27 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
     return entry.is_prepared ? decode_prepared_id(entry.statement) : std::nullopt;
   }
 
-  void compile_entries_from(size_t first_index) {
-    ClientState& client = *request_->client;
-    for (size_t index = first_index; index < entries_.size() && status_.ok(); ++index) {
-      if (index > first_index + kMinEntriesPerStep && !request_->has_credit()) {
-        return request_->schedule_step([self = shared_from_this(), index] { self->compile_entries_from(index); });
+  Coroutine<> start_compilations() {
+    for (size_t index = 0, step_index = 0; index < entries_.size() && status_.ok(); ++index) {
+      if (index > step_index + kMinEntriesPerStep && !request_.has_credit()) {
+        co_await request_.await_step();
+        if (!status_.ok()) break;
+        step_index = index;
       }
-      if ((index + 1) % kEntriesPerCostUnit == 0) request_->charge_cost(1);
+      if ((index + 1) % kEntriesPerCostUnit == 0) request_.charge_cost(1);
       const BatchMessage::Entry& entry = message_.entries[index];
       const std::optional<PreparedId> id = find_entry_id(index);
-      if (const CompiledPointer* statement = id ? find_prepared_statement(client, *id) : nullptr) {
+      if (const CompiledPointer* statement = id ? find_prepared_statement(*request_.client, *id) : nullptr) {
         set_statement(index, **statement);
-        continue;
-      }
-      if (entry.is_prepared) {
+      } else if (entry.is_prepared) {
         load_prepared_entry(index);
-        continue;
+      } else {
+        start_coroutine(compile_for_client(request_, entry.statement, request_.get_keyspace()),
+                        compilations_.make_callback([this, index](const absl::StatusOr<CompiledPointer>& statement) {
+                          finish_compilation({index}, statement);
+                        }));
       }
-      compilations_.add_operation();
-      compile_for_client(*request_, entry.statement, request_->get_keyspace(),
-                         [self = shared_from_this(), index](const absl::StatusOr<CompiledPointer>& statement) {
-                           self->finish_compilation({index}, statement);
-                         });
     }
-    finish_entry();
   }
 
   // Entries with the same id share one compilation, whose cost depends on the statement and not on the request's size.
@@ -75,11 +73,10 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
     std::vector<size_t>& indexes = loading_indexes_[id_bytes];
     indexes.push_back(index);
     if (indexes.size() > 1) return;
-    compilations_.add_operation();
-    load_prepared_statement(*request_, id_bytes,
-                            [self = shared_from_this(), id_bytes](const absl::StatusOr<CompiledPointer>& statement) {
-                              self->finish_compilation(self->loading_indexes_.extract(id_bytes).mapped(), statement);
-                            });
+    start_coroutine(load_prepared_statement(request_, id_bytes),
+                    compilations_.make_callback([this, id_bytes](const absl::StatusOr<CompiledPointer>& statement) {
+                      finish_compilation(loading_indexes_.extract(id_bytes).mapped(), statement);
+                    }));
   }
 
   void finish_compilation(const std::vector<size_t>& indexes, const absl::StatusOr<CompiledPointer>& statement) {
@@ -87,7 +84,6 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
     if (statement.ok()) {
       for (const size_t index : indexes) set_statement(index, **statement);
     }
-    finish_entry();
   }
 
   void set_statement(size_t index, const CompiledStatement& statement) {
@@ -95,7 +91,7 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
       return status_.Update(
           make_invalid_error("Invalid statement in batch: only UPDATE, INSERT and DELETE statements are allowed"));
     }
-    if (index == 0) request_->client->record_statement(statement);
+    if (index == 0) request_.client->record_statement(statement);
     const BatchMessage::Entry& entry = message_.entries[index];
     if (entry.is_prepared) add_prepared_size(statement);
     entries_[index] = {statement.dml,
@@ -112,66 +108,58 @@ class BatchExecution : public std::enable_shared_from_this<BatchExecution> {
     }
   }
 
-  void finish_entry() {
-    if (!compilations_.finish_operation()) return;
-    if (status_.ok()) {
-      status_ =
-          check_batch_user_types(*request_->client, entries_, [this](size_t index) { return find_entry_id(index); });
-    }
-    if (!status_.ok()) return request_->send_error(status_);
-    Footprint footprint;
-    const Statement* previous = nullptr;
-    for (const BatchEntry& entry : entries_) {
-      if (std::exchange(previous, entry.statement.get()) != entry.statement.get()) footprint.add_statement(*previous);
-    }
-    request_->set_footprint(std::move(footprint));
-    request_->run_in_order(Stage::kExecution, [self = shared_from_this()] { self->execute_entries(); });
-  }
-
-  void execute_entries() {
-    const bool may_repeat = request_->is_blocked(Stage::kRepetition);
-    request_->client->loop.engine.execute_batch(
-        *request_, message_.kind, std::exchange(entries_, {}), message_.consistency,
-        [self = shared_from_this(), may_repeat](const absl::StatusOr<QueryResult>& result) {
-          if (may_repeat && depends_on_schema(result.status()))
-            return self->request_->run_in_order(Stage::kRepetition, [self] { self->compile_entries(); });
-          if (!result.ok() && get_error_code(result.status()) == ErrorCode::kUnprepared) {
-            return self->handle_stale_entry(get_error_details(result.status()));
-          }
-          self->request_->send_result(result);
-        });
-  }
-
-  void handle_stale_entry(const std::string& index_text) {
-    size_t index = 0;
-    TIDEMARK_CHECK(absl::SimpleAtoi(index_text, &index) && index < message_.entries.size(), "stale entry index={}",
-                   index_text);
-    const BatchMessage::Entry& entry = message_.entries[index];
-    if (entry.is_prepared) return refuse_stale_statement(request_, *decode_prepared_id(entry.statement));
-    if (!request_->allow_retry()) return request_->send_error(make_schema_race_error());
-    compile_entries();
-  }
-
-  RequestPointer request_;
-  BatchMessage message_;
+  ClientRequest& request_;
+  const BatchMessage& message_;
   std::vector<BatchEntry> entries_;
   std::map<std::string_view, std::vector<size_t>> loading_indexes_;  // By prepared id.
-  FanIn compilations_;
+  CallbackGroup compilations_;
   size_t prepared_text_bytes_ = 0;
   size_t prepared_term_count_ = 0;
   absl::Status status_;
 };
 
+Footprint make_footprint(absl::Span<const BatchEntry> entries) {
+  Footprint footprint;
+  const Statement* previous = nullptr;
+  for (const BatchEntry& entry : entries) {
+    if (std::exchange(previous, entry.statement.get()) != entry.statement.get()) footprint.add_statement(*previous);
+  }
+  return footprint;
+}
+
+const BatchMessage::Entry& get_stale_entry(const BatchMessage& message, const absl::Status& error) {
+  const std::string index_text = get_error_details(error);
+  size_t index = 0;
+  TIDEMARK_CHECK(absl::SimpleAtoi(index_text, &index) && index < message.entries.size(), "stale entry index={}",
+                 index_text);
+  return message.entries[index];
+}
+
 }  // namespace
 
-void handle_batch(const RequestPointer& request) {
-  request->retain_body();
-  absl::StatusOr<BatchMessage> message = decode_batch(request->get_body());
-  if (!message.ok()) return request->send_error(message.status());
-  const bool has_text = !std::ranges::all_of(message->entries, &BatchMessage::Entry::is_prepared);
-  const auto execution = std::make_shared<BatchExecution>(request, *std::move(message));
-  if (!has_text) return execution->compile_entries();
-  request->run_in_order(Stage::kParsing, [execution] { execution->compile_entries(); });
+ResultCoroutine handle_batch(ClientRequest& request) {
+  request.retain_body();
+  const absl::StatusOr<BatchMessage> message = decode_batch(request.get_body());
+  if (!message.ok()) co_return message.status();
+  if (!std::ranges::all_of(message->entries, &BatchMessage::Entry::is_prepared))
+    co_await await_stage(request, Stage::kParsing);
+  while (true) {
+    BatchCompiler compiler(request, *message);
+    TIDEMARK_CO_ASSIGN_OR_RETURN(std::vector<BatchEntry> entries, co_await compiler.compile_entries());
+    request.set_footprint(make_footprint(entries));
+    co_await await_stage(request, Stage::kExecution);
+    const bool may_repeat = request.is_blocked(Stage::kRepetition);
+    absl::StatusOr<QueryResult> result = co_await request.client->loop.engine.execute_batch(
+        request, message->kind, std::move(entries), message->consistency);
+    if (may_repeat && depends_on_schema(result.status())) {
+      co_await await_stage(request, Stage::kRepetition);
+      continue;
+    }
+    if (result.ok() || get_error_code(result.status()) != ErrorCode::kUnprepared) co_return result;
+    const BatchMessage::Entry& entry = get_stale_entry(*message, result.status());
+    if (entry.is_prepared) co_return co_await refuse_stale_statement(request, *decode_prepared_id(entry.statement));
+    if (!request.allow_retry()) co_return make_schema_race_error();
+  }
 }
 
 }  // namespace tidemark::cql

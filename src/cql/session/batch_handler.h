@@ -4,7 +4,7 @@
 
 namespace tidemark::cql {
 
-// Executes and answers a BATCH message. Nothing is written unless all of its statements compile and are authorized.
-void handle_batch(const RequestPointer& request);
+// Executes a BATCH message. Nothing is written unless all of its statements compile and are authorized.
+ResultCoroutine handle_batch(ClientRequest& request);
 
 }  // namespace tidemark::cql

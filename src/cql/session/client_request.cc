@@ -132,6 +132,10 @@ absl::StatusOr<Duration> ClientRequest::check_timestamp(bool is_write) {
 
 void ClientRequest::charge_cost(int64_t cost) { client->loop.tenant_scheduler.charge_cost(*tenant, cost); }
 
+void ClientRequest::sample_partition(const TableSchema& table, std::string_view partition_key) {
+  if (std::exchange(is_sampled, false)) client->loop.hot_key_sampler.count_partition(table, partition_key);
+}
+
 bool ClientRequest::has_credit() const { return tenant->credit > 0; }
 
 void ClientRequest::schedule_step(Task step) { client->loop.tenant_scheduler.schedule_step(tenant, std::move(step)); }
@@ -141,7 +145,7 @@ void ClientRequest::run_on_worker(Task computation, Task on_done) {
   client->loop.admission.begin_computation(*this);
   client->loop.tenant_scheduler.run_on_worker(
       tenant,
-      [run_time, &clock = client->loop.hot_key_sampler, computation = std::move(computation)]() mutable {
+      [run_time, &clock = client->loop.database, computation = std::move(computation)]() mutable {
         const MonotonicTime start_time = clock.get_hardware_time();
         computation();
         *run_time = clock.get_hardware_time() - start_time;

@@ -63,6 +63,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
   [[nodiscard]] bool try_reserve_state(size_t size_bytes) override;
   absl::Status retain_definition(const std::shared_ptr<const void>& definition, size_t size_bytes) override;
   void charge_cost(int64_t cost) override;
+  void sample_partition(const TableSchema& table, std::string_view partition_key) override;
   [[nodiscard]] bool has_credit() const override;
   void schedule_step(Task step) override;
   void run_on_worker(Task computation, Task on_done) override;
@@ -89,6 +90,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
   RequestStamp stamp;
   CompiledPointer statement;  // Of a QUERY or EXECUTE, once it is known.
   PreparedId prepared_id{};   // Of an EXECUTE.
+  bool is_sampled = false;    // See HotKeySampler::select_statement.
 
  private:
   static constexpr int kMaxRetryCount = 3;

@@ -81,7 +81,7 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   [[nodiscard]] bool try_reserve_output(size_t size_bytes);
 
   LoopState& loop;
-  RequestStamper stamper{loop.hot_key_sampler, loop.read_wall_clock};
+  RequestStamper stamper{loop.database, loop.read_wall_clock};
   RequestSequencer sequencer;
   MonotonicTime arrival_time;  // Of the bytes that are being handled, on the hardware clock.
   HandshakeState handshake_state = HandshakeState::kAwaitingStartup;

@@ -16,8 +16,6 @@
 namespace tidemark::cql {
 namespace {
 
-using CompileCallback = catalog::ResultCallback<CompiledPointer>;
-
 constexpr size_t kTextBytesPerCostUnit = 256;
 
 uint32_t get_required_permission(const TableAccess& access) {
@@ -42,62 +40,6 @@ absl::StatusOr<CompiledPointer> parse_text(std::string_view text, std::string_vi
     compiled->schema_statement = std::make_shared<const SchemaStatement>(std::move(statement));
   }
   return compiled;
-}
-
-// The steps that follow parsing.
-struct Resolution {
-  QueryEngine& engine;
-  WorkScheduler& work;
-  catalog::Catalog& catalog;
-  catalog::RolePointer role;
-  CompileCallback on_done;
-  ParseCallback on_parsed;
-  CompiledPointer compiled;
-  std::set<std::string> unchecked_keyspaces;
-};
-
-void resolve_tables(Resolution resolution) {
-  const std::shared_ptr<Statement> dml = resolution.compiled->dml;
-  resolution.engine.prepare_statement(resolution.work, dml,
-                                      [compiled = std::move(resolution.compiled),
-                                       on_done = std::move(resolution.on_done)](const absl::Status& status) mutable {
-                                        if (!status.ok()) return on_done(status);
-                                        compiled->has_growing_result =
-                                            compiled->dml->is_wildcard_select() ||
-                                            contains_user_type(compiled->dml->get_result_columns());
-                                        on_done(std::move(compiled));
-                                      });
-}
-
-// Authorizes the unchecked keyspaces, one at a time, then resolves the tables.
-void authorize_keyspaces(Resolution resolution) {
-  std::set<std::string>& unchecked = resolution.unchecked_keyspaces;
-  if (unchecked.empty()) return resolve_tables(std::move(resolution));
-  std::string keyspace_name = std::move(unchecked.extract(unchecked.begin()).value());
-  const uint32_t permission = get_required_permission(resolution.compiled->dml->get_accesses().front());
-  catalog::Catalog& catalog = resolution.catalog;
-  catalog::RolePointer role = resolution.role;
-  authorize_keyspace(
-      catalog, std::move(role), std::move(keyspace_name), permission, catalog::Freshness::kCached,
-      [resolution = std::move(resolution)](const absl::StatusOr<catalog::KeyspacePointer>& keyspace) mutable {
-        if (!keyspace.ok()) return resolution.on_done(convert_catalog_error(keyspace.status()));
-        authorize_keyspaces(std::move(resolution));
-      });
-}
-
-void resolve_statement(Resolution resolution, absl::StatusOr<CompiledPointer> parsed) {
-  if (!parsed.ok() || (*parsed)->dml == nullptr) return resolution.on_done(std::move(parsed));
-  resolution.compiled = *std::move(parsed);
-  if (resolution.on_parsed) resolution.on_parsed(*resolution.compiled->dml);
-  for (const TableAccess& access : resolution.compiled->dml->get_accesses()) {
-    if (is_system_keyspace(access.table.keyspace)) {
-      if (access.is_write) return resolution.on_done(make_system_keyspace_error(access.table.keyspace));
-      resolution.compiled->is_system_read = true;
-    } else if (!resolution.role->descriptor.is_superuser()) {
-      resolution.unchecked_keyspaces.insert(access.table.keyspace);
-    }
-  }
-  authorize_keyspaces(std::move(resolution));
 }
 
 // With `has_fields`, includes the current fields of user types.
@@ -132,23 +74,37 @@ void append_signature(std::string& output, const Statement& dml, bool is_result_
 
 }  // namespace
 
-void compile_statement(QueryEngine& engine, WorkScheduler& work, catalog::Catalog& catalog,
-                       const catalog::RolePointer& role, std::string_view text, std::string_view default_keyspace,
-                       CompileCallback on_done, ParseCallback on_parsed) {
-  Resolution resolution{engine, work, catalog, role, std::move(on_done), std::move(on_parsed)};
-  const size_t max_token_count = engine.get_limits().get_max_token_count();
-  if (text.size() <= kMaxLoopTextBytes) [[likely]] {
-    work.charge_cost(static_cast<int64_t>(text.size() / kTextBytesPerCostUnit));
-    return resolve_statement(std::move(resolution), parse_text(text, default_keyspace, max_token_count));
+Coroutine<absl::StatusOr<CompiledPointer>> parse_statement(WorkScheduler& work, const StatementLimits& limits,
+                                                           std::string_view text, std::string_view default_keyspace) {
+  const bool is_costly = text.size() > kMaxLoopTextBytes;
+  if (!is_costly) work.charge_cost(static_cast<int64_t>(text.size() / kTextBytesPerCostUnit));
+  const std::string keyspace(default_keyspace);
+  absl::StatusOr<CompiledPointer> parsed;
+  co_await work.run_computation(is_costly, [&] { parsed = parse_text(text, keyspace, limits.get_max_token_count()); });
+  co_return parsed;
+}
+
+Coroutine<absl::Status> resolve_statement(QueryEngine& engine, WorkScheduler& work, catalog::Catalog& catalog,
+                                          catalog::RolePointer role, CompiledStatement& compiled) {
+  Statement& dml = *compiled.dml;
+  std::set<std::string> checked_keyspaces;
+  for (const TableAccess& access : dml.get_accesses()) {
+    if (is_system_keyspace(access.table.keyspace)) {
+      if (access.is_write) co_return make_system_keyspace_error(access.table.keyspace);
+      compiled.is_system_read = true;
+    } else if (!role->descriptor.is_superuser()) {
+      checked_keyspaces.insert(access.table.keyspace);
+    }
   }
-  const auto parsed = std::make_shared<absl::StatusOr<CompiledPointer>>();
-  work.run_on_worker(
-      [parsed, max_token_count, text = std::string(text), default_keyspace = std::string(default_keyspace)] {
-        *parsed = parse_text(text, default_keyspace, max_token_count);
-      },
-      [parsed, resolution = std::move(resolution)]() mutable {
-        resolve_statement(std::move(resolution), std::move(*parsed));
-      });
+  for (const std::string& keyspace_name : checked_keyspaces) {
+    const uint32_t permission = get_required_permission(dml.get_accesses().front());
+    const absl::StatusOr<catalog::KeyspacePointer> keyspace =
+        co_await authorize_keyspace(catalog, role, keyspace_name, permission, catalog::Freshness::kCached);
+    if (!keyspace.ok()) co_return convert_catalog_error(keyspace.status());
+  }
+  TIDEMARK_CO_RETURN_IF_ERROR(co_await engine.prepare_statement(work, dml));
+  compiled.has_growing_result = dml.is_wildcard_select() || contains_user_type(dml.get_result_columns());
+  co_return absl::OkStatus();
 }
 
 bool is_authorized(const catalog::RoleDescriptor& role, const CompiledStatement& statement) {

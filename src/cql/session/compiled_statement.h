@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -37,14 +36,13 @@ struct StatementSource {
   bool is_result_metadata_fixed = false;  // The driver ignores the metadata in a reply, as gocql 1.x does.
 };
 
-// Takes a DML statement before its tables are resolved, which may fail. May be null.
-using ParseCallback = std::function<void(const Statement&)>;
+// Parses `text`, on a worker thread if it is long.
+Coroutine<absl::StatusOr<CompiledPointer>> parse_statement(WorkScheduler& work, const StatementLimits& limits,
+                                                           std::string_view text, std::string_view default_keyspace);
 
-// Parses `text`. For DML, also authorizes `role`, before anything about a keyspace is revealed, and resolves the
-// tables. `text` and `default_keyspace` need to stay valid only during the call.
-void compile_statement(QueryEngine& engine, WorkScheduler& work, catalog::Catalog& catalog,
-                       const catalog::RolePointer& role, std::string_view text, std::string_view default_keyspace,
-                       catalog::ResultCallback<CompiledPointer> on_done, ParseCallback on_parsed = nullptr);
+// Authorizes `role` for a parsed DML statement, before anything about a keyspace is revealed, and resolves its tables.
+Coroutine<absl::Status> resolve_statement(QueryEngine& engine, WorkScheduler& work, catalog::Catalog& catalog,
+                                          catalog::RolePointer role, CompiledStatement& compiled);
 
 // Whether `role` may execute `statement`, judged without the catalog. Schema statements are authorized when they run.
 bool is_authorized(const catalog::RoleDescriptor& role, const CompiledStatement& statement);

@@ -1,7 +1,6 @@
 #include "cql/session/hot_key_sampler.h"
 
-#include "model/mutation.h"
-#include "model/read_request.h"
+#include "model/token.h"
 
 namespace tidemark::cql {
 namespace {
@@ -23,35 +22,14 @@ std::vector<HotKey> HotKeySampler::get_hot_keys() {
   return keys;
 }
 
-void HotKeySampler::write_mutation(const clock::AssignedVersion& assigned, ShardId shard_id, std::string mutation,
-                                   Callback<replication::WriteResult> on_done) {
-  if (sampled_table_ != nullptr) {
-    if (const std::optional<MutationHeader> header = read_mutation_header(mutation))
-      count_partition(header->partition_key);
-  }
-  database_.write_mutation(assigned, shard_id, std::move(mutation), std::move(on_done));
-}
-
-void HotKeySampler::read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
-                              Callback<replication::ReadResult> on_done) {
-  if (sampled_table_ != nullptr) {
-    const absl::StatusOr<ReadRequest> decoded = decode_read_request(request);
-    if (decoded.ok() && decoded->partition_key) count_partition(*decoded->partition_key);
-    end_statement();
-  }
-  database_.read_rows(shard_id, level, std::move(request), std::move(on_done));
-}
-
-void HotKeySampler::start_sample(const QualifiedName& table) {
+void HotKeySampler::draw_skip_count() {
   // A fixed interval could fall in step with a periodic workload.
   skip_count_ = 1 + scheduler_.generate_random() % (2 * kMeanSampleInterval - 1);
-  sampled_table_ = &table;
 }
 
-void HotKeySampler::count_partition(std::string_view partition_key) {
+void HotKeySampler::count_partition(const TableSchema& table, std::string_view partition_key) {
   advance_window();
-  ++current_counts_[{compute_token(partition_key), sampled_table_->keyspace + "." + sampled_table_->name}];
-  end_statement();
+  ++current_counts_[{compute_token(partition_key), table.keyspace + "." + table.name}];
   if (current_counts_.size() <= kMaxCounterCount) return;
   for (auto& [key, count] : current_counts_) --count;
   std::erase_if(current_counts_, [](const auto& entry) { return entry.second == 0; });

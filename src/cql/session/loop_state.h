@@ -93,7 +93,8 @@ struct LoopState {
   const std::function<ClockMicros()> read_wall_clock;
   std::shared_ptr<Mailbox> mailbox;
   std::shared_ptr<const Topology> topology;
-  HotKeySampler hot_key_sampler;
+  coordination::Database& database;
+  HotKeySampler hot_key_sampler{scheduler};
   QueryEngine engine;
   PreparedCache<CompiledPointer> prepared_statements;
   AdmissionControl admission;

@@ -31,8 +31,8 @@ LoopState::LoopState(NodeState& node_state, SessionEnvironment environment,
       read_wall_clock(environment.read_wall_clock ? std::move(environment.read_wall_clock) : clock::read_wall_clock),
       mailbox(std::make_shared<Mailbox>(std::move(environment.post_task))),
       topology(std::move(initial_topology)),
-      hot_key_sampler(scheduler, environment.database),
-      engine(scheduler, hot_key_sampler, catalog, node.admission.statement_memory),
+      database(environment.database),
+      engine(scheduler, database, catalog, node.admission.statement_memory),
       admission(node.admission, std::move(environment.get_write_pressure)),
       tenant_scheduler(scheduler, admission, node.tenant_accounts, node.options.tenant_quotas,
                        std::move(environment.get_node_load), std::move(environment.enable_preemption),
@@ -103,7 +103,7 @@ Session::~Session() {
 
 void Session::receive_bytes(std::string_view bytes, Admission admission, MonotonicTime receive_time) {
   const MonotonicTime now = client_->loop.scheduler.get_time();
-  client_->arrival_time = client_->loop.hot_key_sampler.get_hardware_time() - (now - std::min(now, receive_time));
+  client_->arrival_time = client_->loop.database.get_hardware_time() - (now - std::min(now, receive_time));
   dispatch_bytes(client_, bytes, admission);
 }
 

@@ -24,10 +24,6 @@ constexpr size_t kDescribeListingBytes = size_t{6} << 20;
 
 using Stage = ClientRequest::Stage;
 
-void compile_query(const RequestPointer& request);
-void execute_statement(const RequestPointer& request);
-void start_execution(const RequestPointer& request, const ListingQueue::Reservation& reservation);
-
 // Whether to execute the statement again if an earlier change of its connection may have made it valid. Of the changes,
 // only DROP TYPE needs that, because the syntax of an earlier drop does not show which types it releases.
 bool prepare_repetition(ClientRequest& request) {
@@ -36,10 +32,6 @@ bool prepare_repetition(ClientRequest& request) {
   if (!request.is_blocked(Stage::kRepetition)) return false;
   request.retain_body();
   return true;
-}
-
-void repeat_statement(const RequestPointer& request) {
-  request->run_in_order(Stage::kRepetition, [request] { execute_statement(request); });
 }
 
 bool lists_roles(const SchemaStatement& statement) {
@@ -64,20 +56,25 @@ bool is_read_only(const SchemaStatement& statement) {
          lists_roles(statement);
 }
 
-void reserve_change_memory(const RequestPointer& request, size_t size_bytes, Task on_reserved) {
-  const ClientState& client = *request->client;
-  client.loop.schema_change_queue->reserve_memory(
-      client.role->descriptor.role_id(), size_bytes,
-      [request, on_reserved = std::move(on_reserved)](ListingQueue::Reservation reservation) mutable {
-        if (reservation == nullptr) {
-          return request->send_error(make_error(
-              ErrorCode::kOverloaded,
-              "Other schema changes hold the node's memory for large keyspaces; the statement was not executed"));
-        }
-        request->retain_reservation(std::move(reservation));
-        on_reserved();
-      },
-      request.get());
+// Yields null after a timeout.
+auto await_reservation(ClientRequest& request, ListingQueue& queue, size_t size_bytes, const MemoryOwner* owner) {
+  return await_callback<ListingQueue::Reservation>([&](auto on_done) {
+    queue.reserve_memory(request.client->role->descriptor.role_id(), size_bytes, std::move(on_done), owner);
+  });
+}
+
+// As SchemaOperation::reserve_memory.
+Coroutine<absl::StatusOr<bool>> reserve_change_memory(ClientRequest& request, size_t size_bytes) {
+  const MonotonicTime start_time = request.client->loop.scheduler.get_time();
+  ListingQueue::Reservation reservation =
+      co_await await_reservation(request, *request.client->loop.schema_change_queue, size_bytes, &request);
+  if (reservation == nullptr) {
+    co_return make_error(
+        ErrorCode::kOverloaded,
+        "Other schema changes hold the node's memory for large keyspaces; the statement was not executed");
+  }
+  request.retain_reservation(std::move(reservation));
+  co_return request.client->loop.scheduler.get_time() > start_time;
 }
 
 // A connection's additions of fields run in turn. One undoes no write, and the catalog refuses it after a later drop of
@@ -88,44 +85,39 @@ Duration get_change_age(const ClientRequest& request) {
   return age - (request.client->loop.scheduler.get_time() - request.arrival_time);
 }
 
-// Returns false if the timestamp of a schema or role change has got it refused or held.
-bool try_start_change(const RequestPointer& request, Consistency consistency) {
-  const absl::StatusOr<Duration> hold_time = request->check_timestamp(/*is_write=*/true);
-  if (!hold_time.ok()) {
-    request->send_error(hold_time.status());
-  } else if (*hold_time > Duration::zero()) {
-    request->retain_body();
-    request->client->loop.scheduler.schedule_task(*hold_time, [request] { start_execution(request, nullptr); });
-  } else if (const std::chrono::duration<double> age = get_change_age(*request); age > kMaxSchemaChangeAge) {
-    request->send_error(make_write_timeout_error(
-        consistency, "SIMPLE",
-        fmt::format("The statement was not executed: it is {:.3f} s old, and the limit is {} s. It was delayed, so an "
-                    "earlier attempt may have taken effect, or the client's clock is behind. Run NTP on the client",
-                    age.count(), std::chrono::duration<double>(kMaxSchemaChangeAge).count())));
-  } else {
-    return true;
+// Holds or refuses a schema or role change because of its timestamp.
+Coroutine<absl::Status> admit_change(ClientRequest& request, Consistency consistency) {
+  while (true) {
+    TIDEMARK_CO_ASSIGN_OR_RETURN(const Duration hold_time, request.check_timestamp(/*is_write=*/true));
+    if (hold_time <= Duration::zero()) break;
+    co_await sleep_for(request.client->loop.scheduler, hold_time);
   }
-  return false;
+  const std::chrono::duration<double> age = get_change_age(request);
+  if (age <= kMaxSchemaChangeAge) co_return absl::OkStatus();
+  co_return make_write_timeout_error(
+      consistency, "SIMPLE",
+      fmt::format("The statement was not executed: it is {:.3f} s old, and the limit is {} s. It was delayed, so an "
+                  "earlier attempt may have taken effect, or the client's clock is behind. Run NTP on the client",
+                  age.count(), std::chrono::duration<double>(kMaxSchemaChangeAge).count()));
 }
 
-void execute_schema_statement(const RequestPointer& request, const QueryOptions& options,
-                              const ListingQueue::Reservation& reservation, bool may_repeat) {
-  if (!options.values.empty()) {
-    return request->send_error(
-        make_invalid_error("Invalid amount of bind variables: expected 0, got {}", options.values.size()));
-  }
-  if (!is_read_only(*request->statement->schema_statement) && !try_start_change(request, options.consistency)) return;
-  LoopState& loop = request->client->loop;
-  const catalog::RolePointer& role = request->client->role;
+ResultCoroutine execute_schema_statement(ClientRequest& request, const QueryOptions& options, bool may_repeat) {
+  if (!options.values.empty())
+    co_return make_invalid_error("Invalid amount of bind variables: expected 0, got {}", options.values.size());
+  const SchemaStatement& statement = *request.statement->schema_statement;
+  std::string paging_state(options.paging_state);
+  if (!is_read_only(statement)) TIDEMARK_CO_RETURN_IF_ERROR(co_await admit_change(request, options.consistency));
+  LoopState& loop = request.client->loop;
+  const catalog::RolePointer& role = request.client->role;
   // An operator's onboarding tool runs many schema statements at once.
-  if (!role->descriptor.is_superuser()) loop.tenant_scheduler.charge_schema_statement(*request);
+  if (!role->descriptor.is_superuser()) loop.tenant_scheduler.charge_schema_statement(request);
   const std::string requester = role->descriptor.is_superuser() ? "" : "role " + role->descriptor.name();
-  execute_operation(std::make_shared<SchemaOperation>(SchemaOperation{
+  const auto operation = std::make_shared<SchemaOperation>(SchemaOperation{
       .catalog = loop.catalog,
-      .database = loop.hot_key_sampler,
-      .age = request->stamp.get_age(),
-      .start_micros = request->get_version().value_or(clock::AssignedVersion()).version.clock_micros,
-      .statement = request->statement->schema_statement,
+      .database = loop.database,
+      .age = request.stamp.get_age(),
+      .start_micros = request.get_version().value_or(clock::AssignedVersion()).version.clock_micros,
+      .statement = request.statement->schema_statement,
       .role = role,
       .topology = loop.topology,
       .superuser_name = loop.node.options.is_authentication_enabled ? loop.node.options.superuser_name : "",
@@ -134,126 +126,111 @@ void execute_schema_statement(const RequestPointer& request, const QueryOptions&
             loop.node.password_service.start_hashing(requester, std::move(password),
                                                      loop.bind_to_loop(std::move(on_hashed)));
           },
-      .reserve_memory = std::bind_front(reserve_change_memory, request),
+      .reserve_memory = std::bind_front(reserve_change_memory, std::ref(request)),
       .page_size = options.page_size,
-      .paging_state = std::string(options.paging_state),
-      .on_done =
-          [request, reservation, may_repeat](const absl::StatusOr<QueryResult>& result) {
-            if (may_repeat && depends_on_schema(result.status())) return repeat_statement(request);
-            if (reservation != nullptr) reservation->release_bytes();
-            log_schema_statement(*request->statement->schema_statement, request->client->role->descriptor.name(),
-                                 request->client->address, result.status());
-            request->send_result(result);
-          }}));
+      .paging_state = std::move(paging_state)});
+  absl::StatusOr<QueryResult> result = co_await execute_operation(operation);
+  if (!may_repeat || !depends_on_schema(result.status()))
+    log_schema_statement(statement, role->descriptor.name(), request.client->address, result.status());
+  co_return result;
 }
 
-// The table changed in a way that the compiled statement cannot follow. Nothing was executed.
-void handle_stale_statement(const RequestPointer& request) {
-  if (request->opcode == Opcode::kExecute) return refuse_stale_statement(request, request->prepared_id);
-  if (!request->allow_retry()) return request->send_error(make_schema_race_error());
-  compile_query(request);
-}
-
-// `reservation` is null unless the statement lists the catalog.
-void start_execution(const RequestPointer& request, const ListingQueue::Reservation& reservation) {
-  const bool may_repeat = prepare_repetition(*request);
-  StatementMessage message;
-  const absl::Status status = decode_statement_message(request->opcode, request->get_body(), message);
-  if (!status.ok()) return request->send_error(status);
-  const CompiledStatement& statement = *request->statement;
-  if (statement.dml == nullptr) return execute_schema_statement(request, message.options, reservation, may_repeat);
-
-  ClientState& client = *request->client;
-  const auto id = request->opcode == Opcode::kExecute ? std::optional(request->prepared_id) : std::nullopt;
-  const absl::Status refusal = check_bound_user_types(client, id, statement.dml, message.options);
-  if (!refusal.ok()) return request->send_error(refusal);
+// Adapts the client's `options` to its driver and to the request's DML statement.
+absl::Status complete_options(ClientRequest& request, QueryOptions& options) {
+  ClientState& client = *request.client;
+  const CompiledStatement& statement = *request.statement;
+  const auto id = request.opcode == Opcode::kExecute ? std::optional(request.prepared_id) : std::nullopt;
+  TIDEMARK_RETURN_IF_ERROR(check_bound_user_types(client, id, statement.dml, options));
   // A driver that ignores the metadata in a reply needs kUnprepared instead, which the engine returns with this flag.
-  if (request->opcode == Opcode::kQuery || (statement.has_growing_result && !client.is_result_metadata_fixed)) {
-    message.options.skip_metadata = false;
-  }
-  message.options.accepts_empty_pages = client.accepts_empty_pages;
+  if (request.opcode == Opcode::kQuery || (statement.has_growing_result && !client.is_result_metadata_fixed))
+    options.skip_metadata = false;
+  options.accepts_empty_pages = client.accepts_empty_pages;
   if (statement.is_system_read) {
-    message.options.virtual_rows = std::make_shared<SystemRowProvider>(client.loop.catalog, client.loop.hot_key_sampler,
-                                                                       *request, client.role, client.loop.topology);
+    options.virtual_rows = std::make_shared<SystemRowProvider>(client.loop.catalog, client.loop.database, request,
+                                                               client.role, client.loop.topology);
   }
-  if (statement.keyspace_tenant != nullptr)
-    client.loop.hot_key_sampler.begin_statement(statement.dml->get_accesses().front().table);
-  client.loop.engine.execute_statement(*request, statement.dml, message.options,
-                                       [request, reservation, may_repeat](const absl::StatusOr<QueryResult>& result) {
-                                         if (reservation != nullptr) reservation->release_bytes();
-                                         if (may_repeat && depends_on_schema(result.status()))
-                                           return repeat_statement(request);
-                                         if (!result.ok() && get_error_code(result.status()) == ErrorCode::kUnprepared)
-                                           return handle_stale_statement(request);
-                                         request->send_result(result);
-                                       });
-  client.loop.hot_key_sampler.end_statement();
+  return absl::OkStatus();
 }
 
-void reserve_listing_memory(const RequestPointer& request) {
-  const size_t listing_bytes = estimate_listing_bytes(*request->statement);
-  if (listing_bytes == 0) [[likely]] {
-    return start_execution(request, nullptr);
+// Sets the statement of a QUERY or EXECUTE.
+Coroutine<absl::Status> compile_request(ClientRequest& request) {
+  request.retain_body();
+  StatementMessage message;
+  TIDEMARK_CO_RETURN_IF_ERROR(decode_statement_message(request.opcode, request.get_body(), message));
+  absl::StatusOr<CompiledPointer> statement;
+  if (request.opcode == Opcode::kExecute) {
+    statement = co_await load_prepared_statement(request, message.statement);
+  } else {
+    co_await await_stage(request, Stage::kParsing);
+    statement = co_await compile_for_client(request, message.statement, request.get_keyspace());
   }
-  request->retain_body();
-  const ClientState& client = *request->client;
-  client.loop.listing_queue->reserve_memory(
-      client.role->descriptor.role_id(), listing_bytes, [request](const ListingQueue::Reservation& reservation) {
-        if (reservation != nullptr) return start_execution(request, reservation);
-        request->send_error(
-            make_error(ErrorCode::kOverloaded, "Other statements hold the node's memory for schema listings"));
-      });
+  if (!statement.ok()) co_return statement.status();
+  request.set_statement(*std::move(statement));
+  if (!request.may_be_write) request.client->loop.admission.release_write_window(request);
+  request.client->record_statement(*request.statement);
+  co_return absl::OkStatus();
 }
 
-void execute_statement(const RequestPointer& request) {
+Footprint make_footprint(const CompiledStatement& statement) {
   Footprint footprint;
-  footprint.add_statement(*request->statement);
-  request->set_footprint(std::move(footprint));
-  request->run_in_order(Stage::kExecution, [request] { reserve_listing_memory(request); });
+  footprint.add_statement(statement);
+  return footprint;
 }
 
-catalog::ResultCallback<CompiledPointer> execute_when_compiled(const RequestPointer& request) {
-  return [request](absl::StatusOr<CompiledPointer> statement) {
-    if (!statement.ok()) return request->send_error(statement.status());
-    request->set_statement(*std::move(statement));
-    if (!request->may_be_write) request->client->loop.admission.release_write_window(*request);
-    request->client->record_statement(*request->statement);
-    execute_statement(request);
-  };
-}
-
-// Requires a retained body.
-void compile_query(const RequestPointer& request) {
-  compile_for_client(*request, peek_query_text(request->get_body()), request->get_keyspace(),
-                     execute_when_compiled(request));
-}
-
-void handle_query(const RequestPointer& request) {
-  request->retain_body();
-  StatementMessage message;
-  const absl::Status status = decode_statement_message(Opcode::kQuery, request->get_body(), message);
-  if (!status.ok()) return request->send_error(status);
-  request->run_in_order(Stage::kParsing, [request] { compile_query(request); });
-}
-
-void handle_prepare(const RequestPointer& request) {
-  const absl::StatusOr<std::string_view> text = decode_prepare(request->get_body());
-  if (!text.ok()) return request->send_error(text.status());
-  prepare_for_client(*request, *text, [request](const absl::StatusOr<std::string>& body) {
-    if (!body.ok()) return request->send_error(body.status());
-    request->send_result(QueryResult{.body = *body});
-  });
-}
-
-void handle_execute(const RequestPointer& request) {
-  if (request->statement != nullptr) [[likely]] {
-    return execute_statement(request);
+// For a QUERY or EXECUTE.
+ResultCoroutine handle_statement(ClientRequest& request) {
+  LoopState& loop = request.client->loop;
+  if (request.statement == nullptr) TIDEMARK_CO_RETURN_IF_ERROR(co_await compile_request(request));
+  while (true) {
+    request.set_footprint(make_footprint(*request.statement));
+    co_await await_stage(request, Stage::kExecution);
+    ListingQueue::Reservation reservation;
+    if (const size_t listing_bytes = estimate_listing_bytes(*request.statement)) [[unlikely]] {
+      request.retain_body();
+      reservation = co_await await_reservation(request, *loop.listing_queue, listing_bytes, nullptr);
+      if (reservation == nullptr)
+        co_return make_error(ErrorCode::kOverloaded, "Other statements hold the node's memory for schema listings");
+    }
+    const bool may_repeat = prepare_repetition(request);
+    StatementMessage message;
+    TIDEMARK_CO_RETURN_IF_ERROR(decode_statement_message(request.opcode, request.get_body(), message));
+    absl::StatusOr<QueryResult> result;
+    if (request.statement->dml != nullptr) {
+      TIDEMARK_CO_RETURN_IF_ERROR(complete_options(request, message.options));
+      request.is_sampled = request.statement->keyspace_tenant != nullptr && loop.hot_key_sampler.select_statement();
+      result = co_await loop.engine.execute_statement(request, request.statement->dml, message.options);
+    } else {
+      result = co_await execute_schema_statement(request, message.options, may_repeat);
+    }
+    if (result.ok()) co_return result;
+    reservation.reset();
+    if (may_repeat && depends_on_schema(result.status())) {
+      co_await await_stage(request, Stage::kRepetition);
+      continue;
+    }
+    if (get_error_code(result.status()) != ErrorCode::kUnprepared) co_return result;
+    // The table changed in a way that the compiled statement cannot follow. Nothing was executed.
+    if (request.opcode == Opcode::kExecute) co_return co_await refuse_stale_statement(request, request.prepared_id);
+    if (!request.allow_retry()) co_return make_schema_race_error();
+    TIDEMARK_CO_RETURN_IF_ERROR(co_await compile_request(request));
   }
-  request->retain_body();
-  StatementMessage message;
-  const absl::Status status = decode_statement_message(Opcode::kExecute, request->get_body(), message);
-  if (!status.ok()) return request->send_error(status);
-  load_prepared_statement(*request, message.statement, execute_when_compiled(request));
+}
+
+ResultCoroutine handle_prepare(ClientRequest& request) {
+  co_await await_stage(request, Stage::kParsing);
+  TIDEMARK_CO_ASSIGN_OR_RETURN(const std::string_view text, decode_prepare(request.get_body()));
+  TIDEMARK_CO_ASSIGN_OR_RETURN(std::string body, co_await prepare_for_client(request, text));
+  co_return QueryResult{std::move(body)};
+}
+
+Coroutine<> serve_request(RequestPointer request) {
+  release_superseded_schemas(request->client->loop);
+  const Opcode opcode = request->opcode;
+  const auto handle_request = opcode == Opcode::kBatch     ? handle_batch
+                              : opcode == Opcode::kPrepare ? handle_prepare
+                                                           : handle_statement;
+  const absl::StatusOr<QueryResult> result = co_await handle_request(*request);
+  request->send_result(result);
 }
 
 void submit_with_current_role(const RequestPointer& request) {
@@ -291,18 +268,7 @@ void submit_statement_request(const RequestPointer& request) {
 }
 
 void run_statement_request(ScheduledPointer scheduled) {
-  const RequestPointer request = std::static_pointer_cast<ClientRequest>(std::move(scheduled));
-  release_superseded_schemas(request->client->loop);
-  switch (request->opcode) {
-    case Opcode::kExecute:
-      return handle_execute(request);
-    case Opcode::kQuery:
-      return handle_query(request);
-    case Opcode::kPrepare:
-      return request->run_in_order(Stage::kParsing, [request] { handle_prepare(request); });
-    default:
-      return handle_batch(request);
-  }
+  start_coroutine(serve_request(std::static_pointer_cast<ClientRequest>(std::move(scheduled))));
 }
 
 }  // namespace tidemark::cql

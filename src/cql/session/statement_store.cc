@@ -193,57 +193,47 @@ absl::Status check_batch_user_types(ClientState& client, absl::Span<const BatchE
   return absl::OkStatus();
 }
 
-void compile_for_client(ClientRequest& request, std::string_view text, std::string_view default_keyspace,
-                        catalog::ResultCallback<CompiledPointer> on_done) {
+Coroutine<absl::StatusOr<CompiledPointer>> compile_for_client(ClientRequest& request, std::string_view text,
+                                                              std::string_view default_keyspace) {
   ClientState& client = *request.client;
-  if (request.is_blocked(ClientRequest::Stage::kRepetition)) [[unlikely]] {
-    on_done = [&request, text, default_keyspace,
-               on_done = std::move(on_done)](absl::StatusOr<CompiledPointer> statement) mutable {
-      if (!depends_on_schema(statement.status())) return on_done(std::move(statement));
-      request.run_in_order(ClientRequest::Stage::kRepetition,
-                           [&request, text, default_keyspace, on_done = std::move(on_done)]() mutable {
-                             compile_for_client(request, text, default_keyspace, std::move(on_done));
-                           });
-    };
+  QueryEngine& engine = client.loop.engine;
+  while (true) {
+    const bool may_repeat = request.is_blocked(ClientRequest::Stage::kRepetition);
+    absl::StatusOr<CompiledPointer> statement =
+        co_await parse_statement(request, engine.get_limits(), text, default_keyspace);
+    absl::Status status = statement.status();
+    if (status.ok() && (*statement)->dml != nullptr) {
+      // Resolving the tables can take a round trip, during which requests for other tables need not wait.
+      if (request.opcode == Opcode::kQuery || request.opcode == Opcode::kExecute) {
+        Footprint footprint;
+        footprint.add_statement(*(*statement)->dml);
+        request.set_footprint(std::move(footprint));
+      }
+      status = co_await resolve_statement(engine, request, client.loop.catalog, client.role, **statement);
+    }
+    if (status.ok()) status = finish_compilation(client, **statement);
+    if (status.ok()) status = request.count_compiled_statement(**statement);
+    if (status.ok()) co_return statement;
+    if (!may_repeat || !depends_on_schema(status)) co_return status;
+    statement = status;  // Frees it for the wait.
+    co_await await_stage(request, ClientRequest::Stage::kRepetition);
   }
-  // Resolving the tables can take a round trip, during which requests for other tables need not wait.
-  const auto on_parsed = [&request](const Statement& dml) {
-    if (request.opcode != Opcode::kQuery && request.opcode != Opcode::kExecute) return;
-    Footprint footprint;
-    footprint.add_statement(dml);
-    request.set_footprint(std::move(footprint));
-  };
-  compile_statement(
-      client.loop.engine, request, client.loop.catalog, client.role, text, default_keyspace,
-      [client = client.shared_from_this(), &request,
-       on_done = std::move(on_done)](absl::StatusOr<CompiledPointer> statement) mutable {
-        absl::Status status = statement.ok() ? finish_compilation(*client, **statement) : statement.status();
-        if (status.ok()) status = request.count_compiled_statement(**statement);
-        if (!status.ok()) return on_done(status);
-        on_done(std::move(statement));
-      },
-      on_parsed);
 }
 
-void prepare_for_client(ClientRequest& request, std::string_view text, catalog::ResultCallback<std::string> on_done) {
+Coroutine<absl::StatusOr<std::string>> prepare_for_client(ClientRequest& request, std::string_view text) {
   ClientState& client = *request.client;
   const auto source = std::make_shared<const StatementSource>(
       StatementSource{std::string(text), request.get_keyspace(), client.is_result_metadata_fixed});
-  compile_for_client(
-      request, source->text, source->default_keyspace,
-      [client = client.shared_from_this(), source,
-       on_done = std::move(on_done)](const absl::StatusOr<CompiledPointer>& statement) mutable {
-        if (!statement.ok()) {
-          record_failed_preparation(*client, *source);
-          return on_done(statement.status());
-        }
-        if ((*statement)->dml != nullptr) return on_done(store_statement(*client, source, *statement));
-        authorize_preparation(
-            client->loop.catalog, client->role, *(*statement)->schema_statement,
-            [client, source, statement = *statement, on_done = std::move(on_done)](const absl::Status& status) mutable {
-              on_done(status.ok() ? store_statement(*client, source, statement) : status);
-            });
-      });
+  const absl::StatusOr<CompiledPointer> statement =
+      co_await compile_for_client(request, source->text, source->default_keyspace);
+  if (!statement.ok()) {
+    record_failed_preparation(client, *source);
+    co_return statement.status();
+  }
+  if ((*statement)->dml == nullptr)
+    TIDEMARK_CO_RETURN_IF_ERROR(
+        co_await authorize_preparation(client.loop.catalog, client.role, *(*statement)->schema_statement));
+  co_return store_statement(client, source, *statement);
 }
 
 const CompiledPointer* find_prepared_statement(ClientState& client, const PreparedId& id) {
@@ -258,16 +248,15 @@ SourcePointer find_statement_source(ClientState& client, const PreparedId& id) {
   return source == nullptr ? nullptr : *source;
 }
 
-void refuse_stale_statement(const std::shared_ptr<ClientRequest>& request, const PreparedId& id) {
-  ClientState& client = *request->client;
+Coroutine<absl::Status> refuse_stale_statement(ClientRequest& request, PreparedId id) {
+  ClientState& client = *request.client;
   client.loop.prepared_statements.remove_entry(get_cache_key(client, id));
-  if (!is_nodejs_driver(client)) return request->send_error(refuse_prepared_id(client, encode_prepared_id(id)));
   // The driver does not report the error of its own PREPARE, so a changed id is detected first.
-  load_prepared_statement(
-      *request, encode_prepared_id(id), [request, id](const absl::StatusOr<CompiledPointer>& statement) {
-        request->send_error(statement.ok() ? refuse_prepared_id(*request->client, encode_prepared_id(id))
-                                           : statement.status());
-      });
+  if (is_nodejs_driver(client)) {
+    const absl::StatusOr<CompiledPointer> statement = co_await load_prepared_statement(request, encode_prepared_id(id));
+    if (!statement.ok()) co_return statement.status();
+  }
+  co_return refuse_prepared_id(client, encode_prepared_id(id));
 }
 
 void release_superseded_schemas(LoopState& loop) {
@@ -279,24 +268,21 @@ void release_superseded_schemas(LoopState& loop) {
   });
 }
 
-void load_prepared_statement(ClientRequest& request, std::string_view id_bytes,
-                             catalog::ResultCallback<CompiledPointer> on_done) {
+Coroutine<absl::StatusOr<CompiledPointer>> load_prepared_statement(ClientRequest& request, std::string_view id_bytes) {
   ClientState& client = *request.client;
   const std::optional<PreparedId> id = decode_prepared_id(id_bytes);
-  if (!id) return on_done(refuse_prepared_id(client, id_bytes));
-  if (const CompiledPointer* statement = find_prepared_statement(client, *id)) return on_done(*statement);
+  if (!id) co_return refuse_prepared_id(client, id_bytes);
+  if (const CompiledPointer* statement = find_prepared_statement(client, *id)) co_return *statement;
   const SourcePointer source = find_statement_source(client, *id);
-  if (source == nullptr) return on_done(refuse_prepared_id(client, id_bytes));
-  compile_for_client(request, source->text, source->default_keyspace,
-                     [client = client.shared_from_this(), id = *id, source,
-                      on_done = std::move(on_done)](absl::StatusOr<CompiledPointer> statement) mutable {
-                       if (!statement.ok() || compute_prepared_id(*source, **statement) != id) {
-                         if (statement.ok() && is_nodejs_driver(*client)) return on_done(make_changed_id_error());
-                         return on_done(refuse_prepared_id(*client, encode_prepared_id(id)));
-                       }
-                       store_on_loop(*client, id, *statement);
-                       on_done(std::move(statement));
-                     });
+  if (source == nullptr) co_return refuse_prepared_id(client, id_bytes);
+  absl::StatusOr<CompiledPointer> statement =
+      co_await compile_for_client(request, source->text, source->default_keyspace);
+  if (!statement.ok() || compute_prepared_id(*source, **statement) != *id) {
+    if (statement.ok() && is_nodejs_driver(client)) co_return make_changed_id_error();
+    co_return refuse_prepared_id(client, encode_prepared_id(*id));
+  }
+  store_on_loop(client, *id, *statement);
+  co_return statement;
 }
 
 absl::Status refuse_prepared_id(ClientState& client, std::string_view id_bytes) {

@@ -7,16 +7,21 @@
 #include "cql/session/client_state.h"
 #include "cql/session/compiled_statement.h"
 
-// Finds, compiles and caches statements for a client. Callbacks may run inside the call, and keep `request` alive.
+// Finds, compiles and caches statements for a client.
 namespace tidemark::cql {
 
+// As ClientRequest::run_in_order.
+inline auto await_stage(ClientRequest& request, ClientRequest::Stage stage) {
+  return await_callback([&](auto step) { request.run_in_order(stage, std::move(step)); });
+}
+
 // Compiles `text` for one execution. A DML result is authorized for the client's role. An invalid statement is compiled
-// again after the connection's earlier changes, so `text` and `default_keyspace` must stay valid until `on_done`.
-void compile_for_client(ClientRequest& request, std::string_view text, std::string_view default_keyspace,
-                        catalog::ResultCallback<CompiledPointer> on_done);
+// again after the connection's earlier changes.
+Coroutine<absl::StatusOr<CompiledPointer>> compile_for_client(ClientRequest& request, std::string_view text,
+                                                              std::string_view default_keyspace);
 
 // Compiles `text` and stores it under its id, at the expense of the client's tenant. Yields a Prepared result's body.
-void prepare_for_client(ClientRequest& request, std::string_view text, catalog::ResultCallback<std::string> on_done);
+Coroutine<absl::StatusOr<std::string>> prepare_for_client(ClientRequest& request, std::string_view text);
 
 // Returns the statement if this loop has compiled it and the client may execute it, and null otherwise. The result is
 // valid until the cache changes.
@@ -25,8 +30,8 @@ const CompiledPointer* find_prepared_statement(ClientState& client, const Prepar
 // Returns null unless the client's role has prepared `id` on this node.
 std::shared_ptr<const StatementSource> find_statement_source(ClientState& client, const PreparedId& id);
 
-// Removes a stale statement from this loop's cache, and sends the error for its id.
-void refuse_stale_statement(const std::shared_ptr<ClientRequest>& request, const PreparedId& id);
+// Removes a stale statement from this loop's cache, and yields the error for its id.
+Coroutine<absl::Status> refuse_stale_statement(ClientRequest& request, PreparedId id);
 
 // Bounds the memory of old table definitions: once enough definitions have been planned for, removes the statements
 // that retain a superseded one from this loop's cache. Their next execution compiles them again.
@@ -35,8 +40,7 @@ void release_superseded_schemas(LoopState& loop);
 // Also compiles a statement that the client's role prepared on another loop. Fails with kUnprepared if the id is
 // unknown or stale, or if the role may no longer execute the statement. The Node.js driver gets kInvalid for a stale
 // id.
-void load_prepared_statement(ClientRequest& request, std::string_view id_bytes,
-                             catalog::ResultCallback<CompiledPointer> on_done);
+Coroutine<absl::StatusOr<CompiledPointer>> load_prepared_statement(ClientRequest& request, std::string_view id_bytes);
 
 // Returns kUnprepared, or kInvalid if the client has just prepared the statement again and received another id.
 absl::Status refuse_prepared_id(ClientState& client, std::string_view id_bytes);

@@ -133,19 +133,20 @@ void SystemRowProvider::read_virtual_rows(const VirtualRead& read, Callback<absl
   if (read.is_local) request.fallback = catalog::Fallback::kNearestReplica;
   if (needs_tables && read.key_values[1] && read.key_values[1]->size() == 1)
     request.table_name = read.key_values[1]->front();
-  read_schema(catalog_, role_, std::move(request),
-              [append_rows, topology = topology_, &database = database_, &work = work_, table = read.table,
-               on_done = std::move(on_done)](const absl::StatusOr<SchemaPage>& page) mutable {
-                if (!page.ok()) return on_done(convert_catalog_error(page.status()));
-                if (append_rows == nullptr) {
-                  return read_estimate_rows(database, work, *page, table->name == "table_estimates",
-                                            std::move(on_done));
-                }
-                VirtualRows result{.next_partition_key = page->next_keyspace_name,
-                                   .next_clustering_text = page->next_table_name};
-                for (const KeyspaceContents& contents : page->keyspaces) append_rows(*topology, contents, result.rows);
-                on_done(std::move(result));
-              });
+  start_coroutine(read_schema(catalog_, role_, std::move(request)),
+                  [append_rows, topology = topology_, &database = database_, &work = work_, table = read.table,
+                   on_done = std::move(on_done)](const absl::StatusOr<SchemaPage>& page) mutable {
+                    if (!page.ok()) return on_done(convert_catalog_error(page.status()));
+                    if (append_rows == nullptr) {
+                      return read_estimate_rows(database, work, *page, table->name == "table_estimates",
+                                                std::move(on_done));
+                    }
+                    VirtualRows result{.next_partition_key = page->next_keyspace_name,
+                                       .next_clustering_text = page->next_table_name};
+                    for (const KeyspaceContents& contents : page->keyspaces)
+                      append_rows(*topology, contents, result.rows);
+                    on_done(std::move(result));
+                  });
 }
 
 }  // namespace tidemark::cql

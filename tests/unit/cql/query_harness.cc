@@ -121,7 +121,8 @@ absl::StatusOr<std::shared_ptr<Statement>> QueryHarness::prepare_text(std::strin
   TokenCursor cursor(text);
   TIDEMARK_ASSIGN_OR_RETURN(std::shared_ptr<Statement> statement, Statement::parse_statement(cursor, "ks"));
   std::optional<absl::Status> status;
-  engine.prepare_statement(*this, statement, [&](absl::Status result) { status = std::move(result); });
+  start_coroutine(engine.prepare_statement(*this, *statement),
+                  [&](absl::Status result) { status = std::move(result); });
   while (!status) run_task();
   TIDEMARK_RETURN_IF_ERROR(*status);
   return statement;
@@ -130,8 +131,8 @@ absl::StatusOr<std::shared_ptr<Statement>> QueryHarness::prepare_text(std::strin
 absl::StatusOr<TestPage> QueryHarness::execute_prepared(const std::shared_ptr<Statement>& statement,
                                                         const QueryOptions& options) {
   std::optional<absl::StatusOr<QueryResult>> result;
-  engine.execute_statement(*this, statement, options,
-                           [&](absl::StatusOr<QueryResult> value) { result = std::move(value); });
+  start_coroutine(engine.execute_statement(*this, statement, options),
+                  [&](absl::StatusOr<QueryResult> value) { result = std::move(value); });
   while (!result) run_task();
   TIDEMARK_RETURN_IF_ERROR(result->status());
   return decode_page((*result)->body, *statement);
