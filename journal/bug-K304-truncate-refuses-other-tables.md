@@ -1,9 +1,8 @@
 # K304: Writes that wait for a TRUNCATE make requests for other tables fail
 
-- **State:** open, tried without success
+- **State:** fixed
 - **Found by:** a model tester of the core
-- **Test:** `AdmissionControlTest.WritesThatWaitForATruncationFailNoRequestForAnotherTable` in `tests/unit/cql/admission_control_test.cc`
-- **Known issue:** While a `TRUNCATE` or `DROP TABLE` holds a few megabytes of writes, its tenant's reads and writes of other tables can get `Overloaded`. Repeat them.
+- **Test:** `AdmissionControlTest.WritesThatWaitForATruncationFailNoRequestForAnotherTable` in `tests/unit/cql/admission_control_test.cc`; `tests/regression/truncation/test_requests_beside_truncate.py`
 
 ## Symptom
 
@@ -26,4 +25,8 @@ Undoing the write pause (`8d8f805`) ended this. The pause was restored, because 
 50 among 607,000 recorded requests, five of them without a fault.
 
 Releasing the write window of a waiting write would only move the limit to the node's running bytes, since a tenant has one queue.
-The remedy is a removal that holds writes for less than `kMaxQueueDelay`; see the options of the [removal time](removal-time.md).
+
+## Fix
+
+A queued request is [refused only at the age limit](admission.md) of 7 s, and a removal holds writes for at most 2 s. The
+tenant's other requests still wait behind the held writes for that long.

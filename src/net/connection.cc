@@ -93,6 +93,7 @@ void Connection::read_input() {
     const bool has_backlog = static_cast<size_t>(size_bytes) >= std::min(kFullWindowBytes, limit_bytes);
     const Duration grace = has_backlog ? kSenderBacklogGrace : Duration::zero();
     stale_input_deadline_ = std::max(stale_input_deadline_, loop_->get_iteration_time() + grace);
+    if (loop_->is_stalled()) stalled_input_deadline_ = stale_input_deadline_;
   }
   deliver_input({buffer.data(), static_cast<size_t>(size_bytes)});
 }

@@ -74,6 +74,8 @@ class Connection final : private EventHandler, private Flushable {
   // Whether the bytes passed to handle_input may have waited in a socket buffer while the loop was stalled, or while
   // reading was paused for as long as a stall.
   [[nodiscard]] bool is_input_stale() const { return loop_->get_iteration_time() <= stale_input_deadline_; }
+  // The same, for the first cause only.
+  [[nodiscard]] bool has_input_from_stall() const { return loop_->get_iteration_time() <= stalled_input_deadline_; }
 
   void enable_receive_times() { receive_clock_.emplace(socket_.get_value()); }
   // A time by which the bytes passed to handle_input had reached this machine.
@@ -111,6 +113,7 @@ class Connection final : private EventHandler, private Flushable {
   std::string plaintext_;  // Scratch space under TLS.
   absl::Status close_reason_;
   MonotonicTime stale_input_deadline_;
+  MonotonicTime stalled_input_deadline_;
   MonotonicTime pause_time_;
   uint32_t registered_events_ = 0;
   bool is_flush_requested_ = false;

@@ -108,7 +108,8 @@ class ClientConnections::Client final : private net::ConnectionHandler {
         owner_.drain_deadline_ ? select_drain_admission(session_.get_driver_name()) : kAccept;
     const bool is_overdue = owner_.drain_deadline_ && owner_.loop_.get_iteration_time() >= *owner_.drain_deadline_;
     if (admission != kAccept || !(is_overdue || connection_.is_input_stale())) return admission;
-    return owner_.drain_deadline_ ? kRefuse : kRefuseLater;
+    if (owner_.drain_deadline_) return kRefuse;
+    return connection_.has_input_from_stall() ? kRefuseLater : kAcceptDated;
   }
 
   void start_closing() {

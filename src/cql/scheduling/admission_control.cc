@@ -92,8 +92,7 @@ AdmissionControl::AdmissionControl(NodeAdmission& node, std::function<double()> 
       get_write_pressure_(std::move(get_write_pressure)),
       running_(node.running_bytes),
       writes_(node.write_bytes),
-      input_(node.input_bytes),
-      frames_(node.frame_bytes) {}
+      input_(node.input_bytes) {}
 
 bool AdmissionControl::may_start_request(const ScheduledRequest& request, MonotonicTime now) {
   const Tenant& tenant = *request.tenant;
@@ -279,21 +278,6 @@ void AdmissionControl::finish_request(const ScheduledRequest& request, const abs
   } else if (get_error_code(status) == ErrorCode::kOverloaded) {
     node_.write_window.record_refusal(request.start_write_bytes);
   }
-}
-
-void AdmissionControl::add_frame_bytes(size_t size_bytes) {
-  input_.add_bytes(size_bytes);
-  frames_.add_bytes(size_bytes);
-}
-
-void AdmissionControl::remove_frame_bytes(size_t size_bytes) {
-  input_.remove_bytes(size_bytes);
-  frames_.remove_bytes(size_bytes);
-}
-
-InputUsage AdmissionControl::get_input_usage(const Tenant& tenant) const {
-  const size_t size_bytes = input_.get_node_bytes() + tenant.account->partial_frame_bytes;
-  return {size_bytes - std::min(size_bytes, frames_.get_node_bytes()), node_.limits.max_input_bytes};
 }
 
 bool AdmissionControl::may_grow_small_input() const {

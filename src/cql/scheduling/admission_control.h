@@ -6,7 +6,6 @@
 #include <functional>
 
 #include "base/delay_window.h"
-#include "cql/scheduling/connection_backlog.h"
 #include "cql/scheduling/limits.h"
 #include "cql/scheduling/scheduled_request.h"
 
@@ -48,7 +47,6 @@ struct NodeAdmission {
   std::atomic<size_t> fallback_bytes = 0;  // Of the requests that started although running_bytes was at its limit.
   std::atomic<size_t> write_bytes = 0;
   std::atomic<size_t> input_bytes = 0;
-  std::atomic<size_t> frame_bytes = 0;  // The part of input_bytes in incomplete frames.
 };
 
 // Keeps the work that a node's clients have in progress within its memory, and within what its replicas complete well
@@ -80,15 +78,13 @@ class AdmissionControl {
   void finish_request(const ScheduledRequest& request, const absl::Status& status, size_t response_bytes,
                       MonotonicTime now);
 
-  // Count queued requests.
+  // Count queued requests and incomplete frames.
   void add_input(size_t size_bytes) { input_.add_bytes(size_bytes); }
   void remove_input(size_t size_bytes) { input_.remove_bytes(size_bytes); }
-  // Count incomplete frames, which are input too.
-  void add_frame_bytes(size_t size_bytes);
-  void remove_frame_bytes(size_t size_bytes);
 
-  // Omits the incomplete frames of other tenants, which are no sign of overload.
-  [[nodiscard]] InputUsage get_input_usage(const Tenant& tenant) const;
+  // Whether connections with queued requests must not be read. Until then they are, because a write that waits in its
+  // client's socket becomes late, which costs several times as much.
+  [[nodiscard]] bool is_input_scarce() const { return input_.get_node_bytes() >= node_.limits.max_input_bytes / 2; }
 
   // Whether `request` may join its tenant's queue.
   [[nodiscard]] bool may_grow_queue(const ScheduledRequest& request) const;
@@ -116,7 +112,6 @@ class AdmissionControl {
   SharedByteCount running_;
   SharedByteCount writes_;
   SharedByteCount input_;
-  SharedByteCount frames_;
   size_t small_write_bytes_ = 0;  // Of this loop.
 
   MonotonicTime rate_time_;

@@ -6,13 +6,17 @@
 #include <string_view>
 
 #include "base/scheduler.h"
+#include "clock/request_start.h"
 #include "cql/scheduling/statement_profile.h"
 
 namespace tidemark::cql {
 
 struct Tenant;
 
-// Below the shortest default timeout of a driver, 2 s, so that no abandoned request starts.
+// No request starts at a greater age, which includes its wait in sockets.
+inline constexpr Duration kMaxRequestAge = clock::kMaxWriteAge;
+// The longest wait of a conditional write or a schema change, which must end within the shortest default timeout of a
+// driver, 2 s, and the longest wait of a write for a worker thread.
 inline constexpr Duration kMaxQueueDelay = std::chrono::seconds(1);
 
 // What the TenantScheduler and AdmissionControl know of a request.
@@ -38,6 +42,9 @@ class ScheduledRequest {
   // The memory that is charged to the request while it is pending.
   [[nodiscard]] size_t get_size_bytes() const { return kOverheadBytes + body_.size(); }
 
+  // Estimates when the client sent the request, on the clock of `arrival_time`.
+  [[nodiscard]] virtual MonotonicTime estimate_send_time() const = 0;
+
   // The request has entered or left its tenant's queue.
   virtual void handle_enqueue() = 0;
   virtual void handle_dequeue() = 0;
@@ -50,6 +57,7 @@ class ScheduledRequest {
   bool may_be_write = true;
 
   // Set by the TenantScheduler.
+  MonotonicTime send_time;  // Only of a request that does not start at once.
   bool is_started = false;
   size_t weight = 1;         // Its share of the tenant's concurrency limit.
   int64_t prepaid_cost = 0;  // What the tenant was charged in advance for the response.

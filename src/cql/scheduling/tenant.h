@@ -12,6 +12,7 @@
 #include "base/mutex.h"
 #include "base/scheduler.h"
 #include "catalog/descriptors.pb.h"
+#include "cql/scheduling/backlog_monitor.h"
 #include "cql/scheduling/limits.h"
 #include "cql/scheduling/scheduled_request.h"
 #include "cql/scheduling/tenant_counters.h"
@@ -76,6 +77,7 @@ struct Tenant {
 
   std::list<ScheduledPointer> queue;  // Requests that wait for their start, oldest first.
   size_t queued_bytes = 0;
+  BacklogMonitor backlog;
   std::list<Task> steps;                // Continuations of started requests that wait for credit.
   std::list<Computation> computations;  // The first is running on a worker thread.
   // Set while the tenant waits for a round: when it began to wait, or its latest round.

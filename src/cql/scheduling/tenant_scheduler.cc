@@ -38,6 +38,8 @@ constexpr int64_t kPacedQuantum = 32;
 constexpr Duration kPreemptionDuration = 2s;
 // While a tenant has this many steps and computations waiting, it starts no request.
 constexpr size_t kMaxWaitingStepCount = 16;
+// Keeps a round short when a long queue begins to shed load.
+constexpr size_t kMaxRoundRefusalCount = 1024;
 // Loops write TenantAccount::last_request_time at most this often.
 constexpr Duration kActivityResolution = 100ms;
 
@@ -86,6 +88,15 @@ const std::shared_ptr<Tenant>& TenantScheduler::find_keyspace_tenant(std::string
   return entry != tenants_.end() ? entry->second : get_tenant(kSystemTenantName);
 }
 
+bool TenantScheduler::shed_request(Tenant& tenant) {
+  if (tenant.queue.empty()) return false;
+  const MonotonicTime now = scheduler_.get_time();
+  if (!tenant.backlog.is_shedding(now) || now - tenant.queue.front()->arrival_time < BacklogMonitor::kTargetDelay)
+    return false;
+  tenant.backlog.record_refusal(now);
+  return true;
+}
+
 void TenantScheduler::submit_request(ScheduledPointer request) {
   Tenant& tenant = *request->tenant;
   const MonotonicTime now = request->arrival_time;
@@ -97,10 +108,18 @@ void TenantScheduler::submit_request(ScheduledPointer request) {
     if (count > 0 && !is_paced(tenant)) add_quanta(tenant, count, now);
     if (immediate_start_count_ < kIterationBudget && admit_request(*request, now)) {
       if (immediate_start_count_++ == 0) scheduler_.defer_task([this] { immediate_start_count_ = 0; });
+      tenant.backlog.record_arrival(MonotonicTime::min());
       return start_request(std::move(request));
     }
   }
+  request->send_time = request->estimate_send_time();
+  // A late write costs several times as much as a timely one, and may repeat an attempt that is still running.
+  if (tenant.backlog.is_shedding(now) && now - request->send_time > clock::kMaxTimelyAge) {
+    tenant.backlog.record_refusal(now);
+    return request->send_refusal();
+  }
   if (!admission_.may_grow_queue(*request)) return request->send_refusal();
+  tenant.backlog.record_arrival(request->send_time);
   add_waiting_tenant(request->tenant, now);
   request->retain_body();
   tenant.queued_bytes += request->get_size_bytes();
@@ -146,6 +165,7 @@ void TenantScheduler::add_waiting_tenant(const std::shared_ptr<Tenant>& tenant, 
 
 void TenantScheduler::finish_request(const ScheduledRequest& request, size_t response_bytes) {
   request.tenant->running_weight -= request.weight;
+  request.tenant->backlog.record_answer();
   const int64_t response_cost = get_size_cost(response_bytes);
   if (response_cost == request.prepaid_cost) return;
   charge_cost(*request.tenant, response_cost - request.prepaid_cost);
@@ -192,15 +212,22 @@ void TenantScheduler::serve_tenant(Tenant& tenant, MonotonicTime now) {
 }
 
 void TenantScheduler::serve_queue(Tenant& tenant, MonotonicTime now) {
-  while (!tenant.queue.empty()) {
+  if (tenant.queue.empty()) return;
+  tenant.backlog.update_state(now - tenant.queue.front()->send_time, now);
+  const bool is_shedding = tenant.backlog.is_shedding(now);
+  for (size_t refusal_count = 0; !tenant.queue.empty() && refusal_count < kMaxRoundRefusalCount;) {
     const ScheduledRequest& oldest = *tenant.queue.front();
-    const bool is_expired = now - oldest.arrival_time > kMaxQueueDelay;
+    const bool is_expired = now - oldest.send_time > kMaxRequestAge ||
+                            (is_shedding && now - oldest.arrival_time > BacklogMonitor::kMaxSheddingDelay);
     if (!is_expired && !admit_request(oldest, now)) return;
     tenant.queued_bytes -= oldest.get_size_bytes();
     ScheduledPointer request = std::move(tenant.queue.front());
     tenant.queue.pop_front();
     request->handle_dequeue();
     if (is_expired) {
+      ++refusal_count;
+      if (is_shedding) tenant.backlog.record_refusal(now);
+      tenant.backlog.record_answer();
       request->send_refusal();
     } else {
       start_request(std::move(request));
@@ -253,6 +280,8 @@ void TenantScheduler::run_round() {
     return !tenant->waiting_time;
   });
   if (waiting_tenants_.empty()) return;
+  is_any_tenant_shedding_ =
+      std::ranges::any_of(waiting_tenants_, [now](const auto& tenant) { return tenant->backlog.is_shedding(now); });
   schedule_round(needs_credit ? 0ns : kRoundRetryDelay);
 }
 

@@ -19,10 +19,9 @@ namespace tidemark::cql {
 //
 // A tenant starts requests at once while it has credit. The rest wait in its queue, and get one quantum of credit per
 // round. A round begins only when every loop of the node has caught up with the work of the previous ones, so the
-// backlog of a tenant that exceeds the node's capacity stays out of the queues that it shares with others. A connection
-// with many queued requests is not read, so that the excess costs the node nothing. A request that waits too long, for
-// credit or for the tenant's rate quota, is refused with kOverloaded. A dominant tenant gets its credit from an
-// OverloadPacer instead.
+// backlog of a tenant that exceeds the node's capacity stays out of the queues that it shares with others. A request is
+// refused with kOverloaded at kMaxRequestAge, or as soon as its tenant's BacklogMonitor demands. A dominant tenant gets
+// its credit from an OverloadPacer instead.
 class TenantScheduler {
  public:
   using RequestRunner = void (*)(ScheduledPointer);
@@ -40,6 +39,11 @@ class TenantScheduler {
   // Returns the system tenant until a statement of `keyspace` has been compiled, so that no wrong name creates a
   // tenant.
   const std::shared_ptr<Tenant>& find_keyspace_tenant(std::string_view keyspace);
+
+  // Whether some tenant may be shedding load. If not, shed_request returns false.
+  [[nodiscard]] bool may_shed_requests() const { return !waiting_tenants_.empty() && is_any_tenant_shedding_; }
+  // Returns true if the caller must refuse the request of `tenant` that has just arrived, instead of submitting it.
+  [[nodiscard]] bool shed_request(Tenant& tenant);
 
   // Starts, queues or refuses `request`, whose tenant is set.
   void submit_request(ScheduledPointer request);
@@ -84,6 +88,7 @@ class TenantScheduler {
   // Those with queued requests or steps. A timer is pending unless it is empty.
   std::vector<std::shared_ptr<Tenant>> waiting_tenants_;
   DominanceDetector dominance_detector_;
+  bool is_any_tenant_shedding_ = false;  // As of the latest round.
   int64_t total_cost_ = 0;
   size_t immediate_start_count_ =
       0;  // Of the requests that have started without a round in this iteration of the loop.

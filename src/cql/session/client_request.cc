@@ -36,10 +36,12 @@ void ClientRequest::set_statement(CompiledPointer compiled) {
 
 void ClientRequest::set_footprint(Footprint footprint) {
   has_footprint_ = true;
+  has_short_deadline_ = footprint.is_conditional || footprint.changes_schema;
   client->sequencer.set_footprint(sequence_id_, std::move(footprint));
 }
 
 void ClientRequest::run_in_order(Stage stage, Task step) {
+  if (stage == Stage::kExecution && has_short_deadline_ && queue_delay_ > kMaxQueueDelay) return send_refusal();
   if (stage == Stage::kRepetition) reservations_.clear();  // The earlier changes may need this memory.
   if (!is_blocked(stage)) [[likely]] {
     return step();
@@ -77,14 +79,19 @@ Duration ClientRequest::get_processing_time() const {
   return processing_time_ + (client->loop.scheduler.get_time() - resumption_time_);
 }
 
+MonotonicTime ClientRequest::estimate_send_time() const {
+  return client->loop.scheduler.get_time() - stamp.get_queue_delay();
+}
+
 void ClientRequest::handle_enqueue() {
   processing_time_ = get_processing_time();
   tenant->account->queued_bytes += get_size_bytes();
-  client->add_queued_request(*tenant, get_size_bytes());
+  client->add_queued_request(get_size_bytes());
 }
 
 void ClientRequest::handle_dequeue() {
   resumption_time_ = client->loop.scheduler.get_time();
+  queue_delay_ = resumption_time_ - arrival_time;
   tenant->account->queued_bytes -= get_size_bytes();
   client->remove_queued_request(get_size_bytes());
 }

@@ -33,11 +33,13 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
   void set_footprint(Footprint footprint);
   [[nodiscard]] bool has_footprint() const { return has_footprint_; }
   // Runs `step` once the request may enter `stage`, possibly inside the call. `step` keeps the request alive.
+  // Refuses the request instead if it has been queued for too long for its kind of statement.
   void run_in_order(Stage stage, Task step);
   [[nodiscard]] bool is_blocked(Stage stage) const;
   // Requires that the request has entered Stage::kParsing.
   [[nodiscard]] const std::string& get_keyspace() const { return *get_context().keyspace; }
 
+  [[nodiscard]] MonotonicTime estimate_send_time() const override;
   void handle_enqueue() override;
   void handle_dequeue() override;
   void send_refusal() override;
@@ -101,6 +103,8 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
 
   const RequestSequencer::RequestId sequence_id_;
   bool has_footprint_ = false;
+  bool has_short_deadline_ = false;  // It is a conditional write or a schema change.
+  Duration queue_delay_{};           // From its decoding to its latest dequeuing.
   int retry_count_ = 0;
   MonotonicTime resumption_time_;  // Of its decoding or its latest dequeuing.
   Duration processing_time_{};     // Up to its latest enqueuing.

@@ -13,6 +13,8 @@ constexpr size_t kMaxPendingBytes = size_t{32} << 20;
 // While its tenant is paced, a connection is read in portions that take about 100 microseconds to decode or copy.
 constexpr size_t kPacedReadBytes = size_t{32} << 10;
 constexpr size_t kPacedFrameReadBytes = size_t{64} << 10;
+// While input is scarce, each connection adds at most this much to the queues before it is paused.
+constexpr size_t kScarceReadBytes = size_t{8} << 10;
 constexpr size_t kBacklogBytes = size_t{4} << 20;
 // Output is counted in whole multiples of this size. The connection limit bounds the remainders.
 constexpr size_t kOutputStepBytes = size_t{4} << 10;
@@ -137,16 +139,18 @@ bool ClientState::reserve_connection() {
   return true;
 }
 
-void ClientState::add_queued_request(const Tenant& tenant, size_t size_bytes) {
-  backlog.add_request(size_bytes, loop.scheduler.get_time(), loop.admission.get_input_usage(tenant));
+void ClientState::add_queued_request(size_t size_bytes) {
+  ++queued_count;
   loop.admission.add_input(size_bytes);
+  is_input_paused_ |= loop.admission.is_input_scarce();
 }
 
 void ClientState::remove_queued_request(size_t size_bytes) {
-  const bool was_paused = backlog.should_pause();
-  backlog.remove_request(size_bytes);
+  --queued_count;
   loop.admission.remove_input(size_bytes);
-  if (was_paused && !backlog.should_pause() && !is_closed()) on_change_();
+  if (!is_input_paused_ || (queued_count > 0 && loop.admission.is_input_scarce())) return;
+  is_input_paused_ = false;
+  if (!is_closed()) on_change_();
 }
 
 bool ClientState::may_grow_frame(size_t added_bytes) const {
@@ -158,14 +162,14 @@ void ClientState::extend_partial_frame(std::string_view bytes) {
   if (partial_frame.empty() && role != nullptr) frame_account_ = select_tenant(nullptr)->account;
   if (frame_account_ != nullptr) frame_account_->partial_frame_bytes += bytes.size();
   partial_frame.append(bytes);
-  loop.admission.add_frame_bytes(bytes.size());
+  loop.admission.add_input(bytes.size());
   if (partial_frame.size() > kMaxStalledFrameBytes) frame_timer_.start_timer(kStalledFrameTimeout);
 }
 
 std::string ClientState::take_partial_frame() {
   frame_timer_.cancel_timer();
   if (frame_account_ != nullptr) frame_account_->partial_frame_bytes -= partial_frame.size();
-  loop.admission.remove_frame_bytes(partial_frame.size());
+  loop.admission.remove_input(partial_frame.size());
   return std::exchange(partial_frame, {});
 }
 
@@ -177,16 +181,16 @@ void ClientState::refuse_stalled_frame() {
 }
 
 size_t ClientState::get_input_limit() const {
-  if (is_output_restricted()) [[unlikely]] {
-    return std::clamp(partial_frame.empty() ? discarded_bytes : missing_bytes, kRestrictedReadBytes,
-                      kPacedFrameReadBytes);
-  }
-  if (!loop.tenant_scheduler.is_paced(*select_tenant(nullptr))) return SIZE_MAX;
-  return std::clamp(partial_frame.empty() ? discarded_bytes : missing_bytes, kPacedReadBytes, kPacedFrameReadBytes);
+  const auto limit_read = [this](size_t min_bytes) {
+    return std::clamp(partial_frame.empty() ? discarded_bytes : missing_bytes, min_bytes, kPacedFrameReadBytes);
+  };
+  if (is_output_restricted()) return limit_read(kRestrictedReadBytes);
+  if (loop.admission.is_input_scarce()) return limit_read(kScarceReadBytes);
+  return loop.tenant_scheduler.is_paced(*select_tenant(nullptr)) ? limit_read(kPacedReadBytes) : SIZE_MAX;
 }
 
 bool ClientState::is_accepting_input() const {
-  return !has_failed && pending_bytes < kMaxPendingBytes && !backlog.should_pause() && !is_output_backlogged() &&
+  return !has_failed && pending_bytes < kMaxPendingBytes && !is_input_paused_ && !is_output_backlogged() &&
          (output_.size() <= kRestrictedBacklogBytes || !is_output_restricted());
 }
 

@@ -8,7 +8,6 @@
 
 #include "base/timer.h"
 #include "cql/protocol/frame.h"
-#include "cql/scheduling/connection_backlog.h"
 #include "cql/session/loop_state.h"
 #include "cql/session/request_sequencer.h"
 #include "cql/session/request_stamper.h"
@@ -63,7 +62,7 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   }
 
   // Count the connection's requests in tenant queues.
-  void add_queued_request(const Tenant& tenant, size_t size_bytes);
+  void add_queued_request(size_t size_bytes);
   void remove_queued_request(size_t size_bytes);
 
   [[nodiscard]] bool may_grow_frame(size_t added_bytes) const;
@@ -95,8 +94,7 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   std::string partial_frame;
   size_t missing_bytes = 0;    // Of the header or body in partial_frame.
   size_t discarded_bytes = 0;  // How much of a refused frame's body has yet to arrive.
-  ConnectionBacklog backlog;
-  uint64_t unrecorded_refusal_count = 0;  // Of the current input.
+  size_t queued_count = 0;     // Of its requests in tenant queues.
   StaleIdTracker stale_ids{loop.node.stale_id_memory, this};
   catalog::RolePointer role;            // Set once the handshake is complete.
   std::shared_ptr<Tenant> role_tenant;  // Null for a superuser, whose requests belong to keyspaces.
@@ -112,6 +110,7 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   void flush_delayed_refusals();
 
   Task on_change_;
+  bool is_input_paused_ = false;  // Until its queued requests have started, or the node has room for more.
   std::string output_;
   size_t unsent_bytes_ = 0;  // Of the output that was taken, until release_output.
   MemoryReservation output_reservation_{loop.node.output_memory, this};

@@ -19,9 +19,6 @@ using ClientPointer = std::shared_ptr<ClientState>;
 // Cassandra's limit. A longer frame is taken for garbage, and ends the connection.
 constexpr size_t kMaxDiscardedBytes = size_t{256} << 20;
 
-// What an event loop reads from a socket at once.
-constexpr size_t kFullReadBytes = size_t{256} << 10;
-
 size_t get_body_limit(const ClientState& client) {
   return client.handshake_state == HandshakeState::kReady ? client.loop.node.options.admission.max_request_bytes
                                                           : kMaxHandshakeRequestBytes;
@@ -46,8 +43,14 @@ bool is_statement(Opcode opcode) {
          opcode == Opcode::kBatch;
 }
 
-// Under overload most requests end here, so it allocates nothing.
-void shed_request(ClientState& client, const FrameHeader& header) {
+// Returns true if it has refused the statement. Under overload most requests end here, so it builds no request.
+bool shed_statement(ClientState& client, const FrameHeader& header, std::string_view body) {
+  TenantScheduler& scheduler = client.loop.tenant_scheduler;
+  if (!scheduler.may_shed_requests() || !is_statement(header.opcode)) [[likely]] {
+    return false;
+  }
+  const std::shared_ptr<Tenant> tenant = preview_tenant(client, header.opcode, body);
+  if (!scheduler.shed_request(*tenant)) return false;
   static const std::string kFrame = [] {
     std::string frame;
     const size_t frame_offset = begin_frame(frame, 0, Opcode::kError, 0);
@@ -56,8 +59,8 @@ void shed_request(ClientState& client, const FrameHeader& header) {
     return frame;
   }();
   client.send_prebuilt_frame(header.stream_id, kFrame);
-  client.discarded_bytes = header.body_bytes;
-  ++client.unrecorded_refusal_count;
+  record_refusal(client.loop, tenant);
+  return true;
 }
 
 // Answers a frame whose body cannot be accepted, and returns false.
@@ -135,6 +138,7 @@ void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std:
   absl::Status status = check_opcode(header, client->handshake_state);
   if (header.flags != 0 && status.ok()) status = unwrap_body(*client, header, body, expanded);
   if (!status.ok()) return send_error(*client, header, status);
+  if (shed_statement(*client, header, body)) return;
 
   const auto request = std::make_shared<ClientRequest>(client, header, body);
   switch (header.opcode) {
@@ -149,8 +153,8 @@ void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std:
     case Opcode::kRegister:
       return handle_register(*request);
     default:
-      if (client->backlog.was_recently_full(request->arrival_time))
-        client->backlog.record_age(request->stamp.get_queue_delay(), request->arrival_time);
+      if (admission == Admission::kAcceptDated)
+        admission = request->stamp.has_timestamp() ? Admission::kAccept : Admission::kRefuseLater;
       if (admission == Admission::kAccept) {
         submit_statement_request(request);
         // The next frame may conflict with a request that is queued, or whose statements are not yet parsed.
@@ -170,17 +174,14 @@ size_t consume_frame(const ClientPointer& client, std::string_view bytes, Admiss
   if (bytes.size() >= frame_bytes) {
     const FrameHeader header = decode_frame_header(bytes);
     if (!check_header(*client, header)) return frame_bytes;
-    if (client->backlog.should_refuse() && is_statement(header.opcode) && header.stream_id >= 0) {
-      shed_request(*client, header);
-      return frame_bytes;
-    }
     frame_bytes += header.body_bytes;
     if (bytes.size() >= frame_bytes) {
       dispatch_frame(client, header, bytes.substr(kFrameHeaderBytes, header.body_bytes), admission);
       return frame_bytes;
     }
     // A backlog of large statements is refused without being buffered. Only a statement is that large.
-    if (admission != Admission::kAccept && header.body_bytes > kMaxHandshakeRequestBytes) {
+    if (admission != Admission::kAccept && admission != Admission::kAcceptDated &&
+        header.body_bytes > kMaxHandshakeRequestBytes) {
       client->discarded_bytes = frame_bytes - bytes.size();
       if (admission == Admission::kRefuseLater && header.stream_id >= 0) {
         client->send_delayed_refusal(header.stream_id, make_refusal_error(admission));
@@ -226,8 +227,6 @@ void continue_frame(const ClientPointer& client, std::string_view bytes, Admissi
 }  // namespace
 
 void dispatch_bytes(const ClientPointer& client, std::string_view bytes, Admission admission) {
-  // With TLS, a full read yields somewhat fewer bytes.
-  client->backlog.begin_input(bytes.size() >= std::min(client->get_input_limit(), kFullReadBytes) / 4 * 3);
   size_t& missing_bytes = client->missing_bytes;
   while (!bytes.empty() && !client->has_failed) {
     size_t consumed_bytes = 0;
@@ -243,8 +242,6 @@ void dispatch_bytes(const ClientPointer& client, std::string_view bytes, Admissi
     }
     bytes.remove_prefix(consumed_bytes);
   }
-  if (client->unrecorded_refusal_count > 0)
-    record_refusals(*client, std::exchange(client->unrecorded_refusal_count, 0));
 }
 
 }  // namespace tidemark::cql

@@ -55,15 +55,15 @@ void record_slow_request(const ClientRequest& request, SlowRequest entry, std::v
 
 }  // namespace
 
-void TrafficSampler::count_requests(const std::shared_ptr<Tenant>& tenant, RequestKind kind, size_t latency_bucket,
-                                    const char* failure_name, uint64_t count) {
+void TrafficSampler::count_request(const std::shared_ptr<Tenant>& tenant, RequestKind kind, size_t latency_bucket,
+                                   const char* failure_name) {
   if (tenant->recent_request_count == 0) active_tenants_.push_back(tenant);
-  tenant->recent_request_count += count;
-  sample_.request_count += count;
-  sample_.latency_counts[to_underlying(kind)][latency_bucket] += count;
+  ++tenant->recent_request_count;
+  ++sample_.request_count;
+  ++sample_.latency_counts[to_underlying(kind)][latency_bucket];
   if (failure_name == nullptr) return;
-  tenant->recent_failure_count += count;
-  sample_.failure_counts[failure_name] += count;
+  ++tenant->recent_failure_count;
+  ++sample_.failure_counts[failure_name];
 }
 
 TrafficSample TrafficSampler::take_sample() {
@@ -82,7 +82,7 @@ TrafficSample TrafficSampler::take_sample() {
 void record_request(const ClientRequest& request, const absl::Status& status, Duration latency,
                     SessionStatistics& statistics) {
   const RequestKind kind = get_request_kind(request);
-  // A superuser's statement was queued before its keyspace was known.
+  // The first statement of a keyspace was charged to the system tenant.
   const std::shared_ptr<Tenant>& tenant = kind == RequestKind::kOther || request.statement == nullptr
                                               ? request.tenant
                                               : request.client->select_tenant(request.statement.get());
@@ -105,24 +105,21 @@ void record_request(const ClientRequest& request, const absl::Status& status, Du
   const auto& bounds = LatencyHistogram::kBoundsMicros;
   const int64_t latency_micros = std::chrono::ceil<std::chrono::microseconds>(latency).count();
   const size_t bucket = std::lower_bound(bounds.begin(), bounds.end(), latency_micros) - bounds.begin();
-  request.client->loop.traffic_sampler.count_requests(tenant, kind, bucket, failure_name);
+  request.client->loop.traffic_sampler.count_request(tenant, kind, bucket, failure_name);
   ++histogram.counts[bucket];
   histogram.total_latency += latency;
 }
 
-void record_refusals(const ClientState& client, uint64_t count) {
-  const std::shared_ptr<Tenant>& tenant = client.select_tenant(nullptr);
+void record_refusal(LoopState& loop, const std::shared_ptr<Tenant>& tenant) {
   const char* error_name = get_error_name(ErrorCode::kOverloaded);
-  const bool are_failures = tenant->quotas.max_requests_per_second == 0;
-  tenant->counters.request_counts[to_underlying(RequestKind::kOther)] += count;
-  tenant->counters.error_count += count;
-  tenant->counters.throttled_count += count;
-  SessionStatistics& statistics = client.loop.statistics;
-  statistics.latencies[to_underlying(RequestKind::kOther)].counts.front() += count;
-  statistics.error_counts[error_name] += count;
-  statistics.failure_count += are_failures ? count : 0;
-  client.loop.traffic_sampler.count_requests(tenant, RequestKind::kOther, 0, are_failures ? error_name : nullptr,
-                                             count);
+  const bool is_failure = tenant->quotas.max_requests_per_second == 0;
+  ++tenant->counters.request_counts[to_underlying(RequestKind::kOther)];
+  ++tenant->counters.error_count;
+  ++tenant->counters.throttled_count;
+  ++loop.statistics.latencies[to_underlying(RequestKind::kOther)].counts.front();
+  ++loop.statistics.error_counts[error_name];
+  loop.statistics.failure_count += is_failure ? 1 : 0;
+  loop.traffic_sampler.count_request(tenant, RequestKind::kOther, 0, is_failure ? error_name : nullptr);
 }
 
 }  // namespace tidemark::cql

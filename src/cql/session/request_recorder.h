@@ -7,12 +7,14 @@
 
 namespace tidemark::cql {
 
+struct LoopState;
+
 // Accumulates the next TrafficSample of one event loop, at a cost that follows the active tenants.
 class TrafficSampler {
  public:
-  // `failure_name` is null unless they are failures.
-  void count_requests(const std::shared_ptr<Tenant>& tenant, RequestKind kind, size_t latency_bucket,
-                      const char* failure_name, uint64_t count = 1);
+  // `failure_name` is null unless the request is a failure.
+  void count_request(const std::shared_ptr<Tenant>& tenant, RequestKind kind, size_t latency_bucket,
+                     const char* failure_name);
 
   TrafficSample take_sample();
 
@@ -25,7 +27,7 @@ class TrafficSampler {
 void record_request(const ClientRequest& request, const absl::Status& status, Duration latency,
                     SessionStatistics& statistics);
 
-// Counts requests that were refused for overload without being decoded.
-void record_refusals(const ClientState& client, uint64_t count);
+// Counts a request of `tenant` that was refused for overload without being decoded.
+void record_refusal(LoopState& loop, const std::shared_ptr<Tenant>& tenant);
 
 }  // namespace tidemark::cql

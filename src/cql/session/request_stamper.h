@@ -37,6 +37,7 @@ class RequestStamp {
   // of sending with a write that has the same timestamp. Only the first call is checked.
   bool try_order_write(const Version& version, std::span<const uint64_t> partition_hashes);
 
+  [[nodiscard]] bool has_timestamp() const { return timestamp_micros_.has_value(); }
   // The time since the client stamped the request, plus the lag of its clock. Not negative.
   [[nodiscard]] Duration get_age() const;
   // The excess of the age over the connection's lowest, which leaves out a constant lag.

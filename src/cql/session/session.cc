@@ -120,8 +120,9 @@ bool Session::is_accepting_input() const { return client_->is_accepting_input();
 size_t Session::get_input_limit() const { return client_->get_input_limit(); }
 
 bool Session::is_within_share() const {
+  constexpr size_t kMaxQueuedCount = 64;
   return is_logged_in() && !client_->loop.tenant_scheduler.is_dominant(*client_->select_tenant(nullptr)) &&
-         !client_->backlog.was_recently_full(client_->loop.scheduler.get_time());
+         client_->queued_count <= kMaxQueuedCount;
 }
 
 bool Session::is_finished() const { return client_->has_failed && !(is_logged_in() && has_pending_requests()); }

@@ -90,6 +90,9 @@ class SessionHost {
 
 enum class Admission : uint8_t {
   kAccept,
+  // As kRefuseLater for statements without a timestamp, whose age is unknown, and as kAccept for the others. For bytes
+  // that waited while the connection was not read.
+  kAcceptDated,
   // Statements get an Unavailable error and are not executed, while handshakes and heartbeats still work. For a node
   // that is draining.
   kRefuse,
@@ -131,8 +134,8 @@ class Session {
   // reading from the socket.
   [[nodiscard]] bool is_accepting_input() const;
 
-  // How many bytes the caller should pass to the next receive_bytes at most. Small before the login, and while the
-  // tenant is paced or has too many unread responses.
+  // How many bytes the caller should pass to the next receive_bytes at most. Small before the login, while the
+  // queues are nearly full, and while the tenant is paced or has too many unread responses.
   [[nodiscard]] size_t get_input_limit() const;
 
   // Whether the connection has no backlog, and its tenant does not dominate the loop.

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/timeouts.h"
 #include "session_harness.h"
-#include "support/open_bugs.h"
 
 namespace tidemark::cql {
 namespace {
@@ -56,12 +56,12 @@ class AdmissionControlTest : public testing::Test, public SessionHarness {
 };
 
 TEST_F(AdmissionControlTest, RequestsBeyondTheRunningLimitWaitButSmallOnesOfAnotherTenantStart) {
-  EXPECT_EQ(start_large_writes(40), 16);
+  EXPECT_EQ(start_large_writes(56), 16);
   EXPECT_FALSE(heavy_->is_accepting_input());
   light_->receive_bytes(encode_inserts("light", 3, 10));
   EXPECT_EQ(database.held_writes.size(), 19);
   finish_writes(replication::Outcome::kSuccess);
-  EXPECT_EQ(count_results(await_frames(*heavy_)), 40);
+  EXPECT_EQ(count_results(await_frames(*heavy_)), 56);
   EXPECT_TRUE(heavy_->is_accepting_input());
 }
 
@@ -90,9 +90,11 @@ TEST_F(AdmissionControlTest, WritesThatWaitForATruncationFailNoRequestForAnother
   ASSERT_EQ(start_large_writes(20), 0);
   database.holds_writes = false;
 
-  test::expect_open_bug("K304", run_request(*other, Opcode::kQuery, insert).opcode == Opcode::kResult);
-
+  other->receive_bytes(encode_request(1, Opcode::kQuery, insert));
+  cluster.run_for(catalog::kWriteBlockTimeout);
   cluster.get_faults() = {};
+
+  EXPECT_EQ(await_frames(*other).at(0).opcode, Opcode::kResult);
   await_frames(*heavy_);
   await_frames(*light_);
 }

@@ -7,7 +7,6 @@
 #include <set>
 
 #include "cql/protocol/response.h"
-#include "cql/scheduling/connection_backlog.h"
 #include "cql/scheduling/overload_pacer.h"
 #include "cql/schema/password.h"
 #include "cql/session/prepared_cache.h"
@@ -245,70 +244,17 @@ TEST_F(SessionTest, LargeBatchOfTextsIsCompiledInSteps) {
   EXPECT_EQ(database.write_count, 2);
 }
 
-TEST_F(SessionTest, RequestThatWaitsTooLongIsRefusedAndNotExecuted) {
-  node_load.lag = 1s;
-  get_session().receive_bytes(encode_inserts("heavy", 20000));
+TEST_F(SessionTest, InputFromALongPauseIsExecutedOnlyWithATimestamp) {
+  std::string parameters = "\x20";
+  append_big_endian(parameters, static_cast<int64_t>(clock::read_wall_clock()));
+  const std::string text = "SELECT * FROM heavy.items WHERE id = 1";
+  get_session().receive_bytes(encode_request(1, Opcode::kQuery, encode_query_body(text, parameters)) +
+                                  encode_request(2, Opcode::kQuery, encode_query_body(text)),
+                              Admission::kAcceptDated);
   const std::vector<TestFrame> frames = await_frames(get_session());
-  ASSERT_EQ(frames.size(), 20000);
-  const size_t refused_count = std::count_if(frames.begin(), frames.end(), [](const TestFrame& frame) {
-    return frame.opcode == Opcode::kError && frame.get_error_code() == ErrorCode::kOverloaded;
-  });
-  EXPECT_GT(refused_count, 5000);
-  EXPECT_EQ(database.write_count, 20000 - refused_count);
-  EXPECT_EQ(host.get_statistics().tenants["keyspace:heavy"].throttled_count, refused_count);
-}
-
-TEST(ConnectionBacklogTest, ReadsAheadWithoutPausingUntilTheBacklogIsHalfASecondOfWork) {
-  constexpr InputUsage kSpareInput{.size_bytes = 0, .max_bytes = size_t{64} << 20};
-  ConnectionBacklog backlog;
-  MonotonicTime now{1h};
-  // 10 requests leave the queue in each millisecond.
-  const auto run_for = [&](Duration duration, int arrival_count) {
-    for (const MonotonicTime end_time = now + duration; now < end_time; now += 1ms) {
-      for (int index = 0; index < arrival_count; ++index) backlog.add_request(500, now, kSpareInput);
-      for (int index = 0; index < 10; ++index) backlog.remove_request(500);
-      ASSERT_FALSE(backlog.should_pause());
-    }
-  };
-  run_for(1ms, 4000);
-  run_for(5s, 10);
-  EXPECT_FALSE(backlog.should_refuse());
-  backlog.add_request(500, now, {.size_bytes = 4000, .max_bytes = 4000});
-  EXPECT_TRUE(backlog.should_pause());
-  run_for(100ms, 30);
-  EXPECT_TRUE(backlog.should_refuse());
-}
-
-TEST(ConnectionBacklogTest, PausesUntilRequestsGrowOldThenShedsForLongerEachTime) {
-  ConnectionBacklog backlog;
-  MonotonicTime now{1h};
-  constexpr size_t kLargeBytes = size_t{1} << 20;
-  const auto replace_request = [&](Duration age) {
-    backlog.remove_request(kLargeBytes);
-    backlog.record_age(age, now);
-    backlog.add_request(kLargeBytes, now, {});
-    EXPECT_NE(backlog.should_pause(), backlog.should_refuse());
-    return backlog.should_refuse();
-  };
-  backlog.add_request(kLargeBytes, now, {});
-  EXPECT_FALSE(replace_request(1s));
-  backlog.begin_input(/*is_socket_backlogged=*/true);
-  EXPECT_FALSE(replace_request(500ms));
-  for (const Duration duration : {2s, 8s, 32s, 32s}) {
-    EXPECT_TRUE(replace_request(1s));
-    now += duration - 1ms;
-    EXPECT_TRUE(replace_request(0s));
-    now += 1ms;
-    EXPECT_FALSE(replace_request(0s));
-  }
-  EXPECT_TRUE(replace_request(1s));
-  backlog.remove_request(kLargeBytes);
-  EXPECT_FALSE(backlog.should_refuse());
-  backlog.record_age(1s, now);
-  EXPECT_TRUE(backlog.should_refuse());
-  backlog.begin_input(/*is_socket_backlogged=*/false);
-  backlog.record_age(1s, now);
-  EXPECT_FALSE(backlog.should_refuse());
+  ASSERT_EQ(frames.size(), 2);
+  EXPECT_EQ(frames[0].opcode, Opcode::kResult);
+  EXPECT_EQ(frames[1].get_error_code(), ErrorCode::kUnavailable);
 }
 
 TEST_F(SessionTest, RefusedAdmissionAnswersHeartbeatsButExecutesNothing) {

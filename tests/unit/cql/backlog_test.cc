@@ -1,0 +1,173 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+
+#include "cql/scheduling/backlog_monitor.h"
+#include "session_harness.h"
+
+namespace tidemark::cql {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kTick = 5ms;
+// A rate quota stands for the capacity of the node.
+constexpr int kCapacity = 1000;
+constexpr int kCapacityPerTick = kCapacity / (1s / kTick);
+
+// One client with a socket, which the node reads only while the session accepts input.
+class BacklogTest : public testing::Test, public SessionHarness {
+ protected:
+  struct Totals {
+    int success_count = 0;
+    int refusal_count = 0;
+    Duration max_success_latency{};
+    Duration max_refusal_latency{};
+  };
+
+  explicit BacklogTest(int capacity = kCapacity, AdmissionLimits limits = {})
+      : SessionHarness(
+            {.tenant_quotas = {.max_requests_per_second = static_cast<uint32_t>(capacity)}, .admission = limits}) {}
+
+  void send_query(std::string_view text) {
+    while (send_times_.contains(next_stream_id_))
+      next_stream_id_ = static_cast<StreamId>((next_stream_id_ + 1) % INT16_MAX);
+    send_times_[next_stream_id_] = cluster.get_time();
+    socket_.push_back(encode_request(next_stream_id_, Opcode::kQuery, encode_query_body(text)));
+  }
+
+  // `get_send_count` returns how many inserts to send in a tick.
+  Totals run_client(Duration duration, const std::function<int()>& get_send_count, size_t value_bytes = 1) {
+    const std::string text = "INSERT INTO heavy.items (id, name) VALUES (1, '" + std::string(value_bytes, 'v') + "')";
+    Totals totals;
+    for (Duration elapsed{}; elapsed < duration; elapsed += kTick) {
+      for (int count = get_send_count(); count > 0; --count) send_query(text);
+      for (; !socket_.empty() && session_->is_accepting_input(); socket_.pop_front())
+        session_->receive_bytes(socket_.front());
+      cluster.run_for(kTick);
+      for (const TestFrame& frame : take_frames(*session_)) {
+        const bool is_success = frame.opcode == Opcode::kResult;
+        EXPECT_TRUE(is_success || frame.get_error_code() == ErrorCode::kOverloaded) << frame.body;
+        ++(is_success ? totals.success_count : totals.refusal_count);
+        Duration& max_latency = is_success ? totals.max_success_latency : totals.max_refusal_latency;
+        max_latency = std::max(max_latency, cluster.get_time() - send_times_.extract(frame.stream_id).mapped());
+      }
+    }
+    return totals;
+  }
+
+  Totals run_closed_loop(Duration duration, int concurrency, size_t value_bytes = 1) {
+    return run_client(
+        duration, [&] { return concurrency - get_pending_count(); }, value_bytes);
+  }
+  Totals run_open_loop(Duration duration, int count_per_tick) {
+    return run_client(duration, [=] { return count_per_tick; });
+  }
+
+  [[nodiscard]] int get_pending_count() const { return static_cast<int>(send_times_.size()); }
+
+  std::unique_ptr<Session> session_ = open_session();
+  std::deque<std::string> socket_;
+
+ private:
+  std::map<StreamId, MonotonicTime> send_times_;
+  StreamId next_stream_id_ = 0;
+};
+
+TEST_F(BacklogTest, ClosedLoopIsNotRefusedBelowTheAgeLimit) {
+  const Totals totals = run_closed_loop(20s, 6500);
+  EXPECT_EQ(totals.refusal_count, 0);
+  EXPECT_GE(totals.success_count, 20 * kCapacity - kCapacityPerTick);
+  EXPECT_GT(totals.max_success_latency, 6s);
+}
+
+// A loader's requests accumulate at the slowest of its nodes, at a rate that falls as the other nodes' share does.
+TEST_F(BacklogTest, ClosedLoopThatApproachesItsConcurrencySlowlyIsNotRefused) {
+  constexpr int kTicksPerRoundTrip = 300;
+  int remainder = 0;
+  const Totals totals = run_client(15s, [&] {
+    remainder = remainder % kTicksPerRoundTrip + 6000 - get_pending_count();
+    return remainder / kTicksPerRoundTrip;
+  });
+  EXPECT_EQ(totals.refusal_count, 0);
+  EXPECT_GT(totals.max_success_latency, 4s);
+}
+
+TEST_F(BacklogTest, RequestsAreRefusedWithoutEffectAtTheAgeLimit) {
+  const size_t initial_count = database.write_count;
+  for (int index = 0; index < 9000; ++index) send_query("INSERT INTO heavy.items (id) VALUES (1)");
+  const Totals totals = run_open_loop(8s, 0);
+  EXPECT_EQ(totals.success_count + totals.refusal_count, 9000);
+  EXPECT_NEAR(totals.success_count, 7 * kCapacity, kCapacity / 5.0);
+  EXPECT_EQ(database.write_count - initial_count, totals.success_count);
+  EXPECT_EQ(host.get_statistics().tenants["keyspace:heavy"].throttled_count, totals.refusal_count);
+}
+
+TEST_F(BacklogTest, OpenLoopKeepsTheCapacityWithAShortQueueAndFastRefusals) {
+  const Totals transient = run_open_loop(2s, 3 * kCapacityPerTick);
+  EXPECT_LT(transient.max_success_latency, 1200ms);
+  const Totals totals = run_open_loop(10s, 3 * kCapacityPerTick);
+  EXPECT_GE(totals.success_count, 10 * kCapacity * 99 / 100);
+  EXPECT_LE(totals.max_success_latency, BacklogMonitor::kMaxSheddingDelay + 2 * kTick);
+  EXPECT_LE(totals.max_refusal_latency, BacklogMonitor::kMaxSheddingDelay + 2 * kTick);
+
+  // After the overload, a burst may wait again.
+  run_open_loop(1500ms, kCapacityPerTick / 2);
+  EXPECT_EQ(run_closed_loop(5s, 3000).refusal_count, 0);
+}
+
+TEST_F(BacklogTest, SheddingRefusesNoRequestOfAnotherTenantOnTheSameConnection) {
+  run_open_loop(3s, 3 * kCapacityPerTick);
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_GT(run_open_loop(20 * kTick, 3 * kCapacityPerTick).refusal_count, 0);
+    session_->receive_bytes(
+        encode_request(INT16_MAX, Opcode::kQuery, encode_query_body("INSERT INTO light.items (id) VALUES (1)")));
+    const std::vector<TestFrame> frames = take_frames(*session_);
+    ASSERT_EQ(frames.size(), 1);
+    ASSERT_EQ(frames[0].opcode, Opcode::kResult);
+  }
+}
+
+TEST_F(BacklogTest, ConditionalWriteAndSchemaChangeAreRefusedAfterASecondInTheQueue) {
+  for (int index = 0; index < 1500; ++index) send_query("INSERT INTO heavy.items (id, name) VALUES (1, 'what if')");
+  send_query("INSERT INTO heavy.items (id) VALUES (2) IF NOT EXISTS");
+  send_query("TRUNCATE heavy.items");
+  const Totals totals = run_open_loop(3s, 0);
+  EXPECT_EQ(totals.success_count, 1500);
+  EXPECT_EQ(totals.refusal_count, 2);
+}
+
+class LargeWriteBacklogTest : public BacklogTest {
+ protected:
+  LargeWriteBacklogTest() : BacklogTest(10, {.max_request_bytes = 1 << 20, .max_input_bytes = 1 << 20}) {}
+};
+
+TEST_F(LargeWriteBacklogTest, ClosedLoopBeyondTheInputLimitWaitsInItsSocket) {
+  cluster.run_for(1s);
+  const Totals totals = run_closed_loop(10s, 32, 100'000);
+  EXPECT_EQ(totals.refusal_count, 0);
+  EXPECT_GE(totals.success_count, 99);
+  EXPECT_GT(socket_.size(), 20);
+}
+
+// The node reads each request only when an earlier one has started, so the backlog shows in the send times alone.
+TEST(BacklogMonitorTest, DetectsAnOpenLoopWhoseBacklogIsInItsSocket) {
+  for (const bool is_open_loop : {false, true}) {
+    BacklogMonitor monitor;
+    const MonotonicTime start_time{1h};
+    bool has_shed = false;
+    for (Duration elapsed{}; elapsed < 5s; elapsed += 1ms) {
+      const Duration send_offset = is_open_loop ? elapsed / 3 : std::max<Duration>(elapsed - 4s, 0s);
+      monitor.record_arrival(start_time + send_offset);
+      monitor.update_state(elapsed - send_offset, start_time + elapsed);
+      monitor.record_answer();
+      has_shed |= monitor.is_shedding(start_time + elapsed);
+    }
+    EXPECT_EQ(has_shed, is_open_loop);
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::cql
