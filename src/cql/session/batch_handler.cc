@@ -147,6 +147,7 @@ ResultCoroutine handle_batch(ClientRequest& request) {
     BatchCompiler compiler(request, *message);
     TIDEMARK_CO_ASSIGN_OR_RETURN(std::vector<BatchEntry> entries, co_await compiler.compile_entries());
     request.set_footprint(make_footprint(entries));
+    TIDEMARK_CO_RETURN_IF_ERROR(request.check_queue_delay());
     co_await await_stage(request, Stage::kExecution);
     const bool may_repeat = request.is_blocked(Stage::kRepetition);
     absl::StatusOr<QueryResult> result = co_await request.client->loop.engine.execute_batch(

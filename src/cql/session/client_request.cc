@@ -41,7 +41,6 @@ void ClientRequest::set_footprint(Footprint footprint) {
 }
 
 void ClientRequest::run_in_order(Stage stage, Task step) {
-  if (stage == Stage::kExecution && has_short_deadline_ && queue_delay_ > kMaxQueueDelay) return send_refusal();
   if (stage == Stage::kRepetition) reservations_.clear();  // The earlier changes may need this memory.
   if (!is_blocked(stage)) [[likely]] {
     return step();
@@ -77,6 +76,12 @@ Task ClientRequest::bind_to_step(Task task) {
 
 Duration ClientRequest::get_processing_time() const {
   return processing_time_ + (client->loop.scheduler.get_time() - resumption_time_);
+}
+
+absl::Status ClientRequest::check_queue_delay() const {
+  if (!has_short_deadline_ || queue_delay_ <= kMaxQueueDelay) return absl::OkStatus();
+  return make_error(ErrorCode::kOverloaded,
+                    "The statement waited too long in its tenant's queue, and was not executed");
 }
 
 MonotonicTime ClientRequest::estimate_send_time() const {

@@ -33,11 +33,13 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
   void set_footprint(Footprint footprint);
   [[nodiscard]] bool has_footprint() const { return has_footprint_; }
   // Runs `step` once the request may enter `stage`, possibly inside the call. `step` keeps the request alive.
-  // Refuses the request instead if it has been queued for too long for its kind of statement.
   void run_in_order(Stage stage, Task step);
   [[nodiscard]] bool is_blocked(Stage stage) const;
   // Requires that the request has entered Stage::kParsing.
   [[nodiscard]] const std::string& get_keyspace() const { return *get_context().keyspace; }
+
+  // Fails if the footprint is that of a conditional write or a schema change, and the request was queued for too long.
+  [[nodiscard]] absl::Status check_queue_delay() const;
 
   [[nodiscard]] MonotonicTime estimate_send_time() const override;
   void handle_enqueue() override;

@@ -183,6 +183,7 @@ ResultCoroutine handle_statement(ClientRequest& request) {
   if (request.statement == nullptr) TIDEMARK_CO_RETURN_IF_ERROR(co_await compile_request(request));
   while (true) {
     request.set_footprint(make_footprint(*request.statement));
+    TIDEMARK_CO_RETURN_IF_ERROR(request.check_queue_delay());
     co_await await_stage(request, Stage::kExecution);
     ListingQueue::Reservation reservation;
     if (const size_t listing_bytes = estimate_listing_bytes(*request.statement)) [[unlikely]] {
