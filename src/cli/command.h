@@ -19,6 +19,7 @@ void add_local_command(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_node_command(CLI::App& app);
+void add_region_command(CLI::App& app);
 void add_verify_command(CLI::App& app);
 void add_recover_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);

@@ -23,6 +23,7 @@ struct LocalOptions {
   std::vector<std::string> environment;
   int timeout_seconds = 120;
   size_t spare_count = 1;
+  std::vector<std::string> region_names;
   bool requires_serving = false;
   bool is_json = false;
   std::vector<size_t> node_indexes;
@@ -123,11 +124,14 @@ void add_spare_subcommand(CLI::App& parent, const SharedOptions& options) {
   command.add_option("--count", options->spare_count, "Number of nodes, assigned to the next regions in turn")
       ->check(CLI::Range(size_t{1}, kMaxLocalNodeCount))
       ->capture_default_str();
+  command.add_option("--regions", options->region_names, "The three names, after `tidemark region rename`")
+      ->delimiter(',')
+      ->expected(kReplicaCount);
   command.add_flag("--json", options->is_json, "Print the status as JSON");
   set_command_action(command, [options]() -> absl::Status {
-    TIDEMARK_ASSIGN_OR_RETURN(
-        const LocalCluster cluster,
-        start_spare_nodes(options->get_directory(), options->spare_count, options->get_launch_options(true)));
+    TIDEMARK_ASSIGN_OR_RETURN(const LocalCluster cluster,
+                              start_spare_nodes(options->get_directory(), options->spare_count, options->region_names,
+                                                options->get_launch_options(true)));
     print_cluster_report(cluster, options->is_json);
     return absl::OkStatus();
   });

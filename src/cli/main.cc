@@ -28,6 +28,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_init_command(app);
   add_status_command(app);
   add_node_command(app);
+  add_region_command(app);
   add_verify_command(app);
   add_recover_command(app);
   add_upgrade_command(app);

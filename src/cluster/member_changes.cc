@@ -57,4 +57,24 @@ absl::Status change_members(ClusterRecord& record, const std::vector<NodeId>& ad
   return absl::OkStatus();
 }
 
+absl::Status rename_region(ClusterRecord& record, const std::string& old_name, const std::string& new_name,
+                           const LivenessView& is_live) {
+  auto& names = *record.mutable_region_names();
+  const auto name = absl::c_find(names, old_name);
+  if (name == names.end()) {
+    if (absl::c_linear_search(names, new_name)) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        fmt::format("there is no region {:?}; the regions are: {}", old_name, fmt::join(names, ", ")));
+  }
+  for (const Member& member : record.members()) {
+    if (member.region() != name - names.begin() || !is_live(NodeId{member.node_id()})) continue;
+    return absl::FailedPreconditionError(
+        fmt::format("node {} of region {:?} is not known to be down; repeat the command when `tidemark node status` "
+                    "lists all of the region's nodes as down",
+                    member.node_id(), old_name));
+  }
+  *name = new_name;
+  return validate_record(record);
+}
+
 }  // namespace tidemark::cluster

@@ -2,9 +2,10 @@
 
 #include <absl/status/status.h>
 
+#include <string>
 #include <vector>
 
-#include "cluster/cluster_record.h"
+#include "cluster/move_planner.h"
 
 // The operator's changes to the members of a record. Each is idempotent and only states the goal; the Rebalancer moves
 // the replicas. After an error, the record must be discarded.
@@ -18,5 +19,11 @@ absl::Status register_member(ClusterRecord& record, Member member);
 // `removed_ids`. Returns FailedPrecondition for an unknown id, or if a region would have no active member.
 absl::Status change_members(ClusterRecord& record, const std::vector<NodeId>& added_ids,
                             const std::vector<NodeId>& removed_ids);
+
+// Gives a lost region the name under which its new members register. Returns FailedPrecondition if the record has
+// neither name, or a member of the region is live, since its clients select their nodes by the name. Returns
+// InvalidArgument if `new_name` is empty or names another region.
+absl::Status rename_region(ClusterRecord& record, const std::string& old_name, const std::string& new_name,
+                           const LivenessView& is_live);
 
 }  // namespace tidemark::cluster

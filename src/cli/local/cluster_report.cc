@@ -29,7 +29,7 @@ Json describe_cluster(const LocalCluster& cluster) {
     if (state == ProcessState::kRunning) running_indexes.push_back(index);
     nodes.push_back({{"index", index},
                      {"node_id", index + 1},
-                     {"region", kRegionNames[index % kReplicaCount]},
+                     {"region", settings.region_names.at(index % kReplicaCount)},
                      {"cql_host", get_node_host(index)},
                      {"cql_port", settings.topology.cql_port},
                      {"admin_url", fmt::format("http://{}:{}", get_node_host(index), admin_port)},

@@ -14,7 +14,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkFault, node_index, delay_mil
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WanTopology, revision, node_count, cql_port, profile, bandwidth_mbit,
                                                 slow_nodes, cuts, link_faults, reset_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterSettings, topology, founder_count, rack_count, is_direct,
-                                                admin_password, needs_init, config_values, binaries)
+                                                admin_password, needs_init, config_values, region_names, binaries)
 
 namespace {
 
@@ -83,7 +83,7 @@ std::string format_node_config(const ClusterSettings& settings, size_t node_inde
     values.erase(kInitialFormatKey);
     values.insert(
         {{"cluster.seeds", format_seeds(settings, node_index)},
-         {"region", fmt::format("\"{}\"", kRegionNames[node_index % kReplicaCount])},
+         {"region", fmt::format("{:?}", settings.region_names.at(node_index % kReplicaCount))},
          {"advertised_peer_address", quote_address(settings, node_index, settings.get_advertised_peer_port_offset())}});
   }
   if (settings.rack_count > 0)

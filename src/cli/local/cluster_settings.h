@@ -26,6 +26,8 @@ struct ClusterSettings {
   std::string admin_password;  // Empty if authentication is off.
   // Dotted TOML keys and their TOML values, added to every node's configuration.
   std::map<std::string, std::string> config_values;
+  // The current names. The founders' [cluster] table keeps kRegionNames.
+  std::vector<std::string> region_names{kRegionNames.begin(), kRegionNames.end()};
   std::vector<std::string> binaries;  // One per node; empty means the binary that runs the command.
 
   // Of the port that other nodes dial.

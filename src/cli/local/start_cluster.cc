@@ -142,11 +142,13 @@ absl::StatusOr<LocalCluster> start_cluster(const std::filesystem::path& director
 }
 
 absl::StatusOr<LocalCluster> start_spare_nodes(const std::filesystem::path& directory, size_t node_count,
+                                               const std::vector<std::string>& region_names,
                                                const LaunchOptions& launch_options) {
   TIDEMARK_ASSIGN_OR_RETURN(const net::FileDescriptor lock, lock_cluster_directory(directory));
   TIDEMARK_ASSIGN_OR_RETURN(const ClusterSettings stored_settings, load_settings(directory));
   LocalCluster cluster(directory, stored_settings);
   ClusterSettings& settings = cluster.get_settings();
+  if (!region_names.empty()) settings.region_names = region_names;
   std::vector<size_t> node_indexes(node_count);
   absl::c_iota(node_indexes, settings.topology.node_count);
   settings.topology.node_count += node_count;

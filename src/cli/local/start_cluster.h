@@ -33,7 +33,9 @@ absl::StatusOr<LocalCluster> start_cluster(const std::filesystem::path& director
                                            const LaunchOptions& launch_options);
 
 // Starts `node_count` more nodes, in the next regions in turn, and returns when they have registered as spares.
+// `region_names` is empty, or has the three names after `tidemark region rename`.
 absl::StatusOr<LocalCluster> start_spare_nodes(const std::filesystem::path& directory, size_t node_count,
+                                               const std::vector<std::string>& region_names,
                                                const LaunchOptions& launch_options);
 
 }  // namespace tidemark::cli

@@ -116,6 +116,7 @@ std::map<std::string, Endpoint> make_endpoints() {
       {"/v1/clock/ceiling", make_post_endpoint(Queue::kNodeState, handle_ceiling_request)},
       {"/v1/clock/replace-servers", make_post_endpoint(Queue::kClusterState, replace_lost_time_servers)},
       {"/v1/members/change", make_post_endpoint(Queue::kMemberChange, handle_member_change)},
+      {"/v1/regions/rename", make_post_endpoint(Queue::kMemberChange, handle_region_rename)},
       {"/v1/backup/schema", make_post_endpoint(Queue::kClusterScan, read_schema_page)},
       {"/v1/backup/snapshot", make_post_endpoint(Queue::kClusterScan, handle_snapshot_request)},
       {"/v1/backup/stores", make_post_endpoint(Queue::kClusterScan, list_shard_stores)},

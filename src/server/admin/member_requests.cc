@@ -103,4 +103,12 @@ absl::StatusOr<RebalanceStatus> handle_member_change(const NodeHandles& node, co
   return commit_change(node, [request](ClusterRecord& record) { return apply_request(request, record); });
 }
 
+absl::StatusOr<RebalanceStatus> handle_region_rename(const NodeHandles& node, const RenameRegionRequest& request) {
+  return commit_change(
+      node, [request, down_ids = collect_rebalance_status(node).down_node_ids()](ClusterRecord& record) {
+        const auto is_live = [&](NodeId node_id) { return !absl::c_linear_search(down_ids, to_underlying(node_id)); };
+        return cluster::rename_region(record, request.old_name(), request.new_name(), is_live);
+      });
+}
+
 }  // namespace tidemark::server

@@ -22,5 +22,6 @@ RebalanceStatus collect_rebalance_status(const NodeHandles& node);
 absl::StatusOr<RebalanceStatus> handle_registration(const NodeHandles& node, const cluster::Member& member,
                                                     std::set<uint32_t>& registering_ids);
 absl::StatusOr<RebalanceStatus> handle_member_change(const NodeHandles& node, const ChangeMembersRequest& request);
+absl::StatusOr<RebalanceStatus> handle_region_rename(const NodeHandles& node, const RenameRegionRequest& request);
 
 }  // namespace tidemark::server
