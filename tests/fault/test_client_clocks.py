@@ -11,6 +11,8 @@ from support.cluster import LocalCluster
 from support.order_table import OrderTable, wait_for_responses
 
 HOUR = 3600
+# A write whose timestamp is over 1 s ahead is refused.
+MAX_GAIN_SECONDS = 0.9
 # See docs/write-order.md.
 VERSION_LEAD_MICROS = 50_000
 
@@ -19,6 +21,7 @@ class ClientClock:
     """A timestamp generator. A monotonic one counts requests while the clock is behind its last result."""
 
     def __init__(self, offset_seconds: float = 0, rate: float = 1, is_monotonic: bool = False) -> None:
+        """A `rate` above 1 gains at most MAX_GAIN_SECONDS, and then starts again from the right time."""
         self.offset_seconds = offset_seconds
         self._rate = rate
         self._is_monotonic = is_monotonic
@@ -26,7 +29,10 @@ class ClientClock:
         self.last_micros = 0
 
     def __call__(self) -> int:
-        micros = int((self._start_time + (time.time() - self._start_time) * self._rate + self.offset_seconds) * 1e6)
+        gain_seconds = (time.time() - self._start_time) * (self._rate - 1)
+        if gain_seconds > 0:
+            gain_seconds %= MAX_GAIN_SECONDS
+        micros = int((time.time() + gain_seconds + self.offset_seconds) * 1e6)
         self.last_micros = max(micros, self.last_micros + 1) if self._is_monotonic else micros
         return self.last_micros
 
@@ -59,13 +65,12 @@ def overwrite_rows(table: OrderTable, session: Session, keys: range, interval_se
     return len(keys) - len(acknowledged_keys)
 
 
-@pytest.mark.parametrize(("offset_seconds", "rate"), [(0.1, 1), (0.9, 1), (0, 0.9995), (0, 1.05)])
+@pytest.mark.parametrize(("offset_seconds", "rate"), [(0.1, 1), (0.9, 1), (0, 0.9995), (0, 1.5)])
 def test_fast_or_drifting_clock_causes_no_error(
     shared_cluster: LocalCluster, table: OrderTable, offset_seconds: float, rate: float
 ) -> None:
     session = shared_cluster.connect_node(0, timestamp_generator=ClientClock(offset_seconds, rate))
-    write_count = 40 if rate < 1 else 8  # A fast clock would exceed the maximum lead of 1 s.
-    assert overwrite_rows(table, session, range(write_count), interval_seconds=0.2 if rate < 1 else 0) == 0
+    assert overwrite_rows(table, session, range(40), interval_seconds=0.2 if rate < 1 else 0) == 0
 
 
 @pytest.mark.parametrize(
@@ -248,3 +253,14 @@ def test_fast_client_keeps_its_order_across_nodes(shared_cluster: LocalCluster, 
     wait_for_responses([insert])
     assert sessions[2].execute(f"{table.format_insert(2, 2)} IF NOT EXISTS").was_applied
     assert table.read_values() == {2: 2}
+
+
+def test_conditional_write_of_lagging_clock_is_refused_with_its_cause(
+    shared_cluster: LocalCluster, table: OrderTable
+) -> None:
+    """K570."""
+    time.sleep(2.5)  # So that the table is older than the lag.
+    session = shared_cluster.connect_node(0, timestamp_generator=ClientClock(-2))
+    with pytest.raises(WriteTimeout, match="not executed: it is too old.*Run NTP"):
+        session.execute(f"{table.format_insert(1, 1)} IF NOT EXISTS")
+    assert table.read_values() == {}

@@ -8,6 +8,7 @@
 #include "cql/query/outcome_error.h"
 #include "model/mutation_extensions.h"
 #include "model/read_result.h"
+#include "serial/timeouts.h"
 
 namespace tidemark::cql {
 namespace {
@@ -284,6 +285,13 @@ class ConditionalExecution final : public Execution {
   }
 
   Coroutine<absl::Status> handle_failure(Outcome outcome) {
+    const std::chrono::microseconds age(static_cast<int64_t>(times_.arrival_micros - times_.start_micros));
+    if (outcome == Outcome::kTimeout && age > serial::kOperationLifetime) {
+      co_return make_write_timeout_error(
+          Consistency::kSerial, "CAS",
+          "The conditional write was not executed: it is too old. It was delayed, so an earlier attempt may have been "
+          "executed, or the client's clock is behind. Run NTP on the client, or turn off the driver's timestamps");
+    }
     if (outcome == Outcome::kTimeout) {
       co_return make_write_timeout_error(
           Consistency::kSerial, "CAS",
