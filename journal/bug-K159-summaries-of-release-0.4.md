@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a review of what 0.5 reads from 0.4
-- **Test:** `GapSurveyTest.SummaryOfRelease04IsNotPeriodic`
+- **Test:** `GapReplayTest` in `tests/simulation/gap_survey_test.cc`, and `GapSurveyTest.SummaryOfRelease04IsNotPeriodic`
 
 ## Symptom
 

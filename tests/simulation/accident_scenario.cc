@@ -1,5 +1,7 @@
 #include "simulation/accident_scenario.h"
 
+#include <absl/strings/match.h>
+
 #include "replication/vector.h"
 #include "simulation/acceptor_workload.h"
 #include "simulation/fault_injector.h"
@@ -117,6 +119,7 @@ class AccidentScenario {
       if (plan && discards_frozen_copies && !plan->frozen_copies().empty()) {
         replication::ExcludedCopies excluded;
         for (const replication::proto::FrozenCopy& copy : plan->frozen_copies()) {
+          check_freezing_cause(shard_id, copy);
           simulator_.record_event("export: " + copy.reason());
           ledger_.export_copy(NodeId{copy.node_id()}, shard_id);
           excluded.freezing_reasons[copy.node_id()] = copy.reason();
@@ -126,6 +129,28 @@ class AccidentScenario {
       }
       if (plan) apply_plan(cluster_, *plan, loss_probability);
     }
+  }
+
+  // No replica moves and no table file is damaged here, so only a purge can prevent a merge: of a tombstone that a
+  // copy may lack because it ends before the horizon, or because a recovery has given up writes before that.
+  void check_freezing_cause(ShardId shard_id, const replication::proto::FrozenCopy& frozen_copy) const {
+    ClockMicros purge_horizon = 0;
+    ClockMicros complete_micros = std::numeric_limits<ClockMicros>::max();
+    bool has_recovery = false;
+    for (const auto& report : collect_reports(cluster_, shard_id)) {
+      if (!report.is_joined()) continue;
+      purge_horizon = std::max(purge_horizon, report.purge_horizon());
+      complete_micros = std::min(complete_micros, report.closed_micros());
+      has_recovery |= !report.recoveries().empty();
+      for (const auto& recovery : report.recoveries())
+        complete_micros = std::min(complete_micros, recovery.complete_through_micros());
+    }
+    // Without a recovery, the copies conflict because the shard was founded again.
+    if (!has_recovery) complete_micros = 0;
+    if (absl::StrContains(frozen_copy.reason(), "purged tombstones") && purge_horizon > complete_micros) return;
+    throw Violation(
+        "the copy of shard {} on node {} is frozen without a cause: {}; purge_horizon={} complete_micros={}",
+        to_underlying(shard_id), frozen_copy.node_id(), frozen_copy.reason(), purge_horizon, complete_micros);
   }
 
   // Leaves a node out, and is interrupted.

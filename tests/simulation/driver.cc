@@ -31,6 +31,8 @@ struct ServerRequest : std::enable_shared_from_this<ServerRequest> {
     const uint64_t partition_hash = std::hash<std::string_view>()(read_mutation_header(call.mutation)->partition_key);
     if (!stamp.try_order_write(assigned->version, std::array{partition_hash})) return on_done(Outcome::kTimeout);
     attempt.version = assigned->version;
+    const clock::TimestampEpoch epoch = boot.clock.read_reference().schedule.epochs.front();
+    attempt.measured_constant = 1us * (epoch.wall_offset_micros + epoch.lead_micros);
     std::string mutation = call.mutation;
     stamp_mutation(mutation, assigned->version);
     boot.database->write_mutation(*assigned, call.shard_id, std::move(mutation),

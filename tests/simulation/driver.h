@@ -12,6 +12,7 @@ namespace tidemark::simulation {
 struct Attempt {
   int64_t timestamp_micros = 0;
   std::optional<Version> version;  // Absent unless the node assigned one.
+  Duration measured_constant{};    // Before the first epoch, what that node then added to timestamps.
 };
 
 // One write of the application.

@@ -33,6 +33,7 @@ struct Pair {
   Driver& second_driver;
   Call first;
   Call second;
+  bool follows_clock_stop = false;
 };
 
 DriverOptions draw_driver_options(Simulator& simulator) {
@@ -68,6 +69,14 @@ bool may_refuse_write(const Call& call, const Driver& driver, bool may_conflict,
   return lag > min_lag || -lag > (has_epochs ? clock::kMaxTimestampLead : clock::kMaxSynchronizationError);
 }
 
+Duration get_constant_decrease(const Attempt& earlier, const Call& later) {
+  Duration decrease{};
+  for (const Attempt& attempt : later.attempts) {
+    if (attempt.version) decrease = std::max(decrease, earlier.measured_constant - attempt.measured_constant);
+  }
+  return decrease;
+}
+
 // Returns the promise under which the acknowledged second write must beat `attempt` of the first, or an empty string.
 // Without epochs, the faults of nodes can change the constant between timestamps and versions.
 std::string_view find_promise(const Pair& pair, const Attempt& attempt, bool has_epochs, bool has_node_faults) {
@@ -82,8 +91,9 @@ std::string_view find_promise(const Pair& pair, const Attempt& attempt, bool has
       return "P9, on one connection";
   }
   if (has_epochs) return distance > 0s || (distance == 0s && pair.second.is_delete) ? "P9, by timestamps" : "";
-  if (!has_node_faults && distance > 0s) return "P9, by timestamps in format 4";
-  return distance > kMaxFormat4Error ? "P9, after a delay in format 4" : "";
+  const Duration tolerance =
+      has_node_faults ? std::min(get_constant_decrease(attempt, pair.second), kMaxFormat4Error) : 0s;
+  return distance > tolerance ? "P9, by timestamps in format 4" : "";
 }
 
 class PairWorkload {
@@ -158,6 +168,7 @@ class PairWorkload {
     simulator_.record_event("stop of a hardware clock");
     node.set_paused(true);
     const Duration duration = simulator_.draw_duration(10ms, simulator_.draw_chance(0.5) ? 300ms : 3s);
+    has_stopped_clock_ = true;
     simulator_.schedule_event(duration, [&node, start_time = node.get_boot()->process.get_time()] {
       node.get_boot()->stopped_duration += node.get_boot()->process.get_time() - start_time;
       node.set_paused(false);
@@ -209,7 +220,7 @@ class PairWorkload {
     pair.first = make_call(cluster_.draw_shard(), pair.key, kFirstValue, false);
     const auto second_value = simulator_.draw_chance(0.5) ? std::optional<std::string_view>("second") : std::nullopt;
     pair.second = make_call(pair.first.shard_id, pair.key, second_value, simulator_.draw_chance(0.5));
-    pair.second.on_done = [] {};
+    pair.second.on_done = [this, &pair] { pair.follows_clock_stop = has_stopped_clock_; };
     pair.first.on_done = [this, &pair] {
       if (pair.trigger == Trigger::kAnswer) pair.second_driver.start_call(pair.second, cluster_.draw_node());
     };
@@ -247,7 +258,7 @@ class PairWorkload {
       if (!attempt.version) continue;
       promise = find_promise(pair, attempt, has_epochs_, has_node_faults_);
       // Stops of most time servers set the cluster time back, so only the timestamps still order two writes.
-      if (stops_all_clocks_ && !has_node_faults_ &&
+      if (stops_all_clocks_ && pair.follows_clock_stop &&
           pair.second.attempts.front().timestamp_micros <= attempt.timestamp_micros)
         promise = "";
       if (promise.empty())
@@ -275,6 +286,7 @@ class PairWorkload {
   const bool stops_clocks_ = has_epochs_ && simulator_.draw_chance(0.6);
   const bool stops_all_clocks_ = stops_clocks_ && simulator_.draw_chance(0.5);
   const double clock_fault_probability_ = simulator_.draw_chance(0.5) ? 0.01 : 0.05;
+  bool has_stopped_clock_ = false;
   bool is_running_ = false;
   bool has_node_faults_ = false;
   std::deque<Driver> drivers_;

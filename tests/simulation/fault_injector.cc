@@ -87,21 +87,32 @@ void FaultInjector::recover_shards() {
     if (plan->may_lack_writes())
       throw Violation("P1: one lost disk leaves the plan {}{}", plan->ShortDebugString(), cluster_.find_divergence());
     apply_plan(cluster_, *plan);
-    for (const uint32_t node_id : plan->absent_node_ids()) discard_returning_copy(shard_id, node_id);
+    ReturningCopy copy{.shard_id = shard_id, .recovery_generation = plan->recovery().generation()};
+    for (const auto& report : reports) {
+      if (std::ranges::count(plan->kept_node_ids(), report.holder().node_id()) != 0)
+        replication::raise_vector(copy.kept_entries, replication::make_vector(report.logged()));
+    }
+    for (const uint32_t node_id : plan->absent_node_ids()) discard_returning_copy(copy, node_id);
   }
 }
 
 // An absent copy cannot know that its unconfirmed entries were never acknowledged, so it keeps them for the operator.
-// The workloads show if one was.
-void FaultInjector::discard_returning_copy(ShardId shard_id, uint32_t node_id) {
-  simulator_.schedule_event(seconds(1), [this, shard_id, node_id] {
-    const auto plan = plan_recovery(cluster_, shard_id, {{{node_id, "exported"}}, {node_id}});
-    const auto status = cluster_.get_node(NodeId{node_id}).find_replica_status(shard_id);
-    if (plan && plan->has_quorum() && plan->holders().empty() && status &&
-        status->phase == replication::ReplicaPhase::kConflicting) {
+// The workloads show if one was. Any other conflicting copy stays, and fails the check of convergence.
+void FaultInjector::discard_returning_copy(const ReturningCopy& copy, uint32_t node_id) {
+  simulator_.schedule_event(seconds(1), [this, copy, node_id] {
+    for (const auto& report : collect_reports(cluster_, copy.shard_id)) {
+      if (report.holder().node_id() != node_id) continue;
+      if (report.is_joined() && report.holder().generation() >= copy.recovery_generation) return;
+      if (static_cast<replication::ReplicaPhase>(report.phase()) != replication::ReplicaPhase::kConflicting ||
+          replication::covers_vector(copy.kept_entries, replication::make_vector(report.logged()))) {
+        continue;
+      }
+      const auto plan = plan_recovery(cluster_, copy.shard_id, {{{node_id, "exported"}}, {node_id}});
+      if (!plan || !plan->has_quorum() || !plan->holders().empty()) continue;
+      simulator_.record_event("discard of a copy with unconfirmed entries");
       apply_plan(cluster_, *plan);
     }
-    discard_returning_copy(shard_id, node_id);
+    discard_returning_copy(copy, node_id);
   });
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "replication/vector.h"
 #include "simulation/cluster.h"
 
 namespace tidemark::simulation {
@@ -21,6 +22,13 @@ class FaultInjector {
 
  private:
   using Fault = void (FaultInjector::*)();
+
+  // A copy that was absent from a recovery.
+  struct ReturningCopy {
+    ShardId shard_id{};
+    uint64_t recovery_generation = 0;
+    replication::Vector kept_entries{};  // What the kept copies had logged.
+  };
 
   void crash_node();
   void reboot_node();
@@ -44,7 +52,7 @@ class FaultInjector {
 
   // Plays the operator for the shards whose replicas wait for a lost disk.
   void recover_shards();
-  void discard_returning_copy(ShardId shard_id, uint32_t node_id);
+  void discard_returning_copy(const ReturningCopy& copy, uint32_t node_id);
 
   // Returns false if another disk loss is not allowed yet.
   bool begin_disk_loss(Node& node, const std::string& kind);

@@ -45,6 +45,20 @@ class PlantedBug:
 
 PLANTED_BUGS = [
     PlantedBug(
+        "counting the summaries of release 0.4 as a complete round",
+        "src/replication/repair/gap_survey.cc",
+        "if (is_periodic_summary(record))",
+        "if (record.type == RecordType::kState)",
+        ScriptedTests("GapReplayTest.*"),
+    ),
+    PlantedBug(
+        "logging a late batch without its search",
+        "src/coordination/node_database.cc",
+        "if (!assigned.is_certain())\n    return write_late_parts(assigned, std::move(parts),",
+        "if (false)\n    return write_late_parts(assigned, std::move(parts),",
+        ScriptedTests("LateBatchTest.*"),
+    ),
+    PlantedBug(
         "ignoring an entry that two damaged logs have lost",
         "src/replication/replica/log_losses.cc",
         " || lost_entries_.contains(entry_id)",

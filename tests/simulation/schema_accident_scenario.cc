@@ -85,6 +85,8 @@ class SchemaAccidentScenario {
     for (const std::string& name : list_tables()) insert_row(name);
     delete_some_rows(read_tables());
     const Rows lost_rows = read_tables();
+    std::vector<TableDescriptor> lost_tables;
+    for (const std::string& name : list_tables()) lost_tables.push_back(get_descriptor(load_table(name)));
     if (image) {
       simulator_.run_for(simulator_.draw_duration({}, kMaxPurgeDelay));
       survivor.crash_node(/*loses_power=*/true);
@@ -110,17 +112,22 @@ class SchemaAccidentScenario {
     const bool is_given_up = simulator_.draw_chance(0.2);
     if (is_given_up) run_on_empty_disk(*cluster_.nodes[1]);
 
-    const bool is_merged = merge_returning_node();
+    const std::set<ShardId> frozen_shard_ids = merge_returning_node();
+    const bool is_merged = frozen_shard_ids.empty();
+    if (!is_merged) {
+      for (const TableDescriptor& table : lost_tables)
+        check_frozen_rows(table, frozen_shard_ids, lost_rows.at(table.name()));
+      recover_with_catalog(cluster_, /*loss_probability=*/0, cluster_.nodes[1]->get_id());
+    }
+    check_convergence(cluster_);
+    check_digests(cluster_);
     if (!is_merged && lost_changes.statement_count == 0 && !has_damage_ && !image && !is_given_up)
       throw Violation("the merge is refused without a cause");
     simulator_.record_event(is_merged ? "the returning copies are merged" : "the returning copies are discarded");
     if (describe_catalog() != later_catalog) throw Violation("the returning node has changed the catalog");
     const Rows merged_rows = read_tables();
-    if (is_merged) {
-      check_merged_rows(lost_rows, later_rows, later_changes, merged_rows);
-    } else if (merged_rows != later_rows) {
-      throw Violation("a frozen copy has changed the rows");
-    }
+    if (!is_merged && merged_rows != later_rows) throw Violation("a frozen copy has changed the rows");
+    check_merged_rows(lost_rows, frozen_shard_ids, later_rows, later_changes, merged_rows);
     check_truncations(merged_rows);
   }
 
@@ -324,9 +331,8 @@ class SchemaAccidentScenario {
     });
   }
 
-  // Returns false if the copies stay frozen, after which the operator discards them. The first attempt may be
-  // interrupted.
-  bool merge_returning_node() {
+  // Returns the shards whose returning copies stay frozen. The first attempt may be interrupted.
+  std::set<ShardId> merge_returning_node() {
     cluster_.start_nodes();
     simulator_.run_for(seconds(5));
     if (simulator_.draw_chance(0.5)) {
@@ -336,25 +342,48 @@ class SchemaAccidentScenario {
       cluster_.start_nodes();
       simulator_.run_for(seconds(5));
     }
-    bool is_frozen = false;
+    std::set<ShardId> frozen_shard_ids;
     for (int round = 0; round < 3; ++round) {
-      for (const auto& plan : recover_with_catalog(cluster_)) is_frozen |= !plan.frozen_copies().empty();
+      for (const auto& plan : recover_with_catalog(cluster_)) {
+        if (!plan.frozen_copies().empty()) frozen_shard_ids.insert(static_cast<ShardId>(plan.shard_id()));
+      }
       simulator_.run_for(seconds(10));
     }
-    if (is_frozen) recover_with_catalog(cluster_, /*loss_probability=*/0, cluster_.nodes[1]->get_id());
-    check_convergence(cluster_);
-    check_digests(cluster_);
-    return !is_frozen;
+    return frozen_shard_ids;
   }
 
-  // The lost rows return, unless either side has deleted them, or a later statement has removed their table.
-  void check_merged_rows(Rows lost_rows, Rows expected_rows, const Changes& later_changes, const Rows& rows) const {
+  // What the operator exports must be exactly the rows that the table had in those shards when the node failed.
+  void check_frozen_rows(const TableDescriptor& table, const std::set<ShardId>& frozen_shard_ids,
+                         std::set<std::string> expected_keys) {
+    std::erase_if(expected_keys, [&](const auto& key) { return !frozen_shard_ids.contains(shard_ids_.at(key)); });
+    const std::string request = encode_read_request({.store_name = get_store_name(table), .row_limit = 1000});
+    std::set<std::string> keys;
+    for (const ShardId shard_id : frozen_shard_ids) {
+      const auto rows = await_result<absl::StatusOr<std::string>>([&](auto on_done) {
+        cluster_.nodes[1]->get_boot()->store->read_rows(shard_id, request, std::move(on_done));
+      });
+      if (!rows.ok()) throw Violation("the frozen copy refuses a read: {}", rows.status().ToString());
+      add_rows(table, *rows, keys);
+    }
+    if (keys != expected_keys)
+      throw Violation("the frozen copies of table {} hold the rows {} instead of {}", table.name(), keys,
+                      expected_keys);
+  }
+
+  // The lost rows outside the frozen shards return, unless either side has deleted them, or a later statement has
+  // removed their table.
+  void check_merged_rows(Rows lost_rows, const std::set<ShardId>& frozen_shard_ids, Rows expected_rows,
+                         const Changes& later_changes, const Rows& rows) const {
     for (auto& [name, keys] : lost_rows) {
+      std::erase_if(keys, [&](const auto& key) { return frozen_shard_ids.contains(shard_ids_.at(key)); });
+      if (keys.empty()) continue;
       if (!later_changes.has_dropped_keyspace && !later_changes.emptied_tables.contains(name))
         expected_rows[name].merge(keys);
     }
-    for (auto& [name, keys] : expected_rows)
-      std::erase_if(keys, [this](const auto& key) { return deleted_keys_.contains(key); });
+    const auto is_deleted = [&](const std::string& key) {
+      return deleted_keys_.contains(key) && !frozen_shard_ids.contains(shard_ids_.at(key));
+    };
+    for (auto& [name, keys] : expected_rows) std::erase_if(keys, is_deleted);
     if (rows != expected_rows) throw Violation("the merge yields the rows {} instead of {}", rows, expected_rows);
   }
 

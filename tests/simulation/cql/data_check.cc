@@ -9,6 +9,8 @@ namespace {
 
 // By then, a replica has finished or cancelled a removal whose coordinator failed.
 constexpr Duration kRemovalResumptionTime = std::chrono::seconds(15);
+// Of about 50 partitions in a run.
+constexpr size_t kMaxUndecidedCount = 1;
 
 // Derives the outcome and the effect of a part from the answer to its call.
 Operation interpret_answer(const Record& record, Operation operation) {
@@ -105,10 +107,13 @@ void check_batch(const History& history, const Record& batch, const Promises& pr
 }  // namespace
 
 void check_data(const History& history, const Promises& promises, Simulator& simulator) {
+  size_t undecided_count = 0;
   for (const Partition& partition : history.partitions) {
     const std::vector<Operation> operations = collect_operations(history, partition);
     const Verdict verdict = search_order(operations, promises);
     simulator.count_event(verdict == Verdict::kUndecided ? "partition undecided" : "partition checked");
+    if (verdict == Verdict::kUndecided && ++undecided_count > kMaxUndecidedCount)
+      throw Violation("the search exceeds its limit for {} partitions, which leaves them unchecked", undecided_count);
     if (verdict == Verdict::kUnexplained)
       throw Violation("no order of the writes explains the answers{}",
                       describe_history(partition, operations, promises));

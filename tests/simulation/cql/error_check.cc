@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "clock/request_start.h"
+
 namespace tidemark::simulation::application {
 namespace {
 
@@ -10,6 +12,10 @@ using cql::ErrorCode;
 
 // For how long after its answer a failed write or schema statement can still be in progress.
 constexpr Duration kFailedCallDuration = 3s;
+// A timestamp is timely up to an age of 40 ms, of which the client's connection can take 20 ms.
+constexpr Duration kMaxHarmlessLag = 20ms;
+// By which a node's clock can overstate the age of a request.
+constexpr Duration kMaxAgeError = 300ms;
 
 bool overlaps_call(const Call& call, const Call& other) {
   Duration end_time = other.end_time;
@@ -68,7 +74,7 @@ bool is_contended(const History& history, const Record& record, const Promises& 
 }
 
 bool has_wrong_clock(const Call& call, const Promises& promises) {
-  return call.clock_error < Duration{} || call.clock_error > promises.max_clock_lead;
+  return call.clock_error < -kMaxHarmlessLag || call.clock_error > promises.max_clock_lead;
 }
 
 bool is_fault_free(const Call& call, const Promises& promises) {
@@ -113,8 +119,15 @@ bool is_expected_rejection(const Record& record, const Attempt& attempt, const R
   };
   if (response.is_index_error()) return std::ranges::any_of(record.parts, reads_list);
   if (response.message.ends_with("truncated or re-created")) return record.parts.front().table->schema_calls.size() > 1;
-  return response.message.find("timestamp") != std::string::npos &&
-         (has_wrong_clock(call, promises) || !is_fault_free(call, promises));
+  if (response.message.find("timestamp") == std::string::npos) return false;
+  // K421: in format 4, faults of the time servers can make a correct clock seem ahead.
+  if (promises.max_clock_lead == Duration{} && !is_fault_free(call, promises) &&
+      response.message.find("ahead of") != std::string::npos)
+    return true;
+  // A write that is too old gets WriteTimeout, since none here reaches an age of a minute.
+  const Duration age = attempt.response_time - call.start_time - call.clock_error;
+  return call.clock_error > promises.max_clock_lead ||
+         (call.request.consistency == Consistency::kSerial && age > clock::kMaxWriteAge - kMaxAgeError);
 }
 
 bool is_transient(ErrorCode code) {

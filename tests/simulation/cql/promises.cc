@@ -16,8 +16,11 @@ constexpr Duration kMaxClockUncertainty = 150ms;
 // How much later than a statement the acknowledged writes can have started that it still overrides.
 constexpr Duration kConditionalTolerance = 50ms;
 constexpr Duration kRemovalTolerance = 200ms;
-// A TTL counts from the version, and a read uses a bound of the clock that can be a round trip away.
-constexpr Duration kExpiryTolerance = kMaxVersionLead + 2 * kMaxClockUncertainty;
+// A TTL counts from the version, and a read uses a bound of the clock that can be a round trip away, or more in a
+// fault.
+constexpr Duration kMaxExpiryError = kMaxVersionLead + 2 * kMaxClockUncertainty;
+// Covers the widening of the clock's bounds between polls.
+constexpr Duration kMinExpiryError = 10ms;
 
 bool is_acknowledged_before(const Operation& first, const Operation& second) {
   return first.outcome == Outcome::kSuccess && first.call->end_time <= second.call->start_time;
@@ -130,15 +133,17 @@ bool Promises::may_be_live(const Operation& write, const Operation& observer) co
   const bool is_dated_by_client = write.kind == kPlainWrite && call.request.timestamp_micros;
   if (!is_dated_by_client && write.outcome != Outcome::kSuccess) return true;
   const Duration latest_start = is_dated_by_client ? call.start_time + call.clock_error : call.end_time;
+  const Duration tolerance = has_faults ? kMaxExpiryError : kMinExpiryError + kMaxVersionLead + max_round_trip;
   return observer.call->start_time + std::min(observer.call->clock_error, Duration{}) <
-         latest_start + *write.ttl + kExpiryTolerance;
+         latest_start + *write.ttl + tolerance;
 }
 
 bool Promises::may_be_expired(const Operation& write, const Operation& observer) const {
   if (!write.ttl) return false;
   const Duration earliest_start = write.call->start_time + std::min(write.call->clock_error, Duration{});
   const Duration read_time = observer.outcome == Outcome::kSuccess ? observer.call->end_time : kNever;
-  return read_time > earliest_start + *write.ttl - kExpiryTolerance;
+  const Duration tolerance = has_faults ? kMaxExpiryError : kMinExpiryError + max_round_trip;
+  return read_time > earliest_start + *write.ttl - tolerance;
 }
 
 }  // namespace tidemark::simulation::application

@@ -24,6 +24,7 @@ struct Promises {
   [[nodiscard]] bool may_be_expired(const Operation& write, const Operation& observer) const;
 
   bool has_faults = false;
+  Duration max_round_trip{};  // Between regions.
   // The clock of a node can be so uncertain that its writes are late without a delay.
   bool has_distant_region = false;
   // A client whose clock is further ahead may be refused.
