@@ -2,7 +2,7 @@
 
 - **State:** impossible
 - **Found by:** a model tester, on real processes
-- **Test:** `SerialStallTest` and `SerialFailoverTest.WriteAtSilentProposerTimesOutOnceOvertaken` in `tests/simulation/serial_failover_test.cc`
+- **Test:** `tests/regression/conditional_writes/test_conditional_availability.py`; `SerialStallTest` and `SerialFailoverTest.WriteAtSilentProposerTimesOutOnceOvertaken` in `tests/simulation/serial_failover_test.cc`
 
 ## Symptom
 
@@ -40,4 +40,4 @@ No other replica knows of it, and its coordinator cannot tell silence from the u
 a conflicting write that started later. Applying the first one afterwards would undo that write (P9), and the silent proposer may still hold an
 accepted decision for it. So `WriteTimeout` is the only right answer.
 
-Deterministic tests of the recovery and of this refusal replace the cluster test, which could not fail.
+Deterministic tests cover the recovery and this refusal. The cluster test requires every write to succeed that starts over 3 s after the pause.

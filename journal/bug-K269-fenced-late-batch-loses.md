@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a model tester of the catalog's fixes
-- **Test:** `tests/regression/batches/test_late_batch_during_column_addition.py`
+- **Test:** `tests/regression/batches/test_late_batch_during_column_addition.py`, and `LateBatchTest` in `tests/simulation/late_batch_test.cc`
 
 ## Symptom
 

@@ -21,7 +21,7 @@ A later tombstone now cancels a delayed `TRUNCATE` or `DROP`, as a later value d
 gets `WriteTimeout`, and must be repeated. Undoing the write pause instead did not suffice: both cases of `test_insert_behind_delayed_truncate_loses_to_later_delete` failed.
 
 `test_held_statement_without_conflict_succeeds` required a delayed `TRUNCATE` to erase a later delete, which is this bug's first step.
-Its delete now goes to another table.
+Its delete now goes to another table, and `test_held_truncate_is_refused_after_delete_of_another_key` requires the refusal in the original case.
 
 ## Evidence
 

@@ -99,6 +99,7 @@ class Client:
         self._clock_error_micros = 0
         self._next_step_time = 0.0
         self._stamp_times_by_thread: dict[int, float] = {}
+        self._operations_by_thread: dict[int, Operation] = {}
         self.host = endpoint.host
         self._region = ""
         self._window_end_times: list[float] = []  # Of the connection's first windows with an acknowledged write.
@@ -113,7 +114,7 @@ class Client:
     @contextmanager
     def record_operation(self, kind: str, **fields: Any) -> Iterator[Operation]:
         """Records the requests of the block as one operation. A driver error ends the block and is not raised."""
-        operation = Operation(kind, self.host, **fields)
+        operation = self._operations_by_thread[threading.get_ident()] = Operation(kind, self.host, **fields)
         try:
             yield operation
             operation.outcome = Outcome.SUCCESS
@@ -124,6 +125,7 @@ class Client:
             operation.error = f"not sent: {error.__cause__!r}"
         except Exception as error:
             operation.outcome, operation.error = classify_error(error), repr(error)
+        self._operations_by_thread.pop(threading.get_ident(), None)
         operation.end, operation.region = time.monotonic(), self._region
         if self._has_erratic_clock:
             operation.max_age_error_seconds = MAX_WRITE_AGE_SECONDS
@@ -179,6 +181,12 @@ class Client:
             self._window_end_times.append(operation.start + SETTLING_WINDOW_SECONDS)
 
     def _make_timestamp(self) -> int:
+        timestamp_micros = self._read_clock_micros()
+        if operation := self._operations_by_thread.get(threading.get_ident()):
+            operation.stamp_time = min(operation.stamp_time, timestamp_micros / 1e6 - WALL_CLOCK_OFFSET_SECONDS)
+        return timestamp_micros
+
+    def _read_clock_micros(self) -> int:
         if self._has_erratic_clock:
             if time.monotonic() > self._next_step_time:
                 self._next_step_time = time.monotonic() + random.uniform(2, 15)

@@ -107,6 +107,8 @@ class Operation:
     error: str = ""
     # How much older than it is a node can take the request to be.
     max_age_error_seconds: float = 0
+    # The earliest timestamp of its requests.
+    stamp_time: float = math.inf
 
     @property
     def is_success(self) -> bool:
@@ -125,6 +127,11 @@ class Operation:
     def apparent_start(self) -> float:
         """The earliest time to which a node may date the request."""
         return self.start - self.max_age_error_seconds
+
+    @property
+    def ttl_start(self) -> float:
+        """A TTL counts from the timestamp, which precedes the start if the client's clock is behind."""
+        return max(self.apparent_start, min(self.start, self.stamp_time))
 
     def is_before(self, other: "Operation") -> bool:
         return self.effect_deadline < other.start

@@ -36,11 +36,11 @@ def make_batch(outcome: Outcome, kind: str = "logged_batch") -> Operation:
     return make_operation(kind, 0, id=-1, changes=changes, outcome=outcome)
 
 
-def make_expiry_history(read_start: float, values: dict[Cell, int]) -> list[Operation]:
+def make_expiry_history(read_start: float, values: dict[Cell, int], **write_fields: Any) -> list[Operation]:
     """Writes a TTL of 10 s at time 1. The writes to WEIGHT show that the cluster time follows the clients' clock."""
-    times = {2: 0, 3: 2, 4: read_start - 1, 5: read_start + 1}
+    times = {6: -4, 2: 0, 3: 2, 4: read_start - 1, 5: read_start + 1}
     return [
-        make_write(1, 1, LEASE, ttl_seconds=10),
+        make_write(1, 1, LEASE, ttl_seconds=10, **write_fields),
         *(make_write(write_id, start, WEIGHT) for write_id, start in times.items()),
         make_read(
             read_start, {WEIGHT: 4, **values}, write_times=[(-key, int(time * 1e6)) for key, time in times.items()]
@@ -208,6 +208,12 @@ CASES: dict[str, tuple[str, list[Operation], list[Operation], list[Operation]]] 
         [make_read(2, {STATUS: 1}, write_times=[(-1, 10)])],
     ),
     "value expires early": ("P5 local read", [], make_expiry_history(5, {}), make_expiry_history(12, {})),
+    "value of an erratic client expires before its timestamp permits": (
+        "P5 local read",
+        [],
+        make_expiry_history(6, {}, max_age_error_seconds=7, stamp_time=1),
+        make_expiry_history(6, {}, max_age_error_seconds=7, stamp_time=-3),
+    ),
     "value outlives its TTL": (
         "P5 local read",
         [],

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 import pytest
+from cassandra import WriteTimeout
 from cassandra.cluster import ResponseFuture
 
 from support.client_relay import ClientRelay, open_relay
@@ -92,7 +93,7 @@ def test_held_statement_undoes_no_schema_change(
 def test_held_statement_without_conflict_succeeds(
     relay: ClientRelay, table: OrderTable, held: str, expected_values: dict[int, int]
 ) -> None:
-    # A TRUNCATE conflicts with every later delete in its own table (K281).
+    # A TRUNCATE conflicts with every later delete in its own table (K281), but its search must pass an earlier one.
     written_table = OrderTable(table.session) if held.startswith("TRUNCATE") else table
 
     def run_held_statement() -> bool:
@@ -101,5 +102,18 @@ def test_held_statement_without_conflict_succeeds(
         return future.result() is not None
 
     execute_until_success(table.session, table.format_insert(1, 0))
+    execute_until_success(table.session, table.format_delete(3))
     wait_until(run_held_statement, "the held statement succeeds", ignored_errors=TRANSIENT_ERRORS)
     assert table.read_values() == expected_values
+
+
+def test_held_truncate_is_refused_after_delete_of_another_key(relay: ClientRelay, table: OrderTable) -> None:
+    """K281. The refusal has no effect, and the statement succeeds when it is executed again."""
+    execute_until_success(table.session, table.format_insert(1, 0))
+    with hold_statement(relay, f"TRUNCATE {table.name}") as future:
+        table.session.execute(table.format_delete(2))
+    with pytest.raises(WriteTimeout):
+        future.result()
+    assert table.read_values() == {1: 0}
+    table.session.execute(f"TRUNCATE {table.name}")
+    assert table.read_values() == {}

@@ -13,6 +13,8 @@ from support.cluster import LocalCluster
 from support.order_table import TRANSIENT_ERRORS, OrderTable, execute_until_success, wait_for_responses
 from support.waiting import wait_until
 
+MAX_FAILED_UPDATE_COUNT = 2
+
 
 def read_local_keys(session: Session, table: OrderTable) -> list[int]:
     with suppress(*TRANSIENT_ERRORS):
@@ -57,26 +59,32 @@ def test_delete_after_read_wins_while_the_clock_is_uncertain(new_cluster: LocalC
     assert not table.read_values().keys() & set(deleted_keys)
 
 
+def truncate_partly_visible_update(cluster: LocalCluster, table: OrderTable, writer: Session) -> bool:
+    """Returns False if the update has failed before a row became visible, as it can after a stall."""
+    execute_until_success(writer, f"DELETE FROM {table.name} WHERE key IN {tuple(range(100))}")
+    # Only the shards whose home replica is the coordinator's neighbor can be written.
+    cluster.partition_nodes(0, peers=(1, 2, 4, 5), direction="outgoing")
+    update = writer.execute_async(f"UPDATE {table.name} SET value = 1 WHERE key IN {tuple(range(100))}")
+    errors: list[Exception] = []
+    update.add_errback(errors.append)
+    wait_until(lambda: errors or read_local_keys(table.session, table), "a row is visible, or the update has failed")
+    is_visible = not errors or bool(read_local_keys(table.session, table))
+    execute_until_success(table.session, f"TRUNCATE {table.name}")
+    cluster.heal_partitions()
+    wait_for_responses([update])
+    assert table.read_values() == {}
+    return is_visible
+
+
 def test_partly_visible_update_does_not_return_after_truncate(new_cluster: LocalCluster) -> None:
     new_cluster.start(node_count=6, loop_count=1)
     table = OrderTable(new_cluster.connect_node(1))
     writer = new_cluster.connect_node(0)
-    visible_count = 0
-    for _ in range(12):  # An update that a stall has made late cannot be checked in the partition, and has no effect.
-        execute_until_success(writer, f"DELETE FROM {table.name} WHERE key IN {tuple(range(100))}")
-        # Only the shards whose home replica is the coordinator's neighbor can be written.
-        new_cluster.partition_nodes(0, peers=(1, 2, 4, 5), direction="outgoing")
-        update = writer.execute_async(f"UPDATE {table.name} SET value = 1 WHERE key IN {tuple(range(100))}")
-        with suppress(TimeoutError):
-            wait_until(lambda: read_local_keys(table.session, table), "a row is visible", 5)
-            visible_count += 1
-        execute_until_success(table.session, f"TRUNCATE {table.name}")
-        new_cluster.heal_partitions()
-        wait_for_responses([update])
-        assert table.read_values() == {}
-        if visible_count == 3:
-            break
-    assert visible_count == 3
+    failed_update_count = 0
+    for _ in range(3):
+        while not truncate_partly_visible_update(new_cluster, table, writer):
+            failed_update_count += 1
+            assert failed_update_count <= MAX_FAILED_UPDATE_COUNT
 
 
 def send_logged_batches(writer: Session, table: OrderTable, first_keys: range) -> dict[int, ResponseFuture]:

@@ -220,10 +220,13 @@ class LocalCluster:
         """Returns `tidemark status --json` of that node, also if the cluster is unhealthy."""
         return json.loads(self.run_admin("status", "--json", index=index, check=False).stdout)
 
-    def fetch_admin_page(self, path: str, index: int = 0) -> str:
+    def fetch_admin_page(self, path: str, index: int = 0, json_body: bytes | None = None) -> str:
+        """With `json_body`, the request is a POST."""
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         opener.addheaders = [("Authorization", f"Bearer {self.admin_token}")] if self.admin_token else []
-        with opener.open(self.nodes[index].admin_url + path, timeout=REQUEST_TIMEOUT_SECONDS) as response:
+        headers = {"Content-Type": "application/json"} if json_body else {}
+        request = urllib.request.Request(self.nodes[index].admin_url + path, json_body, headers)
+        with opener.open(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
             return response.read().decode()
 
     def verify_replicas(self, timeout_seconds: float = 30, index: int = 0) -> None:

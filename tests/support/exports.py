@@ -58,15 +58,32 @@ def export_and_discard(cluster: LocalCluster, index: int, directory: Path, *expo
     return report
 
 
+def may_have_missed_purge(cluster: LocalCluster) -> bool:
+    """Whether a running copy has purged past the time up to which all copies of its shard are complete."""
+    copies_by_shard: dict[int, list[dict[str, Any]]] = {}
+    for node in cluster.read_status():
+        if node.pid:
+            for copy in json.loads(cluster.fetch_admin_page("/v1/node/copies", node.index, json_body=b"{}"))["copies"]:
+                if copy["is_joined"]:
+                    copies_by_shard.setdefault(copy["shard_id"], []).append(copy)
+    for copies in copies_by_shard.values():
+        complete_times = [int(copy["closed_micros"]) for copy in copies]
+        complete_times += [int(entry["complete_through_micros"]) for copy in copies for entry in copy["recoveries"]]
+        if max(int(copy["purge_horizon"]) for copy in copies) > min(complete_times):
+            return True
+    return False
+
+
 def merge_or_export(cluster: LocalCluster, index: int, directory: Path, keyspace: str = "app") -> str:
     """Returns the keyspace that has the further rows of the running node at `index`.
 
-    For the copy that returns after a recovery from an image, which is merged only if it had purged nothing since.
+    For a copy that returns after a recovery. Whether it has purged meanwhile depends on the times of the flushes.
     """
     reasons = list_frozen_nodes(cluster)
     if not reasons:
         return keyspace
     assert all("purged tombstones" in reason for reason in reasons.values()), reasons
+    assert may_have_missed_purge(cluster), "the copies are frozen although none has purged what another lacks"
     export_and_discard(cluster, index, directory)
     return restore_export(cluster, directory, keyspace)
 

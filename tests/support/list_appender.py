@@ -24,8 +24,8 @@ def create_table(session: Session) -> None:
 def append_in_background(sessions: list[Session], list_exempt_hosts: Callable[[], set[str]] = set) -> Iterator[None]:
     """Asserts on exit that no append failed, and that each list holds every appended item once.
 
-    An append may get no answer if `list_exempt_hosts` returns its coordinator's address while it is pending. Its item
-    may then be missing from the list.
+    One append of each writer may get no answer, if `list_exempt_hosts` returns its coordinator's address while it is
+    pending. Its item may then be missing from the list.
     """
     create_table(sessions[0])
     statements = [session.prepare("UPDATE shop.orders SET items = items + ? WHERE id = ?") for session in sessions]
@@ -43,7 +43,7 @@ def append_in_background(sessions: list[Session], list_exempt_hosts: Callable[[]
         try:
             future.result()
         except OperationTimedOut as error:
-            if error.last_host is None or error.last_host.address not in exempt_hosts:
+            if unanswered_items[writer_index] or not error.last_host or error.last_host.address not in exempt_hosts:
                 raise
             unanswered_items[writer_index].add(item)
 

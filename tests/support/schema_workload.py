@@ -33,6 +33,7 @@ class SchemaWorkload:
         self._cluster = cluster
         self._sessions = [cluster.connect_node(node.index, schema_metadata_enabled=False) for node in cluster.nodes]
         self._tables: list[Table] = []
+        self._converted_key_tables: list[str] = []
         self._numbers = itertools.count()
         self.execute_statement(0, f"CREATE KEYSPACE IF NOT EXISTS {KEYSPACE} WITH replication = {REPLICATION}")
 
@@ -64,6 +65,13 @@ class SchemaWorkload:
         for table, index in zip(self._tables, itertools.cycle(indexes)):
             self.write_rows(table, index)
         self._change_large_row(indexes[0])
+
+    def add_converted_key(self, index: int) -> None:
+        """Creates a table whose only key has other bytes under the conversion rules of format 5."""
+        name = f"{KEYSPACE}.converted_{len(self._converted_key_tables)}"
+        self.execute_statement(index, f"CREATE TABLE IF NOT EXISTS {name} (key double PRIMARY KEY)")
+        self.execute_statement(index, f"INSERT INTO {name} (key) VALUES (-NaN)")
+        self._converted_key_tables.append(name)
 
     def _change_large_row(self, index: int) -> None:
         table = self._tables[0]
@@ -100,6 +108,9 @@ class SchemaWorkload:
             scan = SimpleStatement(f"SELECT * FROM {table.name}", consistency_level=ConsistencyLevel.QUORUM)
             rows = {row.key: (row.value, row.tags and set(row.tags)) for row in self.execute_statement(index, scan)}
             assert rows == table.rows, f"{table.name} through node {index}"
+        for index, name in itertools.product(indexes, self._converted_key_tables):
+            read = SimpleStatement(f"SELECT * FROM {name} WHERE key = -NaN", consistency_level=ConsistencyLevel.QUORUM)
+            assert self.execute_statement(index, read), f"node {index} does not find the key -NaN in {name}"
         check_logs(self._cluster)
 
     def _create_table(self, name: str, index: int) -> None:

@@ -73,6 +73,7 @@ class UpgradeScenario:
         self._releases = releases
         if len(set(releases)) > 1:
             assert cluster.run_admin("upgrade", "finalize", index=releases.index(NEW_RELEASE), check=False).returncode
+        workload.add_converted_key(releases.index(NEW_RELEASE) if NEW_RELEASE in releases else 0)
         workload.check_tables(INDEXES)
 
         workload.change_tables(INDEXES)

@@ -1,6 +1,7 @@
 """Offsets the wall clock of a real node process, which preloads tests/fault/wall_offset."""
 
 import struct
+from collections.abc import Mapping
 from pathlib import Path
 
 from support.cluster import ROOT_DIRECTORY, Node
@@ -22,3 +23,9 @@ class WallClock:
 
     def make_environment(self) -> dict[str, str]:
         return {"LD_PRELOAD": str(LIBRARY), "TIDEMARK_WALL_OFFSET_FILE": str(self._file)}
+
+
+def read_wall_offset(environment: Mapping[str, str]) -> float:
+    """Returns the seconds by which the wall clock of a process with `environment` is ahead."""
+    path = environment.get("TIDEMARK_WALL_OFFSET_FILE")
+    return struct.unpack("q", Path(path).read_bytes())[0] / 1e9 if path else 0

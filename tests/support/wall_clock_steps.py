@@ -11,9 +11,10 @@ from support.stamped_client import REQUEST_ERRORS, StampedClient, get_outcome, g
 from support.waiting import wait_until
 from support.wall_clock import WallClock
 
-# The time servers agree on an epoch in about 7 s, once the wall clocks have made up the step. They need up
-# to twice as long if a proposal is cancelled, or if a timestamp from before the step has contradicted it.
-MAX_AGREEMENT_SECONDS = 15
+# The next epoch begins 7 s after the wall clocks have made up the step. A second proposal would exceed this limit.
+MAX_AGREEMENT_SECONDS = 9
+# After this time, the time servers have the last timestamp, which could otherwise contradict the step.
+REPORT_SECONDS = 1
 REFUSAL_PATTERN = re.compile(
     r"not executed: (its timestamp \d+ is [\d.]+ s (behind|ahead of) the cluster|it is [\d.]+ s old)"
 )
@@ -26,6 +27,7 @@ def start_stepped_cluster(cluster: LocalCluster, step_seconds: float) -> float:
     for index, wall_clock in enumerate(wall_clocks):
         cluster.restart_nodes(index, environment=wall_clock.make_environment())
     run_statement(cluster, 0, make_insert(0, "value"))
+    time.sleep(REPORT_SECONDS)
     for wall_clock in wall_clocks:
         wall_clock.set_offset(step_seconds)
     return time.monotonic() - step_seconds + MAX_AGREEMENT_SECONDS

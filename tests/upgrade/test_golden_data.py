@@ -20,19 +20,24 @@ from support.releases import (
     finalize_upgrade,
     get_old_binary,
 )
+from support.stamped_client import get_wall_micros
 from support.waiting import wait_until
-from support.wall_clock import WallClock
+from support.wall_clock import WallClock, read_wall_offset
 
 LONG_OUTAGE_SECONDS = 30 * 24 * 3600
 
 
-def check_answers(cluster: LocalCluster, credentials: tuple[str, str], answers: dict[str, list[str]]) -> None:
+def check_answers(
+    cluster: LocalCluster, credentials: tuple[str, str], answers: dict[str, list[str]], offset_seconds: float
+) -> None:
+    """The client's wall clock is `offset_seconds` ahead, like those of the nodes."""
     for node in cluster.nodes:
-        session = cluster.connect_node(node.index, credentials)
+        session = cluster.connect_node(
+            node.index, credentials, timestamp_generator=lambda: get_wall_micros(offset_seconds)
+        )
         for query, expected_rows in answers.items():
             rows = session.execute(SimpleStatement(query, consistency_level=ConsistencyLevel.QUORUM))
             assert [json.loads(row[0]) for row in rows] == [json.loads(row) for row in expected_rows] != [], query
-    session.use_client_timestamp = False  # The nodes' wall clocks may be set back to the time of the data.
     with pytest.raises(Unauthorized):
         session.execute("TRUNCATE golden.events")
     cluster.close_sessions()
@@ -114,12 +119,12 @@ def test_golden_data_is_readable_before_and_after_conversion(
         cluster.restart_nodes(0, environment=environment)
         finalize_upgrade(cluster)
     cluster.restart_nodes(0, 1, 2, binary=BINARY, environment=environment)
-    check_answers(cluster, credentials, expected["answers"])
+    check_answers(cluster, credentials, expected["answers"], read_wall_offset(environment))
     check_logs(cluster, expected_error)
 
     finalize_upgrade(cluster)
     for node in cluster.nodes:
         cluster.run_admin("compact", index=node.index)
     cluster.restart_nodes(0, 1, 2, environment=environment)
-    check_answers(cluster, credentials, expected["answers"])
+    check_answers(cluster, credentials, expected["answers"], read_wall_offset(environment))
     check_logs(cluster, expected_error)

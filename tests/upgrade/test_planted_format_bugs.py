@@ -1,30 +1,50 @@
 """Shows that the upgrade scenario fails if the new release writes its format before finalization."""
 
+import re
 from pathlib import Path
 
 import pytest
 
 from simulation.planted_bugs import PlantedBug, build_mutant
 from support.cluster import ROOT_DIRECTORY, LocalCluster
-from support.releases import NEW_RELEASE, PREVIOUS_RELEASE
+from support.releases import NEW_FORMAT, NEW_RELEASE, PREVIOUS_RELEASE
 from support.upgrade_scenario import Phase, UpgradeScenario
 
-PLANTED_BUGS = [
-    PlantedBug(
+
+def build_server_mutant(bug: PlantedBug, output_directory: Path) -> Path:
+    return build_mutant(bug, ROOT_DIRECTORY / "build/release", output_directory, target="tidemark")
+
+
+def run_mixed_phase(cluster: LocalCluster, new_binary: Path) -> None:
+    UpgradeScenario(cluster, new_binary).run_scenario(
+        [Phase([PREVIOUS_RELEASE, NEW_RELEASE, PREVIOUS_RELEASE], wiped_index=1)]
+    )
+
+
+def test_feature_without_its_gate_is_caught(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    """No manifest names the feature, so only the answers reveal it."""
+    bug = PlantedBug(
+        "conversion rules of format 5 without the gate",
+        "src/catalog/table_operations.cc",
+        "context.environment.format_gate.is_active(format::kFormat5)",
+        "true",
+    )
+    mutant = build_server_mutant(bug, tmp_path)
+    with pytest.raises(AssertionError, match="node 0 does not find the key -NaN"):
+        run_mixed_phase(new_cluster, mutant)
+
+
+def test_early_activation_of_new_format_is_caught(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    bug = PlantedBug(
         "format 5 at the start",
         "src/server/node_runtime.cc",
         "activate_format(format::kOldestActiveFormat)",
         "activate_format(format::kNewestFormat)",
-    ),
-]
-
-
-@pytest.mark.parametrize("bug", PLANTED_BUGS, ids=lambda bug: bug.name)
-def test_early_use_of_new_format_is_caught(new_cluster: LocalCluster, tmp_path: Path, bug: PlantedBug) -> None:
-    mutant = build_mutant(bug, ROOT_DIRECTORY / "build/release", tmp_path, target="tidemark")
+    )
+    mutant = build_server_mutant(bug, tmp_path)
     with pytest.raises((AssertionError, RuntimeError, TimeoutError)):
-        UpgradeScenario(new_cluster, mutant).run_scenario(
-            [Phase([PREVIOUS_RELEASE, NEW_RELEASE, PREVIOUS_RELEASE], wiped_index=1)]
-        )
+        run_mixed_phase(new_cluster, mutant)
     # The cause is the planted bug, not an unrelated failure.
-    assert f"release {PREVIOUS_RELEASE} cannot read this format" in new_cluster.format_logs(line_count=10**6)
+    refusal = f"release {PREVIOUS_RELEASE} cannot read this format: .*format {NEW_FORMAT} is outside the supported"
+    refusing_indexes = {node.index for node in new_cluster.nodes if re.search(refusal, node.log_file.read_text())}
+    assert refusing_indexes and refusing_indexes <= {0, 2}

@@ -44,12 +44,9 @@ class ClusterTime:
         return self._lowest_later[index] if index < len(self._lowest_later) else self._extrapolate_time(client_time)
 
     def may_be_expired(self, write: Operation, ttl_seconds: int, read: Operation) -> bool:
-        """A TTL counts from the write's timestamp, which precedes its start if the client's clock is behind.
-
-        After an outage of the time servers, the cluster time may have advanced more or less than the clients'.
-        """
-        cluster_age = self.get_upper_bound(read.end) - self.get_lower_bound(write.apparent_start)
-        return max(cluster_age, read.end - write.apparent_start) > ttl_seconds - EARLY_EXPIRY_SECONDS
+        """After an outage of the time servers, the cluster time may have advanced more or less than the clients'."""
+        cluster_age = self.get_upper_bound(read.end) - self.get_lower_bound(write.ttl_start)
+        return max(cluster_age, read.end - write.ttl_start) > ttl_seconds - EARLY_EXPIRY_SECONDS
 
     def must_be_expired(self, write: Operation, ttl_seconds: int, read: Operation) -> bool:
         cluster_age = self.get_lower_bound(read.start) - self.get_upper_bound(write.effect_deadline)

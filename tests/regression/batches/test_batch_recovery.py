@@ -5,8 +5,9 @@ from contextlib import suppress
 
 from support.cluster import LocalCluster
 from support.item_table import find_shard_keys
-from support.pending_intents import isolate_batches
+from support.pending_intents import MIN_LARGE_INTENT_COUNT, abandon_batches, make_update_batch, wait_for_recovered_rows
 from support.promises import check_promise
+from support.releases import OLD_FORMAT
 from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome
 from support.stamped_statements import CREATE_KEYSPACE, run_statements
 from support.waiting import wait_until
@@ -21,23 +22,15 @@ def create_table(client: StampedClient, keyspace: str) -> None:
     run_statements(client, f"DELETE FROM {keyspace}.items WHERE id = -1")
 
 
-def make_batch(keys: list[int], value_bytes: int) -> str:
-    return f"BEGIN BATCH UPDATE app.items SET value = '{'x' * value_bytes}' WHERE id IN {tuple(keys)} APPLY BATCH"
-
-
 def test_recovery_on_narrow_links_lets_other_writes_succeed(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
-    cluster.start("--bandwidth", 100, wan="reference", loop_count=4, memory_mib=2048)
-    clients = [StampedClient(cluster.nodes[0]) for _ in range(BATCH_COUNT)]
-    for keyspace in ("app", "other"):
-        create_table(clients[0], keyspace)
-    texts = [make_batch(list(range(10 * index, 10 * index + 10)), 5000) for index in range(BATCH_COUNT)]
-    futures = isolate_batches(cluster, list(zip(clients, texts, strict=True)))
-    for client, future in zip(clients, futures, strict=True):
-        get_outcome(future)
-        client.close()
-    time.sleep(1)
-    cluster.heal_partitions()
+    config = {"cluster.initial_format": OLD_FORMAT}
+    cluster.start("--bandwidth", 100, wan="reference", loop_count=4, memory_mib=2048, config=config)
+    with StampedClient(cluster.nodes[0]) as client:
+        for keyspace in ("app", "other"):
+            create_table(client, keyspace)
+    values_by_keys = {range(10 * index, 10 * index + 10): "x" * 5000 for index in range(BATCH_COUNT)}
+    abandon_batches(cluster, values_by_keys, MIN_LARGE_INTENT_COUNT)
     time.sleep(50)  # The recovery starts within 20 s, and replicas converge within 30 s.
 
     outcomes = []
@@ -50,6 +43,7 @@ def test_recovery_on_narrow_links_lets_other_writes_succeed(new_cluster: LocalCl
         time.sleep(2)
     success_count = outcomes.count(ACKNOWLEDGED)
     check_promise(2 * success_count >= len(outcomes), True, f"most writes succeed ({success_count} of {len(outcomes)})")
+    wait_for_recovered_rows(cluster, MIN_LARGE_INTENT_COUNT)
 
 
 def test_batch_above_pending_window_is_completed(new_cluster: LocalCluster) -> None:
@@ -62,7 +56,7 @@ def test_batch_above_pending_window_is_completed(new_cluster: LocalCluster) -> N
             return run_statements(client, "SELECT count(id) FROM app.items")[0][0][0]
 
         def commit_batch() -> bool:
-            outcome = get_outcome(client.send_statement(make_batch(keys, 11_300)))
+            outcome = get_outcome(client.send_statement(make_update_batch("BATCH", keys, "x" * 11_300)))
             return outcome == ACKNOWLEDGED or "committed" in str(outcome) or count_rows() > 0
 
         wait_until(commit_batch, "the batch is committed")

@@ -57,6 +57,6 @@ def test_accepted_loss_deletes_no_row_of_other_copy(new_cluster: LocalCluster, t
     assert run_statement(cluster, 0, select_row) == [(7,)]
     start_returning_node(cluster)
 
-    merge_or_export(cluster, 1, tmp_path / "export")
+    assert merge_or_export(cluster, 1, tmp_path / "export") != "app", "a copy that has purged was merged"
 
     check_promise(run_statement(cluster, 1, select_row), [(7,)], "the row that only the image held")

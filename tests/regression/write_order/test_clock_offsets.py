@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from support.cluster import LocalCluster
 from support.item_table import make_insert, make_select
 from support.wall_clock_steps import execute_until_accepted, start_stepped_cluster
@@ -9,6 +11,7 @@ from support.wall_clock_steps import execute_until_accepted, start_stepped_clust
 SERVER_STEP_SECONDS = -10
 
 
+@pytest.mark.measures_resources
 def test_client_near_the_wall_clocks_of_the_servers_can_write(new_cluster: LocalCluster) -> None:
     deadline = start_stepped_cluster(new_cluster, SERVER_STEP_SECONDS)
     time.sleep(2)

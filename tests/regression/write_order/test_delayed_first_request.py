@@ -5,7 +5,7 @@ import time
 from support.cluster import LocalCluster
 from support.item_table import make_delete, make_insert, make_select, run_statement, start_item_cluster
 from support.promises import check_promise
-from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome, get_wall_micros
+from support.stamped_client import StampedClient, get_outcome, get_wall_micros
 from support.time_servers import wait_for_timestamp_epoch
 from support.wall_clock import WallClock
 
@@ -35,8 +35,8 @@ def test_delayed_insert_loses_to_delete_after_step_of_all_wall_clocks(new_cluste
             delete_micros = get_wall_micros(STEP_SECONDS)
             time.sleep(DELAY_SECONDS)
             with StampedClient(new_cluster.nodes[0]) as uncalibrated:
-                outcome = get_outcome(uncalibrated.send_statement(make_delete(key), timestamp_micros=delete_micros))
+                uncalibrated.execute_statement(make_delete(key), timestamp_micros=delete_micros)
             get_outcome(calibrated.send_statement(make_insert(key, "deleted"), timestamp_micros=insert_micros))
-            if outcome == ACKNOWLEDGED and run_statement(new_cluster, 0, make_select(key)):
+            if run_statement(new_cluster, 0, make_select(key)):
                 undeleted_keys.append(key)
     check_promise(undeleted_keys, [], "P9.2: the keys whose insert undid a delete that started 150 ms after it")

@@ -17,7 +17,7 @@ from support.item_table import (
     start_item_cluster,
 )
 from support.promises import check_promise
-from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome, get_wall_micros
+from support.stamped_client import StampedClient, get_outcome, get_wall_micros
 from support.stamped_statements import get_final_outcome
 from support.time_servers import list_time_servers, wait_for_timestamp_epoch
 
@@ -59,10 +59,10 @@ def test_delayed_insert_loses_to_delete_after_clock_stops(new_cluster: LocalClus
         for key in range(TRIAL_COUNT):
             timestamp_micros = get_wall_micros()
             time.sleep(0.2)
-            delete_outcome = get_outcome(direct.send_statement(make_delete(key)))
+            direct.execute_statement(make_delete(key))
             with StampedClient(cluster.nodes[key % 3]) as delayed:
                 get_outcome(delayed.send_statement(make_insert(key, "deleted"), timestamp_micros=timestamp_micros))
-            if delete_outcome == ACKNOWLEDGED and run_statement(cluster, 0, make_select(key)):
+            if run_statement(cluster, 0, make_select(key)):
                 undeleted_keys.append(key)
     check_promise(undeleted_keys, [], "P9.2: the keys whose insert undid a delete that started 200 ms after it")
 
@@ -78,9 +78,9 @@ def test_delete_wins_on_connection_that_was_used_after_clock_stop(new_cluster: L
         time.sleep(2)
         timestamp_micros = get_wall_micros()
         time.sleep(0.2)
-        delete_outcome = get_outcome(stopped.send_statement(make_delete(0)))
+        stopped.execute_statement(make_delete(0))
         get_outcome(other.send_statement(make_insert(0, "deleted"), timestamp_micros=timestamp_micros))
-    is_undone = delete_outcome == ACKNOWLEDGED and bool(run_statement(cluster, 3 - index, make_select(0)))
+    is_undone = bool(run_statement(cluster, 3 - index, make_select(0)))
     check_promise(is_undone, False, "P9.2: whether an insert undid a delete that started 200 ms after it")
 
 
@@ -88,6 +88,7 @@ def test_delete_wins_on_connection_that_was_used_after_clock_stop(new_cluster: L
 def test_client_lead_survives_clock_stop(new_cluster: LocalCluster, lead_seconds: float) -> None:
     cluster = new_cluster
     start_item_cluster(cluster, node_count=4, wan="reference")
+    wait_for_timestamp_epoch(cluster)
     [index] = set(range(4)) - list_time_servers(cluster, 0)
     restart_with_stoppable_clock(cluster, index)
     run_statement(cluster, index, make_insert(-1, "value"))
@@ -98,11 +99,10 @@ def test_client_lead_survives_clock_stop(new_cluster: LocalCluster, lead_seconds
         time.sleep(2)
         timestamp_micros = get_wall_micros(lead_seconds)
         time.sleep(0.3)
-        delete = other.send_statement(make_delete(0), timestamp_micros=get_wall_micros(lead_seconds))
-        delete_outcome = get_outcome(delete)
+        other.execute_statement(make_delete(0), timestamp_micros=get_wall_micros(lead_seconds))
         time.sleep(lead_seconds - 0.2)
         get_outcome(stopped.send_statement(make_insert(0, "deleted"), timestamp_micros=timestamp_micros))
-    is_undone = delete_outcome == ACKNOWLEDGED and bool(run_statement(cluster, 3 - index, make_select(0)))
+    is_undone = bool(run_statement(cluster, 3 - index, make_select(0)))
     check_promise(is_undone, False, "P9.2: whether an insert undid a delete that started 300 ms after it")
 
 
@@ -124,10 +124,9 @@ def test_delete_wins_after_first_request_during_clock_stop(
         time.sleep(2)
         timestamp_micros = get_wall_micros()
         time.sleep(0.2)
-        delete = stopped.send_statement(make_delete(0), timestamp_micros=get_wall_micros(lead_seconds))
-        delete_outcome = get_outcome(delete)
+        stopped.execute_statement(make_delete(0), timestamp_micros=get_wall_micros(lead_seconds))
         get_outcome(other.send_statement(make_insert(0, "deleted"), timestamp_micros=timestamp_micros))
-    is_undone = delete_outcome == ACKNOWLEDGED and bool(run_statement(cluster, 3 - index, make_select(0)))
+    is_undone = bool(run_statement(cluster, 3 - index, make_select(0)))
     check_promise(is_undone, False, "P9.2: whether an insert undid a delete that started 200 ms after it")
 
 

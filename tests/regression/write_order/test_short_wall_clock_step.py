@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from support.cluster import LocalCluster
 from support.item_table import make_insert, make_select
 from support.wall_clock_steps import execute_until_accepted, start_stepped_cluster
@@ -16,6 +18,7 @@ EFFECT_QUERIES = {
 }
 
 
+@pytest.mark.measures_resources
 def test_client_near_stepped_wall_clocks_executes_all_statements(new_cluster: LocalCluster) -> None:
     deadline = start_stepped_cluster(new_cluster, SERVER_STEP_SECONDS)
     time.sleep(1 - SERVER_STEP_SECONDS)  # A node refuses timestamps that precede its start.
