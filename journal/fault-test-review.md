@@ -38,7 +38,7 @@ expected failure needs a deterministic test. Rows 1 to 7 break that rule most cl
 
 | | Check | Outcome |
 | --- | --- | --- |
-| 2 | Recovery of batches | **Restored**, in format 4 only. Node 0 runs 0.5, which has no reservations, until it has logged the intents, and 0.6 recovers them. The tests require 8,000 of 9,127 small intents, or 700 large ones, of which the pending windows hold about 850, and as many recovered rows. They were not run without the limit on recoveries. |
+| 2 | Recovery of batches | **The load is restored**, in format 4 only. Node 0 runs 0.5, which has no reservations, until it has logged the intents, and 0.6 recovers them. The tests require 8,000 of 9,127 small intents, or 700 large ones, of which the pending windows hold about 850, and as many recovered rows. **They are not shown to detect K241:** the tests with 200 and 300 batches each passed one run without the window of `PacedShardClient`. The limits of `IntentResolver` were not removed. |
 | 5 | `merge_or_export` | **Tightened.** A freeze needs a purge horizon above the time up to which the shard's copies are complete, by the nodes' reports. `test_accepted_loss_deletes_no_row_of_other_copy` forces the purge and requires the export. The other nine cases cannot prevent it, since no option delays a flush. |
 | 6 | `schema_accident` | **Restored.** The frozen copies must hold exactly the lost rows, and the lost rows of the other shards must be readable. |
 | 7 | `driver_scenario.cc`, format 4 | **Restored.** The tolerance is the decrease of the measured constant between the two attempts, usually zero, and at most 3 s. Below that, the measurement itself is not checked. |
