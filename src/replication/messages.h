@@ -138,7 +138,25 @@ struct AppendMessage {
   PeerHeader header;
   Requester requester;  // The peer answers it directly, so that the answer does not depend on the origin surviving.
   Entry entry;
-  TIDEMARK_FIELDS(header, requester.node_id, requester.request_id, entry, requester.region)
+  std::optional<ClockMicros> term;  // Since format 5. The origin's SealRecord::term, unless that is zero.
+  TIDEMARK_FIELDS(header, requester.node_id, requester.request_id, entry, requester.region, term)
+
+  // An absent region is encoded as kReplicaCount if a term follows it.
+  void set_term(ClockMicros origin_term) {
+    if (origin_term == 0) return;
+    term = origin_term;
+    requester.region = requester.region.value_or(kReplicaCount);
+  }
+  [[nodiscard]] std::optional<RegionIndex> get_coordinator_region() const {
+    return requester.region < kReplicaCount ? requester.region : std::nullopt;
+  }
+};
+
+// The body of an entry record in a catch-up reply.
+struct CatchUpEntry {
+  Entry entry;
+  std::optional<ClockMicros> pending_term;  // Since release 0.6. The origin's term, if it sends a pending entry.
+  TIDEMARK_FIELDS(entry, pending_term)
 };
 
 // An entry that its origin has not synced yet.

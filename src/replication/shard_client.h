@@ -104,6 +104,12 @@ class LocalReplica {
   // Returns an upper bound on the versions that this replica holds in the partitions with that PartitionHash.
   [[nodiscard]] virtual ClockMicros get_max_version_micros(uint32_t /*partition_hash*/) const { return UINT64_MAX; }
 
+  // See Sealer::seal_stream.
+  virtual void seal_stream(RegionIndex /*region*/, ClockMicros /*version_micros*/,
+                           Callback<std::optional<uint64_t>> on_done) {
+    on_done(std::nullopt);
+  }
+
   // Reads this replica's store, without a read floor.
   virtual void read_local(std::string_view request, Callback<absl::StatusOr<std::string>> on_done) = 0;
 };

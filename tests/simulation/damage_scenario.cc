@@ -10,6 +10,7 @@
 #include "simulation/log_damage.h"
 #include "simulation/recovery_operator.h"
 #include "simulation/scenario.h"
+#include "simulation/seal_workload.h"
 #include "simulation/slow_faults.h"
 #include "simulation/workload.h"
 #include "storage/log/log_recovery.h"
@@ -241,13 +242,12 @@ void check_repair(Cluster& cluster) {
   throw Violation("P12: nodes {} do not repair their damaged ranges:{}", node_ids, cluster.find_divergence());
 }
 
-}  // namespace
-
-void run_damage_scenario(Simulator& simulator) {
+void run_workloads(Simulator& simulator, bool has_seals) {
   Cluster cluster(simulator, draw_cluster_options(simulator));
   RowWorkload workload(cluster);
   FaultInjector fault_injector(cluster, /*keeps_disks=*/true);
   DamageInjector damage_injector(cluster);
+  const auto seal_workload = has_seals ? std::make_unique<SealWorkload>(cluster, /*isolates_origins=*/false) : nullptr;
   // Two damaged replicas cannot repair each other if a third needs a snapshot of them.
   const bool retains_log = cluster.options.node.replication.log_cap_bytes > (1 << 20);
   cluster.start_nodes();
@@ -257,6 +257,7 @@ void run_damage_scenario(Simulator& simulator) {
     const Duration duration = simulator.draw_duration(seconds(2), seconds(15));
     const Duration max_gap = simulator.draw_duration(milliseconds(300), seconds(3));
     workload.set_running(true);
+    if (seal_workload) seal_workload->set_running(true);
     // Other faults leave a write with two copies, so two copies are damaged only without them.
     switch (simulator.draw_index(5)) {
       case 0:
@@ -284,6 +285,7 @@ void run_damage_scenario(Simulator& simulator) {
     damage_injector.end_read_errors();
     fault_injector.heal_cluster();
     workload.set_running(false);
+    if (seal_workload) seal_workload->set_running(false);
     // Messages that were delayed before the heal are still arriving.
     simulator.run_for(seconds(11));
     // Only an unindexed gap makes replicas wait although every entry has an intact copy. They must still lose nothing.
@@ -293,6 +295,7 @@ void run_damage_scenario(Simulator& simulator) {
     check_repair(cluster);
     check_convergence(cluster);
   }
+  if (seal_workload) seal_workload->check_final_state();
   if (simulator.draw_chance(0.3)) {
     workload.check_final_state();
     workload.set_running(true);
@@ -309,5 +312,11 @@ void run_damage_scenario(Simulator& simulator) {
   check_lifecycle_journals(cluster);
   workload.check_final_state();
 }
+
+}  // namespace
+
+void run_damage_scenario(Simulator& simulator) { run_workloads(simulator, /*has_seals=*/false); }
+
+void run_seal_damage_scenario(Simulator& simulator) { run_workloads(simulator, /*has_seals=*/true); }
 
 }  // namespace tidemark::simulation

@@ -23,12 +23,18 @@
 namespace tidemark::simulation {
 namespace {
 
-const std::map<std::string, void (*)(Simulator&)> kScenarios{
-    {"replication", run_replication_scenario}, {"accident", run_accident_scenario},
-    {"damage", run_damage_scenario},           {"batch", run_batch_scenario},
-    {"driver", run_driver_scenario},           {"catalog", run_catalog_scenario},
-    {"serial", run_serial_scenario},           {"membership", run_membership_scenario},
-    {"directory", run_directory_scenario},     {"schema_accident", run_schema_accident_scenario}};
+const std::map<std::string, void (*)(Simulator&)> kScenarios{{"replication", run_replication_scenario},
+                                                             {"accident", run_accident_scenario},
+                                                             {"damage", run_damage_scenario},
+                                                             {"batch", run_batch_scenario},
+                                                             {"driver", run_driver_scenario},
+                                                             {"catalog", run_catalog_scenario},
+                                                             {"serial", run_serial_scenario},
+                                                             {"membership", run_membership_scenario},
+                                                             {"directory", run_directory_scenario},
+                                                             {"schema_accident", run_schema_accident_scenario},
+                                                             {"seal", run_seal_scenario},
+                                                             {"seal_damage", run_seal_damage_scenario}};
 
 constexpr const char* kCqlScenarioName = "cql";
 

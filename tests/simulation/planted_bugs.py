@@ -29,6 +29,7 @@ class ScriptedTests:
 
 SCRIPTED = ScriptedTests("DiskEvidenceTest.*:ForgottenVoteTest.*:ShutdownTokenTest.*")
 ORPHANED_ENTRIES = ScriptedTests("OrphanedEntryTest.*")
+SEALS = ScriptedTests("*SealTest.*")
 TRANSPORT = ScriptedTests("*.DeliversAtMostOnce*", "tests/unit/net_test")
 
 
@@ -57,6 +58,98 @@ PLANTED_BUGS = [
         "if (!assigned.is_certain())\n    return write_late_parts(assigned, std::move(parts),",
         "if (false)\n    return write_late_parts(assigned, std::move(parts),",
         ScriptedTests("LateBatchTest.*"),
+    ),
+    PlantedBug(
+        "logging an entry of a lower term",
+        "src/replication/replica/follower.cc",
+        "return append.term.value_or(0) >= state_.seals[origin_region_].term;",
+        "return true;",
+        "seal",
+    ),
+    PlantedBug(
+        "importing a pending entry of a lower term",
+        "src/replication/repair/entry_importer.cc",
+        "return is_fenced ? nullptr : replica;",
+        "return replica;",
+        SEALS,
+    ),
+    PlantedBug(
+        "serving a voided entry from the log",
+        "src/replication/repair/log_filter.cc",
+        "record.type == RecordType::kEntry && !is_own",
+        "record.type == RecordType::kEntry",
+        "seal",
+    ),
+    PlantedBug(
+        "sealing at the own position alone",
+        "src/replication/replica/sealer.cc",
+        "std::max(own_logged[stream], partner_logged[stream])",
+        "own_logged[stream]",
+        "seal",
+    ),
+    PlantedBug(
+        "relying on one vote for a seal",
+        "src/replication/replica/sealer.cc",
+        "partner_attempt.voted_term != record.accepted_term",
+        "false",
+        SEALS,
+    ),
+    PlantedBug(
+        "adopting the term of an open attempt",
+        "src/replication/replica/sealer.cc",
+        "peer.seals[own_region].attempt.is_open || ",
+        "",
+        "seal",
+    ),
+    PlantedBug(
+        "never abandoning an attempt to seal",
+        "src/replication/replica/sealer.cc",
+        "if (attempt.is_open && must_abandon(stream))",
+        "if (false)",
+        SEALS,
+    ),
+    PlantedBug(
+        "accepting a seal before the peers' own entries have two copies",
+        "src/replication/replica/sealer.cc",
+        "try_accepting(stream, *attempt.logged, *partner_attempt.logged);",
+        "Vector own{}, other{}; own[stream] = (*attempt.logged)[stream]; "
+        "other[stream] = (*partner_attempt.logged)[stream]; try_accepting(stream, own, other);",
+        SEALS,
+    ),
+    PlantedBug(
+        "combining receipts of different terms",
+        "src/replication/replica/stream_seals.cc",
+        "hash = (hash + record.term) * kTermMultiplier;",
+        "hash = 0;",
+        SEALS,
+    ),
+    PlantedBug(
+        "accepting a sealed version after the origin's return",
+        "src/replication/replica/origin_closure.cc",
+        "std::max(closing_micros_, state_.seals[context_.region].term)",
+        "closing_micros_",
+        "seal",
+    ),
+    PlantedBug(
+        "replaying a voided entry",
+        "src/replication/replica/stream_seals.cc",
+        "add_voided_range({range.after(), range.through()});",
+        "{}",
+        "seal",
+    ),
+    PlantedBug(
+        "committing an entry before a damaged jump",
+        "src/replication/replica/origin_recovery.cc",
+        "count = index;",
+        "",
+        SEALS,
+    ),
+    PlantedBug(
+        "a handover without the stream's term",
+        "src/replication/replica/join.cc",
+        "if (is_handed_over_) state_.seals.merge_records(",
+        "if (false) state_.seals.merge_records(",
+        "seal",
     ),
     PlantedBug(
         "ignoring an entry that two damaged logs have lost",

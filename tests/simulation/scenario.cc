@@ -5,6 +5,7 @@
 #include "replication/vector.h"
 #include "simulation/acceptor_workload.h"
 #include "simulation/fault_injector.h"
+#include "simulation/seal_workload.h"
 #include "simulation/workload.h"
 
 namespace tidemark::simulation {
@@ -96,19 +97,24 @@ void check_lifecycle_journals(Cluster& cluster) {
   }
 }
 
-void run_replication_scenario(Simulator& simulator) {
+namespace {
+
+void run_workloads(Simulator& simulator, bool has_seals) {
   Cluster cluster(simulator, draw_cluster_options(simulator));
   RowWorkload row_workload(cluster);
   AcceptorWorkload acceptor_workload(cluster);
   FaultInjector fault_injector(cluster);
+  const auto seal_workload = has_seals ? std::make_unique<SealWorkload>(cluster, /*isolates_origins=*/true) : nullptr;
   cluster.start_nodes();
   check_convergence(cluster);
 
   row_workload.set_running(true);
   acceptor_workload.set_running(true);
+  if (seal_workload) seal_workload->set_running(true);
   fault_injector.inject_faults(simulator.draw_duration(seconds(5), seconds(40)));
   fault_injector.heal_cluster();
   row_workload.set_running(false);
+  if (seal_workload) seal_workload->set_running(false);
   check_convergence(cluster);
   // Messages that were delayed before the heal are still arriving.
   simulator.run_for(seconds(11));
@@ -117,6 +123,7 @@ void run_replication_scenario(Simulator& simulator) {
   check_lifecycle_journals(cluster);
   check_no_fork(cluster);
   record_snapshots(cluster);
+  if (seal_workload) seal_workload->check_final_state();
   row_workload.check_final_state();
   if (simulator.draw_chance(0.25)) {
     check_purging(cluster);
@@ -124,5 +131,11 @@ void run_replication_scenario(Simulator& simulator) {
     row_workload.check_final_state();
   }
 }
+
+}  // namespace
+
+void run_replication_scenario(Simulator& simulator) { run_workloads(simulator, /*has_seals=*/false); }
+
+void run_seal_scenario(Simulator& simulator) { run_workloads(simulator, /*has_seals=*/true); }
 
 }  // namespace tidemark::simulation

@@ -16,4 +16,7 @@ void check_lifecycle_journals(Cluster& cluster);
 // One seed's run: a random cluster and workload under random faults, then healing. Throws Violation.
 void run_replication_scenario(Simulator& simulator);
 
+// As run_replication_scenario, with a SealWorkload.
+void run_seal_scenario(Simulator& simulator);
+
 }  // namespace tidemark::simulation

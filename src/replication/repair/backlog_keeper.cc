@@ -112,9 +112,9 @@ void BacklogKeeper::read_log() {
 }
 
 void BacklogKeeper::handle_chunk(const absl::StatusOr<LogChunk>& chunk) {
-  const bool is_read = fill_->filter.visit_entries(chunk, [this](const ShardRecord& record, const Entry& entry) {
-    if (const auto backlog = fill_->backlogs[to_underlying(record.shard_id)][entry.stream].lock()) {
-      backlog->add_old_entry(entry);
+  const bool is_read = fill_->filter.visit_entries(chunk, [this](ShardId shard_id, const CatchUpEntry& found) {
+    if (const auto backlog = fill_->backlogs[to_underlying(shard_id)][found.entry.stream].lock()) {
+      backlog->add_old_entry(found.entry);
     }
   });
   std::vector<std::shared_ptr<Backlog>> backlogs;

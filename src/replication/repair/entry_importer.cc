@@ -87,15 +87,18 @@ void EntryImporter::finish_slice() {
 
 ReplicaState* EntryImporter::find_replica_lacking(NodeId source_id, const ShardRecord& record) const {
   ReplicaState* replica = context_.replicas[to_underlying(record.shard_id)];
-  Entry entry;
+  CatchUpEntry received;
+  const Entry& entry = received.entry;
   if (replica == nullptr || !can_import_from(*replica, source_id) || record.type != RecordType::kEntry ||
-      !decode_body(record.body, entry) || !entry.is_valid() ||
+      !decode_body(record.body, received) || !entry.is_valid() ||
       (entry.stream == context_.region && replica->lifecycle.is_joined() &&
        !replica->streams.is_fetching_own_entries()) ||
       replica->streams[entry.stream].get_applied().contains(entry.sequence)) {
     return nullptr;
   }
-  return replica;
+  const bool is_fenced = received.pending_term && (*received.pending_term < replica->seals[entry.stream].term ||
+                                                   !replica->can_import_pending_entries());
+  return is_fenced ? nullptr : replica;
 }
 
 }  // namespace tidemark::replication

@@ -40,11 +40,13 @@ bool LogFilter::visit_record(const ShardRecord& record, LogPosition position, Vi
   if (!entry.is_valid()) return false;
   // A removed replica's entries may have been pending, and a pending entry is sent only on explicit request.
   const ReplicaState& replica = *context_.replicas[to_underlying(record.shard_id)];
-  const bool is_requested_pending =
-      replica.lifecycle.is_replicating() && entry.stream == context_.region && entry.sequence <= range.through;
   const Stream& stream = replica.streams[entry.stream];
-  const bool is_applied = record.type == RecordType::kEntry ? stream.get_applied().contains(entry.sequence)
-                                                            : stream.has_entry(entry.sequence);
+  const bool is_own = entry.stream == context_.region;
+  const bool is_requested_pending = replica.lifecycle.is_replicating() && is_own && entry.sequence <= range.through &&
+                                    entry.sequence > stream.get_applied().get_prefix_end() &&
+                                    !replica.seals.is_voided(entry.sequence);
+  const bool is_applied = record.type == RecordType::kEntry && !is_own ? stream.get_applied().contains(entry.sequence)
+                                                                       : stream.has_entry(entry.sequence);
   const bool is_committed = is_applied || replica.streams.get_held_entries(entry.stream).contains_entry(entry.sequence);
   if (position < replica.lifecycle.get_start_position() || (!is_requested_pending && !is_committed)) {
     return true;
@@ -52,7 +54,8 @@ bool LogFilter::visit_record(const ShardRecord& record, LogPosition position, Vi
   // A LogRepair may have logged the entry again, as a longer jump.
   const auto jump = stream.get_jumps().find(entry.sequence);
   if (jump != stream.get_jumps().end() && jump->second < entry.get_previous()) return true;
-  visit({RecordType::kEntry, record.shard_id, record.body}, entry);
+  visit(record.shard_id,
+        {entry, is_committed ? std::nullopt : std::optional(replica.seals.get_durable_record(entry.stream).term)});
   if (entry.sequence >= range.through && !std::exchange(has_last_entry, true)) --open_range_count_;
   return true;
 }

@@ -9,7 +9,7 @@ namespace tidemark::replication {
 // Selects, during one pass over this node's log, the entries of given ranges that may be sent to a peer.
 class LogFilter {
  public:
-  using Visitor = absl::FunctionRef<void(const ShardRecord&, const Entry&)>;
+  using Visitor = absl::FunctionRef<void(ShardId, const CatchUpEntry&)>;
 
   explicit LogFilter(HostContext& context) : context_(context) {}
 

@@ -65,8 +65,10 @@ class LogScan {
 
   // Returns true if the scan continues.
   bool add_chunk(const absl::StatusOr<LogChunk>& chunk) {
-    const auto add_entry = [this](const ShardRecord& record, const Entry&) {
-      encode_value(*reply_.mutable_records(), record);
+    const auto add_entry = [this](ShardId shard_id, const CatchUpEntry& entry) {
+      body_.clear();
+      encode_value(body_, entry);
+      encode_value(*reply_.mutable_records(), ShardRecord{RecordType::kEntry, shard_id, body_});
     };
     if (!filter_.visit_entries(chunk, add_entry)) return false;
     reply_.set_next_position(chunk->next_position);
@@ -88,6 +90,7 @@ class LogScan {
   size_t max_reply_bytes_ = 0;
   MonotonicTime deadline_{};
   int read_count_ = 0;
+  std::string body_;
   proto::CatchUpReply reply_;
 };
 

@@ -10,7 +10,7 @@ void Follower::handle_append(const AppendMessage& append) {
   if (!check_append(append)) return;
   handle_confirmation(append.entry.get_previous());
   handle_confirmation(append.entry.sequence);
-  if (!accept_entry(append.entry, append.requester.region)) return;
+  if (!accept_entry(append.entry, append.get_coordinator_region())) return;
   log_entry<RecordType::kEntry>(append, Duration{});
 }
 
@@ -19,7 +19,7 @@ void Follower::handle_early_append(const EarlyAppendMessage& early) {
   if (!check_append(append) || append.entry.span != 1 || early.unconfirmed_span > append.entry.uncommitted_span) return;
   handle_confirmation(append.entry.get_previous() - early.unconfirmed_span);
   if (append.entry.sequence <= state_.streams.get_tail_fences()[origin_region_]) return;
-  if (!accept_entry(append.entry, append.requester.region.value_or(origin_region_))) return;
+  if (!accept_entry(append.entry, append.get_coordinator_region().value_or(origin_region_))) return;
   log_entry<RecordType::kUnconfirmedEntry>(append, std::chrono::microseconds(early.sync_delay_micros));
 }
 
@@ -36,7 +36,7 @@ bool Follower::check_append(const AppendMessage& append) {
     return false;
   }
   state_.peers.record_commit_index(origin_region_, entry.get_committed());
-  return true;
+  return append.term.value_or(0) >= state_.seals[origin_region_].term;
 }
 
 bool Follower::accept_entry(const Entry& entry, std::optional<RegionIndex> coordinator_region) {

@@ -268,6 +268,7 @@ bool Join::try_handover() {
   };
   const auto [first, second] = get_other_regions(own_region_);
   if (!has_fenced_outgoing(own_region_) || !is_outgoing_responsive()) return false;
+  state_.lifecycle.mark_predecessor_fenced();
   if (!fenced_snapshots_[own_region_]) {
     state_.snapshot_demand.request_snapshot(own_region_,
                                             has_precopy_ ? SnapshotScope::kLocalRecords : SnapshotScope::kAllRecords);
@@ -296,6 +297,7 @@ std::array<RegionIndex, 2> Join::get_rebuild_sources() const {
 bool Join::try_rebuild() {
   const auto [first, second] = get_rebuild_sources();
   if (is_outgoing_responsive() || !has_fenced(first) || !has_fenced(second)) return false;
+  state_.lifecycle.mark_predecessor_fenced();
   if (!rebuild_target_) {
     lease_expiry_time_ = context_.scheduler.get_time() + add_drift_allowance(kMaxLeaseDuration);
     rebuild_target_ = make_vector(reports_[first]->status.logged());
@@ -365,6 +367,7 @@ void Join::complete_join(Task on_durable) {
   state_.snapshot_demand.clear_requests();
   state_.streams.become_origin();
   state_.lifecycle.mark_joined();
+  if (is_handed_over_) state_.seals.merge_records(fenced_snapshots_[own_region_]->first_reply.state());
   context_.log_writer.append_atomically([&] {
     state_.log_state([] {});
     if (is_handed_over_) {

@@ -21,6 +21,8 @@ class Lifecycle {
 
   // A joining replica starts to fetch entries once it has copied a snapshot.
   void allow_catch_up();
+  // The region's previous holder can no longer take part in a quorum.
+  void mark_predecessor_fenced() { is_predecessor_fenced_ = true; }
   // The copy is complete. The phase remains kJoining until that is durable.
   void mark_joined();
 
@@ -33,6 +35,7 @@ class Lifecycle {
 
   [[nodiscard]] ReplicaPhase get_phase() const { return phase_; }
   [[nodiscard]] bool is_joined() const { return is_joined_; }
+  [[nodiscard]] bool is_predecessor_fenced() const { return is_predecessor_fenced_; }
   [[nodiscard]] bool is_removing() const { return is_removing_; }
   [[nodiscard]] bool is_changing_holder() const { return is_changing_holder_; }
   // Whether the replica votes and answers.
@@ -51,6 +54,7 @@ class Lifecycle {
   const ShardId shard_id_;
   ReplicaPhase phase_ = ReplicaPhase::kRecovering;
   bool has_snapshot_ = false;
+  bool is_predecessor_fenced_ = false;
   bool is_changing_holder_ = false;
   // Durable.
   bool is_joined_ = false;

@@ -55,7 +55,8 @@ void Origin::append_entry(PendingEntry pending, ClockMicros now_micros) {
   pending.previous = std::max(get_committed(), pending_.empty() ? 0 : pending_.back().sequence);
   pending.sequence = pending.previous + 1;
   if (!std::exchange(has_appended_since_boot_, true)) {
-    pending.sequence = std::max(now_micros * kSequencesPerMicrosecond, pending.previous + 2 * kRunDistance);
+    pending.sequence = std::max({now_micros * kSequencesPerMicrosecond, pending.previous + 2 * kRunDistance,
+                                 state_.streams.get_tail_fences()[context_.region] + kRunDistance});
   }
   log_entry(std::move(pending));
 }
@@ -63,6 +64,11 @@ void Origin::append_entry(PendingEntry pending, ClockMicros now_micros) {
 void Origin::add_pending_bytes(std::string_view mutation) {
   pending_bytes_ += mutation.size() + kPendingOverheadBytes;
   context_.pending_bytes += mutation.size() + kPendingOverheadBytes;
+}
+
+void Origin::remove_pending_bytes(std::string_view mutation) {
+  pending_bytes_ -= mutation.size() + kPendingOverheadBytes;
+  context_.pending_bytes -= mutation.size() + kPendingOverheadBytes;
 }
 
 void Origin::log_entry(PendingEntry pending) {
@@ -88,9 +94,10 @@ void Origin::log_entry(PendingEntry pending) {
 
 void Origin::handle_durable_entry(const Entry& entry, LogPosition position) {
   state_.streams.index_entry(entry, position);
+  unsynced_bytes_ -= entry.mutation.size() + kPendingOverheadBytes;
+  if (state_.seals.is_voided(entry.sequence)) return;
   state_.streams.record_own_entry(entry.sequence);
   synced_through_ = entry.sequence;
-  unsynced_bytes_ -= entry.mutation.size() + kPendingOverheadBytes;
   const auto pending = std::ranges::lower_bound(pending_, entry.sequence, {}, &PendingEntry::sequence);
   if (pending != pending_.end() && pending->sequence == entry.sequence) {
     pending->synced_regions.set(context_.region);
@@ -127,8 +134,7 @@ void Origin::commit_entries() {
       }
       context_.pending_window.record_latency(pending.append_pending_bytes, now - pending.append_time);
     }
-    context_.pending_bytes -= pending.mutation.size() + kPendingOverheadBytes;
-    pending_bytes_ -= pending.mutation.size() + kPendingOverheadBytes;
+    remove_pending_bytes(pending.mutation);
     pending_.pop_front();
     resend_count_ = 0;
   }

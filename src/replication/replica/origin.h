@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "base/vector_queue.h"
 #include "replication/replica/pending_entry.h"
@@ -48,6 +49,11 @@ class Origin {
   // `tidemark recover`: applies the pending entries, once all are durable, without answering their writes.
   void apply_pending();
 
+  // Continues the stream under a higher term, and voids the pending entries after `final_sequence`; see Sealer.
+  void adopt_term(ClockMicros term, std::optional<Sequence> final_sequence, Task on_durable);
+  // Returns the removed pending entries, without their mutations.
+  std::vector<PendingEntry> remove_voided_entries();
+
   // Forgets the pending entries of a removed replica, once all are durable.
   void discard_pending();
 
@@ -61,6 +67,7 @@ class Origin {
   void update_closable_time(ClockMicros now_micros);
   void append_entry(PendingEntry pending, ClockMicros now_micros);
   void add_pending_bytes(std::string_view mutation);
+  void remove_pending_bytes(std::string_view mutation);
   void log_entry(PendingEntry pending);
   [[nodiscard]] bool can_send_early(const PendingEntry& pending) const;
   [[nodiscard]] bool is_synced(const PendingEntry& pending) const { return pending.synced_regions[context_.region]; }

@@ -8,7 +8,7 @@ namespace tidemark::replication {
 
 bool Origin::is_version_acceptable(ClockMicros version_micros, ClockMicros now_micros, bool is_batch_part) const {
   if (version_micros == 0) return true;
-  const bool is_recent = version_micros > closing_micros_ &&
+  const bool is_recent = version_micros > std::max(closing_micros_, state_.seals[context_.region].term) &&
                          version_micros + to_micros(context_.options.closed_timestamp_lag) > now_micros;
   return version_micros > get_published_closed_micros() && (is_recent || is_batch_part) &&
          version_micros <= now_micros + to_micros(context_.options.max_version_lead);

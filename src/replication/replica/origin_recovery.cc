@@ -77,6 +77,7 @@ void Origin::discard_pending() {
 }
 
 void Origin::replay_entry(const Entry& entry) {
+  if (state_.seals.is_voided(entry.sequence)) return;
   state_.streams.record_own_entry(entry.sequence);
   closed_micros_ = std::max(closed_micros_, entry.closed_micros);
   if (state_.streams[context_.region].get_applied().contains(entry.sequence)) return;
@@ -98,9 +99,20 @@ void Origin::replay_entry(const Entry& entry) {
 }
 
 void Origin::commit_through(Sequence sequence) {
-  for (size_t index = 0; index < sent_count_ && pending_[index].sequence <= sequence; ++index) {
-    pending_[index].synced_regions.set();
+  size_t count = 0;
+  while (count < sent_count_ && pending_[count].sequence <= sequence) ++count;
+  // Damage may have taken the record that voided an entry, and the jump over it. So an entry before a gap between two
+  // runs waits until catch-up has filled the gap.
+  Sequence successor_start = sequence;
+  for (size_t index = count; state_.streams.is_log_damaged() && index-- > 0;) {
+    const PendingEntry& pending = pending_[index];
+    if (is_followed_in_run(pending.sequence, successor_start)) {
+      successor_start = pending.previous;
+    } else if (pending.sequence > get_committed()) {
+      count = index;
+    }
   }
+  for (size_t index = 0; index < count; ++index) pending_[index].synced_regions.set();
   commit_entries();
 }
 

@@ -104,8 +104,9 @@ bool Origin::send_entry(const PendingEntry& pending, RegionIndex peer_region) {
   const bool may_answer = !pending.is_unversioned && (pending.reply_mode == ReplyMode::kReceipt ||
                                                       pending.reply_mode == ReplyMode::kAcceptanceAndCopies);
   const NodeId peer_id = state_.peers.get_holder(peer_region).node_id;
-  const AppendMessage append{state_.make_header(peer_region), may_answer ? pending.requester : Requester{},
-                             make_entry(pending)};
+  AppendMessage append{state_.make_header(peer_region), may_answer ? pending.requester : Requester{},
+                       make_entry(pending)};
+  append.set_term(state_.seals.get_durable_record(context_.region).term);
   if (is_synced(pending)) return context_.send_message(peer_id, state_.shard_id, MessageType::kAppend, append);
   const bool is_urgent = pending.is_awaited || !is_farther_peer(round_trips_, peer_region) ||
                          pending.send_time < context_.far_commit_time + kFarUrgencyDuration;

@@ -87,6 +87,7 @@ void PeerSet::record_status(const proto::Status& status, MonotonicTime now) {
   peer.is_overloaded = status.is_overloaded();
   peer.flushed_closed_micros = std::max(peer.flushed_closed_micros, status.flushed_closed_micros());
   peer.closable_micros = status.closable_micros();
+  peer.seals = make_seal_reports(status);
   raise_vector(peer.fork_counts, make_vector(status.fork_counts()));
 }
 

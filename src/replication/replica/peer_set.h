@@ -5,6 +5,7 @@
 
 #include "base/scheduler.h"
 #include "replication/holder.h"
+#include "replication/replica/stream_seals.h"
 #include "replication/replica_phase.h"
 #include "replication/vector.h"
 
@@ -29,6 +30,7 @@ struct Peer {
   Vector fork_counts{};
   ClockMicros flushed_closed_micros = 0;
   ClockMicros closable_micros = 0;  // As in proto::Status.
+  SealReports seals{};
 
   [[nodiscard]] bool accepts_entries() const { return is_active && !is_overloaded; }
 };

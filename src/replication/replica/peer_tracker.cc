@@ -208,6 +208,7 @@ void PeerTracker::send_status(NodeId recipient_id, bool is_reply_requested) {
     store_vector(fences, status.mutable_tail_fences());
   }
   state_.log_losses.store_status(status);
+  state_.seals.store_status(status);
   status.set_flushed_closed_micros(state_.lifecycle.is_joined() ? state_.streams.get_flushed_closed_micros() : 0);
   status.set_closable_micros(state_.streams.get_closable_micros());
   store_vector(state_.streams.get_fork_counts(), status.mutable_fork_counts());

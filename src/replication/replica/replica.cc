@@ -114,6 +114,8 @@ bool Replica::replay_record(const ShardRecord& record, LogPosition position) {
     return true;
   }
   if (proto::ShardState state; record.type == RecordType::kState && decode_body(record.body, state)) {
+    state_.seals.load_state(state);
+    origin_.remove_voided_entries();
     origin_.commit_through(make_vector(state.applied())[context_.region]);
     const bool is_summary = state.applied().empty();
     state_.streams.record_past_commits(make_vector(is_summary ? state.visible() : state.applied()));
@@ -161,7 +163,10 @@ void Replica::handle_message(NodeId sender_id, MessageType type, std::string_vie
     case MessageType::kStatus:
       if (!state_.lifecycle.is_running()) return;
       return decode_and_handle<proto::Status>(body, [&](auto& status) {
-        if (peer_tracker_.handle_status(sender_id, status)) phase_controller_.handle_status(status);
+        if (peer_tracker_.handle_status(sender_id, status)) {
+          sealer_.merge_reports();
+          phase_controller_.handle_status(status);
+        }
         handle_progress();
       });
     case MessageType::kSnapshotRequest:
@@ -177,7 +182,8 @@ void Replica::handle_message(NodeId sender_id, MessageType type, std::string_vie
 
 // Runs after most writes. The phase of an active replica changes only with a status or its assignment.
 void Replica::handle_stream_progress() {
-  if (!state_.lifecycle.is_active() || state_.streams.is_own_tail_open() || state_.streams.update_lag()) {
+  if (!state_.lifecycle.is_active() || state_.streams.is_own_tail_open() || state_.streams.update_lag() ||
+      sealer_.has_open_attempt()) {
     return handle_progress();
   }
   read_server_.serve_waiting_reads();
@@ -188,6 +194,7 @@ void Replica::handle_progress() {
   read_server_.serve_waiting_reads();
   phase_controller_.advance_phase();
   if (!state_.lifecycle.is_running()) return;
+  sealer_.advance_seals();
   tail_recovery_.advance_recovery();
   const bool is_behind = state_.streams.update_lag();
   if (is_behind || state_.snapshot_demand.has_request()) request_transfers_();
@@ -203,6 +210,7 @@ void Replica::handle_tick() {
   for (RegionIndex region = 0; region < kReplicaCount; ++region) {
     raise_vector(reported_at_last_tick_, state_.peers[region].applied);
   }
+  state_.seals.forget_voided_ranges(state_.streams.get_flushed_applied()[context_.region]);
   snapshot_server_.expire_transfers();
   snapshot_receiver_.check_timeouts();
   origin_.publish_closed_timestamp();

@@ -66,11 +66,11 @@ class Replica {
   Origin origin_{state_};
   std::array<Follower, kReplicaCount> followers_{{{state_, 0}, {state_, 1}, {state_, 2}}};  // By origin region.
   TailRecovery tail_recovery_{state_, origin_};
-  Sealer sealer_;
   ReadServer read_server_{state_};
   SnapshotServer snapshot_server_{state_, origin_};
   SnapshotReceiver snapshot_receiver_{state_};
   PeerTracker peer_tracker_{state_, origin_};
+  Sealer sealer_{state_, origin_, tail_recovery_, peer_tracker_};
   PhaseController phase_controller_{state_, origin_, peer_tracker_,
                                     [this](std::string_view reason) { start_removal(reason); }};
   std::function<void()> request_transfers_;

@@ -29,6 +29,9 @@ class ReplicaSlot final : public LocalReplica {
     return get_state().streams.get_max_version_micros(partition_hash);
   }
   void write_local(std::string mutation, Task on_done) override { replica_->write_local(mutation, std::move(on_done)); }
+  void seal_stream(RegionIndex region, ClockMicros version_micros, Callback<std::optional<Sequence>> on_done) override {
+    replica_->get_sealer().seal_stream(region, version_micros, std::move(on_done));
+  }
   void read_local(std::string_view request, Callback<absl::StatusOr<std::string>> on_done) override {
     context_.store.read_rows(shard_id_, request, std::move(on_done));
   }

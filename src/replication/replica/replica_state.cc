@@ -15,6 +15,7 @@ void ReplicaState::load_state(const proto::ShardState& state) {
   streams.replay_applied_vector(make_vector(state.applied()));
   streams.merge_state(state);
   streams.mark_tail_fences_durable(make_vector(state.tail_fences()));
+  seals.load_state(state);
   peers.load_state(state);
   log_losses.load_state(state);
   recoveries.merge_recoveries(state.recoveries());
@@ -35,6 +36,7 @@ proto::ShardState ReplicaState::capture_state() const {
   proto::ShardState state;
   lifecycle.store_state(state);
   streams.store_state(state);
+  seals.store_state(state);
   peers.store_state(state);
   log_losses.store_state(state);
   recoveries.store_recoveries(*state.mutable_recoveries());
@@ -50,13 +52,15 @@ proto::ShardState ReplicaState::capture_state() const {
 
 void ReplicaState::log_state(Task on_durable) {
   request_checkpoint();
-  context.log_writer.append_record(RecordType::kState, shard_id, capture_state(),
-                                   [this, holders = peers.get_holders(), fences = streams.get_tail_fences(),
-                                    on_durable = std::move(on_durable)](LogPosition, std::string_view) mutable {
-                                     peers.mark_durable(holders);
-                                     streams.mark_tail_fences_durable(fences);
-                                     on_durable();
-                                   });
+  context.log_writer.append_record(
+      RecordType::kState, shard_id, capture_state(),
+      [this, holders = peers.get_holders(), fences = streams.get_tail_fences(), records = seals.get_records(),
+       on_durable = std::move(on_durable)](LogPosition, std::string_view) mutable {
+        peers.mark_durable(holders);
+        streams.mark_tail_fences_durable(fences);
+        seals.mark_durable(records);
+        on_durable();
+      });
 }
 
 bool ReplicaState::take_checkpoint_request() {
@@ -90,6 +94,13 @@ bool ReplicaState::is_peer_voting(RegionIndex peer_region) const {
   const Peer& peer = peers[peer_region];
   return peer.phase == ReplicaPhase::kActive && can_reach_peer(peer_region) &&
          context.scheduler.get_time() - peer.status_time <= get_status_timeout();
+}
+
+bool ReplicaState::can_import_pending_entries() const {
+  if (!lifecycle.is_joined()) return lifecycle.is_predecessor_fenced();
+  return lifecycle.is_verified() || std::ranges::all_of(get_other_regions(context.region), [this](RegionIndex region) {
+           return peers[region].boot_id != 0 || peers.get_holder(region).is_vacant();
+         });
 }
 
 bool ReplicaState::is_outgoing() const {

@@ -10,6 +10,7 @@
 #include "replication/replica/lifecycle.h"
 #include "replication/replica/log_losses.h"
 #include "replication/replica/peer_set.h"
+#include "replication/replica/stream_seals.h"
 #include "replication/replica/stream_set.h"
 
 namespace tidemark::replication {
@@ -45,6 +46,10 @@ class ReplicaState {
     return peers[source].is_active && can_reach_peer(source);
   }
 
+  // Whether catch-up may take entries that are pending at their origin. The replica must know every term that its
+  // region has promised.
+  [[nodiscard]] bool can_import_pending_entries() const;
+
   // Whether that region's replica holds records that are in no stream, and that this one has not merged.
   [[nodiscard]] bool has_unmerged_fork(RegionIndex region) const {
     return peers[region].fork_counts[region] > streams.get_fork_counts()[region];
@@ -66,6 +71,7 @@ class ReplicaState {
   const ShardAssignment& assignment;
   Lifecycle lifecycle;
   StreamSet streams;
+  StreamSeals seals;
   PeerSet peers;
   RecoveryHistory recoveries;
   ClockMicros max_purge_horizon = 0;  // See ShardState.purge_horizon.

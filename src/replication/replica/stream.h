@@ -21,6 +21,11 @@ class Stream {
 
   void raise_visible(Sequence sequence) { visible_ = std::max(visible_, sequence); }
 
+  // The only exception to the invariant: the entries in `range` were never committed, so the store contains none.
+  void exclude_from_visible(SequenceRange range) {
+    if (range.contains_successor(visible_ - 1)) visible_ = std::max(range.after, applied_.get_max());
+  }
+
   [[nodiscard]] const SequenceSet& get_applied() const { return applied_; }
   // The store contains no later entry.
   [[nodiscard]] Sequence get_visible() const { return visible_; }

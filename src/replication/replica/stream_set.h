@@ -37,6 +37,8 @@ class StreamSet {
   std::optional<Duration> apply_due_entries();
   // The entry `sequence` of this replica's own stream is durable, and may be pending.
   void record_own_entry(Sequence sequence) { own_logged_sequence_ = std::max(own_logged_sequence_, sequence); }
+  // A seal has voided the entries of the own stream in `range`. `last_pending` is the last durable one that remains.
+  void void_own_entries(SequenceRange range, Sequence last_pending);
   void raise_visible(RegionIndex stream, Sequence sequence) { streams_[stream].raise_visible(sequence); }
 
   // Keeps a durable entry of a peer's stream until it is confirmed. Returns whether its store is fenced.

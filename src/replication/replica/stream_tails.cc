@@ -60,6 +60,12 @@ bool StreamSet::raise_tail_fences(const Vector& fences) {
   return true;
 }
 
+void StreamSet::void_own_entries(SequenceRange range, Sequence last_pending) {
+  if (range.contains_successor(own_logged_sequence_ - 1)) own_logged_sequence_ = last_pending;
+  // A snapshot would pass the bound on to the peers, whose reads would then wait for this replica's jump.
+  streams_[environment_.region].exclude_from_visible(range);
+}
+
 bool StreamSet::is_own_tail_open() const {
   const RegionIndex region = environment_.region;
   return tail_fences_[region] > closed_tail_fence_ &&

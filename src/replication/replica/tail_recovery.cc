@@ -75,15 +75,15 @@ void TailRecovery::discard_orphaned_entries(RegionIndex stream) {
 void TailRecovery::send_offers() {
   if (!state_.lifecycle.is_joined() || is_displaced(state_.lifecycle.get_phase())) return;
   for (const RegionIndex stream : get_other_regions(context_.region)) {
-    for (const RegionIndex recipient : get_other_regions(context_.region)) send_offers(stream, recipient);
+    for (const RegionIndex recipient : get_other_regions(context_.region)) send_offers(stream, recipient, kOfferDelay);
   }
 }
 
-void TailRecovery::send_offers(RegionIndex stream, RegionIndex recipient) {
+void TailRecovery::send_offers(RegionIndex stream, RegionIndex recipient, Duration min_age) {
   size_t size_bytes = 0;
   const Sequence confirmed = state_.streams.get_confirmed()[stream];
   for (const UnconfirmedEntries::Element& element : state_.streams.get_unconfirmed_entries(stream).get_elements()) {
-    if (size_bytes >= kMaxOfferBytes || context_.scheduler.get_time() - element.log_time < kOfferDelay) return;
+    if (size_bytes >= kMaxOfferBytes || context_.scheduler.get_time() - element.log_time < min_age) return;
     Entry entry = element.get_entry();
     // Raises the entry's commit index to what this replica has confirmed since.
     entry.uncommitted_span = entry.get_previous() - std::clamp(confirmed, entry.get_committed(), entry.get_previous());
@@ -113,7 +113,9 @@ void TailRecovery::handle_offer(NodeId sender_id, const OfferMessage& offer) {
   const bool has_predecessors =
       entry.get_previous() <=
       std::max({entry.get_committed(), accepted_through_[entry.stream], streams.get_logged()[entry.stream]});
-  const bool is_fenced = entry.sequence <= streams.get_tail_fences()[entry.stream];
+  // An acceptance voids the jump with which a restarted origin may have skipped the entry.
+  const bool is_fenced = entry.sequence <= streams.get_tail_fences()[entry.stream] &&
+                         !state_.seals.is_being_sealed(entry.stream, entry.sequence);
   const bool is_lost_here =
       streams.is_log_damaged() && is_followed_in_run(entry.sequence, streams.get_past_commits()[entry.stream]);
   if (streams.is_known_committed(entry) || is_lost_here ||

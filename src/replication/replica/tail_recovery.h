@@ -24,11 +24,12 @@ class TailRecovery {
 
   // Called once per status interval.
   void send_offers();
+  // Offers the entries of `stream` that have been unconfirmed for at least `min_age`.
+  void send_offers(RegionIndex stream, RegionIndex recipient, Duration min_age);
   void handle_offer(NodeId sender_id, const OfferMessage& offer);
 
  private:
   void discard_orphaned_entries(RegionIndex stream);
-  void send_offers(RegionIndex stream, RegionIndex recipient);
   void handle_own_entry(const Entry& entry);
   void commit_entry(const Entry& entry);
 

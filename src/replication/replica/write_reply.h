@@ -9,6 +9,8 @@ inline void send_write_reply(ReplicaState& replica, const Requester& requester, 
   HostContext& context = replica.context;
   reply.request_id = requester.request_id;
   reply.epoch = replica.peers.get_epoch();
+  // A seal voids an origin's entry, but ensures a second copy only of the entries that precede the peers' fences.
+  if (reply.state == WriteState::kLogged) reply.epoch += replica.seals.hash_terms();
   if (requester.region == context.region) {
     reply.lease = {context.region};
   } else if (requester.region && *requester.region < kReplicaCount) {
