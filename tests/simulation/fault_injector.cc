@@ -93,11 +93,15 @@ void FaultInjector::recover_shards() {
         replication::raise_vector(copy.kept_entries, replication::make_vector(report.logged()));
     }
     for (const uint32_t node_id : plan->absent_node_ids()) discard_returning_copy(copy, node_id);
+    for (const auto& report : reports) {
+      if (static_cast<replication::ReplicaPhase>(report.phase()) == replication::ReplicaPhase::kOutdated)
+        discard_returning_copy(copy, report.holder().node_id());
+    }
   }
 }
 
-// An absent copy cannot know that its unconfirmed entries were never acknowledged, so it keeps them for the operator.
-// The workloads show if one was. Any other conflicting copy stays, and fails the check of convergence.
+// An absent or outdated copy cannot know that its unconfirmed entries were never acknowledged, so it keeps them for the
+// operator. The workloads show if one was. Any other conflicting copy stays, and fails the check of convergence.
 void FaultInjector::discard_returning_copy(const ReturningCopy& copy, uint32_t node_id) {
   simulator_.schedule_event(seconds(1), [this, copy, node_id] {
     for (const auto& report : collect_reports(cluster_, copy.shard_id)) {
