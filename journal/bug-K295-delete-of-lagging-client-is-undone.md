@@ -39,7 +39,8 @@ failed without a fault.
 ## Why no fix exists
 
 Two promises conflict. By P1.6, no request fails beside a failed node, given speculative attempts and correct clocks. P9.1 would order
-writes by their starts, whatever their clients' clocks. Node 1 is dead in both executions, and node 0 receives everything:
+writes by their starts, whatever their clients' clocks. Node 1 is dead in both executions, and node 0 receives everything. The delete is X's first
+request on that connection, or X's clock has just stepped, so no history reveals the lag.
 
 | Time, ms | Execution 1: correct clocks | Execution 2: X's clock is 200 ms behind |
 | --- | --- | --- |
@@ -50,7 +51,7 @@ writes by their starts, whatever their clients' clocks. Node 1 is dead in both e
 
 The living nodes receive the same bytes at the same times, so they act alike. In execution 1 both writes must succeed, and the row must
 exist. In execution 2 the row then exists too, although the delete started 100 ms after the insert. The same holds for any lag that
-is accepted as a delay. To refuse the insert would fail correct clients at every node failure, whenever two writes to one cell are closer together than the
+is accepted as a delay. To refuse either write would fail correct clients at every node failure, whenever two writes to one cell are closer together than the
 speculation delay.
 
 So δ between two clients cannot be less than the difference of their clocks, as on Cassandra. It is an assumption in `docs/guarantees.md`. The limits on timestamps

@@ -40,7 +40,6 @@ def test_equally_delayed_writes_of_two_clients_succeed_in_order(new_cluster: Loc
 def test_insert_at_isolated_node_is_ordered_by_timestamp(new_cluster: LocalCluster, lag_micros: int) -> None:
     start_item_cluster(new_cluster)
     time.sleep(2)  # So that the table is older than the lag of 1 s.
-    checked_count = 0
     with StampedClient(new_cluster.nodes[0]) as lagging, StampedClient(new_cluster.nodes[2]) as delayed:
         for key in range(TRIAL_COUNT):
             run_statements(delayed, make_insert(-1, "ready"))
@@ -54,10 +53,10 @@ def test_insert_at_isolated_node_is_ordered_by_timestamp(new_cluster: LocalClust
             is_inserted = get_outcome(insert) == ACKNOWLEDGED
             new_cluster.verify_replicas()
             rows = run_statement(new_cluster, 0, make_select(key))
-            if delete_micros > insert_micros and outcome == ACKNOWLEDGED:
+            if lag_micros == 0:
+                check_promise(outcome, ACKNOWLEDGED, "P1.6: the outcome of the timely delete")
                 check_promise(rows, [], "P9.1: the row after a delete that started 500 ms after its insert")
-                checked_count += 1
-            elif delete_micros < insert_micros and is_inserted:
+            elif is_inserted:
                 check_promise(rows, [("deleted",)], "the row after an insert with the higher timestamp")
-                checked_count += 1
-    assert checked_count > 0, "no write with the higher timestamp was acknowledged"
+            else:
+                assert rows in ([], [("deleted",)])
