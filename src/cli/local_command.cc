@@ -161,11 +161,11 @@ absl::Status run_restart(const LocalCluster& cluster, const LocalOptions& option
                        options.get_launch_options(options.requires_serving));
 }
 
-const std::map<std::string, CutDirection> kCutDirections = {
-    {"both", CutDirection::kBoth}, {"outgoing", CutDirection::kOutgoing}, {"incoming", CutDirection::kIncoming}};
+const std::map<std::string, LinkDirection> kLinkDirections = {
+    {"both", LinkDirection::kBoth}, {"outgoing", LinkDirection::kOutgoing}, {"incoming", LinkDirection::kIncoming}};
 
 absl::Status run_partition(const LocalCluster& cluster, const LocalOptions& options) {
-  const CutDirection direction = kCutDirections.at(options.direction);
+  const LinkDirection direction = kLinkDirections.at(options.direction);
   if (options.link_fault.is_wan_only)
     return cut_wan_links(cluster, options.node_indexes, options.peer_indexes, direction);
   return partition_nodes(cluster, options.node_indexes, options.peer_indexes, direction);
@@ -173,7 +173,10 @@ absl::Status run_partition(const LocalCluster& cluster, const LocalOptions& opti
 
 absl::Status run_degrade(const LocalCluster& cluster, const LocalOptions& options) {
   Degradation degradation = options.degradation;
-  if (options.has_link_fault) degradation.link_fault = options.link_fault;
+  if (options.has_link_fault) {
+    degradation.link_fault = options.link_fault;
+    degradation.link_fault->direction = kLinkDirections.at(options.direction);
+  }
   if (!degradation.disk_iops && !degradation.cpu_percent && !degradation.link_fault) {
     return absl::InvalidArgumentError(
         "name a fault: --disk-iops, --cpu-percent, --delay, --jitter, --loss or --max-datagram-bytes");
@@ -195,6 +198,12 @@ CLI::Option* add_cpu_option(CLI::App& command, LocalOptions& options) {
       ->check(CLI::Range(1, 99));
 }
 
+void add_direction_option(CLI::App& command, LocalOptions& options) {
+  command.add_option("--direction", options.direction, "Which traffic of --nodes is affected")
+      ->check(CLI::IsMember(kLinkDirections))
+      ->capture_default_str();
+}
+
 void add_degrade_subcommand(CLI::App& parent, const SharedOptions& options) {
   CLI::App& command = add_subcommand(parent, options, "degrade", "Slow down nodes' disks, CPUs or links", run_degrade);
   add_node_option(command, *options);
@@ -212,6 +221,7 @@ void add_degrade_subcommand(CLI::App& parent, const SharedOptions& options) {
                   CLI::Range(0.0, 60'000.0));
   add_link_option("--loss", fault.loss_percent, "Percent of the packets lost each way", CLI::Range(0.0, 90.0));
   add_link_option("--max-datagram-bytes", fault.max_datagram_bytes, "Drop larger UDP payloads", CLI::Range(0, 65535));
+  add_direction_option(command, *options);
   command.add_flag("--wan-only", fault.is_wan_only, "Degrade only the links to other regions");
 }
 
@@ -248,9 +258,7 @@ void add_local_command(CLI::App& app) {
   partition.add_option("--from", options->peer_indexes, "Cut only the links to these nodes")
       ->type_name("I,J")
       ->delimiter(',');
-  partition.add_option("--direction", options->direction, "Which traffic of --nodes is cut")
-      ->check(CLI::IsMember(kCutDirections))
-      ->capture_default_str();
+  add_direction_option(partition, *options);
   partition.add_flag("--wan-only", options->link_fault.is_wan_only, "Cut only the links to other regions");
   add_degrade_subcommand(local, options);
   add_throttle_subcommand(local, options);

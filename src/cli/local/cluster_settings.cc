@@ -10,7 +10,7 @@ namespace tidemark::cli {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkCut, sources, targets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkFault, node_index, delay_millis, jitter_millis, loss_percent,
-                                                max_datagram_bytes, is_wan_only)
+                                                max_datagram_bytes, is_wan_only, direction)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WanTopology, revision, node_count, cql_port, profile, bandwidth_mbit,
                                                 slow_nodes, cuts, link_faults, reset_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ClusterSettings, topology, founder_count, rack_count, is_direct,

@@ -47,10 +47,10 @@ absl::Status update_topology(const LocalCluster& cluster, absl::FunctionRef<void
   return update_cluster(cluster, [&](ClusterSettings& settings) { change(settings.topology); }).status();
 }
 
-void add_cuts(const std::vector<size_t>& node_indexes, const std::vector<size_t>& peer_indexes, CutDirection direction,
+void add_cuts(const std::vector<size_t>& node_indexes, const std::vector<size_t>& peer_indexes, LinkDirection direction,
               WanTopology& topology) {
-  if (direction != CutDirection::kIncoming) topology.cuts.push_back({node_indexes, peer_indexes});
-  if (direction != CutDirection::kOutgoing) topology.cuts.push_back({peer_indexes, node_indexes});
+  if (direction != LinkDirection::kIncoming) topology.cuts.push_back({node_indexes, peer_indexes});
+  if (direction != LinkDirection::kOutgoing) topology.cuts.push_back({peer_indexes, node_indexes});
 }
 
 absl::Status check_degradation(const LocalCluster& cluster, size_t node_index, const Degradation& degradation) {
@@ -110,7 +110,7 @@ absl::Status restart_nodes(const LocalCluster& cluster, const std::vector<size_t
 }
 
 absl::Status partition_nodes(const LocalCluster& cluster, const std::vector<size_t>& node_indexes,
-                             std::vector<size_t> peer_indexes, CutDirection direction) {
+                             std::vector<size_t> peer_indexes, LinkDirection direction) {
   if (peer_indexes.empty()) peer_indexes = cluster.list_nodes();
   std::erase_if(peer_indexes, [&](size_t index) { return absl::c_linear_search(node_indexes, index); });
   return update_topology(cluster,
@@ -118,7 +118,7 @@ absl::Status partition_nodes(const LocalCluster& cluster, const std::vector<size
 }
 
 absl::Status cut_wan_links(const LocalCluster& cluster, const std::vector<size_t>& node_indexes,
-                           const std::vector<size_t>& peer_indexes, CutDirection direction) {
+                           const std::vector<size_t>& peer_indexes, LinkDirection direction) {
   return update_topology(cluster, [&](WanTopology& topology) {
     for (const size_t index : node_indexes) {
       std::vector<size_t> remote_indexes = peer_indexes.empty() ? cluster.list_nodes() : peer_indexes;

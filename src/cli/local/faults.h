@@ -22,15 +22,13 @@ absl::Status resume_nodes(const LocalCluster& cluster, const std::vector<size_t>
 absl::Status restart_nodes(const LocalCluster& cluster, const std::vector<size_t>& node_indexes,
                            const std::optional<std::string>& binary, const LaunchOptions& options);
 
-enum class CutDirection : uint8_t { kBoth, kOutgoing, kIncoming };
-
 // Cuts the links between `node_indexes` and `peer_indexes`, which default to all other nodes. Earlier cuts remain.
 absl::Status partition_nodes(const LocalCluster& cluster, const std::vector<size_t>& node_indexes,
-                             std::vector<size_t> peer_indexes, CutDirection direction);
+                             std::vector<size_t> peer_indexes, LinkDirection direction);
 
 // Cuts each node off from those of `peer_indexes`, by default all nodes, that are in other regions.
 absl::Status cut_wan_links(const LocalCluster& cluster, const std::vector<size_t>& node_indexes,
-                           const std::vector<size_t>& peer_indexes, CutDirection direction);
+                           const std::vector<size_t>& peer_indexes, LinkDirection direction);
 
 struct Degradation {
   std::optional<double> disk_iops;

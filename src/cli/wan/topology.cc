@@ -69,7 +69,8 @@ LinkConditions WanTopology::get_conditions(size_t source_index, size_t target_in
     return absl::c_linear_search(cut.sources, source_index) && absl::c_linear_search(cut.targets, target_index);
   });
   for (const LinkFault& fault : link_faults) {
-    const bool is_on_link = fault.node_index == source_index || fault.node_index == target_index;
+    const bool is_on_link = (fault.node_index == source_index && fault.direction != LinkDirection::kIncoming) ||
+                            (fault.node_index == target_index && fault.direction != LinkDirection::kOutgoing);
     if (is_on_link && (is_wan || !fault.is_wan_only)) apply_fault(fault, conditions);
   }
   return conditions;

@@ -48,7 +48,10 @@ struct LinkCut {
   std::vector<size_t> targets;
 };
 
-// Applies to both directions of the links of one node, in addition to the profile.
+// Which traffic of a node a fault concerns.
+enum class LinkDirection : uint8_t { kBoth, kOutgoing, kIncoming };
+
+// Applies to the links of one node, in addition to the profile.
 struct LinkFault {
   size_t node_index = 0;
   double delay_millis = 0;
@@ -56,6 +59,7 @@ struct LinkFault {
   double loss_percent = 0;
   size_t max_datagram_bytes = SIZE_MAX;
   bool is_wan_only = false;  // The links within the node's region are not affected.
+  LinkDirection direction = LinkDirection::kBoth;
 };
 
 // The emulated network. `tidemark local` stores it in a file, which the emulator reloads on SIGHUP.
