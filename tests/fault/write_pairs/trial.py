@@ -34,7 +34,7 @@ COMMANDS = {
 }
 # "one_timestamp" is "retries" with the same timestamp for all attempts of a call.
 MODES = ("defaults", "retries", "one_timestamp")
-FAULT_KINDS = ("pause", "delay", "partition", "pause", "delay", "disconnect")
+FAULT_KINDS = ("pause", "delay", "partition", "pause", "delay", "disconnect", "one_way_delay")
 # A pair counts as close if an attempt of its first write was stamped at most this long before the second write.
 CLOSE_GAP_MICROS = 60_000
 
@@ -69,6 +69,13 @@ def inject_fault(cluster: LocalCluster, relay: ClientRelay, generator: random.Ra
         elif kind == "partition":
             cluster.partition_nodes(index, direction=generator.choice(["both", "incoming", "outgoing"]))
             stack.callback(cluster.heal_partitions)
+        elif kind == "one_way_delay":
+            direction = generator.choice(["incoming", "outgoing"])
+            cluster.run_local("degrade", f"--nodes={index}", "--wan-only", f"--direction={direction}", "--delay=180")
+            stack.callback(cluster.heal_partitions)
+            # Node 0 serves the session that checks the pairs.
+            if index != 0:
+                cluster.restart_nodes(index)
         else:
             stack.enter_context(relay.hold_requests(index))
             if kind == "disconnect":

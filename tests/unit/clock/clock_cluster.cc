@@ -78,7 +78,8 @@ ClockCluster::ClockCluster(uint64_t seed, ClockClusterOptions options)
   for (Machine& machine : machines) machine.record = record_;
   if (options.has_epochs) advance_schedule();
   if (!options.has_wan_delay) return;
-  for (const auto& [first, second, round_trip] : {std::tuple{0, 1, 60ms}, {0, 2, 80ms}, {1, 2, 140ms}}) {
+  for (const auto& [first, second] : {std::pair{0, 1}, {0, 2}, {1, 2}}) {
+    const std::chrono::milliseconds round_trip(options.round_trips_ms.at(first + second - 1));
     region_delays_[first][second] = options.is_asymmetric ? simulator.draw_duration({}, round_trip) : round_trip / 2;
     region_delays_[second][first] = round_trip - region_delays_[first][second];
   }
@@ -136,8 +137,10 @@ Duration ClockCluster::get_clock_error(size_t index) const {
 
 void ClockCluster::send_task(size_t source_index, size_t destination_index, Callback<Node&> task) {
   if (machines[source_index].is_isolated || machines[destination_index].is_isolated) return;
-  const Duration delay = kLocalDelay + region_delays_[source_index % kReplicaCount][destination_index % kReplicaCount] +
-                         simulator.draw_duration({}, options_.max_jitter);
+  Duration delay = kLocalDelay + region_delays_[source_index % kReplicaCount][destination_index % kReplicaCount] +
+                   simulator.draw_duration({}, options_.max_jitter);
+  if (source_index % kReplicaCount != destination_index % kReplicaCount)
+    delay += machines[source_index].outgoing_delay + machines[destination_index].incoming_delay;
   simulator.schedule_event(delay, [this, destination_index, task = std::move(task)]() mutable {
     Node* node = nodes_[destination_index].get();
     if (node != nullptr) node->process.run_task([node, task = std::move(task)]() mutable { task(*node); });
@@ -196,16 +199,21 @@ void ClockCluster::advance_schedule() {
   node->synchronizer->update_servers(machines[node->index].record);
 }
 
+DatedTimestamp ClockCluster::date_timestamp(size_t index, int64_t timestamp_micros) {
+  VersionClock& clock = nodes_[index]->clock;
+  ClockReference reference = clock.read_reference();
+  reference.node_wall_time = get_true_time() * 1us + machines[index].wall_offset;
+  const DatedTimestamp dated = reference.date_timestamp(timestamp_micros, reference.time);
+  if (reference.are_bounds_current) clock.report_timestamp_age(reference.time - dated.start.time);
+  return dated;
+}
+
 TimestampVerdict ClockCluster::send_timestamp(size_t index, Duration offset) {
   // Only a step of the wall clocks by over kMaxPlausibleDelay lets a timestamp have a second version. The
   // first of two compared timestamps may have been kMaxWriteAge old, and the second be lower by as much.
   constexpr Duration kCheckedPeriod = kMaxPlausibleDelay - 2 * kMaxWriteAge - 2 * kMaxTimestampLead;
-  VersionClock& clock = nodes_[index]->clock;
-  ClockReference reference = clock.read_reference();
-  reference.node_wall_time = get_true_time() * 1us + machines[index].wall_offset;
   const int64_t timestamp_micros = static_cast<int64_t>(get_true_time()) + offset / 1us;
-  const DatedTimestamp dated = reference.date_timestamp(timestamp_micros, reference.time);
-  if (reference.are_bounds_current) clock.report_timestamp_age(reference.time - dated.start.time);
+  const DatedTimestamp dated = date_timestamp(index, timestamp_micros);
   if (dated.verdict != TimestampVerdict::kAccepted) return dated.verdict;
   std::erase_if(accepted_timestamps_,
                 [&](const auto& entry) { return entry.second.second + kCheckedPeriod < simulator.get_time(); });
@@ -226,17 +234,32 @@ ClockMicros ClockCluster::read_clock(Node& node) {
   return *reading;
 }
 
-// The coordinator logs the write, then one node of each other region does, and the first answer completes it.
 void ClockCluster::start_write(size_t index, const std::function<void()>& on_acknowledged) {
   Node& entry = *nodes_[index];
   read_clock(entry);
   const std::optional<AssignedVersion> assigned = entry.assigner.assign_version();
-  if (!assigned) return;
+  if (assigned) replicate_write(entry, *assigned, on_acknowledged);
+}
+
+void ClockCluster::start_stamped_write(size_t index, Duration age, const std::function<void()>& on_acknowledged) {
+  Node& entry = *nodes_[index];
+  entry.clock.report_use();
+  const DatedTimestamp dated = date_timestamp(index, static_cast<int64_t>(get_true_time()) - age / 1us);
+  if (dated.verdict != TimestampVerdict::kAccepted) return;
+  const std::optional<AssignedVersion> assigned = entry.assigner.assign_version(dated.start, 0, /*ranks_ties=*/true);
+  if (!assigned || !assigned->is_dated) return;
+  if (assigned->is_certain()) return replicate_write(entry, *assigned, on_acknowledged);
+  ++results.late_count;
+}
+
+// The coordinator logs the write, then one node of each other region does, and the first answer completes it.
+void ClockCluster::replicate_write(Node& entry, const AssignedVersion& assigned,
+                                   const std::function<void()>& on_acknowledged) {
   const auto is_finished = std::make_shared<bool>(false);
   const auto finish = [=, this, preceding = highest_acknowledged_, lifetime = std::weak_ptr(entry.lifetime)](
                           Node& node, ClockMicros replica_clock) {
     if (!lifetime.expired() && !std::exchange(*is_finished, true))
-      finish_write(node, *assigned, replica_clock, preceding, on_acknowledged);
+      finish_write(node, assigned, replica_clock, preceding, on_acknowledged);
   };
   for (size_t distance = 1; distance < kReplicaCount; ++distance) {
     send_task(entry.index, (entry.index + distance) % nodes_.size(),

@@ -28,7 +28,8 @@ struct ClockClusterOptions {
   bool is_asymmetric = false;  // Each link divides its round trip between the two directions at random.
   Duration max_jitter{};       // Of each message.
   PlantedBug planted_bug = PlantedBug::kNone;
-  bool has_epochs = false;  // The time servers plan a timestamp schedule, as from format 5.
+  bool has_epochs = false;                            // The time servers plan a timestamp schedule, as from format 5.
+  std::array<int, 3> round_trips_ms = {60, 80, 140};  // Between regions 0 and 1, 0 and 2, and 1 and 2.
 };
 
 // Version clocks in virtual time, with a model of writes that checks P6 and that no reading decreases.
@@ -40,6 +41,8 @@ class ClockCluster {
     std::string stored_ceiling;
     cluster::ClusterRecord record;
     bool is_isolated = false;
+    Duration incoming_delay{};    // Added to its messages from other regions,
+    Duration outgoing_delay{};    // and to those to them.
     bool misses_records = false;  // It learns of a timestamp schedule only from the replies to its polls.
     ClockMicros last_reading = 0;
     size_t sent_message_count = 0;
@@ -50,6 +53,7 @@ class ClockCluster {
     size_t reading_violation_count = 0;
     size_t timeout_count = 0;  // Of writes that two replicas had logged.
     size_t recheck_count = 0;
+    size_t late_count = 0;  // Of writes with a timestamp. A conflict search orders them, so the model leaves them out.
     size_t timestamp_violation_count = 0;  // Of versions that are not in the order of their timestamps.
     std::vector<Duration> acknowledgement_delays;
   };
@@ -69,6 +73,10 @@ class ClockCluster {
   // Starts a write, and calls `on_acknowledged` if that succeeds.
   void start_write(
       size_t index, const std::function<void()>& on_acknowledged = [] {});
+
+  // Starts a write whose timestamp is `age` behind the true time, and calls `on_acknowledged` if it is timely and
+  // succeeds.
+  void start_stamped_write(size_t index, Duration age, const std::function<void()>& on_acknowledged);
 
   // Lets the running node date a request whose timestamp is `offset` ahead of the true time, and checks its version
   // against those of all recent timestamps.
@@ -112,6 +120,8 @@ class ClockCluster {
   void advance_record(Node& node);
   // As the ServerReplacer of a random node. The record reaches the nodes one by one.
   void advance_schedule();
+  DatedTimestamp date_timestamp(size_t index, int64_t timestamp_micros);
+  void replicate_write(Node& entry, const AssignedVersion& assigned, const std::function<void()>& on_acknowledged);
   void finish_write(Node& entry, AssignedVersion assigned, ClockMicros replica_clock, Version preceding,
                     const std::function<void()>& on_acknowledged);
   ClockMicros read_clock(Node& node);
