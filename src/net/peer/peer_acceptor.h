@@ -22,7 +22,7 @@ struct AcceptedConnection {
 
 // Accepts peer connections on one event loop and checks their hellos. Must outlive the loop's last task.
 //
-// All nodes dial a restarted one at once. If its loop is saturated, every handshake would outlast its dialler's
+// All nodes dial a restarted one at once. If it lacks CPU time, every handshake would outlast its dialler's
 // timeout, whether they ran concurrently or in the order of arrival, and the redials would sustain that state. Each
 // iteration therefore starts only a batch of handshakes, newest connection first.
 class PeerAcceptor final : private PeerConnectionObserver {

@@ -209,8 +209,13 @@ absl::StatusOr<std::unique_ptr<PeerNetwork>> PeerNetwork::open_network(
 PeerNetwork::~PeerNetwork() = default;
 
 void PeerNetwork::start_accepting() {
-  if (acceptor_ != nullptr) return;
-  EventLoop& loop = transports_.front()->get_loop();
+  transports_.back()->get_loop().post_task([this] {
+    if (acceptor_ == nullptr) create_acceptor();
+  });
+}
+
+void PeerNetwork::create_acceptor() {
+  EventLoop& loop = transports_.back()->get_loop();
   acceptor_ = std::make_unique<PeerAcceptor>(
       loop, directory_, std::move(listening_socket_), [this, &loop](AcceptedConnection accepted) {
         LoopTransport& owner = accepted.channel == LinkChannel::kControl

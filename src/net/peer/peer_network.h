@@ -24,8 +24,8 @@ struct IncomingMessage {
 
 // A node's connections to its peers: one Transport per event loop, and the listener. Loop i connects to the peer's loop
 // i % its loop count, so a message changes threads only if the nodes' loop counts differ. The control loop serves no
-// requests and has the control connections, so that no load delays the clock. Create the network before the loops
-// start, and destroy it after they have stopped.
+// requests and has the control connections and the acceptor, so that no load delays the clock or an incoming handshake.
+// Create the network before the loops start, and destroy it after they have stopped.
 class PeerNetwork {
  public:
   // Opens the TCP and UDP sockets on identity.listen_address. `handle_message` is called on all loops concurrently.
@@ -35,7 +35,7 @@ class PeerNetwork {
       std::function<void(const IncomingMessage&)> handle_message);
   ~PeerNetwork();
 
-  // Called on the first loop. Later calls do nothing.
+  // Thread-safe. Later calls do nothing.
   void start_accepting();
 
   [[nodiscard]] PeerDirectory& get_directory() { return directory_; }
@@ -46,6 +46,7 @@ class PeerNetwork {
 
   PeerNetwork(PeerIdentity identity, std::function<void(const IncomingMessage&)> handle_message);
 
+  void create_acceptor();
   [[nodiscard]] size_t get_shard_loop_count() const { return transports_.size() - 1; }
 
   PeerDirectory directory_;

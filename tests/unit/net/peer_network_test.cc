@@ -171,6 +171,17 @@ TEST_P(PeerNetworkTest, AnswersClockMessagesWhileRequestLoopIsBlocked) {
   });
 }
 
+TEST_P(PeerNetworkTest, CompletesHandshakesWhileRequestLoopIsBlocked) {
+  TestNode first = start_node(kFirstId, 2);
+  TestNode second = start_node(kSecondId, 2);
+  first.set_peer(kSecondId, second);
+  second.get_first_loop().run_task_and_wait([&] {
+    first.send_message({kSecondId, Protocol::kClock}, "control");
+    first.send_message({kSecondId, Protocol::kReplication, list_loop_shards(1, 2).front()}, "second loop");
+    EXPECT_THAT(second.wait_for_messages(2), ::testing::UnorderedElementsAre("control", "second loop"));
+  });
+}
+
 TEST_P(PeerNetworkTest, RepliesInOrderToSenderWithUnknownAddress) {
   TestNode first = start_node(kFirstId, 1);
   TestNode second = start_node(kSecondId, 1);
