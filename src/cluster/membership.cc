@@ -24,6 +24,10 @@ constexpr int kMaxWitnessProbeCount = 3;
 // A node exits after its departure even if its disk is too full for that record. Its peers refuse a later start.
 constexpr Duration kDeparturePersistTimeout = std::chrono::seconds(5);
 constexpr int kStalledDiskRoundCount = 5;
+// In a cold start, every node passes on the notice of every other. Those that it sends together share their packets.
+constexpr Duration kStartNoticeInterval = std::chrono::milliseconds(250);
+// How many members are expected to start per round in a cold start.
+constexpr int kStartsPerRound = 10;
 
 }  // namespace
 
@@ -47,14 +51,32 @@ void Membership::spread_start_notice(const StartNotice& notice) {
     return;
   seen_start_nonces_.push_front(notice.nonce());
   if (seen_start_nonces_.size() > kMaxMemberCount) seen_start_nonces_.pop_back();
+  known_ids_.insert(NodeId{notice.node_id()});
+  unsent_start_notices_.push_back(notice);
+  if (!has_sent_start_notices_) send_start_notices();
+  environment_.on_member_start(NodeId{notice.node_id()});
+}
+
+void Membership::send_start_notices() {
+  has_sent_start_notices_ = !unsent_start_notices_.empty();
+  if (!has_sent_start_notices_) return;
+  environment_.scheduler.schedule_task(kStartNoticeInterval, [this] { send_start_notices(); });
+  const std::set<NodeId> neighbor_ids = select_neighbors();
   GossipMessage gossip;
   gossip.set_cluster_id(record_.cluster_id());
-  *gossip.mutable_start_notice() = notice;
-  const std::string message = gossip.SerializeAsString();
-  for (const NodeId node_id : select_neighbors()) {
-    environment_.transport.send_message({.node_id = node_id, .protocol = Protocol::kGossip}, message);
+  for (const StartNotice& notice : std::exchange(unsent_start_notices_, {})) {
+    *gossip.mutable_start_notice() = notice;
+    const std::string message = gossip.SerializeAsString();
+    for (const NodeId node_id : neighbor_ids) {
+      environment_.transport.send_message({.node_id = node_id, .protocol = Protocol::kGossip}, message);
+    }
   }
-  environment_.on_member_start(NodeId{notice.node_id()});
+}
+
+// Every node connects to a member that is named as silent, so a cold start that named the late ones would connect
+// nearly all pairs.
+bool Membership::may_be_starting(NodeId node_id) const {
+  return round_count_ < record_.members_size() / kStartsPerRound && !known_ids_.contains(node_id);
 }
 
 bool Membership::is_live(NodeId node_id) const {
@@ -141,6 +163,7 @@ Duration Membership::get_confirmed_downtime(NodeId node_id) const {
 
 void Membership::run_round() {
   environment_.scheduler.schedule_task(kRoundInterval, [this] { run_round(); });
+  ++round_count_;
   if (adopted_revision_ > record_.revision()) ++unpersisted_round_count_;
   std::set<NodeId> target_ids = select_neighbors();
   target_ids.merge(take_disputed_members());
@@ -170,7 +193,7 @@ void Membership::send_gossip(NodeId node_id, bool is_reply, bool includes_record
   gossip.set_is_reply(is_reply);
   if (includes_record) *gossip.mutable_record() = record_;
   for (const auto& [silent_id, suspicion] : suspicions_) {
-    if (suspicion.is_silent()) gossip.add_silent_node_ids(to_underlying(silent_id));
+    if (suspicion.is_silent() && !may_be_starting(silent_id)) gossip.add_silent_node_ids(to_underlying(silent_id));
   }
   environment_.transport.send_message({.node_id = node_id, .protocol = Protocol::kGossip}, gossip.SerializeAsString());
 }
@@ -183,6 +206,7 @@ void Membership::handle_message(NodeId sender_id, std::string_view message) {
 
   const bool was_down = !is_live(sender_id);
   suspicions_.erase(sender_id);
+  known_ids_.insert(sender_id);
   compare_silent_members(sender_id, gossip);
   if (gossip.has_record()) adopt_record(std::move(*gossip.mutable_record()));
   const bool is_sender_behind = gossip.record_revision() < record_.revision();
@@ -193,6 +217,7 @@ void Membership::handle_message(NodeId sender_id, std::string_view message) {
 void Membership::compare_silent_members(NodeId sender_id, const GossipMessage& gossip) {
   std::set<NodeId> silent_ids;
   for (const uint32_t node_id : gossip.silent_node_ids()) silent_ids.insert(NodeId{node_id});
+  known_ids_.insert(silent_ids.begin(), silent_ids.end());
   for (const NodeId node_id : silent_ids) {
     if (node_id != environment_.node_id && is_live(node_id) && find_member(record_, node_id) != nullptr) {
       disputed_ids_.insert(node_id);

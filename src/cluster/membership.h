@@ -94,6 +94,8 @@ class Membership {
   [[nodiscard]] bool is_failure_confirmed(NodeId node_id) const;
   void send_gossip(NodeId node_id, bool is_reply, bool includes_record);
   void spread_start_notice(const StartNotice& notice);
+  void send_start_notices();
+  [[nodiscard]] bool may_be_starting(NodeId node_id) const;
   void compare_silent_members(NodeId sender_id, const GossipMessage& gossip);
 
   MembershipEnvironment environment_;
@@ -102,6 +104,10 @@ class Membership {
   std::map<NodeId, Suspicion> suspicions_;  // The members that have not answered since their last probe.
   std::set<NodeId> disputed_ids_;           // Candidates for the probes of the next round.
   std::deque<uint64_t> seen_start_nonces_;
+  std::vector<StartNotice> unsent_start_notices_;
+  bool has_sent_start_notices_ = false;  // Within the last kStartNoticeInterval.
+  std::set<NodeId> known_ids_;  // The members that have sent gossip or a start notice, or that another finds silent.
+  int64_t round_count_ = 0;
   int unpersisted_round_count_ = 0;  // Since the last progress in persisting records.
   bool polls_witnesses_ = false;
   // For each witness, the members that its latest message named as silent.

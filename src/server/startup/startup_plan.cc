@@ -24,6 +24,8 @@ using cluster::ClusterRecord;
 
 constexpr Backoff kRetryBackoff{std::chrono::milliseconds(10), std::chrono::seconds(1)};
 constexpr size_t kRetriesPerBackoffStep = 4;
+// All founding members ask the same few for the record. This limits the requests that each of those gets per second.
+constexpr Duration kRetryDelayPerFounder = std::chrono::milliseconds(4);
 constexpr Duration kRegistrationTimeout = std::chrono::seconds(10);
 
 // Returns `record` if it lists this node. Otherwise asks the seeds to register the node, and returns Unavailable.
@@ -260,7 +262,9 @@ absl::StatusOr<StartupPlan> plan_startup(const Config& config, WaitingEndpoint& 
     const std::string reason(plan.status().message());
     TIDEMARK_RETURN_IF_ERROR(endpoint.publish_identity(planner.make_identity(reason)));
     if (std::exchange(logged_reason, reason) != reason) spdlog::warn("waiting to start: reason={:?}", reason);
-    if (stop_signal.wait_for_stop(kRetryBackoff.get_delay(retry_count / kRetriesPerBackoffStep))) {
+    const Duration delay = std::max(kRetryBackoff.get_delay(retry_count / kRetriesPerBackoffStep),
+                                    config.founding_record.members_size() * kRetryDelayPerFounder);
+    if (stop_signal.wait_for_stop(delay)) {
       return absl::CancelledError("stopped before the start");
     }
   }

@@ -27,7 +27,8 @@ class GossipCluster {
                             process.schedule_task(5ms, std::move(on_durable));
                           },
                       .on_change = [&cluster] { ++cluster.change_count; },
-                      .on_unsupported_format = [this](const absl::Status& status) { failure = status; }},
+                      .on_unsupported_format = [this](const absl::Status& status) { failure = status; },
+                      .on_member_start = [this](NodeId id) { started_ids.insert(id); }},
                      record) {}
 
     simulation::Process process;
@@ -35,11 +36,21 @@ class GossipCluster {
     Membership membership;
     std::string stored_record;
     absl::Status failure;
+    std::multiset<NodeId> started_ids;
   };
 
-  explicit GossipCluster(uint32_t node_count) : record(test::make_record(node_count)), nodes(node_count) {
+  // The nodes start in a scattered order within `start_duration`.
+  explicit GossipCluster(uint32_t node_count, Duration start_duration = {})
+      : record(test::make_record(node_count)), nodes(node_count) {
     network.faults.loss_probability = 0.02;
-    for (size_t index = 0; index < node_count; ++index) start_node(index);
+    for (size_t index = 0; index < node_count; ++index) {
+      if (start_duration == Duration{}) {
+        start_node(index);
+        continue;
+      }
+      start_node(index * 7 % node_count);
+      simulator.run_for(start_duration / node_count);
+    }
     simulator.run_for(10s);
   }
 
@@ -47,6 +58,7 @@ class GossipCluster {
     nodes[index] = std::make_unique<Node>(*this, NodeId(index + 1), record);
     network.set_receiver(NodeId(index + 1), [this, index](NodeId sender_id, const Route&, const std::string& message) {
       received_bytes += message.size();
+      contacts.emplace(std::minmax({sender_id, NodeId(index + 1)}));
       if (index == 0) first_node_contact_ids.insert(sender_id);
       nodes[index]->membership.handle_message(sender_id, message);
     });
@@ -88,6 +100,7 @@ class GossipCluster {
   size_t change_count = 0;
   size_t received_bytes = 0;
   std::set<NodeId> first_node_contact_ids;
+  std::set<std::pair<NodeId, NodeId>> contacts;  // Each needs a connection.
 };
 
 TEST(MembershipTest, LossCausesNoFalseFailureAndTrafficPerNodeIsConstant) {
@@ -158,6 +171,33 @@ TEST(MembershipTest, HealedPartitionCausesFewNewContactsPerSecond) {
     EXPECT_LT(cluster.first_node_contact_ids.size() - previous_count, 45) << "second " << second;
   }
   EXPECT_TRUE(cluster.is_liveness_exact());
+}
+
+TEST(MembershipTest, ContactsOfColdStartGrowLinearly) {
+  for (const uint32_t node_count : {150, 300, 600}) {
+    const GossipCluster cluster(node_count, node_count * 50ms);
+    EXPECT_TRUE(cluster.is_liveness_exact()) << node_count;
+    EXPECT_LT(cluster.contacts.size(), 8 * node_count);
+  }
+}
+
+TEST(MembershipTest, EveryNodeDetectsMemberThatNeverStarts) {
+  GossipCluster cluster(300);
+  for (size_t index = 0; index < 300; ++index) cluster.stop_node(index);
+  for (size_t index = 1; index < 300; ++index) cluster.start_node(index);
+  EXPECT_TRUE(cluster.wait_for_exact_liveness(60s));
+}
+
+TEST(MembershipTest, SimultaneousStartNoticesReachEveryNodeOnce) {
+  GossipCluster cluster(90);
+  cluster.network.faults.loss_probability = 0;
+  std::multiset<NodeId> expected_ids;
+  for (size_t index = 0; index < 90; ++index) {
+    cluster.nodes[index]->membership.announce_start();
+    expected_ids.insert(NodeId(index + 1));
+  }
+  cluster.simulator.run_for(5s);
+  for (const auto& node : cluster.nodes) ASSERT_EQ(node->started_ids, expected_ids);
 }
 
 TEST(MembershipTest, SpreadsAndPersistsNewestRecord) {
