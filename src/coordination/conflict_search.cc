@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/concurrent_steps.h"
+#include "base/counter.h"
 #include "cluster/scrub/scrub_call.h"
 #include "model/mutation.h"
 #include "model/record.h"
@@ -32,6 +33,8 @@ constexpr size_t kMaxLaterWriteChunkCount = 512;
 constexpr size_t kMaxStoreChunkCount = 8;
 constexpr size_t kStoreChunkBytes = size_t{64} << 10;
 constexpr size_t kMaxConcurrentShardCount = 64;
+
+const Counter kSearches("conflict_searches_total", "Searches of one shard for writes with higher versions.");
 
 struct SearchRequest {
   ShardId shard_id{};
@@ -172,6 +175,7 @@ bool has_later_version(const storage::ChunkRecord& stored, ClockMicros start_mic
 }
 
 void run_search(replication::ShardClient& shard_client, SearchRequest search, StatusCallback on_done) {
+  kSearches.add_count();
   std::make_shared<RecordSearch>(shard_client, std::move(search), std::move(on_done))->start_search();
 }
 

@@ -1,5 +1,6 @@
 #include "coordination/node_database.h"
 
+#include "base/counter.h"
 #include "clock/timeouts.h"
 #include "coordination/conflict_search.h"
 #include "model/token.h"
@@ -26,6 +27,9 @@ static_assert(kMaxSearchAge + replication::Options{}.request_timeout < replicati
 // loop.
 constexpr size_t kMaxUncountedCopyBytes = 1024;
 constexpr size_t kMaxCopiedBytes = size_t{2} << 20;
+
+const Counter kLateWrites("late_writes_total", "Mutations and batches that needed a search because they were late.");
+const Counter kPollWaits("clock_poll_waits_total", "Intervals for which a committed write waited for a clock poll.");
 
 // Returns the upper bound at the assignment that a later poll confirms, if it exceeds what the version lead covers.
 std::optional<ClockMicros> find_raised_upper_bound(const clock::VersionClock& version_clock,
@@ -88,6 +92,7 @@ void NodeDatabase::write_batch(const AssignedVersion& assigned, std::vector<batc
 
 void NodeDatabase::write_late_parts(const AssignedVersion& assigned, std::vector<batch::Part> parts, bool is_batch,
                                     Callback<WriteResult> on_done) {
+  kLateWrites.add_count();
   late_write_gate_.admit_write(
       assigned, std::move(parts),
       [this, assigned, is_batch, on_done = std::move(on_done)](LateWriteGate::Admission admission) mutable {
@@ -193,6 +198,7 @@ void NodeDatabase::acknowledge_write(AssignedVersion assigned, ClockMicros repli
             acknowledge_write(assigned, 0, std::move(copy), std::move(on_done));
           });
     }
+    kPollWaits.add_count();
     environment_.scheduler.schedule_task(
         *delay, [this, assigned, copy = std::move(copy), on_done = std::move(on_done)]() mutable {
           acknowledge_write(assigned, 0, std::move(copy), std::move(on_done));

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "base/counter.h"
 #include "serial/acceptor_quorum.h"
 #include "serial/instance_rows.h"
 #include "serial/timeouts.h"
@@ -19,6 +20,8 @@ constexpr Duration kBlockedTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kBlockedPollInterval = std::chrono::milliseconds(20);
 constexpr Duration kReleaseInterval = std::chrono::seconds(1);
 constexpr int kMaxReleaseCount = 10;
+
+const Counter kReservations("reservations_total", "Writes that reserved their cells against conditional writes.");
 
 // The reservation of one shard, as far as its release needs it.
 class ShardReservation : public std::enable_shared_from_this<ShardReservation> {
@@ -179,6 +182,7 @@ class ReservationCall : public std::enable_shared_from_this<ReservationCall> {
 
 void reserve_cells(const SerialClient& client, ReservationRequest request, ClockMicros now_micros,
                    Callback<ReservationResult> on_done) {
+  kReservations.add_count();
   std::make_shared<ReservationCall>(client, std::move(request), now_micros, std::move(on_done))->reserve_shards();
 }
 

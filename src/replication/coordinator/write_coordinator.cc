@@ -19,6 +19,7 @@ constexpr int kLatencyMultiplier = 3;
 constexpr size_t kMaxHomeCountForCopies = 5;
 
 const Counter kHedgedWrites("hedged_writes_total", "Write attempts that were sent to a replica in another region");
+const Counter kRepeatedWrites("repeated_writes_total", "Write attempts that were sent to the home replica again.");
 
 }  // namespace
 
@@ -84,7 +85,11 @@ bool WriteCoordinator::send_attempt(RequestId id, Write& write, RegionIndex regi
   if (!context_.send_message(replica_id, write.shard_id, type, message)) return false;
   write.open_attempts |= uint64_t{1} << write.attempt_count++;
   write.is_local_attempt_open |= is_local;
-  if (region != context_.region) kHedgedWrites.add_count();
+  if (region != context_.region) {
+    kHedgedWrites.add_count();
+  } else if (write.attempt_count > 1) {
+    kRepeatedWrites.add_count();
+  }
   return true;
 }
 

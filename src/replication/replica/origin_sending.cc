@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/backoff.h"
+#include "base/counter.h"
 #include "replication/replica/origin.h"
 #include "replication/write_timeouts.h"
 
@@ -17,6 +18,8 @@ constexpr size_t kMaxQueuedEntryBytes = 1024;
 
 // For this long after the farther peer has completed a quorum, it syncs at once too.
 constexpr Duration kFarUrgencyDuration = std::chrono::milliseconds(250);
+
+const Counter kResentEntries("resent_entries_total", "Entries that were sent to a peer again.");
 
 bool is_farther_peer(const std::array<Duration, kReplicaCount>& round_trips, RegionIndex region) {
   return round_trips[region] >= std::ranges::min(round_trips) + kFarPeerSyncDelay;
@@ -95,6 +98,7 @@ void Origin::resend_pending(RegionIndex peer_region) {
   resend_times_[peer_region] = context_.scheduler.get_time();
   for (size_t index = 0; index < sent_count_; ++index) {
     if (!send_entry(pending_[index], peer_region)) return;
+    kResentEntries.add_count();
   }
 }
 
