@@ -29,6 +29,7 @@ constexpr size_t kMaxUncountedCopyBytes = 1024;
 constexpr size_t kMaxCopiedBytes = size_t{2} << 20;
 
 const Counter kLateWrites("late_writes_total", "Mutations and batches that needed a search because they were late.");
+const Counter kJoinedWrites("joined_writes_total", "Repeated attempts that shared the entry of an earlier one.");
 const Counter kPollWaits("clock_poll_waits_total", "Intervals for which a committed write waited for a clock poll.");
 
 // Returns the upper bound at the assignment that a later poll confirms, if it exceeds what the version lead covers.
@@ -68,31 +69,47 @@ std::optional<Version> NodeDatabase::assign_removal_version() {
 void NodeDatabase::write_mutation(const AssignedVersion& assigned, ShardId shard_id, std::string mutation,
                                   Callback<WriteResult> on_done) {
   if (refuse_old_version(assigned, on_done)) return;
+  if (!assigned.is_certain()) [[unlikely]] {
+    return join_earlier_attempt(assigned, {shard_id, std::move(mutation)}, std::move(on_done));
+  }
   LateWriteGate::SharedParts copy = reserve_copy(mutation.size());
   if (copy != nullptr) copy->push_back({shard_id, mutation});
-  on_done = acknowledge_on_success(assigned, std::move(copy), std::move(on_done));
-  if (!assigned.is_certain()) [[unlikely]] {
-    return write_late_parts(assigned, {{shard_id, std::move(mutation)}}, /*is_batch=*/false, std::move(on_done));
-  }
-  guarded_client_.write_mutation(shard_id, {std::move(mutation), assigned.version.clock_micros}, std::move(on_done));
+  guarded_client_.write_mutation(shard_id, {std::move(mutation), assigned.version.clock_micros},
+                                 acknowledge_on_success(assigned, std::move(copy), std::move(on_done)));
+}
+
+void NodeDatabase::join_earlier_attempt(const AssignedVersion& assigned, batch::Part part,
+                                        Callback<WriteResult> on_done) {
+  // Only a ranked version is the same in all attempts.
+  if (!assigned.is_ranked) return write_late_parts(assigned, {std::move(part)}, /*is_batch=*/false, std::move(on_done));
+  environment_.clock.report_use();
+  const ShardId shard_id = part.shard_id;
+  replication::WriteRequest request{
+      .mutation = part.mutation, .version_micros = assigned.version.clock_micros, .is_repeated_attempt = true};
+  guarded_client_.write_mutation(
+      shard_id, std::move(request),
+      [this, assigned, part = std::move(part), on_done = std::move(on_done)](const WriteResult& result) mutable {
+        if (result.outcome != Outcome::kSuccess)
+          return write_late_parts(assigned, {std::move(part)}, /*is_batch=*/false, std::move(on_done));
+        kJoinedWrites.add_count();
+        // Its order does not rest on this node's upper bound, so no replica's clock has to confirm that.
+        acknowledge_write(assigned, 0, /*copy=*/nullptr, std::move(on_done));
+      });
 }
 
 void NodeDatabase::write_batch(const AssignedVersion& assigned, std::vector<batch::Part> parts,
                                Callback<WriteResult> on_done) {
   if (refuse_old_version(assigned, on_done)) return;
-  size_t size_bytes = 0;
-  for (const batch::Part& part : parts) size_bytes += sizeof(part) + part.mutation.size();
-  LateWriteGate::SharedParts copy = reserve_copy(size_bytes);
-  if (copy != nullptr) *copy = parts;
-  on_done = acknowledge_on_success(assigned, std::move(copy), std::move(on_done));
   if (!assigned.is_certain())
     return write_late_parts(assigned, std::move(parts), /*is_batch=*/true, std::move(on_done));
+  on_done = acknowledge_on_success(assigned, copy_parts(parts), std::move(on_done));
   batch_writer_.write_batch(assigned.version, std::move(parts), std::move(on_done));
 }
 
 void NodeDatabase::write_late_parts(const AssignedVersion& assigned, std::vector<batch::Part> parts, bool is_batch,
                                     Callback<WriteResult> on_done) {
   kLateWrites.add_count();
+  on_done = acknowledge_on_success(assigned, copy_parts(parts), std::move(on_done));
   late_write_gate_.admit_write(
       assigned, std::move(parts),
       [this, assigned, is_batch, on_done = std::move(on_done)](LateWriteGate::Admission admission) mutable {
@@ -150,6 +167,14 @@ bool NodeDatabase::refuse_old_version(const AssignedVersion& assigned, Callback<
   if (get_age(assigned) <= clock::kMaxWriteAge) return false;
   std::exchange(on_done, nullptr)({Outcome::kTimeout, Effect::kNone});
   return true;
+}
+
+LateWriteGate::SharedParts NodeDatabase::copy_parts(const std::vector<batch::Part>& parts) {
+  size_t size_bytes = 0;
+  for (const batch::Part& part : parts) size_bytes += sizeof(part) + part.mutation.size();
+  LateWriteGate::SharedParts copy = reserve_copy(size_bytes);
+  if (copy != nullptr) *copy = parts;
+  return copy;
 }
 
 LateWriteGate::SharedParts NodeDatabase::reserve_copy(size_t size_bytes) {

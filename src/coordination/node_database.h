@@ -58,11 +58,16 @@ class NodeDatabase final : public Database {
   void wait_for_version(serial::SerialResult result, MonotonicTime deadline, Callback<serial::SerialResult> on_done);
   // Returns true, and consumes `on_done`, if the request or its version is too old to be written.
   bool refuse_old_version(const clock::AssignedVersion& assigned, Callback<replication::WriteResult>& on_done) const;
+  // Acknowledges a late write together with its earlier attempt if that is possible, and writes it otherwise.
+  void join_earlier_attempt(const clock::AssignedVersion& assigned, batch::Part part,
+                            Callback<replication::WriteResult> on_done);
   // Writes `parts` once their order is certain: as a logged batch, or else as one mutation.
   void write_late_parts(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts, bool is_batch,
                         Callback<replication::WriteResult> on_done);
   // Returns an empty vector for a copy of `size_bytes`, or null if the copies of large writes would exceed their limit.
   LateWriteGate::SharedParts reserve_copy(size_t size_bytes);
+  // As reserve_copy, with a copy of `parts`.
+  LateWriteGate::SharedParts copy_parts(const std::vector<batch::Part>& parts);
   // `copy` is null, or holds the parts of the write in case its order needs a confirmation after the commit.
   Callback<replication::WriteResult> acknowledge_on_success(const clock::AssignedVersion& assigned,
                                                             LateWriteGate::SharedParts copy,

@@ -95,6 +95,27 @@ using RecordConsumer =
 // Whether a store can apply `mutation`. Encodes no record, so it is cheap enough for every replicated write.
 [[nodiscard]] bool is_well_formed_mutation(std::string_view mutation);
 
+// A superset of the cells that a mutation changes within its partition. Equal on all nodes.
+struct ChangedCells {
+  static constexpr uint32_t kAnyRow = 0;
+
+  uint32_t row_hash = kAnyRow;
+  uint32_t column_mask = 0;  // By attribute id, modulo its width.
+
+  [[nodiscard]] bool may_overlap(const ChangedCells& other) const {
+    return (column_mask & other.column_mask) != 0 &&
+           (row_hash == other.row_hash || row_hash == kAnyRow || other.row_hash == kAnyRow);
+  }
+};
+
+struct MutationSummary {
+  ChangedCells cells;
+  bool has_list_addition = false;
+};
+
+// `mutation` is well-formed. Costs as much as is_well_formed_mutation.
+MutationSummary summarize_mutation(std::string_view mutation);
+
 // Returns InvalidArgument if `mutation` is malformed, has an unsupported store format or exceeds a key size limit.
 absl::Status validate_mutation(std::string_view mutation);
 

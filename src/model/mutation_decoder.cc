@@ -8,6 +8,7 @@
 #include "model/mutation.h"
 #include "model/mutation_operation.h"
 #include "model/partition_tombstones.h"
+#include "model/token.h"
 
 namespace tidemark {
 namespace {
@@ -26,16 +27,26 @@ struct DecodingBuffers {
   std::string record;
 };
 
+void add_changed_record(ChangedCells& changed, RecordKind kind, std::string_view clustering_key, bool is_deleted,
+                        std::span<const Cell> cells) {
+  const bool is_row = kind != RecordKind::kPartitionTombstones;
+  const uint32_t row_hash = is_row ? static_cast<uint32_t>(compute_token(clustering_key)) | 1 : ChangedCells::kAnyRow;
+  changed.row_hash = changed.column_mask == 0 || changed.row_hash == row_hash ? row_hash : ChangedCells::kAnyRow;
+  if (is_deleted || !is_row) changed.column_mask = UINT32_MAX;
+  for (const Cell& cell : cells) changed.column_mask |= uint32_t{1} << cell.attribute_id % 32;
+}
+
 class MutationDecoder {
  public:
-  // Without `consume_record`, it only checks the mutation.
+  // Without `consume_record` and `summary`, it only checks the mutation.
   MutationDecoder(std::string_view mutation, const RecordConsumer* consume_record, StoreFormat min_format,
-                  DecodingBuffers& buffers)
+                  DecodingBuffers& buffers, MutationSummary* summary = nullptr)
       : reader_(mutation),
         header_(read_header(reader_)),
         format_(std::max(min_format, header_.store_name.format)),
         consume_record_(consume_record),
-        buffers_(buffers) {}
+        buffers_(buffers),
+        summary_(summary) {}
 
   bool decode_operations() {
     if (header_.store_name.table_id == 0 || !is_supported_store_format(header_.store_name.format)) return false;
@@ -137,6 +148,7 @@ class MutationDecoder {
       case MutationOperation::kPrependListElement:
         cell.is_element = true;
         cell.element_key = make_list_key(operation == MutationOperation::kAppendListElement);
+        if (summary_ != nullptr) summary_->has_list_addition = true;
         break;
       default:
         return reader_.set_failed();
@@ -196,6 +208,8 @@ class MutationDecoder {
 
   void emit_record(RecordKind kind, std::string_view clustering_key, const Version& delete_version,
                    std::span<Cell> cells) {
+    if (summary_ != nullptr)
+      add_changed_record(summary_->cells, kind, clustering_key, delete_version != Version{}, cells);
     if (!reader_.is_ok() || consume_record_ == nullptr) return;
     buffers_.record.clear();
     append_record(buffers_.record, format_, delete_version, cells);
@@ -207,6 +221,7 @@ class MutationDecoder {
   StoreFormat format_;
   const RecordConsumer* consume_record_;
   DecodingBuffers& buffers_;
+  MutationSummary* summary_;
 
   bool deletes_partition_ = false;
   std::vector<Cell> range_tombstones_;
@@ -220,11 +235,12 @@ class MutationDecoder {
   Version row_version_;
 };
 
-bool decode_mutation(std::string_view mutation, const RecordConsumer* consume_record, StoreFormat min_format) {
+bool decode_mutation(std::string_view mutation, const RecordConsumer* consume_record, StoreFormat min_format,
+                     MutationSummary* summary = nullptr) {
   thread_local DecodingBuffers retained_buffers;
   DecodingBuffers temporary_buffers;
   return MutationDecoder(mutation, consume_record, min_format,
-                         mutation.size() > kMaxRetainedBytes ? temporary_buffers : retained_buffers)
+                         mutation.size() > kMaxRetainedBytes ? temporary_buffers : retained_buffers, summary)
       .decode_operations();
 }
 
@@ -249,6 +265,12 @@ bool expand_mutation(std::string_view mutation, RecordConsumer consume_record, S
 
 bool is_well_formed_mutation(std::string_view mutation) {
   return decode_mutation(mutation, nullptr, kPlainStoreFormat);
+}
+
+MutationSummary summarize_mutation(std::string_view mutation) {
+  MutationSummary summary;
+  decode_mutation(mutation, nullptr, kPlainStoreFormat, &summary);
+  return summary;
 }
 
 absl::Status validate_mutation(std::string_view mutation) {

@@ -40,6 +40,7 @@ enum class MessageType : uint8_t {
   kOffer = 33,
   kPartitionProbe = 34,
   kRelay = 35,
+  kRepeatedAttempt = 40,  // Since format 5. A WriteRequestMessage with WriteRequest::is_repeated_attempt.
 };
 
 using RequestId = uint64_t;
@@ -110,8 +111,9 @@ enum class WriteState : uint8_t {
   kUnavailable = 3,  // This attempt was refused before logging, and the replica may not acknowledge entries either.
   kOverloaded = 4,   // This attempt was refused before logging.
   // Since format 3.
-  kAccepted = 5,  // The origin has sent the entry. It proves only that the origin runs.
-  kCopied = 6,    // Durable on the sender, a peer of the origin, as entry `sequence` of stream `region`.
+  kAccepted = 5,   // The origin has sent the entry. It proves only that the origin runs.
+  kCopied = 6,     // Durable on the sender, a peer of the origin, as entry `sequence` of stream `region`.
+  kUnmatched = 8,  // Since format 5. A repeated attempt has no entry that it can join.
 };
 
 // What the sender of a write reply has granted to the replica in the coordinator's region.

@@ -44,11 +44,6 @@ class OpenBugTest : public ScriptedCluster {
     return status && status->phase == ReplicaPhase::kActive;
   }
 
-  uint64_t count_logged_entries(uint32_t node_id) {
-    const auto logged = get_node(node_id).find_replica_status(kShardId).value().logged;
-    return logged[0] + logged[1] + logged[2];
-  }
-
   // Damages the stopped node's log from the entry of `first_key` to that of `last_key`.
   void damage_entries(uint32_t node_id, const std::string& first_key, const std::string& last_key) {
     const Node& node = get_node(node_id);
@@ -109,28 +104,6 @@ TEST_F(OpenBugTest, ConsecutiveDamagedRecordsInTwoLogsAreRepaired) {
   check_convergence(cluster_);
   for (int index = 0; index < kKeyCount; ++index)
     EXPECT_EQ(read_value(1, make_key(index), ReadLevel::kStrong).value, "value");
-}
-
-// A speculative attempt that costs as much as the first one lets an overload sustain itself.
-TEST_F(OpenBugTest, RepeatedAttemptJoinsTheFirstOne) {
-  coordination::NodeDatabase& database = *get_node(1).get_boot()->database;
-  const clock::AssignedVersion assigned = database.assign_current_version().value();
-  MutationBuilder builder(kStore, "key");
-  builder.begin_row("");
-  builder.set_cell(0, "new");
-  std::string mutation = builder.finish_mutation();
-  stamp_mutation(mutation, assigned.version);
-
-  const uint64_t initial_count = count_logged_entries(1);
-  std::vector<Outcome> outcomes;
-  for (int attempt_index = 0; attempt_index < 2; ++attempt_index) {
-    database.write_mutation(assigned, kShardId, mutation,
-                            [&](const replication::WriteResult& result) { outcomes.push_back(result.outcome); });
-    simulator_.run_for(20ms);
-  }
-  simulator_.run_for(1s);
-  ASSERT_EQ(outcomes, std::vector(2, Outcome::kSuccess));
-  test::expect_open_bug("K123", count_logged_entries(1) == initial_count + 1);
 }
 
 }  // namespace

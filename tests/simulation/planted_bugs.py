@@ -213,6 +213,20 @@ PLANTED_BUGS = [
         "true",
     ),
     PlantedBug(
+        "joining an earlier attempt although its cells were written again",
+        "src/replication/replica/recent_writes.cc",
+        "} else if (write.cells.may_overlap(summary.cells)) {",
+        "} else if (false) {",
+        "cql --with equal_calls --without faults,format4",
+    ),
+    PlantedBug(
+        "acknowledging a repeated attempt before the first one has committed",
+        "src/replication/replica/origin_repeats.cc",
+        "repeated_attempts_.emplace(sequence, requester);",
+        "send_write_reply(state_, requester, {.region = context_.region});",
+        "cql --with retries,faults --without format4",
+    ),
+    PlantedBug(
         "reading without a lease",
         "src/replication/lease/read_lease.cc",
         "if (now < expiry_time_) return true;",

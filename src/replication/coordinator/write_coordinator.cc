@@ -32,6 +32,7 @@ void WriteCoordinator::start_write(ShardId shard_id, WriteRequest request, Callb
   const RequestId id = context_.allocate_request_id();
   Write& write =
       writes_.insert_request(id, {shard_id, std::move(request), std::move(on_done), context_.scheduler.get_time()});
+  if (write.request.is_repeated_attempt) return send_repeated_attempt(id, write);
   const bool is_sent = send_attempt(id, write, context_.region);
   const CoordinatedShard& shard = shards_[to_underlying(shard_id)];
   const std::optional<Duration> hedge_delay = find_hedge_delay(shard);
@@ -43,6 +44,19 @@ void WriteCoordinator::start_write(ShardId shard_id, WriteRequest request, Callb
   }
   if (!is_sent || hedge_delay) send_to_remote_replicas(id, write, 2);
   wait_for_replies(id, write);
+}
+
+void WriteCoordinator::send_repeated_attempt(RequestId id, Write& write) {
+  CoordinatedShard& shard = shards_[to_underlying(write.shard_id)];
+  const NodeId replica_id = shard.select_route(context_, context_.region);
+  const HomeMonitor* home = context_.find_home(replica_id);
+  const WriteRequestMessage message{
+      id, 0, ReplyMode::kNone, write.request.version_micros, write.request.mutation, context_.region};
+  if ((home != nullptr && home->is_suspected(write.start_time)) ||
+      !context_.send_message(replica_id, write.shard_id, MessageType::kRepeatedAttempt, message)) {
+    return finish_write(id, write, Outcome::kUnavailable);
+  }
+  writes_.set_timer(id, write, write.start_time + kMinRetryDelay + kLatencyMultiplier * write_latency_.get_average());
 }
 
 // A home replica that is cut off has logged entries that never left its region.
@@ -122,7 +136,8 @@ void WriteCoordinator::wait_for_replies(RequestId id, Write& write) {
 
 void WriteCoordinator::handle_timer(RequestId id, Write& write) {
   if (write.on_done && write.durable_time) return acknowledge_durable_write(id, write);
-  if (!write.on_done || write.timer_time >= write.start_time + context_.options.request_timeout) {
+  if (!write.on_done || write.request.is_repeated_attempt ||
+      write.timer_time >= write.start_time + context_.options.request_timeout) {
     return finish_write(id, write, write.open_attempts == 0 ? Outcome::kUnavailable : Outcome::kTimeout);
   }
   if (std::count(write.is_tried.begin(), write.is_tried.end(), true) < static_cast<int>(kReplicaCount)) {
@@ -162,6 +177,8 @@ void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& r
     case WriteState::kLogged:
       write->lease_wait.record_reply(reply, context_.region, now);
       return handle_receipt(reply.request_id, *write, reply);
+    case WriteState::kUnmatched:
+      return finish_write(reply.request_id, *write, Outcome::kUnavailable);
     case WriteState::kUnavailable:
       shards_[to_underlying(write->shard_id)].avoid_node(sender_id);
       [[fallthrough]];
@@ -173,7 +190,7 @@ void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& r
 void WriteCoordinator::handle_commit(RequestId id, Write& write, const WriteReplyMessage& reply) {
   const MonotonicTime now = context_.scheduler.get_time();
   shards_[to_underlying(write.shard_id)].record_commit(reply.region, reply.sequence);
-  if (!std::exchange(write.is_in_floor, true))
+  if (!std::exchange(write.is_in_floor, true) && !write.request.is_repeated_attempt)
     write_latency_.add_sample(std::min(now - write.start_time, kMinRetryDelay));
   if (!write.on_done) return finish_write(id, write, Outcome::kSuccess);
   write.lease_wait.record_reply(reply, context_.region, now);

@@ -49,6 +49,7 @@ class WriteCoordinator {
     std::optional<WriteReplyMessage> first_copy;
   };
 
+  void send_repeated_attempt(RequestId id, Write& write);
   bool send_attempt(RequestId id, Write& write, RegionIndex region);
   void send_to_remote_replicas(RequestId id, Write& write, size_t max_count);
   void suspect_home(HomeMonitor& home);

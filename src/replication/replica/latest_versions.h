@@ -3,17 +3,14 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <deque>
 #include <optional>
-#include <utility>
 #include <vector>
 
 #include "base/ids.h"
-#include "replication/partition_hash.h"
 
 namespace tidemark::replication {
 
-// The highest version that a replica has applied in each recently written table and partition.
+// The highest version that a replica has applied in each recently written table.
 class LatestVersions {
  public:
   void add_version(uint64_t table_id, ClockMicros version_micros) {
@@ -24,22 +21,6 @@ class LatestVersions {
     add_untracked_versions(version_micros - std::min(version_micros, kRetentionMicros));
     absl::erase_if(versions_, [this](const auto& table) { return table.second <= untracked_micros_; });
     max_table_count_ = kMinTableCount + 2 * versions_.size();
-  }
-
-  void add_partition_version(PartitionHash partition, ClockMicros version_micros) {
-    recent_writes_.emplace_back(partition, version_micros);
-    if (recent_writes_.size() <= kMaxWriteCount) return;
-    evicted_micros_ = std::max(evicted_micros_, recent_writes_.front().second);
-    recent_writes_.pop_front();
-  }
-
-  // Returns an upper bound on the versions in `partition`.
-  [[nodiscard]] ClockMicros get_max_version_micros(PartitionHash partition) const {
-    ClockMicros max_micros = std::max(untracked_micros_, evicted_micros_);
-    for (const auto& [written_partition, version_micros] : recent_writes_) {
-      if (may_overlap(partition, written_partition)) max_micros = std::max(max_micros, version_micros);
-    }
-    return max_micros;
   }
 
   // Any table may hold versions up to `max_micros` that add_version has not seen.
@@ -59,13 +40,10 @@ class LatestVersions {
  private:
   static constexpr ClockMicros kRetentionMicros = 10'000'000;
   static constexpr size_t kMinTableCount = 16;
-  static constexpr size_t kMaxWriteCount = 256;
 
   absl::flat_hash_map<uint64_t, ClockMicros> versions_;
   size_t max_table_count_ = kMinTableCount;  // Old versions are removed at this size.
   ClockMicros untracked_micros_ = 0;
-  std::deque<std::pair<PartitionHash, ClockMicros>> recent_writes_;
-  ClockMicros evicted_micros_ = 0;  // The highest version that has left recent_writes_.
 };
 
 }  // namespace tidemark::replication

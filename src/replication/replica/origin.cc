@@ -135,6 +135,7 @@ void Origin::commit_entries() {
       context_.pending_window.record_latency(pending.append_pending_bytes, now - pending.append_time);
     }
     remove_pending_bytes(pending.mutation);
+    answer_repeated_attempts(pending, is_fenced);
     pending_.pop_front();
     resend_count_ = 0;
   }

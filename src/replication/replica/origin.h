@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -13,12 +14,15 @@ namespace tidemark::replication {
 // two of the three have synced it. Until then the entry is pending and invisible. For a few kinds
 // of entry, the sync precedes the sending.
 //
-// origin.cc accepts and commits writes; origin_sending.cc, origin_closure.cc and origin_recovery.cc have the rest.
+// origin.cc accepts and commits writes; origin_sending.cc, origin_repeats.cc, origin_closure.cc and origin_recovery.cc
+// have the rest.
 class Origin {
  public:
   explicit Origin(ReplicaState& state) : state_(state), context_(state.context) {}
 
   void handle_write(NodeId sender_id, const WriteRequestMessage& request, bool is_batch_part);
+  // See WriteRequest::is_repeated_attempt.
+  void handle_repeated_attempt(NodeId sender_id, const WriteRequestMessage& request);
   void handle_acknowledgement(const AcknowledgementMessage& acknowledgement);
 
   // Sends all pending entries to one peer again.
@@ -76,6 +80,9 @@ class Origin {
   void handle_durable_entry(const Entry& entry, LogPosition position);
   void record_acknowledgement(const AcknowledgementMessage& acknowledgement);
   void commit_entries();
+  [[nodiscard]] std::optional<Sequence> find_first_attempt(const WriteRequestMessage& request);
+  void answer_repeated_attempts(const PendingEntry& committed, bool is_fenced);
+  void answer_repeated_attempt(const Requester& requester, Sequence sequence);
   void defer_confirmation();
   [[nodiscard]] Sequence get_confirmed() const { return std::max(synced_through_, get_committed()); }
   void answer_write(const PendingEntry& pending, WriteState write_state, ClockMicros clock_micros);
@@ -93,8 +100,10 @@ class Origin {
   ReplicaState& state_;
   HostContext& context_;
   VectorQueue<PendingEntry> pending_;
-  size_t sent_count_ = 0;        // The length of the prefix of pending_ that may be sent.
-  Sequence synced_through_ = 0;  // Of this boot's entries.
+  std::multimap<Sequence, Requester> repeated_attempts_;  // By the pending entry whose commit they wait for.
+  SequenceRange unfenced_commits_;  // The latest consecutive entries that this origin has committed without a fence.
+  size_t sent_count_ = 0;           // The length of the prefix of pending_ that may be sent.
+  Sequence synced_through_ = 0;     // Of this boot's entries.
   size_t unsynced_bytes_ = 0;
   Sequence sent_early_through_ = 0;
   Sequence announced_through_ = 0;  // The latest confirmation.

@@ -33,6 +33,7 @@ ApplyResult StreamSet::apply_entry(const Entry& entry) {
   if (!entry.mutation.empty()) {
     result = environment_.store.apply_mutation(shard_id_, entry.mutation);
     record_version(entry.mutation);
+    recent_writes_.add_entry(entry);
     request_closed_timestamp();
   }
   stream.add_entry(entry);
@@ -48,7 +49,6 @@ void StreamSet::record_version(std::string_view mutation) {
   if (version_micros == 0) return;
   const PartitionHash partition = hash_written_partition(*header);
   latest_versions_.add_version(header->store_name.table_id, version_micros);
-  latest_versions_.add_partition_version(partition, version_micros);
   if (!has_clock_passed(version_micros)) future_versions_.add_version(partition, version_micros, clock_micros_);
 }
 
@@ -67,8 +67,9 @@ void StreamSet::bound_untracked_versions() {
   const std::optional<ClockMicros> now_micros = environment_.read_clock();
   if (!now_micros) return;
   // Twice the lead allows for the difference between the origin's clock and this one.
-  latest_versions_.add_untracked_versions(*now_micros +
-                                          2 * environment_.options.max_version_lead / std::chrono::microseconds(1));
+  const ClockMicros max_micros = *now_micros + 2 * environment_.options.max_version_lead / std::chrono::microseconds(1);
+  latest_versions_.add_untracked_versions(max_micros);
+  recent_writes_.add_untracked_versions(max_micros);
   has_untracked_rows_ = false;
 }
 

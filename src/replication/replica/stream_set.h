@@ -11,6 +11,7 @@
 #include "replication/replica/held_entries.h"
 #include "replication/replica/latest_versions.h"
 #include "replication/replica/recent_entries.h"
+#include "replication/replica/recent_writes.h"
 #include "replication/replica/stream.h"
 #include "replication/replica/unconfirmed_entries.h"
 
@@ -74,6 +75,7 @@ class StreamSet {
   // Call for each live entry, before it is logged.
   void record_arrival(const Entry& entry, std::optional<RegionIndex> coordinator_region) {
     recent_entries_[entry.stream].add_entry(entry, coordinator_region);
+    recent_writes_.add_entry(entry);
   }
 
   // Raises the vectors, closed timestamps, jumps and fork counts to those in `state`.
@@ -150,7 +152,11 @@ class StreamSet {
     return has_untracked_rows_ ? std::nullopt : latest_versions_.list_tables_after(max_micros);
   }
   [[nodiscard]] ClockMicros get_max_version_micros(PartitionHash partition) const {
-    return has_untracked_rows_ ? UINT64_MAX : latest_versions_.get_max_version_micros(partition);
+    return has_untracked_rows_ ? UINT64_MAX : recent_writes_.get_max_version_micros(partition);
+  }
+  // Returns null unless it covers every committed entry that this replica knows of.
+  [[nodiscard]] const RecentWrites* find_recent_writes() const {
+    return has_untracked_rows_ || is_behind(0) || is_behind(1) || is_behind(2) ? nullptr : &recent_writes_;
   }
 
   // Records the ballot of `mutation`, if it is the Paxos state of a conditional write.
@@ -185,6 +191,7 @@ class StreamSet {
   bool is_fetching_own_entries_ = false;
   FutureVersions future_versions_;
   LatestVersions latest_versions_;
+  RecentWrites recent_writes_{environment_.region};
   bool has_untracked_rows_ = true;  // From a restart or a snapshot, and not yet bounded in latest_versions_.
   ClockMicros clock_micros_ = 0;    // The latest reading, which saves another for any version up to it.
   ClockMicros ballot_micros_ = 0;

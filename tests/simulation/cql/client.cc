@@ -46,7 +46,10 @@ bool Client::is_connected_to_all() const { return std::ranges::all_of(connection
 void Client::start_call(Call& call, const std::shared_ptr<Connection>& connection, std::function<void()> on_done) {
   call.client_index = options.client_index;
   call.start_time = simulator_.get_time();
-  if (options.sends_timestamps) {
+  if (const std::optional<int64_t>& timestamp_micros = call.request.timestamp_micros) {
+    call.clock_error =
+        std::chrono::microseconds(*timestamp_micros - static_cast<int64_t>(simulator_.read_wall_clock({})));
+  } else if (options.sends_timestamps) {
     call.clock_error = options.clock_error;
     const auto wall_micros = static_cast<int64_t>(simulator_.read_wall_clock(options.clock_error));
     call.request.timestamp_micros = last_timestamp_micros_ = std::max(wall_micros, last_timestamp_micros_ + 1);

@@ -25,7 +25,8 @@ class Client {
   [[nodiscard]] std::shared_ptr<Connection> find_connection(NodeId preferred_node_id) const;
   [[nodiscard]] bool is_connected_to_all() const;
 
-  // Sends the first attempt on `connection`, which is ready. `call` must outlive the client.
+  // Sends the first attempt on `connection`, which is ready. `call` must outlive the client. A timestamp in its request
+  // is kept.
   void start_call(Call& call, const std::shared_ptr<Connection>& connection, std::function<void()> on_done);
 
   const ClientOptions options;

@@ -13,6 +13,8 @@ using ConnectionPointer = std::shared_ptr<Connection>;
 using Continuation = std::function<void()>;
 
 constexpr size_t kMaxWriteCount = 9;
+// By then, every replica has received an acknowledged write.
+constexpr Duration kDeliveryDelay = 300ms;
 
 std::vector<const Partition*> add_partitions(Workload& workload) {
   History& history = workload.history;
@@ -28,6 +30,14 @@ std::vector<const Partition*> add_partitions(Workload& workload) {
   return partitions;
 }
 
+// Whether the request has a timestamp, and the same meaning on any connection and at any time.
+bool is_repeatable(const Record& record) {
+  const Record::Part& part = record.parts.front();
+  return record.call.request.timestamp_micros && record.call.is_idempotent && !record.call.is_pinned &&
+         !record.call.request.batch_type && part.operation.kind == Operation::Kind::kPlainWrite &&
+         part.table->name != "changing";
+}
+
 class Episode : public std::enable_shared_from_this<Episode> {
  public:
   Episode(Workload& workload, bool is_sequential)
@@ -37,7 +47,9 @@ class Episode : public std::enable_shared_from_this<Episode> {
         generator_(simulator_, workload.features, partitions_, workload.last_value),
         step_count_(4 + simulator_.draw_index(9)),
         is_sequential_(is_sequential),
-        waiting_probability_(is_sequential ? 1 : std::array{0.1, 0.4, 0.8}.at(simulator_.draw_index(3))),
+        waiting_probability_(is_sequential || workload.draw_feature(Feature::kEqualCalls, 0.3)
+                                 ? 1
+                                 : std::array{0.1, 0.4, 0.8}.at(simulator_.draw_index(3))),
         max_gap_(std::array<Duration, 5>{1ms, 30ms, 100ms, 300ms, 2s}.at(simulator_.draw_index(5))) {}
 
   void write_initial_rows(size_t partition_index = 0) {
@@ -69,7 +81,7 @@ class Episode : public std::enable_shared_from_this<Episode> {
     Continuation on_done = [self = shared_from_this()] { self->run_next_step(); };
     if (!simulator_.draw_chance(waiting_probability_))
       workload_.run_later(simulator_.draw_duration({}, max_gap_), std::exchange(on_done, [] {}));
-    if (try_catalog_change(on_done)) return;
+    if (try_catalog_change(on_done) || try_equal_call(on_done)) return;
     use_connection([this, on_done](Client& client, const ConnectionPointer& connection) {
       const bool is_pipelined = !is_sequential_ && workload_.draw_feature(Feature::kPipelining, 0.4);
       for (size_t count = is_pipelined ? 1 + simulator_.draw_index(3) : 0; count > 0; --count)
@@ -94,6 +106,26 @@ class Episode : public std::enable_shared_from_this<Episode> {
     return true;
   }
 
+  // A replica that lacks a write of the meantime takes such a call for a repeated attempt (docs/guarantees.md), so it
+  // is sent only without faults, and once the episode's writes have been delivered.
+  bool try_equal_call(const Continuation& on_done) {
+    if (plain_writes_.empty() || waiting_probability_ < 1 || workload_.features.contains(Feature::kFaults) ||
+        write_count_ >= kMaxWriteCount || !workload_.draw_feature(Feature::kEqualCalls, 0.3)) {
+      return false;
+    }
+    ++write_count_;
+    const Record& earlier = *plain_writes_[simulator_.draw_index(plain_writes_.size())];
+    workload_.run_later(kDeliveryDelay, [this, self = shared_from_this(), &earlier, on_done] {
+      use_connection([this, &earlier, on_done](Client& client, const ConnectionPointer& connection) {
+        Record& record = add_record();
+        record.call.request = earlier.call.request;
+        record.parts = earlier.parts;
+        workload_.start_call(client, connection, record, on_done);
+      });
+    });
+    return true;
+  }
+
   void send_request(Client& client, const ConnectionPointer& connection, const Continuation& on_done) {
     Table& table = partitions_.front()->table;
     const double truncation_probability = has_truncated_ ? 0.1 : 0.04;
@@ -112,6 +144,7 @@ class Episode : public std::enable_shared_from_this<Episode> {
       generate_read(record, partitions_, workload_.features, simulator_);
     }
     start_paged_call(client, connection, record, on_done);
+    if (is_repeatable(record)) plain_writes_.push_back(&record);
   }
 
   // A second statement can join the first, and then takes less time than any by itself.
@@ -182,6 +215,7 @@ class Episode : public std::enable_shared_from_this<Episode> {
   const Duration max_gap_;
   Client* client_ = &workload_.draw_client();
   NodeId node_id_ = workload_.draw_node_id();
+  std::vector<const Record*> plain_writes_;
   size_t write_count_ = 0;
   bool has_truncated_ = false;
 };

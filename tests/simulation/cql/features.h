@@ -21,7 +21,8 @@ enum class Feature : uint8_t {
   kRoles,
   kPipelining,
   kPrepared,
-  kRetries,  // With speculative attempts.
+  kRetries,     // With speculative attempts.
+  kEqualCalls,  // A call has the statement and the timestamp of an earlier one, as after a step of its clock.
   kClockErrors,
   kNoTimestamps,
   kFaults,
@@ -44,6 +45,7 @@ inline const std::map<std::string, Feature> kFeaturesByName{{"conditions", Featu
                                                             {"pipelining", Feature::kPipelining},
                                                             {"prepared", Feature::kPrepared},
                                                             {"retries", Feature::kRetries},
+                                                            {"equal_calls", Feature::kEqualCalls},
                                                             {"clock_errors", Feature::kClockErrors},
                                                             {"no_timestamps", Feature::kNoTimestamps},
                                                             {"faults", Feature::kFaults},

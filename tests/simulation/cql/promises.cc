@@ -51,8 +51,9 @@ bool must_lose_to(const Operation& first, const Operation& second, Duration firs
     return is_stamped_before(earlier, later,
                              kMaxVersionLead + kMaxClockUncertainty + std::max(later.clock_error, Duration{}));
   }
+  // The two comparisons differ only for Feature::kEqualCalls.
   if (earlier.client_index == later.client_index)
-    return earlier.request.timestamp_micros < later.request.timestamp_micros;
+    return earlier.request.timestamp_micros < later.request.timestamp_micros && earlier.start_time <= later.start_time;
   return is_stamped_before(earlier, later, earlier.start_time < first_epoch_time ? kMaxVersionLead : 10us);
 }
 

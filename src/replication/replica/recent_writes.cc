@@ -1,0 +1,75 @@
+#include "replication/replica/recent_writes.h"
+
+#include <absl/hash/hash.h>
+
+#include <algorithm>
+
+#include "model/logical_counter.h"
+
+namespace tidemark::replication {
+namespace {
+
+// Between these counts, a write is kept for longer than drivers wait before they speculate.
+constexpr size_t kMinWriteCount = 128;
+constexpr size_t kMaxWriteCount = 1024;
+constexpr ClockMicros kRetentionMicros = 2'500'000;
+
+// Omits the parts of the version that depend on the coordinator or on the arrival.
+uint64_t compute_digest(const MutationHeader& header, std::string_view mutation) {
+  return absl::HashOf(header.version.clock_micros, header.version.logical_counter & (kDeleteRank | kHalfMicrosecond),
+                      mutation.substr(kVersionBytes));
+}
+
+}  // namespace
+
+void RecentWrites::add_entry(const Entry& entry) {
+  SequenceRange& added = added_sequences_[entry.stream];
+  if (added.contains_successor(entry.sequence - 1)) return;
+  if (entry.sequence > added.through)
+    added = {entry.sequence == added.through + 1 ? added.after : entry.sequence - 1, entry.sequence};
+  const std::optional<MutationHeader> header = read_mutation_header(entry.mutation);
+  if (!header || is_system_store(header->store_name)) return;
+  const ClockMicros version_micros = header->version.clock_micros;
+  const ClockMicros max_micros = std::max(version_micros, writes_.empty() ? 0 : writes_.back().max_version_micros);
+  writes_.push_back({version_micros, max_micros, compute_digest(*header, entry.mutation),
+                     entry.stream == own_stream_ ? entry.sequence : 0, hash_written_partition(*header),
+                     summarize_mutation(entry.mutation).cells});
+  while (writes_.size() > kMaxWriteCount ||
+         (writes_.size() > kMinWriteCount && writes_.front().version_micros + kRetentionMicros < max_micros)) {
+    add_untracked_versions(writes_.front().version_micros);
+    writes_.pop_front();
+  }
+}
+
+ClockMicros RecentWrites::get_max_version_micros(PartitionHash partition) const {
+  ClockMicros max_micros = untracked_micros_;
+  for (size_t index = writes_.size(); index-- > 0;) {
+    const Write& write = writes_[index];
+    if (write.max_version_micros <= max_micros) break;
+    if (may_overlap(partition, write.partition)) max_micros = std::max(max_micros, write.version_micros);
+  }
+  return max_micros;
+}
+
+std::optional<Sequence> RecentWrites::find_first_attempt(std::string_view mutation) const {
+  const MutationHeader header = read_mutation_header(mutation).value_or(MutationHeader{});
+  const ClockMicros version_micros = header.version.clock_micros;
+  const MutationSummary summary = summarize_mutation(mutation);
+  if (summary.has_list_addition || version_micros <= untracked_micros_) return std::nullopt;
+  const PartitionHash partition = hash_written_partition(header);
+  const uint64_t digest = compute_digest(header, mutation);
+  Sequence sequence = 0;
+  for (size_t index = writes_.size(); index-- > 0;) {
+    const Write& write = writes_[index];
+    if (write.max_version_micros < version_micros) break;
+    if (write.version_micros < version_micros || !may_overlap(partition, write.partition)) continue;
+    if (write.digest == digest) {
+      sequence = std::max(sequence, write.own_sequence);
+    } else if (write.cells.may_overlap(summary.cells)) {
+      return std::nullopt;
+    }
+  }
+  return sequence == 0 ? std::nullopt : std::optional(sequence);
+}
+
+}  // namespace tidemark::replication

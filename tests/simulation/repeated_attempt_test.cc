@@ -1,0 +1,161 @@
+// K123. A speculative attempt that costs more than the first one lets an overload sustain itself.
+#include "simulation/counter_increase.h"
+#include "simulation/driver_scenario.h"
+#include "simulation/scripted_cluster.h"
+#include "support/cluster_records.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::Outcome;
+using replication::ReadLevel;
+
+class RepeatedAttemptTest : public ScriptedCluster {
+ protected:
+  // A driver's request, of which all attempts have one timestamp.
+  struct Call {
+    clock::RequestStart start;
+    std::string mutation;
+  };
+  using PendingOutcome = std::shared_ptr<std::optional<Outcome>>;
+
+  void SetUp() override {
+    for (const auto& node : cluster_.nodes) {
+      node->format_gate.advance_format(format::kNewestFormat);
+      node->get_disk().record = test::make_record(cluster_.nodes.size());
+      node->boot_listeners.emplace_back(attach_scrub_service);
+    }
+    ScriptedCluster::SetUp();
+    // Starts the run of node 1's stream, and outlasts the bound on its untracked versions.
+    ASSERT_EQ(write_value(1, "other-key", "value").outcome, Outcome::kSuccess);
+    simulator_.run_for(3s);
+  }
+
+  coordination::NodeDatabase& get_database(uint32_t node_id) { return *get_node(node_id).get_boot()->database; }
+
+  Call make_call(const std::function<void(MutationBuilder&)>& add_changes, std::string_view clustering_key = "") {
+    const coordination::NodeDatabase& database = get_database(1);
+    clock::RequestStart start = database.read_clock_reference().date_arrival(database.get_hardware_time());
+    start.version_half_micros = 2 * (start.micros + 100'000);
+    MutationBuilder builder(kStore, "key");
+    builder.begin_row(clustering_key);
+    add_changes(builder);
+    return {start, builder.finish_mutation()};
+  }
+
+  Call make_update(std::string_view value, AttributeId attribute_id = 0, std::string_view clustering_key = "") {
+    return make_call([&](MutationBuilder& builder) { builder.set_cell(attribute_id, value); }, clustering_key);
+  }
+
+  PendingOutcome send_attempt(uint32_t node_id, Call call) {
+    coordination::NodeDatabase& database = get_database(node_id);
+    const Duration age = get_database(1).get_hardware_time() - call.start.time;
+    call.start.arrival_time = database.get_hardware_time();
+    call.start.time = call.start.arrival_time - age;
+    const clock::AssignedVersion assigned = database.assign_version(call.start, 0).value();
+    stamp_mutation(call.mutation, assigned.version);
+    auto outcome = std::make_shared<std::optional<Outcome>>();
+    database.write_mutation(assigned, kShardId, std::move(call.mutation),
+                            [outcome](const replication::WriteResult& result) { *outcome = result.outcome; });
+    return outcome;
+  }
+
+  Outcome run_attempt(uint32_t node_id, const Call& call) {
+    const PendingOutcome outcome = send_attempt(node_id, call);
+    simulator_.run_until([&] { return outcome->has_value(); }, 5s);
+    return outcome->value();
+  }
+
+  uint64_t count_logged_entries() {
+    const auto logged = get_node(1).find_replica_status(kShardId).value().logged;
+    return logged[0] + logged[1] + logged[2];
+  }
+
+  const CounterIncrease joins_{"joined_writes_total"};
+  const CounterIncrease late_writes_{"late_writes_total"};
+};
+
+TEST_F(RepeatedAttemptTest, RepeatedAttemptJoinsTheFirstOne) {
+  const uint64_t initial_count = count_logged_entries();
+  const Call call = make_update("new");
+  ASSERT_EQ(run_attempt(1, call), Outcome::kSuccess);
+  // It needs no message to another region.
+  set_isolated(4, true);
+  EXPECT_EQ(run_attempt(4, call), Outcome::kSuccess);
+  EXPECT_EQ(run_attempt(1, call), Outcome::kSuccess);
+  EXPECT_EQ(count_logged_entries(), initial_count + 1);
+  EXPECT_EQ(late_writes_.get_count(), 0U);
+  EXPECT_EQ(joins_.get_count(), 2U);
+}
+
+TEST_F(RepeatedAttemptTest, SucceedsOnlyOnceTheFirstAttemptHasCommitted) {
+  const uint64_t initial_count = count_logged_entries();
+  const Call call = make_update("new");
+  for (const uint32_t node_id : {2, 3}) get_node(node_id).set_paused(true);
+  const PendingOutcome first = send_attempt(1, call);
+  simulator_.run_for(100ms);
+  const PendingOutcome second = send_attempt(4, call);
+  simulator_.run_for(140ms);
+  EXPECT_EQ(*second, std::nullopt);
+  for (const uint32_t node_id : {2, 3}) get_node(node_id).set_paused(false);
+  simulator_.run_for(1s);
+  EXPECT_EQ(*first, Outcome::kSuccess);
+  EXPECT_EQ(*second, Outcome::kSuccess);
+  EXPECT_EQ(count_logged_entries(), initial_count + 1);
+  EXPECT_EQ(joins_.get_count(), 1U);
+}
+
+TEST_F(RepeatedAttemptTest, JoinsBesideWritesOfOtherColumnsAndRows) {
+  const Call call = make_update("new");
+  ASSERT_EQ(run_attempt(1, call), Outcome::kSuccess);
+  ASSERT_EQ(run_attempt(2, make_update("other column", 1)), Outcome::kSuccess);
+  ASSERT_EQ(run_attempt(1, make_update("other row", 0, "row")), Outcome::kSuccess);
+  EXPECT_EQ(run_attempt(4, call), Outcome::kSuccess);
+  EXPECT_EQ(joins_.get_count(), 1U);
+}
+
+// The last request may be a new call of a client whose clock has stepped back, which must not lose silently (P6).
+TEST_F(RepeatedAttemptTest, IsLateAfterAnotherWriteOfItsCells) {
+  const Call call = make_update("first");
+  ASSERT_EQ(run_attempt(1, call), Outcome::kSuccess);
+  ASSERT_EQ(run_attempt(2, make_update("second")), Outcome::kSuccess);
+  EXPECT_EQ(run_attempt(4, call), Outcome::kTimeout);
+  EXPECT_EQ(read_value(4, "key", ReadLevel::kStrong).value, "second");
+}
+
+TEST_F(RepeatedAttemptTest, IsLateAfterAnotherWriteWithItsTimestamp) {
+  const Call call = make_update("first");
+  Call tie = make_update("second");
+  tie.start = call.start;
+  send_attempt(1, call);
+  ASSERT_EQ(run_attempt(1, tie), Outcome::kSuccess);
+  EXPECT_EQ(run_attempt(4, call), Outcome::kTimeout);
+  EXPECT_EQ(read_value(4, "key", ReadLevel::kStrong).value, "second");
+}
+
+TEST_F(RepeatedAttemptTest, IsLateAfterADeleteOfItsPartition) {
+  const Call call = make_update("first");
+  ASSERT_EQ(run_attempt(1, call), Outcome::kSuccess);
+  ASSERT_EQ(run_attempt(3, make_call(&MutationBuilder::delete_partition, "row")), Outcome::kSuccess);
+  EXPECT_EQ(run_attempt(4, call), Outcome::kTimeout);
+}
+
+TEST_F(RepeatedAttemptTest, ListAdditionIsNeverJoined) {
+  const Call call = make_call([](MutationBuilder& builder) { builder.append_list_element(0, "element"); });
+  ASSERT_EQ(run_attempt(1, call), Outcome::kSuccess);
+  run_attempt(4, call);
+  EXPECT_EQ(joins_.get_count(), 0U);
+  EXPECT_EQ(late_writes_.get_count(), 1U);
+}
+
+TEST_F(RepeatedAttemptTest, IsWrittenIfTheFirstAttemptWasLost) {
+  const Call call = make_update("new");
+  simulator_.run_for(200ms);
+  EXPECT_EQ(run_attempt(4, call), Outcome::kSuccess);
+  EXPECT_EQ(read_value(2, "key", ReadLevel::kStrong).value, "new");
+  EXPECT_EQ(joins_.get_count(), 0U);
+}
+
+}  // namespace
+}  // namespace tidemark::simulation
