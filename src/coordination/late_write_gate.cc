@@ -1,6 +1,8 @@
 #include "coordination/late_write_gate.h"
 
+#include "base/counter.h"
 #include "coordination/conflict_search.h"
+#include "model/mutation.h"
 
 namespace tidemark::coordination {
 namespace {
@@ -11,47 +13,57 @@ using replication::Outcome;
 // A conflict ends when a later write replaces the concurrent write, so the search is repeated.
 constexpr Duration kMinSearchInterval = 100ms;
 
+const Counter kShedWrites("shed_late_writes_total", "Late writes whose search found no spare CPU time.");
+
+LateWriteGate::Admission admit_remaining_parts(std::vector<batch::Part> parts, const ConflictReport& report) {
+  LateWriteGate::Admission admission{Outcome::kSuccess};
+  for (size_t index = 0; index < parts.size(); ++index) {
+    if (!report.superseded_parts[index]) admission.parts.push_back(std::move(parts[index]));
+  }
+  return admission;
+}
+
 }  // namespace
 
-struct LateWriteGate::HeldWrite {
-  ClockMicros max_visible_micros = 0;
-  MonotonicTime hold_time;
-  Callback<Admission> on_done;
-  std::shared_ptr<std::vector<batch::Part>> parts;
-};
-
 void LateWriteGate::admit_write(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts,
-                                Callback<Admission> on_done) {
-  start_search(
-      std::make_shared<HeldWrite>(HeldWrite{assigned.max_visible_micros, scheduler_.get_time(), std::move(on_done),
-                                            std::make_shared<std::vector<batch::Part>>(std::move(parts))}));
+                                Duration queue_timeout, bool is_redundant, Callback<Admission> on_done) {
+  start_coroutine(check_parts(assigned.max_visible_micros, std::move(parts), queue_timeout, is_redundant),
+                  std::move(on_done));
 }
 
 void LateWriteGate::confirm_write(ClockMicros max_visible_micros, const SharedParts& parts, Callback<bool> on_done) {
-  auto on_searched = [on_done = std::move(on_done)](const Admission& admission) mutable {
-    on_done(admission.outcome == Outcome::kSuccess);
-  };
-  start_search(std::make_shared<HeldWrite>(HeldWrite{max_visible_micros, scheduler_.get_time(), std::move(on_searched),
-                                                     std::make_shared<std::vector<batch::Part>>(*parts)}));
+  start_coroutine(check_parts(max_visible_micros, *parts, kEvidenceTimeout, /*is_redundant=*/false),
+                  [on_done = std::move(on_done)](const Admission& admission) mutable {
+                    on_done(admission.outcome == Outcome::kSuccess);
+                  });
 }
 
-void LateWriteGate::start_search(const std::shared_ptr<HeldWrite>& write) {
-  search_conflicts(shard_client_, write->parts, write->max_visible_micros,
-                   [this, write](const ConflictReport& report) { handle_report(write, report); });
-}
-
-void LateWriteGate::handle_report(const std::shared_ptr<HeldWrite>& write, const ConflictReport& report) {
-  if (report.outcome == Outcome::kSuccess && !report.has_conflict) {
-    Admission admission{Outcome::kSuccess};
-    for (size_t index = 0; index < write->parts->size(); ++index) {
-      if (!report.superseded_parts[index]) admission.parts.push_back(std::move((*write->parts)[index]));
+Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(ClockMicros max_visible_micros,
+                                                               std::vector<batch::Part> parts, Duration queue_timeout,
+                                                               bool is_redundant) {
+  const MutationHeader header = read_mutation_header(parts.front().mutation).value_or(MutationHeader{});
+  const SearchQueue::Search search{header.store_name.table_id, parts.size(), scheduler_.get_time() + queue_timeout,
+                                   is_redundant};
+  const auto shared_parts = std::make_shared<std::vector<batch::Part>>(std::move(parts));
+  std::optional<MonotonicTime> start_time;
+  while (true) {
+    const bool may_search =
+        co_await await_callback<bool>([&](auto on_done) { queue_.enqueue_search(search, std::move(on_done)); });
+    if (!may_search) {
+      kShedWrites.add_count();
+      co_return Admission{Outcome::kOverloaded};
     }
-    return write->on_done(std::move(admission));
+    if (!start_time) start_time = scheduler_.get_time();
+    const ConflictReport report = co_await await_callback<ConflictReport>(
+        [&](auto on_done) { search_conflicts(shard_client_, shared_parts, max_visible_micros, std::move(on_done)); });
+    queue_.finish_search(search);
+    if (report.outcome == Outcome::kSuccess && !report.has_conflict)
+      co_return admit_remaining_parts(std::move(*shared_parts), report);
+    const Duration wait = scheduler_.get_time() - *start_time;
+    if (wait >= kEvidenceTimeout) co_return Admission{report.has_conflict ? Outcome::kTimeout : report.outcome};
+    const Duration delay = std::min(std::max(kMinSearchInterval, wait), kEvidenceTimeout - wait);
+    co_await sleep_for(scheduler_, delay);
   }
-  const Duration wait = scheduler_.get_time() - write->hold_time;
-  if (wait >= kEvidenceTimeout) return write->on_done({report.has_conflict ? Outcome::kTimeout : report.outcome});
-  scheduler_.schedule_task(std::min(std::max(kMinSearchInterval, wait), kEvidenceTimeout - wait),
-                           [this, write] { start_search(write); });
 }
 
 }  // namespace tidemark::coordination

@@ -3,23 +3,24 @@
 #include <memory>
 #include <vector>
 
+#include "base/coroutine.h"
 #include "batch/intent.h"
 #include "clock/version_clock.h"
+#include "coordination/search_queue.h"
 #include "replication/shard_client.h"
 
 namespace tidemark::coordination {
-
-struct ConflictReport;
 
 // Holds a late write, before anything is logged, until a search shows that it gives the same data whether it started at
 // its timestamp or at its arrival (docs/write-order.md). Belongs to one event loop, and must outlive its tasks.
 class LateWriteGate {
  public:
-  // A search that is running by then may still admit the write.
+  // From the start of the first search. One that is running by then may still admit the write.
   static constexpr Duration kEvidenceTimeout = std::chrono::seconds(1);
 
   struct Admission {
-    // kTimeout if the order stayed uncertain, and kUnavailable if the replicas could not be read.
+    // kTimeout if the order stayed uncertain, kUnavailable if the replicas could not be read, and kOverloaded if the
+    // search was shed.
     replication::Outcome outcome{};
     std::vector<batch::Part> parts;  // On success: those that no later write has superseded.
   };
@@ -29,20 +30,20 @@ class LateWriteGate {
       : scheduler_(scheduler), shard_client_(shard_client) {}
 
   // Admits the stamped `parts` once a search finds no conflict.
-  // `on_done` may run inside the call.
-  void admit_write(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts, Callback<Admission> on_done);
+  // `on_done` may run inside the call. Its searches wait for spare CPU time until `queue_timeout`; see SearchQueue.
+  void admit_write(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts, Duration queue_timeout,
+                   bool is_redundant, Callback<Admission> on_done);
 
   // Reports whether the committed `parts` conflict with no write up to `max_visible_micros`.
   void confirm_write(ClockMicros max_visible_micros, const SharedParts& parts, Callback<bool> on_done);
 
  private:
-  struct HeldWrite;
-
-  void start_search(const std::shared_ptr<HeldWrite>& write);
-  void handle_report(const std::shared_ptr<HeldWrite>& write, const ConflictReport& report);
+  Coroutine<Admission> check_parts(ClockMicros max_visible_micros, std::vector<batch::Part> parts,
+                                   Duration queue_timeout, bool is_redundant);
 
   Scheduler& scheduler_;
   replication::ShardClient& shard_client_;
+  SearchQueue queue_{scheduler_};
 };
 
 }  // namespace tidemark::coordination

@@ -81,7 +81,8 @@ void NodeDatabase::write_mutation(const AssignedVersion& assigned, ShardId shard
 void NodeDatabase::join_earlier_attempt(const AssignedVersion& assigned, batch::Part part,
                                         Callback<WriteResult> on_done) {
   // Only a ranked version is the same in all attempts.
-  if (!assigned.is_ranked) return write_late_parts(assigned, {std::move(part)}, /*is_batch=*/false, std::move(on_done));
+  if (!assigned.is_ranked)
+    return write_late_parts(assigned, {std::move(part)}, LateWriteKind::kMutation, std::move(on_done));
   environment_.clock.report_use();
   const ShardId shard_id = part.shard_id;
   replication::WriteRequest request{
@@ -89,8 +90,10 @@ void NodeDatabase::join_earlier_attempt(const AssignedVersion& assigned, batch::
   guarded_client_.write_mutation(
       shard_id, std::move(request),
       [this, assigned, part = std::move(part), on_done = std::move(on_done)](const WriteResult& result) mutable {
-        if (result.outcome != Outcome::kSuccess)
-          return write_late_parts(assigned, {std::move(part)}, /*is_batch=*/false, std::move(on_done));
+        if (result.outcome != Outcome::kSuccess) {
+          const auto kind = result.has_earlier_attempt ? LateWriteKind::kRedundantMutation : LateWriteKind::kMutation;
+          return write_late_parts(assigned, {std::move(part)}, kind, std::move(on_done));
+        }
         kJoinedWrites.add_count();
         // Its order does not rest on this node's upper bound, so no replica's clock has to confirm that.
         acknowledge_write(assigned, 0, /*copy=*/nullptr, std::move(on_done));
@@ -101,22 +104,25 @@ void NodeDatabase::write_batch(const AssignedVersion& assigned, std::vector<batc
                                Callback<WriteResult> on_done) {
   if (refuse_old_version(assigned, on_done)) return;
   if (!assigned.is_certain())
-    return write_late_parts(assigned, std::move(parts), /*is_batch=*/true, std::move(on_done));
+    return write_late_parts(assigned, std::move(parts), LateWriteKind::kLoggedBatch, std::move(on_done));
   on_done = acknowledge_on_success(assigned, copy_parts(parts), std::move(on_done));
   batch_writer_.write_batch(assigned.version, std::move(parts), std::move(on_done));
 }
 
-void NodeDatabase::write_late_parts(const AssignedVersion& assigned, std::vector<batch::Part> parts, bool is_batch,
+void NodeDatabase::write_late_parts(const AssignedVersion& assigned, std::vector<batch::Part> parts, LateWriteKind kind,
                                     Callback<WriteResult> on_done) {
   kLateWrites.add_count();
   on_done = acknowledge_on_success(assigned, copy_parts(parts), std::move(on_done));
+  const bool is_redundant = kind == LateWriteKind::kRedundantMutation;
+  const Duration queue_timeout =
+      is_redundant ? LateWriteGate::kEvidenceTimeout : clock::kMaxWriteAge - get_age(assigned);
   late_write_gate_.admit_write(
-      assigned, std::move(parts),
-      [this, assigned, is_batch, on_done = std::move(on_done)](LateWriteGate::Admission admission) mutable {
+      assigned, std::move(parts), queue_timeout, is_redundant,
+      [this, assigned, kind, on_done = std::move(on_done)](LateWriteGate::Admission admission) mutable {
         if (admission.outcome != Outcome::kSuccess) return on_done({admission.outcome, Effect::kNone});
         if (get_age(assigned) > kMaxSearchAge) return on_done({Outcome::kTimeout, Effect::kNone});
         if (admission.parts.empty()) return on_done({Outcome::kSuccess});
-        if (is_batch)
+        if (kind == LateWriteKind::kLoggedBatch)
           return batch_writer_.write_batch(assigned.version, std::move(admission.parts), std::move(on_done));
         batch::Part& part = admission.parts.front();
         guarded_client_.write_mutation(part.shard_id, {std::move(part.mutation), assigned.version.clock_micros},

@@ -50,6 +50,9 @@ class NodeDatabase final : public Database {
   batch::BatchWriter& get_batch_writer() { return batch_writer_; }
 
  private:
+  // A redundant mutation has an earlier attempt that it cannot join.
+  enum class LateWriteKind : uint8_t { kMutation, kRedundantMutation, kLoggedBatch };
+
   std::optional<Version> assign_removal_version();
   [[nodiscard]] Duration get_age(const clock::AssignedVersion& assigned) const {
     return get_hardware_time() - assigned.start.time;
@@ -61,8 +64,8 @@ class NodeDatabase final : public Database {
   // Acknowledges a late write together with its earlier attempt if that is possible, and writes it otherwise.
   void join_earlier_attempt(const clock::AssignedVersion& assigned, batch::Part part,
                             Callback<replication::WriteResult> on_done);
-  // Writes `parts` once their order is certain: as a logged batch, or else as one mutation.
-  void write_late_parts(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts, bool is_batch,
+  // Writes `parts` once their order is certain.
+  void write_late_parts(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts, LateWriteKind kind,
                         Callback<replication::WriteResult> on_done);
   // Returns an empty vector for a copy of `size_bytes`, or null if the copies of large writes would exceed their limit.
   LateWriteGate::SharedParts reserve_copy(size_t size_bytes);

@@ -113,7 +113,7 @@ enum class WriteState : uint8_t {
   // Since format 3.
   kAccepted = 5,   // The origin has sent the entry. It proves only that the origin runs.
   kCopied = 6,     // Durable on the sender, a peer of the origin, as entry `sequence` of stream `region`.
-  kUnmatched = 8,  // Since format 5. A repeated attempt has no entry that it can join.
+  kUnmatched = 8,  // Since format 5. A repeated attempt cannot join entry `sequence`, or has none if that is zero.
 };
 
 // What the sender of a write reply has granted to the replica in the coordinator's region.

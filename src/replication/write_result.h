@@ -40,6 +40,8 @@ struct WriteResult {
   ClockMicros replica_clock_micros = 0;
   // On success: the mutation, if one of those replicas may have promised a higher ballot to a conditional write.
   std::shared_ptr<const std::string> contended_mutation;
+  // On a failure of WriteRequest::is_repeated_attempt: the home replica has logged an attempt that it cannot join.
+  bool has_earlier_attempt = false;
 };
 
 // The result of a request that consists of two independent writes. Commutative, associative and idempotent.

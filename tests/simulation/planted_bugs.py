@@ -222,7 +222,7 @@ PLANTED_BUGS = [
     PlantedBug(
         "acknowledging a repeated attempt before the first one has committed",
         "src/replication/replica/origin_repeats.cc",
-        "repeated_attempts_.emplace(sequence, requester);",
+        "repeated_attempts_.emplace(first.sequence, requester);",
         "send_write_reply(state_, requester, {.region = context_.region});",
         "cql --with retries,faults --without format4",
     ),

@@ -2,6 +2,7 @@
 #include "simulation/counter_increase.h"
 #include "simulation/driver_scenario.h"
 #include "simulation/scripted_cluster.h"
+#include "simulation/slow_faults.h"
 #include "support/cluster_records.h"
 
 namespace tidemark::simulation {
@@ -155,6 +156,71 @@ TEST_F(RepeatedAttemptTest, IsWrittenIfTheFirstAttemptWasLost) {
   EXPECT_EQ(run_attempt(4, call), Outcome::kSuccess);
   EXPECT_EQ(read_value(2, "key", ReadLevel::kStrong).value, "new");
   EXPECT_EQ(joins_.get_count(), 0U);
+}
+
+class SearchQueueTest : public RepeatedAttemptTest {
+ protected:
+  static constexpr size_t kWriteCount = 3000;
+
+  // Sends the first attempts of `count` calls that are 300 ms old to node 4.
+  std::vector<PendingOutcome> send_late_writes(size_t count, const StoreName& store_name = kStore) {
+    std::vector<PendingOutcome> outcomes;
+    for (size_t index = 0; index < count; ++index) {
+      MutationBuilder builder(store_name, fmt::format("key-{}", index));
+      builder.begin_row("");
+      builder.set_cell(0, "value");
+      outcomes.push_back(send_attempt(4, {old_call_.start, builder.finish_mutation()}));
+    }
+    return outcomes;
+  }
+
+  void SetUp() override {
+    RepeatedAttemptTest::SetUp();
+    old_call_ = make_update("value");
+    simulator_.run_for(300ms);
+  }
+
+  static size_t count_outcomes(const std::vector<PendingOutcome>& outcomes, Outcome expected) {
+    return std::ranges::count_if(outcomes, [expected](const PendingOutcome& outcome) { return *outcome == expected; });
+  }
+
+  Call old_call_;
+  const CounterIncrease searches_{"conflict_searches_total"};
+};
+
+TEST_F(SearchQueueTest, IdleNodeExecutesABurstOfLateWrites) {
+  const std::vector<PendingOutcome> outcomes = send_late_writes(kWriteCount);
+  simulator_.run_for(2s);
+  EXPECT_EQ(count_outcomes(outcomes, Outcome::kSuccess), kWriteCount);
+}
+
+TEST_F(SearchQueueTest, BusyNodeShedsLateWritesWithoutEffect) {
+  starve_cpu(cluster_, NodeId{4}, 50ms);
+  const std::vector<PendingOutcome> outcomes = send_late_writes(kWriteCount);
+  simulator_.run_for(8s);
+  const size_t success_count = count_outcomes(outcomes, Outcome::kSuccess);
+  EXPECT_LT(searches_.get_count(), kWriteCount / 2);
+  EXPECT_EQ(success_count, searches_.get_count());
+  EXPECT_EQ(count_outcomes(outcomes, Outcome::kOverloaded), kWriteCount - success_count);
+  EXPECT_EQ(read_value(2, "key-0", ReadLevel::kStrong).value, "value");
+  EXPECT_EQ(read_value(2, fmt::format("key-{}", kWriteCount - 1), ReadLevel::kStrong).value, std::nullopt);
+}
+
+TEST_F(SearchQueueTest, LateWritesOfOneTableDoNotDisplaceThoseOfAnother) {
+  starve_cpu(cluster_, NodeId{4}, 50ms);
+  send_late_writes(kWriteCount);
+  const std::vector<PendingOutcome> outcomes = send_late_writes(10, {.table_id = kStore.table_id + 1});
+  simulator_.run_for(8s);
+  EXPECT_EQ(count_outcomes(outcomes, Outcome::kSuccess), outcomes.size());
+}
+
+TEST_F(SearchQueueTest, RepeatedAttemptsOfAnOverwrittenWriteGetFewSearches) {
+  const Call call = make_update("first");
+  ASSERT_EQ(run_attempt(1, call), Outcome::kSuccess);
+  ASSERT_EQ(run_attempt(2, make_update("second")), Outcome::kSuccess);
+  for (size_t index = 0; index < kWriteCount; ++index) send_attempt(4, call);
+  simulator_.run_for(10s);
+  EXPECT_LT(searches_.get_count(), kWriteCount / 4);
 }
 
 }  // namespace

@@ -178,6 +178,7 @@ void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& r
       write->lease_wait.record_reply(reply, context_.region, now);
       return handle_receipt(reply.request_id, *write, reply);
     case WriteState::kUnmatched:
+      write->has_earlier_attempt = reply.sequence != 0;
       return finish_write(reply.request_id, *write, Outcome::kUnavailable);
     case WriteState::kUnavailable:
       shards_[to_underlying(write->shard_id)].avoid_node(sender_id);
@@ -289,8 +290,9 @@ void WriteCoordinator::finish_write(RequestId id, Write& write, Outcome outcome)
   Callback<WriteResult> on_done = std::move(write.on_done);
   const bool is_committed = outcome == Outcome::kSuccess || (outcome == Outcome::kTimeout && write.durable_time);
   const Effect failure_effect = write.open_attempts == 0 ? Effect::kNone : Effect::kUnknown;
-  const WriteResult result{outcome, is_committed ? Effect::kCommitted : failure_effect, write.replica_clock_micros,
-                           std::move(write.contended_mutation)};
+  WriteResult result{outcome, is_committed ? Effect::kCommitted : failure_effect, write.replica_clock_micros,
+                     std::move(write.contended_mutation)};
+  result.has_earlier_attempt = write.has_earlier_attempt;
   writes_.erase_request(id);
   if (on_done) return on_done(result);
   shard.receipt_floor.remove_write();

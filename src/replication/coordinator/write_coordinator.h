@@ -34,6 +34,7 @@ class WriteCoordinator {
     std::array<bool, kReplicaCount> is_tried{};  // In the current round.
     bool is_local_attempt_open = false;
     bool is_overloaded = false;
+    bool has_earlier_attempt = false;
     int round_count = 0;
     std::array<std::optional<uint64_t>, kReplicaCount> receipt_epochs;
     Vector receipt_sequences{};

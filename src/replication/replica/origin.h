@@ -80,9 +80,9 @@ class Origin {
   void handle_durable_entry(const Entry& entry, LogPosition position);
   void record_acknowledgement(const AcknowledgementMessage& acknowledgement);
   void commit_entries();
-  [[nodiscard]] std::optional<Sequence> find_first_attempt(const WriteRequestMessage& request);
+  [[nodiscard]] FirstAttempt find_first_attempt(const WriteRequestMessage& request);
   void answer_repeated_attempts(const PendingEntry& committed, bool is_fenced);
-  void answer_repeated_attempt(const Requester& requester, Sequence sequence);
+  void answer_repeated_attempt(const Requester& requester, FirstAttempt first);
   void defer_confirmation();
   [[nodiscard]] Sequence get_confirmed() const { return std::max(synced_through_, get_committed()); }
   void answer_write(const PendingEntry& pending, WriteState write_state, ClockMicros clock_micros);

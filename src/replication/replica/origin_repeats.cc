@@ -15,21 +15,21 @@ constexpr size_t kMaxRepeatedAttemptsPerEntry = 4;
 
 void Origin::handle_repeated_attempt(NodeId sender_id, const WriteRequestMessage& request) {
   const Requester requester{sender_id, request.request_id, request.coordinator_region};
-  const Sequence sequence = find_first_attempt(request).value_or(0);
-  if (std::ranges::binary_search(pending_, sequence, {}, &PendingEntry::sequence) &&
+  const FirstAttempt first = find_first_attempt(request);
+  if (!first.is_overwritten && std::ranges::binary_search(pending_, first.sequence, {}, &PendingEntry::sequence) &&
       repeated_attempts_.size() < kMaxRepeatedAttemptsPerEntry * pending_.size()) {
-    repeated_attempts_.emplace(sequence, requester);
+    repeated_attempts_.emplace(first.sequence, requester);
   } else {
-    answer_repeated_attempt(requester, sequence);
+    answer_repeated_attempt(requester, first);
   }
 }
 
-std::optional<Sequence> Origin::find_first_attempt(const WriteRequestMessage& request) {
+FirstAttempt Origin::find_first_attempt(const WriteRequestMessage& request) {
   const RecentWrites* writes = state_.streams.find_recent_writes();
   if (writes == nullptr || find_refusal(context_.read_clock()) == WriteState::kUnavailable ||
       !is_well_formed_mutation(request.mutation) || is_write_fenced(request, state_.shard_id, context_.store) ||
       exceeds_floor_lease(request, context_.floor_sync_micros)) {
-    return std::nullopt;
+    return {};
   }
   return writes->find_first_attempt(request.mutation);
 }
@@ -40,16 +40,17 @@ void Origin::answer_repeated_attempts(const PendingEntry& committed, bool is_fen
   unfenced_commits_.through = sequence;
   while (!repeated_attempts_.empty() && repeated_attempts_.begin()->first <= sequence) {
     const auto attempt = repeated_attempts_.extract(repeated_attempts_.begin());
-    answer_repeated_attempt(attempt.mapped(), attempt.key());
+    answer_repeated_attempt(attempt.mapped(), {attempt.key()});
   }
 }
 
-void Origin::answer_repeated_attempt(const Requester& requester, Sequence sequence) {
-  const bool is_committed = sequence != 0 && unfenced_commits_.contains_successor(sequence - 1);
+void Origin::answer_repeated_attempt(const Requester& requester, FirstAttempt first) {
+  const bool is_committed =
+      first.sequence != 0 && !first.is_overwritten && unfenced_commits_.contains_successor(first.sequence - 1);
   send_write_reply(state_, requester,
                    {.state = is_committed ? WriteState::kCommitted : WriteState::kUnmatched,
                     .region = context_.region,
-                    .sequence = sequence});
+                    .sequence = first.sequence});
 }
 
 }  // namespace tidemark::replication

@@ -51,25 +51,25 @@ ClockMicros RecentWrites::get_max_version_micros(PartitionHash partition) const 
   return max_micros;
 }
 
-std::optional<Sequence> RecentWrites::find_first_attempt(std::string_view mutation) const {
+FirstAttempt RecentWrites::find_first_attempt(std::string_view mutation) const {
   const MutationHeader header = read_mutation_header(mutation).value_or(MutationHeader{});
   const ClockMicros version_micros = header.version.clock_micros;
   const MutationSummary summary = summarize_mutation(mutation);
-  if (summary.has_list_addition || version_micros <= untracked_micros_) return std::nullopt;
+  if (summary.has_list_addition || version_micros <= untracked_micros_) return {};
   const PartitionHash partition = hash_written_partition(header);
   const uint64_t digest = compute_digest(header, mutation);
-  Sequence sequence = 0;
+  FirstAttempt attempt;
   for (size_t index = writes_.size(); index-- > 0;) {
     const Write& write = writes_[index];
     if (write.max_version_micros < version_micros) break;
     if (write.version_micros < version_micros || !may_overlap(partition, write.partition)) continue;
     if (write.digest == digest) {
-      sequence = std::max(sequence, write.own_sequence);
+      attempt.sequence = std::max(attempt.sequence, write.own_sequence);
     } else if (write.cells.may_overlap(summary.cells)) {
-      return std::nullopt;
+      attempt.is_overwritten = true;
     }
   }
-  return sequence == 0 ? std::nullopt : std::optional(sequence);
+  return attempt;
 }
 
 }  // namespace tidemark::replication

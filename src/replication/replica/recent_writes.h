@@ -2,11 +2,15 @@
 
 #include <array>
 #include <deque>
-#include <optional>
 
 #include "replication/messages.h"
 
 namespace tidemark::replication {
+
+struct FirstAttempt {
+  Sequence sequence = 0;        // Zero if there is none.
+  bool is_overwritten = false;  // Another write of its cells may have an equal or higher timestamp.
+};
 
 // The cells and versions of a replica's latest writes, from their arrival on, so it includes uncommitted ones. It
 // answers questions about late writes without a read of the store.
@@ -22,10 +26,9 @@ class RecentWrites {
   // Returns an upper bound on the versions in `partition`.
   [[nodiscard]] ClockMicros get_max_version_micros(PartitionHash partition) const;
 
-  // Returns the latest entry of the own stream that has the timestamp, rank, store, guards and changes of the
-  // well-formed `mutation`. Returns nullopt if there is none, if `mutation` adds to a list, which two clients can do
-  // alike, or if another write of its cells may have an equal or higher timestamp.
-  [[nodiscard]] std::optional<Sequence> find_first_attempt(std::string_view mutation) const;
+  // Finds the latest entry of the own stream that has the timestamp, rank, store, guards and changes of the well-formed
+  // `mutation`. Finds none if `mutation` adds to a list, which two clients can do alike.
+  [[nodiscard]] FirstAttempt find_first_attempt(std::string_view mutation) const;
 
  private:
   struct Write {
