@@ -16,6 +16,7 @@
 #include "replication/relay_transport.h"
 #include "replication/repair/transfer_window.h"
 #include "replication/replica/log_writer.h"
+#include "replication/retry_budget.h"
 
 namespace tidemark::replication {
 
@@ -122,6 +123,7 @@ struct HostContext : Environment {
   absl::node_hash_map<NodeId, TransferWindow> transfer_windows;  // By source.
   absl::node_hash_map<NodeId, DeliveryProgress> delivery_progress;  // By peer.
   absl::node_hash_map<NodeId, OverloadPeriod> overload_periods;     // By source.
+  RetryBudget retry_budget;
   LeaseDemand lease_demand;
   // The store holds every revision floor that two replicas of each shard had applied at this cluster time.
   ClockMicros floor_sync_micros = 0;

@@ -27,6 +27,11 @@ class HomeMonitor {
 
   [[nodiscard]] bool is_silent_since(MonotonicTime time) const { return last_reply_time_ <= time; }
 
+  // Whether its silence is too long to be that of a busy node.
+  [[nodiscard]] bool has_stopped(MonotonicTime now) const {
+    return failure_time_ && now - std::max(*failure_time_, last_reply_time_) >= kStopDuration;
+  }
+
   void record_reply(MonotonicTime now) { last_reply_time_ = now; }
 
   // Whether a read should also go to a remote replica at once.
@@ -56,6 +61,7 @@ class HomeMonitor {
   std::deque<RequestId>& get_unhedged_writes() { return unhedged_writes_; }
 
  private:
+  static constexpr Duration kStopDuration = std::chrono::milliseconds(150);
   static constexpr Duration kMaxRecoveryDuration = std::chrono::seconds(1);
 
   MonotonicTime last_reply_time_;

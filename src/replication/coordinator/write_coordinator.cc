@@ -13,12 +13,14 @@ constexpr uint8_t kMaxAttemptCount = 64;  // The width of Write::open_attempts.
 // The shortest wait before a write that a replica may have logged is sent again.
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds(200);
 constexpr int kLatencyMultiplier = 3;
+constexpr Duration kBudgetPollInterval = std::chrono::milliseconds(75);
 
 // The peers' replies save a second round trip for the writes that a failing home replica holds. In a larger region
 // those are under 1% of a second's writes, and the replies would connect every node to every other.
 constexpr size_t kMaxHomeCountForCopies = 5;
 
 const Counter kHedgedWrites("hedged_writes_total", "Write attempts that were sent to a replica in another region");
+const Counter kPostponedHedges("postponed_hedges_total", "Intervals for which a hedge waited for the retry budget.");
 const Counter kRepeatedWrites("repeated_writes_total", "Write attempts that were sent to the home replica again.");
 
 }  // namespace
@@ -33,13 +35,14 @@ void WriteCoordinator::start_write(ShardId shard_id, WriteRequest request, Callb
   Write& write =
       writes_.insert_request(id, {shard_id, std::move(request), std::move(on_done), context_.scheduler.get_time()});
   if (write.request.is_repeated_attempt) return send_repeated_attempt(id, write);
+  context_.retry_budget.record_write();
   const bool is_sent = send_attempt(id, write, context_.region);
   const CoordinatedShard& shard = shards_[to_underlying(shard_id)];
   const std::optional<Duration> hedge_delay = find_hedge_delay(shard);
   if (hedge_delay) {
     write.home = &context_.homes[shard.routes[context_.region]];
     if (!is_sent) suspect_home(*write.home);
-    if (!write.home->is_suspected(write.start_time))
+    if (!write.home->is_suspected(write.start_time) || !try_take_retry(write))
       return writes_.set_timer(id, write, write.start_time + *hedge_delay);
   }
   if (!is_sent || hedge_delay) send_to_remote_replicas(id, write, 2);
@@ -64,8 +67,17 @@ void WriteCoordinator::suspect_home(HomeMonitor& home) {
   home.record_failure(context_.scheduler.get_time());
   for (std::deque<RequestId>& ids = home.get_unhedged_writes(); !ids.empty(); ids.pop_front()) {
     Write* write = writes_.find_request(ids.front());
-    if (write != nullptr && !write->durable_time) send_to_remote_replicas(ids.front(), *write, 2);
+    if (write != nullptr && !write->durable_time && write->attempt_count == 1 && try_take_retry(*write))
+      send_to_remote_replicas(ids.front(), *write, 2);
   }
+}
+
+bool WriteCoordinator::try_take_retry(const Write& write) {
+  const MonotonicTime now = context_.scheduler.get_time();
+  const NodeId home_id = shards_[to_underlying(write.shard_id)].routes[context_.region];
+  const bool has_failed = write.open_attempts == 0 || now - write.start_time >= RetryBudget::kMaxPostponement ||
+                          (write.home != nullptr && write.home->has_stopped(now)) || !context_.is_reachable(home_id);
+  return has_failed || context_.retry_budget.try_take_retries(1, now);
 }
 
 // Hedging early pays only if the home replica is another node, and the other replicas are much further away.
@@ -140,12 +152,19 @@ void WriteCoordinator::handle_timer(RequestId id, Write& write) {
       write.timer_time >= write.start_time + context_.options.request_timeout) {
     return finish_write(id, write, write.open_attempts == 0 ? Outcome::kUnavailable : Outcome::kTimeout);
   }
-  if (std::count(write.is_tried.begin(), write.is_tried.end(), true) < static_cast<int>(kReplicaCount)) {
-    const MonotonicTime now = context_.scheduler.get_time();
+  const MonotonicTime now = context_.scheduler.get_time();
+  const bool has_untried_replica = std::ranges::count(write.is_tried, false) > 0;
+  if (has_untried_replica) {
     if (const auto delay = find_hedge_postponement(write.start_time, write.timer_time, now)) {
       return writes_.set_timer(id, write, now + *delay);
     }
     if (write.home != nullptr && write.home->is_silent_since(write.start_time)) suspect_home(*write.home);
+  }
+  if (!try_take_retry(write)) {
+    kPostponedHedges.add_count();
+    return writes_.set_timer(id, write, now + kBudgetPollInterval);
+  }
+  if (has_untried_replica) {
     send_to_remote_replicas(id, write, 2);
   } else {
     const bool was_refused = write.open_attempts == 0;

@@ -53,6 +53,8 @@ class WriteCoordinator {
   void send_repeated_attempt(RequestId id, Write& write);
   bool send_attempt(RequestId id, Write& write, RegionIndex region);
   void send_to_remote_replicas(RequestId id, Write& write, size_t max_count);
+  // Whether the write may be sent again although no replica has refused it.
+  bool try_take_retry(const Write& write);
   void suspect_home(HomeMonitor& home);
   void handle_home_receipt(RequestId id, Write& write);
   [[nodiscard]] ReplyMode select_reply_mode(const Write& write, NodeId replica_id, RegionIndex region);

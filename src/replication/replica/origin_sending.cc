@@ -137,7 +137,9 @@ void Origin::check_resend() {
   const MonotonicTime now = context_.scheduler.get_time();
   const Duration remaining = pending_.front().send_time + get_resend_timeout() - now;
   if (remaining > Duration{}) return schedule_resend_check(remaining);
-  if (is_queued_behind_earlier_entries()) return schedule_resend_check(kMinResendTimeout);
+  const bool is_overdue = now - pending_.front().send_time >= RetryBudget::kMaxPostponement;
+  if (is_queued_behind_earlier_entries() || !(is_overdue || context_.retry_budget.try_take_retries(sent_count_, now)))
+    return schedule_resend_check(kMinResendTimeout);
   for (const RegionIndex region : get_other_regions(context_.region)) {
     if (context_.relay_transport.has_unanswered_backlog(state_.peers.get_holder(region).node_id)) continue;
     if (now - resend_times_[region] >= get_resend_timeout()) resend_pending(region);

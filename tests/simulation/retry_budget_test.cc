@@ -1,0 +1,68 @@
+// K123. Hedges and resends must not multiply the work of a cluster that is only slow.
+#include "replication/retry_budget.h"
+
+#include "simulation/counter_increase.h"
+#include "simulation/scripted_cluster.h"
+#include "simulation/slow_faults.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::RetryBudget;
+
+class RetryBudgetTest : public ScriptedCluster {
+ protected:
+  static constexpr size_t kWriteCount = 8000;
+  // The initial budget, the share of the writes, and the smaller share of the time.
+  static constexpr size_t kMaxRetryCount = RetryBudget::kMaxRetryCount + 2 * kWriteCount / RetryBudget::kWritesPerRetry;
+
+  // Writes through node 4 at 2,000 per second.
+  void send_writes(size_t count) {
+    for (size_t index = 0; index < count; ++index) {
+      start_write(4, fmt::format("key-{}", index), "value", [this](const Answer& answer) {
+        if (answer.outcome == replication::Outcome::kSuccess) ++success_count_;
+      });
+      simulator_.run_for(500us);
+    }
+  }
+
+  size_t success_count_ = 0;
+  const CounterIncrease hedges_{"hedged_writes_total"};
+  const CounterIncrease resends_{"resent_entries_total"};
+};
+
+TEST_F(RetryBudgetTest, BusyHomeReplicaCausesFewHedges) {
+  starve_cpu(cluster_, NodeId{1}, 100ms);
+  send_writes(kWriteCount);
+  simulator_.run_for(2s);
+  EXPECT_EQ(success_count_, kWriteCount);
+  EXPECT_LE(hedges_.get_count(), 2 * kMaxRetryCount);
+}
+
+TEST_F(RetryBudgetTest, StallsOfBothPeersCauseFewResends) {
+  for (size_t sent_count = 0; sent_count < kWriteCount; sent_count += 2000) {
+    send_writes(1000);
+    for (const uint32_t node_id : {2, 3}) get_node(node_id).set_paused(true);
+    send_writes(1000);
+    for (const uint32_t node_id : {2, 3}) get_node(node_id).set_paused(false);
+  }
+  simulator_.run_for(2s);
+  EXPECT_EQ(success_count_, kWriteCount);
+  EXPECT_LE(hedges_.get_count(), 2 * kMaxRetryCount);
+  EXPECT_LE(resends_.get_count(), kWriteCount / 2);
+}
+
+TEST_F(RetryBudgetTest, StoppedHomeReplicaIsBypassedWithoutABudget) {
+  starve_cpu(cluster_, NodeId{1}, 100ms);
+  send_writes(kWriteCount / 2);
+  starve_cpu(cluster_, NodeId{1});
+  simulator_.run_for(100ms);
+  get_node(1).set_paused(true);
+  send_writes(kWriteCount / 2);
+  simulator_.run_for(400ms);
+  EXPECT_EQ(success_count_, kWriteCount);
+}
+
+}  // namespace
+}  // namespace tidemark::simulation
