@@ -24,7 +24,8 @@ from support.load_generator import open_load_generator
 COUNTERS = {
     "Attempts": 'request_duration_seconds_count{kind="write"}',
     "Joined": "joined_writes_total",
-    "Late": "late_writes_total",
+    "Uncontested": "uncontested_late_writes_total",
+    "Searched": "late_writes_total",
     "Shed": "shed_late_writes_total",
     "Reservations": "reservations_total",
     "Searches": "conflict_searches_total",

@@ -13,6 +13,7 @@ namespace {
 
 using clock::AssignedVersion;
 using replication::Effect;
+using replication::LateCheck;
 using replication::Outcome;
 using replication::to_micros;
 using replication::WriteResult;
@@ -30,6 +31,8 @@ constexpr size_t kMaxCopiedBytes = size_t{2} << 20;
 
 const Counter kLateWrites("late_writes_total", "Mutations and batches that needed a search because they were late.");
 const Counter kJoinedWrites("joined_writes_total", "Repeated attempts that shared the entry of an earlier one.");
+const Counter kUncontestedWrites("uncontested_late_writes_total",
+                                 "Late writes that two replicas cleared without a search.");
 const Counter kPollWaits("clock_poll_waits_total", "Intervals for which a committed write waited for a clock poll.");
 
 // Returns the upper bound at the assignment that a later poll confirms, if it exceeds what the version lead covers.
@@ -70,33 +73,44 @@ void NodeDatabase::write_mutation(const AssignedVersion& assigned, ShardId shard
                                   Callback<WriteResult> on_done) {
   if (refuse_old_version(assigned, on_done)) return;
   if (!assigned.is_certain()) [[unlikely]] {
-    return join_earlier_attempt(assigned, {shard_id, std::move(mutation)}, std::move(on_done));
+    return check_late_mutation(assigned, {shard_id, std::move(mutation)}, std::move(on_done));
   }
-  LateWriteGate::SharedParts copy = reserve_copy(mutation.size());
-  if (copy != nullptr) copy->push_back({shard_id, mutation});
-  guarded_client_.write_mutation(shard_id, {std::move(mutation), assigned.version.clock_micros},
+  send_mutation(assigned, {shard_id, std::move(mutation)}, std::move(on_done));
+}
+
+void NodeDatabase::send_mutation(const AssignedVersion& assigned, batch::Part part, Callback<WriteResult> on_done) {
+  LateWriteGate::SharedParts copy = reserve_copy(part.mutation.size());
+  if (copy != nullptr) copy->push_back(part);
+  guarded_client_.write_mutation(part.shard_id, {std::move(part.mutation), assigned.version.clock_micros},
                                  acknowledge_on_success(assigned, std::move(copy), std::move(on_done)));
 }
 
-void NodeDatabase::join_earlier_attempt(const AssignedVersion& assigned, batch::Part part,
-                                        Callback<WriteResult> on_done) {
+void NodeDatabase::check_late_mutation(const AssignedVersion& assigned, batch::Part part,
+                                       Callback<WriteResult> on_done) {
   // Only a ranked version is the same in all attempts.
   if (!assigned.is_ranked)
     return write_late_parts(assigned, {std::move(part)}, LateWriteKind::kMutation, std::move(on_done));
   environment_.clock.report_use();
   const ShardId shard_id = part.shard_id;
-  replication::WriteRequest request{
-      .mutation = part.mutation, .version_micros = assigned.version.clock_micros, .is_repeated_attempt = true};
+  replication::WriteRequest request{.mutation = part.mutation,
+                                    .version_micros = assigned.version.clock_micros,
+                                    .max_visible_micros = assigned.max_visible_micros};
   guarded_client_.write_mutation(
       shard_id, std::move(request),
       [this, assigned, part = std::move(part), on_done = std::move(on_done)](const WriteResult& result) mutable {
-        if (result.outcome != Outcome::kSuccess) {
-          const auto kind = result.has_earlier_attempt ? LateWriteKind::kRedundantMutation : LateWriteKind::kMutation;
-          return write_late_parts(assigned, {std::move(part)}, kind, std::move(on_done));
+        if (result.outcome == Outcome::kSuccess) {
+          kJoinedWrites.add_count();
+          // Its order does not rest on this node's upper bound, so no replica's clock has to confirm that.
+          return acknowledge_write(assigned, 0, /*copy=*/nullptr, std::move(on_done));
         }
-        kJoinedWrites.add_count();
-        // Its order does not rest on this node's upper bound, so no replica's clock has to confirm that.
-        acknowledge_write(assigned, 0, /*copy=*/nullptr, std::move(on_done));
+        if (result.late_check == LateCheck::kUncontested) {
+          kUncontestedWrites.add_count();
+          return send_mutation(assigned, std::move(part), std::move(on_done));
+        }
+        const bool is_redundant = result.late_check == LateCheck::kRedundant;
+        write_late_parts(assigned, {std::move(part)},
+                         is_redundant ? LateWriteKind::kRedundantMutation : LateWriteKind::kMutation,
+                         std::move(on_done));
       });
 }
 

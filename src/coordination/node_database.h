@@ -61,9 +61,12 @@ class NodeDatabase final : public Database {
   void wait_for_version(serial::SerialResult result, MonotonicTime deadline, Callback<serial::SerialResult> on_done);
   // Returns true, and consumes `on_done`, if the request or its version is too old to be written.
   bool refuse_old_version(const clock::AssignedVersion& assigned, Callback<replication::WriteResult>& on_done) const;
-  // Acknowledges a late write together with its earlier attempt if that is possible, and writes it otherwise.
-  void join_earlier_attempt(const clock::AssignedVersion& assigned, batch::Part part,
-                            Callback<replication::WriteResult> on_done);
+  // Writes a mutation whose order is certain.
+  void send_mutation(const clock::AssignedVersion& assigned, batch::Part part,
+                     Callback<replication::WriteResult> on_done);
+  // Avoids the search if the mutation can join an earlier attempt, or the replicas have no write that could conflict.
+  void check_late_mutation(const clock::AssignedVersion& assigned, batch::Part part,
+                           Callback<replication::WriteResult> on_done);
   // Writes `parts` once their order is certain.
   void write_late_parts(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts, LateWriteKind kind,
                         Callback<replication::WriteResult> on_done);

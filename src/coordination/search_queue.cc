@@ -53,7 +53,7 @@ SearchQueue::WaitingSearch SearchQueue::take_next_search() {
 void SearchQueue::start_searches() {
   if (std::exchange(is_starting_, true)) return;
   while (running_count_ < limit_ && has_waiting_search() &&
-         (!table_queues_.empty() || running_redundant_count_ < kMinLimit)) {
+         (!table_queues_.empty() || running_redundant_count_ < kMaxRunningRedundantCount)) {
     WaitingSearch next = take_next_search();
     running_count_ += next.search.part_count;
     if (next.search.is_redundant) ++running_redundant_count_;

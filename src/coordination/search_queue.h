@@ -11,8 +11,8 @@ namespace tidemark::coordination {
 // a busy node makes writes late, so without a limit searches sustain the overload that causes them. Tables take turns.
 class SearchQueue {
  public:
-  // A busy loop still runs this many searches, and no loop runs more redundant ones.
-  static constexpr size_t kMinLimit = 8;
+  static constexpr size_t kMinLimit = 8;  // A busy loop still runs this many searches.
+  static constexpr size_t kMaxRunningRedundantCount = 2;
   static constexpr size_t kInitialLimit = 256;
   static constexpr size_t kMaxWaitingRedundantCount = 256;
 

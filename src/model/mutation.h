@@ -111,6 +111,7 @@ struct ChangedCells {
 struct MutationSummary {
   ChangedCells cells;
   bool has_list_addition = false;
+  bool has_other_versions = false;  // Some changes do not carry the version of the header.
 };
 
 // `mutation` is well-formed. Costs as much as is_well_formed_mutation.

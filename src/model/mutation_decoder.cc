@@ -208,8 +208,11 @@ class MutationDecoder {
 
   void emit_record(RecordKind kind, std::string_view clustering_key, const Version& delete_version,
                    std::span<Cell> cells) {
-    if (summary_ != nullptr)
+    if (summary_ != nullptr) {
       add_changed_record(summary_->cells, kind, clustering_key, delete_version != Version{}, cells);
+      const Version& version = kind == RecordKind::kPartitionTombstones ? header_.version : row_version_;
+      summary_->has_other_versions |= version.clock_micros != header_micros_;
+    }
     if (!reader_.is_ok() || consume_record_ == nullptr) return;
     buffers_.record.clear();
     append_record(buffers_.record, format_, delete_version, cells);
@@ -218,6 +221,7 @@ class MutationDecoder {
 
   ByteReader reader_;
   MutationHeader header_;
+  const ClockMicros header_micros_ = header_.version.clock_micros;
   StoreFormat format_;
   const RecordConsumer* consume_record_;
   DecodingBuffers& buffers_;

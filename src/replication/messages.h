@@ -40,7 +40,7 @@ enum class MessageType : uint8_t {
   kOffer = 33,
   kPartitionProbe = 34,
   kRelay = 35,
-  kRepeatedAttempt = 40,  // Since format 5. A WriteRequestMessage with WriteRequest::is_repeated_attempt.
+  kLateWriteCheck = 40,  // Since format 5.
 };
 
 using RequestId = uint64_t;
@@ -104,6 +104,13 @@ struct WriteRequestMessage {
   TIDEMARK_FIELDS(request_id, attempt, reply_mode, version_micros, mutation, coordinator_region, revision_guards)
 };
 
+// See WriteRequest::max_visible_micros. It is answered with a WriteReplyMessage.
+struct LateWriteCheckMessage {
+  ClockMicros max_visible_micros = 0;
+  WriteRequestMessage write;
+  TIDEMARK_FIELDS(max_visible_micros, write)
+};
+
 enum class WriteState : uint8_t {
   kCommitted = 0,    // Durable on two replicas, as entry `sequence` of stream `region`.
   kLogged = 1,       // The receipt: durable on the replica in `region`.
@@ -111,9 +118,11 @@ enum class WriteState : uint8_t {
   kUnavailable = 3,  // This attempt was refused before logging, and the replica may not acknowledge entries either.
   kOverloaded = 4,   // This attempt was refused before logging.
   // Since format 3.
-  kAccepted = 5,   // The origin has sent the entry. It proves only that the origin runs.
-  kCopied = 6,     // Durable on the sender, a peer of the origin, as entry `sequence` of stream `region`.
-  kUnmatched = 8,  // Since format 5. A repeated attempt cannot join entry `sequence`, or has none if that is zero.
+  kAccepted = 5,  // The origin has sent the entry. It proves only that the origin runs.
+  kCopied = 6,    // Durable on the sender, a peer of the origin, as entry `sequence` of stream `region`.
+  // Since format 5, for a LateWriteCheckMessage.
+  kContested = 8,    // It needs a search. A nonzero `sequence` is an earlier attempt that it cannot join.
+  kUncontested = 9,  // The sender has logged no write that it could conflict with.
 };
 
 // What the sender of a write reply has granted to the replica in the coordinator's region.

@@ -23,10 +23,12 @@ struct WriteRequest {
   ClockMicros version_micros = 0;
   // The version may be of any age, if it is above the origin's closed timestamp.
   bool is_batch_part = false;
-  // Nothing is logged. The request succeeds if an earlier attempt of the write commits at the home replica, and no
-  // other write of its cells has an equal or higher timestamp there. A failure says nothing about the write. Requires
-  // format 5.
-  bool is_repeated_attempt = false;
+  // If nonzero, the request only checks a late write, and nothing is logged. It succeeds if an earlier attempt commits
+  // at the home replica, and no other write of its cells has an equal or higher timestamp there. Otherwise see
+  // WriteResult::late_check, which considers the versions up to this one. Requires format 5.
+  ClockMicros max_visible_micros = 0;
+
+  [[nodiscard]] bool is_check() const { return max_visible_micros != 0; }
 };
 
 enum class ReadLevel : uint8_t {

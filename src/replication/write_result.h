@@ -25,6 +25,13 @@ enum class Effect : uint8_t {
   kCommitted,  // All of it takes effect.
 };
 
+// What the check of a late write has found, if it did not succeed.
+enum class LateCheck : uint8_t {
+  kUnknown,
+  kRedundant,    // The home replica has logged an earlier attempt that it cannot join.
+  kUncontested,  // No write of its cells with an equal or higher timestamp was visible at its arrival.
+};
+
 constexpr Effect get_usual_effect(Outcome outcome) {
   if (outcome == Outcome::kSuccess) return Effect::kCommitted;
   return outcome == Outcome::kTimeout ? Effect::kUnknown : Effect::kNone;
@@ -40,8 +47,7 @@ struct WriteResult {
   ClockMicros replica_clock_micros = 0;
   // On success: the mutation, if one of those replicas may have promised a higher ballot to a conditional write.
   std::shared_ptr<const std::string> contended_mutation;
-  // On a failure of WriteRequest::is_repeated_attempt: the home replica has logged an attempt that it cannot join.
-  bool has_earlier_attempt = false;
+  LateCheck late_check = LateCheck::kUnknown;
 };
 
 // The result of a request that consists of two independent writes. Commutative, associative and idempotent.

@@ -215,16 +215,30 @@ PLANTED_BUGS = [
     PlantedBug(
         "joining an earlier attempt although its cells were written again",
         "src/replication/replica/recent_writes.cc",
-        "} else if (write.cells.may_overlap(summary.cells)) {",
-        "} else if (false) {",
+        "related.has_later_write = true;",
+        "",
         "cql --with equal_calls --without faults,format4",
     ),
     PlantedBug(
         "acknowledging a repeated attempt before the first one has committed",
         "src/replication/replica/origin_repeats.cc",
-        "repeated_attempts_.emplace(first.sequence, requester);",
+        "repeated_attempts_.emplace(sequence, requester);",
         "send_write_reply(state_, requester, {.region = context_.region});",
         "cql --with retries,faults --without format4",
+    ),
+    PlantedBug(
+        "clearing a late write beside a concurrent one",
+        "src/replication/replica/recent_writes.cc",
+        "related.has_concurrent_write |=",
+        "related.has_concurrent_write &=",
+        "cql --with clock_errors --without faults,format4",
+    ),
+    PlantedBug(
+        "clearing a late write by the home replica alone",
+        "src/replication/coordinator/late_write_checks.cc",
+        "std::optional(reply.epoch)) < 2)",
+        "std::optional(reply.epoch)) < 1)",
+        ScriptedTests("LateWriteCheckTest.*"),
     ),
     PlantedBug(
         "reading without a lease",

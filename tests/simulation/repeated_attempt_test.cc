@@ -158,6 +158,42 @@ TEST_F(RepeatedAttemptTest, IsWrittenIfTheFirstAttemptWasLost) {
   EXPECT_EQ(joins_.get_count(), 0U);
 }
 
+using LateWriteCheckTest = RepeatedAttemptTest;
+
+TEST_F(LateWriteCheckTest, UncontestedWriteNeedsNoSearch) {
+  const Call call = make_update("new");
+  ASSERT_EQ(run_attempt(2, make_update("other column", 1)), Outcome::kSuccess);
+  EXPECT_EQ(run_attempt(4, call), Outcome::kSuccess);
+  EXPECT_EQ(read_value(2, "key", ReadLevel::kStrong).value, "new");
+  EXPECT_EQ(late_writes_.get_count(), 0U);
+}
+
+TEST_F(LateWriteCheckTest, NeedsNoSearchWithoutTheHomeReplica) {
+  const Call call = make_update("new");
+  get_node(1).set_paused(true);
+  simulator_.run_for(200ms);
+  EXPECT_EQ(run_attempt(4, call), Outcome::kSuccess);
+  EXPECT_EQ(late_writes_.get_count(), 0U);
+}
+
+TEST_F(LateWriteCheckTest, WriteThatFollowsItsArrivalNeedsNoSearch) {
+  const Call call = make_update("late");
+  simulator_.run_for(200ms);
+  const PendingOutcome late = send_attempt(4, call);
+  EXPECT_EQ(run_attempt(2, make_update("successor")), Outcome::kSuccess);
+  simulator_.run_for(1s);
+  EXPECT_EQ(*late, Outcome::kSuccess);
+  EXPECT_EQ(read_value(4, "key", ReadLevel::kStrong).value, "successor");
+  EXPECT_EQ(late_writes_.get_count(), 0U);
+}
+
+TEST_F(LateWriteCheckTest, FindsAConflictThatTheHomeReplicaLacks) {
+  const Call call = make_update("late");
+  set_isolated(1, true);
+  ASSERT_EQ(run_attempt(2, make_update("acknowledged")), Outcome::kSuccess);
+  EXPECT_EQ(run_attempt(4, call), Outcome::kTimeout);
+}
+
 class SearchQueueTest : public RepeatedAttemptTest {
  protected:
   static constexpr size_t kWriteCount = 3000;
@@ -168,7 +204,7 @@ class SearchQueueTest : public RepeatedAttemptTest {
     for (size_t index = 0; index < count; ++index) {
       MutationBuilder builder(store_name, fmt::format("key-{}", index));
       builder.begin_row("");
-      builder.set_cell(0, "value");
+      builder.set_cell(0, large_value_);
       outcomes.push_back(send_attempt(4, {old_call_.start, builder.finish_mutation()}));
     }
     return outcomes;
@@ -184,6 +220,7 @@ class SearchQueueTest : public RepeatedAttemptTest {
     return std::ranges::count_if(outcomes, [expected](const PendingOutcome& outcome) { return *outcome == expected; });
   }
 
+  const std::string large_value_ = std::string(5000, 'v');  // Too large for a check without a search.
   Call old_call_;
   const CounterIncrease searches_{"conflict_searches_total"};
 };
@@ -202,7 +239,7 @@ TEST_F(SearchQueueTest, BusyNodeShedsLateWritesWithoutEffect) {
   EXPECT_LT(searches_.get_count(), kWriteCount / 2);
   EXPECT_EQ(success_count, searches_.get_count());
   EXPECT_EQ(count_outcomes(outcomes, Outcome::kOverloaded), kWriteCount - success_count);
-  EXPECT_EQ(read_value(2, "key-0", ReadLevel::kStrong).value, "value");
+  EXPECT_EQ(read_value(2, "key-0", ReadLevel::kStrong).value, large_value_);
   EXPECT_EQ(read_value(2, fmt::format("key-{}", kWriteCount - 1), ReadLevel::kStrong).value, std::nullopt);
 }
 

@@ -34,7 +34,7 @@ void WriteCoordinator::start_write(ShardId shard_id, WriteRequest request, Callb
   const RequestId id = context_.allocate_request_id();
   Write& write =
       writes_.insert_request(id, {shard_id, std::move(request), std::move(on_done), context_.scheduler.get_time()});
-  if (write.request.is_repeated_attempt) return send_repeated_attempt(id, write);
+  if (write.request.is_check()) return start_check(id, write);
   context_.retry_budget.record_write();
   const bool is_sent = send_attempt(id, write, context_.region);
   const CoordinatedShard& shard = shards_[to_underlying(shard_id)];
@@ -47,19 +47,6 @@ void WriteCoordinator::start_write(ShardId shard_id, WriteRequest request, Callb
   }
   if (!is_sent || hedge_delay) send_to_remote_replicas(id, write, 2);
   wait_for_replies(id, write);
-}
-
-void WriteCoordinator::send_repeated_attempt(RequestId id, Write& write) {
-  CoordinatedShard& shard = shards_[to_underlying(write.shard_id)];
-  const NodeId replica_id = shard.select_route(context_, context_.region);
-  const HomeMonitor* home = context_.find_home(replica_id);
-  const WriteRequestMessage message{
-      id, 0, ReplyMode::kNone, write.request.version_micros, write.request.mutation, context_.region};
-  if ((home != nullptr && home->is_suspected(write.start_time)) ||
-      !context_.send_message(replica_id, write.shard_id, MessageType::kRepeatedAttempt, message)) {
-    return finish_write(id, write, Outcome::kUnavailable);
-  }
-  writes_.set_timer(id, write, write.start_time + kMinRetryDelay + kLatencyMultiplier * write_latency_.get_average());
 }
 
 // A home replica that is cut off has logged entries that never left its region.
@@ -148,8 +135,8 @@ void WriteCoordinator::wait_for_replies(RequestId id, Write& write) {
 
 void WriteCoordinator::handle_timer(RequestId id, Write& write) {
   if (write.on_done && write.durable_time) return acknowledge_durable_write(id, write);
-  if (!write.on_done || write.request.is_repeated_attempt ||
-      write.timer_time >= write.start_time + context_.options.request_timeout) {
+  if (write.request.is_check()) return handle_check_timer(id, write);
+  if (!write.on_done || write.timer_time >= write.start_time + context_.options.request_timeout) {
     return finish_write(id, write, write.open_attempts == 0 ? Outcome::kUnavailable : Outcome::kTimeout);
   }
   const MonotonicTime now = context_.scheduler.get_time();
@@ -182,6 +169,8 @@ void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& r
   if (write == nullptr || reply.region >= kReplicaCount || reply.attempt >= kMaxAttemptCount) return;
   write->replica_clock_micros = std::max(write->replica_clock_micros, reply.clock_micros);
   write->ballot_micros = std::max(write->ballot_micros, reply.ballot_micros.value_or(0));
+  if (write->request.is_check() && reply.state != WriteState::kCommitted)
+    return handle_check_reply(reply.request_id, *write, reply);
   switch (reply.state) {
     case WriteState::kCommitted:
       return handle_commit(reply.request_id, *write, reply);
@@ -196,9 +185,9 @@ void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& r
     case WriteState::kLogged:
       write->lease_wait.record_reply(reply, context_.region, now);
       return handle_receipt(reply.request_id, *write, reply);
-    case WriteState::kUnmatched:
-      write->has_earlier_attempt = reply.sequence != 0;
-      return finish_write(reply.request_id, *write, Outcome::kUnavailable);
+    case WriteState::kContested:
+    case WriteState::kUncontested:
+      return;
     case WriteState::kUnavailable:
       shards_[to_underlying(write->shard_id)].avoid_node(sender_id);
       [[fallthrough]];
@@ -210,7 +199,7 @@ void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& r
 void WriteCoordinator::handle_commit(RequestId id, Write& write, const WriteReplyMessage& reply) {
   const MonotonicTime now = context_.scheduler.get_time();
   shards_[to_underlying(write.shard_id)].record_commit(reply.region, reply.sequence);
-  if (!std::exchange(write.is_in_floor, true) && !write.request.is_repeated_attempt)
+  if (!std::exchange(write.is_in_floor, true) && !write.request.is_check())
     write_latency_.add_sample(std::min(now - write.start_time, kMinRetryDelay));
   if (!write.on_done) return finish_write(id, write, Outcome::kSuccess);
   write.lease_wait.record_reply(reply, context_.region, now);
@@ -311,7 +300,7 @@ void WriteCoordinator::finish_write(RequestId id, Write& write, Outcome outcome)
   const Effect failure_effect = write.open_attempts == 0 ? Effect::kNone : Effect::kUnknown;
   WriteResult result{outcome, is_committed ? Effect::kCommitted : failure_effect, write.replica_clock_micros,
                      std::move(write.contended_mutation)};
-  result.has_earlier_attempt = write.has_earlier_attempt;
+  result.late_check = write.late_check;
   writes_.erase_request(id);
   if (on_done) return on_done(result);
   shard.receipt_floor.remove_write();

@@ -34,7 +34,7 @@ class WriteCoordinator {
     std::array<bool, kReplicaCount> is_tried{};  // In the current round.
     bool is_local_attempt_open = false;
     bool is_overloaded = false;
-    bool has_earlier_attempt = false;
+    LateCheck late_check = LateCheck::kUnknown;
     int round_count = 0;
     std::array<std::optional<uint64_t>, kReplicaCount> receipt_epochs;
     Vector receipt_sequences{};
@@ -50,7 +50,13 @@ class WriteCoordinator {
     std::optional<WriteReplyMessage> first_copy;
   };
 
-  void send_repeated_attempt(RequestId id, Write& write);
+  // For WriteRequest::is_check, in late_write_checks.cc.
+  void start_check(RequestId id, Write& write);
+  bool send_check(RequestId id, Write& write, RegionIndex region);
+  void check_remote_replicas(RequestId id, Write& write, size_t max_count);
+  void handle_check_reply(RequestId id, Write& write, const WriteReplyMessage& reply);
+  void handle_check_timer(RequestId id, Write& write);
+
   bool send_attempt(RequestId id, Write& write, RegionIndex region);
   void send_to_remote_replicas(RequestId id, Write& write, size_t max_count);
   // Whether the write may be sent again although no replica has refused it.

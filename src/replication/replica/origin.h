@@ -21,8 +21,7 @@ class Origin {
   explicit Origin(ReplicaState& state) : state_(state), context_(state.context) {}
 
   void handle_write(NodeId sender_id, const WriteRequestMessage& request, bool is_batch_part);
-  // See WriteRequest::is_repeated_attempt.
-  void handle_repeated_attempt(NodeId sender_id, const WriteRequestMessage& request);
+  void check_late_write(NodeId sender_id, const LateWriteCheckMessage& check);
   void handle_acknowledgement(const AcknowledgementMessage& acknowledgement);
 
   // Sends all pending entries to one peer again.
@@ -80,9 +79,9 @@ class Origin {
   void handle_durable_entry(const Entry& entry, LogPosition position);
   void record_acknowledgement(const AcknowledgementMessage& acknowledgement);
   void commit_entries();
-  [[nodiscard]] FirstAttempt find_first_attempt(const WriteRequestMessage& request);
+  [[nodiscard]] bool may_join_attempts(const WriteRequestMessage& request);
   void answer_repeated_attempts(const PendingEntry& committed, bool is_fenced);
-  void answer_repeated_attempt(const Requester& requester, FirstAttempt first);
+  void answer_repeated_attempt(const Requester& requester, Sequence sequence);
   void defer_confirmation();
   [[nodiscard]] Sequence get_confirmed() const { return std::max(synced_through_, get_committed()); }
   void answer_write(const PendingEntry& pending, WriteState write_state, ClockMicros clock_micros);

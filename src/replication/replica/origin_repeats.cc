@@ -1,4 +1,4 @@
-// How an Origin lets a client's repeated attempt share the entry of the first one (docs/write-order.md).
+// How an Origin checks late writes, and lets a repeated attempt share the entry of the first one (docs/write-order.md).
 #include <algorithm>
 
 #include "replication/lease/floor_lease.h"
@@ -13,25 +13,35 @@ constexpr size_t kMaxRepeatedAttemptsPerEntry = 4;
 
 }  // namespace
 
-void Origin::handle_repeated_attempt(NodeId sender_id, const WriteRequestMessage& request) {
+void Origin::check_late_write(NodeId sender_id, const LateWriteCheckMessage& check) {
+  const WriteRequestMessage& request = check.write;
   const Requester requester{sender_id, request.request_id, request.coordinator_region};
-  const FirstAttempt first = find_first_attempt(request);
-  if (!first.is_overwritten && std::ranges::binary_search(pending_, first.sequence, {}, &PendingEntry::sequence) &&
+  const auto send_state = [&](WriteState state, Sequence sequence = 0) {
+    send_write_reply(state_, requester, {.state = state, .region = context_.region, .sequence = sequence});
+  };
+  const RecentWrites* writes = state_.streams.find_recent_writes();
+  if (writes == nullptr || !state_.lifecycle.is_active() || state_.streams.is_own_tail_open() ||
+      !is_well_formed_mutation(request.mutation) || !writes->covers_version(request.version_micros)) {
+    return send_state(WriteState::kUnavailable);
+  }
+  const RelatedWrites related = writes->find_related_writes(request.mutation, check.max_visible_micros);
+  const Sequence sequence = related.attempt_sequence;
+  if (sequence == 0 || !may_join_attempts(request))
+    return send_state(related.has_concurrent_write ? WriteState::kContested : WriteState::kUncontested);
+  if (related.has_later_write) return send_state(WriteState::kContested, sequence);
+  if (std::ranges::binary_search(pending_, sequence, {}, &PendingEntry::sequence) &&
       repeated_attempts_.size() < kMaxRepeatedAttemptsPerEntry * pending_.size()) {
-    repeated_attempts_.emplace(first.sequence, requester);
+    repeated_attempts_.emplace(sequence, requester);
   } else {
-    answer_repeated_attempt(requester, first);
+    answer_repeated_attempt(requester, sequence);
   }
 }
 
-FirstAttempt Origin::find_first_attempt(const WriteRequestMessage& request) {
-  const RecentWrites* writes = state_.streams.find_recent_writes();
-  if (writes == nullptr || find_refusal(context_.read_clock()) == WriteState::kUnavailable ||
-      !is_well_formed_mutation(request.mutation) || is_write_fenced(request, state_.shard_id, context_.store) ||
-      exceeds_floor_lease(request, context_.floor_sync_micros)) {
-    return {};
-  }
-  return writes->find_first_attempt(request.mutation);
+bool Origin::may_join_attempts(const WriteRequestMessage& request) {
+  return request.coordinator_region == context_.region &&
+         find_refusal(context_.read_clock()) != WriteState::kUnavailable &&
+         !is_write_fenced(request, state_.shard_id, context_.store) &&
+         !exceeds_floor_lease(request, context_.floor_sync_micros);
 }
 
 void Origin::answer_repeated_attempts(const PendingEntry& committed, bool is_fenced) {
@@ -40,17 +50,16 @@ void Origin::answer_repeated_attempts(const PendingEntry& committed, bool is_fen
   unfenced_commits_.through = sequence;
   while (!repeated_attempts_.empty() && repeated_attempts_.begin()->first <= sequence) {
     const auto attempt = repeated_attempts_.extract(repeated_attempts_.begin());
-    answer_repeated_attempt(attempt.mapped(), {attempt.key()});
+    answer_repeated_attempt(attempt.mapped(), attempt.key());
   }
 }
 
-void Origin::answer_repeated_attempt(const Requester& requester, FirstAttempt first) {
-  const bool is_committed =
-      first.sequence != 0 && !first.is_overwritten && unfenced_commits_.contains_successor(first.sequence - 1);
+void Origin::answer_repeated_attempt(const Requester& requester, Sequence sequence) {
+  const bool is_committed = unfenced_commits_.contains_successor(sequence - 1);
   send_write_reply(state_, requester,
-                   {.state = is_committed ? WriteState::kCommitted : WriteState::kUnmatched,
+                   {.state = is_committed ? WriteState::kCommitted : WriteState::kContested,
                     .region = context_.region,
-                    .sequence = first.sequence});
+                    .sequence = sequence});
 }
 
 }  // namespace tidemark::replication

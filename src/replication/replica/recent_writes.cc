@@ -31,9 +31,10 @@ void RecentWrites::add_entry(const Entry& entry) {
   if (!header || is_system_store(header->store_name)) return;
   const ClockMicros version_micros = header->version.clock_micros;
   const ClockMicros max_micros = std::max(version_micros, writes_.empty() ? 0 : writes_.back().max_version_micros);
+  const MutationSummary summary = summarize_mutation(entry.mutation);
   writes_.push_back({version_micros, max_micros, compute_digest(*header, entry.mutation),
-                     entry.stream == own_stream_ ? entry.sequence : 0, hash_written_partition(*header),
-                     summarize_mutation(entry.mutation).cells});
+                     entry.stream == own_stream_ ? entry.sequence : 0, hash_written_partition(*header), summary.cells,
+                     summary.has_other_versions});
   while (writes_.size() > kMaxWriteCount ||
          (writes_.size() > kMinWriteCount && writes_.front().version_micros + kRetentionMicros < max_micros)) {
     add_untracked_versions(writes_.front().version_micros);
@@ -51,25 +52,25 @@ ClockMicros RecentWrites::get_max_version_micros(PartitionHash partition) const 
   return max_micros;
 }
 
-FirstAttempt RecentWrites::find_first_attempt(std::string_view mutation) const {
+RelatedWrites RecentWrites::find_related_writes(std::string_view mutation, ClockMicros max_visible_micros) const {
   const MutationHeader header = read_mutation_header(mutation).value_or(MutationHeader{});
   const ClockMicros version_micros = header.version.clock_micros;
   const MutationSummary summary = summarize_mutation(mutation);
-  if (summary.has_list_addition || version_micros <= untracked_micros_) return {};
   const PartitionHash partition = hash_written_partition(header);
   const uint64_t digest = compute_digest(header, mutation);
-  FirstAttempt attempt;
+  RelatedWrites related;
   for (size_t index = writes_.size(); index-- > 0;) {
     const Write& write = writes_[index];
     if (write.max_version_micros < version_micros) break;
     if (write.version_micros < version_micros || !may_overlap(partition, write.partition)) continue;
-    if (write.digest == digest) {
-      attempt.sequence = std::max(attempt.sequence, write.own_sequence);
+    if (write.digest == digest && !summary.has_list_addition) {
+      related.attempt_sequence = std::max(related.attempt_sequence, write.own_sequence);
     } else if (write.cells.may_overlap(summary.cells)) {
-      attempt.is_overwritten = true;
+      related.has_later_write = true;
+      related.has_concurrent_write |= write.version_micros <= max_visible_micros || write.has_other_versions;
     }
   }
-  return attempt;
+  return related;
 }
 
 }  // namespace tidemark::replication

@@ -7,9 +7,13 @@
 
 namespace tidemark::replication {
 
-struct FirstAttempt {
-  Sequence sequence = 0;        // Zero if there is none.
-  bool is_overwritten = false;  // Another write of its cells may have an equal or higher timestamp.
+// What a replica has seen of the cells of a late write.
+struct RelatedWrites {
+  // The latest entry of the own stream with the same timestamp, rank, store, guards and changes, or zero. An addition
+  // to a list has none, because two clients can add alike.
+  Sequence attempt_sequence = 0;
+  bool has_later_write = false;       // Another write of its cells may have an equal or higher timestamp.
+  bool has_concurrent_write = false;  // Such a write may also have been visible at its arrival.
 };
 
 // The cells and versions of a replica's latest writes, from their arrival on, so it includes uncommitted ones. It
@@ -26,9 +30,12 @@ class RecentWrites {
   // Returns an upper bound on the versions in `partition`.
   [[nodiscard]] ClockMicros get_max_version_micros(PartitionHash partition) const;
 
-  // Finds the latest entry of the own stream that has the timestamp, rank, store, guards and changes of the well-formed
-  // `mutation`. Finds none if `mutation` adds to a list, which two clients can do alike.
-  [[nodiscard]] FirstAttempt find_first_attempt(std::string_view mutation) const;
+  // Whether it has every write with this or a higher version.
+  [[nodiscard]] bool covers_version(ClockMicros version_micros) const { return version_micros > untracked_micros_; }
+
+  // `mutation` is well-formed, and its version is covered. No version above `max_visible_micros` was visible at its
+  // arrival.
+  [[nodiscard]] RelatedWrites find_related_writes(std::string_view mutation, ClockMicros max_visible_micros) const;
 
  private:
   struct Write {
@@ -38,6 +45,7 @@ class RecentWrites {
     Sequence own_sequence = 0;           // Zero in a peer's stream.
     PartitionHash partition = 0;
     ChangedCells cells;
+    bool has_other_versions = false;
   };
 
   const RegionIndex own_stream_;

@@ -138,9 +138,9 @@ void Replica::handle_message(NodeId sender_id, MessageType type, std::string_vie
         peer_tracker_.renew_floor_lease(write);
         origin_.handle_write(sender_id, write, type == MessageType::kBatchPartRequest);
       });
-    case MessageType::kRepeatedAttempt:
-      return decode_and_handle<WriteRequestMessage>(
-          body, [&](auto& write) { origin_.handle_repeated_attempt(sender_id, write); });
+    case MessageType::kLateWriteCheck:
+      return decode_and_handle<LateWriteCheckMessage>(body,
+                                                      [&](auto& check) { origin_.check_late_write(sender_id, check); });
     case MessageType::kAppend:
       return decode_and_handle<AppendMessage>(body, [&](const AppendMessage& append) {
         if (append.header.region < kReplicaCount) followers_[append.header.region].handle_append(append);

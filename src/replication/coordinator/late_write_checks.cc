@@ -1,0 +1,65 @@
+// How a WriteCoordinator checks a late write without reading the store. Every visible write is durable on two replicas,
+// so one of any two with equal epochs has seen it arrive.
+#include <algorithm>
+
+#include "replication/coordinator/write_coordinator.h"
+
+namespace tidemark::replication {
+namespace {
+
+// Sending a larger mutation to another region costs more than a search.
+constexpr size_t kMaxRemoteCheckBytes = 4096;
+
+// After this time without an answer, the remaining replicas are asked. It exceeds the usual commit of an earlier
+// attempt.
+constexpr Duration kCheckHedgeDelay = std::chrono::milliseconds(100);
+constexpr Duration kCheckTimeout = std::chrono::seconds(1);
+
+}  // namespace
+
+void WriteCoordinator::start_check(RequestId id, Write& write) {
+  writes_.set_timer(id, write, write.start_time + kCheckHedgeDelay);
+  if (!send_check(id, write, context_.region)) check_remote_replicas(id, write, 2);
+}
+
+bool WriteCoordinator::send_check(RequestId id, Write& write, RegionIndex region) {
+  if (std::exchange(write.is_tried[region], true)) return false;
+  const WriteRequest& request = write.request;
+  if (region != context_.region && request.mutation.size() > kMaxRemoteCheckBytes) return false;
+  const LateWriteCheckMessage message{
+      request.max_visible_micros, {id, 0, ReplyMode::kNone, request.version_micros, request.mutation, context_.region}};
+  const NodeId replica_id = shards_[to_underlying(write.shard_id)].select_route(context_, region);
+  if (!context_.send_message(replica_id, write.shard_id, MessageType::kLateWriteCheck, message)) return false;
+  write.open_attempts |= uint64_t{1} << region;
+  return true;
+}
+
+void WriteCoordinator::check_remote_replicas(RequestId id, Write& write, size_t max_count) {
+  for (const RegionIndex region : shards_[to_underlying(write.shard_id)].get_remote_regions(context_)) {
+    if (max_count > 0 && send_check(id, write, region)) --max_count;
+  }
+  if (write.open_attempts == 0) finish_write(id, write, Outcome::kUnavailable);
+}
+
+void WriteCoordinator::handle_check_reply(RequestId id, Write& write, const WriteReplyMessage& reply) {
+  write.open_attempts &= ~(uint64_t{1} << reply.region);
+  if (reply.state == WriteState::kContested) {
+    if (reply.sequence != 0) write.late_check = LateCheck::kRedundant;
+    return finish_write(id, write, Outcome::kUnavailable);
+  }
+  if (reply.state != WriteState::kUncontested) return check_remote_replicas(id, write, 2);
+  write.receipt_epochs[reply.region] = reply.epoch;
+  if (std::ranges::count(write.receipt_epochs, std::optional(reply.epoch)) < 2)
+    return check_remote_replicas(id, write, 1);
+  write.late_check = LateCheck::kUncontested;
+  finish_write(id, write, Outcome::kUnavailable);
+}
+
+void WriteCoordinator::handle_check_timer(RequestId id, Write& write) {
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (now - write.start_time >= kCheckTimeout) return finish_write(id, write, Outcome::kTimeout);
+  writes_.set_timer(id, write, now + kCheckHedgeDelay);
+  if (std::ranges::count(write.is_tried, false) > 0 && try_take_retry(write)) check_remote_replicas(id, write, 2);
+}
+
+}  // namespace tidemark::replication
