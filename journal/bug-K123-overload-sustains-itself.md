@@ -2,7 +2,7 @@
 
 - **State:** open, not reached
 - **Found by:** the scenario on 300 machines
-- **Test:** `OpenBugTest.RepeatedAttemptJoinsTheFirstOne` in `tests/simulation/open_bugs_test.cc`
+- **Test:** `tests/simulation/repeated_attempt_test.cc`, `tests/simulation/retry_budget_test.cc`
 - **Known issue:** In a cluster near its CPU limit, a fault or a rise in latency can start an overload that speculative attempts then sustain: on 300 machines, 4% of writes failed for 155 s. Keep spare CPU, or pause the load.
 
 ## Symptom
