@@ -150,8 +150,10 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
     return skip_or_fail(conditional, make_already_exists_error(make_table_key(table)), kCreationRecordingInterval);
   }
   const uint32_t generation = table.generation() + 1;
+  // Without a clock, the generation must still follow each DROP TABLE IF EXISTS that found no table.
   const ClockMicros start_micros =
-      std::max(get_removal_time(context.environment, table), context.environment.read_clock().value_or(0));
+      std::max(get_removal_time(context.environment, table),
+               context.environment.read_clock().value_or(table.statement_times().removal_micros()));
   table = definition;
   table.clear_attributes();
   TIDEMARK_RETURN_IF_ERROR(append_attributes(table, definition.attributes(), keyspace, Conditional::kNo));

@@ -79,6 +79,20 @@ TEST_F(DelayedChangeTest, SlowTruncationRunsOnlyWithoutLaterWrites) {
   EXPECT_EQ(find_generation_start(read_table("t").value()), 10200ms / 1us);
 }
 
+// K540
+TEST_F(DelayedChangeTest, CreationWithoutClockFollowsDropOfMissingTable) {
+  get_cluster().set_clock(10s);
+  ASSERT_THAT(create_table(3, "t"), Yields(true));
+  ASSERT_THAT(drop_table(3, "t"), Yields(true));
+  get_cluster().set_clock(13s);
+  set_statement(std::make_shared<FakeStatement>(13s));
+  ASSERT_THAT(drop_table(3, "t", Conditional::kYes), Yields(false));
+  set_statement(nullptr);
+  get_cluster().set_clock([] { return std::nullopt; });
+  ASSERT_THAT(create_table(4, "t"), Yields(true));
+  EXPECT_EQ(find_generation_start(read_table("t").value()), 13s / 1us);
+}
+
 enum class RemovalKind : uint8_t { kTruncate, kDropTable, kDropKeyspace };
 
 class RemovalTimeTest : public CatalogTest, public testing::WithParamInterface<RemovalKind> {
