@@ -5,6 +5,7 @@ namespace tidemark {
 void internal::Promise::resume_chain() {
   Promise* const chain_root = root;
   for (Promise* frame = this; frame != nullptr; frame = frame->parent) {
+    if (frame->parent != nullptr) prefetch_frame(frame->parent);
     frame->handle.resume();
     if (chain_root->is_abandoned) break;
     if (!frame->handle.done()) return;
@@ -14,9 +15,7 @@ void internal::Promise::resume_chain() {
 
 void start_coroutine(Coroutine<> coroutine) { std::exchange(coroutine.promise_, nullptr)->resume_chain(); }
 
-void CallbackGroup::remove_member(bool is_called) {
-  is_abandoned_ |= !is_called;
-  if (--pending_count_ > 0 || waiter_ == nullptr) return;
+void CallbackGroup::release_waiter() {
   internal::Promise* const waiter = std::exchange(waiter_, nullptr);
   is_abandoned_ ? waiter->root->handle.destroy() : waiter->resume_chain();
 }

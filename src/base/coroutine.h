@@ -48,7 +48,8 @@ struct Promise {
 
 template <typename Result>
 struct ResultPromise : Promise {
-  void return_value(Result value) { result.emplace(std::move(value)); }
+  void return_value(Result&& value) { result.emplace(std::move(value)); }
+  void return_value(const Result& value) { result.emplace(value); }
   Result take_result() { return *std::move(result); }
 
   std::optional<Result> result;
@@ -138,6 +139,7 @@ class CallbackGroup {
   template <typename Handler>
   [[nodiscard]] auto make_callback(Handler handler) {
     return [member = Member(*this), handler = std::move(handler)](auto&&... arguments) mutable {
+      member.prefetch_waiter();
       handler(std::forward<decltype(arguments)>(arguments)...);
       member.finish_operation();
     };
@@ -164,13 +166,20 @@ class CallbackGroup {
     ~Member() {
       if (group_ != nullptr) group_->remove_member(/*is_called=*/false);
     }
+    void prefetch_waiter() const {
+      if (group_->waiter_ != nullptr) prefetch_frame(group_->waiter_);
+    }
     void finish_operation() { std::exchange(group_, nullptr)->remove_member(/*is_called=*/true); }
 
    private:
     CallbackGroup* group_;
   };
 
-  void remove_member(bool is_called);
+  void remove_member(bool is_called) {
+    is_abandoned_ |= !is_called;
+    if (--pending_count_ == 0 && waiter_ != nullptr) release_waiter();
+  }
+  void release_waiter();
 
   internal::Promise* waiter_ = nullptr;
   size_t pending_count_ = 0;

@@ -12,7 +12,7 @@ constexpr size_t kSizeClassCount = 128;
 #ifdef __SANITIZE_ADDRESS__
 constexpr size_t kMaxPooledBytes = 0;
 #else
-constexpr size_t kMaxPooledBytes = size_t{256} << 10;
+constexpr size_t kMaxPooledBytes = size_t{2} << 20;
 #endif
 
 struct FreeFrame {
@@ -45,7 +45,10 @@ void* allocate_frame(size_t size_bytes) {
   const size_t class_bytes = size_class * kSizeClassBytes;
   if (size_class < kSizeClassCount && pool.free_lists[size_class] != nullptr) {
     pool.spare_bytes += class_bytes;
-    return std::exchange(pool.free_lists[size_class], pool.free_lists[size_class]->next);
+    FreeFrame* const frame = pool.free_lists[size_class];
+    pool.free_lists[size_class] = frame->next;
+    if (frame->next != nullptr) prefetch_frame(frame->next, class_bytes);
+    return frame;
   }
   thread_local const PoolOwner kOwner;
   return operator new(class_bytes);

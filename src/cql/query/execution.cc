@@ -22,8 +22,12 @@ constexpr auto kClockWaitInterval = std::chrono::milliseconds(10);
 
 }  // namespace
 
-ResultCoroutine Execution::execute_entries(absl::Span<BatchEntry> entries) {
-  absl::Status status = copy_entries(entries);
+ResultCoroutine Execution::execute_entries(std::unique_ptr<Execution> execution, absl::Span<BatchEntry> entries) {
+  Execution& started = *execution;
+  return started.run_attempts(std::move(execution), started.copy_entries(entries));
+}
+
+ResultCoroutine Execution::run_attempts([[maybe_unused]] std::unique_ptr<Execution> self, absl::Status status) {
   const auto has_current_plan = [this](const BoundStatement& bound) {
     return StatementPlanner::has_current_plan(context_, *bound.statement);
   };
@@ -41,7 +45,8 @@ ResultCoroutine Execution::execute_entries(absl::Span<BatchEntry> entries) {
     status = co_await prepare_restart(restart);
   }
   if (!status.ok()) result = finish_failure(std::move(status));
-  co_await work_.run_computation(statements_.size() > kMaxLoopStatementCount, [&] { statements_.clear(); });
+  if (statements_.size() > kMaxLoopStatementCount)
+    co_await work_.run_computation(/*needs_worker=*/true, [&] { statements_.clear(); });
   co_return result;
 }
 

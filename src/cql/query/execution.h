@@ -22,8 +22,8 @@ class Execution {
       : context_(context), work_(work), consistency_(consistency) {}
   virtual ~Execution() = default;
 
-  // Takes the statements, which must be prepared, and copies the values before it suspends.
-  ResultCoroutine execute_entries(absl::Span<BatchEntry> entries);
+  // Copies the values of `entries`, whose statements must be prepared. The result owns `execution`.
+  static ResultCoroutine execute_entries(std::unique_ptr<Execution> execution, absl::Span<BatchEntry> entries);
 
  protected:
   struct BoundStatement {
@@ -69,6 +69,7 @@ class Execution {
   bool uses_worker_ = false;  // Expressions are evaluated on a worker thread, without a work limit.
 
  private:
+  ResultCoroutine run_attempts(std::unique_ptr<Execution> self, absl::Status status);
   absl::Status copy_entries(absl::Span<BatchEntry> entries);
   // Adopts the statements' plans, and validates the values against them.
   absl::Status bind_plans();

@@ -7,6 +7,11 @@
 #include "cql/query/statement_planner.h"
 
 namespace tidemark::cql {
+namespace {
+
+ResultCoroutine return_error(absl::Status error) { co_return error; }
+
+}  // namespace
 
 absl::Status order_named_values(const Statement& statement, const QueryOptions& options, std::vector<Value>& values) {
   absl::flat_hash_map<std::string_view, Value> values_by_name;
@@ -51,7 +56,8 @@ ResultCoroutine QueryEngine::execute_statement(WorkScheduler& work, std::shared_
   BatchEntry entry{std::move(statement), options.values};
   std::vector<Value> named_values;
   if (!options.value_names.empty()) {
-    TIDEMARK_CO_RETURN_IF_ERROR(order_named_values(*entry.statement, options, named_values));
+    if (absl::Status status = order_named_values(*entry.statement, options, named_values); !status.ok())
+      return return_error(std::move(status));
     entry.values = named_values;
   }
   const StatementPlan& plan = *StatementPlanner::get_plan(*entry.statement);
@@ -63,23 +69,23 @@ ResultCoroutine QueryEngine::execute_statement(WorkScheduler& work, std::shared_
   } else {
     execution = create_write_execution(*context_, work, options.consistency, plan.is_logged);
   }
-  co_return co_await execution->execute_entries(absl::MakeSpan(&entry, 1));
+  return Execution::execute_entries(std::move(execution), absl::MakeSpan(&entry, 1));
 }
 
 ResultCoroutine QueryEngine::execute_batch(WorkScheduler& work, BatchKind kind, std::vector<BatchEntry> entries,
                                            Consistency consistency) {
-  if (kind == BatchKind::kCounter) co_return make_unsupported_error("A counter batch");
+  if (kind == BatchKind::kCounter) return return_error(make_unsupported_error("A counter batch"));
   for (const BatchEntry& entry : entries) {
     const StatementPlan& plan = *StatementPlanner::get_plan(*entry.statement);
     if (plan.select || plan.is_batch)
-      co_return make_invalid_error(
-          "Invalid statement in batch: only UPDATE, INSERT and DELETE statements are allowed.");
+      return return_error(
+          make_invalid_error("Invalid statement in batch: only UPDATE, INSERT and DELETE statements are allowed."));
   }
-  const std::unique_ptr<Execution> execution =
+  std::unique_ptr<Execution> execution =
       std::ranges::any_of(entries, [](const BatchEntry& entry) { return entry.statement->is_conditional(); })
           ? create_conditional_execution(*context_, work, consistency, /*is_batch=*/true)
           : create_write_execution(*context_, work, consistency, kind == BatchKind::kLogged);
-  co_return co_await execution->execute_entries(absl::MakeSpan(entries));
+  return Execution::execute_entries(std::move(execution), absl::MakeSpan(entries));
 }
 
 }  // namespace tidemark::cql

@@ -42,7 +42,7 @@ class QueryEngine {
   // Resolves the statement's tables, columns and types. Reads the catalog strongly before it reports an unknown name.
   Coroutine<absl::Status> prepare_statement(WorkScheduler& work, Statement& statement);
 
-  // `statement` must be prepared, as must those of a batch. Both copy what they need of the views before they suspend.
+  // `statement` must be prepared, as must those of a batch. Both copy what they need of the views during the call.
   ResultCoroutine execute_statement(WorkScheduler& work, std::shared_ptr<Statement> statement,
                                     const QueryOptions& options);
 

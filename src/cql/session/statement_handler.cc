@@ -101,7 +101,10 @@ Coroutine<absl::Status> admit_change(ClientRequest& request, Consistency consist
                   age.count(), std::chrono::duration<double>(kMaxSchemaChangeAge).count()));
 }
 
-ResultCoroutine execute_schema_statement(ClientRequest& request, const QueryOptions& options, bool may_repeat) {
+ResultCoroutine execute_schema_statement(ClientRequest& request, bool may_repeat) {
+  StatementMessage message;
+  TIDEMARK_CO_RETURN_IF_ERROR(decode_statement_message(request.opcode, request.get_body(), message));
+  const QueryOptions& options = message.options;
   if (!options.values.empty())
     co_return make_invalid_error("Invalid amount of bind variables: expected 0, got {}", options.values.size());
   const SchemaStatement& statement = *request.statement->schema_statement;
@@ -135,8 +138,11 @@ ResultCoroutine execute_schema_statement(ClientRequest& request, const QueryOpti
   co_return result;
 }
 
-// Adapts the client's `options` to its driver and to the request's DML statement.
-absl::Status complete_options(ClientRequest& request, QueryOptions& options) {
+// Not a coroutine, so that the decoded message does not enlarge a frame.
+absl::StatusOr<ResultCoroutine> create_dml_execution(ClientRequest& request) {
+  StatementMessage message;
+  TIDEMARK_RETURN_IF_ERROR(decode_statement_message(request.opcode, request.get_body(), message));
+  QueryOptions& options = message.options;
   ClientState& client = *request.client;
   const CompiledStatement& statement = *request.statement;
   const auto id = request.opcode == Opcode::kExecute ? std::optional(request.prepared_id) : std::nullopt;
@@ -149,7 +155,8 @@ absl::Status complete_options(ClientRequest& request, QueryOptions& options) {
     options.virtual_rows = std::make_shared<SystemRowProvider>(client.loop.catalog, client.loop.database, request,
                                                                client.role, client.loop.topology);
   }
-  return absl::OkStatus();
+  request.is_sampled = statement.keyspace_tenant != nullptr && client.loop.hot_key_sampler.select_statement();
+  return client.loop.engine.execute_statement(request, statement.dml, options);
 }
 
 // Sets the statement of a QUERY or EXECUTE.
@@ -171,10 +178,10 @@ Coroutine<absl::Status> compile_request(ClientRequest& request) {
   co_return absl::OkStatus();
 }
 
-Footprint make_footprint(const CompiledStatement& statement) {
+void declare_footprint(ClientRequest& request) {
   Footprint footprint;
-  footprint.add_statement(statement);
-  return footprint;
+  footprint.add_statement(*request.statement);
+  request.set_footprint(std::move(footprint));
 }
 
 // For a QUERY or EXECUTE.
@@ -182,7 +189,7 @@ ResultCoroutine handle_statement(ClientRequest& request) {
   LoopState& loop = request.client->loop;
   if (request.statement == nullptr) TIDEMARK_CO_RETURN_IF_ERROR(co_await compile_request(request));
   while (true) {
-    request.set_footprint(make_footprint(*request.statement));
+    declare_footprint(request);
     TIDEMARK_CO_RETURN_IF_ERROR(request.check_queue_delay());
     co_await await_stage(request, Stage::kExecution);
     ListingQueue::Reservation reservation;
@@ -193,16 +200,11 @@ ResultCoroutine handle_statement(ClientRequest& request) {
         co_return make_error(ErrorCode::kOverloaded, "Other statements hold the node's memory for schema listings");
     }
     const bool may_repeat = prepare_repetition(request);
-    StatementMessage message;
-    TIDEMARK_CO_RETURN_IF_ERROR(decode_statement_message(request.opcode, request.get_body(), message));
-    absl::StatusOr<QueryResult> result;
-    if (request.statement->dml != nullptr) {
-      TIDEMARK_CO_RETURN_IF_ERROR(complete_options(request, message.options));
-      request.is_sampled = request.statement->keyspace_tenant != nullptr && loop.hot_key_sampler.select_statement();
-      result = co_await loop.engine.execute_statement(request, request.statement->dml, message.options);
-    } else {
-      result = co_await execute_schema_statement(request, message.options, may_repeat);
-    }
+    absl::StatusOr<ResultCoroutine> execution = request.statement->dml != nullptr
+                                                    ? create_dml_execution(request)
+                                                    : execute_schema_statement(request, may_repeat);
+    if (!execution.ok()) co_return execution.status();
+    absl::StatusOr<QueryResult> result = co_await ResultCoroutine(*std::move(execution));
     if (result.ok()) co_return result;
     reservation.reset();
     if (may_repeat && depends_on_schema(result.status())) {
