@@ -128,8 +128,9 @@ void NodeDatabase::write_late_parts(const AssignedVersion& assigned, std::vector
   kLateWrites.add_count();
   on_done = acknowledge_on_success(assigned, copy_parts(parts), std::move(on_done));
   const bool is_redundant = kind == LateWriteKind::kRedundantMutation;
-  const Duration queue_timeout =
-      is_redundant ? LateWriteGate::kEvidenceTimeout : clock::kMaxWriteAge - get_age(assigned);
+  // Stale retries would use the spare CPU time for seconds after a fault, whereas a bulk loader only has to slow down.
+  const Duration queue_timeout = is_redundant || assigned.start.is_retry ? LateWriteGate::kEvidenceTimeout
+                                                                         : clock::kMaxWriteAge - get_age(assigned);
   late_write_gate_.admit_write(
       assigned, std::move(parts), queue_timeout, is_redundant,
       [this, assigned, kind, on_done = std::move(on_done)](LateWriteGate::Admission admission) mutable {

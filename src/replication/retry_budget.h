@@ -32,7 +32,7 @@ class RetryBudget {
  private:
   static constexpr int64_t kMaxCredit = kMaxRetryCount * kWritesPerRetry;
   // Counts as a write, so that an idle loop recovers its budget too.
-  static constexpr Duration kRefillInterval = std::chrono::milliseconds(1);
+  static constexpr Duration kRefillInterval = std::chrono::milliseconds(4);
 
   int64_t credit_ = kMaxCredit;  // In writes.
   MonotonicTime refill_time_;

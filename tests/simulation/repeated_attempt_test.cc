@@ -243,6 +243,14 @@ TEST_F(SearchQueueTest, BusyNodeShedsLateWritesWithoutEffect) {
   EXPECT_EQ(read_value(2, fmt::format("key-{}", kWriteCount - 1), ReadLevel::kStrong).value, std::nullopt);
 }
 
+TEST_F(SearchQueueTest, BacklogOfRetriesEndsSoonAfterTheirArrival) {
+  starve_cpu(cluster_, NodeId{4}, 50ms);
+  old_call_.start.is_retry = true;
+  const std::vector<PendingOutcome> outcomes = send_late_writes(kWriteCount);
+  simulator_.run_for(2s);
+  EXPECT_EQ(count_outcomes(outcomes, Outcome::kSuccess) + count_outcomes(outcomes, Outcome::kOverloaded), kWriteCount);
+}
+
 TEST_F(SearchQueueTest, LateWritesOfOneTableDoNotDisplaceThoseOfAnother) {
   starve_cpu(cluster_, NodeId{4}, 50ms);
   send_late_writes(kWriteCount);
