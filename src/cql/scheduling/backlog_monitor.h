@@ -11,7 +11,7 @@ namespace tidemark::cql {
 //
 // Clients that limit their requests in flight form a closed loop: they slow down when their requests wait, so the queue
 // may hold them until they are too old to execute. The backlog of an open loop grows until all its answers are useless.
-// Once a tenant has shown that, its queue is kept short, and the excess is refused at once. journal/admission.md has
+// Once a tenant's is about to, its queue is kept short, and the excess is refused at once. journal/admission.md has
 // the measurements.
 class BacklogMonitor {
  public:
@@ -38,7 +38,7 @@ class BacklogMonitor {
     uint64_t sent_count = 0;  // Known once a request that was sent later has been read.
   };
 
-  [[nodiscard]] bool is_open_loop() const;
+  [[nodiscard]] bool will_exceed_age_limit(MonotonicTime now) const;
 
   uint64_t arrival_count_ = 0;
   uint64_t answer_count_ = 0;

@@ -95,6 +95,12 @@ TEST_F(BacklogTest, ClosedLoopThatApproachesItsConcurrencySlowlyIsNotRefused) {
   EXPECT_GT(totals.max_success_latency, 4s);
 }
 
+TEST_F(BacklogTest, ClosedLoopThatSendsAtTwiceTheCapacityUntilItsConcurrencyIsNotRefused) {
+  const Totals totals = run_client(15s, [&] { return std::min(2 * kCapacityPerTick, 5500 - get_pending_count()); });
+  EXPECT_EQ(totals.refusal_count, 0);
+  EXPECT_GT(totals.max_success_latency, 5s);
+}
+
 TEST_F(BacklogTest, RequestsAreRefusedWithoutEffectAtTheAgeLimit) {
   const size_t initial_count = database.write_count;
   for (int index = 0; index < 9000; ++index) send_query("INSERT INTO heavy.items (id) VALUES (1)");
@@ -106,8 +112,8 @@ TEST_F(BacklogTest, RequestsAreRefusedWithoutEffectAtTheAgeLimit) {
 }
 
 TEST_F(BacklogTest, OpenLoopKeepsTheCapacityWithAShortQueueAndFastRefusals) {
-  const Totals transient = run_open_loop(2s, 3 * kCapacityPerTick);
-  EXPECT_LT(transient.max_success_latency, 1200ms);
+  const Totals transient = run_open_loop(3s, 3 * kCapacityPerTick);
+  EXPECT_LT(transient.max_success_latency, 2s);
   const Totals totals = run_open_loop(10s, 3 * kCapacityPerTick);
   EXPECT_GE(totals.success_count, 10 * kCapacity * 99 / 100);
   EXPECT_LE(totals.max_success_latency, BacklogMonitor::kMaxSheddingDelay + 2 * kTick);
