@@ -15,6 +15,11 @@ constexpr size_t kPublicationStepBytes = size_t{32} << 10;
 
 // Above two round trips between regions, and half the delay after which a coordinator sends a write again.
 constexpr Duration kTargetWriteLatency = 400ms;
+// A small plain write has a lower target: its latency on an idle node, plus half of that or at least this.
+constexpr Duration kMinQueueAllowance = 50ms;
+// Such writes may shrink the window to this size, about 250 of them, below which they measure the idle latency.
+constexpr size_t kMinPlainWindowBytes = size_t{128} << 10;
+constexpr int kLatencyDecayDivisor = 16;
 // The window doubles with each round trip while it is more than half used.
 constexpr size_t kInitialWindowBytes = size_t{4} << 20;
 
@@ -85,7 +90,9 @@ void SharedByteCount::set_loop_bytes(size_t loop_bytes) {
 }
 
 NodeAdmission::NodeAdmission(const AdmissionLimits& node_limits)
-    : limits(node_limits), write_window(kTargetWriteLatency, kInitialWindowBytes, limits.max_running_bytes) {}
+    : limits(node_limits),
+      write_window(kTargetWriteLatency, kInitialWindowBytes, limits.max_running_bytes),
+      unloaded_write_latency(kTargetWriteLatency) {}
 
 AdmissionControl::AdmissionControl(NodeAdmission& node, std::function<double()> get_write_pressure)
     : node_(node),
@@ -164,6 +171,7 @@ void AdmissionControl::start_request(ScheduledRequest& request) {
                               tenant.account->evaluating_write_bytes.load(std::memory_order_relaxed) +
                               request.running_bytes;
   request.start_time = rate_time_;
+  request.had_min_window = node_.write_window.get_limit_bytes() <= kMinPlainWindowBytes;
   add_write(request);
   pace_write(tenant, request.running_bytes);
 }
@@ -272,12 +280,27 @@ void AdmissionControl::finish_request(const ScheduledRequest& request, const abs
   estimate = {.size_bytes = std::max({response_bytes, request.built_bytes, decayed_bytes}), .is_measured = true};
   if (request.start_write_bytes == 0) return;
   remove_write(request);
-  if (!request.may_be_write) return;
+  // A small late write waits for its search, and is limited by its weight instead.
+  if (!request.may_be_write || (request.is_late && !request.is_large)) return;
   if (status.ok() || get_error_code(status) == ErrorCode::kWriteTimeout) {
-    node_.write_window.record_latency(request.start_write_bytes, now - request.start_time);
+    record_write_latency(request, now - request.start_time);
   } else if (get_error_code(status) == ErrorCode::kOverloaded) {
     node_.write_window.record_refusal(request.start_write_bytes);
   }
+}
+
+void AdmissionControl::record_write_latency(const ScheduledRequest& request, Duration latency) {
+  if (request.has_several_steps || request.is_large)
+    return node_.write_window.record_latency(request.start_write_bytes, latency);
+  const Duration unloaded_latency = node_.unloaded_write_latency.load(std::memory_order_relaxed);
+  // A higher latency may be that of a burst, unless even the smallest window does not lower it.
+  if (request.start_write_bytes <= kMinPlainWindowBytes + request.running_bytes &&
+      (latency < unloaded_latency || request.had_min_window)) {
+    const Duration change = (std::min(latency, kTargetWriteLatency) - unloaded_latency) / kLatencyDecayDivisor;
+    node_.unloaded_write_latency.store(unloaded_latency + change, std::memory_order_relaxed);
+  }
+  const Duration target_latency = unloaded_latency + std::max(unloaded_latency / 2, kMinQueueAllowance);
+  node_.write_window.record_latency(request.start_write_bytes, latency, target_latency, kMinPlainWindowBytes);
 }
 
 bool AdmissionControl::may_grow_small_input() const {

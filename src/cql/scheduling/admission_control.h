@@ -42,6 +42,8 @@ struct NodeAdmission {
   const AdmissionLimits limits;
   StatementMemory statement_memory{limits.statements};
   DelayWindow write_window;
+  // The mean latency of the plain writes that started while few others ran.
+  std::atomic<Duration> unloaded_write_latency;
   std::atomic<bool> is_memory_scarce = false;
   alignas(64) std::atomic<size_t> running_bytes = 0;
   std::atomic<size_t> fallback_bytes = 0;  // Of the requests that started although running_bytes was at its limit.
@@ -55,7 +57,8 @@ struct NodeAdmission {
 //
 // - The bodies and expected responses of all running requests stay within AdmissionLimits::max_running_bytes.
 //   Once that is used up, tenants that hold at most half as much start from a fallback budget of the same size.
-// - Running writes stay within a window that shrinks when they become slow. While a worker thread evaluates one, it
+// - Running writes stay within a window that shrinks when they take longer than on an idle node. While a worker thread
+// evaluates one, it
 //   counts only for its own tenant.
 // - While flushes or compactions are behind, each tenant's writes are paced, more strongly the further behind they are.
 //
@@ -104,6 +107,7 @@ class AdmissionControl {
   void remove_running(const ScheduledRequest& request);
   void add_write(const ScheduledRequest& request);
   void remove_write(const ScheduledRequest& request);
+  void record_write_latency(const ScheduledRequest& request, Duration latency);
   void pace_write(Tenant& tenant, size_t size_bytes);
   void update_write_rate(MonotonicTime now);
 

@@ -55,6 +55,8 @@ class ScheduledRequest {
   std::shared_ptr<Tenant> tenant;       // Null in the handshake.
   StatementProfile* profile = nullptr;  // Null until the statement is known.
   bool may_be_write = true;
+  bool is_late = false;           // As a write, it needs a search for conflicts.
+  bool has_several_steps = true;  // It is a batch, a conditional write or a schema change, or is not parsed yet.
 
   // Set by the TenantScheduler.
   MonotonicTime send_time;  // Only of a request that does not start at once.
@@ -69,6 +71,7 @@ class ScheduledRequest {
   bool is_large = false;        // Counted in TenantAccount::large_request_bytes.
   bool uses_fallback = false;   // Counted in NodeAdmission::fallback_bytes.
   bool is_small_write = false;  // Its tenant had little in progress.
+  bool had_min_window = false;
   size_t running_bytes = 0;
   size_t start_write_bytes = 0;
   MonotonicTime start_time;

@@ -10,8 +10,12 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kMaxRunningWeight = 16384;
+// While a tenant sheds load, its late writes start only below this weight.
+constexpr size_t kMaxSheddingWeight = kMaxRunningWeight / 16;
 // A schema statement may write to every shard.
 constexpr size_t kSchemaStatementWeight = kShardCount;
+// It reserves its cells, reads them strongly, and is then written. This is also its cost.
+constexpr size_t kLateWriteWeight = 8;
 constexpr Duration kCleanupInterval = 10min;
 
 // A request costs one unit, plus one for each kBytesPerCostUnit of its body and of its response.
@@ -103,6 +107,14 @@ void TenantScheduler::submit_request(ScheduledPointer request) {
   std::atomic<MonotonicTime>& last_request_time = tenant.account->last_request_time;
   if (now - last_request_time.load(std::memory_order_relaxed) > kActivityResolution)
     last_request_time.store(now, std::memory_order_relaxed);
+  if (request->is_late && request->may_be_write) [[unlikely]] {
+    // It may repeat an attempt that is still running. Some pass, in case all writes of the tenant are late.
+    if (tenant.backlog.is_shedding(now) && (!tenant.queue.empty() || tenant.running_weight >= kMaxSheddingWeight)) {
+      tenant.backlog.record_refusal(now);
+      return request->send_refusal();
+    }
+    request->weight = kLateWriteWeight;
+  }
   if (tenant.queue.empty()) [[likely]] {
     const int64_t count = (now - tenant.refill_time) / kRefillInterval;
     if (count > 0 && !is_paced(tenant)) add_quanta(tenant, count, now);
@@ -113,11 +125,6 @@ void TenantScheduler::submit_request(ScheduledPointer request) {
     }
   }
   request->send_time = request->estimate_send_time();
-  // A late write costs several times as much as a timely one, and may repeat an attempt that is still running.
-  if (tenant.backlog.is_shedding(now) && now - request->send_time > clock::kMaxTimelyAge) {
-    tenant.backlog.record_refusal(now);
-    return request->send_refusal();
-  }
   if (!admission_.may_grow_queue(*request)) return request->send_refusal();
   tenant.backlog.record_arrival(request->send_time);
   add_waiting_tenant(request->tenant, now);
@@ -192,7 +199,8 @@ void TenantScheduler::start_request(ScheduledPointer request) {
   request->tenant->running_weight += request->weight;
   // In advance, or a whole quantum of scans would start before the first is charged.
   if (request->profile != nullptr) request->prepaid_cost = request->profile->last_response_cost;
-  charge_cost(*request->tenant, 1 + get_size_cost(request->get_body().size()) + request->prepaid_cost);
+  charge_cost(*request->tenant, static_cast<int64_t>(request->weight) + get_size_cost(request->get_body().size()) +
+                                    request->prepaid_cost);
   request->is_started = true;
   run_request_(std::move(request));
 }

@@ -24,6 +24,8 @@ ClientRequest::ClientRequest(std::shared_ptr<ClientState> client_state, const Fr
       type_reservation_(client->loop.node.admission.statement_memory, this),
       overflow_reservation_(client->loop.node.overflow_memory, this) {
   may_be_write = opcode != Opcode::kPrepare;
+  const std::optional<clock::AssignedVersion> version = stamp.get_version();
+  is_late = version && !version->is_certain();
   client->pending_bytes += get_size_bytes();
   if (client->role != nullptr) role_revision_ = {client->role->descriptor.role_id(), client->role->revision};
 }
@@ -37,6 +39,7 @@ void ClientRequest::set_statement(CompiledPointer compiled) {
 void ClientRequest::set_footprint(Footprint footprint) {
   has_footprint_ = true;
   has_short_deadline_ = footprint.is_conditional || footprint.changes_schema;
+  has_several_steps = has_short_deadline_ || opcode == Opcode::kBatch;
   client->sequencer.set_footprint(sequence_id_, std::move(footprint));
 }
 

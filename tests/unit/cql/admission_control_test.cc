@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "catalog/timeouts.h"
 #include "session_harness.h"
@@ -76,6 +77,50 @@ TEST_F(AdmissionControlTest, TimeoutsShrinkTheWriteWindowAndFastWritesRestoreIt)
     EXPECT_GE(start_large_writes(0), min_count);
   }
   finish_writes(replication::Outcome::kSuccess);
+}
+
+TEST_F(AdmissionControlTest, SmallWritesQueueBehindTheNodeForLittleMoreThanTheirIdleLatency) {
+  Duration idle_latency = 100ms;
+  constexpr int kCompletionsPerTick = 5;
+  database.holds_writes = true;
+  std::deque<MonotonicTime> start_times;
+  size_t completion_count = 0;
+  Duration max_latency{};
+  // A closed loop, whose writes pass a bottleneck of 5,000 per second.
+  const auto run_writes = [&](Duration duration, size_t concurrency) {
+    completion_count = 0;
+    max_latency = {};
+    heavy_->receive_bytes(encode_inserts("heavy", concurrency, 1));
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
+      cluster.run_for(1ms);
+      start_times.resize(database.held_writes.size(), cluster.get_time());
+      for (int index = 0; index < kCompletionsPerTick && !start_times.empty(); ++index) {
+        const Duration latency = cluster.get_time() - start_times.front();
+        if (latency < idle_latency) break;
+        max_latency = std::max(max_latency, latency);
+        start_times.pop_front();
+        auto on_done = std::move(database.held_writes.front());
+        database.held_writes.erase(database.held_writes.begin());
+        on_done({replication::Outcome::kSuccess});
+      }
+      const size_t result_count = count_results(take_frames(*heavy_));
+      completion_count += result_count;
+      heavy_->receive_bytes(encode_inserts("heavy", result_count, 1));
+    }
+  };
+  run_writes(1s, 20);
+  run_writes(3s, 4000);
+  run_writes(1s, 0);
+  EXPECT_LT(max_latency, idle_latency * 16 / 10);
+  EXPECT_GE(completion_count, 4900);
+
+  // A slower link is no queue.
+  idle_latency = 300ms;
+  run_writes(8s, 0);
+  run_writes(2s, 0);
+  EXPECT_GE(completion_count, 2 * 4500);
+  finish_writes(replication::Outcome::kSuccess);
+  await_frames(*heavy_);
 }
 
 TEST_F(AdmissionControlTest, WritesThatWaitForATruncationFailNoRequestForAnotherTable) {
