@@ -16,6 +16,7 @@
 #include "replication/relay_transport.h"
 #include "replication/repair/transfer_window.h"
 #include "replication/replica/log_writer.h"
+#include "replication/replica/table_allowance.h"
 #include "replication/retry_budget.h"
 
 namespace tidemark::replication {
@@ -130,6 +131,7 @@ struct HostContext : Environment {
   size_t pending_bytes = 0;
   // Limits pending_bytes to what commits before its timeout, however many coordinators send writes.
   DelayWindow pending_window{options.request_timeout / 2, options.max_pending_bytes, options.max_pending_bytes};
+  TableAllowance table_allowance;
   MonotonicTime last_append_time;
   LatencyEstimate append_interval;
   MonotonicTime far_commit_time;  // When an entry last needed the farther peer for its commit.

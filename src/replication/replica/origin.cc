@@ -21,7 +21,8 @@ void Origin::handle_write(NodeId sender_id, const WriteRequestMessage& request, 
                        .is_unversioned = request.version_micros == 0,
                        .is_awaited = is_batch_part || request.reply_mode == ReplyMode::kReceipt};
   const std::optional<ClockMicros> now_micros = context_.read_clock();
-  if (const std::optional<WriteState> refusal = find_refusal(now_micros)) return send_reply(pending, *refusal, 0);
+  if (const std::optional<WriteState> refusal = find_refusal(now_micros, request.mutation))
+    return send_reply(pending, *refusal, 0);
   if (!is_well_formed_mutation(request.mutation) ||
       !is_version_acceptable(request.version_micros, *now_micros, is_batch_part)) {
     return send_reply(pending, WriteState::kUnavailable, 0);
@@ -33,7 +34,7 @@ void Origin::handle_write(NodeId sender_id, const WriteRequestMessage& request, 
   if (request.version_micros != 0) context_.lease_demand.record_write(context_.last_append_time);
 }
 
-std::optional<WriteState> Origin::find_refusal(std::optional<ClockMicros> now_micros) const {
+std::optional<WriteState> Origin::find_refusal(std::optional<ClockMicros> now_micros, std::string_view mutation) const {
   // A coordinator replaces an unavailable origin by both others, which saves a round trip, and an overloaded one by
   // one.
   if (!state_.lifecycle.is_active() || context_.is_draining || !now_micros || state_.streams.is_own_tail_open() ||
@@ -44,11 +45,20 @@ std::optional<WriteState> Origin::find_refusal(std::optional<ClockMicros> now_mi
     if (!state_.peers[region].is_active || !state_.can_reach_peer(region)) continue;
     refusal = WriteState::kOverloaded;
     if (state_.peers[region].is_overloaded) continue;
-    const bool is_overloaded =
-        context_.is_disk_overloaded() || context_.is_pending_window_full() || pending_bytes_ >= kMaxShardPendingBytes;
-    if (!is_overloaded) return std::nullopt;
+    if (!context_.is_disk_overloaded() && has_pending_room(mutation)) return std::nullopt;
   }
   return refusal;
+}
+
+// The last fifth of the shard's limit, and a quarter beyond that of the loop, are left to the tables' allowances.
+bool Origin::has_pending_room(std::string_view mutation) const {
+  if (!context_.is_pending_window_full() && pending_bytes_ < kMaxShardPendingBytes / 5 * 4) return true;
+  if (context_.pending_bytes > context_.options.max_pending_bytes / 4 * 5 || pending_bytes_ >= kMaxShardPendingBytes)
+    return false;
+  const std::optional<MutationHeader> header = read_mutation_header(mutation);
+  return header &&
+         context_.table_allowance.try_take_bytes(header->store_name.table_id, mutation.size() + kPendingOverheadBytes,
+                                                 context_.scheduler.get_time());
 }
 
 void Origin::append_entry(PendingEntry pending, ClockMicros now_micros) {

@@ -63,7 +63,10 @@ class Origin {
   [[nodiscard]] size_t get_pending_count() const { return pending_.size(); }
 
  private:
-  [[nodiscard]] std::optional<WriteState> find_refusal(std::optional<ClockMicros> now_micros) const;
+  // `mutation` is that of a write, which may use its table's allowance.
+  [[nodiscard]] std::optional<WriteState> find_refusal(std::optional<ClockMicros> now_micros,
+                                                       std::string_view mutation = {}) const;
+  [[nodiscard]] bool has_pending_room(std::string_view mutation) const;
   [[nodiscard]] bool is_version_acceptable(ClockMicros version_micros, ClockMicros now_micros,
                                            bool is_batch_part) const;
   [[nodiscard]] ClockMicros get_published_closed_micros() const;
