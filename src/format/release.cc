@@ -27,6 +27,7 @@ std::span<const FeatureDefinition> get_known_features() {
       FeatureDefinition{.name = "hashed_attribute_ids", .first_format = kFormat4, .first_release = "0.5"},
       FeatureDefinition{.name = "racks", .first_format = kFormat5, .first_release = "0.6"},
       FeatureDefinition{.name = "stream_seals", .first_format = kFormat5, .first_release = "0.6"},
+      FeatureDefinition{.name = "regional_quotas", .first_format = kFormat5, .first_release = "0.6"},
       FeatureDefinition{.name = "restore_role_history", .first_format = kFormat5, .first_release = "0.6"},
       FeatureDefinition{.name = "cassandra_conversions", .first_format = kFormat5, .first_release = "0.6"},
       FeatureDefinition{.name = "uncalibrated_timestamps", .first_format = kFormat5, .first_release = "0.6"},

@@ -90,23 +90,25 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
           // One range per second for the whole node.
           {.pass_interval = shared.config.scrub_interval,
            .range_interval = std::chrono::seconds(shared.config.loop_count)}),
-      session_host(shared.session_service,
-                   {.scheduler = loop,
-                    .database = statements.database,
-                    .catalog = statements.catalog_host->get_catalog(),
-                    .post_task = [this](Task task) { loop.post_task(std::move(task)); },
-                    .get_node_load = [&owners = shared.shard_owners] { return get_node_load(owners); },
-                    .run_on_worker =
-                        [this](Task computation, Task on_done) {
-                          run_on_worker(statement_workers, loop, std::move(computation), std::move(on_done));
-                        },
-                    .get_write_pressure =
-                        [&store = shared.data_directory.get_row_store()] { return store.get_write_pressure(); },
-                    .enable_preemption =
-                        [&owners = shared.shard_owners](MonotonicTime end_time) {
-                          for (const coordination::ShardOwner& owner : owners) owner.loop->enable_preemption(end_time);
-                        }},
-                   make_topology(record, shared.config.node_id, [](NodeId) { return true; })),
+      session_host(
+          shared.session_service,
+          {.scheduler = loop,
+           .database = statements.database,
+           .catalog = statements.catalog_host->get_catalog(),
+           .post_task = [this](Task task) { loop.post_task(std::move(task)); },
+           .get_node_load = [&owners = shared.shard_owners] { return get_node_load(owners); },
+           .run_on_worker =
+               [this](Task computation, Task on_done) {
+                 run_on_worker(statement_workers, loop, std::move(computation), std::move(on_done));
+               },
+           .get_write_pressure = [&store =
+                                      shared.data_directory.get_row_store()] { return store.get_write_pressure(); },
+           .enable_preemption =
+               [&owners = shared.shard_owners](MonotonicTime end_time) {
+                 for (const coordination::ShardOwner& owner : owners) owner.loop->enable_preemption(end_time);
+               },
+           .report_demand = std::bind_front(&coordination::QuotaService::report_demand, &statements.quota_service)},
+          make_topology(record, shared.config.node_id, [](NodeId) { return true; })),
       clients(loop, session_host, shared.client_tls_context, shared.max_client_count,
               shared.memory_plan.connection_bytes) {
   shard_host->register_service(replication::ServiceId::kScrub, scrubber.get_service());

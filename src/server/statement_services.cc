@@ -34,6 +34,7 @@ std::pair<StoreName, ClockMicros> read_generation(const catalog::CachedTable& ta
 
 StatementServices::StatementServices(const StatementEnvironment& environment)
     : catalog_host(create_catalog_host(environment)),
+      quota_service(environment.region, environment.scheduler, environment.shard_client, environment.format_gate),
       successor_finder({environment.scheduler, environment.shard_client}, catalog_host->get_catalog(), read_generation),
       database({.scheduler = environment.scheduler,
                 .shard_client = environment.shard_client,
@@ -60,6 +61,7 @@ StatementServices::StatementServices(const StatementEnvironment& environment)
   replication::ShardHost& shard_host = environment.shard_host;
   shard_host.register_service(replication::ServiceId::kPaxos, catalog_host->get_paxos_service());
   shard_host.register_service(replication::ServiceId::kCatalog, catalog_host->get_catalog_service());
+  shard_host.register_service(replication::ServiceId::kQuota, quota_service);
   shard_host.register_service(replication::ServiceId::kBatch, intent_resolver);
   shard_host.register_service(replication::ServiceId::kSerial, serial_service);
   shard_host.register_intent_source(serial_service);

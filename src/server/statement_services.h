@@ -5,6 +5,7 @@
 #include "batch/intent_resolver.h"
 #include "catalog/catalog_host.h"
 #include "coordination/node_database.h"
+#include "coordination/quota_service.h"
 #include "coordination/successor_finder.h"
 #include "replication/shard_host.h"
 #include "serial/serial_service.h"
@@ -37,6 +38,7 @@ struct StatementServices {
   explicit StatementServices(const StatementEnvironment& environment);
 
   std::unique_ptr<catalog::CatalogHost> catalog_host;
+  coordination::QuotaService quota_service;
   coordination::SuccessorFinder successor_finder;
   coordination::NodeDatabase database;
   batch::IntentResolver intent_resolver;

@@ -27,3 +27,12 @@ def test_open_loop_excess_is_shed_and_never_executed(new_cluster: LocalCluster) 
     counts = phase["failures"]["0x1001"]["counts_by_message"]
     shed_count = sum(count for message, count in counts.items() if "Too many requests" in message)
     assert shed_count > sum(counts.values()) / 2 and phase["writes"]["count"] > 0
+
+
+def test_rate_quota_holds_for_the_whole_region(new_cluster: LocalCluster) -> None:
+    quota, seconds = 100, 6
+    new_cluster.start(node_count=9, loop_count=1, config={"quotas.max_requests_per_second": quota})
+    options = {"tenants": 1, "records": 100, "regions": "east", "rate": 0, "concurrency": 60, "allow_failures": True}
+    (phase,) = run_load(new_cluster, f"{seconds}s", workload="update:uniform", **options)["phases"]
+    # Each of the region's three nodes would admit the quota by itself.
+    assert 0 < phase["writes"]["count"] < 1.5 * quota * seconds

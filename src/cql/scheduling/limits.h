@@ -10,7 +10,7 @@ namespace tidemark::cql {
 
 // Limits of one tenant on one node. A tenant is a role; for superusers and without authentication it is a keyspace.
 struct TenantQuotas {
-  uint32_t max_requests_per_second = 0;  // Zero means no limit other than fair scheduling.
+  uint32_t max_requests_per_second = 0;  // For the whole region. Zero means no limit.
   uint32_t max_tables_per_keyspace = 10'000;
   uint32_t max_connections = 1000;
   size_t max_prepared_bytes = size_t{8} << 20;

@@ -4,17 +4,6 @@
 
 namespace tidemark::cql {
 
-bool TenantAccount::take_request_token(MonotonicTime now, uint32_t max_requests_per_second) {
-  constexpr Duration kBucketCapacity = std::chrono::milliseconds(100);
-  const Duration token_interval = Duration(std::chrono::seconds(1)) / max_requests_per_second;
-  MonotonicTime full_time = bucket_full_time_.load(std::memory_order_relaxed);
-  do {
-    if (full_time > now + kBucketCapacity) return false;
-  } while (!bucket_full_time_.compare_exchange_weak(full_time, std::max(full_time, now) + token_interval,
-                                                    std::memory_order_relaxed));
-  return true;
-}
-
 std::shared_ptr<TenantAccount> TenantAccounts::get_account(const std::string& tenant_name) {
   const MutexLock lock(mutex_);
   std::shared_ptr<TenantAccount>& account = accounts_[tenant_name];

@@ -14,6 +14,7 @@
 #include "catalog/descriptors.pb.h"
 #include "cql/scheduling/backlog_monitor.h"
 #include "cql/scheduling/limits.h"
+#include "cql/scheduling/rate_quota.h"
 #include "cql/scheduling/scheduled_request.h"
 #include "cql/scheduling/tenant_counters.h"
 
@@ -27,11 +28,8 @@ inline std::string get_keyspace_tenant_name(std::string_view keyspace) {
 }
 
 // A tenant's use of the whole node. Thread-safe.
-class TenantAccount {
- public:
-  // Takes one request from a token bucket that holds 100 ms of `max_requests_per_second`, which is nonzero.
-  bool take_request_token(MonotonicTime now, uint32_t max_requests_per_second);
-
+struct TenantAccount {
+  RateQuota rate_quota;
   std::atomic<uint32_t> connection_count = 0;
   std::atomic<MonotonicTime> last_request_time{};  // Coarse, so that loops rarely write it.
   // Its parts of the node's memory budgets.
@@ -45,9 +43,6 @@ class TenantAccount {
   std::atomic<size_t> schema_change_bytes = 0;
   std::atomic<size_t> output_bytes = 0;
   std::atomic<size_t> stale_id_bytes = 0;
-
- private:
-  std::atomic<MonotonicTime> bucket_full_time_{};
 };
 
 // Finds the account of a tenant, which lives while some loop refers to it. Thread-safe.

@@ -59,7 +59,7 @@ void add_quanta(Tenant& tenant, int64_t count, MonotonicTime now) {
 TenantScheduler::TenantScheduler(Scheduler& scheduler, AdmissionControl& admission, TenantAccounts& accounts,
                                  const TenantQuotas& default_quotas, std::function<NodeLoad()> get_node_load,
                                  std::function<void(MonotonicTime)> enable_preemption, WorkerRunner run_on_worker,
-                                 RequestRunner run_request)
+                                 RateQuota::DemandReporter report_demand, RequestRunner run_request)
     : scheduler_(scheduler),
       admission_(admission),
       accounts_(accounts),
@@ -67,6 +67,7 @@ TenantScheduler::TenantScheduler(Scheduler& scheduler, AdmissionControl& admissi
       get_node_load_(std::move(get_node_load)),
       enable_preemption_(std::move(enable_preemption)),
       run_on_worker_(std::move(run_on_worker)),
+      report_demand_(std::move(report_demand)),
       run_request_(run_request),
       dominance_detector_(accounts) {
   scheduler_.schedule_task(kCleanupInterval, [this] { remove_idle_tenants(); });
@@ -187,11 +188,21 @@ std::map<std::string, TenantCounters> TenantScheduler::get_tenant_counters() con
 
 bool TenantScheduler::admit_request(const ScheduledRequest& request, MonotonicTime now) {
   Tenant& tenant = *request.tenant;
-  const uint32_t max_rate = tenant.quotas.max_requests_per_second;
   return tenant.credit > 0 && tenant.running_weight < kMaxRunningWeight &&
          tenant.steps.size() + tenant.computations.size() < kMaxWaitingStepCount &&
          admission_.may_start_request(request, now) &&
-         (max_rate == 0 || tenant.account->take_request_token(now, max_rate));
+         (tenant.quotas.max_requests_per_second == 0 || take_quota_token(tenant, now));
+}
+
+bool TenantScheduler::take_quota_token(Tenant& tenant, MonotonicTime now) {
+  RateQuota& quota = tenant.account->rate_quota;
+  const uint32_t quota_rate = tenant.quotas.max_requests_per_second;
+  const bool has_token = quota.take_token(now, quota_rate);
+  if (const std::optional<uint32_t> demand_rate = quota.take_demand(now, quota_rate)) {
+    report_demand_({tenant.name, quota_rate, *demand_rate},
+                   [account = tenant.account](uint32_t share_rate) { account->rate_quota.set_share(share_rate); });
+  }
+  return has_token;
 }
 
 void TenantScheduler::start_request(ScheduledPointer request) {

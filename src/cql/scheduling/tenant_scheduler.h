@@ -31,7 +31,7 @@ class TenantScheduler {
   TenantScheduler(Scheduler& scheduler, AdmissionControl& admission, TenantAccounts& accounts,
                   const TenantQuotas& default_quotas, std::function<NodeLoad()> get_node_load,
                   std::function<void(MonotonicTime)> enable_preemption, WorkerRunner run_on_worker,
-                  RequestRunner run_request);
+                  RateQuota::DemandReporter report_demand, RequestRunner run_request);
   ~TenantScheduler();
 
   // Creates the tenant on first use.
@@ -66,6 +66,7 @@ class TenantScheduler {
 
  private:
   bool admit_request(const ScheduledRequest& request, MonotonicTime now);
+  bool take_quota_token(Tenant& tenant, MonotonicTime now);
   void start_request(ScheduledPointer request);
   void start_computation(const std::shared_ptr<Tenant>& tenant);
   void add_waiting_tenant(const std::shared_ptr<Tenant>& tenant, MonotonicTime now);
@@ -83,6 +84,7 @@ class TenantScheduler {
   std::function<void(MonotonicTime)> enable_preemption_;
   MonotonicTime preemption_renewal_time_;
   WorkerRunner run_on_worker_;
+  RateQuota::DemandReporter report_demand_;
   RequestRunner run_request_;
   absl::flat_hash_map<std::string, std::shared_ptr<Tenant>> tenants_;
   // Those with queued requests or steps. A timer is pending unless it is empty.

@@ -36,7 +36,8 @@ LoopState::LoopState(NodeState& node_state, SessionEnvironment environment,
       admission(node.admission, std::move(environment.get_write_pressure)),
       tenant_scheduler(scheduler, admission, node.tenant_accounts, node.options.tenant_quotas,
                        std::move(environment.get_node_load), std::move(environment.enable_preemption),
-                       std::move(environment.run_on_worker), run_statement_request) {
+                       std::move(environment.run_on_worker), std::move(environment.report_demand),
+                       run_statement_request) {
   ++node.loop_count;
   for (const std::shared_ptr<const TableSchema>& table : get_system_table_schemas())
     engine.register_virtual_table(table);

@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/scheduler.h"
 #include "cql/scheduling/node_load.h"
+#include "cql/scheduling/rate_quota.h"
 #include "cql/session/session_options.h"
 #include "cql/session/statistics.h"
 #include "cql/session/topology.h"
@@ -60,6 +61,7 @@ struct SessionEnvironment {
   std::function<double()> get_write_pressure = [] { return 0.0; };
   // Until the given time, all loops prefer the sessions that are within their share.
   std::function<void(MonotonicTime)> enable_preemption = [](MonotonicTime /*end_time*/) {};
+  RateQuota::DemandReporter report_demand = [](const auto& /*demand*/, auto /*on_share*/) {};
   // Reads the wall clock of this node; null selects that of the operating system.
   std::function<ClockMicros()> read_wall_clock;
 };
