@@ -29,4 +29,4 @@ Releasing the write window of a waiting write would only move the limit to the n
 ## Fix
 
 A queued request is [refused only at the age limit](admission.md) of 7 s, and a removal holds writes for at most 2 s. The
-tenant's other requests still wait behind the held writes for that long.
+tenant's other requests can still wait behind the held writes for that long.

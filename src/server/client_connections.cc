@@ -174,6 +174,7 @@ void ClientConnections::close_stalled_connections() {
 
 void ClientConnections::start_draining() {
   drain_deadline_ = loop_.get_time() + kDrainTimeout;
+  session_host_.start_draining();
   close_quiet_connections();
 }
 

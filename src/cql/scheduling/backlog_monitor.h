@@ -17,13 +17,13 @@ class BacklogMonitor {
  public:
   // A request that has waited for this long is refused while the tenant sheds load.
   static constexpr Duration kMaxSheddingDelay = std::chrono::milliseconds(50);
-  // Arriving requests are refused while the oldest one has waited for this long.
+  // Arriving requests are refused while the oldest one of their connection has waited for this long.
   static constexpr Duration kTargetDelay = std::chrono::milliseconds(20);
 
   // `send_time` is when the client sent the request, which may have waited in a socket since.
   void record_arrival(MonotonicTime send_time);
   void record_answer() { ++answer_count_; }
-  // Call often while the queue is not empty. Its oldest request was sent `oldest_age` ago.
+  // Call often while the queue is not empty. Its next request was sent `oldest_age` ago.
   void update_state(Duration oldest_age, MonotonicTime now);
   // Shedding ends soon after the last of these calls.
   void record_refusal(MonotonicTime now) { refusal_time_ = now; }

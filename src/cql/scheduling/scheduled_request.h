@@ -52,6 +52,7 @@ class ScheduledRequest {
   virtual void send_refusal() = 0;
 
   const MonotonicTime arrival_time;
+  const void* connection_id = nullptr;
   std::shared_ptr<Tenant> tenant;       // Null in the handshake.
   StatementProfile* profile = nullptr;  // Null until the statement is known.
   bool may_be_write = true;

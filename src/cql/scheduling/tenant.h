@@ -15,7 +15,7 @@
 #include "cql/scheduling/backlog_monitor.h"
 #include "cql/scheduling/limits.h"
 #include "cql/scheduling/rate_quota.h"
-#include "cql/scheduling/scheduled_request.h"
+#include "cql/scheduling/request_queue.h"
 #include "cql/scheduling/tenant_counters.h"
 
 namespace tidemark::cql {
@@ -70,7 +70,7 @@ struct Tenant {
   std::shared_ptr<TenantAccount> account;
   TenantQuotas quotas;
 
-  std::list<ScheduledPointer> queue;  // Requests that wait for their start, oldest first.
+  RequestQueue queue;
   size_t queued_bytes = 0;
   BacklogMonitor backlog;
   std::list<Task> steps;                // Continuations of started requests that wait for credit.

@@ -76,7 +76,7 @@ TenantScheduler::TenantScheduler(Scheduler& scheduler, AdmissionControl& admissi
 TenantScheduler::~TenantScheduler() {
   // A queued request refers to its tenant.
   for (const auto& [name, tenant] : tenants_) {
-    tenant->queue.clear();
+    tenant->queue = {};
     tenant->steps.clear();
     tenant->computations.clear();
   }
@@ -93,11 +93,11 @@ const std::shared_ptr<Tenant>& TenantScheduler::find_keyspace_tenant(std::string
   return entry != tenants_.end() ? entry->second : get_tenant(kSystemTenantName);
 }
 
-bool TenantScheduler::shed_request(Tenant& tenant) {
-  if (tenant.queue.empty()) return false;
+bool TenantScheduler::shed_request(Tenant& tenant, const void* connection_id) {
+  const ScheduledRequest* oldest = tenant.queue.find_oldest_request(connection_id);
+  if (oldest == nullptr) return false;
   const MonotonicTime now = scheduler_.get_time();
-  if (!tenant.backlog.is_shedding(now) || now - tenant.queue.front()->arrival_time < BacklogMonitor::kTargetDelay)
-    return false;
+  if (!tenant.backlog.is_shedding(now) || now - oldest->arrival_time < BacklogMonitor::kTargetDelay) return false;
   tenant.backlog.record_refusal(now);
   return true;
 }
@@ -127,11 +127,13 @@ void TenantScheduler::submit_request(ScheduledPointer request) {
   }
   request->send_time = request->estimate_send_time();
   if (!admission_.may_grow_queue(*request)) return request->send_refusal();
-  tenant.backlog.record_arrival(request->send_time);
+  // A connection without a backlog is read at once, and so shows nothing of what waits in the sockets of the others.
+  const bool has_backlog = tenant.queue.find_oldest_request(request->connection_id) != nullptr;
+  tenant.backlog.record_arrival(has_backlog ? request->send_time : MonotonicTime::min());
   add_waiting_tenant(request->tenant, now);
   request->retain_body();
   tenant.queued_bytes += request->get_size_bytes();
-  tenant.queue.emplace_back(std::move(request))->handle_enqueue();
+  tenant.queue.push_request(std::move(request)).handle_enqueue();
 }
 
 void TenantScheduler::charge_schema_statement(ScheduledRequest& request) {
@@ -232,16 +234,17 @@ void TenantScheduler::serve_tenant(Tenant& tenant, MonotonicTime now) {
 
 void TenantScheduler::serve_queue(Tenant& tenant, MonotonicTime now) {
   if (tenant.queue.empty()) return;
-  tenant.backlog.update_state(now - tenant.queue.front()->send_time, now);
+  tenant.backlog.update_state(now - tenant.queue.get_next_request().send_time, now);
   const bool is_shedding = tenant.backlog.is_shedding(now);
+  const Duration max_delay = is_shedding    ? BacklogMonitor::kMaxSheddingDelay
+                             : is_draining_ ? kMaxQueueDelay
+                                            : kMaxRequestAge;
   for (size_t refusal_count = 0; !tenant.queue.empty() && refusal_count < kMaxRoundRefusalCount;) {
-    const ScheduledRequest& oldest = *tenant.queue.front();
-    const bool is_expired = now - oldest.send_time > kMaxRequestAge ||
-                            (is_shedding && now - oldest.arrival_time > BacklogMonitor::kMaxSheddingDelay);
-    if (!is_expired && !admit_request(oldest, now)) return;
-    tenant.queued_bytes -= oldest.get_size_bytes();
-    ScheduledPointer request = std::move(tenant.queue.front());
-    tenant.queue.pop_front();
+    const ScheduledRequest& next = tenant.queue.get_next_request();
+    const bool is_expired = now - next.send_time > kMaxRequestAge || now - next.arrival_time > max_delay;
+    if (!is_expired && !admit_request(next, now)) return;
+    tenant.queued_bytes -= next.get_size_bytes();
+    ScheduledPointer request = tenant.queue.pop_request();
     request->handle_dequeue();
     if (is_expired) {
       ++refusal_count;

@@ -43,7 +43,10 @@ class TenantScheduler {
   // Whether some tenant may be shedding load. If not, shed_request returns false.
   [[nodiscard]] bool may_shed_requests() const { return !waiting_tenants_.empty() && is_any_tenant_shedding_; }
   // Returns true if the caller must refuse the request of `tenant` that has just arrived, instead of submitting it.
-  [[nodiscard]] bool shed_request(Tenant& tenant);
+  [[nodiscard]] bool shed_request(Tenant& tenant, const void* connection_id);
+
+  // From now on no request waits for longer than kMaxQueueDelay, so that all are answered before the node stops.
+  void start_draining() { is_draining_ = true; }
 
   // Starts, queues or refuses `request`, whose tenant is set.
   void submit_request(ScheduledPointer request);
@@ -91,6 +94,7 @@ class TenantScheduler {
   std::vector<std::shared_ptr<Tenant>> waiting_tenants_;
   DominanceDetector dominance_detector_;
   bool is_any_tenant_shedding_ = false;  // As of the latest round.
+  bool is_draining_ = false;
   int64_t total_cost_ = 0;
   size_t immediate_start_count_ =
       0;  // Of the requests that have started without a round in this iteration of the loop.

@@ -23,6 +23,7 @@ ClientRequest::ClientRequest(std::shared_ptr<ClientState> client_state, const Fr
       resumption_time_(client->loop.scheduler.get_time()),
       type_reservation_(client->loop.node.admission.statement_memory, this),
       overflow_reservation_(client->loop.node.overflow_memory, this) {
+  connection_id = client.get();
   may_be_write = opcode != Opcode::kPrepare;
   const std::optional<clock::AssignedVersion> version = stamp.get_version();
   is_late = version && !version->is_certain();

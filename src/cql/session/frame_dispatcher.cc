@@ -50,7 +50,7 @@ bool shed_statement(ClientState& client, const FrameHeader& header, std::string_
     return false;
   }
   const std::shared_ptr<Tenant> tenant = preview_tenant(client, header.opcode, body);
-  if (!scheduler.shed_request(*tenant)) return false;
+  if (!scheduler.shed_request(*tenant, &client)) return false;
   static const std::string kFrame = [] {
     std::string frame;
     const size_t frame_offset = begin_frame(frame, 0, Opcode::kError, 0);

@@ -74,6 +74,8 @@ void SessionHost::publish_node_start(NodeId node_id) {
   }
 }
 
+void SessionHost::start_draining() { state_->tenant_scheduler.start_draining(); }
+
 bool SessionHost::lacks_output_memory() const {
   constexpr Duration kRecentRefusalAge = std::chrono::seconds(2);
   const NodeState& node = state_->node;

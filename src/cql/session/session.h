@@ -79,6 +79,9 @@ class SessionHost {
   // Sends an UP event for a node that has begun to accept clients, so that drivers reconnect at once.
   void publish_node_start(NodeId node_id);
 
+  // As TenantScheduler::start_draining.
+  void start_draining();
+
   // Whether unread responses hold so much of their budget that the node refuses results.
   [[nodiscard]] bool lacks_output_memory() const;
 

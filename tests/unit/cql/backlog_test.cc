@@ -5,6 +5,7 @@
 #include <map>
 
 #include "cql/scheduling/backlog_monitor.h"
+#include "cql/scheduling/scheduled_request.h"
 #include "session_harness.h"
 
 namespace tidemark::cql {
@@ -134,6 +135,29 @@ TEST_F(BacklogTest, SheddingRefusesNoRequestOfAnotherTenantOnTheSameConnection) 
     ASSERT_EQ(frames.size(), 1);
     ASSERT_EQ(frames[0].opcode, Opcode::kResult);
   }
+}
+
+TEST_F(BacklogTest, BacklogOfOneConnectionDoesNotDelayAnotherOfItsTenant) {
+  const std::unique_ptr<Session> other = open_session();
+  const auto expect_prompt_result = [&] {
+    other->receive_bytes(
+        encode_request(0, Opcode::kQuery, encode_query_body("SELECT * FROM heavy.items WHERE id = 1")));
+    run_open_loop(kTick, 0);
+    const std::vector<TestFrame> frames = take_frames(*other);
+    ASSERT_EQ(frames.size(), 1);
+    EXPECT_EQ(frames[0].opcode, Opcode::kResult);
+  };
+  run_closed_loop(1s, 5000);
+  expect_prompt_result();
+  ASSERT_GT(run_open_loop(4s, 3 * kCapacityPerTick).refusal_count, 0);
+  expect_prompt_result();
+}
+
+TEST_F(BacklogTest, DrainAnswersEveryQueuedRequestWithinASecond) {
+  run_closed_loop(1s, 5000);
+  host.start_draining();
+  run_open_loop(kMaxQueueDelay + kTick, 0);
+  EXPECT_EQ(get_pending_count(), 0);
 }
 
 TEST_F(BacklogTest, ConditionalWriteAndSchemaChangeAreRefusedAfterASecondInTheQueue) {
