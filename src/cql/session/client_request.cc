@@ -89,7 +89,8 @@ absl::Status ClientRequest::check_queue_delay() const {
 }
 
 MonotonicTime ClientRequest::estimate_send_time() const {
-  return client->loop.scheduler.get_time() - stamp.get_queue_delay();
+  // A timestamp also ages when the client's clock steps back.
+  return arrival_time - std::min(stamp.get_queue_delay(), client->get_backpressure_duration());
 }
 
 void ClientRequest::handle_enqueue() {

@@ -143,6 +143,15 @@ void ClientState::add_queued_request(size_t size_bytes) {
   ++queued_count;
   loop.admission.add_input(size_bytes);
   is_input_paused_ |= loop.admission.is_input_scarce();
+  if (is_accepting_input()) return;
+  const MonotonicTime now = loop.scheduler.get_time();
+  if (last_pause_time_ < now - kMaxRequestAge) first_pause_time_ = now;
+  last_pause_time_ = now;
+}
+
+Duration ClientState::get_backpressure_duration() const {
+  const MonotonicTime now = loop.scheduler.get_time();
+  return last_pause_time_ < now - kMaxRequestAge ? Duration::zero() : now - first_pause_time_;
 }
 
 void ClientState::remove_queued_request(size_t size_bytes) {

@@ -65,6 +65,9 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   void add_queued_request(size_t size_bytes);
   void remove_queued_request(size_t size_bytes);
 
+  // For how long the connection has been read only intermittently, or zero.
+  [[nodiscard]] Duration get_backpressure_duration() const;
+
   [[nodiscard]] bool may_grow_frame(size_t added_bytes) const;
   // All changes of partial_frame go through these, which account for its memory.
   void extend_partial_frame(std::string_view bytes);
@@ -111,6 +114,9 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
 
   Task on_change_;
   bool is_input_paused_ = false;  // Until its queued requests have started, or the node has room for more.
+  // Of the current series of pauses.
+  MonotonicTime first_pause_time_;
+  MonotonicTime last_pause_time_ = MonotonicTime::min();
   std::string output_;
   size_t unsent_bytes_ = 0;  // Of the output that was taken, until release_output.
   MemoryReservation output_reservation_{loop.node.output_memory, this};
