@@ -108,11 +108,31 @@ class OrderSearch {
     return false;
   }
 
-  [[nodiscard]] bool undoes_later_write(const Operation& write) const {
+  // A prepend shifts the indexes of an edit that follows it, but is undone only if the edit addresses its element.
+  static bool spares_prepended_elements(const Operation& write, const Edits& resolved, const Operation& other,
+                                        const Edits& other_resolved) {
+    for (const Edit& edit : write.edits) {
+      for (const Edit& other_edit : other.edits) {
+        const bool is_shifted = edit.kind == Edit::Kind::kSetIndex && other_edit.kind == Edit::Kind::kPrepend;
+        if (!is_shifted && !edit.commutes_with(other_edit)) return false;
+      }
+    }
+    const auto is_same_element = [](const Edit& left, const Edit& right) {
+      return left.kind == Edit::Kind::kSetPosition && left.kind == right.kind && left.row == right.row &&
+             left.index == right.index;
+    };
+    return std::ranges::find_first_of(resolved, other_resolved, is_same_element) == resolved.end();
+  }
+
+  // `resolved` is empty, or holds the resolved edits of `write`.
+  [[nodiscard]] bool undoes_later_write(const Operation& write, const Edits& resolved) const {
     FieldSet remaining_fields = write.get_written_fields();
     for (auto earlier = order_.rbegin(); earlier != order_.rend(); ++earlier) {
       const Operation& other = *writes_[earlier->index];
-      if ((other.get_written_fields() & remaining_fields) != 0 && Promises::must_not_undo(write, other)) return true;
+      if ((other.get_written_fields() & remaining_fields) != 0 && Promises::must_not_undo(write, other) &&
+          !spares_prepended_elements(write, resolved, other, earlier->edits)) {
+        return true;
+      }
       for (const Edit& edit : earlier->edits) {
         if (edit.kind != Edit::Kind::kSetPosition || edit.value == kNull)
           remaining_fields &= ~edit.get_written_fields();
@@ -124,7 +144,7 @@ class OrderSearch {
   // The possible effects of `write` at the end of order_. There is none if its answer rules that position out.
   [[nodiscard]] std::vector<Edits> list_effects(const Operation& write, size_t read_count) const {
     std::vector<Edits> effects;
-    if (undoes_later_write(write)) return effects;
+    if (undoes_later_write(write, {})) return effects;
     const bool may_lack_effect = write.may_be_discarded || (write.outcome == Outcome::kUnknown && !write.is_committed);
     if (write.kind == Operation::Kind::kPlainWrite && write.read_fields != 0 && may_lack_effect) {
       effects.emplace_back();
@@ -132,7 +152,8 @@ class OrderSearch {
     for (const View& view : write.read_fields == 0 ? std::vector<View>(1) : list_views(write, read_count)) {
       if (write.is_view_valid && !write.is_view_valid(view.state)) continue;
       std::optional<Edits> edits = resolve_edits(write.edits, order_.size(), view.state);
-      if (edits && std::ranges::count(effects, *edits) == 0) effects.push_back(*std::move(edits));
+      if (edits && std::ranges::count(effects, *edits) == 0 && !undoes_later_write(write, *edits))
+        effects.push_back(*std::move(edits));
     }
     return effects;
   }
