@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** the simulation (`cql`)
-- **Test:** `DelayedChangeTest.CreationWithoutClockFollowsDropOfMissingTable` in `tests/unit/catalog/delayed_change_test.cc`
+- **Test:** `DelayedChangeTest.RecreationWaitsForTheClock` in `tests/unit/catalog/delayed_change_test.cc`
 
 ## Symptom
 
@@ -16,7 +16,9 @@ does not advance.
 
 ## Fix
 
-Without a clock, `edit_new_table` uses the latest start of any drop, which the descriptor's statement times already record.
+A statement that creates a table again waits for the node's clock, as a removal does, and is cancelled without effect if none comes.
+
+A first fix used the latest start of any drop, which the descriptor records. The seed still failed: the drop had also run without a clock.
 
 ## Evidence
 

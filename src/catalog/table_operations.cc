@@ -141,7 +141,7 @@ void begin_generation(const Environment& environment, uint32_t generation, Clock
 }
 
 absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& definition, Conditional conditional,
-                                    TableDescriptor& table, const RegisterRecord& parent) {
+                                    ClockMicros now_micros, TableDescriptor& table, const RegisterRecord& parent) {
   TIDEMARK_ASSIGN_OR_RETURN(const KeyspaceDescriptor keyspace,
                             parse_keyspace(parent, definition.keyspace_name(), definition.keyspace_id()));
   if (table.state() != OBJECT_STATE_ABSENT) {
@@ -150,10 +150,7 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
     return skip_or_fail(conditional, make_already_exists_error(make_table_key(table)), kCreationRecordingInterval);
   }
   const uint32_t generation = table.generation() + 1;
-  // Without a clock, the generation must still follow each DROP TABLE IF EXISTS that found no table.
-  const ClockMicros start_micros =
-      std::max(get_removal_time(context.environment, table),
-               context.environment.read_clock().value_or(table.statement_times().removal_micros()));
+  const ClockMicros start_micros = std::max(get_removal_time(context.environment, table), now_micros);
   table = definition;
   table.clear_attributes();
   TIDEMARK_RETURN_IF_ERROR(append_attributes(table, definition.attributes(), keyspace, Conditional::kNo));
@@ -320,27 +317,35 @@ void create_table(Context& context, TableDescriptor table, Conditional condition
   const auto definition = std::make_shared<const TableDescriptor>(std::move(table));
   const auto is_name_taken = std::make_shared<bool>();
   const auto keyspace_block_id = std::make_shared<uint64_t>();
+  const auto needs_clock = std::make_shared<bool>(false);
   update_descriptor<TableDescriptor>(
       context, make_table_key(*definition),
-      [&context, definition, conditional, is_name_taken, keyspace_block_id](
+      [&context, definition, conditional, is_name_taken, keyspace_block_id, needs_clock, statement](
           TableDescriptor& current, const RegisterRecord& parent) -> absl::StatusOr<Edit> {
         *keyspace_block_id = find_stalled_block(context.environment, parent);
         if (*keyspace_block_id != 0) return Edit{};
         *is_name_taken =
             is_visible(current) && parse_keyspace(parent, definition->keyspace_name(), current.keyspace_id()).ok();
-        return edit_new_table(context, *definition, conditional, current, parent);
+        // The new generation must start above every write that preceded a DROP TABLE IF EXISTS of the missing table.
+        const ClockMicros now_micros = context.environment.read_clock().value_or(0);
+        *needs_clock =
+            now_micros == 0 && statement && current.generation() > 0 && current.state() == OBJECT_STATE_ABSENT;
+        if (*needs_clock) return Edit{};
+        return edit_new_table(context, *definition, conditional, now_micros, current, parent);
       },
-      [&context, definition, conditional, is_name_taken, keyspace_block_id, statement,
+      [&context, definition, conditional, is_name_taken, keyspace_block_id, needs_clock, statement,
        on_done = std::move(on_done)](const UpdatedTable& result) mutable {
         if (!result.ok()) return on_done(result.status());
-        if (!result->is_changed && *keyspace_block_id != 0) {
+        if (!result->is_changed && (*keyspace_block_id != 0 || *needs_clock)) {
+          auto try_again = [&context, definition, conditional, statement,
+                            on_done = std::move(on_done)](const absl::Status& status) mutable {
+            status.ok() ? create_table(context, *definition, conditional, statement, std::move(on_done))
+                        : on_done(status);
+          };
+          if (*keyspace_block_id == 0) return wait_for_removal_time(context.environment, 1, std::move(try_again));
           return cancel_write_block<KeyspaceDescriptor>(
               context, make_descriptor_key(DescriptorKind::kKeyspace, definition->keyspace_name()), *keyspace_block_id,
-              [&context, definition, conditional, statement,
-               on_done = std::move(on_done)](const absl::Status& status) mutable {
-                status.ok() ? create_table(context, *definition, conditional, statement, std::move(on_done))
-                            : on_done(status);
-              });
+              std::move(try_again));
         }
         if (result->is_changed || *is_name_taken) return on_done(result->is_changed);
         finish_table_operation(

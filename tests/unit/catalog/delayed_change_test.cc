@@ -80,17 +80,19 @@ TEST_F(DelayedChangeTest, SlowTruncationRunsOnlyWithoutLaterWrites) {
 }
 
 // K540
-TEST_F(DelayedChangeTest, CreationWithoutClockFollowsDropOfMissingTable) {
+TEST_F(DelayedChangeTest, RecreationWaitsForTheClock) {
   get_cluster().set_clock(10s);
   ASSERT_THAT(create_table(3, "t"), Yields(true));
   ASSERT_THAT(drop_table(3, "t"), Yields(true));
-  get_cluster().set_clock(13s);
-  set_statement(std::make_shared<FakeStatement>(13s));
-  ASSERT_THAT(drop_table(3, "t", Conditional::kYes), Yields(false));
-  set_statement(nullptr);
   get_cluster().set_clock([] { return std::nullopt; });
-  ASSERT_THAT(create_table(4, "t"), Yields(true));
-  EXPECT_EQ(find_generation_start(read_table("t").value()), 13s / 1us);
+  set_statement(std::make_shared<FakeStatement>(13s));
+  EXPECT_THAT(create_table(4, "t"), HasCode(StatusCode::kDeadlineExceeded));
+  EXPECT_THAT(read_table("t"), HasCode(StatusCode::kNotFound));
+  const Result& result = start_change(4, &Catalog::create_table, make_table("t"), Conditional::kNo);
+  get_cluster().run_for(500ms);
+  get_cluster().set_clock(14s);
+  ASSERT_THAT(await_change(result), Yields(true));
+  EXPECT_EQ(find_generation_start(read_table("t").value()), 14s / 1us);
 }
 
 enum class RemovalKind : uint8_t { kTruncate, kDropTable, kDropKeyspace };
