@@ -1,9 +1,8 @@
 # K441: A write that a fault holds at its origin takes effect below a conditional write
 
-- **State:** open
+- **State:** fixed
 - **Found by:** the analysis of K440
-- **Test:** `ReservationTest.WriteAtIsolatedOriginIsNotAcknowledged` in `tests/simulation/reservation_test.cc`
-- **Known issue:** If a fault or an overload keeps a plain write from the other replicas while a conditional write changes the same columns, the plain write gets `WriteTimeout` but still takes effect below it, so a `DELETE` can leave a partial row. Repeat the plain write with a new timestamp, or make it conditional too. A list edit by index can likewise restore an element that such a write removes, although both are acknowledged.
+- **Test:** `BarrierTest.WriteAtIsolatedOriginNeverTakesEffect` in `tests/simulation/reservation_test.cc`
 
 ## Symptom
 
@@ -27,7 +26,7 @@ A write that an overload or its own size delays by over 50 ms after its version 
 
 ## Options
 
-Each gives up one property. None was built.
+Each gives up one property. From format 5 on, the second is built: [write barriers](write-barriers.md).
 
 | Gives up | Option | Cost |
 | --- | --- | --- |

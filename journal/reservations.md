@@ -46,8 +46,7 @@ few milliseconds then delays the conditional write instead of being refused.
 Reservations are kept in memory, so they cost no sync and need no format. A write with an unknown outcome does not release its own. That ends when
 the closed timestamps pass its version, which covers the recovery of a batch, or after 30 s, since no timestamp closes while a replica is down.
 
-The check after the write remains for what [K441](bug-K441-delayed-write-below-conditional-write.md) describes, and now compares footprints too.
-Until format 5 it also runs the search of release 0.5, whose decisions have none.
+From format 5 on, [barriers](write-barriers.md) give the safety, and reservations only avoid refusals. Format 4 keeps the check after the write.
 
 ## List edits beside other plain writes
 

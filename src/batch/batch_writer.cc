@@ -135,6 +135,10 @@ void BatchWriter::write_intents(const Version& version, std::vector<Part> parts,
         if (!writes.has_any(Effect::kNone)) return on_done({Outcome::kTimeout});
         remove_intents(version, list_shards(parts));
         if (writes.has_any(Outcome::kFenced)) return on_done({Outcome::kFenced, Effect::kNone});
+        const auto is_overtaken = [](const WriteResult& write) {
+          return write.outcome == Outcome::kTimeout && write.effect == Effect::kNone;
+        };
+        if (std::ranges::any_of(writes.results, is_overtaken)) return on_done({Outcome::kTimeout, Effect::kNone});
         on_done({writes.has_any(Outcome::kOverloaded) ? Outcome::kOverloaded : Outcome::kUnavailable});
       });
 }

@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::string_view kPartitionKey = "batches";
 constexpr AttributeId kIntentAttributeId = 0;
+// Follows the rows of all intents. The version of its cell is that of the latest removal, until that is purged.
+constexpr std::string_view kRemovalRow = "r";
+constexpr uint32_t kRemovalTtlSeconds = 1;
 
 std::string make_key_prefix(ClockMicros batch_micros) {
   std::string key;
@@ -67,12 +70,16 @@ replication::WriteRequest make_intent_write(const Intent& intent) {
 replication::WriteRequest make_intent_removal(const Version& batch_version, const Version& removal_version) {
   MutationBuilder builder = begin_intent_row(batch_version);
   builder.delete_row();
+  builder.begin_row(kRemovalRow);
+  builder.set_cell(kIntentAttributeId, {}, kRemovalTtlSeconds);
   // The version lead can put the batch ahead of the clock.
   return finish_request(builder, std::max(removal_version, batch_version));
 }
 
 replication::WriteRequest make_part_probe(const Version& batch_version) {
-  replication::WriteRequest request = make_intent_removal(/*batch_version=*/{}, /*removal_version=*/batch_version);
+  MutationBuilder builder = begin_intent_row(/*batch_version=*/{});
+  builder.delete_row();
+  replication::WriteRequest request = finish_request(builder, batch_version);
   request.is_batch_part = true;
   return request;
 }
@@ -81,10 +88,23 @@ std::optional<Intent> decode_intent_write(ShardId shard_id, std::string_view mut
   if (read_mutation_header(mutation).value_or(MutationHeader{}).store_name != kIntentStore) return std::nullopt;
   std::optional<Intent> intent;
   const auto decode_row = [&](RecordKind /*kind*/, std::string_view clustering_key, std::string_view record) {
-    intent = decode_intent(shard_id, clustering_key, record);
+    if (clustering_key != kRemovalRow) intent = decode_intent(shard_id, clustering_key, record);
   };
   return expand_mutation(mutation, decode_row) ? intent : std::nullopt;
 }
+
+std::vector<std::string> list_user_mutations(std::string_view mutation) {
+  const std::optional<MutationHeader> header = read_mutation_header(mutation);
+  if (header && !is_system_store(header->store_name)) return {std::string(mutation)};
+  std::vector<std::string> mutations;
+  Intent intent = decode_intent_write(ShardId{}, mutation).value_or(Intent{});
+  for (Part& part : intent.parts) {
+    if (is_well_formed_mutation(part.mutation)) mutations.push_back(std::move(part.mutation));
+  }
+  return mutations;
+}
+
+replication::PartitionHash hash_intent_partition() { return replication::hash_partition(kIntentStore, kPartitionKey); }
 
 ReadRequest make_intent_read(const Version& batch_version) {
   return make_range_read(make_row_range(make_row_key(batch_version)));
@@ -96,14 +116,29 @@ ReadRequest make_intent_scan(ClockMicros first_micros, ClockMicros last_micros) 
 }
 
 std::optional<std::vector<Intent>> decode_intents(ShardId shard_id, std::string_view rows) {
-  std::vector<Intent> intents;
+  std::optional<Progress> progress = decode_progress(shard_id, rows);
+  return progress ? std::optional(std::move(progress->intents)) : std::nullopt;
+}
+
+ReadRequest make_progress_scan(ClockMicros first_micros, ClockMicros last_micros) {
+  ReadRequest request = make_intent_scan(first_micros, last_micros);
+  request.ranges.push_back(make_row_range(kRemovalRow));
+  return request;
+}
+
+std::optional<Progress> decode_progress(ShardId shard_id, std::string_view rows) {
+  Progress progress;
   ReadResultReader reader(rows);
   for (ResultRow row; reader.read_row(row);) {
+    if (Cell cell; row.clustering_key == kRemovalRow && RecordReader(row.cells).read_cell(cell)) {
+      progress.removal_micros = cell.version.clock_micros;
+      continue;
+    }
     std::optional<Intent> intent = decode_intent(shard_id, row.clustering_key, row.cells);
     if (!intent) return std::nullopt;
-    intents.push_back(*std::move(intent));
+    progress.intents.push_back(*std::move(intent));
   }
-  return reader.is_ok() ? std::optional(std::move(intents)) : std::nullopt;
+  return reader.is_ok() ? std::optional(std::move(progress)) : std::nullopt;
 }
 
 }  // namespace tidemark::batch

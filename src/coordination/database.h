@@ -46,6 +46,9 @@ class Database {
   // As write_mutation, for a write that a later TRUNCATE or DROP has already removed.
   virtual void discard_write(clock::AssignedVersion assigned, Callback<replication::WriteResult> on_done) = 0;
 
+  // Whether the active format has write barriers (docs/conditional-writes.md).
+  [[nodiscard]] virtual bool has_barriers() const { return false; }
+
   // As serial::reserve_cells.
   virtual void reserve_cells(serial::ReservationRequest request, Callback<serial::ReservationResult> on_done) = 0;
 

@@ -32,6 +32,7 @@ class NodeDatabase final : public Database {
                       Callback<replication::WriteResult> on_done) override;
   void write_batch(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts,
                    Callback<replication::WriteResult> on_done) override;
+  [[nodiscard]] bool has_barriers() const override { return environment_.format_gate.is_active(format::kFormat5); }
   void reserve_cells(serial::ReservationRequest request, Callback<serial::ReservationResult> on_done) override {
     guarded_client_.reserve_cells(std::move(request), std::move(on_done));
   }

@@ -53,6 +53,14 @@ void ShardRouter::read_rows(ShardId shard_id, replication::ReadLevel level, std:
       });
 }
 
+void ShardRouter::read_after_entries(ShardId shard_id, const replication::Vector& positions, std::string request,
+                                     Callback<replication::ReadResult> on_done) {
+  route_request(shard_id, std::move(on_done),
+                [shard_id, positions, request = std::move(request)](ShardClient& client, auto on_result) mutable {
+                  client.read_after_entries(shard_id, positions, std::move(request), std::move(on_result));
+                });
+}
+
 void ShardRouter::call_replica(ShardId shard_id, replication::CallRequest request,
                                Callback<absl::StatusOr<replication::CallReply>> on_done) {
   route_request(shard_id, std::move(on_done),

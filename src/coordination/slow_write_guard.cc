@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "batch/intent.h"
 #include "coordination/conflict_search.h"
 #include "model/mutation.h"
 #include "model/read_result.h"
 #include "serial/acceptor_quorum.h"
+#include "serial/barrier_table.h"
 #include "serial/footprint.h"
 #include "serial/instance_rows.h"
 #include "serial/operation_order.h"
@@ -13,10 +15,34 @@
 
 namespace tidemark::coordination {
 
+using replication::Effect;
 using replication::Outcome;
 using replication::ReadLevel;
 using replication::ReadResult;
 using replication::WriteResult;
+
+namespace {
+
+// The reservation of a repetition keeps later barriers away from its cells, unless a replica has lost it.
+constexpr int kMaxRepetitionCount = 3;
+
+// Returns the reservation for the parts of `mutation` that `ballots` have refused.
+serial::ReservationRequest make_reservation(ShardId shard_id, std::string_view mutation,
+                                            const serial::BallotList& ballots) {
+  serial::ReservationRequest request;
+  for (const std::string& part : batch::list_user_mutations(mutation)) {
+    const MutationHeader header = read_mutation_header(part).value_or(MutationHeader{});
+    serial::PartitionCells cells{shard_id, header.store_name, std::string(header.partition_key)};
+    cells.barrier_micros = serial::find_highest_ballot(ballots, replication::hash_written_partition(header));
+    if (cells.barrier_micros == 0) continue;
+    serial::add_to_footprint(cells.footprint, part);
+    request.version = header.version;
+    request.partitions.push_back(std::move(cells));
+  }
+  return request;
+}
+
+}  // namespace
 
 class SlowWriteGuard::Check : public std::enable_shared_from_this<Check> {
  public:
@@ -82,8 +108,7 @@ class SlowWriteGuard::Check : public std::enable_shared_from_this<Check> {
 
   void finish_check(bool may_acknowledge) {
     result_.contended_mutation.reset();
-    std::exchange(on_done_,
-                  nullptr)(may_acknowledge ? result_ : WriteResult{Outcome::kTimeout, replication::Effect::kCommitted});
+    std::exchange(on_done_, nullptr)(may_acknowledge ? result_ : WriteResult{Outcome::kTimeout, Effect::kCommitted});
   }
 
   const SlowWriteGuard& guard_;
@@ -97,13 +122,41 @@ class SlowWriteGuard::Check : public std::enable_shared_from_this<Check> {
 };
 
 void SlowWriteGuard::reserve_cells(serial::ReservationRequest request, Callback<serial::ReservationResult> on_done) {
+  request.raises_barrier = format_gate_.is_active(format::kFormat5);
   serial::reserve_cells(client_, std::move(request), read_latest_micros_(), std::move(on_done));
+}
+
+void SlowWriteGuard::repeat_refused_write(ShardId shard_id, replication::WriteRequest request, int repetition_count,
+                                          const WriteResult& refusal, Callback<WriteResult> on_done) {
+  serial::BallotList ballots;
+  if (repetition_count == kMaxRepetitionCount || !ballots.ParseFromString(*refusal.barriers))
+    return on_done({Outcome::kTimeout, Effect::kNone});
+  request.mutation = *refusal.contended_mutation;
+  request.version_micros = serial::decode_version(request.mutation).clock_micros;
+  request.checked_barriers += *refusal.barriers;
+  serial::ReservationRequest reservation_request = make_reservation(shard_id, request.mutation, ballots);
+  reserve_cells(std::move(reservation_request), [=, this, request = std::move(request), on_done = std::move(on_done)](
+                                                    serial::ReservationResult reservation) mutable {
+    if (reservation.outcome != Outcome::kSuccess) return on_done({reservation.outcome, Effect::kNone});
+    auto handle_result = [=, this, checked_barriers = request.checked_barriers,
+                          release_cells = std::move(reservation.release_cells),
+                          on_done = std::move(on_done)](const WriteResult& result) mutable {
+      if (result.effect != Effect::kUnknown) release_cells(result.effect == Effect::kCommitted);
+      if (result.barriers == nullptr) return on_done(result);
+      repeat_refused_write(shard_id, {.checked_barriers = std::move(checked_barriers)}, repetition_count + 1, result,
+                           std::move(on_done));
+    };
+    client_.shard_client.write_mutation(shard_id, std::move(request), std::move(handle_result));
+  });
 }
 
 void SlowWriteGuard::write_mutation(ShardId shard_id, replication::WriteRequest request,
                                     Callback<WriteResult> on_done) {
   client_.shard_client.write_mutation(
       shard_id, std::move(request), [this, shard_id, on_done = std::move(on_done)](WriteResult result) mutable {
+        if (result.barriers != nullptr) [[unlikely]] {
+          return repeat_refused_write(shard_id, {}, 0, result, std::move(on_done));
+        }
         if (result.outcome != Outcome::kSuccess || result.contended_mutation == nullptr) [[likely]] {
           return on_done(std::move(result));
         }

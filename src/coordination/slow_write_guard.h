@@ -8,9 +8,9 @@
 
 namespace tidemark::coordination {
 
-// A conditional write sees the plain writes below its ballot only if they have a reservation, or are durable by
-// serial::kConcurrencyWindow after it. This ShardClient reports kTimeout for any other write if a conditional one may
-// have used its columns without seeing it.
+// A ShardClient for plain writes, which conditional ones may overtake. It repeats a write that a barrier has refused,
+// unless that barrier's decision has used its cells. Format 4 has no barriers, so there it checks each slow write after
+// its commit, and reports kTimeout if a conditional one may have used its cells without seeing it.
 class SlowWriteGuard final : public replication::ShardClient {
  public:
   // `read_latest_micros` returns an upper bound on the cluster time, or zero if there is none.
@@ -30,6 +30,9 @@ class SlowWriteGuard final : public replication::ShardClient {
 
  private:
   class Check;
+
+  void repeat_refused_write(ShardId shard_id, replication::WriteRequest request, int repetition_count,
+                            const replication::WriteResult& refusal, Callback<replication::WriteResult> on_done);
 
   const serial::SerialClient client_;
   const format::FormatGate& format_gate_;

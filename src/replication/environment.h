@@ -85,6 +85,18 @@ class IntentSource {
                                   Callback<ClockMicros> on_done) = 0;
 };
 
+// Tells origins which writes the readers of a partition have excluded (docs/conditional-writes.md).
+class BarrierSource {
+ public:
+  virtual ~BarrierSource() = default;
+
+  // Returns nullopt if the well-formed `mutation` may be logged. Otherwise returns the barriers that the coordinator
+  // can check and pass as `checked_barriers`, or an empty string if no check can make this origin accept the mutation.
+  [[nodiscard]] virtual std::optional<std::string> find_barriers(ShardId shard_id, std::string_view mutation,
+                                                                 std::string_view checked_barriers,
+                                                                 ClockMicros inherited_micros) const = 0;
+};
+
 // Everything that replication on one event loop uses. The references must outlive the ShardHost.
 struct Environment {
   NodeId node_id{};

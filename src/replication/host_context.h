@@ -119,6 +119,7 @@ struct HostContext : Environment {
   // Passes a successful read to this loop's coordinator without copying its rows into a message.
   absl::AnyInvocable<void(const ReadReplyMessage&, std::string rows)> deliver_local_rows;
   IntentSource* intent_source = nullptr;
+  const BarrierSource* barrier_source = nullptr;
   absl::node_hash_map<NodeId, HomeMonitor> homes;
   LatencyEstimate commit_latency;                                // From sending an entry to its first acknowledgement.
   absl::node_hash_map<NodeId, TransferWindow> transfer_windows;  // By source.

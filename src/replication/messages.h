@@ -101,7 +101,9 @@ struct WriteRequestMessage {
   std::optional<RegionIndex> coordinator_region;
   // From a member that has missed the finalization of format 3, whose mutations contain them. They are not logged.
   std::optional<std::string_view> revision_guards;
-  TIDEMARK_FIELDS(request_id, attempt, reply_mode, version_micros, mutation, coordinator_region, revision_guards)
+  std::optional<std::string_view> checked_barriers;  // Since format 5. See WriteRequest.
+  TIDEMARK_FIELDS(request_id, attempt, reply_mode, version_micros, mutation, coordinator_region, revision_guards,
+                  checked_barriers)
 };
 
 // See WriteRequest::max_visible_micros. It is answered with a WriteReplyMessage.
@@ -118,8 +120,9 @@ enum class WriteState : uint8_t {
   kUnavailable = 3,  // This attempt was refused before logging, and the replica may not acknowledge entries either.
   kOverloaded = 4,   // This attempt was refused before logging.
   // Since format 3.
-  kAccepted = 5,  // The origin has sent the entry. It proves only that the origin runs.
-  kCopied = 6,    // Durable on the sender, a peer of the origin, as entry `sequence` of stream `region`.
+  kAccepted = 5,      // The origin has sent the entry. It proves only that the origin runs.
+  kCopied = 6,        // Durable on the sender, a peer of the origin, as entry `sequence` of stream `region`.
+  kBelowBarrier = 7,  // Since format 5. This attempt was refused before logging; see BarrierSource.
   // Since format 5, for a LateWriteCheckMessage.
   kContested = 8,    // It needs a search. A nonzero `sequence` is an earlier attempt that it cannot join.
   kUncontested = 9,  // The sender has logged no write that it could conflict with.
@@ -142,7 +145,8 @@ struct WriteReplyMessage {
   ClockMicros clock_micros = 0;
   std::optional<LeaseReport> lease;
   std::optional<ClockMicros> ballot_micros;  // Since release 0.5. See StreamSet::get_ballot_micros.
-  TIDEMARK_FIELDS(request_id, state, region, attempt, sequence, epoch, clock_micros, lease, ballot_micros)
+  std::optional<std::string_view> barriers;  // With kBelowBarrier: the result of BarrierSource::find_barriers.
+  TIDEMARK_FIELDS(request_id, state, region, attempt, sequence, epoch, clock_micros, lease, ballot_micros, barriers)
 };
 
 struct AppendMessage {

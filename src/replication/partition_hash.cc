@@ -4,14 +4,11 @@
 #include "model/token.h"
 
 namespace tidemark::replication {
-namespace {
 
 PartitionHash hash_partition(const StoreName& store_name, std::string_view partition_key) {
   // The token's high bits select the shard.
   return static_cast<PartitionHash>(static_cast<uint64_t>(compute_token(partition_key)) + store_name.table_id);
 }
-
-}  // namespace
 
 PartitionHash hash_written_partition(const MutationHeader& header) {
   return is_system_store(header.store_name) && header.store_name != kIntentStore

@@ -13,6 +13,7 @@ using PartitionHash = uint32_t;
 // Stands for a scan, and for a mutation that may affect any read, such as a drop fence.
 inline constexpr PartitionHash kAnyPartition = 0;
 
+PartitionHash hash_partition(const StoreName& store_name, std::string_view partition_key);
 PartitionHash hash_written_partition(const MutationHeader& header);
 
 // Returns nullopt for a request that is empty or malformed, or reads a system store.

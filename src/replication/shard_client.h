@@ -3,11 +3,13 @@
 #include <absl/status/statusor.h>
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/scheduler.h"
+#include "replication/vector.h"
 #include "replication/write_result.h"
 
 namespace tidemark::replication {
@@ -21,12 +23,13 @@ struct WriteRequest {
   // versions are not clock readings; those are exempt from closed timestamps, and kSuccess for them also means that
   // two replicas have applied them.
   ClockMicros version_micros = 0;
-  // The version may be of any age, if it is above the origin's closed timestamp.
+  // The version may be of any age, if it is above the origin's closed timestamp. No barrier refuses it.
   bool is_batch_part = false;
   // If nonzero, the request only checks a late write, and nothing is logged. It succeeds if an earlier attempt commits
   // at the home replica, and no other write of its cells has an equal or higher timestamp there. Otherwise see
   // WriteResult::late_check, which considers the versions up to this one. Requires format 5.
   ClockMicros max_visible_micros = 0;
+  std::string checked_barriers;  // The concatenated WriteResult::barriers that do not conflict with the mutation.
 
   [[nodiscard]] bool is_check() const { return max_visible_micros != 0; }
 };
@@ -79,6 +82,13 @@ class ShardClient {
 
   virtual void read_rows(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done) = 0;
 
+  // As a read at ReadLevel::kUnprobed, from a replica that has applied the entries up to `positions`. A client that
+  // only decorates writes need not support it.
+  virtual void read_after_entries(ShardId /*shard_id*/, const Vector& /*positions*/, std::string /*request*/,  // NOLINT
+                                  Callback<ReadResult> on_done) {
+    on_done({Outcome::kUnavailable});
+  }
+
   // Sends one request to one replica's service, which may receive it more than once. Fails with Unavailable if the
   // replica is unreachable or does not vote yet, and with DeadlineExceeded after request.timeout.
   virtual void call_replica(ShardId shard_id, CallRequest request, Callback<absl::StatusOr<CallReply>> on_done) = 0;
@@ -110,9 +120,27 @@ class LocalReplica {
   // Returns an upper bound on the versions that this replica holds in the partitions with that PartitionHash.
   [[nodiscard]] virtual ClockMicros get_max_version_micros(uint32_t /*partition_hash*/) const { return UINT64_MAX; }
 
-  // See Sealer::seal_stream.
+  // Records durably that a barrier at `version_micros` may exist, then calls `on_done` as write_local does. From now
+  // on, the BarrierSource judges each write up to that version.
+  virtual void log_barrier(ClockMicros /*version_micros*/, Task /*on_done*/) {}
+
+  // An upper bound on the barriers that preceded this process or this replica. Its origin refuses all lower writes.
+  [[nodiscard]] virtual ClockMicros get_inherited_barrier_micros() const { return 0; }
+
+  // Returns a sequence of this replica's own stream. No write to the partitions with those PartitionHashes that the
+  // stream has accepted so far takes effect as a later entry. Returns nullopt while the stream recovers its tail.
+  [[nodiscard]] virtual std::optional<Sequence> find_stream_position(
+      std::span<const uint32_t> /*partition_hashes*/) const {
+    return std::nullopt;
+  }
+
+  // Whether that region's replica has recently reported that it votes.
+  [[nodiscard]] virtual bool is_peer_voting(RegionIndex /*region*/) const { return true; }
+  [[nodiscard]] virtual Duration get_round_trip(RegionIndex /*region*/) const { return {}; }
+
+  // See Sealer::seal_stream. Drops `on_done` if the replica is removed.
   virtual void seal_stream(RegionIndex /*region*/, ClockMicros /*version_micros*/,
-                           Callback<std::optional<uint64_t>> on_done) {
+                           Callback<std::optional<Sequence>> on_done) {
     on_done(std::nullopt);
   }
 

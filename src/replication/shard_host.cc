@@ -67,6 +67,11 @@ class LoopShardHost final : public ShardHost {
     read_coordinator_.start_read(shard_id, level, std::move(request), std::move(on_done));
   }
 
+  void read_after_entries(ShardId shard_id, const Vector& positions, std::string request,
+                          Callback<ReadResult> on_done) override {
+    read_coordinator_.start_read(shard_id, ReadLevel::kUnprobed, std::move(request), std::move(on_done), positions);
+  }
+
   void call_replica(ShardId shard_id, CallRequest request, Callback<absl::StatusOr<CallReply>> on_done) override {
     call_coordinator_.start_call(shard_id, request, std::move(on_done));
   }
@@ -76,6 +81,8 @@ class LoopShardHost final : public ShardHost {
   }
 
   void register_intent_source(IntentSource& source) override { context_.intent_source = &source; }
+
+  void register_barrier_source(const BarrierSource& source) override { context_.barrier_source = &source; }
 
   void start_recovery(Task on_recovered) override {
     TIDEMARK_CHECK(context_.intent_source != nullptr, "register_intent_source was not called");

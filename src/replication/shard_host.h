@@ -56,6 +56,9 @@ class ShardHost : public ShardClient {
   // Required before start_recovery. `source` must outlive the host.
   virtual void register_intent_source(IntentSource& source) = 0;
 
+  // Required if a service calls LocalReplica::log_barrier. `source` must outlive the host.
+  virtual void register_barrier_source(const BarrierSource& source) = 0;
+
   // Replays the log, calls `on_recovered`, then contacts the peers. Requests are accepted at any time.
   virtual void start_recovery(Task on_recovered) = 0;
 

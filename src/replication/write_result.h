@@ -45,9 +45,12 @@ struct WriteResult {
   Effect effect = get_usual_effect(outcome);
   // On success: the highest version clock reading of the replicas that logged the write, taken during the request.
   ClockMicros replica_clock_micros = 0;
-  // On success: the mutation, if one of those replicas may have promised a higher ballot to a conditional write.
+  // The mutation: with `barriers`, and on success in format 4 if one of those replicas may have promised a higher
+  // ballot to a conditional write.
   std::shared_ptr<const std::string> contended_mutation;
   LateCheck late_check = LateCheck::kUnknown;
+  // With kTimeout and kNone: the write may be repeated once its caller has checked these barriers.
+  std::shared_ptr<const std::string> barriers;
 };
 
 // The result of a request that consists of two independent writes. Commutative, associative and idempotent.

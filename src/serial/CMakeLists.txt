@@ -1,1 +1,1 @@
-tidemark_add_module(serial tidemark_model tidemark_replication OpenSSL::Crypto)
+tidemark_add_module(serial tidemark_model tidemark_replication tidemark_batch OpenSSL::Crypto)

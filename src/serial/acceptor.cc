@@ -3,6 +3,8 @@
 #include <memory>
 
 #include "base/concurrent_steps.h"
+#include "batch/intent.h"
+#include "serial/footprint.h"
 #include "serial/instance_rows.h"
 
 namespace tidemark::serial {
@@ -43,52 +45,56 @@ Callback<InstanceState> reply_with_vote(const LocalReplica& replica, const Versi
   };
 }
 
-}  // namespace
-
-void handle_probe(LocalReplica& replica, const std::string& instance_key, Callback<std::string> reply) {
-  read_state(replica, make_ballot_read(instance_key), reply_with_vote(replica, kProbeBallot, std::move(reply)));
+// Each write that the origin accepts is either up to the position, or is judged by the barrier.
+void add_barrier(LocalReplica& replica, AcceptorTables& tables, const Barrier& barrier, AcceptorReply& answer) {
+  tables.barriers.add_barrier(replica.get_shard_id(), barrier, answer.reserved_cells());
+  std::vector<replication::PartitionHash> partitions{batch::hash_intent_partition()};
+  for (const Barrier::Partition& partition : barrier.partitions()) partitions.push_back(partition.hash());
+  StreamPosition& position = *answer.mutable_position();
+  if (const auto sequence = replica.find_stream_position(partitions)) position.set_sequence(*sequence);
+  position.set_clock_micros(tables.environment.read_clock().value_or(0));
+  position.set_closed_micros(replica.get_closed_micros());
+  Duration round_trip{};
+  for (const RegionIndex region : replication::get_other_regions(tables.environment.region)) {
+    if (!replica.is_peer_voting(region)) position.add_absent_regions(region);
+    round_trip = std::max(round_trip, replica.get_round_trip(region));
+  }
+  position.set_max_round_trip_micros(round_trip / std::chrono::microseconds(1));
 }
 
-void handle_prepare(LocalReplica& replica, ReservationTable& reservations, const std::string& instance_key,
-                    const Prepare& prepare, Callback<std::string> reply) {
-  const Version ballot = decode_version(prepare.ballot());
-  write_then_read(
-      replica, make_promise_mutation(instance_key, ballot), make_decision_read(instance_key),
-      [&replica, &reservations, instance_key, ballot, reply = std::move(reply)](InstanceState state) mutable {
-        AcceptorReply promise = cast_vote(replica, state, ballot);
-        reservations.remove_closed_reservations(replica.get_shard_id(), replica.get_closed_micros());
-        reservations.find_reserved_cells(replica.get_shard_id(), instance_key, ballot.clock_micros,
-                                         /*includes_readers=*/true, *promise.mutable_reserved_cells());
-        promise.set_accepted_ballot(encode_version(state.accepted_ballot));
-        promise.set_decision_version(encode_version(state.accepted_version));
-        if (state.accepted_version > state.committed_version &&
-            state.accepted_version.clock_micros > replica.get_closed_micros()) {
-          // A snapshot that is being merged may have brought only the first of the two rows.
-          if (decode_version(state.accepted_decision) != state.accepted_version) return;
-          promise.set_decision(std::move(state.accepted_decision));
-        }
-        reply(promise.SerializeAsString());
-      });
+// Adds the position of the silent replica's stream to `answer`, if that can be sealed.
+void seal_silent_stream(LocalReplica& replica, const Barrier& barrier, const std::shared_ptr<AcceptorReply>& answer,
+                        Task on_done) {
+  if (!barrier.has_silent_region() || barrier.silent_region() >= kReplicaCount) return on_done();
+  replica.seal_stream(barrier.silent_region(), decode_version(barrier.version()).clock_micros,
+                      [answer, region = barrier.silent_region(),
+                       on_done = std::move(on_done)](std::optional<replication::Sequence> sequence) mutable {
+                        if (sequence) {
+                          answer->mutable_position()->set_sealed_region(region);
+                          answer->mutable_position()->set_sealed_sequence(*sequence);
+                        }
+                        on_done();
+                      });
 }
 
-void handle_accept(LocalReplica& replica, const std::string& instance_key, const Accept& accept,
-                   Callback<std::string> reply) {
-  const Version ballot = decode_version(accept.ballot());
-  write_then_read(replica, make_accept_mutation(instance_key, ballot, accept.decision()),
-                  make_ballot_read(instance_key), reply_with_vote(replica, ballot, std::move(reply)));
+void raise_local_barrier(LocalReplica& replica, AcceptorTables& tables, Request request,
+                         const std::shared_ptr<AcceptorReply>& answer, Task on_done) {
+  const ClockMicros version_micros = decode_version(request.barrier().version()).clock_micros;
+  replica.log_barrier(version_micros, [&replica, &tables, answer, version_micros, request = std::move(request),
+                                       on_done = std::move(on_done)]() mutable {
+    if (!request.barrier().is_list_edit()) {
+      tables.reservations.remove_closed_reservations(replica.get_shard_id(), replica.get_closed_micros());
+      tables.reservations.find_reserved_cells(replica.get_shard_id(), request.instance_key(), version_micros,
+                                              /*includes_readers=*/false, *answer->mutable_reserved_cells());
+    }
+    add_barrier(replica, tables, request.barrier(), *answer);
+    seal_silent_stream(replica, request.barrier(), answer, std::move(on_done));
+  });
 }
 
 // A promise that this read misses is not durable yet, and collects the reservations once it is.
-void handle_reservation(LocalReplica& replica, ReservationTable& reservations, Reservation reservation,
-                        Callback<std::string> reply) {
-  const auto answer = std::make_shared<AcceptorReply>();
-  if (reservation.partitions().empty()) {
-    reservations.remove_reservation(replica.get_shard_id(), reservation);
-  } else {
-    reservations.remove_closed_reservations(replica.get_shard_id(), replica.get_closed_micros());
-    answer->set_reservation_state(reservations.add_reservation(replica.get_shard_id(), reservation));
-    if (answer->reservation_state() == AcceptorReply::BLOCKED) replica.request_closed_timestamp();
-  }
+void report_promises(LocalReplica& replica, Reservation reservation, const std::shared_ptr<AcceptorReply>& answer,
+                     Callback<std::string> reply) {
   const size_t partition_count = reservation.partitions().size();
   auto read_promise = [&replica, answer, reservation = std::move(reservation)](size_t index, StatusCallback on_read) {
     const Reservation::Partition& partition = reservation.partitions(static_cast<int>(index));
@@ -112,6 +118,80 @@ void handle_reservation(LocalReplica& replica, ReservationTable& reservations, R
             [answer, reply = std::move(reply)](const absl::Status& status) mutable {
               if (status.ok()) reply(answer->SerializeAsString());
             });
+}
+
+void find_reserved_cells(const LocalReplica& replica, AcceptorTables& tables, const std::string& instance_key,
+                         const Prepare& prepare, Footprint& cells) {
+  const ShardId shard_id = replica.get_shard_id();
+  const ClockMicros ballot_micros = decode_version(prepare.ballot()).clock_micros;
+  tables.reservations.remove_closed_reservations(shard_id, replica.get_closed_micros());
+  tables.reservations.find_reserved_cells(shard_id, instance_key, ballot_micros, /*includes_readers=*/true, cells);
+  if (prepare.has_partition_hash()) {
+    tables.barriers.find_edited_cells(shard_id, prepare.partition_hash(), ballot_micros,
+                                      replica.get_inherited_barrier_micros(), cells);
+  } else if (tables.environment.format_gate.is_active(format::kFormat5)) {
+    // The proposer would rely on the check after each write, which this replica no longer triggers.
+    add_partition_to_footprint(cells);
+  }
+}
+
+}  // namespace
+
+void handle_probe(LocalReplica& replica, const std::string& instance_key, Callback<std::string> reply) {
+  read_state(replica, make_ballot_read(instance_key), reply_with_vote(replica, kProbeBallot, std::move(reply)));
+}
+
+void handle_prepare(LocalReplica& replica, AcceptorTables& tables, const std::string& instance_key,
+                    const Prepare& prepare, Callback<std::string> reply) {
+  const Version ballot = decode_version(prepare.ballot());
+  write_then_read(
+      replica, make_promise_mutation(instance_key, ballot), make_decision_read(instance_key),
+      [&replica, &tables, instance_key, prepare, ballot, reply = std::move(reply)](InstanceState state) mutable {
+        AcceptorReply promise = cast_vote(replica, state, ballot);
+        find_reserved_cells(replica, tables, instance_key, prepare, *promise.mutable_reserved_cells());
+        promise.set_accepted_ballot(encode_version(state.accepted_ballot));
+        promise.set_decision_version(encode_version(state.accepted_version));
+        if (state.accepted_version > state.committed_version &&
+            state.accepted_version.clock_micros > replica.get_closed_micros()) {
+          // A snapshot that is being merged may have brought only the first of the two rows.
+          if (decode_version(state.accepted_decision) != state.accepted_version) return;
+          promise.set_decision(std::move(state.accepted_decision));
+        }
+        reply(promise.SerializeAsString());
+      });
+}
+
+void handle_accept(LocalReplica& replica, const std::string& instance_key, const Accept& accept,
+                   Callback<std::string> reply) {
+  const Version ballot = decode_version(accept.ballot());
+  write_then_read(replica, make_accept_mutation(instance_key, ballot, accept.decision()),
+                  make_ballot_read(instance_key), reply_with_vote(replica, ballot, std::move(reply)));
+}
+
+void handle_reservation(LocalReplica& replica, AcceptorTables& tables, Request request, Callback<std::string> reply) {
+  const ShardId shard_id = replica.get_shard_id();
+  const auto answer = std::make_shared<AcceptorReply>();
+  Reservation& reservation = *request.mutable_reservation();
+  if (reservation.partitions().empty()) {
+    tables.reservations.remove_reservation(shard_id, reservation);
+    if (!reservation.has_effect()) tables.barriers.remove_barrier(shard_id, request.barrier());
+    return reply({});
+  }
+  tables.reservations.remove_closed_reservations(shard_id, replica.get_closed_micros());
+  answer->set_reservation_state(tables.reservations.add_reservation(shard_id, reservation));
+  if (answer->reservation_state() == AcceptorReply::BLOCKED) replica.request_closed_timestamp();
+  if (!request.has_barrier() || answer->reservation_state() != AcceptorReply::GRANTED)
+    return report_promises(replica, std::move(reservation), answer, std::move(reply));
+  auto on_raised = [&replica, answer, reservation = std::move(reservation), reply = std::move(reply)]() mutable {
+    report_promises(replica, std::move(reservation), answer, std::move(reply));
+  };
+  raise_local_barrier(replica, tables, std::move(request), answer, std::move(on_raised));
+}
+
+void handle_barrier(LocalReplica& replica, AcceptorTables& tables, Request request, Callback<std::string> reply) {
+  const auto answer = std::make_shared<AcceptorReply>();
+  raise_local_barrier(replica, tables, std::move(request), answer,
+                      [answer, reply = std::move(reply)]() mutable { reply(answer->SerializeAsString()); });
 }
 
 }  // namespace tidemark::serial

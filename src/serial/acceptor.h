@@ -6,13 +6,22 @@
 #include <string>
 
 #include "replication/shard_client.h"
+#include "serial/barrier_table.h"
+#include "serial/environment.h"
 #include "serial/reservation_table.h"
 #include "serial/serial.pb.h"
 
 namespace tidemark::serial {
 
+// What the acceptors of one event loop keep in memory.
+struct AcceptorTables {
+  const Environment& environment;
+  ReservationTable reservations{environment.scheduler, kReplicaCount* environment.budget_bytes};
+  BarrierTable barriers{environment.scheduler, kReplicaCount* environment.budget_bytes};
+};
+
 // Each passes a serialized AcceptorReply to `reply`.
-void handle_prepare(replication::LocalReplica& replica, ReservationTable& reservations, const std::string& instance_key,
+void handle_prepare(replication::LocalReplica& replica, AcceptorTables& tables, const std::string& instance_key,
                     const Prepare& prepare, Callback<std::string> reply);
 void handle_accept(replication::LocalReplica& replica, const std::string& instance_key, const Accept& accept,
                    Callback<std::string> reply);
@@ -20,8 +29,12 @@ void handle_accept(replication::LocalReplica& replica, const std::string& instan
 // As handle_prepare for kProbeBallot, without a write. It misses the promises that are still being logged.
 void handle_probe(replication::LocalReplica& replica, const std::string& instance_key, Callback<std::string> reply);
 
-// Adds or releases `reservation`. Each promise is either reported to it, or reports it.
-void handle_reservation(replication::LocalReplica& replica, ReservationTable& reservations, Reservation reservation,
+// Adds or releases request.reservation, with its barrier. Each promise is either reported to it, or reports it.
+void handle_reservation(replication::LocalReplica& replica, AcceptorTables& tables, Request request,
                         Callback<std::string> reply);
+
+// For the barrier of a ballot.
+void handle_barrier(replication::LocalReplica& replica, AcceptorTables& tables, Request request,
+                    Callback<std::string> reply);
 
 }  // namespace tidemark::serial

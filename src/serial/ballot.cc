@@ -24,7 +24,7 @@ void call_acceptor(const Environment& environment, ShardId shard_id, RegionIndex
       });
 }
 
-void Ballot::run_prepare(Callback<PhaseResult> on_done) {
+void Ballot::run_prepare(std::optional<uint32_t> partition_hash, Callback<PhaseResult> on_done) {
   TIDEMARK_CHECK(phase_ == Phase::kNew, "ballot {} prepares in phase={}", version_.clock_micros, to_underlying(phase_));
   phase_ = Phase::kPreparing;
   on_done_ = std::move(on_done);
@@ -32,6 +32,7 @@ void Ballot::run_prepare(Callback<PhaseResult> on_done) {
   Request request;
   request.set_instance_key(instance_key_);
   request.mutable_prepare()->set_ballot(encode_version(version_));
+  if (partition_hash) request.mutable_prepare()->set_partition_hash(*partition_hash);
   const std::shared_ptr<Ballot> handle = get_call_handle();  // A call may end before the next one starts.
   for (RegionIndex region = 0; region < kReplicaCount; ++region) send_request(region, request);
 }

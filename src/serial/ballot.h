@@ -34,7 +34,8 @@ class Ballot : public std::enable_shared_from_this<Ballot> {
   Ballot(const Environment& environment, ShardId shard_id, std::string instance_key, const Version& version)
       : environment_(environment), shard_id_(shard_id), instance_key_(std::move(instance_key)), version_(version) {}
 
-  void run_prepare(Callback<PhaseResult> on_done);
+  // See Prepare for `partition_hash`.
+  void run_prepare(std::optional<uint32_t> partition_hash, Callback<PhaseResult> on_done);
 
   // Has `decision` chosen and committed. The local acceptor votes first, so the nearest peer learns the choice with its
   // own vote, and its commit arrives together with that vote. Call it once, after a successful run_prepare.

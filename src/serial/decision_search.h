@@ -18,6 +18,7 @@ struct PartitionCells {
   std::string partition_key;
   Footprint footprint;
   std::optional<Footprint> read_footprint;  // The part that it reads before it writes.
+  ClockMicros barrier_micros = 0;           // A ballot whose barrier has refused the write.
 };
 
 struct DecisionSearch {

@@ -6,6 +6,7 @@
 
 #include "base/replica_store.h"
 #include "base/scheduler.h"
+#include "format/format_gate.h"
 #include "model/write_conflict.h"
 #include "replication/shard_client.h"
 #include "serial/serial.pb.h"
@@ -35,6 +36,7 @@ struct Environment {
   ConditionEvaluator evaluate_condition;
   TestedCellFinder find_tested_cells;
   LaterWriteFinder find_later_writes;
+  const format::FormatGate& format_gate;
   // The limit of queued operations, and that of the rows that they have read. Both exist in several copies.
   size_t budget_bytes = size_t{1} << 20;
 };

@@ -65,15 +65,18 @@ void add_row_to_footprint(Footprint& footprint, std::optional<std::string_view> 
   add_range(footprint, std::move(range));
 }
 
+void add_partition_to_footprint(Footprint& footprint) {
+  footprint.set_static_column_mask(kAllColumns);
+  add_range(footprint, make_range({}, {}, kAllColumns));
+}
+
 void add_to_footprint(Footprint& footprint, std::string_view mutation) {
   const auto add_record = [&footprint](RecordKind kind, std::string_view clustering_key, std::string_view record) {
     if (kind == RecordKind::kRow) return add_row_to_footprint(footprint, clustering_key, compute_column_mask(record));
     if (kind == RecordKind::kStaticRow) return add_row_to_footprint(footprint, {}, compute_column_mask(record));
     PartitionTombstones tombstones;
-    if (!tombstones.load_record(record) || tombstones.get_partition_version() != Version{}) {
-      footprint.set_static_column_mask(kAllColumns);
-      return add_range(footprint, make_range({}, {}, kAllColumns));
-    }
+    if (!tombstones.load_record(record) || tombstones.get_partition_version() != Version{})
+      return add_partition_to_footprint(footprint);
     for (const RangeTombstone& range : tombstones.get_ranges())
       add_range(footprint, make_range(range.start, range.end, kAllColumns));
   };

@@ -16,6 +16,9 @@ constexpr uint64_t get_column_bit(uint32_t attribute_id) { return uint64_t{1} <<
 // Adds the columns of `column_mask` in the row `clustering_key`, or in the static row if that is absent.
 void add_row_to_footprint(Footprint& footprint, std::optional<std::string_view> clustering_key, uint64_t column_mask);
 
+// Adds every cell.
+void add_partition_to_footprint(Footprint& footprint);
+
 // Adds the columns and rows that the stamped, well-formed `mutation` changes.
 void add_to_footprint(Footprint& footprint, std::string_view mutation);
 

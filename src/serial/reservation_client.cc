@@ -7,6 +7,8 @@
 
 #include "base/counter.h"
 #include "serial/acceptor_quorum.h"
+#include "serial/barrier_client.h"
+#include "serial/footprint.h"
 #include "serial/instance_rows.h"
 #include "serial/timeouts.h"
 
@@ -106,8 +108,9 @@ class ReservationCall : public std::enable_shared_from_this<ReservationCall> {
     Request call = make_probe_request(make_instance_key({}, {}));
     Reservation& reservation = *call.mutable_reservation();
     reservation.set_id(client_.scheduler.generate_random());
-    reservation.set_version_micros(request_.version_micros);
+    reservation.set_version_micros(request_.version.clock_micros);
     reservation.set_commutation_class(request_.commutation_class);
+    if (request_.raises_barrier) add_barrier(partition_indexes, call);
     const auto& shard = shards_.emplace_back(std::make_shared<ShardReservation>(client_, shard_id, call));
     for (const size_t index : partition_indexes) {
       const PartitionCells& cells = request_.partitions[index];
@@ -115,18 +118,39 @@ class ReservationCall : public std::enable_shared_from_this<ReservationCall> {
       partition.set_instance_key(make_instance_key(cells.store_name, cells.partition_key));
       *partition.mutable_footprint() = cells.footprint;
       if (cells.read_footprint) *partition.mutable_read_footprint() = *cells.read_footprint;
+      if (cells.barrier_micros != 0) promises_[index] = cells.barrier_micros;
     }
     send_call(std::make_shared<ShardCall>(
         ShardCall{shard_id, shard, std::move(call), std::move(partition_indexes), std::move(on_reserved)}));
   }
 
-  void send_call(const std::shared_ptr<ShardCall>& call) {
-    call_acceptor_quorum(client_, call->shard_id, call->request,
-                         std::bind_front(&ShardReservation::record_call, call->reservation),
-                         std::bind_front(&ReservationCall::handle_replies, this, call));
+  void add_barrier(const std::vector<size_t>& partition_indexes, Request& call) const {
+    for (const size_t index : partition_indexes) {
+      const PartitionCells& cells = request_.partitions[index];
+      if (!cells.read_footprint) continue;
+      Barrier& barrier = *call.mutable_barrier();
+      barrier.set_version(encode_version(request_.version));
+      barrier.set_is_list_edit(true);
+      barrier.set_commutation_class(request_.commutation_class);
+      Barrier::Partition& partition = *barrier.add_partitions();
+      partition.set_hash(replication::hash_partition(cells.store_name, cells.partition_key));
+      *partition.add_footprints() = *cells.read_footprint;
+    }
   }
 
-  void handle_replies(const std::shared_ptr<ShardCall>& call, const std::vector<AcceptorReply>& replies) {
+  void send_call(const std::shared_ptr<ShardCall>& call) {
+    const CallObserver observe_call = std::bind_front(&ShardReservation::record_call, call->reservation);
+    if (call->request.has_barrier()) {
+      return raise_barrier(client_, call->shard_id, call->request, observe_call,
+                           std::bind_front(&ReservationCall::handle_replies, this, call));
+    }
+    call_acceptor_quorum(
+        client_, call->shard_id, call->request, observe_call,
+        [this, call](std::vector<AcceptorReply> replies) { handle_replies(call, {std::move(replies)}); });
+  }
+
+  void handle_replies(const std::shared_ptr<ShardCall>& call, const RaisedBarrier& raised) {
+    const std::vector<AcceptorReply>& replies = raised.replies;
     if (replies.empty()) return call->on_reserved(absl::UnavailableError("no quorum of acceptors"));
     const AcceptorReply::ReservationState state =
         std::ranges::max_element(replies, {}, &AcceptorReply::reservation_state)->reservation_state();
@@ -142,7 +166,23 @@ class ReservationCall : public std::enable_shared_from_this<ReservationCall> {
         promised_micros = std::max<ClockMicros>(promised_micros, promise.promised_micros());
       }
     }
-    call->on_reserved(absl::OkStatus());
+    call->request.has_barrier() ? wait_for_lower_writes(call, raised) : call->on_reserved(absl::OkStatus());
+  }
+
+  void wait_for_lower_writes(const std::shared_ptr<ShardCall>& call, const RaisedBarrier& raised) {
+    const Barrier& barrier = call->request.barrier();
+    pass_barrier(client_, call->shard_id, barrier, raised,
+                 [this, call, &barrier, raised](const absl::StatusOr<CellsByPartition>& batch_cells) {
+                   const auto is_unfinished = [&batch_cells](const Barrier::Partition& partition) {
+                     return do_footprints_overlap(partition.footprints(0), batch_cells->at(partition.hash()));
+                   };
+                   if (!batch_cells.ok() || std::ranges::none_of(barrier.partitions(), is_unfinished))
+                     return call->on_reserved(batch_cells.status());
+                   if (get_age() >= kBlockedTimeout)
+                     return call->on_reserved(absl::AbortedError("an unfinished batch changes the cells"));
+                   client_.scheduler.schedule_task(kBlockedPollInterval,
+                                                   [this, call, raised] { wait_for_lower_writes(call, raised); });
+                 });
   }
 
   void search_partitions() {
@@ -152,7 +192,7 @@ class ReservationCall : public std::enable_shared_from_this<ReservationCall> {
       search_decisions(client_,
                        {.cells = std::move(request_.partitions[index]),
                         .promised_micros = promised_micros,
-                        .first_micros = request_.version_micros,
+                        .first_micros = request_.version.clock_micros,
                         .now_micros = start_micros_ + get_age() / std::chrono::microseconds(1)},
                        std::move(on_searched));
     };

@@ -10,23 +10,24 @@
 namespace tidemark::serial {
 
 struct ReservationRequest {
-  ClockMicros version_micros = 0;  // Of the plain write.
+  Version version;                 // Of the plain write.
   uint32_t commutation_class = 0;  // Writes of one nonzero class need not read each other's changes.
   std::vector<PartitionCells> partitions;
+  bool raises_barrier = false;  // For each read_footprint. Requires format 5.
 };
 
 struct ReservationResult {
-  // kTimeout if a write above version_micros has already changed the cells conditionally or read them, or if a lower
+  // kTimeout if a write above `version` has already changed the cells conditionally or read them, or if a lower
   // one stays unfinished. After a failure, nothing stays reserved.
   replication::Outcome outcome = replication::Outcome::kSuccess;
   // On success: call it with true once the write is committed, or with false once it can never take effect. Otherwise
-  // the reservation ends when the shard's closed timestamps have passed version_micros, or after kReservationLifetime.
+  // the reservation ends when the shard's closed timestamps have passed `version`, or after kReservationLifetime.
   Callback<bool> release_cells = [](bool /*has_effect*/) {};
 };
 
 // After success and until the release, no conditional write that the plain write could miss, or be missed by, changes
-// the cells. A strong read of a read_footprint sees all lower conditional writes and reserving writes that ever take
-// effect. `now_micros` is an upper bound on the cluster time.
+// the cells. A strong read of a read_footprint sees all lower writes that ever take effect, or without a barrier the
+// conditional and reserving ones. `now_micros` is an upper bound on the cluster time.
 void reserve_cells(const SerialClient& client, ReservationRequest request, ClockMicros now_micros,
                    Callback<ReservationResult> on_done);
 

@@ -10,6 +10,7 @@
 #include "base/fan_in.h"
 #include "model/mutation.h"
 #include "model/read_result.h"
+#include "serial/barrier_client.h"
 #include "serial/decision_builder.h"
 #include "serial/footprint.h"
 #include "serial/operation_order.h"
@@ -43,12 +44,19 @@ std::string stamp_with_start_version(const Operation& operation) {
   return mutation;
 }
 
-// Whether `operation`, whose condition depends on `tested_cells`, tests or changes any of `cells`.
-bool uses_cells(const Operation& operation, const Footprint& tested_cells, const Footprint& cells) {
-  if (cells.ByteSizeLong() == 0) return false;
-  Footprint used_cells = tested_cells;
-  add_to_footprint(used_cells, stamp_with_start_version(operation));
-  return do_footprints_overlap(used_cells, cells);
+// Returns the cells that `operation` tests or changes, if its condition depends on `tested_cells`.
+Footprint find_used_cells(const Operation& operation, Footprint tested_cells) {
+  add_to_footprint(tested_cells, stamp_with_start_version(operation));
+  return tested_cells;
+}
+
+// Returns nullopt if all operations are reads.
+std::optional<replication::PartitionHash> find_written_partition(const std::vector<PendingOperation>& operations) {
+  for (const PendingOperation& pending : operations) {
+    if (const std::optional<MutationHeader> header = read_mutation_header(pending.operation.mutation()))
+      return replication::hash_written_partition(*header);
+  }
+  return std::nullopt;
 }
 
 class Round : public std::enable_shared_from_this<Round> {
@@ -88,27 +96,63 @@ class Round : public std::enable_shared_from_this<Round> {
                                  Version{.clock_micros = clock_micros,
                                          .writer_id = make_ballot_writer_id(environment_.scheduler.generate_random())});
     first_phase_.add_operation();
-    ballot_->run_prepare([self = shared_from_this()](PhaseResult result) { self->join_first_phase(result); });
-    if (std::ranges::any_of(input_.operations,
-                            [](const auto& pending) { return !pending.operation.mutation().empty(); }))
-      schedule_second_read();
+    const std::optional<replication::PartitionHash> partition = find_written_partition(input_.operations);
+    if (environment_.format_gate.is_active(format::kFormat5)) barrier_partition_ = partition;
+    if (partition) schedule_second_read();
+    ballot_->run_prepare(barrier_partition_,
+                         [self = shared_from_this()](PhaseResult result) { self->join_first_phase(result); });
     raise_read_floor([self = shared_from_this()](PhaseResult result) { self->join_first_phase(result); });
   }
 
   // A plain write with a version below the ballot precedes the mutations, but may be in flight during the first strong
-  // read. The conditions must therefore also hold in a read that starts once such writes have had time to arrive.
+  // read. The conditions must therefore also hold behind a barrier, which would refuse timely writes if it preceded its
+  // version. Format 4 has only a second strong read, once such writes have had time to arrive.
   void schedule_second_read() {
     validation_start_.add_operation();
     const ClockMicros ballot_micros = ballot_->get_version().clock_micros;
     const ClockMicros now_micros = std::min(environment_.read_clock().value_or(ballot_micros), ballot_micros);
     const Duration lead = std::min(std::chrono::microseconds(ballot_micros - now_micros), kOperationLifetime);
-    environment_.scheduler.schedule_task(lead + kConcurrencyWindow, [self = shared_from_this()] {
-      if (!self->on_done_) return;
-      self->raise_read_floor([self](PhaseResult result) {
-        self->second_read_result_ = result;
-        self->join_validation();
-      });
-    });
+    environment_.scheduler.schedule_task(
+        barrier_partition_ ? lead : lead + kConcurrencyWindow, [this, self = shared_from_this()] {
+          if (!on_done_ || is_proposing_) return;
+          barrier_partition_ ? start_barrier() : raise_read_floor(std::bind_front(&Round::finish_second_read, self));
+        });
+  }
+
+  [[nodiscard]] SerialClient get_client() const {
+    return {environment_.region, environment_.scheduler, environment_.shard_client};
+  }
+
+  void start_barrier() {
+    Request request;
+    request.set_instance_key(input_.instance_key);
+    Barrier& barrier = *request.mutable_barrier();
+    barrier.set_version(encode_version(ballot_->get_version()));
+    Barrier::Partition& partition = *barrier.add_partitions();
+    partition.set_hash(*barrier_partition_);
+    for (const PendingOperation& pending : input_.operations) {
+      const Operation& operation = pending.operation;
+      if (operation.mutation().empty()) continue;
+      *partition.add_footprints() = find_used_cells(operation, environment_.find_tested_cells(operation.condition()));
+    }
+    raise_barrier(get_client(), input_.shard_id, request, nullptr,
+                  std::bind_front(&Round::handle_raised_barrier, shared_from_this(), barrier));
+  }
+
+  void handle_raised_barrier(const Barrier& barrier, const RaisedBarrier& raised) {
+    if (!on_done_ || is_proposing_) return;
+    if (raised.replies.empty()) return finish_second_read(PhaseResult::kNoQuorum);
+    for (const AcceptorReply& reply : raised.replies) merge_footprints(unsettled_cells_, reply.reserved_cells());
+    pass_barrier(get_client(), input_.shard_id, barrier, raised,
+                 [this, self = shared_from_this()](const absl::StatusOr<CellsByPartition>& batch_cells) {
+                   if (batch_cells.ok()) merge_footprints(unsettled_cells_, batch_cells->at(*barrier_partition_));
+                   finish_second_read(batch_cells.ok() ? PhaseResult::kSuccess : PhaseResult::kNoQuorum);
+                 });
+  }
+
+  void finish_second_read(PhaseResult result) {
+    second_read_result_ = result;
+    join_validation();
   }
 
   void raise_read_floor(Callback<PhaseResult> on_done) {
@@ -360,6 +404,7 @@ class Round : public std::enable_shared_from_this<Round> {
   // The local reservations that followed the promise are not needed for safety, but their writes would be refused.
   [[nodiscard]] Footprint find_reserved_cells() const {
     Footprint cells = ballot_->get_reserved_cells();
+    merge_footprints(cells, unsettled_cells_);
     reservations_.find_reserved_cells(input_.shard_id, input_.instance_key, ballot_->get_version().clock_micros,
                                       /*includes_readers=*/false, cells);
     return cells;
@@ -369,7 +414,9 @@ class Round : public std::enable_shared_from_this<Round> {
     if (has_undecided_predecessor(pending.operation)) return;
     std::optional<OperationResult>& result = evaluation.result;
     const Footprint tested_cells = environment_.find_tested_cells(pending.operation.condition());
-    const bool may_apply = evaluation.is_validated && !uses_cells(pending.operation, tested_cells, reserved_cells);
+    const bool may_apply = evaluation.is_validated &&
+                           (reserved_cells.ByteSizeLong() == 0 ||
+                            !do_footprints_overlap(find_used_cells(pending.operation, tested_cells), reserved_cells));
     result = builder_->run_operation(pending.operation, may_apply);
     if (result && result->code() == OperationResult::APPLIED) {
       pending.is_proposed = true;
@@ -400,6 +447,7 @@ class Round : public std::enable_shared_from_this<Round> {
   }
 
   void propose_decision() {
+    is_proposing_ = true;
     const Footprint reserved_cells = find_reserved_cells();
     ClockMicros first_waiting_micros = input_.find_first_queued_start();
     for (size_t index = 0; index < evaluations_.size(); ++index) {
@@ -446,6 +494,9 @@ class Round : public std::enable_shared_from_this<Round> {
   size_t validated_bytes_ = 0;
   FanIn validation_start_;  // Joins the order checks and the second strong read.
   PhaseResult second_read_result_{};
+  std::optional<replication::PartitionHash> barrier_partition_;  // Set if a barrier replaces that read.
+  Footprint unsettled_cells_;  // Those that lower writes may change in spite of the barrier.
+  bool is_proposing_ = false;
   Footprint tested_cells_;               // By the conditions of the applied operations.
   LatestStarts latest_starts_;           // Of the earlier decisions.
   std::vector<Evaluation> evaluations_;  // By index in input_.operations.

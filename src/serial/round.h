@@ -55,7 +55,7 @@ struct RoundOutput {
 // 2. If an earlier decision is unfinished, commits that one instead of going on.
 // 3. Reads and evaluates the operations locally.
 // 4. Checks the order of those whose conditions hold (serial/operation_order.h), and repeats the evaluation and
-//    that check after a second strong read.
+//    that check behind a barrier.
 // 5. Has their decision chosen and committed. One that would change reserved cells waits for the next round.
 void run_round(const Environment& environment, const ReservationTable& reservations, ByteBudget& row_budget,
                RoundInput input, Callback<RoundOutput> on_done);

@@ -135,7 +135,8 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
         request_.mutable_operation()->set_id(client_.scheduler.generate_random());
         return call_proposer(region);
       case OperationResult::OUT_OF_ORDER:
-        return get_age() < kOperationLifetime ? call_proposer(region) : refuse_operation({Outcome::kUnavailable});
+        // An expired operation is sent too. Without its verdict, the proposer would return its successors in turn.
+        return get_age() < kResultTimeout ? call_proposer(region) : refuse_operation({Outcome::kUnavailable});
       default:
         return try_next_region(region);
     }

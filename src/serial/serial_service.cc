@@ -4,7 +4,6 @@
 
 #include "model/mutation.h"
 #include "model/read_result.h"
-#include "serial/acceptor.h"
 #include "serial/instance_rows.h"
 
 namespace tidemark::serial {
@@ -13,8 +12,8 @@ void SerialService::handle_call(replication::LocalReplica& replica, NodeId calle
                                 Callback<std::string> reply) {
   Request request;
   if (!request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return;
-  if (request.has_reservation())
-    return handle_reservation(replica, reservations_, std::move(*request.mutable_reservation()), std::move(reply));
+  if (request.has_reservation()) return handle_reservation(replica, tables_, std::move(request), std::move(reply));
+  if (request.has_barrier()) return handle_barrier(replica, tables_, std::move(request), std::move(reply));
   switch (request.call_case()) {
     case Request::kOperation:
       if (const std::string& mutation = request.operation().mutation();
@@ -43,7 +42,7 @@ void SerialService::start_prepare(replication::LocalReplica& replica, const Requ
   if (is_probe && last_prepare.expired()) return handle_probe(replica, request.instance_key(), std::move(reply));
   const auto shared_reply = std::make_shared<Callback<std::string>>(std::move(reply));
   if (!is_probe) last_prepare = shared_reply;
-  handle_prepare(replica, reservations_, request.instance_key(), request.prepare(),
+  handle_prepare(replica, tables_, request.instance_key(), request.prepare(),
                  [shared_reply](std::string promise) { (*shared_reply)(std::move(promise)); });
 }
 

@@ -5,13 +5,15 @@
 #include <string>
 
 #include "replication/environment.h"
+#include "serial/acceptor.h"
 #include "serial/environment.h"
 #include "serial/proposer.h"
 
 namespace tidemark::serial {
 
 // The replica's side of conditional writes on one event loop (docs/conditional-writes.md). Register it with the
-// ShardHost as ServiceId::kSerial and as the intent source. Must outlive the scheduler's last task.
+// ShardHost as ServiceId::kSerial, as the intent source and with its barrier source. Must outlive the scheduler's last
+// task.
 //
 // As an IntentSource it holds the closed timestamp below each decision that this replica has accepted and not seen
 // committed, so that the decision can be committed with its own version, and it starts a round that settles it.
@@ -30,6 +32,8 @@ class SerialService final : public replication::ShardService, public replication
   void find_closure_limit(ShardId shard_id, ClockMicros first_micros, ClockMicros last_micros,
                           Callback<ClockMicros> on_done) override;
 
+  [[nodiscard]] const replication::BarrierSource& get_barrier_source() const { return tables_.barriers; }
+
  private:
   void start_prepare(replication::LocalReplica& replica, const Request& request, Callback<std::string> reply);
   void cast_second_vote(ShardId shard_id, Request request, Callback<std::string> reply);
@@ -38,8 +42,8 @@ class SerialService final : public replication::ShardService, public replication
 
   const Environment environment_;
   replication::IntentSource& other_intents_;
-  ReservationTable reservations_{environment_.scheduler, kReplicaCount* environment_.budget_bytes};
-  Proposer proposer_{environment_, reservations_};
+  AcceptorTables tables_{environment_};
+  Proposer proposer_{environment_, tables_.reservations};
   std::array<std::weak_ptr<void>, kShardCount> last_prepares_;             // By shard. Each expires when its call ends.
   ByteBudget decision_budget_{kReplicaCount * environment_.budget_bytes};  // Of those that are being accepted.
 };

@@ -56,6 +56,7 @@ StatementServices::StatementServices(const StatementEnvironment& environment)
            .evaluate_condition = cql::evaluate_conditions,
            .find_tested_cells = cql::find_tested_cells,
            .find_later_writes = std::bind_front(coordination::find_later_writes, std::ref(environment.shard_client)),
+           .format_gate = environment.format_gate,
            .budget_bytes = environment.serial_budget_bytes},
           intent_resolver) {
   replication::ShardHost& shard_host = environment.shard_host;
@@ -65,6 +66,7 @@ StatementServices::StatementServices(const StatementEnvironment& environment)
   shard_host.register_service(replication::ServiceId::kBatch, intent_resolver);
   shard_host.register_service(replication::ServiceId::kSerial, serial_service);
   shard_host.register_intent_source(serial_service);
+  shard_host.register_barrier_source(serial_service.get_barrier_source());
 }
 
 }  // namespace tidemark::server

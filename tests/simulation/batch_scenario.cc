@@ -183,7 +183,7 @@ class BatchWorkload {
 
 bool has_intents(Cluster& cluster) {
   for (const auto& [shard_id, assignment] : cluster.assignments) {
-    for (const std::string& rows : read_replicas(cluster, shard_id, {.store_name = kIntentStore})) {
+    for (const std::string& rows : read_replicas(cluster, shard_id, batch::make_intent_scan(0, INT64_MAX))) {
       if (ReadResultReader(rows).get_row_count() > 0) return true;
     }
   }

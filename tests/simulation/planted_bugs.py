@@ -30,6 +30,8 @@ class ScriptedTests:
 SCRIPTED = ScriptedTests("DiskEvidenceTest.*:ForgottenVoteTest.*:ShutdownTokenTest.*")
 ORPHANED_ENTRIES = ScriptedTests("OrphanedEntryTest.*")
 SEALS = ScriptedTests("*SealTest.*")
+BARRIERS = ScriptedTests("BarrierTest.*")
+BARRIER_SCENARIO = "cql --with conditions,lists,list_edits,faults --without format4"
 TRANSPORT = ScriptedTests("*.DeliversAtMostOnce*", "tests/unit/net_test")
 
 
@@ -828,6 +830,41 @@ PLANTED_BUGS = [
         "(first.column_mask() & second.column_mask()) != 0 &&",
         "false &&",
         "cql --with conditions,lists,batches --without pipelining",
+    ),
+    PlantedBug(
+        "accepting a write below a barrier (K441)",
+        "src/replication/replica/origin_barriers.cc",
+        "if (!barriers) return false;",
+        "if (true) return false;",
+        BARRIER_SCENARIO,
+    ),
+    PlantedBug(
+        "reading before the positions of a barrier",
+        "src/serial/barrier_client.cc",
+        "raised.positions[region] = *sequence;",
+        "",
+        BARRIER_SCENARIO,
+    ),
+    PlantedBug(
+        "passing a silent origin without a seal",
+        "src/serial/acceptor.cc",
+        "replica.seal_stream(",
+        "[](RegionIndex, ClockMicros, auto on_sealed) { on_sealed(0); }(",
+        BARRIER_SCENARIO,
+    ),
+    PlantedBug(
+        "forgetting the barriers at a restart",
+        "src/replication/replica/stream_set.cc",
+        "inherit_barriers(state.barrier_micros());",
+        "",
+        BARRIERS,
+    ),
+    PlantedBug(
+        "ignoring an unfinished batch below a barrier",
+        "src/serial/barrier_client.cc",
+        "intent.version < version_",
+        "false",
+        BARRIERS,
     ),
 ]
 

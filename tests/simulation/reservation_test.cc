@@ -4,12 +4,12 @@
 #include "serial/footprint.h"
 #include "serial/timeouts.h"
 #include "simulation/serial_cluster.h"
-#include "support/open_bugs.h"
 
 namespace tidemark::simulation {
 namespace {
 
 using namespace std::chrono_literals;
+using replication::Effect;
 using replication::Outcome;
 using replication::WriteResult;
 using testing::ElementsAre;
@@ -36,7 +36,7 @@ class ReservationTest : public SerialCluster {
     simulator_.run_for(1s);
   }
 
-  coordination::NodeDatabase& get_database() { return *get_node(kCoordinatorId).get_boot()->database; }
+  coordination::NodeDatabase& get_database() { return *get_node(coordinator_id_).get_boot()->database; }
   clock::AssignedVersion assign_version() { return get_database().assign_current_version().value(); }
 
   static std::string make_mutation(const clock::AssignedVersion& assigned,
@@ -62,7 +62,7 @@ class ReservationTest : public SerialCluster {
   }
 
   serial::ReservationResult reserve_cells(const std::string& mutation, bool reads_cells = false) {
-    serial::ReservationRequest request{read_mutation_header(mutation).value().version.clock_micros};
+    serial::ReservationRequest request{read_mutation_header(mutation).value().version};
     request.partitions.push_back({kShardId, kStore, "key"});
     serial::add_to_footprint(request.partitions.back().footprint, mutation);
     if (reads_cells) request.partitions.back().read_footprint = request.partitions.back().footprint;
@@ -104,6 +104,8 @@ class ReservationTest : public SerialCluster {
     for (Cell cell; reader.read_cell(cell);) values.emplace_back(cell.value);
     return values;
   }
+
+  uint32_t coordinator_id_ = kCoordinatorId;
 };
 
 TEST_F(ReservationTest, ConditionWaitsForBatchOfCrashedCoordinator) {
@@ -206,19 +208,141 @@ TEST_F(ReservationTest, WriteBelowReaderIsRefusedUnlessThatHadNoEffect) {
   }
 }
 
-TEST_F(ReservationTest, WriteAtIsolatedOriginIsNotAcknowledged) {
-  set_isolated(3, true);
-  set_isolated(kCoordinatorId, true);
-  const clock::AssignedVersion assigned = assign_version();
-  std::optional<Outcome> outcome;
-  get_database().write_mutation(assigned, kShardId, make_deletion(assigned),
-                                [&outcome](const WriteResult& result) { outcome = result.outcome; });
-  simulator_.run_for(10ms);
+// The coordinator and the origin in europe.
+class BarrierTest : public ReservationTest {
+ protected:
+  static constexpr uint32_t kOriginId = 3;
+
+  WriteResult write_mutation(const clock::AssignedVersion& assigned, const std::string& mutation) {
+    return wait_for_result<WriteResult>(
+        [&](auto on_done) { get_database().write_mutation(assigned, kShardId, mutation, std::move(on_done)); });
+  }
+
+  // Returns once the origin has logged the deletion, which cannot leave its region.
+  void start_isolated_deletion() {
+    set_isolated(kOriginId, true);
+    set_isolated(kCoordinatorId, true);
+    const clock::AssignedVersion assigned = assign_version();
+    get_database().write_mutation(assigned, kShardId, make_deletion(assigned),
+                                  [this](const WriteResult& result) { deletion_outcome_ = result.outcome; });
+    simulator_.run_for(10ms);
+  }
+
+  void restart_node(uint32_t node_id) {
+    get_node(node_id).crash_node(false);
+    get_node(node_id).start_node();
+    simulator_.run_for(1500ms);
+  }
+
+  std::optional<Outcome> deletion_outcome_;
+};
+
+// K441
+TEST_F(BarrierTest, WriteAtIsolatedOriginNeverTakesEffect) {
+  start_isolated_deletion();
   ASSERT_TRUE(ship_order().is_applied);
   cluster_.network.unblock_all();
   simulator_.run_for(5s);
-  EXPECT_EQ(outcome, Outcome::kTimeout);
-  test::expect_open_bug("K441", read_values() != std::vector<std::string>{"shipped"});
+  EXPECT_EQ(deletion_outcome_, Outcome::kTimeout);
+  EXPECT_THAT(read_values(), ElementsAre("shipped", "ann"));
+}
+
+TEST_F(BarrierTest, ListEditExcludesWriteAtIsolatedOrigin) {
+  start_isolated_deletion();
+  coordinator_id_ = 4;
+  ASSERT_EQ(reserve_cells(make_deletion(assign_version()), /*reads_cells=*/true).outcome, Outcome::kSuccess);
+  ASSERT_THAT(read_values(), ElementsAre("open", "ann"));
+  cluster_.network.unblock_all();
+  simulator_.run_for(5s);
+  EXPECT_THAT(read_values(), ElementsAre("open", "ann"));
+}
+
+TEST_F(BarrierTest, OvertakenWriteIsRefusedOnlyForUsedColumn) {
+  const clock::AssignedVersion assigned = assign_version();
+  simulator_.run_for(10ms);
+  ASSERT_TRUE(ship_order().is_applied);
+  const WriteResult deletion = write_mutation(assigned, make_deletion(assigned));
+  EXPECT_EQ(deletion.outcome, Outcome::kTimeout);
+  EXPECT_EQ(deletion.effect, Effect::kNone);
+  EXPECT_EQ(write_mutation(assigned, make_mutation(assigned, set_customer)).outcome, Outcome::kSuccess);
+  EXPECT_THAT(read_values(), ElementsAre("shipped", "bob"));
+}
+
+TEST_F(BarrierTest, WritePassesBarrierOfRoundThatAppliedNothing) {
+  const clock::AssignedVersion assigned = assign_version();
+  // The operation tests the customer, whose reservation only the nearest two acceptors report.
+  cut_link(kCoordinatorId, kOriginId);
+  serial::ReservationResult reservation = reserve_cells(make_mutation(assigned, set_customer));
+  cluster_.network.unblock_all();
+  ASSERT_NE(ship_order(serial::get_column_bit(kCustomerAttribute)).outcome, Outcome::kSuccess);
+  reservation.release_cells(false);
+  EXPECT_EQ(write_mutation(assigned, make_deletion(assigned)).outcome, Outcome::kSuccess);
+  EXPECT_THAT(read_values(), IsEmpty());
+}
+
+TEST_F(BarrierTest, RestartedOriginRefusesLowerWrite) {
+  const clock::AssignedVersion assigned = assign_version();
+  simulator_.run_for(10ms);
+  ASSERT_TRUE(ship_order().is_applied);
+  restart_node(kOriginId);
+  const WriteResult deletion = write_mutation(assigned, make_deletion(assigned));
+  EXPECT_EQ(deletion.effect, Effect::kNone);
+  simulator_.run_for(2s);
+  EXPECT_THAT(read_values(), ElementsAre("shipped", "ann"));
+}
+
+TEST_F(BarrierTest, OtherOriginAcceptsUnrelatedWriteAfterRestart) {
+  const clock::AssignedVersion assigned = assign_version();
+  simulator_.run_for(10ms);
+  ASSERT_TRUE(ship_order().is_applied);
+  restart_node(kOriginId);
+  EXPECT_EQ(write_mutation(assigned, make_mutation(assigned, set_customer)).outcome, Outcome::kSuccess);
+  EXPECT_THAT(read_values(), ElementsAre("shipped", "bob"));
+}
+
+TEST_F(BarrierTest, WriteBelowListEditIsRefused) {
+  const clock::AssignedVersion assigned = assign_version();
+  simulator_.run_for(10ms);
+  reserve_cells(make_deletion(assign_version()), /*reads_cells=*/true).release_cells(true);
+  EXPECT_EQ(write_mutation(assigned, make_deletion(assigned)).effect, Effect::kNone);
+  EXPECT_THAT(read_values(), ElementsAre("open", "ann"));
+}
+
+TEST_F(BarrierTest, OvertakenBatchIsRefused) {
+  const clock::AssignedVersion assigned = assign_version();
+  simulator_.run_for(10ms);
+  ASSERT_TRUE(ship_order().is_applied);
+  const auto batch = wait_for_result<WriteResult>([&](auto on_done) {
+    get_database().write_batch(assigned, {{kShardId, make_deletion(assigned)}}, std::move(on_done));
+  });
+  EXPECT_EQ(batch.effect, Effect::kNone);
+  simulator_.run_for(30s);
+  EXPECT_THAT(read_values(), ElementsAre("shipped", "ann"));
+}
+
+// As after the loss of the batch's reservation.
+TEST_F(BarrierTest, ConditionWaitsForUnfinishedIntent) {
+  const clock::AssignedVersion assigned = assign_version();
+  get_database().write_batch(assigned, {{kShardId, make_deletion(assigned)}}, [](const WriteResult&) {});
+  simulator_.run_for(20ms);
+  get_node(kCoordinatorId).crash_node(false);
+  simulator_.run_for(1s);
+  ASSERT_THAT(read_values(), ElementsAre("open", "ann"));
+  EXPECT_NE(ship_order().outcome, Outcome::kSuccess);
+  simulator_.run_for(30s);
+  EXPECT_THAT(read_values(), IsEmpty());
+}
+
+class Format4BarrierTest : public BarrierTest {
+  [[nodiscard]] format::FormatVersion get_format() const override { return format::kFormat4; }
+};
+
+TEST_F(Format4BarrierTest, WriteAtIsolatedOriginIsNotAcknowledged) {
+  start_isolated_deletion();
+  ASSERT_TRUE(ship_order().is_applied);
+  cluster_.network.unblock_all();
+  simulator_.run_for(5s);
+  EXPECT_EQ(deletion_outcome_, Outcome::kTimeout);
 }
 
 }  // namespace

@@ -12,8 +12,11 @@ namespace tidemark::simulation {
 // A ScriptedCluster whose replicas decide conditional writes.
 class SerialCluster : public ScriptedCluster {
  protected:
+  [[nodiscard]] virtual format::FormatVersion get_format() const { return format::kNewestFormat; }
+
   void SetUp() override {
     for (const auto& node : cluster_.nodes) {
+      node->format_gate.advance_format(get_format());
       node->get_disk().record = test::make_record(cluster_.nodes.size());
       node->boot_listeners.emplace_back(attach_serial_service);
     }

@@ -209,6 +209,7 @@ void RowWriter::set_keyed_element(const Column& column, std::string_view key, st
 void RowWriter::set_list_element(const Column& column, int32_t index, const Value& value, bool is_deletion) {
   List* list = read_list(column);
   if (list == nullptr) return;
+  add_whole_cell(partition_.index_probe, column);
   std::deque<ListElement>& elements = list->elements;
   if (index < 0 || static_cast<size_t>(index) >= elements.size()) {
     evaluator_.record_error(
@@ -217,7 +218,6 @@ void RowWriter::set_list_element(const Column& column, int32_t index, const Valu
                          : make_invalid_error("List index {} out of bound, list has size {}", index, elements.size()));
     return;
   }
-  add_whole_cell(partition_.index_probe, column);
   ListElement& element = elements[index];
   if (partition_.versions) {
     const Version& version = partition_.versions->assigned;

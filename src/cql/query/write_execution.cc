@@ -120,8 +120,7 @@ class WriteExecution final : public Execution {
     if (!try_assign_version()) co_return restart_attempt(Restart::kAfterClockWait);
     evaluation_.reset();
     TIDEMARK_CO_RETURN_IF_ERROR(co_await prepare_mutations());
-    // A condition or a list edit sees the writes that are sent at their arrival, and the reservations of the others.
-    if (needs_intents() || !list_rows_.empty() || !assigned_.is_certain() || is_delayed()) [[unlikely]] {
+    if (needs_reservation()) [[unlikely]] {
       // Lists are read after the version lead, in which the timely writes with lower versions replicate or reserve.
       if (!list_rows_.empty()) co_await sleep_until_age(std::min<Duration>(get_version_lead(), kReplicationWait));
       TIDEMARK_CO_RETURN_IF_ERROR(co_await reserve_cells());
@@ -283,14 +282,21 @@ class WriteExecution final : public Execution {
     co_await sleep_for(context_.scheduler, std::max(age - get_age(), Duration::zero()));
   }
 
+  // A reservation keeps conditional writes and list edits from overtaking a slow write. A barrier refuses an overtaken
+  // one, which is cheaper for the many late writes of an overload.
+  [[nodiscard]] bool needs_reservation() const {
+    if (needs_intents() || !list_rows_.empty() || has_waited_) return true;
+    return assigned_.is_certain() ? is_delayed() : !context_.database.has_barriers();
+  }
+
   // A wait for the CPU does not count, because reservations would add to an overload.
   [[nodiscard]] bool is_delayed() const {
-    return has_waited_ || (!uses_worker_ && work_.get_processing_time() >= kMinSuspensionTime &&
-                           read_latest_micros() >= assigned_.version.clock_micros);
+    return !uses_worker_ && work_.get_processing_time() >= kMinSuspensionTime &&
+           read_latest_micros() >= assigned_.version.clock_micros;
   }
 
   Coroutine<absl::Status> reserve_cells() {
-    serial::ReservationRequest request{assigned_.version.clock_micros,
+    serial::ReservationRequest request{assigned_.version,
                                        find_commutation_class(evaluation_->mutations.get_list_accesses())};
     for (const PartitionWrite& partition : get_partitions()) {
       if (!reserved_stores_.contains(partition.store_name))
@@ -325,14 +331,21 @@ class WriteExecution final : public Execution {
     for (bool is_first_read = true;; is_first_read = false) {
       evaluation_.reset();
       TIDEMARK_CO_RETURN_IF_ERROR(co_await read_list_rows(rows));
-      TIDEMARK_CO_RETURN_IF_ERROR(co_await prepare_mutations());
+      const absl::Status status = co_await prepare_mutations();
+      if (!status.ok()) {
+        // An index may be out of bounds only because of a later write.
+        if (evaluation_ != nullptr && !evaluation_->evaluator.get_status().ok())
+          TIDEMARK_CO_RETURN_IF_ERROR(co_await check_list_indexes(/*concurrent_micros=*/0));
+        co_return status;
+      }
       if (std::ranges::any_of(get_partitions(), &PartitionWrite::addresses_later_element))
         co_return describe_timeout(Effect::kNone);
       if (!is_first_read || std::ranges::none_of(get_partitions(), &PartitionWrite::removes_updated_element)) break;
       co_await sleep_until_age(kReplicationWait);
       list_bytes_ = 0;
     }
-    co_return co_await check_list_indexes();
+    const ClockMicros concurrent_micros = assigned_.is_certain() ? get_version_lead().count() : 0;
+    co_return co_await check_list_indexes(concurrent_micros);
   }
 
   Coroutine<absl::Status> read_list_rows(const std::vector<ListRows::value_type*>& rows) {
@@ -367,10 +380,10 @@ class WriteExecution final : public Execution {
   }
 
   // The indexes were resolved in the present lists. They are wrong if elements were shifted by a write that started
-  // after another attempt of this one could be acknowledged, or that may have preceded this late one.
-  Coroutine<absl::Status> check_list_indexes() {
-    const Version max_concurrent_version{assigned_.version.clock_micros +
-                                         (assigned_.is_certain() ? get_version_lead().count() : 0)};
+  // after another attempt of this one could be acknowledged, or that may have preceded this late one. The
+  // writes up to `concurrent_micros` above this one's version do not count.
+  Coroutine<absl::Status> check_list_indexes(ClockMicros concurrent_micros) {
+    const Version max_concurrent_version{assigned_.version.clock_micros + concurrent_micros};
     if (read_latest_micros() <= max_concurrent_version.clock_micros) co_return absl::OkStatus();
     bool are_unchanged = true;
     for (PartitionWrite& partition : get_partitions()) {

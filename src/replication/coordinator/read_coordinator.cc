@@ -31,11 +31,13 @@ ReadCoordinator::ReadCoordinator(HostContext& context, CoordinatedShards& shards
   };
 }
 
-void ReadCoordinator::start_read(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done) {
+void ReadCoordinator::start_read(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done,
+                                 const Vector& positions) {
   const CoordinatedShard& shard = shards_[to_underlying(shard_id)];
   const RequestId id = context_.allocate_request_id();
   Read& read = reads_.insert_request(
       id, {shard_id, std::move(request), std::move(on_done), shard.floor, context_.scheduler.get_time()});
+  raise_vector(read.floor, positions);
   if (level == ReadLevel::kStrong) return start_probing(id, read);
   if (level != ReadLevel::kUnprobed && shard.needs_probe()) {
     const bool is_floor_lost = shard.probe_demand > shard.satisfied_probe_demand;

@@ -16,7 +16,9 @@ class ReadCoordinator {
  public:
   ReadCoordinator(HostContext& context, CoordinatedShards& shards);
 
-  void start_read(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done);
+  // The read also covers the entries up to `positions`.
+  void start_read(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done,
+                  const Vector& positions = {});
   void handle_probe_reply(NodeId sender_id, const ProbeReplyMessage& reply);
   void handle_read_reply(NodeId sender_id, const ReadReplyMessage& reply, std::string rows);
 

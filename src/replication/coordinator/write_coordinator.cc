@@ -94,6 +94,10 @@ bool WriteCoordinator::send_attempt(RequestId id, Write& write, RegionIndex regi
                               write.request.version_micros,
                               write.request.mutation,
                               context_.region};
+  if (!write.request.checked_barriers.empty()) [[unlikely]] {
+    message.revision_guards.emplace();
+    message.checked_barriers = write.request.checked_barriers;
+  }
   const MessageType type = write.request.is_batch_part ? MessageType::kBatchPartRequest : MessageType::kWriteRequest;
   if (!context_.send_message(replica_id, write.shard_id, type, message)) return false;
   write.open_attempts |= uint64_t{1} << write.attempt_count++;
@@ -124,6 +128,7 @@ void WriteCoordinator::wait_for_replies(RequestId id, Write& write) {
   Duration delay = get_retry_delay(shards_[to_underlying(write.shard_id)]) * (write.round_count + 1) +
                    get_transfer_allowance(write.request.mutation.size());
   if (write.open_attempts == 0) {
+    if (write.barriers) return finish_write(id, write, Outcome::kTimeout);
     if (write.is_overloaded) return finish_write(id, write, Outcome::kOverloaded);
     if (now - write.start_time >= timeout / kRefusalTimeoutDivisor) {
       return finish_write(id, write, Outcome::kUnavailable);
@@ -192,6 +197,7 @@ void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& r
       shards_[to_underlying(write->shard_id)].avoid_node(sender_id);
       [[fallthrough]];
     case WriteState::kOverloaded:
+    case WriteState::kBelowBarrier:
       return handle_refusal(reply.request_id, *write, reply);
   }
 }
@@ -288,8 +294,10 @@ void WriteCoordinator::handle_refusal(RequestId id, Write& write, const WriteRep
   write.is_local_attempt_open &= reply.region != context_.region;
   const bool is_overloaded = reply.state == WriteState::kOverloaded;
   write.is_overloaded |= is_overloaded;
-  // Two origins double the work, so an overloaded replica is replaced by one.
-  send_to_remote_replicas(id, write, is_overloaded ? 1 : 2);
+  const std::string_view barriers = reply.barriers.value_or("");
+  if (reply.state == WriteState::kBelowBarrier) write.barriers = write.barriers.value_or("").append(barriers);
+  // Two origins double the work, so an overloaded replica is replaced by one. All have the barriers that need a check.
+  if (barriers.empty()) send_to_remote_replicas(id, write, is_overloaded ? 1 : 2);
   wait_for_replies(id, write);
 }
 
@@ -301,6 +309,10 @@ void WriteCoordinator::finish_write(RequestId id, Write& write, Outcome outcome)
   WriteResult result{outcome, is_committed ? Effect::kCommitted : failure_effect, write.replica_clock_micros,
                      std::move(write.contended_mutation)};
   result.late_check = write.late_check;
+  if (outcome == Outcome::kTimeout && result.effect == Effect::kNone && write.barriers && !write.barriers->empty()) {
+    result.contended_mutation = std::make_shared<std::string>(std::move(write.request.mutation));
+    result.barriers = std::make_shared<std::string>(*std::move(write.barriers));
+  }
   writes_.erase_request(id);
   if (on_done) return on_done(result);
   shard.receipt_floor.remove_write();

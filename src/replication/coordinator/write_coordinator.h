@@ -35,6 +35,7 @@ class WriteCoordinator {
     bool is_local_attempt_open = false;
     bool is_overloaded = false;
     LateCheck late_check = LateCheck::kUnknown;
+    std::optional<std::string> barriers;  // Of the refusals with WriteState::kBelowBarrier, concatenated.
     int round_count = 0;
     std::array<std::optional<uint64_t>, kReplicaCount> receipt_epochs;
     Vector receipt_sequences{};

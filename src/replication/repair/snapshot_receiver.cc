@@ -229,6 +229,7 @@ void SnapshotReceiver::finish_transfer(RegionIndex source) {
   Transfer transfer = *std::exchange(transfers_[source], std::nullopt);
   state_.snapshot_demand.end_transfer();
   if (state_.lifecycle.is_removing()) return;
+  state_.streams.inherit_barriers(transfer.first_reply->state().barrier_micros());
   if (!transfer.is_local_only) {
     const proto::ShardState& source_state = transfer.first_reply->state();
     proto::ShardState received;

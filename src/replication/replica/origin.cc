@@ -29,6 +29,10 @@ void Origin::handle_write(NodeId sender_id, const WriteRequestMessage& request, 
   }
   if (is_write_fenced(request, state_.shard_id, context_.store)) return send_reply(pending, WriteState::kFenced, 0);
   if (exceeds_floor_lease(request, context_.floor_sync_micros)) return send_reply(pending, WriteState::kUnavailable, 0);
+  if (!is_batch_part && request.version_micros <= state_.streams.get_barrier_micros() &&
+      refuse_below_barrier(request, pending.requester)) [[unlikely]] {
+    return;
+  }
   pending.mutation = request.mutation;
   append_entry(std::move(pending), *now_micros);
   if (request.version_micros != 0) context_.lease_demand.record_write(context_.last_append_time);

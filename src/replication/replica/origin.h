@@ -24,6 +24,9 @@ class Origin {
   void check_late_write(NodeId sender_id, const LateWriteCheckMessage& check);
   void handle_acknowledgement(const AcknowledgementMessage& acknowledgement);
 
+  // See LocalReplica::find_stream_position.
+  [[nodiscard]] std::optional<Sequence> find_position(std::span<const PartitionHash> partitions) const;
+
   // Sends all pending entries to one peer again.
   void resend_pending(RegionIndex peer_region);
 
@@ -67,6 +70,8 @@ class Origin {
   [[nodiscard]] std::optional<WriteState> find_refusal(std::optional<ClockMicros> now_micros,
                                                        std::string_view mutation = {}) const;
   [[nodiscard]] bool has_pending_room(std::string_view mutation) const;
+  // Returns true, and answers the coordinator, if a barrier excludes the write.
+  bool refuse_below_barrier(const WriteRequestMessage& request, const Requester& requester);
   [[nodiscard]] bool is_version_acceptable(ClockMicros version_micros, ClockMicros now_micros,
                                            bool is_batch_part) const;
   [[nodiscard]] ClockMicros get_published_closed_micros() const;

@@ -236,6 +236,20 @@ void Replica::write_local(std::string_view mutation, Task on_done) {
       });
 }
 
+void Replica::log_barrier(ClockMicros version_micros, Task on_done) {
+  if (!state_.lifecycle.is_running()) return;
+  state_.streams.record_barrier(version_micros);
+  state_.request_checkpoint();
+  proto::ShardState record;
+  record.set_barrier_micros(version_micros);
+  context_.log_writer.append_record(
+      RecordType::kState, state_.shard_id, record,
+      [this, on_done = std::move(on_done)](LogPosition /*position*/, std::string_view /*body*/) mutable {
+        peer_tracker_.broadcast_status();  // Gives the peers a disk mark that covers the record.
+        on_done();
+      });
+}
+
 void Replica::apply_local_record(const LocalRecord& record) {
   context_.store.apply_mutation(state_.shard_id, record.mutation);
   state_.streams.record_local_write(record.mutation);  // For a replay.

@@ -53,6 +53,7 @@ class Replica {
   // See LocalReplica.
   void write_local(std::string_view mutation, Task on_done);
   [[nodiscard]] Sealer& get_sealer() { return sealer_; }
+  void log_barrier(ClockMicros version_micros, Task on_done);
 
  private:
   void handle_stream_progress();

@@ -29,6 +29,20 @@ class ReplicaSlot final : public LocalReplica {
     return get_state().streams.get_max_version_micros(partition_hash);
   }
   void write_local(std::string mutation, Task on_done) override { replica_->write_local(mutation, std::move(on_done)); }
+  void log_barrier(ClockMicros version_micros, Task on_done) override {
+    replica_->log_barrier(version_micros, std::move(on_done));
+  }
+  [[nodiscard]] ClockMicros get_inherited_barrier_micros() const override {
+    return get_state().streams.get_inherited_barrier_micros();
+  }
+  [[nodiscard]] std::optional<Sequence> find_stream_position(
+      std::span<const uint32_t> partition_hashes) const override {
+    return replica_->get_origin().find_position(partition_hashes);
+  }
+  [[nodiscard]] bool is_peer_voting(RegionIndex region) const override { return get_state().is_peer_voting(region); }
+  [[nodiscard]] Duration get_round_trip(RegionIndex region) const override {
+    return context_.get_link_status(get_state().peers.get_holder(region).node_id).round_trip;
+  }
   void seal_stream(RegionIndex region, ClockMicros version_micros, Callback<std::optional<Sequence>> on_done) override {
     replica_->get_sealer().seal_stream(region, version_micros, std::move(on_done));
   }

@@ -21,6 +21,12 @@ Vector StreamSet::find_applied_for_partition(PartitionHash partition) const {
   return vector;
 }
 
+Sequence StreamSet::skip_unrelated_own_entries(Sequence end, std::span<const PartitionHash> partitions) const {
+  return recent_entries_[environment_.region].skip_backward(end, [&](const RecentEntries::Summary& entry) {
+    return std::ranges::any_of(partitions, [&](PartitionHash partition) { return entry.may_change(partition); });
+  });
+}
+
 Vector StreamSet::find_applied_for_region() const {
   Vector vector = get_applied();
   for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) {

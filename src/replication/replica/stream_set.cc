@@ -58,6 +58,7 @@ void StreamSet::record_local_write(std::string_view mutation) {
 }
 
 std::optional<ClockMicros> StreamSet::get_ballot_micros() const {
+  if (environment_.format_gate.is_active(format::kFormat5)) return std::nullopt;
   const ClockMicros lag_micros = environment_.options.closed_timestamp_lag / std::chrono::microseconds(1);
   return ballot_micros_ != 0 && ballot_micros_ + lag_micros > clock_micros_ ? std::optional(ballot_micros_)
                                                                             : std::nullopt;
@@ -163,6 +164,7 @@ void StreamSet::report_progress() {
 void StreamSet::merge_state(const proto::ShardState& state) {
   has_untracked_rows_ = true;
   record_ballot(state.ballot_micros());
+  inherit_barriers(state.barrier_micros());
   for (const proto::EntryRange& jump : state.jumps()) {
     if (jump.stream() < kReplicaCount) record_jump(jump.stream(), {jump.after(), jump.through()});
   }
@@ -180,6 +182,7 @@ void StreamSet::merge_state(const proto::ShardState& state) {
 
 void StreamSet::store_state(proto::ShardState& state) const {
   state.set_ballot_micros(get_ballot_micros().value_or(0));
+  state.set_barrier_micros(barrier_micros_);
   store_vector(get_applied(), state.mutable_applied());
   store_vector(get_visible(), state.mutable_visible());
   store_vector(fork_counts_, state.mutable_fork_counts());

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <span>
 
 #include "base/lifetime.h"
 #include "replication/control.pb.h"
@@ -163,8 +164,21 @@ class StreamSet {
   void record_local_write(std::string_view mutation);
   void record_ballot(ClockMicros ballot_micros) { ballot_micros_ = std::max(ballot_micros_, ballot_micros); }
   // An upper bound on the ballots of conditional writes that this replica has promised, and that its peers had promised
-  // when they acknowledged its entries. Returns nullopt if that is below the version of every new plain write.
+  // when they acknowledged its entries. Returns nullopt if that is below the version of every new plain write, and from
+  // format 5 on, where barriers replace it.
   [[nodiscard]] std::optional<ClockMicros> get_ballot_micros() const;
+
+  // See LocalReplica::log_barrier.
+  void record_barrier(ClockMicros version_micros) { barrier_micros_ = std::max(barrier_micros_, version_micros); }
+  // Barriers up to `version_micros` may exist that the BarrierSource does not know.
+  void inherit_barriers(ClockMicros version_micros) {
+    record_barrier(version_micros);
+    inherited_barrier_micros_ = std::max(inherited_barrier_micros_, version_micros);
+  }
+  [[nodiscard]] ClockMicros get_barrier_micros() const { return barrier_micros_; }
+  [[nodiscard]] ClockMicros get_inherited_barrier_micros() const { return inherited_barrier_micros_; }
+  // Lowers `end`, a sequence of the own stream, past the latest entries that cannot change any of `partitions`.
+  [[nodiscard]] Sequence skip_unrelated_own_entries(Sequence end, std::span<const PartitionHash> partitions) const;
 
  private:
   void record_jump(RegionIndex stream, SequenceRange range);
@@ -195,6 +209,8 @@ class StreamSet {
   bool has_untracked_rows_ = true;  // From a restart or a snapshot, and not yet bounded in latest_versions_.
   ClockMicros clock_micros_ = 0;    // The latest reading, which saves another for any version up to it.
   ClockMicros ballot_micros_ = 0;
+  ClockMicros barrier_micros_ = 0;
+  ClockMicros inherited_barrier_micros_ = 0;
   Vector fork_counts_{};
   Sequence own_logged_sequence_ = 0;
   Vector flushed_applied_{};

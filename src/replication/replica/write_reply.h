@@ -18,7 +18,7 @@ inline void send_write_reply(ReplicaState& replica, const Requester& requester, 
     reply.lease = {context.region,
                    static_cast<uint32_t>(std::chrono::ceil<std::chrono::microseconds>(remaining).count())};
   }
-  if (reply.lease) reply.ballot_micros = replica.streams.get_ballot_micros();
+  if (reply.lease && !reply.barriers) reply.ballot_micros = replica.streams.get_ballot_micros();
   context.send_message(requester.node_id, replica.shard_id, MessageType::kWriteReply, reply);
 }
 

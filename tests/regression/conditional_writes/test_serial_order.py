@@ -146,8 +146,8 @@ def list_orders(*texts: str) -> list[tuple[str, ...]]:
 
 @pytest.mark.parametrize(
     ("plain_writes", "lag_seconds"),
-    [(LIST_EDITS, 0), (LOGGED_BATCHES, 0), (BLIND_WRITES, 0.3)],
-    ids=["list_edit", "logged_batch", "late_write"],
+    [(LIST_EDITS, 0), (LOGGED_BATCHES, 0), (BLIND_WRITES, 0.3), (BLIND_WRITES, 0.04)],
+    ids=["list_edit", "logged_batch", "late_write", "timely_write"],
 )
 @pytest.mark.parametrize("reading_writes", [CONDITIONAL_WRITES, RIVAL_EDITS], ids=["conditional_write", "list_edit"])
 def test_result_has_serial_order(

@@ -34,6 +34,21 @@ Operation interpret_answer(const Record& record, Operation operation) {
   return operation;
 }
 
+bool may_be_superseded(const Operation& write, const std::vector<Operation>& operations) {
+  FieldSet remaining_fields = write.get_written_fields();
+  for (const Operation& other : operations) {
+    const Call& call = *other.call;
+    if (other.outcome == Outcome::kRefused || call.start_time > write.call->end_time ||
+        call.start_time + call.clock_error <= write.call->start_time + write.call->clock_error) {
+      continue;
+    }
+    for (const Edit& edit : other.edits) {
+      if (!edit.adds_element() && !edit.reads_list()) remaining_fields &= ~edit.get_written_fields();
+    }
+  }
+  return write.kind == Operation::Kind::kPlainWrite && remaining_fields == 0;
+}
+
 std::vector<Operation> collect_operations(const History& history, const Partition& partition) {
   std::vector<Operation> operations;
   Duration first_time = kNever;
@@ -54,6 +69,7 @@ std::vector<Operation> collect_operations(const History& history, const Partitio
              other.call->start_time <= operation.call->end_time &&
              (other.outcome == Outcome::kUnknown || operation.call->start_time < other.call->end_time);
     });
+    operation.may_be_superseded = may_be_superseded(operation, operations);
   }
   return operations;
 }

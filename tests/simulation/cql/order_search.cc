@@ -34,6 +34,7 @@ class OrderSearch {
       if (operation.outcome == Outcome::kRefused) continue;
       if (operation.kind != Operation::Kind::kRead) {
         writes_.push_back(&operation);
+        has_reading_write_ |= operation.read_fields != 0;
       } else if (operation.outcome == Outcome::kSuccess) {
         reads_.push_back(&operation);
       }
@@ -55,7 +56,7 @@ class OrderSearch {
   }
 
   Verdict find_verdict() {
-    // A plain write with an unknown outcome needs no such choice, since nothing has to see it.
+    // list_effects makes this choice for a plain write.
     const WriteSet uncertain_writes = select_writes([](const Operation& write) {
       return write.outcome == Outcome::kUnknown && write.kind != Operation::Kind::kPlainWrite;
     });
@@ -146,14 +147,16 @@ class OrderSearch {
     std::vector<Edits> effects;
     if (undoes_later_write(write, {})) return effects;
     const bool may_lack_effect = write.may_be_discarded || (write.outcome == Outcome::kUnknown && !write.is_committed);
-    if (write.kind == Operation::Kind::kPlainWrite && write.read_fields != 0 && may_lack_effect) {
-      effects.emplace_back();
-    }
     for (const View& view : write.read_fields == 0 ? std::vector<View>(1) : list_views(write, read_count)) {
       if (write.is_view_valid && !write.is_view_valid(view.state)) continue;
       std::optional<Edits> edits = resolve_edits(write.edits, order_.size(), view.state);
       if (edits && std::ranges::count(effects, *edits) == 0 && !undoes_later_write(write, *edits))
         effects.push_back(*std::move(edits));
+    }
+    // Only the writes that read have to see such a write.
+    if (write.kind == Operation::Kind::kPlainWrite && may_lack_effect &&
+        (write.read_fields != 0 || (promises_.has_barriers && has_reading_write_))) {
+      effects.emplace_back();
     }
     return effects;
   }
@@ -217,6 +220,7 @@ class OrderSearch {
   std::vector<WriteSet> started_writes_;   // By read: those that started before its end.
   std::vector<WriteSet> returned_writes_;  // By read: those that every explanation of it includes.
   std::vector<OrderedWrite> order_;
+  bool has_reading_write_ = false;
   size_t step_count_ = 0;
   size_t max_step_count_ = 0;
 };

@@ -88,7 +88,12 @@ bool Promises::must_precede(const Operation& first, const Operation& second) con
 bool Promises::must_not_undo(const Operation& write, const Operation& other) {
   if (write.kind == kPlainWrite || other.kind != kPlainWrite || other.outcome != Outcome::kSuccess) return false;
   const Duration tolerance = write.kind == kConditionalWrite ? kConditionalTolerance : kRemovalTolerance;
-  return is_stamped_before(*write.call, *other.call, tolerance) && !do_writes_commute(write, other);
+  // No value is written twice, so no write restores a removed list element.
+  Operation lasting = other;
+  std::erase_if(lasting.edits, [](const Edit& edit) {
+    return edit.kind == Edit::Kind::kRemoveValue || (edit.kind == Edit::Kind::kSetIndex && edit.value == kNull);
+  });
+  return is_stamped_before(*write.call, *other.call, tolerance) && !do_writes_commute(write, lasting);
 }
 
 bool Promises::is_sent_before(const Operation& first, const Operation& second) const {
@@ -103,6 +108,8 @@ bool Promises::may_see(const Operation& observer, const Operation& write) const 
 bool Promises::must_see(const Operation& observer, const Operation& write) const {
   if (!may_see(observer, write)) return false;
   const Call& call = *observer.call;
+  if (has_barriers && observer.kind != kRead)
+    return !write.may_be_superseded || is_acknowledged_before(write, observer) || is_sent_before(write, observer);
   if (observer.kind == kConditionalWrite) return write.outcome == Outcome::kSuccess || write.kind != kPlainWrite;
   if (write.outcome == Outcome::kSuccess && is_sent_before(write, observer)) return true;
   if (observer.read_fields != 0) return is_acknowledged_before(write, observer);

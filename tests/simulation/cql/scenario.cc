@@ -76,6 +76,7 @@ class Scenario {
         workload_(servers_, std::move(features)),
         promises_{.has_faults = workload_.features.contains(Feature::kFaults),
                   .max_round_trip = std::ranges::max(round_trips),
+                  .has_barriers = !workload_.features.contains(Feature::kFormat4),
                   .has_distant_region = std::ranges::max(round_trips) > 150ms,
                   .max_clock_lead = workload_.features.contains(Feature::kFormat4) ? 0ms : 700ms,
                   .relies_on_connection_order = workload_.features.contains(Feature::kPipelining)} {

@@ -17,6 +17,13 @@ void SparseShardClient::read_rows(ShardId shard_id, replication::ReadLevel level
   });
 }
 
+void SparseShardClient::read_after_entries(ShardId shard_id, const replication::Vector& positions, std::string request,
+                                           Callback<replication::ReadResult> on_done) {
+  if (!has_replicas(shard_id))
+    return read_rows(shard_id, replication::ReadLevel::kUnprobed, std::move(request), std::move(on_done));
+  boot_.host->read_after_entries(shard_id, positions, std::move(request), std::move(on_done));
+}
+
 void SparseShardClient::call_replica(ShardId shard_id, replication::CallRequest request,
                                      Callback<absl::StatusOr<replication::CallReply>> on_done) {
   if (has_replicas(shard_id)) return boot_.host->call_replica(shard_id, std::move(request), std::move(on_done));

@@ -15,6 +15,8 @@ class SparseShardClient final : public replication::ShardClient {
                       Callback<replication::WriteResult> on_done) override;
   void read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
                  Callback<replication::ReadResult> on_done) override;
+  void read_after_entries(ShardId shard_id, const replication::Vector& positions, std::string request,
+                          Callback<replication::ReadResult> on_done) override;
   void call_replica(ShardId shard_id, replication::CallRequest request,
                     Callback<absl::StatusOr<replication::CallReply>> on_done) override;
 

@@ -1,0 +1,32 @@
+# Write barriers: a conditional write sees every lower write
+
+## Problem
+
+[K441](bug-K441-delayed-write-below-conditional-write.md): a plain write that its origin had logged, but not yet sent, took effect below a
+conditional write or a list edit that had missed it. A second read 50 ms after the ballot and a check after each slow write only kept such a write
+from being acknowledged. The check also used one ballot per shard, so conditional writes in any table slowed plain ones.
+
+## The rule
+
+A reader at version X calls all three origins. Each records X with the cells that the reader uses, and returns the position of its stream.
+A lower write of those cells is then either at or below a position, for which the reader waits, or refused before it is logged. A silent origin's
+stream is sealed by the other two. Only an applied write needs the barrier: a refutation or a serial read can be ordered before the write that it misses.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| What does a barrier cover? | The footprints of its operations | The partition. A refused write waits for the decision, by which time the next round has a higher barrier, so any stream of conditional writes would starve delayed writes of other rows (K260, K296). |
+| How does a write pass the barrier of a refuted condition? | It reserves its cells, checks the decisions up to that ballot, and is resent with it. An origin leaves the operations on reserved cells out of later barriers, and reports those cells. | Refusing it: a client that polls `IF NOT EXISTS` would make every late write of the row fail. |
+| What survives a restart or move? | One logged maximum per shard, below which the origin refuses all writes. The coordinator then tries the other two. | A bound from the clock. It needs no log record, but refuses about 200 ms of writes after every start and move, also in clusters without conditional writes. |
+| When does a ballot raise it? | Once the clock has passed the ballot | With the prepare. That is earlier, but refuses timely writes whose versions are still in the future. |
+| Logged batches | Their intents are refused like writes. The reader scans the shard's live intents. | Reservations alone, which are in memory. |
+
+The scan can miss a batch: its part follows one origin's position, and the removal of its intent precedes the scan. Each removal therefore stamps a
+row of the intent store, and a reader that finds it newer than its barrier adds a strong read. Delaying removals would keep finished batches in the
+way of conditional writes, and tracking intents in memory would not survive a restart.
+
+A late plain write no longer reserves. The reservation was 12 messages in the path that an overload amplifies, and the barrier refuses the same writes.
+
+## Checks
+
+The `cql` simulation's model now requires each conditional write and list edit to see all earlier writes, acknowledged or not. That found
+[K510](bug-K510-index-error-after-later-delete.md), and one error of the model: it counted the assignment of a list as undoing the removal of an element.

@@ -1,0 +1,160 @@
+#include "serial/barrier_table.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "batch/intent.h"
+#include "serial/footprint.h"
+#include "serial/instance_rows.h"
+
+namespace tidemark::serial {
+namespace {
+
+using replication::PartitionHash;
+
+constexpr size_t kEntryOverheadBytes = 160;
+constexpr Duration kExpiryInterval = std::chrono::seconds(1);
+// An origin accepts no lower write after this time.
+constexpr Duration kEntryLifetime =
+    replication::Options{}.closed_timestamp_lag + replication::Options{}.max_version_lead;
+
+// Returns the entries of the partition with a version in [first_micros, last_micros].
+template <typename Entries>
+auto find_entries(Entries& entries, ShardId shard_id, PartitionHash partition, ClockMicros first_micros,
+                  ClockMicros last_micros = UINT64_MAX) {
+  return std::ranges::subrange(entries.lower_bound({shard_id, partition, first_micros}),
+                               entries.upper_bound({shard_id, partition, last_micros}));
+}
+
+Footprint parse_footprint(const std::string& bytes) {
+  Footprint footprint;
+  footprint.ParseFromString(bytes);
+  return footprint;
+}
+
+Footprint merge_unreserved_footprints(const Barrier::Partition& partition, const Footprint& reserved_cells) {
+  Footprint merged;
+  for (const Footprint& footprint : partition.footprints()) {
+    if (reserved_cells.ByteSizeLong() == 0) {
+      merge_footprints(merged, footprint);
+    } else if (!do_footprints_overlap(footprint, reserved_cells)) {
+      // merge_footprints could widen the ranges to reserved cells, and so starve their write.
+      merged.mutable_ranges()->MergeFrom(footprint.ranges());
+      merged.set_static_column_mask(merged.static_column_mask() | footprint.static_column_mask());
+    }
+  }
+  return merged;
+}
+
+}  // namespace
+
+void BarrierTable::add_barrier(ShardId shard_id, const Barrier& barrier, const Footprint& reserved_cells) {
+  const Version version = decode_version(barrier.version());
+  for (const Barrier::Partition& partition : barrier.partitions()) {
+    Entry entry{version, barrier.is_list_edit(), barrier.commutation_class(),
+                merge_unreserved_footprints(partition, reserved_cells).SerializeAsString()};
+    const auto equal = find_entries(entries_, shard_id, partition.hash(), version.clock_micros, version.clock_micros);
+    if (std::ranges::any_of(equal, [&entry](const auto& other) { return other.second == entry; })) continue;
+    const size_t size_bytes = kEntryOverheadBytes + entry.footprint.size();
+    used_bytes_ += size_bytes;
+    expiries_.push_back({scheduler_.get_time() + kEntryLifetime, size_bytes,
+                         entries_.insert({{shard_id, partition.hash(), version.clock_micros}, std::move(entry)})});
+  }
+  remove_old_entries();
+}
+
+void BarrierTable::remove_barrier(ShardId shard_id, const Barrier& barrier) {
+  const Version version = decode_version(barrier.version());
+  for (const Barrier::Partition& partition : barrier.partitions()) {
+    for (auto& [key, entry] :
+         find_entries(entries_, shard_id, partition.hash(), version.clock_micros, version.clock_micros)) {
+      if (entry.version == version) entry.footprint.clear();
+    }
+  }
+}
+
+void BarrierTable::find_edited_cells(ShardId shard_id, PartitionHash partition, ClockMicros ballot_micros,
+                                     ClockMicros inherited_micros, Footprint& cells) const {
+  if (ballot_micros <= std::max(inherited_micros, removed_micros_[to_underlying(shard_id)]))
+    return add_partition_to_footprint(cells);
+  for (const auto& [key, entry] : find_entries(entries_, shard_id, partition, ballot_micros)) {
+    if (entry.is_list_edit) merge_footprints(cells, parse_footprint(entry.footprint));
+  }
+}
+
+std::optional<std::string> BarrierTable::find_barriers(ShardId shard_id, std::string_view mutation,
+                                                       std::string_view checked_barriers,
+                                                       ClockMicros inherited_micros) const {
+  BallotList checked;
+  if (!checked.ParseFromArray(checked_barriers.data(), static_cast<int>(checked_barriers.size()))) return "";
+  BallotList unchecked;
+  for (const std::string& part : batch::list_user_mutations(mutation)) {
+    if (!check_mutation(shard_id, part, checked, inherited_micros, unchecked)) return "";
+  }
+  return unchecked.ballots().empty() ? std::nullopt : std::optional(unchecked.SerializeAsString());
+}
+
+bool BarrierTable::check_mutation(ShardId shard_id, std::string_view mutation, const BallotList& checked,
+                                  ClockMicros inherited_micros, BallotList& unchecked) const {
+  const MutationHeader header = read_mutation_header(mutation).value_or(MutationHeader{});
+  const Version& version = header.version;
+  if (version.clock_micros <= std::max(inherited_micros, removed_micros_[to_underlying(shard_id)])) return false;
+  const PartitionHash partition = replication::hash_written_partition(header);
+  const auto entries = find_entries(entries_, shard_id, partition, version.clock_micros);
+  if (entries.empty()) return true;
+
+  // If the write is a list edit, it has a barrier of its own.
+  const Entry* own_entry = nullptr;
+  for (const auto& [key, entry] :
+       find_entries(entries_, shard_id, partition, version.clock_micros, version.clock_micros)) {
+    if (entry.is_list_edit && entry.version.writer_id == version.writer_id) own_entry = &entry;
+  }
+  const auto commutes_with = [own_entry](const Entry& edit) {
+    return own_entry != nullptr &&
+           (edit.version.clock_micros == own_entry->version.clock_micros ||
+            (edit.commutation_class != 0 && edit.commutation_class == own_entry->commutation_class));
+  };
+  const ClockMicros checked_micros = find_highest_ballot(checked, partition);
+  Footprint footprint;
+  add_to_footprint(footprint, mutation);
+  ClockMicros ballot_micros = 0;
+  for (const auto& [key, entry] : entries) {
+    const bool is_exempt = entry.is_list_edit ? commutes_with(entry) : entry.version.clock_micros <= checked_micros;
+    if (is_exempt || entry.version < version || !do_footprints_overlap(parse_footprint(entry.footprint), footprint))
+      continue;
+    if (entry.is_list_edit) return false;
+    ballot_micros = entry.version.clock_micros;
+  }
+  if (ballot_micros == 0) return true;
+  BallotList::Ballot& ballot = *unchecked.add_ballots();
+  ballot.set_partition_hash(partition);
+  ballot.set_ballot_micros(ballot_micros);
+  return true;
+}
+
+void BarrierTable::remove_old_entries() {
+  const MonotonicTime now = scheduler_.get_time();
+  for (; !expiries_.empty() && (expiries_.front().time <= now || used_bytes_ > budget_bytes_); expiries_.pop_front()) {
+    const auto [shard_id, partition, version_micros] = expiries_.front().entry->first;
+    ClockMicros& removed_micros = removed_micros_[to_underlying(shard_id)];
+    removed_micros = std::max(removed_micros, version_micros);
+    used_bytes_ -= expiries_.front().size_bytes;
+    entries_.erase(expiries_.front().entry);
+  }
+  if (expiries_.empty() || std::exchange(is_expiry_scheduled_, true)) return;
+  scheduler_.schedule_task(kExpiryInterval, [this] {
+    is_expiry_scheduled_ = false;
+    remove_old_entries();
+  });
+}
+
+ClockMicros find_highest_ballot(const BallotList& ballots, PartitionHash partition) {
+  ClockMicros ballot_micros = 0;
+  for (const BallotList::Ballot& ballot : ballots.ballots()) {
+    if (ballot.partition_hash() == partition)
+      ballot_micros = std::max<ClockMicros>(ballot_micros, ballot.ballot_micros());
+  }
+  return ballot_micros;
+}
+
+}  // namespace tidemark::serial

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <string>
+#include <tuple>
+
+#include "base/scheduler.h"
+#include "model/version.h"
+#include "replication/environment.h"
+#include "replication/partition_hash.h"
+#include "serial/serial.pb.h"
+
+namespace tidemark::serial {
+
+// The write barriers at one event loop's origins (docs/conditional-writes.md). A barrier that exceeds the budget, or is
+// too old for any write, is replaced by one that covers its whole shard. Must outlive the scheduler's last task.
+class BarrierTable final : public replication::BarrierSource {
+ public:
+  BarrierTable(Scheduler& scheduler, size_t budget_bytes) : scheduler_(scheduler), budget_bytes_(budget_bytes) {}
+
+  // May be repeated. Omits the footprints that overlap `reserved_cells`, which the caller reports to the reader.
+  void add_barrier(ShardId shard_id, const Barrier& barrier, const Footprint& reserved_cells);
+  // For a list edit that has had no effect.
+  void remove_barrier(ShardId shard_id, const Barrier& barrier);
+
+  // Adds to `cells` what the list edits above `ballot_micros` may have read in the partition.
+  void find_edited_cells(ShardId shard_id, replication::PartitionHash partition, ClockMicros ballot_micros,
+                         ClockMicros inherited_micros, Footprint& cells) const;
+
+  [[nodiscard]] std::optional<std::string> find_barriers(ShardId shard_id, std::string_view mutation,
+                                                         std::string_view checked_barriers,
+                                                         ClockMicros inherited_micros) const override;
+
+ private:
+  struct Entry {
+    Version version;
+    bool is_list_edit = false;
+    uint32_t commutation_class = 0;
+    std::string footprint;  // Serialized. Empty once the barrier is removed.
+
+    bool operator==(const Entry&) const = default;
+  };
+  using Entries = std::multimap<std::tuple<ShardId, replication::PartitionHash, ClockMicros>, Entry>;
+
+  // Returns false if no check can admit `mutation`. Otherwise adds the ballot that it has yet to check, if any.
+  bool check_mutation(ShardId shard_id, std::string_view mutation, const BallotList& checked,
+                      ClockMicros inherited_micros, BallotList& unchecked) const;
+  void remove_old_entries();
+
+  Scheduler& scheduler_;
+  const size_t budget_bytes_;
+  size_t used_bytes_ = 0;
+  Entries entries_;
+  struct Expiry {
+    MonotonicTime time;
+    size_t size_bytes = 0;
+    Entries::iterator entry;
+  };
+  std::deque<Expiry> expiries_;                            // Ascending.
+  std::array<ClockMicros, kShardCount> removed_micros_{};  // By shard: the highest version that has left entries_.
+  bool is_expiry_scheduled_ = false;
+};
+
+// Returns zero if `ballots` has none for `partition`.
+ClockMicros find_highest_ballot(const BallotList& ballots, replication::PartitionHash partition);
+
+}  // namespace tidemark::serial
