@@ -10,7 +10,7 @@
 
 #include "base/ids.h"
 #include "cql/query/limits.h"
-#include "cql/query/statement_memory.h"
+#include "cql/query/memory_permit.h"
 #include "cql/query/table_schema.h"
 #include "cql/types/wire.h"
 

@@ -10,8 +10,8 @@
 #include "base/mutex.h"
 #include "base/scheduler.h"
 #include "coordination/database.h"
+#include "cql/query/memory_permit.h"
 #include "cql/query/planned_schemas.h"
-#include "cql/query/statement_memory.h"
 #include "cql/query/table_schema.h"
 
 namespace tidemark::catalog {
@@ -33,7 +33,7 @@ struct QueryContext {
   Scheduler& scheduler;
   coordination::Database& database;
   catalog::TableLookup& catalog;
-  StatementMemory& memory;
+  NodeMemory& memory;
   // By keyspace name, then table name.
   absl::flat_hash_map<std::string, absl::flat_hash_map<std::string, std::shared_ptr<const TableSchema>>> virtual_tables;
   PlannedSchemas planned_schemas;

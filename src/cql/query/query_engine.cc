@@ -30,7 +30,7 @@ absl::Status order_named_values(const Statement& statement, const QueryOptions& 
 }
 
 QueryEngine::QueryEngine(Scheduler& scheduler, coordination::Database& database, catalog::TableLookup& catalog,
-                         StatementMemory& memory)
+                         NodeMemory& memory)
     : context_(new QueryContext{scheduler, database, catalog, memory}) {}
 
 QueryEngine::~QueryEngine() = default;

@@ -7,8 +7,8 @@
 
 #include "base/scheduler.h"
 #include "coordination/database.h"
+#include "cql/query/memory_permit.h"
 #include "cql/query/statement.h"
-#include "cql/query/statement_memory.h"
 #include "cql/query/table_schema.h"
 #include "cql/query/work_scheduler.h"
 
@@ -27,7 +27,7 @@ using ResultCoroutine = Coroutine<absl::StatusOr<QueryResult>>;
 class QueryEngine {
  public:
   QueryEngine(Scheduler& scheduler, coordination::Database& database, catalog::TableLookup& catalog,
-              StatementMemory& memory);
+              NodeMemory& memory);
   ~QueryEngine();
 
   [[nodiscard]] const StatementLimits& get_limits() const;

@@ -36,8 +36,7 @@ constexpr auto kMaxPageDuration = std::chrono::seconds(60);
 // The bounds of a node without a clock majority widen without limit, but its reads continue.
 constexpr Duration kMaxClockLead = std::chrono::seconds(1);
 // While other statements hold the node's memory.
-constexpr auto kMemoryPollInterval = std::chrono::milliseconds(10);
-constexpr int kMaxMemoryPollCount = 150;
+constexpr Duration kMemoryTimeout = std::chrono::milliseconds(1500);
 constexpr int kMaxLostSnapshotCount = 2;
 
 // Produces one page. Sources are read several at a time and consumed in order. If a read stops inside a partition, that
@@ -403,7 +402,7 @@ class SelectExecution final : public Execution {
 
   [[nodiscard]] size_t get_state_bytes() const { return sources_.get_key_bytes() + builder_->get_state_bytes(); }
 
-  // Counts a state that is too small for reservation_, since thousands of queries may start before the first ends.
+  // Counts a state that is too small for the permit, since thousands of queries may start before the first ends.
   bool try_reserve_initial_state() {
     const size_t size_bytes = get_state_bytes() + builder_->get_size_bytes();
     initial_state_bytes_ = get_select().schema->is_virtual || size_bytes > kUncountedStatementBytes ? 0 : size_bytes;
@@ -416,7 +415,8 @@ class SelectExecution final : public Execution {
     const size_t size_bytes = result_bytes_ + current_rows_.size() + builder_->get_size_bytes();
     max_held_bytes_ = std::max(max_held_bytes_, size_bytes + get_state_bytes());
     extra_bytes += get_state_bytes();
-    if (reservation_.try_resize(std::max(min_reserved_bytes_, size_bytes + extra_bytes))) return true;
+    if (work_.get_permit().try_resize(MemoryUse::kResults, std::max(min_reserved_bytes_, size_bytes + extra_bytes)))
+      return true;
     // Twice as much, so that a growing result is not started again for each read.
     min_reserved_bytes_ = std::max(min_reserved_bytes_, 2 * size_bytes + extra_bytes);
     return false;
@@ -432,12 +432,15 @@ class SelectExecution final : public Execution {
     static_cast<void>(std::exchange(request_, {}));
     evaluator_->clear_values();
     std::string().swap(current_rows_);
-    reservation_.release_bytes();
-    while (++memory_poll_count_ <= kMaxMemoryPollCount) {
-      co_await sleep_for(context_.scheduler, kMemoryPollInterval);
-      if (work_.try_reserve_state(initial_state_bytes_) && reservation_.try_resize(min_reserved_bytes_))
-        co_return absl::OkStatus();
-    }
+    work_.get_permit().release_bytes(MemoryUse::kResults);
+    const auto try_reserve = [this] {
+      return work_.try_reserve_state(initial_state_bytes_) &&
+             work_.get_permit().try_resize(MemoryUse::kResults, min_reserved_bytes_);
+    };
+    const MonotonicTime start_time = context_.scheduler.get_time();
+    const bool is_reserved = co_await work_.await_memory(MemoryUse::kResults, memory_timeout_, try_reserve);
+    memory_timeout_ -= context_.scheduler.get_time() - start_time;
+    if (is_reserved) co_return absl::OkStatus();
     co_return make_error(ErrorCode::kOverloaded, "Other reads hold the node's memory for large results");
   }
 
@@ -614,14 +617,13 @@ class SelectExecution final : public Execution {
   ClockMicros lead_micros_ = 0;   // Of the evaluation time over the clock reading at the start.
   ClockMicros fence_micros_ = 0;  // See serial::SerialRequest.
 
-  MemoryReservation reservation_{context_.memory, &work_};
   size_t result_bytes_ = 0;  // Of results_.
   size_t max_held_bytes_ = 0;
   size_t initial_state_bytes_ = 0;
-  size_t min_reserved_bytes_ = 0;  // What an earlier attempt has lacked.
-  int memory_poll_count_ = 0;
-  bool lacks_memory_ = false;    // A result was dropped.
-  bool has_large_rows_ = false;  // A row has exceeded kReadBudgetBytes.
+  size_t min_reserved_bytes_ = 0;             // What an earlier attempt has lacked.
+  Duration memory_timeout_ = kMemoryTimeout;  // What its waits have left.
+  bool lacks_memory_ = false;                 // A result was dropped.
+  bool has_large_rows_ = false;               // A row has exceeded kReadBudgetBytes.
 };
 
 }  // namespace

@@ -9,7 +9,7 @@
 #include "base/coroutine.h"
 #include "clock/version_clock.h"
 #include "cql/query/list_access.h"
-#include "cql/query/statement_memory.h"
+#include "cql/query/memory_queue.h"
 #include "model/revision_floor.h"
 
 namespace tidemark::cql {
@@ -18,8 +18,10 @@ struct TableSchema;
 
 // Decides when and where the work of one request runs, so that a costly request cannot occupy its event loop. Called
 // on that loop. A cost unit is about the work of one small write.
-class WorkScheduler : public MemoryOwner {
+class WorkScheduler {
  public:
+  virtual ~WorkScheduler() = default;
+
   // Debits the request's tenant for work that the sizes of the request and of its response do not show.
   virtual void charge_cost(int64_t cost) = 0;
 
@@ -54,6 +56,19 @@ class WorkScheduler : public MemoryOwner {
 
   // The time since the request was decoded, without its waits in the tenant's queue.
   [[nodiscard]] virtual Duration get_processing_time() const { return {}; }
+
+  // Holds the request's memory until it is answered.
+  virtual MemoryPermit& get_permit() = 0;
+
+  // As MemoryQueue::add_waiter.
+  virtual void wait_for_memory(MemoryQueue::Waiter waiter) = 0;
+  // Yields whether `try_reserve`, which is called whenever memory is released, has succeeded within `timeout`.
+  template <typename Reserver>
+  auto await_memory(const MemoryUse& use, const Duration& timeout, const Reserver& try_reserve) {
+    return await_callback<bool>([&](auto on_done) {
+      wait_for_memory({use, timeout, try_reserve, std::move(on_done)});
+    });
+  }
 
   // Counts `size_bytes` of mutations or query state that the request has built, in place of an earlier call's. Returns
   // false if the node has no memory for them; the caller then frees them.

@@ -23,8 +23,7 @@ using replication::WriteResult;
 constexpr int32_t kVoidResultKind = 1;
 
 // While other statements hold the node's memory.
-constexpr auto kMemoryPollInterval = std::chrono::milliseconds(10);
-constexpr int kMaxMemoryPollCount = 100;
+constexpr Duration kMemoryTimeout = std::chrono::seconds(1);
 
 // After this time from its start, a write can read every timely write with a lower version, unless a fault delays it.
 constexpr Duration kReplicationWait = std::chrono::milliseconds(500);
@@ -259,11 +258,9 @@ class WriteExecution final : public Execution {
   }
 
   Coroutine<absl::Status> wait_for_memory() override {
-    for (int poll_count = 0; poll_count < kMaxMemoryPollCount; ++poll_count) {
-      co_await sleep_for(context_.scheduler, kMemoryPollInterval);
-      if (work_.try_reserve_state(mutation_bytes_)) co_return absl::OkStatus();
-    }
-    co_return make_expiry_error();
+    const auto try_reserve = [this] { return work_.try_reserve_state(mutation_bytes_); };
+    const bool is_reserved = co_await work_.await_memory(MemoryUse::kState, kMemoryTimeout, try_reserve);
+    co_return is_reserved ? absl::OkStatus() : make_expiry_error();
   }
 
   [[nodiscard]] absl::Span<PartitionWrite> get_partitions() const {
@@ -357,7 +354,7 @@ class WriteExecution final : public Execution {
         ResultRow stored;
         list_bytes_ += result.rows.size();
         is_oversized |= result.rows == kOversizedResult;
-        if (reservation_.try_resize(list_bytes_)) {
+        if (work_.get_permit().try_resize(MemoryUse::kResults, list_bytes_)) {
           ReadResultReader(result.rows).read_row(stored);
         } else {
           outcome = Outcome::kOverloaded;
@@ -562,8 +559,7 @@ class WriteExecution final : public Execution {
   absl::InlinedVector<WriteInputs, 1> inputs_;  // In the order of visit_writes.
   ListRows list_rows_;
   size_t list_bytes_ = 0;
-  MemoryReservation reservation_{context_.memory, &work_};  // For list_bytes_.
-  bool has_waited_ = false;                                 // For an earlier request of the connection.
+  bool has_waited_ = false;  // For an earlier request of the connection.
   std::set<StoreName> reserved_stores_;
   std::vector<Callback<bool>> reservation_releases_;
 

@@ -157,7 +157,7 @@ void AdmissionControl::start_request(ScheduledRequest& request) {
   const size_t max_bytes = node_.limits.max_running_bytes;
   request.uses_fallback = running_.get_node_bytes() >= max_bytes && !is_within_small_share(request) &&
                           may_use_fallback(tenant, estimate_request_bytes(request));
-  // StatementMemory bounds a response that exceeds what is counted here.
+  // The request's permit bounds a response that exceeds what is counted here.
   request.running_bytes = std::min(estimate_request_bytes(request) + estimate.size_bytes,
                                    request.uses_fallback ? max_bytes / 2 : get_max_charged_bytes());
   request.is_small_write = tenant.running_bytes + request.running_bytes <= kSmallShareBytes ||

@@ -40,7 +40,6 @@ struct NodeAdmission {
   explicit NodeAdmission(const AdmissionLimits& node_limits);
 
   const AdmissionLimits limits;
-  StatementMemory statement_memory{limits.statements};
   DelayWindow write_window;
   // The mean latency of the plain writes that started while few others ran.
   std::atomic<Duration> unloaded_write_latency;

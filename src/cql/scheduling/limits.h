@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "cql/protocol/frame.h"
-#include "cql/query/statement_memory.h"
+#include "cql/query/memory_permit.h"
 
 namespace tidemark::cql {
 

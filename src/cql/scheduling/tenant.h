@@ -37,12 +37,7 @@ struct TenantAccount {
   std::atomic<size_t> partial_frame_bytes = 0;
   std::atomic<size_t> queued_bytes = 0;
   std::atomic<size_t> evaluating_write_bytes = 0;  // Of its writes that wait for a worker thread.
-  std::atomic<size_t> statement_bytes = 0;
-  std::atomic<size_t> overflow_bytes = 0;
-  std::atomic<size_t> definition_bytes = 0;
-  std::atomic<size_t> schema_change_bytes = 0;
-  std::atomic<size_t> output_bytes = 0;
-  std::atomic<size_t> stale_id_bytes = 0;
+  TenantMemory memory{};
 };
 
 // Finds the account of a tenant, which lives while some loop refers to it. Thread-safe.

@@ -21,8 +21,7 @@ ClientRequest::ClientRequest(std::shared_ptr<ClientState> client_state, const Fr
       stamp(client->stamper, peek_timestamp(opcode, body), client->arrival_time),
       sequence_id_(client->sequencer.add_request()),
       resumption_time_(client->loop.scheduler.get_time()),
-      type_reservation_(client->loop.node.admission.statement_memory, this),
-      overflow_reservation_(client->loop.node.overflow_memory, this) {
+      permit_(client->loop.node.memory, this) {
   connection_id = client.get();
   may_be_write = opcode != Opcode::kPrepare;
   const std::optional<clock::AssignedVersion> version = stamp.get_version();
@@ -45,7 +44,11 @@ void ClientRequest::set_footprint(Footprint footprint) {
 }
 
 void ClientRequest::run_in_order(Stage stage, Task step) {
-  if (stage == Stage::kRepetition) reservations_.clear();  // The earlier changes may need this memory.
+  // The earlier changes may need this memory.
+  if (stage == Stage::kRepetition) {
+    definition_permits_.clear();
+    permit_.release_bytes(MemoryUse::kSchemaChanges);
+  }
   if (!is_blocked(stage)) [[likely]] {
     return step();
   }
@@ -114,17 +117,17 @@ void ClientRequest::send_refusal() {
   send_encoded_error(kError, kBody);
 }
 
-std::shared_ptr<std::atomic<size_t>> ClientRequest::get_tenant_bytes(const StatementMemory& memory) const {
-  const NodeState& node = client->loop.node;
-  const std::shared_ptr<TenantAccount>& account = tenant->account;
-  if (&memory == &node.overflow_memory) return {account, &account->overflow_bytes};
-  if (&memory == &node.definition_memory) return {account, &account->definition_bytes};
-  if (&memory == &node.schema_change_memory) return {account, &account->schema_change_bytes};
-  return {account, &account->statement_bytes};
+std::shared_ptr<TenantMemory> ClientRequest::get_tenant_memory() const {
+  return {tenant->account, &tenant->account->memory};
+}
+
+void ClientRequest::wait_for_memory(MemoryQueue::Waiter waiter) {
+  client->loop.memory_queue.add_waiter(tenant.get(), std::move(waiter));
 }
 
 bool ClientRequest::try_reserve_state(size_t size_bytes) {
-  return overflow_reservation_.try_resize(client->loop.admission.try_grow_request(*this, size_bytes) ? 0 : size_bytes);
+  return permit_.try_resize(MemoryUse::kState,
+                            client->loop.admission.try_grow_request(*this, size_bytes) ? 0 : size_bytes);
 }
 
 absl::Status ClientRequest::retain_definition(const std::shared_ptr<const void>& definition, size_t size_bytes) {
@@ -133,12 +136,8 @@ absl::Status ClientRequest::retain_definition(const std::shared_ptr<const void>&
     return make_error(ErrorCode::kOverloaded,
                       "The definitions of the tables and types in use exceed the node's memory for them");
   }
-  retain_reservation(std::move(reservation));
+  if (!absl::c_linear_search(definition_permits_, reservation)) definition_permits_.push_back(std::move(reservation));
   return absl::OkStatus();
-}
-
-void ClientRequest::retain_reservation(std::shared_ptr<MemoryReservation> reservation) {
-  if (!absl::c_linear_search(reservations_, reservation)) reservations_.push_back(std::move(reservation));
 }
 
 absl::StatusOr<Duration> ClientRequest::check_timestamp(bool is_write) {
@@ -203,7 +202,7 @@ absl::Status ClientRequest::count_compiled_statement(const CompiledStatement& co
     return make_invalid_error("Batch too large: its unprepared statements exceed the limit of {} bytes", max_bytes);
   }
   type_bytes_ += compiled.dml->get_type_bytes();
-  if (type_reservation_.try_resize(type_bytes_)) return absl::OkStatus();
+  if (permit_.try_resize(MemoryUse::kTypes, type_bytes_)) return absl::OkStatus();
   return make_error(ErrorCode::kOverloaded, "Other statements hold the node's memory for large types and results");
 }
 
@@ -213,8 +212,9 @@ void ClientRequest::finish_request(const absl::Status& status, size_t response_b
   if (is_started) {
     loop.tenant_scheduler.finish_request(*this, response_bytes);
     loop.admission.finish_request(*this, status, std::max(response_bytes, held_bytes_), now);
-    overflow_reservation_.release_bytes();
-    reservations_.clear();
+    permit_.release_all();
+    definition_permits_.clear();
+    loop.memory_queue.schedule_retry();
   }
   if (tenant != nullptr) record_request(*this, status, now - arrival_time, loop.statistics);
   client->pending_bytes -= get_size_bytes();

@@ -20,7 +20,7 @@ namespace tidemark::cql {
 class ClientState;
 
 // One request from its arrival to its response. Exactly one send function is called, unless the loop stops first.
-class ClientRequest final : public ScheduledRequest, public WorkScheduler {
+class ClientRequest final : public ScheduledRequest, public WorkScheduler, private MemoryOwner {
  public:
   using Stage = RequestSequencer::Stage;
 
@@ -52,9 +52,6 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
   // Counts the memory of a statement that was compiled for this request. After an error, the caller frees it.
   absl::Status count_compiled_statement(const CompiledStatement& compiled);
 
-  // Keeps `reservation` until the response is sent.
-  void retain_reservation(std::shared_ptr<MemoryReservation> reservation);
-
   void send_response(Opcode response_opcode, std::string_view body, absl::Span<const std::string> warnings = {});
   void send_error(const absl::Status& error);
   void send_encoded_error(const absl::Status& error, std::string_view body);
@@ -63,7 +60,8 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
   void send_result(const absl::StatusOr<QueryResult>& result);
 
   // These require that the request has started.
-  [[nodiscard]] std::shared_ptr<std::atomic<size_t>> get_tenant_bytes(const StatementMemory& memory) const override;
+  MemoryPermit& get_permit() override { return permit_; }
+  void wait_for_memory(MemoryQueue::Waiter waiter) override;
   [[nodiscard]] bool try_reserve_state(size_t size_bytes) override;
   absl::Status retain_definition(const std::shared_ptr<const void>& definition, size_t size_bytes) override;
   void charge_cost(int64_t cost) override;
@@ -100,6 +98,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
   static constexpr int kMaxRetryCount = 3;
 
   [[nodiscard]] const RequestSequencer::Context& get_context() const;
+  [[nodiscard]] std::shared_ptr<TenantMemory> get_tenant_memory() const override;
   Task bind_to_step(Task task);
   void finish_request(const absl::Status& status, size_t response_bytes);
 
@@ -114,10 +113,9 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler {
   Duration worker_delay_{};        // The total wait of its computations, without the time that they ran.
   size_t compiled_bytes_ = 0;
   size_t type_bytes_ = 0;  // The part of compiled_bytes_ that admission cannot foresee from the text.
-  MemoryReservation type_reservation_;
-  MemoryReservation overflow_reservation_;
-  std::vector<std::shared_ptr<MemoryReservation>> reservations_;
-  size_t held_bytes_ = 0;  // QueryResult::held_bytes
+  MemoryPermit permit_;
+  std::vector<std::shared_ptr<MemoryPermit>> definition_permits_;  // Shared with the other requests of the loop.
+  size_t held_bytes_ = 0;                                          // QueryResult::held_bytes
 };
 using RequestPointer = std::shared_ptr<ClientRequest>;
 

@@ -79,7 +79,8 @@ void ClientState::release_output() {
 }
 
 void ClientState::count_output() {
-  output_reservation_.force_resize((unsent_bytes_ + output_.size()) / kOutputStepBytes * kOutputStepBytes);
+  output_permit_.force_resize(MemoryUse::kResponses,
+                              (unsent_bytes_ + output_.size()) / kOutputStepBytes * kOutputStepBytes);
 }
 
 bool ClientState::holds_output_memory() const { return unsent_bytes_ + output_.size() >= kOutputStepBytes; }
@@ -206,29 +207,30 @@ bool ClientState::is_accepting_input() const {
 bool ClientState::is_output_backlogged() const { return output_.size() > kBacklogBytes; }
 
 bool ClientState::is_output_restricted() const {
-  const StatementMemory& memory = loop.node.output_memory;
-  const size_t max_bytes = memory.limits.max_reserved_bytes;
-  return role == nullptr || (memory.reserved_bytes.load(std::memory_order_relaxed) >= max_bytes &&
-                             (unsent_bytes_ > 0 || select_tenant(nullptr)->account->output_bytes > max_bytes / 2));
+  const MemoryBudget& budget = loop.node.memory.get_budget(MemoryUse::kResponses);
+  const size_t max_bytes = budget.max_bytes;
+  return role == nullptr ||
+         (budget.reserved_bytes.load(std::memory_order_relaxed) >= max_bytes &&
+          (unsent_bytes_ > 0 ||
+           select_tenant(nullptr)->account->memory[get_budget_index(MemoryUse::kResponses)] > max_bytes / 2));
 }
 
-std::shared_ptr<std::atomic<size_t>> ClientState::get_tenant_bytes(const StatementMemory& memory) const {
+std::shared_ptr<TenantMemory> ClientState::get_tenant_memory() const {
   if (role == nullptr) return nullptr;
   const std::shared_ptr<TenantAccount>& account = select_tenant(nullptr)->account;
-  if (&memory == &loop.node.stale_id_memory) return {account, &account->stale_id_bytes};
-  return {account, &account->output_bytes};
+  return {account, &account->memory};
 }
 
 bool ClientState::try_reserve_output(size_t size_bytes) {
   const size_t held_bytes = unsent_bytes_ + output_.size();
   if (size_bytes <= kSmallResponseBytes) return true;
-  const StatementMemory& memory = loop.node.output_memory;
-  const size_t max_bytes = memory.limits.max_reserved_bytes;
+  const MemoryBudget& budget = loop.node.memory.get_budget(MemoryUse::kResponses);
+  const size_t max_bytes = budget.max_bytes;
   // Large results alone never reach twice the budget.
-  if (held_bytes + size_bytes <= kUncountedStatementBytes && memory.reserved_bytes < 2 * max_bytes) return true;
+  if (held_bytes + size_bytes <= kUncountedStatementBytes && budget.reserved_bytes < 2 * max_bytes) return true;
   // A connection that stops reading leaves a part of the budget to its tenant's other connections.
   if (held_bytes >= max_bytes / 4 * 3) return false;
-  if (output_reservation_.try_resize(held_bytes + size_bytes)) return true;
+  if (output_permit_.try_resize(MemoryUse::kResponses, held_bytes + size_bytes)) return true;
   loop.node.output_refusal_time = loop.scheduler.get_time();
   return false;
 }

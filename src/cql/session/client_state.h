@@ -98,14 +98,14 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   size_t missing_bytes = 0;    // Of the header or body in partial_frame.
   size_t discarded_bytes = 0;  // How much of a refused frame's body has yet to arrive.
   size_t queued_count = 0;     // Of its requests in tenant queues.
-  StaleIdTracker stale_ids{loop.node.stale_id_memory, this};
+  StaleIdTracker stale_ids{loop.node.memory, this};
   catalog::RolePointer role;            // Set once the handshake is complete.
   std::shared_ptr<Tenant> role_tenant;  // Null for a superuser, whose requests belong to keyspaces.
   // For a superuser: the tenant of the previous statement, which is charged for whatever names no table.
   std::shared_ptr<Tenant> recent_tenant;
 
  private:
-  [[nodiscard]] std::shared_ptr<std::atomic<size_t>> get_tenant_bytes(const StatementMemory& memory) const override;
+  [[nodiscard]] std::shared_ptr<TenantMemory> get_tenant_memory() const override;
   // Whether the connection may accumulate only a few unread responses.
   [[nodiscard]] bool is_output_restricted() const;
   void count_output();
@@ -119,7 +119,7 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   MonotonicTime last_pause_time_ = MonotonicTime::min();
   std::string output_;
   size_t unsent_bytes_ = 0;  // Of the output that was taken, until release_output.
-  MemoryReservation output_reservation_{loop.node.output_memory, this};
+  MemoryPermit output_permit_{loop.node.memory, this};
   std::shared_ptr<TenantAccount> frame_account_;  // Pays for partial_frame. Null if it began before the login.
   Timer frame_timer_{loop.scheduler, [this] { refuse_stalled_frame(); }};
   std::vector<StreamId> refused_stream_ids_;  // They count in pending_bytes.

@@ -12,7 +12,6 @@
 #include "cql/session/compiled_statement.h"
 #include "cql/session/event_publisher.h"
 #include "cql/session/hot_key_sampler.h"
-#include "cql/session/listing_queue.h"
 #include "cql/session/password_service.h"
 #include "cql/session/request_recorder.h"
 #include "cql/session/retained_definitions.h"
@@ -28,24 +27,8 @@ struct NodeState {
   // The superuser of the configuration, and the role of every client without authentication. Its role_id is zero.
   const catalog::RolePointer superuser;
   NodeAdmission admission;
-  // Of running schema listings. The minimum admits the four that a driver sends when it connects.
-  StatementMemory listing_memory{
-      {.max_reserved_bytes = std::max(admission.statement_memory.limits.max_reserved_bytes, size_t{8} << 20)}};
-  // Of the responses that have not been written to a socket.
-  StatementMemory output_memory{.limits = {.max_reserved_bytes = options.admission.max_output_bytes},
-                                .uncounted_bytes = 0};
-  std::atomic<MonotonicTime> output_refusal_time = MonotonicTime::min();  // When a result last found that full.
-  // Of the mutations and query states that requests have built while `admission` had no room for them.
-  StatementMemory overflow_memory{.limits = {.max_reserved_bytes = options.admission.max_running_bytes},
-                                  .uncounted_bytes = 0};
-  // Of the table and keyspace definitions that running statements retain, also after the catalog cache evicts them.
-  StatementMemory definition_memory{.limits = {.max_reserved_bytes = 5 * listing_memory.limits.max_reserved_bytes},
-                                    .uncounted_bytes = 0};
-  // Of the copies of keyspace descriptors that running schema changes hold.
-  StatementMemory schema_change_memory{admission.statement_memory.limits};
-  // Of the prepared ids that were refused on a connection and have not been prepared on it since.
-  StatementMemory stale_id_memory{.limits = {.max_reserved_bytes = options.max_prepared_bytes / 8},
-                                  .uncounted_bytes = size_t{16} << 10};
+  NodeMemory memory{options.admission.statements};
+  std::atomic<MonotonicTime> output_refusal_time = MonotonicTime::min();  // When a response last found no memory.
   std::atomic<size_t> loop_count = 0;
   TenantAccounts tenant_accounts;
   // Lets every loop execute a statement that was prepared on one.
@@ -102,10 +85,8 @@ struct LoopState {
   EventPublisher event_publisher;
   TrafficSampler traffic_sampler;
   SessionStatistics statistics;  // Without the parts that the members above keep.
-  std::unique_ptr<ListingQueue> listing_queue = std::make_unique<ListingQueue>(scheduler, node.listing_memory);
-  std::unique_ptr<ListingQueue> schema_change_queue =
-      std::make_unique<ListingQueue>(scheduler, node.schema_change_memory);
-  RetainedDefinitions retained_definitions{node.definition_memory};
+  MemoryQueue memory_queue{scheduler, node.memory, std::bind_front(&Mailbox::post_task, mailbox)};
+  RetainedDefinitions retained_definitions{node.memory};
 };
 
 }  // namespace tidemark::cql

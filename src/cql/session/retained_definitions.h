@@ -3,16 +3,16 @@
 #include <map>
 #include <memory>
 
-#include "cql/query/statement_memory.h"
+#include "cql/query/memory_permit.h"
 
 namespace tidemark::cql {
 
 // Reserves the memory of each definition that the running requests of one loop retain, once for all of them.
 class RetainedDefinitions {
  public:
-  using Reservation = std::shared_ptr<MemoryReservation>;
+  using Reservation = std::shared_ptr<MemoryPermit>;
 
-  explicit RetainedDefinitions(StatementMemory& memory) : memory_(memory) {}
+  explicit RetainedDefinitions(NodeMemory& memory) : memory_(memory) {}
 
   // Returns null if `definition` has no reservation, and there is no room for one. `owner` pays for a new one.
   Reservation try_reserve(const std::shared_ptr<const void>& definition, size_t size_bytes, const MemoryOwner& owner) {
@@ -20,17 +20,17 @@ class RetainedDefinitions {
       std::erase_if(reservations_, [](const auto& entry) { return entry.second.expired(); });
       live_count_ = reservations_.size();
     }
-    std::weak_ptr<MemoryReservation>& entry = reservations_[definition];
+    std::weak_ptr<MemoryPermit>& entry = reservations_[definition];
     if (Reservation reservation = entry.lock()) return reservation;
-    auto reservation = std::make_shared<MemoryReservation>(memory_, &owner);
-    if (!reservation->try_resize(size_bytes)) return nullptr;
+    auto reservation = std::make_shared<MemoryPermit>(memory_, &owner);
+    if (!reservation->try_resize(MemoryUse::kDefinitions, size_bytes)) return nullptr;
     entry = reservation;
     return reservation;
   }
 
  private:
-  StatementMemory& memory_;
-  std::map<std::weak_ptr<const void>, std::weak_ptr<MemoryReservation>, std::owner_less<>> reservations_;
+  NodeMemory& memory_;
+  std::map<std::weak_ptr<const void>, std::weak_ptr<MemoryPermit>, std::owner_less<>> reservations_;
   size_t live_count_ = 0;  // After the last removal of expired entries.
 };
 

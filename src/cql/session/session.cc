@@ -21,7 +21,20 @@ NodeState::NodeState(SessionOptions session_options, std::function<void(Task)> p
     : options(std::move(session_options)),
       superuser(make_superuser(options)),
       admission(options.admission),
-      password_service(std::move(post_password_task)) {}
+      password_service(std::move(post_password_task)) {
+  const auto set_budget = [this](MemoryUse use, size_t max_bytes, size_t uncounted_bytes) {
+    memory.get_budget(use).max_bytes = max_bytes;
+    memory.get_budget(use).uncounted_bytes = uncounted_bytes;
+  };
+  // The minimum admits the four listings that a driver sends when it connects.
+  const size_t listing_bytes = std::max(memory.limits.max_reserved_bytes, size_t{8} << 20);
+  set_budget(MemoryUse::kListings, listing_bytes, kUncountedStatementBytes);
+  memory.get_budget(MemoryUse::kListings).has_fallback = false;
+  set_budget(MemoryUse::kDefinitions, 5 * listing_bytes, 0);
+  set_budget(MemoryUse::kState, options.admission.max_running_bytes, 0);
+  set_budget(MemoryUse::kResponses, options.admission.max_output_bytes, 0);
+  set_budget(MemoryUse::kStaleIds, options.max_prepared_bytes / 8, size_t{16} << 10);
+}
 
 LoopState::LoopState(NodeState& node_state, SessionEnvironment environment,
                      std::shared_ptr<const Topology> initial_topology)
@@ -32,7 +45,7 @@ LoopState::LoopState(NodeState& node_state, SessionEnvironment environment,
       mailbox(std::make_shared<Mailbox>(std::move(environment.post_task))),
       topology(std::move(initial_topology)),
       database(environment.database),
-      engine(scheduler, database, catalog, node.admission.statement_memory),
+      engine(scheduler, database, catalog, node.memory),
       admission(node.admission, std::move(environment.get_write_pressure)),
       tenant_scheduler(scheduler, admission, node.tenant_accounts, node.options.tenant_quotas,
                        std::move(environment.get_node_load), std::move(environment.enable_preemption),
@@ -78,9 +91,10 @@ void SessionHost::start_draining() { state_->tenant_scheduler.start_draining(); 
 
 bool SessionHost::lacks_output_memory() const {
   constexpr Duration kRecentRefusalAge = std::chrono::seconds(2);
-  const NodeState& node = state_->node;
+  NodeState& node = state_->node;
   const bool has_refused = node.output_refusal_time.load() > state_->scheduler.get_time() - kRecentRefusalAge;
-  return node.output_memory.reserved_bytes >= node.output_memory.limits.max_reserved_bytes / (has_refused ? 2 : 1);
+  const MemoryBudget& budget = node.memory.get_budget(MemoryUse::kResponses);
+  return budget.reserved_bytes >= budget.max_bytes / (has_refused ? 2 : 1);
 }
 
 SessionStatistics SessionHost::get_statistics() const {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/scheduler.h"
-#include "cql/query/statement_memory.h"
+#include "cql/query/memory_permit.h"
 #include "cql/session/prepared_cache.h"
 
 namespace tidemark::cql {
@@ -15,8 +15,8 @@ namespace tidemark::cql {
 // again. Drivers would repeat that cycle forever.
 class StaleIdTracker {
  public:
-  StaleIdTracker(StatementMemory& memory, const MemoryOwner* owner)
-      : max_bytes_(memory.limits.max_reserved_bytes / 2), reservation_(memory, owner) {}
+  StaleIdTracker(NodeMemory& memory, const MemoryOwner* owner)
+      : max_bytes_(memory.get_budget(MemoryUse::kStaleIds).max_bytes / 2), permit_(memory, owner) {}
 
   // Reserves the memory for record_refusal(id). Returns false if the connection or the node has reached its limit.
   [[nodiscard]] bool try_reserve_refusal(const PreparedId& id) { return entries_.contains(id) || try_reserve_entry(); }
@@ -31,7 +31,7 @@ class StaleIdTracker {
   void clear_refusals() {
     entries_.clear();
     value_refusals_.clear();
-    reservation_.release_bytes();
+    permit_.release_all();
   }
 
   // Returns true, once per cycle, if `id` was refused before and PREPARE has since returned another id for its text.
@@ -99,13 +99,13 @@ class StaleIdTracker {
   static constexpr size_t kEntryBytes = 64;  // An entry of value_refusals_ counts twice.
 
   [[nodiscard]] size_t get_size_bytes() const { return (entries_.size() + 2 * value_refusals_.size()) * kEntryBytes; }
-  void update_reservation() { reservation_.force_resize(get_size_bytes()); }
+  void update_reservation() { permit_.force_resize(MemoryUse::kStaleIds, get_size_bytes()); }
   bool try_reserve_entry() {
-    return get_size_bytes() < max_bytes_ && reservation_.try_resize(get_size_bytes() + kEntryBytes);
+    return get_size_bytes() < max_bytes_ && permit_.try_resize(MemoryUse::kStaleIds, get_size_bytes() + kEntryBytes);
   }
 
   const size_t max_bytes_;
-  MemoryReservation reservation_;
+  MemoryPermit permit_;
   std::map<PreparedId, bool> entries_;  // Whether each refused id is superseded.
   std::map<std::pair<PreparedId, size_t>, ValueRefusal> value_refusals_;
   MonotonicTime last_value_refusal_time_;

@@ -56,24 +56,23 @@ bool is_read_only(const SchemaStatement& statement) {
          lists_roles(statement);
 }
 
-// Yields null after a timeout.
-auto await_reservation(ClientRequest& request, ListingQueue& queue, size_t size_bytes, const MemoryOwner* owner) {
-  return await_callback<ListingQueue::Reservation>([&](auto on_done) {
-    queue.reserve_memory(request.client->role->descriptor.role_id(), size_bytes, std::move(on_done), owner);
-  });
+// For a listing or a schema change. Drivers retry neither, so they wait much longer than other statements.
+Coroutine<bool> reserve_catalog_memory(ClientRequest& request, MemoryUse use, size_t size_bytes) {
+  static constexpr Duration kTimeout = std::chrono::seconds(10);
+  const auto try_reserve = [&] { return request.get_permit().try_resize(use, size_bytes); };
+  const bool is_reserved = co_await request.await_memory(use, kTimeout, try_reserve);
+  co_return is_reserved;
 }
 
 // As SchemaOperation::reserve_memory.
 Coroutine<absl::StatusOr<bool>> reserve_change_memory(ClientRequest& request, size_t size_bytes) {
   const MonotonicTime start_time = request.client->loop.scheduler.get_time();
-  ListingQueue::Reservation reservation =
-      co_await await_reservation(request, *request.client->loop.schema_change_queue, size_bytes, &request);
-  if (reservation == nullptr) {
+  const bool is_reserved = co_await reserve_catalog_memory(request, MemoryUse::kSchemaChanges, size_bytes);
+  if (!is_reserved) {
     co_return make_error(
         ErrorCode::kOverloaded,
         "Other schema changes hold the node's memory for large keyspaces; the statement was not executed");
   }
-  request.retain_reservation(std::move(reservation));
   co_return request.client->loop.scheduler.get_time() > start_time;
 }
 
@@ -186,17 +185,15 @@ void declare_footprint(ClientRequest& request) {
 
 // For a QUERY or EXECUTE.
 ResultCoroutine handle_statement(ClientRequest& request) {
-  LoopState& loop = request.client->loop;
   if (request.statement == nullptr) TIDEMARK_CO_RETURN_IF_ERROR(co_await compile_request(request));
   while (true) {
     declare_footprint(request);
     TIDEMARK_CO_RETURN_IF_ERROR(request.check_queue_delay());
     co_await await_stage(request, Stage::kExecution);
-    ListingQueue::Reservation reservation;
     if (const size_t listing_bytes = estimate_listing_bytes(*request.statement)) [[unlikely]] {
       request.retain_body();
-      reservation = co_await await_reservation(request, *loop.listing_queue, listing_bytes, nullptr);
-      if (reservation == nullptr)
+      const bool is_reserved = co_await reserve_catalog_memory(request, MemoryUse::kListings, listing_bytes);
+      if (!is_reserved)
         co_return make_error(ErrorCode::kOverloaded, "Other statements hold the node's memory for schema listings");
     }
     const bool may_repeat = prepare_repetition(request);
@@ -206,7 +203,7 @@ ResultCoroutine handle_statement(ClientRequest& request) {
     if (!execution.ok()) co_return execution.status();
     absl::StatusOr<QueryResult> result = co_await ResultCoroutine(*std::move(execution));
     if (result.ok()) co_return result;
-    reservation.reset();
+    for (const MemoryUse use : {MemoryUse::kListings, MemoryUse::kResults}) request.get_permit().release_bytes(use);
     if (may_repeat && depends_on_schema(result.status())) {
       co_await await_stage(request, Stage::kRepetition);
       continue;

@@ -66,13 +66,14 @@ TEST_F(LargeReadTest, ScanAtQuorumAsksOtherRegionsOnceForEachShard) {
 
 TEST_F(LargeReadTest, LargeResultWaitsForMemoryWhileSmallOnesProceed) {
   set_element(1, 1, 1, std::string(100'000, 'x'));
-  MemoryReservation others(memory);
-  ASSERT_TRUE(others.try_resize(memory.limits.max_reserved_bytes));
+  MemoryPermit others(memory);
+  ASSERT_TRUE(others.try_resize(MemoryUse::kResults, memory.limits.max_reserved_bytes));
   EXPECT_THAT(read_all_rows("SELECT c FROM t"), ElementsAre("1"));
   EXPECT_THAT(read_all_rows("SELECT count(m) FROM t"), ElementsAre(HasSubstr("hold the node's memory")));
-  schedule_task(std::chrono::milliseconds(500), [&] { others.release_bytes(); });
+  schedule_task(std::chrono::milliseconds(500), [&] { others.release_all(); });
   EXPECT_THAT(read_all_rows("SELECT count(m) FROM t"), ElementsAre("1"));
-  EXPECT_EQ(memory.reserved_bytes, 0);
+  permit.release_all();
+  EXPECT_EQ(memory.get_budget(MemoryUse::kResults).reserved_bytes, 0);
 }
 
 }  // namespace

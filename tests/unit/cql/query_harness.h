@@ -88,6 +88,8 @@ class QueryHarness : public Scheduler,
   void schedule_step(Task step) override { defer_task(std::move(step)); }
   void run_on_worker(Task computation, Task on_done) override;
   [[nodiscard]] bool is_expired() const override { return is_request_expired; }
+  MemoryPermit& get_permit() override { return permit; }
+  void wait_for_memory(MemoryQueue::Waiter waiter) override { memory_queue.add_waiter(this, std::move(waiter)); }
   [[nodiscard]] bool try_reserve_state(size_t /*size_bytes*/) override { return true; }
   absl::Status retain_definition(const std::shared_ptr<const void>& /*definition*/, size_t /*size_bytes*/) override {
     return absl::OkStatus();
@@ -100,7 +102,9 @@ class QueryHarness : public Scheduler,
   void run_task();
   void advance_time(Duration duration) { now_ += duration; }
 
-  StatementMemory memory;
+  NodeMemory memory;
+  MemoryQueue memory_queue{*this, memory, [this](Task task) { defer_task(std::move(task)); }};
+  MemoryPermit permit{memory};  // Of the running statement.
   QueryEngine engine{*this, *this, *this, memory};
   uint64_t keyspace_id = 1;  // Of the tables that are defined next.
   bool is_clock_synchronized = true;
