@@ -63,6 +63,11 @@ bool is_within_small_share(const ScheduledRequest& request) {
          kSmallShareBytes;
 }
 
+// A small late write may wait for its search, and is limited by its tenant's count of such writes instead.
+bool needs_write_window(const ScheduledRequest& request) {
+  return request.may_be_write && (!request.is_late || request.get_size_bytes() > kMinLargeRequestBytes);
+}
+
 size_t estimate_request_bytes(const ScheduledRequest& request) {
   return request.get_size_bytes() + estimate_syntax_bytes(request);
 }
@@ -103,8 +108,8 @@ AdmissionControl::AdmissionControl(NodeAdmission& node, std::function<double()> 
 
 bool AdmissionControl::may_start_request(const ScheduledRequest& request, MonotonicTime now) {
   const Tenant& tenant = *request.tenant;
-  const bool is_write = request.may_be_write;
-  if (is_write) {
+  const bool is_write = needs_write_window(request);
+  if (request.may_be_write) {
     if (now - rate_time_ >= kRateUpdateInterval) update_write_rate(now);
     if (tenant.write_position > allowed_position_ + kSmallShareBytes) return false;
   }
@@ -167,13 +172,14 @@ void AdmissionControl::start_request(ScheduledRequest& request) {
   if (!estimate.is_measured && !request.was_unprepared && !request.may_be_write) estimate.size_bytes = kPageBytes;
   add_running(request);
   if (!request.may_be_write) return;
+  request.start_time = rate_time_;
+  pace_write(tenant, request.running_bytes);
+  if (!needs_write_window(request)) return;
   request.start_write_bytes = writes_.get_node_bytes() +
                               tenant.account->evaluating_write_bytes.load(std::memory_order_relaxed) +
                               request.running_bytes;
-  request.start_time = rate_time_;
   request.had_min_window = node_.write_window.get_limit_bytes() <= kMinPlainWindowBytes;
   add_write(request);
-  pace_write(tenant, request.running_bytes);
 }
 
 bool AdmissionControl::try_grow_request(ScheduledRequest& request, size_t size_bytes) {
@@ -280,8 +286,7 @@ void AdmissionControl::finish_request(const ScheduledRequest& request, const abs
   estimate = {.size_bytes = std::max({response_bytes, request.built_bytes, decayed_bytes}), .is_measured = true};
   if (request.start_write_bytes == 0) return;
   remove_write(request);
-  // A small late write waits for its search, and is limited by its weight instead.
-  if (!request.may_be_write || (request.is_late && !request.is_large)) return;
+  if (!request.may_be_write) return;
   if (status.ok() || get_error_code(status) == ErrorCode::kWriteTimeout) {
     record_write_latency(request, now - request.start_time);
   } else if (get_error_code(status) == ErrorCode::kOverloaded) {

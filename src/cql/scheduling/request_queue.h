@@ -8,21 +8,23 @@
 
 namespace tidemark::cql {
 
-// The requests of one tenant that wait for their start. Its connections take turns, so that one with a backlog does not
-// delay the others, and the requests of each keep their order.
+// The requests of one tenant that wait for their start. Each connection has a lane for its late writes and one for its
+// other requests. The lanes take turns, so that one with a backlog does not delay the others.
 class RequestQueue {
  public:
   [[nodiscard]] bool empty() const { return turns_.empty(); }
   [[nodiscard]] const ScheduledRequest& get_next_request() const { return *turns_.front().front(); }
 
-  // Returns null if no request of `connection_id` is queued.
-  [[nodiscard]] const ScheduledRequest* find_oldest_request(const void* connection_id) const {
-    const auto entry = connections_.find(connection_id);
-    return entry != connections_.end() ? entry->second->front().get() : nullptr;
+  [[nodiscard]] size_t get_lane_count() const { return turns_.size(); }
+
+  // Returns null if the lane is empty.
+  [[nodiscard]] const ScheduledRequest* find_oldest_request(const void* connection_id, bool is_late) const {
+    const auto entry = lanes_.find({connection_id, is_late});
+    return entry != lanes_.end() ? entry->second->front().get() : nullptr;
   }
 
   ScheduledRequest& push_request(ScheduledPointer request) {
-    Requests*& requests = connections_[request->connection_id];
+    Requests*& requests = lanes_[{request->connection_id, request->is_late}];
     if (requests == nullptr) requests = &turns_.emplace_back();
     return *requests->emplace_back(std::move(request));
   }
@@ -31,19 +33,21 @@ class RequestQueue {
     ScheduledPointer request = std::move(turns_.front().front());
     turns_.front().pop_front();
     if (turns_.front().empty()) {
-      connections_.erase(request->connection_id);
+      lanes_.erase({request->connection_id, request->is_late});
       turns_.pop_front();
     } else {
-      turns_.splice(turns_.end(), turns_, turns_.begin());
+      skip_lane();
     }
     return request;
   }
+
+  void skip_lane() { turns_.splice(turns_.end(), turns_, turns_.begin()); }
 
  private:
   using Requests = std::list<ScheduledPointer>;
 
   std::list<Requests> turns_;  // None is empty.
-  absl::flat_hash_map<const void*, Requests*> connections_;
+  absl::flat_hash_map<std::pair<const void*, bool>, Requests*> lanes_;
 };
 
 }  // namespace tidemark::cql

@@ -72,8 +72,10 @@ struct Tenant {
   std::list<Computation> computations;  // The first is running on a worker thread.
   // Set while the tenant waits for a round: when it began to wait, or its latest round.
   std::optional<MonotonicTime> waiting_time;
-  size_t running_weight = 0;  // The sum over the started requests.
-  int64_t credit = 0;         // In units of request cost. Requests start while it is positive.
+  size_t running_weight = 0;          // The sum over the started requests.
+  size_t late_write_count = 0;        // Of the started requests.
+  size_t extra_late_write_count = 0;  // How many may run beyond the minimum.
+  int64_t credit = 0;                 // In units of request cost. Requests start while it is positive.
   MonotonicTime refill_time;
   size_t running_bytes = 0;     // The sum over the started requests.
   uint64_t write_position = 0;  // Advances by the bytes of each write that AdmissionControl paces.

@@ -10,12 +10,14 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kMaxRunningWeight = 16384;
-// While a tenant sheds load, its late writes start only below this weight.
-constexpr size_t kMaxSheddingWeight = kMaxRunningWeight / 16;
 // A schema statement may write to every shard.
 constexpr size_t kSchemaStatementWeight = kShardCount;
-// It reserves its cells, reads them strongly, and is then written. This is also its cost.
-constexpr size_t kLateWriteWeight = 8;
+// A late write may reserve its cells and read them strongly, so its cost falls mainly on the replicas. A tenant may run
+// more than the minimum while it needs them and they finish within the target.
+constexpr int64_t kLateWriteCost = 4;
+constexpr size_t kMinLateWriteCount = 128;
+constexpr size_t kMaxExtraLateWriteCount = 2048;
+constexpr Duration kTargetLateWriteLatency = 250ms;
 constexpr Duration kCleanupInterval = 10min;
 
 // A request costs one unit, plus one for each kBytesPerCostUnit of its body and of its response.
@@ -48,6 +50,20 @@ constexpr size_t kMaxRoundRefusalCount = 1024;
 constexpr Duration kActivityResolution = 100ms;
 
 int64_t get_size_cost(size_t size_bytes) { return static_cast<int64_t>(size_bytes / kBytesPerCostUnit); }
+
+bool has_room_for_late_write(const Tenant& tenant) {
+  return tenant.late_write_count < kMinLateWriteCount + tenant.extra_late_write_count;
+}
+
+void finish_late_write(Tenant& tenant, Duration latency) {
+  size_t& extra_count = tenant.extra_late_write_count;
+  if (latency <= kTargetLateWriteLatency && !tenant.queue.empty()) {
+    extra_count = std::min(extra_count + 1, kMaxExtraLateWriteCount);
+  } else if (extra_count > 0) {
+    --extra_count;
+  }
+  --tenant.late_write_count;
+}
 
 void add_quanta(Tenant& tenant, int64_t count, MonotonicTime now) {
   tenant.credit = std::min(tenant.credit + count * kQuantum, kQuantum);
@@ -94,7 +110,7 @@ const std::shared_ptr<Tenant>& TenantScheduler::find_keyspace_tenant(std::string
 }
 
 bool TenantScheduler::shed_request(Tenant& tenant, const void* connection_id) {
-  const ScheduledRequest* oldest = tenant.queue.find_oldest_request(connection_id);
+  const ScheduledRequest* oldest = tenant.queue.find_oldest_request(connection_id, /*is_late=*/false);
   if (oldest == nullptr) return false;
   const MonotonicTime now = scheduler_.get_time();
   if (!tenant.backlog.is_shedding(now) || now - oldest->arrival_time < BacklogMonitor::kTargetDelay) return false;
@@ -108,13 +124,12 @@ void TenantScheduler::submit_request(ScheduledPointer request) {
   std::atomic<MonotonicTime>& last_request_time = tenant.account->last_request_time;
   if (now - last_request_time.load(std::memory_order_relaxed) > kActivityResolution)
     last_request_time.store(now, std::memory_order_relaxed);
-  if (request->is_late && request->may_be_write) [[unlikely]] {
-    // It may repeat an attempt that is still running. Some pass, in case all writes of the tenant are late.
-    if (tenant.backlog.is_shedding(now) && (!tenant.queue.empty() || tenant.running_weight >= kMaxSheddingWeight)) {
-      tenant.backlog.record_refusal(now);
-      return request->send_refusal();
-    }
-    request->weight = kLateWriteWeight;
+  request->is_late &= request->may_be_write;
+  // It may repeat an attempt that is still running. Some pass, in case all writes of the tenant are late.
+  if (request->is_late && tenant.backlog.is_shedding(now) &&
+      (!tenant.queue.empty() || !has_room_for_late_write(tenant))) {
+    tenant.backlog.record_refusal(now);
+    return request->send_refusal();
   }
   if (tenant.queue.empty()) [[likely]] {
     const int64_t count = (now - tenant.refill_time) / kRefillInterval;
@@ -128,7 +143,7 @@ void TenantScheduler::submit_request(ScheduledPointer request) {
   request->send_time = request->estimate_send_time();
   if (!admission_.may_grow_queue(*request)) return request->send_refusal();
   // A connection without a backlog is read at once, and so shows nothing of what waits in the sockets of the others.
-  const bool has_backlog = tenant.queue.find_oldest_request(request->connection_id) != nullptr;
+  const bool has_backlog = tenant.queue.find_oldest_request(request->connection_id, request->is_late) != nullptr;
   tenant.backlog.record_arrival(has_backlog ? request->send_time : MonotonicTime::min());
   add_waiting_tenant(request->tenant, now);
   request->retain_body();
@@ -176,6 +191,7 @@ void TenantScheduler::add_waiting_tenant(const std::shared_ptr<Tenant>& tenant, 
 void TenantScheduler::finish_request(const ScheduledRequest& request, size_t response_bytes) {
   request.tenant->running_weight -= request.weight;
   request.tenant->backlog.record_answer();
+  if (request.is_late) finish_late_write(*request.tenant, scheduler_.get_time() - request.start_time);
   const int64_t response_cost = get_size_cost(response_bytes);
   if (response_cost == request.prepaid_cost) return;
   charge_cost(*request.tenant, response_cost - request.prepaid_cost);
@@ -191,6 +207,7 @@ std::map<std::string, TenantCounters> TenantScheduler::get_tenant_counters() con
 bool TenantScheduler::admit_request(const ScheduledRequest& request, MonotonicTime now) {
   Tenant& tenant = *request.tenant;
   return tenant.credit > 0 && tenant.running_weight < kMaxRunningWeight &&
+         (!request.is_late || has_room_for_late_write(tenant)) &&
          tenant.steps.size() + tenant.computations.size() < kMaxWaitingStepCount &&
          admission_.may_start_request(request, now) &&
          (tenant.quotas.max_requests_per_second == 0 || take_quota_token(tenant, now));
@@ -210,9 +227,10 @@ bool TenantScheduler::take_quota_token(Tenant& tenant, MonotonicTime now) {
 void TenantScheduler::start_request(ScheduledPointer request) {
   admission_.start_request(*request);
   request->tenant->running_weight += request->weight;
+  request->tenant->late_write_count += request->is_late ? 1 : 0;
   // In advance, or a whole quantum of scans would start before the first is charged.
   if (request->profile != nullptr) request->prepaid_cost = request->profile->last_response_cost;
-  charge_cost(*request->tenant, static_cast<int64_t>(request->weight) + get_size_cost(request->get_body().size()) +
+  charge_cost(*request->tenant, (request->is_late ? kLateWriteCost : 1) + get_size_cost(request->get_body().size()) +
                                     request->prepaid_cost);
   request->is_started = true;
   run_request_(std::move(request));
@@ -239,10 +257,17 @@ void TenantScheduler::serve_queue(Tenant& tenant, MonotonicTime now) {
   const Duration max_delay = is_shedding    ? BacklogMonitor::kMaxSheddingDelay
                              : is_draining_ ? kMaxQueueDelay
                                             : kMaxRequestAge;
+  size_t skip_count = 0;
   for (size_t refusal_count = 0; !tenant.queue.empty() && refusal_count < kMaxRoundRefusalCount;) {
     const ScheduledRequest& next = tenant.queue.get_next_request();
     const bool is_expired = now - next.send_time > kMaxRequestAge || now - next.arrival_time > max_delay;
+    if (!is_expired && next.is_late && !has_room_for_late_write(tenant)) {
+      if (++skip_count >= tenant.queue.get_lane_count()) return;
+      tenant.queue.skip_lane();
+      continue;
+    }
     if (!is_expired && !admit_request(next, now)) return;
+    skip_count = 0;
     tenant.queued_bytes -= next.get_size_bytes();
     ScheduledPointer request = tenant.queue.pop_request();
     request->handle_dequeue();

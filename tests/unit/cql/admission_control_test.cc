@@ -123,6 +123,28 @@ TEST_F(AdmissionControlTest, SmallWritesQueueBehindTheNodeForLittleMoreThanTheir
   await_frames(*heavy_);
 }
 
+TEST_F(AdmissionControlTest, SlowLateWritesAreLimitedAndDelayNoTimelyWrite) {
+  database.holds_writes = database.is_request_late = true;
+  database.advance_time(1s);
+  heavy_->receive_bytes(encode_inserts("heavy", 2000, 1), Admission::kAccept, cluster.get_time() - 100ms);
+  database.is_request_late = false;
+  heavy_->receive_bytes(encode_inserts("heavy", 10, 1));
+  cluster.run_for(300ms);
+  EXPECT_EQ(database.held_writes.size(), 128 + 10);
+
+  const auto count_next_writes = [&](Duration latency) {
+    finish_writes(replication::Outcome::kSuccess);
+    database.holds_writes = true;
+    cluster.run_for(latency);
+    return database.held_writes.size();
+  };
+  EXPECT_EQ(count_next_writes(100ms), 128);
+  // The limit grows while they are fast.
+  EXPECT_GT(count_next_writes(100ms), 128);
+  finish_writes(replication::Outcome::kSuccess);
+  EXPECT_EQ(count_results(await_frames(*heavy_)), 2010);
+}
+
 TEST_F(AdmissionControlTest, WritesThatWaitForATruncationFailNoRequestForAnotherTable) {
   run_request(*heavy_, Opcode::kQuery, encode_query_body("CREATE TABLE heavy.other (id int PRIMARY KEY)"));
   const std::unique_ptr<Session> other = open_session();
