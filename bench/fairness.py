@@ -81,13 +81,16 @@ class Tenants:
 
     def run_beside_load(self, workload: str) -> dict[str, Any]:
         heavy = {"workload": workload, "connections": 8, "allow_failures": True}
+        heavy |= {"shards": self._arguments.heavy_shards}
+        speculation = self._arguments.speculation
+        retries = {"attempts": 3, "speculation": speculation} if speculation else {}
         concurrency = CAPACITY_CONCURRENCY.get(workload.partition(":")[0], DEFAULT_CAPACITY_CONCURRENCY)
         with self._open_load(self._heavy_cpu_set, **heavy, concurrency=concurrency, warmup="1s", duration="4s") as load:
             load.wait_until_measuring()
             capacity = self._measure_heavy_rate(3)
             load.wait_for_report()
             assert capacity >= 1, f"no request of {workload} succeeded at {concurrency=}: {load.read_output()}"
-        with self._open_load(self._heavy_cpu_set, **heavy, rate=int(3 * capacity), duration="10m") as load:
+        with self._open_load(self._heavy_cpu_set, **heavy, **retries, rate=int(3 * capacity), duration="10m") as load:
             load.wait_until_measuring()
             shared = self._run_light_beside_heavy()
             load.finish_load()
@@ -136,6 +139,10 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--loops", type=int, default=2, help="event loops per node")
     parser.add_argument("--heavy-workloads", nargs="+", default=HEAVY_WORKLOADS)
+    parser.add_argument("--heavy-shards", type=int, default=256, help="that hold the heavy tenant's data")
+    parser.add_argument(
+        "--speculation", help="the heavy tenant's delay before each of two further attempts, such as 200ms"
+    )
     parser.add_argument("--light-workload", default="mixed:uniform")
     parser.add_argument("--light-rate", type=int, default=1000, help="requests/s")
     parser.add_argument("--seconds", type=int, default=10, help="of each measurement of the light tenant")

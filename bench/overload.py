@@ -28,10 +28,14 @@ def measure_load(arguments: argparse.Namespace, **options: object) -> dict[str, 
         "binary": arguments.binary,
     }
     options |= {"workload": arguments.workload, "tenants": 40, "records": 40_000, "connections": arguments.connections}
+    options |= {"shards": arguments.shards}
+    if arguments.speculation and "rate" in options:
+        options |= {"attempts": 3, "speculation": arguments.speculation}
     options |= {
-        "warmup": "3s",
+        "warmup": "4s",
         "duration": f"{arguments.seconds + 1}s",
-        "request_timeout": "2s",
+        # A closed loop may wait up to the age limit.
+        "request_timeout": "2s" if "rate" in options else "20s",
         "allow_failures": True,
     }
     with (
@@ -54,10 +58,15 @@ def main() -> None:
     parser.add_argument("--loops", type=int, default=1, help="event loops per node")
     parser.add_argument("--connections", type=int, default=6, help="from each region to each of its nodes")
     parser.add_argument("--workload", default="update:uniform")
-    parser.add_argument("--factors", type=float, nargs="+", default=[1.5, 3], help="of the capacity")
+    parser.add_argument("--shards", type=int, default=256, help="that hold the data")
+    parser.add_argument(
+        "--speculation", help="the open loop's delay before each of two further attempts, such as 200ms"
+    )
+    parser.add_argument("--concurrency", type=int, default=8192, help="of the closed loop, per event loop")
+    parser.add_argument("--factors", type=float, nargs="+", default=[3], help="of the capacity")
     parser.add_argument("--seconds", type=int, default=10)
     arguments = parser.parse_args()
-    phases = [measure_load(arguments, concurrency=8192 * arguments.nodes * arguments.loops)]
+    phases = [measure_load(arguments, concurrency=arguments.concurrency * arguments.nodes * arguments.loops)]
     capacity = phases[0]["goodput"]
     phases += [measure_load(arguments, rate=int(factor * capacity)) for factor in arguments.factors]
     save_report(arguments, {"phases": phases})
