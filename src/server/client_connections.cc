@@ -23,14 +23,6 @@ constexpr size_t kRetentionDivisor = 10;
 constexpr Duration kStalledOutputTimeout = std::chrono::seconds(10);
 constexpr Duration kStallCheckInterval = std::chrono::seconds(1);
 
-// Selects the answer that the driver, at its default settings, hides from the application. See journal/drain.md.
-cql::Admission select_drain_admission(std::string_view driver_name) {
-  const auto contains_text = [&](std::string_view text) { return driver_name.find(text) != std::string_view::npos; };
-  if (driver_name.empty() || contains_text("gocql")) return cql::Admission::kAccept;
-  const bool tries_all_nodes = contains_text("Python") || contains_text("Java ") || contains_text("Rust");
-  return tries_all_nodes ? cql::Admission::kRedirect : cql::Admission::kRefuse;
-}
-
 }  // namespace
 
 class ClientConnections::Client final : private net::ConnectionHandler {
@@ -104,8 +96,7 @@ class ClientConnections::Client final : private net::ConnectionHandler {
 
   [[nodiscard]] cql::Admission select_admission() const {
     using enum cql::Admission;
-    const cql::Admission admission =
-        owner_.drain_deadline_ ? select_drain_admission(session_.get_driver_name()) : kAccept;
+    const cql::Admission admission = owner_.drain_deadline_ ? session_.get_drain_admission() : kAccept;
     const bool is_overdue = owner_.drain_deadline_ && owner_.loop_.get_iteration_time() >= *owner_.drain_deadline_;
     if (admission != kAccept || !(is_overdue || connection_.is_input_stale())) return admission;
     if (owner_.drain_deadline_) return kRefuse;

@@ -8,6 +8,7 @@
 
 #include "base/timer.h"
 #include "cql/protocol/frame.h"
+#include "cql/session/driver_profile.h"
 #include "cql/session/loop_state.h"
 #include "cql/session/request_sequencer.h"
 #include "cql/session/request_stamper.h"
@@ -88,12 +89,10 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   MonotonicTime arrival_time;  // Of the bytes that are being handled, on the hardware clock.
   HandshakeState handshake_state = HandshakeState::kAwaitingStartup;
   std::string address;
-  std::string driver_name;
+  DriverProfile driver;
   bool is_lz4_enabled = false;
-  bool is_result_metadata_fixed = false;  // See StatementSource.
-  bool accepts_empty_pages = false;       // See QueryOptions.
-  bool has_failed = false;                // Further input is ignored, and the connection closes.
-  size_t pending_bytes = 0;               // Nonzero while a request awaits its response.
+  bool has_failed = false;   // Further input is ignored, and the connection closes.
+  size_t pending_bytes = 0;  // Nonzero while a request awaits its response.
   std::string partial_frame;
   size_t missing_bytes = 0;    // Of the header or body in partial_frame.
   size_t discarded_bytes = 0;  // How much of a refused frame's body has yet to arrive.

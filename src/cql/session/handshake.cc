@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cstring>
-
 #include "base/status_macros.h"
 #include "cql/error.h"
 #include "cql/protocol/request.h"
@@ -21,13 +19,6 @@ constexpr size_t kMaxLoggedReasonBytes = 512;
 // Far above any role's name and password.
 constexpr size_t kMaxQueuedLoginBytes = 2048;
 
-// The iterators of the Java and Node.js drivers, and of the Python driver before 3.26, end at an empty page.
-bool accepts_empty_pages(const std::string& driver_name, const std::string& driver_version) {
-  const auto has_word = [&](std::string_view word) { return driver_name.find(word) != std::string::npos; };
-  if (has_word("Python")) return ::strverscmp(driver_version.c_str(), "3.26") >= 0;
-  return has_word("gocql") || driver_name == "ScyllaDB Rust Driver";
-}
-
 absl::Status apply_startup_options(std::string_view body, ClientState& client) {
   TIDEMARK_ASSIGN_OR_RETURN(auto options, decode_startup(body));
   if (!options["CQL_VERSION"].starts_with("3.") && !options["CQL_VERSION"].starts_with("4.")) {
@@ -41,14 +32,9 @@ absl::Status apply_startup_options(std::string_view body, ClientState& client) {
                       fmt::format("Unknown compression algorithm '{}': only lz4 is supported", compression));
   }
   client.is_lz4_enabled = !compression.empty();
-  client.driver_name = options["DRIVER_NAME"];
-  client.is_result_metadata_fixed = client.driver_name.empty() || client.driver_name.find("gocql") != std::string::npos;
-  client.accepts_empty_pages = accepts_empty_pages(client.driver_name, std::string(options["DRIVER_VERSION"]));
+  client.driver = find_driver_profile(options["DRIVER_NAME"], std::string(options["DRIVER_VERSION"]));
   return absl::OkStatus();
 }
-
-// The Python driver takes any error response to a login for bad credentials, and never reconnects to that node.
-bool is_login_error_final(const ClientState& client) { return client.driver_name.find("Python") != std::string::npos; }
 
 // Ends the connection, so that each further guess costs a new one.
 void refuse_login(ClientRequest& request, std::string_view role_name, const absl::Status& error) {
@@ -57,7 +43,7 @@ void refuse_login(ClientRequest& request, std::string_view role_name, const absl
                std::string(error.message().substr(0, kMaxLoggedReasonBytes)));
   const bool is_transient =
       get_error_code(error) != ErrorCode::kBadCredentials && get_error_code(error) != ErrorCode::kProtocolError;
-  if (is_transient && is_login_error_final(client)) return client.abort_handshake();
+  if (is_transient && client.driver.is_login_error_final) return client.abort_handshake();
   client.has_failed = true;
   request.send_error(error);
 }

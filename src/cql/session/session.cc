@@ -146,7 +146,7 @@ bool Session::is_finished() const { return client_->has_failed && !(is_logged_in
 
 bool Session::is_logged_in() const { return client_->handshake_state == HandshakeState::kReady; }
 
-std::string_view Session::get_driver_name() const { return client_->driver_name; }
+Admission Session::get_drain_admission() const { return client_->driver.drain_admission; }
 
 bool Session::has_pending_requests() const { return client_->pending_bytes > 0; }
 

@@ -156,8 +156,8 @@ class Session {
   // Whether STARTUP, and authentication if it is enabled, have succeeded.
   [[nodiscard]] bool is_logged_in() const;
 
-  // The DRIVER_NAME of STARTUP, or an empty string.
-  [[nodiscard]] std::string_view get_driver_name() const;
+  // As DriverProfile::drain_admission; kAccept before STARTUP.
+  [[nodiscard]] Admission get_drain_admission() const;
 
  private:
   std::shared_ptr<ClientState> client_;  // Shared with the pending requests.

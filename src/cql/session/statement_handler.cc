@@ -147,9 +147,9 @@ absl::StatusOr<ResultCoroutine> create_dml_execution(ClientRequest& request) {
   const auto id = request.opcode == Opcode::kExecute ? std::optional(request.prepared_id) : std::nullopt;
   TIDEMARK_RETURN_IF_ERROR(check_bound_user_types(client, id, statement.dml, options));
   // A driver that ignores the metadata in a reply needs kUnprepared instead, which the engine returns with this flag.
-  if (request.opcode == Opcode::kQuery || (statement.has_growing_result && !client.is_result_metadata_fixed))
+  if (request.opcode == Opcode::kQuery || (statement.has_growing_result && !client.driver.is_result_metadata_fixed))
     options.skip_metadata = false;
-  options.accepts_empty_pages = client.accepts_empty_pages;
+  options.accepts_empty_pages = client.driver.accepts_empty_pages;
   if (statement.is_system_read) {
     options.virtual_rows = std::make_shared<SystemRowProvider>(client.loop.catalog, client.loop.database, request,
                                                                client.role, client.loop.topology);

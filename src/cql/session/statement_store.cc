@@ -29,10 +29,6 @@ CacheOwner get_cache_owner(const ClientState& client, const CompiledStatement& s
   return {tenant.name, tenant.quotas.max_prepared_bytes};
 }
 
-// After kUnprepared, this driver combines the metadata of the next Prepared result with its old id. It must not receive
-// the metadata of another id, because the old one becomes valid again if the table regains its types.
-bool is_nodejs_driver(const ClientState& client) { return client.driver_name.find("Node.js") != std::string::npos; }
-
 absl::Status make_changed_id_error() {
   return make_invalid_error("The statement's table was re-created with other types; prepare the statement again");
 }
@@ -46,7 +42,7 @@ absl::Status close_after_tracker_overflow(ClientState& client) {
 
 // After a failed PREPARE, the next one for `source` is no longer the driver's response to kUnprepared.
 void record_failed_preparation(ClientState& client, const StatementSource& source) {
-  if (!is_nodejs_driver(client)) return;
+  if (!client.driver.keeps_prepared_id) return;
   // Only a compiled statement shows whether its id depends on the default keyspace.
   client.stale_ids.remove_refusals(compute_prepared_id(source, {})[0]);
   client.stale_ids.remove_refusals(compute_prepared_id({.text = source.text}, {})[0]);
@@ -76,7 +72,7 @@ absl::StatusOr<std::string> store_statement(ClientState& client, const SourcePoi
   }
   const PreparedId id = compute_prepared_id(*source, *statement);
   const std::vector<PreparedId> superseded_ids = client.stale_ids.record_prepared(id);
-  if (!superseded_ids.empty() && is_nodejs_driver(client)) {
+  if (!superseded_ids.empty() && client.driver.keeps_prepared_id) {
     // The driver's next attempt then gets this error too, which it reports.
     for (const PreparedId& superseded_id : superseded_ids)
       client.loop.prepared_statements.remove_entry(get_cache_key(client, superseded_id));
@@ -223,7 +219,7 @@ Coroutine<absl::StatusOr<CompiledPointer>> compile_for_client(ClientRequest& req
 Coroutine<absl::StatusOr<std::string>> prepare_for_client(ClientRequest& request, std::string_view text) {
   ClientState& client = *request.client;
   const auto source = std::make_shared<const StatementSource>(
-      StatementSource{std::string(text), request.get_keyspace(), client.is_result_metadata_fixed});
+      StatementSource{std::string(text), request.get_keyspace(), client.driver.is_result_metadata_fixed});
   const absl::StatusOr<CompiledPointer> statement =
       co_await compile_for_client(request, source->text, source->default_keyspace);
   if (!statement.ok()) {
@@ -252,7 +248,7 @@ Coroutine<absl::Status> refuse_stale_statement(ClientRequest& request, PreparedI
   ClientState& client = *request.client;
   client.loop.prepared_statements.remove_entry(get_cache_key(client, id));
   // The driver does not report the error of its own PREPARE, so a changed id is detected first.
-  if (is_nodejs_driver(client)) {
+  if (client.driver.keeps_prepared_id) {
     const absl::StatusOr<CompiledPointer> statement = co_await load_prepared_statement(request, encode_prepared_id(id));
     if (!statement.ok()) co_return statement.status();
   }
@@ -278,7 +274,7 @@ Coroutine<absl::StatusOr<CompiledPointer>> load_prepared_statement(ClientRequest
   absl::StatusOr<CompiledPointer> statement =
       co_await compile_for_client(request, source->text, source->default_keyspace);
   if (!statement.ok() || compute_prepared_id(*source, **statement) != *id) {
-    if (statement.ok() && is_nodejs_driver(client)) co_return make_changed_id_error();
+    if (statement.ok() && client.driver.keeps_prepared_id) co_return make_changed_id_error();
     co_return refuse_prepared_id(client, encode_prepared_id(*id));
   }
   store_on_loop(client, *id, *statement);
@@ -288,8 +284,8 @@ Coroutine<absl::StatusOr<CompiledPointer>> load_prepared_statement(ClientRequest
 absl::Status refuse_prepared_id(ClientState& client, std::string_view id_bytes) {
   const std::optional<PreparedId> id = decode_prepared_id(id_bytes);
   // gocql adopts the new id, but its other requests may still carry the old one.
-  if (id && !client.is_result_metadata_fixed) {
-    if (!is_nodejs_driver(client)) {
+  if (id && !client.driver.is_result_metadata_fixed) {
+    if (!client.driver.keeps_prepared_id) {
       client.stale_ids.limit_refusals();
     } else if (!client.stale_ids.try_reserve_refusal(*id)) {
       return close_after_tracker_overflow(client);
