@@ -51,39 +51,32 @@ class NodeDatabase final : public Database {
   batch::BatchWriter& get_batch_writer() { return batch_writer_; }
 
  private:
-  // A redundant mutation has an earlier attempt that it cannot join.
-  enum class LateWriteKind : uint8_t { kMutation, kRedundantMutation, kLoggedBatch };
-
   std::optional<Version> assign_removal_version();
   [[nodiscard]] Duration get_age(const clock::AssignedVersion& assigned) const {
     return get_hardware_time() - assigned.start.time;
   }
-  // Passes on `result` once the cluster time has passed its version, or a timeout at `deadline`.
-  void wait_for_version(serial::SerialResult result, MonotonicTime deadline, Callback<serial::SerialResult> on_done);
-  // Returns true, and consumes `on_done`, if the request or its version is too old to be written.
-  bool refuse_old_version(const clock::AssignedVersion& assigned, Callback<replication::WriteResult>& on_done) const;
-  // Writes a mutation whose order is certain.
-  void send_mutation(const clock::AssignedVersion& assigned, batch::Part part,
-                     Callback<replication::WriteResult> on_done);
-  // Avoids the search if the mutation can join an earlier attempt, or the replicas have no write that could conflict.
-  void check_late_mutation(const clock::AssignedVersion& assigned, batch::Part part,
-                           Callback<replication::WriteResult> on_done);
-  // Writes `parts` once their order is certain.
-  void write_late_parts(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts, LateWriteKind kind,
+  [[nodiscard]] bool is_too_old(const clock::AssignedVersion& assigned) const;
+
+  // `parts` are a logged batch, or else one mutation. Taking `on_done` saves each write a frame.
+  Coroutine<> run_write(clock::AssignedVersion assigned, std::vector<batch::Part> parts, bool is_batch,
                         Callback<replication::WriteResult> on_done);
-  // Returns an empty vector for a copy of `size_bytes`, or null if the copies of large writes would exceed their limit.
-  LateWriteGate::SharedParts reserve_copy(size_t size_bytes);
-  // As reserve_copy, with a copy of `parts`.
+  // Succeeds if a late mutation can join an earlier attempt. Otherwise WriteResult::late_check may spare its search.
+  Coroutine<replication::WriteResult> join_earlier_attempt(const clock::AssignedVersion& assigned,
+                                                           const batch::Part& part);
+  // Succeeds once the order of late `parts` is certain, and removes those that later writes have superseded.
+  Coroutine<replication::Outcome> admit_late_parts(const clock::AssignedVersion& assigned,
+                                                   std::vector<batch::Part>& parts, bool is_redundant);
+  // Returns null if the copies of large writes would exceed their limit.
   LateWriteGate::SharedParts copy_parts(const std::vector<batch::Part>& parts);
-  // `copy` is null, or holds the parts of the write in case its order needs a confirmation after the commit.
-  Callback<replication::WriteResult> acknowledge_on_success(const clock::AssignedVersion& assigned,
-                                                            LateWriteGate::SharedParts copy,
-                                                            Callback<replication::WriteResult> on_done);
-  void acknowledge_write(clock::AssignedVersion assigned, ClockMicros replica_clock_micros,
-                         LateWriteGate::SharedParts copy, Callback<replication::WriteResult> on_done);
+  // Waits until a committed write may be acknowledged. `copy` is null, or holds its parts in case its order needs a
+  // confirmation.
+  Coroutine<replication::WriteResult> acknowledge_write(clock::AssignedVersion assigned,
+                                                        ClockMicros replica_clock_micros,
+                                                        LateWriteGate::SharedParts copy);
+  Coroutine<serial::SerialResult> decide_request(serial::RequestTimes times, serial::SerialRequest request);
 
   DatabaseEnvironment environment_;
-  std::shared_ptr<size_t> copied_bytes_ = std::make_shared<size_t>(0);  // Of the live results of reserve_copy.
+  std::shared_ptr<size_t> copied_bytes_ = std::make_shared<size_t>(0);  // Of the live results of copy_parts.
   serial::PendingWrites pending_conditional_writes_;
   LateWriteGate late_write_gate_{environment_.scheduler, environment_.shard_client};
   SlowWriteGuard guarded_client_{

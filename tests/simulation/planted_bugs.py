@@ -57,8 +57,8 @@ PLANTED_BUGS = [
     PlantedBug(
         "logging a late batch without its search",
         "src/coordination/node_database.cc",
-        "if (!assigned.is_certain())\n    return write_late_parts(assigned, std::move(parts),",
-        "if (false)\n    return write_late_parts(assigned, std::move(parts),",
+        "if (!assigned.is_certain() && result.late_check",
+        "if (!is_batch && !assigned.is_certain() && result.late_check",
         ScriptedTests("LateBatchTest.*"),
     ),
     PlantedBug(
