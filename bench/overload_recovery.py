@@ -101,6 +101,7 @@ def summarize_interval(phase: dict[str, Any], earlier: Sample, later: Sample) ->
     first, last = (max(round(sample.unix_seconds - phase["start_unix_seconds"]), 0) for sample in (earlier, later))
     seconds = phase["seconds"][first : max(last, first + 1)] or phase["seconds"][-1:]
     duration = later.unix_seconds - earlier.unix_seconds
+    offered_rate = phase["target_rate"] or phase["requests_per_second"]
     return {
         "Seconds": f"{first}-{last}",
         "Successes/s": round(statistics.mean(second["writes"]["count"] for second in seconds)),
@@ -109,7 +110,7 @@ def summarize_interval(phase: dict[str, Any], earlier: Sample, later: Sample) ->
         "p99, ms": f"{statistics.median(get_percentile(second, 'p99_ms') for second in seconds):.0f}",
         "Cores": f"{later.get_increase(earlier, 'cpu_seconds') / duration:.2f}",
     } | {
-        title: f"{later.get_increase(earlier, name) / duration / phase['target_rate']:.2f}"
+        title: f"{later.get_increase(earlier, name) / duration / offered_rate:.2f}"
         for title, name in COUNTERS.items()
     }
 
@@ -137,7 +138,7 @@ def measure_fault(arguments: argparse.Namespace, fault: str) -> dict[str, Any]:
     )
     options = {name: getattr(arguments, name) for name in ("workload", "rate", "speculation", "token_aware")}
     options |= {"records": 20_000, "connections": 1, "attempts": 3, "warmup": "4s", "duration": "10m"}
-    options |= {"allow_failures": True, "concurrency": 1000}
+    options |= {"allow_failures": True, "concurrency": 1000 if arguments.rate else 8192}
     with open_tidemark(
         arguments.directory, cores, wan="reference", loop_count=1, memory_mib=256, binary=arguments.binary
     ) as cluster:
@@ -170,7 +171,7 @@ def main() -> None:
     parser = create_parser(__doc__, "overload-recovery")
     parser.add_argument("--nodes", type=int, default=30)
     parser.add_argument("--helper-cores", type=int, default=4, help="half for the WAN emulator, half for the client")
-    parser.add_argument("--rate", type=int, default=26_000, help="requests per second")
+    parser.add_argument("--rate", type=int, default=26_000, help="requests per second; 0 measures the capacity")
     parser.add_argument("--workload", default="update:zipf")
     parser.add_argument("--speculation", default="200ms", help="the client's delay before a further attempt")
     parser.add_argument("--token-aware", action=argparse.BooleanOptionalAction, default=True)

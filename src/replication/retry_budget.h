@@ -14,8 +14,10 @@ class RetryBudget {
   static constexpr size_t kMaxRetryCount = 512;
   static constexpr size_t kWritesPerRetry = 32;
 
-  // A delay of this length may be a failure that nothing else reveals, and there is still time to bypass it.
-  static constexpr Duration kMaxPostponement = std::chrono::milliseconds(900);
+  // Whether a delay may be a failure that nothing else reveals, which needs no budget either.
+  static constexpr bool is_overdue(Duration delay, Duration usual_latency) {
+    return delay >= std::max<Duration>(std::chrono::milliseconds(900), 4 * usual_latency);
+  }
 
   void record_write() { credit_ = std::min(credit_ + 1, kMaxCredit); }
 

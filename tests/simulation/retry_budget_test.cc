@@ -53,6 +53,15 @@ TEST_F(RetryBudgetTest, StallsOfBothPeersCauseFewResends) {
   EXPECT_LE(resends_.get_count(), kWriteCount / 2);
 }
 
+TEST_F(RetryBudgetTest, LatencyOfASecondCausesFewHedgesOnceItIsUsual) {
+  for (const uint32_t node_id : {1, 2, 3}) starve_cpu(cluster_, NodeId{node_id}, 350ms);
+  send_writes(kWriteCount);
+  const CounterIncrease later_hedges("hedged_writes_total");
+  send_writes(kWriteCount);
+  EXPECT_GE(success_count_, kWriteCount);
+  EXPECT_LE(later_hedges.get_count(), 2 * kMaxRetryCount);
+}
+
 TEST_F(RetryBudgetTest, StoppedHomeReplicaIsBypassedWithoutABudget) {
   starve_cpu(cluster_, NodeId{1}, 100ms);
   send_writes(kWriteCount / 2);

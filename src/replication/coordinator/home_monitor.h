@@ -28,8 +28,8 @@ class HomeMonitor {
   [[nodiscard]] bool is_silent_since(MonotonicTime time) const { return last_reply_time_ <= time; }
 
   // Whether its silence is too long to be that of a busy node.
-  [[nodiscard]] bool has_stopped(MonotonicTime now) const {
-    return failure_time_ && now - std::max(*failure_time_, last_reply_time_) >= kStopDuration;
+  [[nodiscard]] bool has_stopped(MonotonicTime now, Duration usual_latency) const {
+    return failure_time_ && now - std::max(*failure_time_, last_reply_time_) >= std::max(kStopDuration, usual_latency);
   }
 
   void record_reply(MonotonicTime now) { last_reply_time_ = now; }

@@ -62,8 +62,10 @@ void WriteCoordinator::suspect_home(HomeMonitor& home) {
 bool WriteCoordinator::try_take_retry(const Write& write) {
   const MonotonicTime now = context_.scheduler.get_time();
   const NodeId home_id = shards_[to_underlying(write.shard_id)].routes[context_.region];
-  const bool has_failed = write.open_attempts == 0 || now - write.start_time >= RetryBudget::kMaxPostponement ||
-                          (write.home != nullptr && write.home->has_stopped(now)) || !context_.is_reachable(home_id);
+  const Duration usual_latency = uncapped_write_latency_.get_average();
+  const bool has_failed = write.open_attempts == 0 || RetryBudget::is_overdue(now - write.start_time, usual_latency) ||
+                          (write.home != nullptr && write.home->has_stopped(now, usual_latency)) ||
+                          !context_.is_reachable(home_id);
   return has_failed || context_.retry_budget.try_take_retries(1, now);
 }
 
@@ -205,8 +207,10 @@ void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& r
 void WriteCoordinator::handle_commit(RequestId id, Write& write, const WriteReplyMessage& reply) {
   const MonotonicTime now = context_.scheduler.get_time();
   shards_[to_underlying(write.shard_id)].record_commit(reply.region, reply.sequence);
-  if (!std::exchange(write.is_in_floor, true) && !write.request.is_check())
+  if (!std::exchange(write.is_in_floor, true) && !write.request.is_check()) {
     write_latency_.add_sample(std::min(now - write.start_time, kMinRetryDelay));
+    uncapped_write_latency_.add_sample(now - write.start_time);
+  }
   if (!write.on_done) return finish_write(id, write, Outcome::kSuccess);
   write.lease_wait.record_reply(reply, context_.region, now);
   acknowledge_durable_write(id, write);

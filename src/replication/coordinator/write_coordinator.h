@@ -82,6 +82,7 @@ class WriteCoordinator {
   RequestTable<Write> writes_;
   LatencyEstimate receipt_latency_;
   LatencyEstimate write_latency_;
+  LatencyEstimate uncapped_write_latency_;
 };
 
 }  // namespace tidemark::replication

@@ -137,7 +137,8 @@ void Origin::check_resend() {
   const MonotonicTime now = context_.scheduler.get_time();
   const Duration remaining = pending_.front().send_time + get_resend_timeout() - now;
   if (remaining > Duration{}) return schedule_resend_check(remaining);
-  const bool is_overdue = now - pending_.front().send_time >= RetryBudget::kMaxPostponement;
+  const bool is_overdue =
+      RetryBudget::is_overdue(now - pending_.front().send_time, context_.commit_latency.get_average());
   if (is_queued_behind_earlier_entries() || !(is_overdue || context_.retry_budget.try_take_retries(sent_count_, now)))
     return schedule_resend_check(kMinResendTimeout);
   for (const RegionIndex region : get_other_regions(context_.region)) {
