@@ -1,9 +1,8 @@
 # K123: Overload from speculation and hedges sustains itself
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** the scenario on 300 machines
 - **Test:** `tests/simulation/repeated_attempt_test.cc`, `tests/simulation/retry_budget_test.cc`
-- **Known issue:** In a cluster near its CPU limit, a fault or a rise in latency can start an overload that speculative attempts then sustain: on 300 machines, 4% of writes failed for 155 s. Keep spare CPU, or pause the load.
 
 ## Symptom
 
@@ -11,10 +10,15 @@ See [saltmere-scenario.md](saltmere-scenario.md) (P1.6).
 
 ## Cause
 
-Once latency passes the speculation delay, each write becomes several, which random nodes forward and hedge.
-[forwarding.md](forwarding.md) has a budget for hedges, which was measured but is not in the code.
+Once latency passes the speculation delay, each write becomes several, which random nodes forward and hedge. A queue also makes first
+attempts late, and a late write cost a reservation and a search.
 
-## Evidence
+## Fix
+
+[overload-recovery.md](overload-recovery.md) has the measurements and the four mechanisms. It was not run on separate machines. Until an upgrade from
+release 0.5 is finalized, only the search queue and the retry budget apply.
+
+## Evidence before the fix
 
 Two attempts on nine local nodes with one kill and restart recovered within 30 s: 10,000 offered writes/s at half a core per
 node, and 6,000 at a fifth.
@@ -42,5 +46,4 @@ in the overload was not measured, and no fix was tried.
 ## Deterministic test
 
 Whether nine throttled nodes stay overloaded depends on the machine, so that scenario (`test_sustained_speculation.py`, last in
-`db53019`) is a measurement and no test. The simulation tests one cause: a repeated attempt costs a second entry. Its fix alone
-does not close this bug.
+`db53019`) is a measurement and no test. The simulation counts the entries, searches, hedges and resends instead.

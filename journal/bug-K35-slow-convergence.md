@@ -16,9 +16,14 @@ similar run with a restarted node and 2%, the lag was zero without the appends, 
 
 Two earlier attempts with 20,000 writes/s converged in time.
 
+In release 0.6, a node with one core was cut off while the other two took 60,000 writes/s. After the heal, a closed loop of 16,384 writes saturated
+it, beside their traffic. It imported 800,000 writes in 9 s, and 1.8 million in 25 s, while its own clients kept over half of their rate. These are
+single runs on a shared machine. Live traffic thus no longer starves a catch-up, which still passes 30 s above about two million writes per core.
+
 ## Fix
 
-None was built. The work grows with the outage, so only a limit on the writes during an outage could bound it.
+None was built. The work grows with the outage, so only a limit on the writes during an outage could bound it. The test leaves the node 0.3 s
+of CPU time, or 0.4 µs per write, which is less than receiving the write costs.
 
 ## Deterministic test
 

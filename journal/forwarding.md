@@ -1,6 +1,6 @@
 # Forwarding in large regions, and the start of 300 local nodes
 
-**Release 0.5 leaves out the hedge budget of this entry.** It is a candidate for K123.
+**No release has the hedge budget of this entry.** Release 0.6 has [another one](overload-recovery.md#the-retry-budget).
 
 All figures are from a machine that was busy with other work.
 

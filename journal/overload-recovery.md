@@ -3,4 +3,84 @@
 ## Problem
 
 A fault of 5 s could overload a busy cluster for good ([K123](bug-K123-overload-sustains-itself.md)). `make bench-overload-recovery` repeats
-that with 30 nodes on five cores, and prints the nodes' counters per offered write.
+that with 30 nodes on five cores, and prints the nodes' counters per offered write. The fault affects a tenth of east, with its time servers.
+
+**All figures come from a shared machine**, with a load average of 100 to 300 on 32 cores, and are single runs unless stated. Its capacity varied
+by about a factor of two from minute to minute. "Recovered" is the first of three seconds with a p99 within 1.5 times the baseline.
+
+## What amplified the work
+
+Release 0.5's request path, at 18,000 uniform writes/s with speculation after 200 ms, was overloaded before the fault:
+
+| Per executed attempt | Count | Cost of one |
+| --- | --- | --- |
+| Late writes, each with a reservation and a search | 0.8 to 1.0 | 12 messages for the reservation; 8 and a read on a worker for the search |
+| Hedges | 0.21 to 0.29 | A further entry on three replicas |
+| Resent entries | 0.05 to 0.2 | One message |
+| Waits for a clock poll, repeats at the home replica, relayed messages | Below 0.01 | |
+
+The guess had been that speculative attempts were the late ones, and that `awaits_poll` mattered. In fact **nearly all first attempts were late
+too**. The version lead covers 65 ms of delay, and 30 ms once a region has lost its time servers, so a queue of that length makes every write several times
+as dear. Joining repeated attempts could therefore not be enough.
+
+## Steps
+
+Each row adds to the previous one. From the second on, late mutations took no reservation, which is the case from format 5.
+
+| Build | Load and fault | Result |
+| --- | --- | --- |
+| Before | 18,000 uniform writes/s, pause | No recovery: p50 4.1 s, and 31% fail |
+| Repeated attempts join the first one | The same | Recovered after 5.5 s; up to 0.39 searches and 0.29 hedges per write meanwhile |
+| Searches on spare CPU time; a budget for hedges and resends | 20,000, pause | After 8.1 s: the queue held stale retries for 7 s |
+| | 20,000 Zipf, speculation after 100 ms, kill | No recovery. Up to 3,300 failures/s, and 1.3 late writes per write in the queue |
+| Two replicas clear an uncontested late write from memory | The same | At most 200 failures/s. The p99 had not recovered after 10 s; it was 280 ms before the fault |
+| Retries wait for at most 1 s | See [the results](#results) | |
+
+The search queue and the budget were not measured apart on processes. The simulation's tests count the work of each.
+
+## Joining
+
+The home replica keeps 48 bytes for each recent write: its version, a digest, and hashes of its partition, row and columns. They are recorded at an
+entry's arrival, so that a write that is acknowledged elsewhere but not yet applied counts.
+
+| Option | Verdict |
+| --- | --- |
+| Join whenever the digest matches | It would also join the third of Zipf repeats whose cells have been written again. But a client whose clock stepped back would lose a write silently, against P6. `simulate --scenario cql --with equal_calls` finds that at its 26th seed. |
+| Compare partitions instead of cells | Simpler, but every append to a busy partition would prevent the join. |
+| Also ask a second replica | It would remove the assumption below, for a WAN round trip in each speculative attempt. Not built. |
+| **The home replica alone, by cells** | Chosen |
+
+**The assumption:** a request with the timestamp, to the microsecond, and the bytes of an earlier write is an attempt of the same call, unless the
+home replica has received another write of those cells. It fails only for a client whose clock is behind, while an acknowledged write has not
+reached that replica yet.
+
+## Checks from memory
+
+The same records clear most late first attempts. A visible write is durable on two replicas, so if two replicas of one epoch have seen no other write of
+its cells between its version and its arrival, there is no conflict. A search needs further rules, because in the store a successor hides the
+write that it replaced; the records keep both. The interval is as short as the write is late, so even Zipf traffic mostly passes.
+
+## The search queue
+
+| Option | Verdict |
+| --- | --- |
+| A fixed number of searches | Too few for a bulk loader on an idle node, or too many for a busy one. On paper, 16 per node keep a cluster at 80% overloaded. |
+| Refuse at once | Drivers answer `Overloaded` with their next attempt, and may fail a call whose first attempt is about to succeed. |
+| Follow the latency of writes | A failed node looks like a queue. |
+| **Follow the lateness of the loop's timers** | The limit halves above 8 ms, and grows by half otherwise. |
+
+A machine that other processes starve looks busy too, and then runs 8 searches per loop at a time.
+
+## The retry budget
+
+One budget per event loop covers the hedges and resends that only a delay has prompted. A budget per link was rejected: in a region of 100 nodes,
+bursts that each cover one failure add up to a hundred. Searches and batch recovery keep their own limits, which follow the CPU and the link.
+
+The first version exempted any write that was 0.9 s old. With 90 nodes on five cores, every write was, and it made 2.8 resends and 2.1 hedges per write.
+The limit now follows the usual latency.
+
+**The cost:** a home replica that stays slow, but answers, is bypassed for 512 writes and then for one in 32. The others wait for it.
+
+## Results
+
+RESULTS

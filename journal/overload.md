@@ -1,5 +1,7 @@
 # Keeping the memory limit, and goodput under overload
 
+[overload-recovery.md](overload-recovery.md) covers the work that retries, late writes and hedges add to an overload.
+
 ## Problem
 
 Three symptoms had one cause: the node admitted work by constants, not by what it could hold or finish.

@@ -50,7 +50,8 @@ TEST_F(RetryBudgetTest, StallsOfBothPeersCauseFewResends) {
   simulator_.run_for(2s);
   EXPECT_EQ(success_count_, kWriteCount);
   EXPECT_LE(hedges_.get_count(), 2 * kMaxRetryCount);
-  EXPECT_LE(resends_.get_count(), kWriteCount / 2);
+  // One resend may overdraw the budget.
+  EXPECT_LE(resends_.get_count(), 2 * (kMaxRetryCount + RetryBudget::kMaxRetryCount));
 }
 
 TEST_F(RetryBudgetTest, LatencyOfASecondCausesFewHedgesOnceItIsUsual) {
