@@ -83,4 +83,21 @@ The limit now follows the usual latency.
 
 ## Results
 
-RESULTS
+Zipf updates on 30 nodes, with a fault of 5 s. The capacity without speculation was about 40,000 writes/s on an idle machine, and was not measured on
+the shared one. These runs preceded the lower [write window](admission.md). No answer was wrong.
+
+| Writes/s | Routing | Speculation | Fault | Recovered after | Worst failures/s |
+| --- | --- | --- | --- | --- | --- |
+| 26,000 | Token-aware | 200 ms | Pause | 3.2 s | 235 |
+| | | | Kill | 0 s, from a baseline p99 of 318 ms | 383 |
+| | | | Partition | 4.9 s | 738 |
+| 20,000 | Random | 200 ms | Pause | 5.1 s | 610 |
+| | | | Kill | 3.7 s | 582 |
+| 16,000 | Token-aware | 100 ms | Pause | 4.2 s | 79 |
+
+## What remains
+
+- Writes fail during the fault. A retry whose cells have been written again is refused by design, and on a busy node it may get no search at all.
+- While the check of a late first attempt is under way, its repeats find nothing to join, and are logged too. In a deep overload that gave 1.5 entries per write.
+- With speculation after 100 ms, below the usual latency, 30% of Zipf repeats cannot join. They get `Overloaded` after their first attempt has succeeded.
+- A late logged batch still costs a reservation and a search of each partition.
