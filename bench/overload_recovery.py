@@ -110,8 +110,7 @@ def summarize_interval(phase: dict[str, Any], earlier: Sample, later: Sample) ->
         "p99, ms": f"{statistics.median(get_percentile(second, 'p99_ms') for second in seconds):.0f}",
         "Cores": f"{later.get_increase(earlier, 'cpu_seconds') / duration:.2f}",
     } | {
-        title: f"{later.get_increase(earlier, name) / duration / offered_rate:.2f}"
-        for title, name in COUNTERS.items()
+        title: f"{later.get_increase(earlier, name) / duration / offered_rate:.2f}" for title, name in COUNTERS.items()
     }
 
 
