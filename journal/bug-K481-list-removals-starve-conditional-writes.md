@@ -1,9 +1,8 @@
 # K481: Plain list removals starve another client's conditional writes
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a model tester
 - **Test:** `tests/regression/conditional_writes/test_starvation_by_list_removals.py`
-- **Known issue:** While clients in other regions remove values from a list about twice per second, most conditional writes to that list get `Overloaded` or `WriteTimeout`.
 
 ## Symptom
 
@@ -23,10 +22,12 @@ reservations: 13 of 40 got `WriteTimeout`, and none on release 0.5.
 
 ## Cause
 
-Probably `handle_prepare` (`serial/acceptor.cc`), which reports the reservations of list edits even above the ballot. Later removals
-then keep the column reserved until the conditional write expires. The manual says that a plain write waits for a conditional write
-that started first.
+A round left an operation on reserved cells for the next round. That had a higher ballot, below which the next removal had reserved them.
 
 ## Fix
 
-Not attempted.
+From its second round on, such an operation keeps its ballot for up to 550 ms while the lower writes finish, and the higher ones wait for it. Waiting
+in the first round would deadlock with a lower write that has seen the promise. Letting the operation block new reservations would refuse those
+edits, since it would then be stored above them.
+
+Format 4 keeps the starvation. The rate of removals and updates by index together was not measured again.

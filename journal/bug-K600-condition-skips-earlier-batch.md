@@ -1,9 +1,8 @@
 # K600: A condition sees a plain write without the logged batch that precedes it
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a search for a serial order of random writes to short-lived rows
 - **Test:** `tests/regression/conditional_writes/test_condition_skips_earlier_batch.py`
-- **Known issue:** A conditional write can see a plain write without a concurrent logged batch that precedes that write, also on a healthy cluster. It can then be applied, or return a row, that no serial order explains. Make the plain write conditional too.
 
 ## Symptom
 
@@ -20,7 +19,16 @@ and for none with a plain write in place of the batch.
 
 A refutation can show the same mix of cells, even if the conditional write starts after both others. That happened in 4 of 2,415 rows with random writes.
 
-## Likely cause
+## Cause
 
 The ballot is below the batch's version, so `find_reserved_cells` skips the reservation. The condition still reads the plain write above both, and
 `check_order` raises the ballot only for writes that override the mutation. A refutation returns cells that it has not waited for.
+
+## Fix
+
+A round reads only behind its [barrier](write-barriers.md), refutes nothing while a lower write of a tested cell is unfinished, and records the cells that
+refutations test. Before it applies a write, it searches the tested cells and their tombstones for versions above the ballot, and retries above them.
+For the existence of a row it retries once, since frequent writes of other columns must not starve it (K296).
+
+A refutation is not retried for higher versions, because `IF NOT EXISTS` returns every column and would starve on a busy row. Its verdict has a
+serial order, since one cell suffices for it. Its other values are those of a read among concurrent writes.

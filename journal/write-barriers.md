@@ -10,23 +10,30 @@ from being acknowledged. The check also used one ballot per shard, so conditiona
 
 A reader at version X calls all three origins. Each records X with the cells that the reader uses, and returns the position of its stream.
 A lower write of those cells is then either at or below a position, for which the reader waits, or refused before it is logged. A silent origin's
-stream is sealed by the other two. Only an applied write needs the barrier: a refutation or a serial read can be ordered before the write that it misses.
+stream is sealed by the other two.
 
 | Question | Choice | Rejected |
 | --- | --- | --- |
 | What does a barrier cover? | The footprints of its operations | The partition. A refused write waits for the decision, by which time the next round has a higher barrier, so any stream of conditional writes would starve delayed writes of other rows (K260, K296). |
-| How does a write pass the barrier of a refuted condition? | It reserves its cells, checks the decisions up to that ballot, and is resent with it. An origin leaves the operations on reserved cells out of later barriers, and reports those cells. | Refusing it: a client that polls `IF NOT EXISTS` would make every late write of the row fail. |
+| How does a write pass the barrier of a round that decided nothing? | It reserves its cells, checks the decisions up to that ballot, and is resent with it. An origin leaves the operations on reserved cells out of later barriers, and reports those cells. | Refusing it: the rounds of an operation that waits for a reserved cell would refuse the writes of its other cells. |
 | What survives a restart or move? | One logged maximum per shard, below which the origin refuses all writes. The coordinator then tries the other two. | A bound from the clock. It needs no log record, but refuses about 200 ms of writes after every start and move, also in clusters without conditional writes. |
-| When does a ballot raise it? | Once the clock has passed the ballot | With the prepare. That is earlier, but refuses timely writes whose versions are still in the future. |
+| When does a ballot raise it? | One round trip before the clock passes the ballot | With the prepare, which refuses more writes of slightly delayed clients. At the ballot, which was built first: it ends a round trip later, when conditions read more higher writes ([K600](bug-K600-condition-skips-earlier-batch.md)). |
 | Logged batches | Their intents are refused like writes. The reader scans the shard's live intents. | Reservations alone, which are in memory. |
 
 The scan can miss a batch: its part follows one origin's position, and the removal of its intent precedes the scan. Each removal therefore stamps a
 row of the intent store, and a reader that finds it newer than its barrier adds a strong read. Delaying removals would keep finished batches in the
 way of conditional writes, and tracking intents in memory would not survive a restart.
 
+At first only applied writes waited for the barrier, on the guess that a refutation can be ordered before any write that it misses. That fails once a higher
+write of the row is acknowledged, as a fault test showed in 4 rows. A `SERIAL` read still has no barrier, because reads would then make plain writes fail.
+
 A late plain write no longer reserves. The reservation was 12 messages in the path that an overload amplifies, and the barrier refuses the same writes.
 
 ## Checks
 
 The `cql` simulation's model now requires each conditional write and list edit to see all earlier writes, acknowledged or not. That found
-[K510](bug-K510-index-error-after-later-delete.md), and one error of the model: it counted the assignment of a list as undoing the removal of an element.
+[K510](bug-K510-index-error-after-later-delete.md), and two errors of the model. It counted the assignment of a list as undoing the removal of an element, and it
+required an edit to see a superseded late write, which is never logged.
+
+The longer rounds also exposed a livelock in `SerialStallTest`, with 3 of 440 writes applied. An operation that expired at its coordinator had no verdict, so
+the proposer returned its successors until they expired too. The coordinator now sends it once more, to be refused with a verdict.

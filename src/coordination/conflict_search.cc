@@ -8,9 +8,11 @@
 #include "base/counter.h"
 #include "cluster/scrub/scrub_call.h"
 #include "model/mutation.h"
+#include "model/partition_tombstones.h"
 #include "model/record.h"
 #include "model/write_conflict.h"
 #include "replication/partition_hash.h"
+#include "serial/footprint.h"
 #include "storage/rows/fragment_key.h"
 #include "storage/rows/record_pieces.h"
 #include "storage/rows/snapshot_chunk.h"
@@ -128,12 +130,13 @@ class RecordSearch : public std::enable_shared_from_this<RecordSearch> {
   Duration chunk_timeout_{};
 };
 
-// Advances a cursor within a large record to the next cell that `detector` needs.
-std::string skip_unwritten_cells(const ConflictDetector& detector, const std::string& cursor) {
+// Advances a cursor within a large record to the next cell in `list_ranges(record_key)`.
+template <typename RangeLister>
+std::string skip_other_cells(const std::string& cursor, RangeLister list_ranges) {
   const auto [key, position] = storage::decode_record_cursor(cursor);
   const std::optional<storage::RecordKey> parsed_key = storage::parse_record_key(key);
   if (position.empty() || !parsed_key) return cursor;
-  const std::vector<CellRange> ranges = detector.list_cell_ranges(parsed_key->kind, parsed_key->clustering_key);
+  const std::vector<CellRange> ranges = list_ranges(*parsed_key);
   for (const storage::FragmentKind kind : {storage::FragmentKind::kCell, storage::FragmentKind::kTombstone}) {
     const std::string prefix(1, static_cast<char>(kind));
     for (const CellRange& range : ranges) {
@@ -144,19 +147,30 @@ std::string skip_unwritten_cells(const ConflictDetector& detector, const std::st
   return storage::encode_record_cursor({.key = std::string(key) + '\0'});
 }
 
+// Adds the partition's tombstones, its static row and `rows`. Returns its key prefix.
+std::string add_partition_ranges(SearchRequest& search, const StoreName& store_name, std::string_view partition_key,
+                                 absl::Span<const ClusteringRange> rows) {
+  std::string prefix;
+  storage::append_partition_prefix(prefix, search.shard_id, store_name, partition_key);
+  search.key_ranges.push_back({storage::make_record_key(prefix, RecordKind::kPartitionTombstones),
+                               storage::make_record_key(prefix, RecordKind::kRow)});
+  for (const ClusteringRange& range : rows)
+    search.key_ranges.push_back(storage::get_row_range(prefix, range.start, range.end));
+  return prefix;
+}
+
 SearchRequest make_partition_search(const batch::Part& part, const std::shared_ptr<ConflictDetector>& detector) {
   const MutationHeader header = read_mutation_header(part.mutation).value_or(MutationHeader{});
-  std::string prefix;
-  storage::append_partition_prefix(prefix, part.shard_id, header.store_name, header.partition_key);
   SearchRequest search{part.shard_id};
   if (!is_system_store(header.store_name)) search.partition = replication::hash_written_partition(header);
   search.min_version_micros = header.version.clock_micros;
-  search.key_ranges.push_back({storage::make_record_key(prefix, RecordKind::kPartitionTombstones),
-                               storage::make_record_key(prefix, RecordKind::kRow)});
-  for (const ClusteringRange& range : detector->list_row_ranges()) {
-    search.key_ranges.push_back(storage::get_row_range(prefix, range.start, range.end));
-  }
-  search.advance_cursor = [detector](const std::string& cursor) { return skip_unwritten_cells(*detector, cursor); };
+  const std::string prefix =
+      add_partition_ranges(search, header.store_name, header.partition_key, detector->list_row_ranges());
+  search.advance_cursor = [detector](const std::string& cursor) {
+    return skip_other_cells(cursor, [&](const storage::RecordKey& key) {
+      return detector->list_cell_ranges(key.kind, key.clustering_key);
+    });
+  };
   search.has_conflict = [prefix, detector](const storage::ChunkRecord& stored) {
     const storage::RecordKey& key = stored.parsed_key;
     if (key.partition_prefix == prefix) detector->add_stored_record(key.kind, key.clustering_key, stored.record);
@@ -172,6 +186,27 @@ bool has_later_version(const storage::ChunkRecord& stored, ClockMicros start_mic
     if (cell.version.clock_micros > start_micros) return true;
   }
   return !reader.is_ok() || reader.get_delete_version().clock_micros > start_micros;
+}
+
+// Whether `cell` of a record of `kind` can affect the condition that has read `tested`.
+bool is_tested_cell(const serial::TestedCells& tested, RecordKind kind, const Cell& cell) {
+  const ReadRequest& request = tested.read_request;
+  if (kind == RecordKind::kPartitionTombstones) {
+    const std::optional<RangeTombstone> range = read_range_tombstone(cell);
+    return !range || std::ranges::any_of(request.ranges, [&range](const ClusteringRange& row) {
+      return range->start <= row.start && (range->end.empty() || row.start < range->end);
+    });
+  }
+  uint64_t column_mask = kind == RecordKind::kStaticRow ? tested.footprint.static_column_mask() : 0;
+  for (const serial::Footprint::Range& range : tested.footprint.ranges())
+    column_mask |= kind == RecordKind::kRow ? range.column_mask() : 0;
+  if ((column_mask & serial::get_column_bit(cell.attribute_id)) == 0) return false;
+  if (tested.includes_unread_cells && column_mask == serial::kAllColumns) return true;
+  // Attribute 0 is the marker of a row whose key has decimal scales.
+  if (cell.attribute_id == kRowMarkerId || cell.attribute_id == 0) return false;
+  return !request.cell_ranges || std::ranges::any_of(*request.cell_ranges, [&cell](const CellRange& range) {
+    return !is_cell_below(cell, range.start) && is_cell_below(cell, range.end);
+  });
 }
 
 void run_search(replication::ShardClient& shard_client, SearchRequest search, StatusCallback on_done) {
@@ -240,6 +275,47 @@ void find_later_writes(replication::ShardClient& shard_client, ShardId shard_id,
                if (detector->has_concurrent_write() && detector->get_later_writes().overriding_versions.empty())
                  return on_done(absl::DataLossError("a stored record is malformed"));
                on_done(detector->get_later_writes());
+             });
+}
+
+void find_later_version(replication::ShardClient& shard_client, ShardId shard_id, serial::TestedCells cells,
+                        Callback<absl::StatusOr<ClockMicros>> on_done) {
+  const auto tested = std::make_shared<const serial::TestedCells>(std::move(cells));
+  const ReadRequest& request = tested->read_request;
+  const std::string partition_key = request.partition_key.value_or("");
+  SearchRequest search{.shard_id = shard_id,
+                       .max_chunk_count = kMaxLaterWriteChunkCount + request.ranges.size(),
+                       .read_level = replication::ReadLevel::kUnprobed,
+                       .partition = replication::hash_partition(request.store_name, partition_key),
+                       .min_version_micros = tested->ballot_micros + 1};
+  const std::string prefix = add_partition_ranges(search, request.store_name, partition_key, request.ranges);
+  search.advance_cursor = [tested](const std::string& cursor) {
+    return skip_other_cells(cursor, [&](const storage::RecordKey& key) {
+      const std::optional<std::vector<CellRange>>& ranges = tested->read_request.cell_ranges;
+      return ranges && key.kind != RecordKind::kPartitionTombstones ? *ranges : std::vector<CellRange>(1);
+    });
+  };
+  const auto max_micros = std::make_shared<ClockMicros>(0);
+  search.has_conflict = [prefix, tested, max_micros](const storage::ChunkRecord& stored) {
+    if (stored.parsed_key.partition_prefix != prefix) return false;
+    RecordReader reader(stored.record);
+    const std::string_view row = stored.parsed_key.clustering_key;
+    const auto is_selected = [row](const ClusteringRange& range) { return range.start == row; };
+    if (stored.parsed_key.kind == RecordKind::kRow && std::ranges::none_of(tested->read_request.ranges, is_selected))
+      return false;
+    *max_micros = std::max(*max_micros, reader.get_delete_version().clock_micros);
+    for (Cell cell; reader.read_cell(cell);) {
+      if (cell.version.clock_micros > std::max(*max_micros, tested->ballot_micros) &&
+          is_tested_cell(*tested, stored.parsed_key.kind, cell)) {
+        *max_micros = cell.version.clock_micros;
+      }
+    }
+    return !reader.is_ok();
+  };
+  run_search(shard_client, std::move(search),
+             [tested, max_micros, on_done = std::move(on_done)](const absl::Status& status) mutable {
+               if (!status.ok()) return on_done(status);
+               on_done(*max_micros > tested->ballot_micros ? *max_micros : 0);
              });
 }
 

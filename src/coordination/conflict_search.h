@@ -6,6 +6,7 @@
 #include "batch/intent.h"
 #include "model/write_conflict.h"
 #include "replication/shard_client.h"
+#include "serial/environment.h"
 
 namespace tidemark::coordination {
 
@@ -26,6 +27,10 @@ void search_conflicts(replication::ShardClient& shard_client,
 // As serial::LaterWriteFinder.
 void find_later_writes(replication::ShardClient& shard_client, ShardId shard_id, std::string mutation,
                        Callback<absl::StatusOr<LaterWrites>> on_done);
+
+// As serial::LaterVersionFinder.
+void find_later_version(replication::ShardClient& shard_client, ShardId shard_id, serial::TestedCells cells,
+                        Callback<absl::StatusOr<ClockMicros>> on_done);
 
 // As the functions of Database.
 void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part part, Callback<bool> on_done);

@@ -54,12 +54,11 @@ void add_barrier(LocalReplica& replica, AcceptorTables& tables, const Barrier& b
   if (const auto sequence = replica.find_stream_position(partitions)) position.set_sequence(*sequence);
   position.set_clock_micros(tables.environment.read_clock().value_or(0));
   position.set_closed_micros(replica.get_closed_micros());
-  Duration round_trip{};
   for (const RegionIndex region : replication::get_other_regions(tables.environment.region)) {
     if (!replica.is_peer_voting(region)) position.add_absent_regions(region);
-    round_trip = std::max(round_trip, replica.get_round_trip(region));
   }
-  position.set_max_round_trip_micros(round_trip / std::chrono::microseconds(1));
+  position.set_max_round_trip_micros(get_max_round_trip(replica, tables.environment.region) /
+                                     std::chrono::microseconds(1));
 }
 
 // Adds the position of the silent replica's stream to `answer`, if that can be sealed.
@@ -85,7 +84,7 @@ void raise_local_barrier(LocalReplica& replica, AcceptorTables& tables, Request 
     if (!request.barrier().is_list_edit()) {
       tables.reservations.remove_closed_reservations(replica.get_shard_id(), replica.get_closed_micros());
       tables.reservations.find_reserved_cells(replica.get_shard_id(), request.instance_key(), version_micros,
-                                              /*includes_readers=*/false, *answer->mutable_reserved_cells());
+                                              {.has_lower_writes = true}, *answer->mutable_reserved_cells());
     }
     add_barrier(replica, tables, request.barrier(), *answer);
     seal_silent_stream(replica, request.barrier(), answer, std::move(on_done));
@@ -125,7 +124,10 @@ void find_reserved_cells(const LocalReplica& replica, AcceptorTables& tables, co
   const ShardId shard_id = replica.get_shard_id();
   const ClockMicros ballot_micros = decode_version(prepare.ballot()).clock_micros;
   tables.reservations.remove_closed_reservations(shard_id, replica.get_closed_micros());
-  tables.reservations.find_reserved_cells(shard_id, instance_key, ballot_micros, /*includes_readers=*/true, cells);
+  // A barrier reports the lower writes, and may wait for them.
+  tables.reservations.find_reserved_cells(
+      shard_id, instance_key, ballot_micros,
+      {.has_lower_writes = !prepare.has_partition_hash(), .has_higher_readers = true}, cells);
   if (prepare.has_partition_hash()) {
     tables.barriers.find_edited_cells(shard_id, prepare.partition_hash(), ballot_micros,
                                       replica.get_inherited_barrier_micros(), cells);
@@ -136,6 +138,11 @@ void find_reserved_cells(const LocalReplica& replica, AcceptorTables& tables, co
 }
 
 }  // namespace
+
+Duration get_max_round_trip(const LocalReplica& replica, RegionIndex region) {
+  const auto [first, second] = replication::get_other_regions(region);
+  return std::max(replica.get_round_trip(first), replica.get_round_trip(second));
+}
 
 void handle_probe(LocalReplica& replica, const std::string& instance_key, Callback<std::string> reply) {
   read_state(replica, make_ballot_read(instance_key), reply_with_vote(replica, kProbeBallot, std::move(reply)));

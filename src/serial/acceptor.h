@@ -20,6 +20,9 @@ struct AcceptorTables {
   BarrierTable barriers{environment.scheduler, kReplicaCount* environment.budget_bytes};
 };
 
+// To the peers of `replica`, which is in `region`.
+Duration get_max_round_trip(const replication::LocalReplica& replica, RegionIndex region);
+
 // Each passes a serialized AcceptorReply to `reply`.
 void handle_prepare(replication::LocalReplica& replica, AcceptorTables& tables, const std::string& instance_key,
                     const Prepare& prepare, Callback<std::string> reply);

@@ -7,6 +7,7 @@
 #include "base/replica_store.h"
 #include "base/scheduler.h"
 #include "format/format_gate.h"
+#include "model/read_request.h"
 #include "model/write_conflict.h"
 #include "replication/shard_client.h"
 #include "serial/serial.pb.h"
@@ -23,6 +24,19 @@ using TestedCellFinder = std::function<Footprint(std::string_view condition)>;
 using LaterWriteFinder =
     std::function<void(ShardId shard_id, std::string mutation, Callback<absl::StatusOr<LaterWrites>> on_done)>;
 
+// What a condition has read, and the ballot at which it must hold.
+struct TestedCells {
+  ReadRequest read_request;
+  Footprint footprint;
+  ClockMicros ballot_micros = 0;
+  bool includes_unread_cells = false;  // A row's existence may be due to any of them, or to its marker.
+};
+
+// As LaterWriteFinder. Yields the highest clock reading above ballot_micros of those cells and their tombstones, or
+// zero.
+using LaterVersionFinder =
+    std::function<void(ShardId shard_id, TestedCells cells, Callback<absl::StatusOr<ClockMicros>> on_done)>;
+
 // Everything that the replica's side of conditional writes uses on one event loop. The references must outlive the
 // SerialService.
 struct Environment {
@@ -36,6 +50,7 @@ struct Environment {
   ConditionEvaluator evaluate_condition;
   TestedCellFinder find_tested_cells;
   LaterWriteFinder find_later_writes;
+  LaterVersionFinder find_later_version;
   const format::FormatGate& format_gate;
   // The limit of queued operations, and that of the rows that they have read. Both exist in several copies.
   size_t budget_bytes = size_t{1} << 20;

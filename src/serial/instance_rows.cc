@@ -122,9 +122,9 @@ std::string make_decision(std::string_view instance_key, const Version& version,
   MutationBuilder builder(kSerialStore, instance_key);
   builder.begin_row(kBallotRow);
   builder.set_cell(kCommitAttribute, {}, kTtlSeconds);
-  if (!changes.empty()) {
-    Footprint footprint = tested_cells;
-    add_to_footprint(footprint, changes);
+  Footprint footprint = tested_cells;
+  if (!changes.empty()) add_to_footprint(footprint, changes);
+  if (footprint.ByteSizeLong() > 0) {
     builder.begin_row(make_numbered_row(kFootprintRowPrefix, version.clock_micros));
     builder.set_cell(kValueAttribute, footprint.SerializeAsString(), kTtlSeconds);
   }

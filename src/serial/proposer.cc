@@ -81,7 +81,7 @@ void Proposer::read_arrival_rows(ShardId shard_id, PendingOperation& pending) {
 void Proposer::start_round(const Key& key) {
   Instance& instance = instances_.at(key);
   TIDEMARK_CHECK(instance.is_running, "shard {}: a round starts on an idle instance", to_underlying(key.first));
-  RoundInput input{key.first, key.second, instance.closed_micros, instance.promised_micros};
+  RoundInput input{key.first, key.second, instance.closed_micros, instance.promised_micros, max_round_trip_};
   instance.queue.sort([](const PendingOperation& left, const PendingOperation& right) {
     return get_start_version(left.operation) < get_start_version(right.operation);
   });

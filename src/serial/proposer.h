@@ -22,6 +22,8 @@ class Proposer {
   void submit_operation(ShardId shard_id, const std::string& instance_key, ClockMicros closed_micros, NodeId caller_id,
                         Operation operation, Callback<std::string> reply);
 
+  void set_max_round_trip(Duration round_trip) { max_round_trip_ = round_trip; }
+
   // Runs a round, which commits or supersedes every accepted decision, unless one is running.
   void settle_instance(ShardId shard_id, const std::string& instance_key);
 
@@ -50,6 +52,7 @@ class Proposer {
 
   const Environment& environment_;
   const ReservationTable& reservations_;
+  Duration max_round_trip_{};
   std::map<Key, Instance> instances_;  // Those that are running or contended.
   ByteBudget small_operation_budget_{environment_.budget_bytes};
   ByteBudget large_operation_budget_{environment_.budget_bytes};

@@ -88,10 +88,12 @@ void ReservationTable::remove_closed_reservations(ShardId shard_id, ClockMicros 
 }
 
 void ReservationTable::find_reserved_cells(ShardId shard_id, std::string_view instance_key, ClockMicros ballot_micros,
-                                           bool includes_readers, Footprint& cells) const {
+                                           Selection selection, Footprint& cells) const {
   for (auto [position, end] = find_versions(entries_, shard_id, 0); position != end; ++position) {
     const auto& [key, entry] = *position;
-    if (std::get<1>(key) > ballot_micros && !(includes_readers && entry.reads_cells)) continue;
+    if (std::get<1>(key) <= ballot_micros ? !selection.has_lower_writes
+                                          : !selection.has_higher_readers || !entry.reads_cells)
+      continue;
     entry.has_partition(instance_key, [&cells](const Reservation::Partition& partition) {
       merge_footprints(cells, partition.footprint());
       return true;

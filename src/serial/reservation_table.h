@@ -24,10 +24,13 @@ class ReservationTable {
   // Removes those whose writes the replica has applied if they ever take effect.
   void remove_closed_reservations(ShardId shard_id, ClockMicros closed_micros);
 
-  // Adds to `cells` what the writes with a version up to `ballot_micros` have reserved in the instance. With
-  // `includes_readers`, also adds the reservations of the later writes that read.
+  struct Selection {
+    bool has_lower_writes = false;    // Those with a version up to the ballot.
+    bool has_higher_readers = false;  // The later writes that read.
+  };
+  // Adds to `cells` what the selected writes have reserved in the instance.
   void find_reserved_cells(ShardId shard_id, std::string_view instance_key, ClockMicros ballot_micros,
-                           bool includes_readers, Footprint& cells) const;
+                           Selection selection, Footprint& cells) const;
 
  private:
   struct Entry {

@@ -29,6 +29,9 @@ constexpr size_t kMaxReadBytes = size_t{1} << 20;
 // Smaller results are never refused, so that large ones do not starve them.
 constexpr size_t kMinRefusedRowBytes = size_t{4} << 10;
 constexpr size_t kMaxConcurrentSearchCount = 4;
+// Higher writes wait for the ballot meanwhile, and preempt it after 600 ms.
+constexpr Duration kLowerWriteTimeout = std::chrono::milliseconds(550);
+constexpr Duration kLowerWritePollInterval = std::chrono::milliseconds(10);
 
 std::optional<OperationResult::Code> find_read_error(const Operation& operation, const ReadRequest& request,
                                                      const ReadResult& result) {
@@ -42,12 +45,6 @@ std::string stamp_with_start_version(const Operation& operation) {
   std::string mutation = operation.mutation();
   stamp_mutation(mutation, get_start_version(operation));
   return mutation;
-}
-
-// Returns the cells that `operation` tests or changes, if its condition depends on `tested_cells`.
-Footprint find_used_cells(const Operation& operation, Footprint tested_cells) {
-  add_to_footprint(tested_cells, stamp_with_start_version(operation));
-  return tested_cells;
 }
 
 // Returns nullopt if all operations are reads.
@@ -89,8 +86,13 @@ class Round : public std::enable_shared_from_this<Round> {
     committed_version_ = state.committed_version;
     ClockMicros clock_micros = std::max(
         {environment_.read_clock().value_or(0), input_.promised_micros + 1, state.promised_ballot.clock_micros + 1});
-    for (const PendingOperation& pending : input_.operations)
+    // Reads show no version that is ahead of the clock, so this one leaves little time for another higher write.
+    const ClockMicros barrier_end_micros =
+        environment_.read_clock().value_or(0) + input_.max_round_trip / std::chrono::microseconds(1);
+    for (const PendingOperation& pending : input_.operations) {
       clock_micros = std::max<ClockMicros>(clock_micros, pending.operation.min_micros());
+      if (pending.has_read_later_write) clock_micros = std::max(clock_micros, barrier_end_micros);
+    }
     ballot_ =
         std::make_shared<Ballot>(environment_, input_.shard_id, input_.instance_key,
                                  Version{.clock_micros = clock_micros,
@@ -98,25 +100,38 @@ class Round : public std::enable_shared_from_this<Round> {
     first_phase_.add_operation();
     const std::optional<replication::PartitionHash> partition = find_written_partition(input_.operations);
     if (environment_.format_gate.is_active(format::kFormat5)) barrier_partition_ = partition;
-    if (partition) schedule_second_read();
     ballot_->run_prepare(barrier_partition_,
                          [self = shared_from_this()](PhaseResult result) { self->join_first_phase(result); });
+    if (!on_done_) return;
+    if (barrier_partition_) return schedule_barrier();
+    if (partition) schedule_second_read();
     raise_read_floor([self = shared_from_this()](PhaseResult result) { self->join_first_phase(result); });
   }
 
-  // A plain write with a version below the ballot precedes the mutations, but may be in flight during the first strong
-  // read. The conditions must therefore also hold behind a barrier, which would refuse timely writes if it preceded its
-  // version. Format 4 has only a second strong read, once such writes have had time to arrive.
-  void schedule_second_read() {
-    validation_start_.add_operation();
+  [[nodiscard]] Duration get_time_until_ballot() const {
     const ClockMicros ballot_micros = ballot_->get_version().clock_micros;
     const ClockMicros now_micros = std::min(environment_.read_clock().value_or(ballot_micros), ballot_micros);
-    const Duration lead = std::min(std::chrono::microseconds(ballot_micros - now_micros), kOperationLifetime);
-    environment_.scheduler.schedule_task(
-        barrier_partition_ ? lead : lead + kConcurrencyWindow, [this, self = shared_from_this()] {
-          if (!on_done_ || is_proposing_) return;
-          barrier_partition_ ? start_barrier() : raise_read_floor(std::bind_front(&Round::finish_second_read, self));
-        });
+    return std::min(std::chrono::microseconds(ballot_micros - now_micros), kOperationLifetime);
+  }
+
+  // A plain write with a version below the ballot precedes the mutations, but may be in flight during the first strong
+  // read. The conditions must therefore also hold in a read that starts once such writes have had time to arrive.
+  void schedule_second_read() {
+    validation_start_.add_operation();
+    environment_.scheduler.schedule_task(get_time_until_ballot() + kConcurrencyWindow, [self = shared_from_this()] {
+      if (!self->on_done_) return;
+      self->raise_read_floor([self](PhaseResult result) {
+        self->second_read_result_ = result;
+        self->join_validation();
+      });
+    });
+  }
+
+  // The barrier should end when the clock passes the ballot. An earlier one refuses more writes that are slightly
+  // delayed, and after a later one the conditions read more writes above the ballot.
+  void schedule_barrier() {
+    const Duration delay = std::max(get_time_until_ballot() - input_.max_round_trip, Duration::zero());
+    environment_.scheduler.schedule_task(delay, [self = shared_from_this()] { self->start_barrier(); });
   }
 
   [[nodiscard]] SerialClient get_client() const {
@@ -124,6 +139,7 @@ class Round : public std::enable_shared_from_this<Round> {
   }
 
   void start_barrier() {
+    if (!on_done_) return;
     Request request;
     request.set_instance_key(input_.instance_key);
     Barrier& barrier = *request.mutable_barrier();
@@ -133,26 +149,47 @@ class Round : public std::enable_shared_from_this<Round> {
     for (const PendingOperation& pending : input_.operations) {
       const Operation& operation = pending.operation;
       if (operation.mutation().empty()) continue;
-      *partition.add_footprints() = find_used_cells(operation, environment_.find_tested_cells(operation.condition()));
+      *partition.add_footprints() = find_used_cells(operation);
     }
     raise_barrier(get_client(), input_.shard_id, request, nullptr,
                   std::bind_front(&Round::handle_raised_barrier, shared_from_this(), barrier));
   }
 
   void handle_raised_barrier(const Barrier& barrier, const RaisedBarrier& raised) {
-    if (!on_done_ || is_proposing_) return;
-    if (raised.replies.empty()) return finish_second_read(PhaseResult::kNoQuorum);
+    if (!on_done_) return;
+    if (raised.replies.empty()) return join_first_phase(PhaseResult::kNoQuorum);
+    unsettled_cells_.Clear();
     for (const AcceptorReply& reply : raised.replies) merge_footprints(unsettled_cells_, reply.reserved_cells());
     pass_barrier(get_client(), input_.shard_id, barrier, raised,
                  [this, self = shared_from_this()](const absl::StatusOr<CellsByPartition>& batch_cells) {
-                   if (batch_cells.ok()) merge_footprints(unsettled_cells_, batch_cells->at(*barrier_partition_));
-                   finish_second_read(batch_cells.ok() ? PhaseResult::kSuccess : PhaseResult::kNoQuorum);
+                   if (!on_done_) return;
+                   if (!batch_cells.ok()) return join_first_phase(PhaseResult::kNoQuorum);
+                   merge_footprints(unsettled_cells_, batch_cells->at(*barrier_partition_));
+                   if (!must_wait_for_lower_writes()) return join_first_phase(PhaseResult::kSuccess);
+                   environment_.scheduler.schedule_task(kLowerWritePollInterval, [self] { self->start_barrier(); });
                  });
   }
 
-  void finish_second_read(PhaseResult result) {
-    second_read_result_ = result;
-    join_validation();
+  // With each new ballot, further list edits are lower, so they could block an operation until it expires. Its first
+  // round does not wait, because a lower write that has seen the promise waits for the decision.
+  [[nodiscard]] bool must_wait_for_lower_writes() const {
+    return environment_.scheduler.get_time() - start_time_ < kLowerWriteTimeout &&
+           std::ranges::any_of(input_.operations, [this](const PendingOperation& pending) {
+             return pending.was_blocked && do_footprints_overlap(find_used_cells(pending.operation), unsettled_cells_);
+           });
+  }
+
+  // Returns the cells that `operation` tests or changes.
+  [[nodiscard]] Footprint find_used_cells(const Operation& operation) const {
+    Footprint cells = environment_.find_tested_cells(operation.condition());
+    add_to_footprint(cells, stamp_with_start_version(operation));
+    return cells;
+  }
+
+  // Whether the rows may lack a lower write, so that the condition cannot even be refuted.
+  [[nodiscard]] bool tests_unsettled_cells(const Operation& operation) const {
+    return unsettled_cells_.ByteSizeLong() > 0 &&
+           do_footprints_overlap(environment_.find_tested_cells(operation.condition()), unsettled_cells_);
   }
 
   void raise_read_floor(Callback<PhaseResult> on_done) {
@@ -283,7 +320,7 @@ class Round : public std::enable_shared_from_this<Round> {
     for (size_t index = 0; index < input_.operations.size(); ++index) {
       const Operation& operation = input_.operations[index].operation;
       if (operation.mutation().empty() || !is_undecided(index)) continue;
-      if (index < operation_count && !has_undecided_predecessor(operation))
+      if (index < operation_count && !has_undecided_predecessor(operation) && !tests_unsettled_cells(operation))
         evaluations_[index].result = builder_->run_operation(operation, /*may_apply=*/false);
       if (is_undecided(index))
         first_write_micros = std::min(first_write_micros, get_start_version(operation).clock_micros);
@@ -326,7 +363,39 @@ class Round : public std::enable_shared_from_this<Round> {
            evaluations_[index].order == OrderCheck::kPassed;
   }
 
+  // The barrier covers only the writes below the ballot. A condition that has read a higher one may have missed another
+  // that precedes it.
+  void check_tested_versions(size_t index, StatusCallback on_checked) {
+    if (!is_applicable(index)) return on_checked(absl::OkStatus());
+    PendingOperation& pending = input_.operations[index];
+    // After one retry, the later write that made a row exist is below the ballot, and further ones need not count.
+    TestedCells cells{decode_read_request(pending.operation.read_request()).value(),
+                      environment_.find_tested_cells(pending.operation.condition()),
+                      ballot_->get_version().clock_micros, !pending.has_read_later_write};
+    environment_.find_later_version(
+        input_.shard_id, std::move(cells),
+        [this, self = shared_from_this(), index, &pending,
+         on_checked = std::move(on_checked)](const absl::StatusOr<ClockMicros>& later_micros) mutable {
+          if (!later_micros.ok()) {
+            pending.result.emplace().set_code(OperationResult::UNAVAILABLE);
+            return on_checked(later_micros.status());
+          }
+          evaluations_[index].is_validated = *later_micros == 0;
+          pending.has_read_later_write |= *later_micros != 0;
+          input_.promised_micros = std::max(input_.promised_micros, *later_micros);
+          on_checked(absl::OkStatus());
+        });
+  }
+
   void await_concurrent_writes() {
+    if (barrier_partition_) {
+      return run_steps(
+          evaluations_.size(), kMaxConcurrentSearchCount,
+          [self = shared_from_this()](size_t index, StatusCallback on_checked) {
+            self->check_tested_versions(index, std::move(on_checked));
+          },
+          [self = shared_from_this()](const absl::Status& /*status*/) { self->propose_decision(); });
+    }
     bool has_applicable_write = false;
     for (size_t index = 0; index < evaluations_.size(); ++index) has_applicable_write |= is_applicable(index);
     has_applicable_write ? join_validation() : propose_decision();
@@ -406,22 +475,18 @@ class Round : public std::enable_shared_from_this<Round> {
     Footprint cells = ballot_->get_reserved_cells();
     merge_footprints(cells, unsettled_cells_);
     reservations_.find_reserved_cells(input_.shard_id, input_.instance_key, ballot_->get_version().clock_micros,
-                                      /*includes_readers=*/false, cells);
+                                      {.has_lower_writes = true}, cells);
     return cells;
   }
 
   void decide_write(PendingOperation& pending, Evaluation& evaluation, const Footprint& reserved_cells) {
-    if (has_undecided_predecessor(pending.operation)) return;
+    pending.was_blocked =
+        reserved_cells.ByteSizeLong() > 0 && do_footprints_overlap(find_used_cells(pending.operation), reserved_cells);
+    if (has_undecided_predecessor(pending.operation) || tests_unsettled_cells(pending.operation)) return;
     std::optional<OperationResult>& result = evaluation.result;
-    const Footprint tested_cells = environment_.find_tested_cells(pending.operation.condition());
-    const bool may_apply = evaluation.is_validated &&
-                           (reserved_cells.ByteSizeLong() == 0 ||
-                            !do_footprints_overlap(find_used_cells(pending.operation, tested_cells), reserved_cells));
+    const bool may_apply = evaluation.is_validated && !pending.was_blocked;
     result = builder_->run_operation(pending.operation, may_apply);
-    if (result && result->code() == OperationResult::APPLIED) {
-      pending.is_proposed = true;
-      merge_footprints(tested_cells_, tested_cells);
-    }
+    pending.is_proposed |= result && result->code() == OperationResult::APPLIED;
     if (result || evaluation.order != OrderCheck::kSuperseded) return;
     if (pending.arrival_rows && !pending.arrival_rows->rows.empty() && !has_applied_predecessor(pending.operation))
       result = builder_->refute_operation(pending.operation, pending.arrival_rows->rows);
@@ -446,8 +511,19 @@ class Round : public std::enable_shared_from_this<Round> {
     }
   }
 
+  // Returns the cells that no lower write may change after the decision. Without a barrier, a refutation has none.
+  [[nodiscard]] Footprint find_decided_tests() const {
+    Footprint cells;
+    for (size_t index = 0; index < evaluations_.size(); ++index) {
+      const std::optional<OperationResult>& result = evaluations_[index].result;
+      const Operation& operation = input_.operations[index].operation;
+      if (result && !operation.mutation().empty() && (barrier_partition_ || result->code() == OperationResult::APPLIED))
+        merge_footprints(cells, environment_.find_tested_cells(operation.condition()));
+    }
+    return cells;
+  }
+
   void propose_decision() {
-    is_proposing_ = true;
     const Footprint reserved_cells = find_reserved_cells();
     ClockMicros first_waiting_micros = input_.find_first_queued_start();
     for (size_t index = 0; index < evaluations_.size(); ++index) {
@@ -459,7 +535,7 @@ class Round : public std::enable_shared_from_this<Round> {
       decide_write(pending, evaluations_[index], reserved_cells);
       if (is_undecided(index)) first_waiting_micros = std::min(first_waiting_micros, start_micros);
     }
-    ballot_->run_accept(std::exchange(builder_, nullptr)->build_decision(input_.instance_key, tested_cells_),
+    ballot_->run_accept(std::exchange(builder_, nullptr)->build_decision(input_.instance_key, find_decided_tests()),
                         [this, self = shared_from_this()](PhaseResult result) {
                           record_results(result == PhaseResult::kSuccess);
                           finish_round(result);
@@ -494,10 +570,9 @@ class Round : public std::enable_shared_from_this<Round> {
   size_t validated_bytes_ = 0;
   FanIn validation_start_;  // Joins the order checks and the second strong read.
   PhaseResult second_read_result_{};
-  std::optional<replication::PartitionHash> barrier_partition_;  // Set if a barrier replaces that read.
+  std::optional<replication::PartitionHash> barrier_partition_;  // Set if a barrier replaces both strong reads.
   Footprint unsettled_cells_;  // Those that lower writes may change in spite of the barrier.
-  bool is_proposing_ = false;
-  Footprint tested_cells_;               // By the conditions of the applied operations.
+  const MonotonicTime start_time_ = environment_.scheduler.get_time();
   LatestStarts latest_starts_;           // Of the earlier decisions.
   std::vector<Evaluation> evaluations_;  // By index in input_.operations.
 };

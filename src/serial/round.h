@@ -26,6 +26,8 @@ struct PendingOperation {
   Callback<std::string> reply;
   bool is_local = false;              // This node is its coordinator.
   bool is_proposed = false;           // An acceptor may hold a decision that applies it.
+  bool was_blocked = false;           // A round has left it undecided because of reserved cells.
+  bool has_read_later_write = false;  // One above the ballot of a round.
   std::vector<uint64_t> missing_ids;  // Of the predecessors that its latest round lacked.
   std::optional<OperationResult> result;
   std::optional<OperationResult> refutation;  // See OperationResult::refutation.
@@ -38,6 +40,7 @@ struct RoundInput {
   std::string instance_key;
   ClockMicros closed_micros = 0;    // An earlier result of LocalReplica::get_closed_micros.
   ClockMicros promised_micros = 0;  // The ballot is higher.
+  Duration max_round_trip{};        // To the other regions.
   std::vector<PendingOperation> operations;
   // Returns the earliest start of the writes that wait for the next round, or UINT64_MAX.
   std::function<ClockMicros()> find_first_queued_start;
@@ -51,12 +54,14 @@ struct RoundOutput {
 };
 
 // Runs one ballot for the operations of one partition:
-// 1. Prepares, while a strong read makes this node's read floor cover every acknowledged write.
+// 1. Prepares, while a barrier makes this node's read floor cover every lower write. For reads alone, and in format 4,
+// a
+//    strong read covers the acknowledged ones.
 // 2. If an earlier decision is unfinished, commits that one instead of going on.
 // 3. Reads and evaluates the operations locally.
-// 4. Checks the order of those whose conditions hold (serial/operation_order.h), and repeats the evaluation and
-//    that check behind a barrier.
-// 5. Has their decision chosen and committed. One that would change reserved cells waits for the next round.
+// 4. Checks the order of those whose conditions hold (serial/operation_order.h), and that they have tested no
+//    higher write. Format 4 instead repeats the evaluation and the first check after a second strong read.
+// 5. Has their decision chosen and committed. One that uses reserved cells waits for the next round.
 void run_round(const Environment& environment, const ReservationTable& reservations, ByteBudget& row_budget,
                RoundInput input, Callback<RoundOutput> on_done);
 

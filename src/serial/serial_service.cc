@@ -19,6 +19,7 @@ void SerialService::handle_call(replication::LocalReplica& replica, NodeId calle
       if (const std::string& mutation = request.operation().mutation();
           !mutation.empty() && !is_well_formed_mutation(mutation))
         return;
+      proposer_.set_max_round_trip(get_max_round_trip(replica, environment_.region));
       return proposer_.submit_operation(replica.get_shard_id(), request.instance_key(), replica.get_closed_micros(),
                                         caller_id, std::move(*request.mutable_operation()), std::move(reply));
     case Request::kPrepare:

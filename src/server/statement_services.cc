@@ -56,6 +56,7 @@ StatementServices::StatementServices(const StatementEnvironment& environment)
            .evaluate_condition = cql::evaluate_conditions,
            .find_tested_cells = cql::find_tested_cells,
            .find_later_writes = std::bind_front(coordination::find_later_writes, std::ref(environment.shard_client)),
+           .find_later_version = std::bind_front(coordination::find_later_version, std::ref(environment.shard_client)),
            .format_gate = environment.format_gate,
            .budget_bytes = environment.serial_budget_bytes},
           intent_resolver) {

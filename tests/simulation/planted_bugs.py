@@ -881,6 +881,13 @@ PLANTED_BUGS = [
         BARRIER_SCENARIO,
     ),
     PlantedBug(
+        "applying a condition that has read a write above its ballot (K600)",
+        "src/serial/round.cc",
+        "is_validated = *later_micros == 0;",
+        "is_validated = true;",
+        BARRIERS,
+    ),
+    PlantedBug(
         "forgetting the barriers at a restart",
         "src/replication/replica/stream_set.cc",
         "inherit_barriers(state.barrier_micros());",

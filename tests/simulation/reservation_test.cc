@@ -280,6 +280,35 @@ TEST_F(BarrierTest, WritePassesBarrierOfRoundThatAppliedNothing) {
   EXPECT_THAT(read_values(), IsEmpty());
 }
 
+// K600
+TEST_F(BarrierTest, BallotExceedsTestedWrite) {
+  std::optional<serial::SerialResult> result;
+  start_shipping([&result](serial::SerialResult value) { result = std::move(value); },
+                 serial::get_column_bit(kCustomerAttribute));
+  // The barrier waits for europe, while east and west commit a later write.
+  get_node(kOriginId).set_paused(true);
+  simulator_.schedule_event(220ms, [this] { get_node(kOriginId).set_paused(false); });
+  simulator_.run_for(10ms);
+  coordinator_id_ = 4;
+  const clock::AssignedVersion assigned = assign_version();
+  ASSERT_EQ(write_mutation(assigned, make_mutation(assigned, set_customer)).outcome, Outcome::kSuccess);
+  simulator_.run_for(2s);
+  ASSERT_TRUE(result.value().is_applied);
+  EXPECT_GT(result->version, assigned.version);
+}
+
+TEST_F(BarrierTest, WriteBelowRefutationIsRefused) {
+  const clock::AssignedVersion deletion = assign_version();
+  ASSERT_EQ(write_mutation(deletion, make_deletion(deletion)).outcome, Outcome::kSuccess);
+  const clock::AssignedVersion assigned = assign_version();
+  simulator_.run_for(10ms);
+  const serial::SerialResult refutation = ship_order(serial::get_column_bit(kCustomerAttribute));
+  ASSERT_EQ(refutation.outcome, Outcome::kSuccess);
+  ASSERT_FALSE(refutation.is_applied);
+  EXPECT_EQ(write_mutation(assigned, make_mutation(assigned, set_customer)).effect, Effect::kNone);
+  EXPECT_THAT(read_values(), IsEmpty());
+}
+
 TEST_F(BarrierTest, RestartedOriginRefusesLowerWrite) {
   const clock::AssignedVersion assigned = assign_version();
   simulator_.run_for(10ms);

@@ -367,7 +367,7 @@ void attach_serial_service(Node& node) {
       serial::Environment{get_region(node.get_id()), node.get_id(), boot.process, *boot.host,
                           boot.lifecycle->get_store(), [&boot] { return boot.clock.read_clock(); }, evaluate_condition,
                           find_tested_cells, std::bind_front(coordination::find_later_writes, std::ref(*boot.host)),
-                          node.format_gate},
+                          std::bind_front(coordination::find_later_version, std::ref(*boot.host)), node.format_gate},
       *boot.intent_resolver);
   boot.host->register_service(replication::ServiceId::kSerial, *service);
   boot.host->register_intent_source(*service);

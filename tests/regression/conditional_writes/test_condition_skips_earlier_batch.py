@@ -6,14 +6,13 @@ from typing import Any
 
 from support.cluster import LocalCluster
 from support.item_table import open_calibrated_client, run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, get_outcome
 
 # Some of these delays put both writes between the ballot of the conditional write and its read.
 DELAYS_MS = [*range(4, 36, 2)] * 10
 
 
-@mark_open_bug("K600")
 def test_condition_never_sees_later_write_without_batch(new_cluster: LocalCluster) -> None:
     start_item_cluster(new_cluster, wan="reference")
     run_statement(new_cluster, 0, "CREATE TABLE IF NOT EXISTS app.rows (id int PRIMARY KEY, a int, b int, c int)")

@@ -10,7 +10,7 @@ from cassandra.protocol import OverloadedErrorMessage
 
 from support.cluster import LocalCluster
 from support.item_table import run_statement, start_item_cluster
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 
 APPEND_COUNT = 6
 
@@ -20,7 +20,7 @@ def repeat_removal(session: Session, key: int, stop_event: threading.Event) -> N
         session.execute(f"UPDATE app.queues SET l = l - [0] WHERE id = {key}")
 
 
-@pytest.mark.parametrize("removal_key", [2, pytest.param(1, marks=mark_open_bug("K481"))])
+@pytest.mark.parametrize("removal_key", [2, 1])
 def test_conditional_appends_succeed_beside_removals(new_cluster: LocalCluster, removal_key: int) -> None:
     start_item_cluster(new_cluster, wan="reference")
     run_statement(new_cluster, 0, "CREATE TABLE IF NOT EXISTS app.queues (id int PRIMARY KEY, l list<int>)")
