@@ -1,7 +1,8 @@
 # Latency while a home replica fails
 
 **Release 0.5 leaves out the witnesses, the regional probes, the expiring hedge delay and the earlier relay of this entry.** They only gained
-speed, and the first two changed messages that release 0.4 had already fixed.
+speed, and the first two changed messages that release 0.4 had already fixed. Their code is in no commit of this repository;
+[failover-in-format-5.md](failover-in-format-5.md) has the figures without them, and a new design.
 
 Virtual times are the worst of 400 writes and 800 reads of one key in `FailoverTest`, with 5% jitter. Real times are single runs
 of `make bench-faults` on a machine with a load average of 30 to 100, unless stated otherwise.

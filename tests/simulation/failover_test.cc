@@ -1,5 +1,6 @@
 // Latencies and P10 while a home replica that serves regional reads fails, in virtual time with up to 5% of jitter.
 #include "replication/lease/lease_timeouts.h"
+#include "replication/messages.h"
 #include "simulation/scripted_cluster.h"
 #include "simulation/slow_faults.h"
 #include "support/cluster_records.h"
@@ -8,6 +9,7 @@ namespace tidemark::simulation {
 namespace {
 
 using namespace std::chrono_literals;
+using replication::MessageType;
 using replication::Outcome;
 using replication::ReadLevel;
 
@@ -19,10 +21,14 @@ class FailoverTest : public ScriptedCluster {
     Duration read{};
   };
 
-  FailoverTest() : ScriptedCluster({.log = {.max_delay = 200us}}, /*node_count=*/9, /*shard_count=*/3) {}
+  FailoverTest()
+      : ScriptedCluster({.log = {.max_delay = 200us}, .neighbor_node_count = 9}, /*node_count=*/9, /*shard_count=*/3) {}
+
+  [[nodiscard]] virtual format::FormatVersion get_format() const { return format::kOldestActiveFormat; }
 
   void SetUp() override {
     for (const auto& node : cluster_.nodes) {
+      node->format_gate.advance_format(get_format());
       node->get_disk().record = test::make_record(cluster_.nodes.size());
     }
     ScriptedCluster::SetUp();
@@ -81,6 +87,132 @@ TEST_F(FailoverTest, WriteOutlastsReadLeaseOfUnreachableHome) {
     cut_link(4, 7);
   });
   EXPECT_GT(worst.write, 80ms + replication::kRenewalMargin);
+}
+
+class RegionalFailoverTest : public FailoverTest {
+ protected:
+  [[nodiscard]] format::FormatVersion get_format() const override { return format::kNewestFormat; }
+
+  // The home replica then receives nothing from the other regions or from `writer_id`, so only its lease protects P10.
+  void hide_writes_from_home(uint32_t writer_id) {
+    set_isolated(1, true);
+    cut_link(1, writer_id);
+    cluster_.network.edit_message = [](const Route& route, std::string& message) {
+      if (route.protocol == Protocol::kReplication && message.starts_with(static_cast<char>(MessageType::kRelay)))
+        message.clear();
+    };
+  }
+
+  // Writes once through node 4, and reads through node 1 every millisecond, of which only the successes count.
+  void expect_no_stale_read_at_home(const std::function<void()>& inject_fault) {
+    int success_count = 0;
+    const auto check_read = [&] {
+      start_read(1, "key", ReadLevel::kRegional, [&success_count, expected = acknowledged_value_](const Answer& read) {
+        if (read.outcome != Outcome::kSuccess) return;
+        ++success_count;
+        EXPECT_GE(std::stoi(read.value.value_or("0")), expected);
+      });
+    };
+    for (int index = 0; index < 1500; ++index) {
+      if (index == 100) {
+        inject_fault();
+        start_write(4, "key", std::to_string(++written_value_), [&](const Answer& write) {
+          EXPECT_EQ(write.outcome, Outcome::kSuccess);
+          acknowledged_value_ = written_value_;
+          check_read();
+        });
+      }
+      check_read();
+      simulator_.run_for(1ms);
+    }
+    simulator_.run_for(4s);
+    EXPECT_EQ(acknowledged_value_, written_value_);
+    EXPECT_GE(success_count, 100);
+  }
+};
+
+TEST_F(RegionalFailoverTest, HomeThatReachesOneNeighborServesNoStaleRead) {
+  expect_no_stale_read_at_home([this] { hide_writes_from_home(4); });
+}
+
+TEST_F(RegionalFailoverTest, HomeThatReachesNeighborWhichWriterCannotReachServesNoStaleRead) {
+  expect_no_stale_read_at_home([this] {
+    hide_writes_from_home(4);
+    cut_link(4, 7);
+  });
+}
+
+TEST_F(RegionalFailoverTest, HomeThatLosesItsLastNeighborDuringWriteServesNoStaleRead) {
+  expect_no_stale_read_at_home([this] {
+    hide_writes_from_home(4);
+    simulator_.schedule_event(85ms, [this] { cut_link(1, 7); });
+  });
+}
+
+TEST_F(RegionalFailoverTest, HomeWhoseNeighborRestartsAfterWriteServesNoStaleRead) {
+  expect_no_stale_read_at_home([this] {
+    hide_writes_from_home(4);
+    simulator_.schedule_event(140ms, [this] {
+      get_node(7).crash_node(false);
+      get_node(7).start_node();
+    });
+  });
+}
+
+// The bounds of the following tests include the network's jitter.
+constexpr Duration kMaxNearLatency = 66ms;
+constexpr Duration kMaxFarLatency = 88ms;
+constexpr Duration kMaxLocalLatency = 2ms;
+constexpr Duration kMaxBusyLease = replication::kBusyRenewalInterval + 80ms + replication::kRenewalMargin;
+// The pending writes of the key travel between the two remote replicas and back.
+constexpr Duration kMaxProbedLatency = 220ms;
+
+TEST_F(RegionalFailoverTest, CrashOfHomeDelaysWritesByOneLease) {
+  const WorstLatencies first = run_load(4, 7, [this] { get_node(1).crash_node(false); });
+  EXPECT_LT(first.write, kMaxFarLatency + kMaxBusyLease + 40ms);
+  const WorstLatencies later = run_load(4, 7);
+  EXPECT_LT(later.write, kMaxFarLatency);
+  EXPECT_LT(later.read, kMaxProbedLatency);
+}
+
+TEST_F(RegionalFailoverTest, PauseOfHomeAfterJitterDelaysWritesByLessThanLongestLease) {
+  cluster_.network.set_jitter(NodeId{1}, 50ms);
+  run_load(4, 7);
+  cluster_.network.set_jitter(NodeId{1}, {});
+  run_load(1, 1);
+  get_node(1).set_paused(true);
+  EXPECT_LT(run_load(4, 7).write, replication::kMaxLeaseDuration);
+}
+
+TEST_F(RegionalFailoverTest, HomeWithoutWanLinksReturnsToItsUsualLatency) {
+  EXPECT_LT(run_load(1, 1, [this] { set_isolated(1, true); }).write, 400ms);
+  const WorstLatencies later = run_load(1, 1);
+  EXPECT_LT(later.write, kMaxNearLatency);
+  EXPECT_LT(later.read, kMaxLocalLatency);
+}
+
+TEST_F(RegionalFailoverTest, StarvedHomeDelaysRequestsByOnePeriod) {
+  const WorstLatencies worst = run_load(4, 7, [this] { starve_cpu(cluster_, NodeId{1}, 100ms); });
+  EXPECT_LT(worst.write, kMaxNearLatency + 100ms);
+  EXPECT_LT(worst.read, kMaxFarLatency + 100ms);
+}
+
+TEST_F(RegionalFailoverTest, SlowDiskOfHomeCostsOnlyTheFartherRoundTrip) {
+  const WorstLatencies worst = run_load(4, 7, [this] { slow_down_disk(cluster_, NodeId{1}, 400ms); });
+  EXPECT_LT(worst.write, kMaxFarLatency + 4ms);
+  EXPECT_LT(worst.read, kMaxLocalLatency);
+}
+
+TEST_F(RegionalFailoverTest, CrashOfNeighborDelaysNothing) {
+  const WorstLatencies worst = run_load(4, 1, [this] { get_node(7).crash_node(false); });
+  EXPECT_LT(worst.write, kMaxNearLatency);
+  EXPECT_LT(worst.read, kMaxLocalLatency);
+}
+
+TEST_F(RegionalFailoverTest, CrashOfNearerPeerCostsOnlyTheFartherRoundTrip) {
+  const WorstLatencies worst = run_load(4, 1, [this] { get_node(2).crash_node(false); });
+  EXPECT_LT(worst.write, kMaxFarLatency + 4ms);
+  EXPECT_LT(worst.read, kMaxLocalLatency);
 }
 
 }  // namespace
