@@ -97,10 +97,13 @@ Coroutine<absl::Status> resolve_statement(QueryEngine& engine, WorkScheduler& wo
     }
   }
   for (const std::string& keyspace_name : checked_keyspaces) {
-    const uint32_t permission = get_required_permission(dml.get_accesses().front());
-    const absl::StatusOr<catalog::KeyspacePointer> keyspace =
-        co_await authorize_keyspace(catalog, role, keyspace_name, permission, catalog::Freshness::kCached);
-    if (!keyspace.ok()) co_return convert_catalog_error(keyspace.status());
+    std::vector<uint32_t> permissions(1, get_required_permission(dml.get_accesses().front()));
+    if (dml.is_conditional()) permissions.push_back(catalog::PERMISSION_SELECT);
+    for (const uint32_t permission : permissions) {
+      const absl::StatusOr<catalog::KeyspacePointer> keyspace =
+          co_await authorize_keyspace(catalog, role, keyspace_name, permission, catalog::Freshness::kCached);
+      if (!keyspace.ok()) co_return convert_catalog_error(keyspace.status());
+    }
   }
   TIDEMARK_CO_RETURN_IF_ERROR(co_await engine.prepare_statement(work, dml));
   compiled.has_growing_result = dml.is_wildcard_select() || contains_user_type(dml.get_result_columns());
