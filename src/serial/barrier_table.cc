@@ -1,7 +1,6 @@
 #include "serial/barrier_table.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "batch/intent.h"
 #include "serial/footprint.h"
@@ -18,12 +17,22 @@ constexpr Duration kExpiryInterval = std::chrono::seconds(1);
 constexpr Duration kEntryLifetime =
     replication::Options{}.closed_timestamp_lag + replication::Options{}.max_version_lead;
 
+// Clang cannot compile the std::ranges::subrange of libstdc++ 12.
+template <typename Iterator>
+struct IteratorRange {
+  [[nodiscard]] Iterator begin() const { return first; }
+  [[nodiscard]] Iterator end() const { return last; }
+
+  Iterator first;
+  Iterator last;
+};
+
 // Returns the entries of the partition with a version in [first_micros, last_micros].
 template <typename Entries>
 auto find_entries(Entries& entries, ShardId shard_id, PartitionHash partition, ClockMicros first_micros,
                   ClockMicros last_micros = UINT64_MAX) {
-  return std::ranges::subrange(entries.lower_bound({shard_id, partition, first_micros}),
-                               entries.upper_bound({shard_id, partition, last_micros}));
+  return IteratorRange<decltype(entries.begin())>{entries.lower_bound({shard_id, partition, first_micros}),
+                                                  entries.upper_bound({shard_id, partition, last_micros})};
 }
 
 Footprint parse_footprint(const std::string& bytes) {
@@ -57,8 +66,9 @@ void BarrierTable::add_barrier(ShardId shard_id, const Barrier& barrier, const F
     if (std::ranges::any_of(equal, [&entry](const auto& other) { return other.second == entry; })) continue;
     const size_t size_bytes = kEntryOverheadBytes + entry.footprint.size();
     used_bytes_ += size_bytes;
-    expiries_.push_back({scheduler_.get_time() + kEntryLifetime, size_bytes,
-                         entries_.insert({{shard_id, partition.hash(), version.clock_micros}, std::move(entry)})});
+    expiries_.push_back(
+        {scheduler_.get_time() + kEntryLifetime, size_bytes,
+         entries_.emplace(std::tuple(shard_id, partition.hash(), version.clock_micros), std::move(entry))});
   }
   remove_old_entries();
 }
@@ -101,7 +111,7 @@ bool BarrierTable::check_mutation(ShardId shard_id, std::string_view mutation, c
   if (version.clock_micros <= std::max(inherited_micros, removed_micros_[to_underlying(shard_id)])) return false;
   const PartitionHash partition = replication::hash_written_partition(header);
   const auto entries = find_entries(entries_, shard_id, partition, version.clock_micros);
-  if (entries.empty()) return true;
+  if (entries.first == entries.last) return true;
 
   // If the write is a list edit, it has a barrier of its own.
   const Entry* own_entry = nullptr;
