@@ -29,12 +29,13 @@ void QuotaService::report_demand(const QuotaDemand& demand, Callback<uint32_t> o
   append_sized(payload, demand.tenant_name);
   append_varint(payload, demand.quota_rate);
   append_varint(payload, demand.demand_rate);
-  shard_client_.call_replica(
-      get_partition_shard(demand.tenant_name),
-      {region_, replication::ServiceId::kQuota, std::move(payload), kDemandLifetime},
-      [on_share = std::move(on_share)](const absl::StatusOr<replication::CallReply>& reply) mutable {
-        if (reply.ok()) on_share(std::max(static_cast<uint32_t>(ByteReader(reply->payload).read_varint()), 1U));
-      });
+  shard_client_.call_replica(get_partition_shard(demand.tenant_name),
+                             {region_, replication::ServiceId::kQuota, std::move(payload), kDemandLifetime},
+                             [quota_rate = demand.quota_rate, on_share = std::move(on_share)](
+                                 const absl::StatusOr<replication::CallReply>& reply) mutable {
+                               if (!reply.ok()) return on_share(quota_rate);
+                               on_share(std::max(static_cast<uint32_t>(ByteReader(reply->payload).read_varint()), 1U));
+                             });
 }
 
 void QuotaService::handle_call(replication::LocalReplica& /*replica*/, NodeId caller_id, std::string_view payload,

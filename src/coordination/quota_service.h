@@ -29,8 +29,8 @@ class QuotaService final : public replication::ShardService {
                const format::FormatGate& format_gate)
       : region_(region), scheduler_(scheduler), shard_client_(shard_client), format_gate_(format_gate) {}
 
-  // Calls `on_share` with the nonzero rate that this node may admit. Drops it if the replica does not answer, and
-  // before format 5.
+  // Calls `on_share` with the nonzero rate that this node may admit, which is the whole quota if the replica does not
+  // answer. Does nothing before format 5.
   void report_demand(const QuotaDemand& demand, Callback<uint32_t> on_share);
 
   void handle_call(replication::LocalReplica& replica, NodeId caller_id, std::string_view payload,

@@ -69,6 +69,12 @@ TEST_F(RegionalQuotaTest, NodesDivideTheQuotaByTheirDemand) {
   expect_rates({1000, 100, 1000}, {250, 100, 250});
   expect_rates({0, 1000, 0}, {0, 600, 0});
   expect_rates({100, 400, 50}, {100, 400, 50});
+
+  // No share stays reserved for a node while the replica cannot redistribute it.
+  expect_rates({1000, 1000, 0}, {300, 300, 0});
+  cluster_.network.set_blocked(NodeId{1}, NodeId{4}, true);
+  cluster_.network.set_blocked(NodeId{7}, NodeId{4}, true);
+  expect_rates({0, 1000, 0}, {0, 600, 0});
 }
 
 }  // namespace

@@ -64,9 +64,7 @@ bool is_within_small_share(const ScheduledRequest& request) {
 }
 
 // A small late write may wait for its search, and is limited by its tenant's count of such writes instead.
-bool needs_write_window(const ScheduledRequest& request) {
-  return request.may_be_write && (!request.is_late || request.get_size_bytes() > kMinLargeRequestBytes);
-}
+bool needs_write_window(const ScheduledRequest& request) { return request.may_be_write && !request.is_late; }
 
 size_t estimate_request_bytes(const ScheduledRequest& request) {
   return request.get_size_bytes() + estimate_syntax_bytes(request);

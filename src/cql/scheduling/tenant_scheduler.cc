@@ -15,6 +15,8 @@ constexpr size_t kSchemaStatementWeight = kShardCount;
 // A late write may reserve its cells and read them strongly, so its cost falls mainly on the replicas. A tenant may run
 // more than the minimum while it needs them and they finish within the target.
 constexpr int64_t kLateWriteCost = 4;
+// The write window limits larger ones.
+constexpr size_t kMaxLateWriteBytes = size_t{8} << 10;
 constexpr size_t kMinLateWriteCount = 128;
 constexpr size_t kMaxExtraLateWriteCount = 2048;
 constexpr Duration kTargetLateWriteLatency = 250ms;
@@ -44,6 +46,8 @@ constexpr int64_t kPacedQuantum = 32;
 constexpr Duration kPreemptionDuration = 2s;
 // While a tenant has this many steps and computations waiting, it starts no request.
 constexpr size_t kMaxWaitingStepCount = 16;
+// Keeps a round short for a tenant with many connections. The next one continues with the following lanes.
+constexpr size_t kMaxSkippedLaneCount = 32;
 // Keeps a round short when a long queue begins to shed load.
 constexpr size_t kMaxRoundRefusalCount = 1024;
 // Loops write TenantAccount::last_request_time at most this often.
@@ -53,6 +57,18 @@ int64_t get_size_cost(size_t size_bytes) { return static_cast<int64_t>(size_byte
 
 bool has_room_for_late_write(const Tenant& tenant) {
   return tenant.late_write_count < kMinLateWriteCount + tenant.extra_late_write_count;
+}
+
+bool has_turn(const Tenant& tenant) {
+  return tenant.credit > 0 && tenant.steps.size() + tenant.computations.size() < kMaxWaitingStepCount;
+}
+
+bool has_room(AdmissionControl& admission, const ScheduledRequest& request, MonotonicTime now) {
+  const Tenant& tenant = *request.tenant;
+  // The requests that have passed a late write may wait for it while they fill the limits, so one always has room.
+  return (request.is_late && tenant.late_write_count == 0) ||
+         (tenant.running_weight < kMaxRunningWeight && (!request.is_late || has_room_for_late_write(tenant)) &&
+          admission.may_start_request(request, now));
 }
 
 void finish_late_write(Tenant& tenant, Duration latency) {
@@ -124,7 +140,7 @@ void TenantScheduler::submit_request(ScheduledPointer request) {
   std::atomic<MonotonicTime>& last_request_time = tenant.account->last_request_time;
   if (now - last_request_time.load(std::memory_order_relaxed) > kActivityResolution)
     last_request_time.store(now, std::memory_order_relaxed);
-  request->is_late &= request->may_be_write;
+  request->is_late &= request->may_be_write && request->get_size_bytes() <= kMaxLateWriteBytes;
   // It may repeat an attempt that is still running. Some pass, in case all writes of the tenant are late.
   if (request->is_late && tenant.backlog.is_shedding(now) &&
       (!tenant.queue.empty() || !has_room_for_late_write(tenant))) {
@@ -206,10 +222,7 @@ std::map<std::string, TenantCounters> TenantScheduler::get_tenant_counters() con
 
 bool TenantScheduler::admit_request(const ScheduledRequest& request, MonotonicTime now) {
   Tenant& tenant = *request.tenant;
-  return tenant.credit > 0 && tenant.running_weight < kMaxRunningWeight &&
-         (!request.is_late || has_room_for_late_write(tenant)) &&
-         tenant.steps.size() + tenant.computations.size() < kMaxWaitingStepCount &&
-         admission_.may_start_request(request, now) &&
+  return has_turn(tenant) && has_room(admission_, request, now) &&
          (tenant.quotas.max_requests_per_second == 0 || take_quota_token(tenant, now));
 }
 
@@ -261,12 +274,13 @@ void TenantScheduler::serve_queue(Tenant& tenant, MonotonicTime now) {
   for (size_t refusal_count = 0; !tenant.queue.empty() && refusal_count < kMaxRoundRefusalCount;) {
     const ScheduledRequest& next = tenant.queue.get_next_request();
     const bool is_expired = now - next.send_time > kMaxRequestAge || now - next.arrival_time > max_delay;
-    if (!is_expired && next.is_late && !has_room_for_late_write(tenant)) {
-      if (++skip_count >= tenant.queue.get_lane_count()) return;
+    if (!is_expired && !admit_request(next, now)) {
+      // Another lane may have room. A whole rotation restores the order.
+      if (!has_turn(tenant) || has_room(admission_, next, now)) return;
       tenant.queue.skip_lane();
+      if (++skip_count >= std::min(tenant.queue.get_lane_count(), kMaxSkippedLaneCount)) return;
       continue;
     }
-    if (!is_expired && !admit_request(next, now)) return;
     skip_count = 0;
     tenant.queued_bytes -= next.get_size_bytes();
     ScheduledPointer request = tenant.queue.pop_request();

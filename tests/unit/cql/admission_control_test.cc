@@ -145,6 +145,21 @@ TEST_F(AdmissionControlTest, SlowLateWritesAreLimitedAndDelayNoTimelyWrite) {
   EXPECT_EQ(count_results(await_frames(*heavy_)), 2010);
 }
 
+TEST_F(AdmissionControlTest, RequestsThatPassALateOneAndWaitForItDoNotBlockIt) {
+  database.holds_writes = database.is_request_late = true;
+  database.advance_time(1s);
+  heavy_->receive_bytes(
+      encode_inserts("heavy", 200, 1) + encode_request(200, Opcode::kQuery, encode_query_body("USE heavy")),
+      Admission::kAccept, cluster.get_time() - 100ms);
+  database.is_request_late = false;
+  // These wait for the USE, and fill the limit of running requests.
+  heavy_->receive_bytes(encode_inserts("heavy", 40, kLargeBytes));
+  cluster.run_for(100ms);
+  finish_writes(replication::Outcome::kSuccess);
+  cluster.run_for(500ms);
+  EXPECT_EQ(count_results(take_frames(*heavy_)), 241);
+}
+
 TEST_F(AdmissionControlTest, WritesThatWaitForATruncationFailNoRequestForAnotherTable) {
   run_request(*heavy_, Opcode::kQuery, encode_query_body("CREATE TABLE heavy.other (id int PRIMARY KEY)"));
   const std::unique_ptr<Session> other = open_session();
