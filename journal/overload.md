@@ -12,7 +12,7 @@ Three symptoms had one cause: the node admitted work by constants, not by what i
 | Goodput collapsed on a slow disk | Three nodes on one disk capped at 45 MiB/s, 32 concurrent writes of 1 MB: 17 succeeded in 32 s and 239 timed out. The disk allows 15 a second |
 | A bulk load was refused part of the time | The only signal from the store was "overloaded" |
 
-[docs/memory.md](../docs/memory.md) describes the result. Figures are single runs unless stated otherwise.
+[docs/memory.md](../docs/memory.md) describes the result, and [admission.md](admission.md) how release 0.6 replaced the shedding. Figures are single runs unless stated otherwise.
 
 ## Memory
 
