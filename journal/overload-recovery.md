@@ -84,7 +84,7 @@ The limit now follows the usual latency.
 ## Results
 
 Zipf updates on 30 nodes, with a fault of 5 s. The capacity without speculation was about 40,000 writes/s on an idle machine, and was not measured on
-the shared one. These runs preceded the lower [write window](admission.md). No answer was wrong.
+the shared one. These runs preceded the lower [write window](admission.md), and no write in them took a reservation. No answer was wrong.
 
 | Writes/s | Routing | Speculation | Fault | Recovered after | Worst failures/s |
 | --- | --- | --- | --- | --- | --- |
@@ -95,9 +95,20 @@ the shared one. These runs preceded the lower [write window](admission.md). No a
 | | | | Kill | 3.7 s | 582 |
 | 16,000 | Token-aware | 100 ms | Pause | 4.2 s | 79 |
 
+With both, and while a build and a test suite used the same cores, recovery was slower. In five runs at 22,000 Zipf writes/s it took 1.8 s (from a
+baseline p99 of 642 ms), 6.3 s, 7.9 s and twice over 10 s. **The target of 5 s is therefore missed**, although the median was back within 10 s in each.
+The three differences were not measured apart.
+
+| Other load, on those shared cores | Result |
+| --- | --- |
+| 26,000 uniform writes/s, pause | Recovered in 3 of 4 runs, with the median of before 7 to 17 s after the fault; the other was overloaded before it. The earlier code was so in 3 of 3. |
+| Nine nodes on one core, offered 60,000 writes/s with three attempts | 17,000 succeed, **about 75%** of a closed loop's 23,000. Nearly all work is refusals: below 0.1 late writes, searches and hedges per write. |
+| 90 nodes on five or seven cores, 4,000 to 9,000 writes/s | **No result:** all four runs were overloaded before the fault. |
+
 ## What remains
 
 - Writes fail during the fault. A retry whose cells have been written again is refused by design, and on a busy node it may get no search at all.
 - While the check of a late first attempt is under way, its repeats find nothing to join, and are logged too. In a deep overload that gave 1.5 entries per write.
 - With speculation after 100 ms, below the usual latency, 30% of Zipf repeats cannot join. They get `Overloaded` after their first attempt has succeeded.
+- A timely write that is delayed in its coordinator, probably by a wait for the clock, still takes a reservation: 0.14 per write when a fault starts.
 - A late logged batch still costs a reservation and a search of each partition.
