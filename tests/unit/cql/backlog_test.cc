@@ -156,7 +156,7 @@ TEST_F(BacklogTest, BacklogOfOneConnectionDoesNotDelayAnotherOfItsTenant) {
 TEST_F(BacklogTest, ReadsAreNotRefusedAfterTheClientClockStepsBack) {
   for (const Duration lag : {0s, 10s}) {
     std::string parameters(1, 0x20);  // The flag of a timestamp.
-    append_big_endian(parameters, (database.get_hardware_time().time_since_epoch() - lag) / 1us);
+    append_big_endian(parameters, static_cast<int64_t>(clock::read_wall_clock()) - lag / 1us);
     const std::string body = encode_query_body("SELECT * FROM heavy.items WHERE id = 1", parameters);
     for (StreamId id = 0; id < 200; ++id) session_->receive_bytes(encode_request(id, Opcode::kQuery, body));
     for (const TestFrame& frame : await_frames(*session_)) ASSERT_EQ(frame.opcode, Opcode::kResult);
