@@ -104,6 +104,9 @@ part can deadlock. The bytes of running and queued requests are still counted by
 
 ## What remains
 
+- With speculation, three nodes offered three times a shard's capacity completed 59% of it (`bench/overload.py --shards 1 --speculation 200ms`), with the
+  client saturating its one core. The target is 90%.
+- `cql/scheduling` grew from 1,480 to 1,700 lines.
 - `DominanceDetector` and `OverloadPacer` are unchanged, and see only their own node.
 - The other tenant's p99 rises by far more than 10% beside a hot shard, on shared cores: to 200 to 800 ms with speculation, and to 770 ms
   without token-aware routing. With token-aware routing and one attempt it was 146 to 186 ms.
