@@ -96,7 +96,7 @@ Coroutine<> NodeDatabase::run_write(AssignedVersion assigned, std::vector<batch:
     result = co_await join_earlier_attempt(assigned, parts.front());
     if (result.outcome == Outcome::kSuccess) {
       // Its order does not rest on this node's upper bound, so no replica's clock has to confirm that.
-      co_return start_coroutine(acknowledge_write(assigned, 0, /*copy=*/nullptr), std::move(on_done));
+      co_return start_coroutine(acknowledge_write(assigned, 0, /*copy=*/nullptr, std::move(on_done)));
     }
   }
   LateWriteGate::SharedParts copy = copy_parts(parts);
@@ -107,16 +107,14 @@ Coroutine<> NodeDatabase::run_write(AssignedVersion assigned, std::vector<batch:
   result = co_await await_callback<WriteResult>([&](auto on_written) {
     if (parts.empty()) return on_written(WriteResult{Outcome::kSuccess});
     if (is_batch) return batch_writer_.write_batch(assigned.version, std::move(parts), std::move(on_written));
-    guarded_client_.write_mutation(parts.front().shard_id,
-                                   {std::move(parts.front().mutation), assigned.version.clock_micros},
+    batch::Part part = std::move(std::exchange(parts, {}).front());
+    guarded_client_.write_mutation(part.shard_id, {std::move(part.mutation), assigned.version.clock_micros},
                                    std::move(on_written));
   });
-  if (result.outcome == Outcome::kSuccess) {
-    // A late write that later ones have superseded reaches no replica, whose clock would reveal a stop of this node's.
-    assigned.is_suspect |= result.replica_clock_micros == 0 && !assigned.is_certain();
-    result = co_await acknowledge_write(assigned, result.replica_clock_micros, std::move(copy));
-  }
-  on_done(std::move(result));
+  if (result.outcome != Outcome::kSuccess) co_return on_done(std::move(result));
+  // A late write that later ones have superseded reaches no replica, whose clock would reveal a stop of this node's.
+  assigned.is_suspect |= result.replica_clock_micros == 0 && !assigned.is_certain();
+  start_coroutine(acknowledge_write(assigned, result.replica_clock_micros, std::move(copy), std::move(on_done)));
 }
 
 Coroutine<WriteResult> NodeDatabase::join_earlier_attempt(const AssignedVersion& assigned, const batch::Part& part) {
@@ -162,16 +160,17 @@ LateWriteGate::SharedParts NodeDatabase::copy_parts(const std::vector<batch::Par
           }};
 }
 
-Coroutine<WriteResult> NodeDatabase::acknowledge_write(AssignedVersion assigned, ClockMicros replica_clock_micros,
-                                                       LateWriteGate::SharedParts copy) {
+Coroutine<> NodeDatabase::acknowledge_write(AssignedVersion assigned, ClockMicros replica_clock_micros,
+                                            LateWriteGate::SharedParts copy, Callback<WriteResult> on_done) {
   while (true) {
     const std::optional<Duration> delay =
         environment_.version_assigner.get_acknowledgement_delay(assigned, std::exchange(replica_clock_micros, 0));
-    if (!delay) co_return WriteResult{Outcome::kTimeout, Effect::kCommitted};
+    if (!delay) co_return on_done({Outcome::kTimeout, Effect::kCommitted});
     if (!assigned.is_suspect) {
-      copy.reset();
-      if (*delay > Duration::zero()) co_await sleep_for(environment_.scheduler, *delay);
-      co_return WriteResult{Outcome::kSuccess};
+      if (*delay <= Duration::zero()) co_return on_done({Outcome::kSuccess});
+      environment_.scheduler.schedule_task(*delay,
+                                           [on_done = std::move(on_done)]() mutable { on_done({Outcome::kSuccess}); });
+      co_return;
     }
     const auto polled_micros = copy != nullptr ? find_raised_upper_bound(environment_.clock, assigned) : std::nullopt;
     if (!polled_micros) {
@@ -196,7 +195,7 @@ void NodeDatabase::discard_write(AssignedVersion assigned, Callback<WriteResult>
   if (is_too_old(assigned) || !assigned.is_certain()) return on_done({Outcome::kTimeout, Effect::kNone});
   // No replica's clock vouches for the version.
   assigned.is_suspect = true;
-  start_coroutine(acknowledge_write(assigned, 0, /*copy=*/nullptr), std::move(on_done));
+  start_coroutine(acknowledge_write(assigned, 0, /*copy=*/nullptr, std::move(on_done)));
 }
 
 void NodeDatabase::run_serial_request(const serial::RequestTimes& times, serial::SerialRequest request,

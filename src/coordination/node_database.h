@@ -57,7 +57,8 @@ class NodeDatabase final : public Database {
   }
   [[nodiscard]] bool is_too_old(const clock::AssignedVersion& assigned) const;
 
-  // `parts` are a logged batch, or else one mutation. Taking `on_done` saves each write a frame.
+  // `parts` are a logged batch, or else one mutation. It and acknowledge_write take `on_done`, because each frame that
+  // outlasts a wait costs cache misses.
   Coroutine<> run_write(clock::AssignedVersion assigned, std::vector<batch::Part> parts, bool is_batch,
                         Callback<replication::WriteResult> on_done);
   // Succeeds if a late mutation can join an earlier attempt. Otherwise WriteResult::late_check may spare its search.
@@ -70,9 +71,8 @@ class NodeDatabase final : public Database {
   LateWriteGate::SharedParts copy_parts(const std::vector<batch::Part>& parts);
   // Waits until a committed write may be acknowledged. `copy` is null, or holds its parts in case its order needs a
   // confirmation.
-  Coroutine<replication::WriteResult> acknowledge_write(clock::AssignedVersion assigned,
-                                                        ClockMicros replica_clock_micros,
-                                                        LateWriteGate::SharedParts copy);
+  Coroutine<> acknowledge_write(clock::AssignedVersion assigned, ClockMicros replica_clock_micros,
+                                LateWriteGate::SharedParts copy, Callback<replication::WriteResult> on_done);
   Coroutine<serial::SerialResult> decide_request(serial::RequestTimes times, serial::SerialRequest request);
 
   DatabaseEnvironment environment_;
