@@ -1,16 +1,19 @@
 # K601: A node that has missed a grant denies a conditional write
 
-- **State:** open
+- **State:** fixed
 - **Found by:** a fresh seed of the `cql` simulation
 - **Test:** `tests/regression/tenant_isolation/test_conditional_write_after_grant.py`
-- **Known issue:** A role with `MODIFY` that has just been granted `SELECT` can get `Unauthorized` for a conditional write, from a node that was unreachable during the `GRANT`. The write has no effect. Repeat it on another node, or once that node has reconnected.
 
 ## Symptom
 
 Node 2 is cut off while `GRANT SELECT` succeeds. It then answers the role's `UPDATE ... IF` with `Unauthorized`, which drivers do not retry (P11).
 A `SELECT` on the same connection gets `Unavailable`, as the write should.
 
-## Likely cause
+## Cause
 
 The cached role suffices to resolve the table, so nothing reloads it. `finish_compilation` (`cql/session/statement_store.cc`) then finds that
 `SELECT` is missing, and denies the statement from the cache, without a strong read.
+
+## Fix
+
+`resolve_statement` authorizes `SELECT` for a conditional write as it does `MODIFY`, with a strong read before a refusal.

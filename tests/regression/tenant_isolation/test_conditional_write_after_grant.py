@@ -2,7 +2,7 @@
 
 from support.cluster import REPLICATION, LocalCluster
 from support.native_client import ErrorCode
-from support.promises import check_promise, mark_open_bug
+from support.promises import check_promise
 from support.stamped_client import ACKNOWLEDGED, CqlError, StampedClient, get_outcome
 from support.waiting import wait_until
 
@@ -16,7 +16,6 @@ def is_unauthorized(client: StampedClient, statement: str) -> bool:
     return isinstance(outcome, CqlError) and outcome.code == ErrorCode.UNAUTHORIZED
 
 
-@mark_open_bug("K601")
 def test_isolated_node_does_not_deny_granted_select(new_cluster: LocalCluster) -> None:
     new_cluster.start(auth=True)
     with StampedClient(new_cluster.nodes[0], new_cluster.admin_credentials) as admin:
