@@ -37,3 +37,18 @@ required an edit to see a superseded late write, which is never logged.
 
 The longer rounds also exposed a livelock in `SerialStallTest`, with 3 of 440 writes applied. An operation that expired at its coordinator had no verdict, so
 the proposer returned its successors until they expired too. The coordinator now sends it once more, to be refused with a verdict.
+
+Six planted bugs are each caught, three of them by random `cql` seeds with faults.
+
+## Measurements
+
+One run on the reference WAN with a version lead of 100 ms, on three cores of a shared machine with a load average near 150. The old code was not run beside it.
+
+| Check | Result |
+| --- | --- |
+| Uncontended conditional insert, median of 9 | 204 / 215 / 232 ms in east / west / europe |
+| 378 races with a plain write, from 60 ms before to 40 ms after | No violation, and no refusal of either |
+| `SERIAL` read just after a conditional write, median | 469 ms, of which 300 are `kSettlementDelay` |
+
+The accept phase starts once the barrier has ended, which is timed for the clock to pass the ballot. With a shorter lead, the farthest round trip and the nearest
+one remain: 140 ms in east.
