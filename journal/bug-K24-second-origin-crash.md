@@ -1,9 +1,8 @@
 # K24: After an origin's second crash, strong reads wait for it
 
-- **State:** open, not reached
+- **State:** fixed
 - **Found by:** a review of the code; a model tester reproduced it
-- **Test:** `OpenBugTest.StrongReadSucceedsAfterSecondCrashOfOrigin` in `tests/simulation/open_bugs_test.cc`
-- **Known issue:** If a node crashes with a write in flight, and again before its first log sync, `QUORUM` reads of that key and scans of its shard can fail. Start the node again.
+- **Test:** `AbsentReplicaTest.StrongReadSucceedsAfterSecondCrashOfOrigin` in `tests/simulation/absent_replica_test.cc`
 
 ## Symptom
 
@@ -16,12 +15,8 @@ origin has fenced its stream there. Only the origin's jump discards the entry.
 
 ## Fix
 
-None was built. The peers cannot tell whether the origin has since committed the entry or jumped over it, so neither
-accepting nor discarding it is safe without a further step in the protocol.
-
-## Evidence
-
-The test fails as expected.
+The peers cannot tell whether the origin has since committed the entry or jumped over it. Once it has been absent for 5 s, they now
+[seal](stream-seals.md) its stream, which commits the entry and voids the jump. That needs format 5; in format 4 the reads still wait.
 
 ## Deterministic test
 

@@ -50,6 +50,8 @@ struct Options {
   Duration handover_timeout = std::chrono::seconds(5);
   // The most that the log and the backlogs together retain for lagging peers, which otherwise take a snapshot.
   uint64_t log_cap_bytes = uint64_t{16} << 30;
+  // A replica is evicted only after this silence, however small log_cap_bytes is.
+  Duration min_eviction_delay = std::chrono::seconds(20);
   // Per loop: bytes of entries that only their origin holds.
   size_t max_pending_bytes = size_t{40} << 20;
   // Per loop: bytes of reads that wait for their replica to reach a floor.

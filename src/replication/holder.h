@@ -10,6 +10,8 @@ namespace tidemark::replication {
 
 // Marks a region that `tidemark recover` left without a replica.
 inline constexpr uint64_t kVacantDiskId = 1;
+// Marks a region whose replica the other two have evicted after a long absence. Since format 5.
+inline constexpr uint64_t kEvictedDiskId = 2;
 
 // A recovery raises the generation by a multiple of this, which exceeds the generations that absent copies may have
 // taken since the kept ones last heard of them.
@@ -37,7 +39,8 @@ struct Holder {
   // Identifies one copy of the shard, also across the claims that it makes and if a node holds the shard twice.
   [[nodiscard]] uint64_t get_replica_id() const { return disk_id + move_count; }
 
-  [[nodiscard]] bool is_vacant() const { return disk_id == kVacantDiskId; }
+  [[nodiscard]] bool is_vacant() const { return disk_id == kVacantDiskId || is_evicted(); }
+  [[nodiscard]] bool is_evicted() const { return disk_id == kEvictedDiskId; }
 
   [[nodiscard]] uint64_t get_rank() const { return (uint64_t{move_count} << 32) + generation; }
 

@@ -146,7 +146,9 @@ struct WriteReplyMessage {
   std::optional<LeaseReport> lease;
   std::optional<ClockMicros> ballot_micros;  // Since release 0.5. See StreamSet::get_ballot_micros.
   std::optional<std::string_view> barriers;  // With kBelowBarrier: the result of BarrierSource::find_barriers.
-  TIDEMARK_FIELDS(request_id, state, region, attempt, sequence, epoch, clock_micros, lease, ballot_micros, barriers)
+  std::optional<Vector> terms;  // In a receipt: the sender's SealRecord::term of each stream, unless all are zero.
+  TIDEMARK_FIELDS(request_id, state, region, attempt, sequence, epoch, clock_micros, lease, ballot_micros, barriers,
+                  terms)
 };
 
 struct AppendMessage {

@@ -57,4 +57,8 @@ constexpr std::array<RegionIndex, 2> get_other_regions(RegionIndex region) {
           static_cast<RegionIndex>((region + 2) % kReplicaCount)};
 }
 
+constexpr RegionIndex get_third_region(RegionIndex first, RegionIndex second) {
+  return static_cast<RegionIndex>(kReplicaCount - first - second);
+}
+
 }  // namespace tidemark::replication

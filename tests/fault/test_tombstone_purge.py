@@ -18,10 +18,13 @@ from support.waiting import wait_until
 FILLER_BYTES = 100_000
 
 
-@pytest.mark.parametrize("misses_deletes", [False, True])
-def test_deleted_rows_stay_deleted_after_the_purge(new_cluster: LocalCluster, misses_deletes: bool) -> None:
+@pytest.mark.parametrize(("misses_deletes", "initial_format"), [(False, 5), (True, 4), (True, 5)])
+def test_deleted_rows_stay_deleted_after_the_purge(
+    new_cluster: LocalCluster, misses_deletes: bool, initial_format: int
+) -> None:
     cluster = new_cluster
-    cluster.start(memory_mib=SMALL_MEMORY_MIB, config={"log_cap_mib": 1} if misses_deletes else {})
+    log_config = {"log_cap_mib": 1} if misses_deletes else {}
+    cluster.start(memory_mib=SMALL_MEMORY_MIB, config={"cluster.initial_format": initial_format, **log_config})
     session = cluster.connect_node(0)
     idle_table, filler = RowWriter(session, "idle"), RowWriter(session, "filler", FILLER_BYTES)
     idle_table.write_rows(session, 1)
@@ -31,23 +34,31 @@ def test_deleted_rows_stay_deleted_after_the_purge(new_cluster: LocalCluster, mi
     if misses_deletes:
         cluster.kill_nodes(2)
     execute_for_all_rows(session, f"DELETE FROM {KEYSPACE}.busy WHERE key = {{}} AND r = {{}}")
+
+    def wait_for_purge(indexes: list[int]) -> None:
+        wait_until(
+            lambda: (
+                filler.try_write(session)
+                and all(count_purged_rows(cluster, index) >= DELETED_ROW_COUNT for index in indexes)
+            ),
+            f"nodes {indexes} have purged the tombstones",
+            180,
+        )
+
     if misses_deletes:
         # Passes the log cap and the time after which tombstones are normally purged.
         for _ in range(25):
             filler.write_rows(session, 20)
             time.sleep(1)
-        assert count_purged_rows(cluster, 0) == 0
+        if initial_format == 4:
+            assert count_purged_rows(cluster, 0) == 0
+        else:
+            wait_for_purge([0, 1])
         cluster.restart_nodes(2)
         cluster.verify_replicas()
 
-    wait_until(
-        lambda: (
-            filler.try_write(session)
-            and all(count_purged_rows(cluster, index) >= DELETED_ROW_COUNT for index in range(3))
-        ),
-        "all replicas have purged the tombstones",
-        180,
-    )
+    # In format 5, the returning node is rebuilt from replicas without the tombstones.
+    wait_for_purge([0, 1] if misses_deletes and initial_format == 5 else [0, 1, 2])
     cluster.close_sessions()
     cluster.kill_nodes(0, 1, 2)
     cluster.restart_nodes(0, 1, 2)

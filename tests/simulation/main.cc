@@ -16,6 +16,7 @@
 #include "simulation/directory_scenario.h"
 #include "simulation/driver_scenario.h"
 #include "simulation/membership_scenario.h"
+#include "simulation/outage_scenario.h"
 #include "simulation/scenario.h"
 #include "simulation/schema_accident_scenario.h"
 #include "simulation/serial_scenario.h"
@@ -23,18 +24,14 @@
 namespace tidemark::simulation {
 namespace {
 
-const std::map<std::string, void (*)(Simulator&)> kScenarios{{"replication", run_replication_scenario},
-                                                             {"accident", run_accident_scenario},
-                                                             {"damage", run_damage_scenario},
-                                                             {"batch", run_batch_scenario},
-                                                             {"driver", run_driver_scenario},
-                                                             {"catalog", run_catalog_scenario},
-                                                             {"serial", run_serial_scenario},
-                                                             {"membership", run_membership_scenario},
-                                                             {"directory", run_directory_scenario},
-                                                             {"schema_accident", run_schema_accident_scenario},
-                                                             {"seal", run_seal_scenario},
-                                                             {"seal_damage", run_seal_damage_scenario}};
+const std::map<std::string, void (*)(Simulator&)> kScenarios{
+    {"replication", run_replication_scenario}, {"accident", run_accident_scenario},
+    {"damage", run_damage_scenario},           {"batch", run_batch_scenario},
+    {"driver", run_driver_scenario},           {"catalog", run_catalog_scenario},
+    {"serial", run_serial_scenario},           {"membership", run_membership_scenario},
+    {"directory", run_directory_scenario},     {"schema_accident", run_schema_accident_scenario},
+    {"outage", run_outage_scenario},           {"seal", run_seal_scenario},
+    {"seal_damage", run_seal_damage_scenario}};
 
 constexpr const char* kCqlScenarioName = "cql";
 

@@ -4,7 +4,6 @@
 #include "simulation/log_damage.h"
 #include "simulation/recovery_operator.h"
 #include "simulation/scripted_cluster.h"
-#include "simulation/slow_faults.h"
 #include "support/cluster_records.h"
 
 namespace tidemark::simulation {
@@ -58,34 +57,6 @@ class OpenBugTest : public ScriptedCluster {
       damage_batch(node, directory, position, DamageKind::kFlippedByte);
   }
 };
-
-TEST_F(OpenBugTest, StrongReadSucceedsAfterSecondCrashOfOrigin) {
-  // Only node 3 receives an entry that its origin never syncs.
-  slow_down_disk(cluster_, NodeId{1}, 60s);
-  set_isolated(2, true);
-  start_write(1, "key", "unconfirmed", [](const Answer&) {});
-  simulator_.run_for(1ms);
-  get_node(1).crash_node(/*loses_power=*/false);
-  simulator_.run_for(100ms);
-  cluster_.network.unblock_all();
-  set_isolated(3, true);
-
-  // The origin fences its stream at node 2, and crashes before it has replicated its jump.
-  get_node(1).start_node();
-  ASSERT_TRUE(simulator_.run_until([&] { return is_replica_active(1); }, 20s));
-  get_node(1).crash_node(/*loses_power=*/false);
-  simulator_.run_for(1s);
-  cluster_.network.unblock_all();
-  simulator_.run_for(10s);
-  ASSERT_EQ(write_value(2, "key", "new").outcome, Outcome::kSuccess);
-  simulator_.run_for(30s);
-  ASSERT_EQ(read_value(2, "other-key", ReadLevel::kStrong).outcome, Outcome::kSuccess);
-  test::expect_open_bug("K24", read_value(2, "key", ReadLevel::kStrong).outcome == Outcome::kSuccess);
-
-  get_node(1).start_node();
-  check_convergence(cluster_);
-  EXPECT_EQ(read_value(2, "key", ReadLevel::kStrong).value, "new");
-}
 
 TEST_F(OpenBugTest, ConsecutiveDamagedRecordsInTwoLogsAreRepaired) {
   constexpr int kKeyCount = 12;

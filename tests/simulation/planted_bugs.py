@@ -32,6 +32,7 @@ ORPHANED_ENTRIES = ScriptedTests("OrphanedEntryTest.*")
 SEALS = ScriptedTests("*SealTest.*")
 BARRIERS = ScriptedTests("BarrierTest.*")
 BARRIER_SCENARIO = "cql --with conditions,lists,list_edits,faults --without format4"
+ABSENCE = ScriptedTests("*Absent*")
 TRANSPORT = ScriptedTests("*.DeliversAtMostOnce*", "tests/unit/net_test")
 
 
@@ -120,9 +121,9 @@ PLANTED_BUGS = [
     ),
     PlantedBug(
         "combining receipts of different terms",
-        "src/replication/replica/stream_seals.cc",
-        "hash = (hash + record.term) * kTermMultiplier;",
-        "hash = 0;",
+        "src/replication/coordinator/write_coordinator.cc",
+        " && have_equal_terms;",
+        ";",
         SEALS,
     ),
     PlantedBug(
@@ -147,11 +148,46 @@ PLANTED_BUGS = [
         SEALS,
     ),
     PlantedBug(
+        "closing an absent origin's stream past an unfinished batch",
+        "src/replication/replica/sealer.cc",
+        ".closed_micros = get_closable_micros(stream)",
+        ".closed_micros = state_.seals.get_attempt(stream).term",
+        ABSENCE,
+    ),
+    PlantedBug(
+        "accepting a batch part that the peers have closed",
+        "src/replication/replica/origin_closure.cc",
+        "return version_micros > get_enforced_closed_micros() &&",
+        "return version_micros > get_published_closed_micros() &&",
+        ABSENCE,
+    ),
+    PlantedBug(
+        "purging once one replica has stored an eviction",
+        "src/replication/replica/replica_state.cc",
+        "peers[get_third_region(region, context.region)].holders[region] == holder",
+        "true",
+        ABSENCE,
+    ),
+    PlantedBug(
+        "purging without an absent replica that is not evicted",
+        "src/replication/replica/replica_state.cc",
+        "if (!is_excluded)",
+        "if (is_peer_voting(region))",
+        ABSENCE,
+    ),
+    PlantedBug(
+        "evicting a replica below the log cap",
+        "src/replication/replica/absence_monitor.cc",
+        "> context_.options.log_cap_bytes &&",
+        "> 0 &&",
+        ABSENCE,
+    ),
+    PlantedBug(
         "a handover without the stream's term",
         "src/replication/replica/join.cc",
         "if (is_handed_over_) state_.seals.merge_records(",
         "if (false) state_.seals.merge_records(",
-        "seal",
+        SEALS,
     ),
     PlantedBug(
         "ignoring an entry that two damaged logs have lost",
@@ -589,7 +625,7 @@ PLANTED_BUGS = [
         "src/batch/intent_resolver.cc",
         "return header->version.clock_micros;",
         "return std::nullopt;",
-        "batch",
+        ABSENCE,
     ),
     PlantedBug(
         "aborting before a missing intent is closed",

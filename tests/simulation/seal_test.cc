@@ -19,6 +19,8 @@ constexpr RegionIndex kEurope = 2;
 
 class SealTest : public ScriptedCluster {
  protected:
+  SealTest() : ScriptedCluster({.log = {.max_delay = 200us}, .store = {.lazy_flush_delay = 10s}}) {}
+
   void SetUp() override {
     for (const auto& node : cluster_.nodes) {
       node->get_disk().record = test::make_record(cluster_.nodes.size());
@@ -162,8 +164,44 @@ TEST_F(SealTest, TargetOfMoveVoidsInheritedEntry) {
   expect_value({1, 2, 6}, "pending-key", std::nullopt);
 }
 
+TEST_F(SealTest, TargetOfMoveKeepsEntryOfLaterTerm) {
+  seal_europe(1);
+  simulator_.run_for(1s);
+  expect_working_origin({1, 2, 3});
+  // Only node 2 receives the entry, and nobody hears of that.
+  set_isolated(2, true);
+  cluster_.network.set_blocked(NodeId{3}, NodeId{2}, false);
+  cluster_.network.set_blocked(NodeId{3}, NodeId{1}, true);
+  send_to_origin(3, "committed-key", read_clock());
+  cluster_.network.drops_appends_from = NodeId{3};
+  simulator_.run_for(100ms);
+  cluster_.network.set_blocked(NodeId{3}, NodeId{1}, false);
+  get_node(2).crash_node(/*loses_power=*/false);
+  cluster_.start_move(kShardId, NodeId{6});
+  simulator_.run_for(10s);
+  expect_value({1, 6}, "committed-key", "new");
+}
+
+TEST_F(SealTest, ReportsNoSealOnOneVote) {
+  isolate_europe_with_pending_write();
+  start_seal(1);
+  simulator_.run_for(20ms);
+  send_to_origin(2, "key", read_clock());  // Node 2 cannot accept before it hears of a second copy.
+  simulator_.run_for(25ms);
+  for (const uint32_t node_id : {2, 4, 5}) cluster_.network.set_blocked(NodeId{1}, NodeId{node_id}, true);
+  simulator_.run_for(100ms);
+  get_node(1).crash_node(/*loses_power=*/false);
+  get_node(2).crash_node(/*loses_power=*/false);  // Abandons the attempt.
+  get_node(2).start_node();
+  cluster_.network.unblock_all();
+  simulator_.run_for(3s);
+  EXPECT_EQ(position_, std::nullopt);
+  heal_and_expect_value("pending-key", "new");
+}
+
 TEST_F(SealTest, VoidedEntryStaysVoidIfItsRecordIsDamaged) {
   isolate_europe_with_pending_write();
+  Disk earlier_disk = get_node(3).copy_disk();
   const LogPosition start_position = get_node(3).get_boot()->log->get_end_position();
   seal_europe(1);
   cluster_.network.unblock_all();
@@ -172,6 +210,7 @@ TEST_F(SealTest, VoidedEntryStaysVoidIfItsRecordIsDamaged) {
   const LogPosition end_position = get_node(3).get_boot()->log->get_end_position();
   for (int index = 0; index < 3; ++index) ASSERT_EQ(write_value(1, "key", "new").outcome, Outcome::kSuccess);
   get_node(3).crash_node(/*loses_power=*/false);
+  get_node(3).get_disk().store = std::move(earlier_disk.store);  // A crash may also keep the latest checkpoint.
   const std::string& directory = cluster_.options.node.log.directory;
   for (const LogBatch& batch : read_intact_batches(get_node(3), directory)) {
     if (batch.position >= start_position && batch.position < end_position)

@@ -54,9 +54,12 @@ void seal_stream(Node& node, ShardId shard_id, RegionIndex region, ClockMicros v
                   replication::CallRequestMessage{0, kServiceId});
 }
 
-void send_write_request(Node& node, ShardId shard_id, std::string mutation, ClockMicros version_micros) {
-  stamp_mutation(mutation, {.clock_micros = version_micros});
-  deliver_message(node, shard_id, replication::MessageType::kWriteRequest,
+void send_write_request(Node& node, ShardId shard_id, std::string mutation, ClockMicros version_micros,
+                        bool is_batch_part) {
+  if (read_mutation_header(mutation).value().version == Version{})
+    stamp_mutation(mutation, {.clock_micros = version_micros});
+  deliver_message(node, shard_id,
+                  is_batch_part ? replication::MessageType::kBatchPartRequest : replication::MessageType::kWriteRequest,
                   replication::WriteRequestMessage{.version_micros = version_micros, .mutation = mutation});
 }
 

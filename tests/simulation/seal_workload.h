@@ -13,8 +13,9 @@ namespace tidemark::simulation {
 void seal_stream(Node& node, ShardId shard_id, RegionIndex region, ClockMicros version_micros,
                  Callback<std::optional<replication::Sequence>> on_done);
 
-// Stamps `mutation`, and passes it to the origin on `node` without a coordinator.
-void send_write_request(Node& node, ShardId shard_id, std::string mutation, ClockMicros version_micros);
+// Stamps `mutation` unless it has a version, and passes it to the origin on `node` without a coordinator.
+void send_write_request(Node& node, ShardId shard_id, std::string mutation, ClockMicros version_micros,
+                        bool is_batch_part = false);
 
 // Sends keys to single origins and seals random streams. Checks that the keys of a stream up to a sealed version are
 // finally those that a replica held once it had applied the seal's position.

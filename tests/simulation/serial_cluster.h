@@ -12,6 +12,8 @@ namespace tidemark::simulation {
 // A ScriptedCluster whose replicas decide conditional writes.
 class SerialCluster : public ScriptedCluster {
  protected:
+  using ScriptedCluster::ScriptedCluster;
+
   [[nodiscard]] virtual format::FormatVersion get_format() const { return format::kNewestFormat; }
 
   void SetUp() override {

@@ -245,7 +245,14 @@ void WriteCoordinator::handle_receipt(RequestId id, Write& write, const WriteRep
   write.receipt_epochs[reply.region] = reply.epoch;
   write.receipt_sequences[reply.region] = reply.sequence;
   // A replica that replaces one of the two is certain to copy the write only if both logged it in the same epoch.
-  const bool has_two_receipts = std::ranges::count(write.receipt_epochs, std::optional(reply.epoch)) >= 2;
+  // A seal voids an origin's entry, but ensures a second copy only of the entries that precede its peers' fences.
+  const Vector& terms = write.receipt_terms[reply.region] = reply.terms.value_or(Vector{});
+  const bool has_two_receipts = std::ranges::any_of(get_other_regions(reply.region), [&](RegionIndex other) {
+    const Vector& other_terms = write.receipt_terms[other];
+    const bool have_equal_terms =
+        other_terms[other] == terms[other] && other_terms[reply.region] == terms[reply.region];
+    return write.receipt_epochs[other] == reply.epoch && have_equal_terms;
+  });
   if (has_two_receipts) write.quorum_epoch = reply.epoch;
   if (write.durable_time || (has_two_receipts && write.request.version_micros != 0))
     acknowledge_durable_write(id, write);

@@ -38,6 +38,7 @@ class WriteCoordinator {
     std::optional<std::string> barriers;  // Of the refusals with WriteState::kBelowBarrier, concatenated.
     int round_count = 0;
     std::array<std::optional<uint64_t>, kReplicaCount> receipt_epochs;
+    std::array<Vector, kReplicaCount> receipt_terms{};
     Vector receipt_sequences{};
     std::optional<uint64_t> quorum_epoch;  // Of two receipts.
     ClockMicros replica_clock_micros = 0;

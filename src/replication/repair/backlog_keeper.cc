@@ -78,7 +78,8 @@ std::optional<Sequence> BacklogKeeper::find_lagging_sequence(const ReplicaState&
   };
   for (const RegionIndex region : get_other_regions(context_.region)) {
     const Peer& peer = replica.peers[region];
-    if (region != stream) consider_sequence(peer.applied[stream], /*is_unknown=*/peer.boot_id == 0);
+    if (region != stream && !replica.peers.get_holder(region).is_evicted())
+      consider_sequence(peer.applied[stream], /*is_unknown=*/peer.boot_id == 0);
   }
   replica.snapshot_readers.visit_sequences(stream, consider_sequence);
   return lowest;

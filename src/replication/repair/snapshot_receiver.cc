@@ -242,6 +242,7 @@ void SnapshotReceiver::finish_transfer(RegionIndex source) {
     received.set_ballot_micros(source_state.ballot_micros());
     state_.streams.merge_state(received);
     state_.merge_purge_horizon(source_state);
+    state_.streams.lower_closable_micros(0);  // The snapshot may have brought intents.
     state_.streams.request_closed_timestamp();
     state_.log_state([] {});
     state_.snapshot_demand.clear_failure();

@@ -119,10 +119,11 @@ void Checkpointer::release_log() {
     for (RegionIndex stream = 0; stream < kReplicaCount; ++stream) {
       LogIndex& index = replica->streams.get_archive(stream).get_log_index();
       index.trim_before(context_.log.get_begin_position());
-      const auto [first, second] = get_other_regions(context_.region);
-      const Sequence peers_applied = replica->is_outgoing() ? 0
-                                                            : std::min(replica->peers[first].applied[stream],
-                                                                       replica->peers[second].applied[stream]);
+      Sequence peers_applied = replica->is_outgoing() ? 0 : UINT64_MAX;
+      for (const RegionIndex region : get_other_regions(context_.region)) {
+        if (!replica->peers.get_holder(region).is_evicted())
+          peers_applied = std::min(peers_applied, replica->peers[region].applied[stream]);
+      }
       unflushed_position = std::min(
           unflushed_position, index.find_start(replica->streams.get_flushed_applied()[stream]).value_or(end_position));
       needed_position =

@@ -29,6 +29,7 @@ std::optional<std::string_view> find_displacement(const ReplicaState& state) {
 
   const Holder& holder = state.peers.get_holder(region);
   const bool has_successor = holder != own_holder;
+  if (holder.is_evicted()) return "the other replicas have evicted this copy after a long absence";
   if (has_successor && (holder.is_vacant() || holder.move_count < own_holder.move_count))
     return "the shard was recovered without this copy";
   if (has_successor && holder.node_id == context.node_id) return "another disk of this node has replaced this copy";

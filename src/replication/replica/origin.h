@@ -56,7 +56,7 @@ class Origin {
   void apply_pending();
 
   // Continues the stream under a higher term, and voids the pending entries after `final_sequence`; see Sealer.
-  void adopt_term(ClockMicros term, std::optional<Sequence> final_sequence, Task on_durable);
+  void adopt_term(const SealRecord& record, std::optional<Sequence> final_sequence, Task on_durable);
   // Returns the removed pending entries, without their mutations.
   std::vector<PendingEntry> remove_voided_entries();
 
@@ -75,6 +75,8 @@ class Origin {
   [[nodiscard]] bool is_version_acceptable(ClockMicros version_micros, ClockMicros now_micros,
                                            bool is_batch_part) const;
   [[nodiscard]] ClockMicros get_published_closed_micros() const;
+  // Includes the timestamp that the peers have closed on behalf of this origin.
+  [[nodiscard]] ClockMicros get_enforced_closed_micros() const;
   void update_closable_time(ClockMicros now_micros);
   void append_entry(PendingEntry pending, ClockMicros now_micros);
   void add_pending_bytes(std::string_view mutation);

@@ -13,12 +13,13 @@ const Counter kVoidedEntries("voided_entries_total", "Pending entries that an or
 
 }  // namespace
 
-void Origin::adopt_term(ClockMicros term, std::optional<Sequence> final_sequence, Task on_durable) {
+void Origin::adopt_term(const SealRecord& record, std::optional<Sequence> final_sequence, Task on_durable) {
   const RegionIndex region = context_.region;
   const Sequence last_sequence = std::max(get_committed(), pending_.empty() ? 0 : pending_.back().sequence);
   spdlog::debug("adopting a term: shard={} stream={} term={} final_sequence={} last_sequence={}",
-                to_underlying(state_.shard_id), region, term, final_sequence.value_or(last_sequence), last_sequence);
-  state_.seals.merge_record(region, {.term = term});
+                to_underlying(state_.shard_id), region, record.term, final_sequence.value_or(last_sequence),
+                last_sequence);
+  state_.seals.merge_record(region, record);
   std::vector<PendingEntry> voided;
   if (final_sequence && *final_sequence < last_sequence && !pending_.empty()) {
     state_.seals.add_voided_range({std::max(*final_sequence, get_committed()), last_sequence});

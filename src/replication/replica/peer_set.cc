@@ -87,6 +87,10 @@ void PeerSet::record_status(const proto::Status& status, MonotonicTime now) {
   peer.is_overloaded = status.is_overloaded();
   peer.flushed_closed_micros = std::max(peer.flushed_closed_micros, status.flushed_closed_micros());
   peer.closable_micros = status.closable_micros();
+  peer.holders = make_holders(status.holders());
+  peer.clock_micros = status.clock_micros();
+  peer.voting_peers = status.voting_peer_mask();
+  peer.evictable_peers = status.evictable_peer_mask();
   peer.seals = make_seal_reports(status);
   raise_vector(peer.fork_counts, make_vector(status.fork_counts()));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <optional>
 
 #include "base/scheduler.h"
@@ -31,6 +32,11 @@ struct Peer {
   ClockMicros flushed_closed_micros = 0;
   ClockMicros closable_micros = 0;  // As in proto::Status.
   SealReports seals{};
+  Holders holders{};  // Durable on the peer.
+  // These are as in proto::Status.
+  ClockMicros clock_micros = 0;
+  std::bitset<kReplicaCount> voting_peers;
+  std::bitset<kReplicaCount> evictable_peers;
 
   [[nodiscard]] bool accepts_entries() const { return is_active && !is_overloaded; }
 };

@@ -93,6 +93,9 @@ void PeerTracker::adopt_holders(NodeId sender_id, const proto::Status& status) {
       status.sender().generation() > state_.peers.get_holder(sender_region).generation) {
     reported[sender_region] = make_holder(status.sender());
   }
+  // A replica that was replaced before it could announce an eviction must not remove a second one.
+  if (state_.peers.get_holder(sender_region).supersedes(make_holder(status.sender())))
+    std::ranges::replace_if(reported, &Holder::is_evicted, Holder{});
   const Holder& own_holder = state_.peers.get_own_holder();
   is_generation_contested_ |= state_.lifecycle.is_joined() && reported[context_.region].disk_id != 0 &&
                               reported[context_.region] != own_holder &&
@@ -209,6 +212,7 @@ void PeerTracker::send_status(NodeId recipient_id, bool is_reply_requested) {
   }
   state_.log_losses.store_status(status);
   state_.seals.store_status(status);
+  status.set_evictable_peer_mask(state_.evictable_peers.to_ulong());
   status.set_flushed_closed_micros(state_.lifecycle.is_joined() ? state_.streams.get_flushed_closed_micros() : 0);
   status.set_closable_micros(state_.streams.get_closable_micros());
   store_vector(state_.streams.get_fork_counts(), status.mutable_fork_counts());

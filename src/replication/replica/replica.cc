@@ -186,7 +186,7 @@ void Replica::handle_message(NodeId sender_id, MessageType type, std::string_vie
 // Runs after most writes. The phase of an active replica changes only with a status or its assignment.
 void Replica::handle_stream_progress() {
   if (!state_.lifecycle.is_active() || state_.streams.is_own_tail_open() || state_.streams.update_lag() ||
-      sealer_.has_open_attempt()) {
+      sealer_.is_waiting()) {
     return handle_progress();
   }
   read_server_.serve_waiting_reads();
@@ -217,6 +217,7 @@ void Replica::handle_tick() {
   snapshot_server_.expire_transfers();
   snapshot_receiver_.check_timeouts();
   origin_.publish_closed_timestamp();
+  absence_monitor_.check_peers();
   tail_recovery_.send_offers();
   peer_tracker_.broadcast_status();
   handle_progress();
@@ -264,7 +265,8 @@ std::optional<ReplicaStatus> Replica::get_status() const {
   for (const RegionIndex region : get_other_regions(context_.region)) {
     may_peer_lack_forks[region] = !covers_vector(state_.peers[region].fork_counts, state_.streams.get_fork_counts());
     const Holder& holder = state_.peers.get_holder(region);
-    if (holder.is_vacant() && state_.recoveries.may_lack_writes()) fenced_node_ids.push_back(holder.node_id);
+    if (holder.disk_id == kVacantDiskId && state_.recoveries.may_lack_writes())
+      fenced_node_ids.push_back(holder.node_id);
     if (state_.peers[region].boot_id != 0) peer_applied[region] = state_.peers[region].applied;
   }
   return ReplicaStatus{

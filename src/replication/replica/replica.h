@@ -4,6 +4,7 @@
 
 #include "replication/repair/snapshot_receiver.h"
 #include "replication/repair/snapshot_server.h"
+#include "replication/replica/absence_monitor.h"
 #include "replication/replica/follower.h"
 #include "replication/replica/origin.h"
 #include "replication/replica/phase_controller.h"
@@ -72,6 +73,7 @@ class Replica {
   SnapshotReceiver snapshot_receiver_{state_};
   PeerTracker peer_tracker_{state_, origin_};
   Sealer sealer_{state_, origin_, tail_recovery_, peer_tracker_};
+  AbsenceMonitor absence_monitor_{state_, sealer_, peer_tracker_};
   PhaseController phase_controller_{state_, origin_, peer_tracker_,
                                     [this](std::string_view reason) { start_removal(reason); }};
   std::function<void()> request_transfers_;

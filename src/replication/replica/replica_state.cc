@@ -115,15 +115,23 @@ ClockMicros ReplicaState::get_closed_micros() const {
   const RegionIndex own_region = context.region;
   for (const RegionIndex region : get_other_regions(own_region)) {
     // After a fork, the peer lacks old entries that are in no stream.
-    if (peers[region].fork_counts[own_region] < streams.get_fork_counts()[own_region]) return 0;
+    if (!peers.get_holder(region).is_evicted() &&
+        peers[region].fork_counts[own_region] < streams.get_fork_counts()[own_region])
+      return 0;
   }
   return streams.get_closed_micros();
 }
 
 ClockMicros ReplicaState::get_purge_horizon() const {
-  const auto [first, second] = get_other_regions(context.region);
-  return std::min(
-      {streams.get_flushed_closed_micros(), peers[first].flushed_closed_micros, peers[second].flushed_closed_micros});
+  ClockMicros horizon = streams.get_flushed_closed_micros();
+  for (const RegionIndex region : get_other_regions(context.region)) {
+    // Only once both have stored the eviction can neither continue with the evicted copy.
+    const Holder& holder = peers.get_holder(region);
+    const bool is_excluded = holder.is_evicted() && peers.get_durable_holders()[region] == holder &&
+                             peers[get_third_region(region, context.region)].holders[region] == holder;
+    if (!is_excluded) horizon = std::min(horizon, peers[region].flushed_closed_micros);
+  }
+  return horizon;
 }
 
 }  // namespace tidemark::replication

@@ -58,7 +58,7 @@ class ReplicaState {
 
   // No entry that the replica has yet to apply has a version at or below the result.
   [[nodiscard]] ClockMicros get_closed_micros() const;
-  // All three replicas have flushed every entry with a version up to this one.
+  // All replicas but an evicted one have flushed every entry with a version up to this one.
   [[nodiscard]] ClockMicros get_purge_horizon() const;
   // Raises max_purge_horizon to that of the copy with `state`.
   void merge_purge_horizon(const proto::ShardState& state);
@@ -74,7 +74,8 @@ class ReplicaState {
   StreamSeals seals;
   PeerSet peers;
   RecoveryHistory recoveries;
-  ClockMicros max_purge_horizon = 0;  // See ShardState.purge_horizon.
+  ClockMicros max_purge_horizon = 0;           // See ShardState.purge_horizon.
+  std::bitset<kReplicaCount> evictable_peers;  // See AbsenceMonitor.
   LogLosses log_losses;
   SnapshotDemand snapshot_demand;
   SnapshotReaders snapshot_readers;

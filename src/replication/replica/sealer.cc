@@ -33,28 +33,47 @@ void Sealer::seal_stream(RegionIndex region, ClockMicros version_micros, Callbac
   progress.requests.push_back(
       {version_micros, context_.scheduler.get_time() + context_.options.request_timeout, std::move(on_done)});
   // Extends the seal before a request has to wait for that.
-  if (version_micros + kFirstTermLeadMicros * 3 / 4 > progress.seal.term) request_attempt(region, version_micros);
+  if (version_micros + kFirstTermLeadMicros * 3 / 4 > progress.seal.term)
+    request_attempt(region, choose_term(region, version_micros));
   answer_requests(region);
 }
 
-RegionIndex Sealer::get_partner(RegionIndex stream) const {
-  const auto [first, second] = get_other_regions(stream);
-  return first == context_.region ? second : first;
+void Sealer::close_stream(RegionIndex stream, ClockMicros now_micros) {
+  const SealRecord& seal = progress_[stream].seal;
+  const ClockMicros closed_micros = std::max(state_.streams[stream].get_closed_micros(), seal.closed_micros);
+  // Strong reads wait for an unconfirmed entry, and no offer of it passes a tail fence.
+  const bool has_open_tail = state_.streams.get_unconfirmed_entries(stream).get_last_sequence() > seal.final_sequence;
+  if (has_open_tail || state_.streams.get_closable_micros() > std::max(closed_micros, seal.term) ||
+      get_closable_micros(stream) > closed_micros) {
+    request_attempt(stream, now_micros);
+  }
 }
 
-bool Sealer::has_open_attempt() const {
-  return std::ranges::any_of(get_other_regions(context_.region),
-                             [this](RegionIndex stream) { return state_.seals.get_attempt(stream).is_open; });
+// The origin may hold a later intent, which no seal has voided yet. A decision that it alone has accepted is not
+// chosen.
+ClockMicros Sealer::get_closable_micros(RegionIndex stream) const {
+  const Peer& partner = state_.peers[get_partner(stream)];
+  return std::min({state_.streams.get_closable_micros(), state_.seals.get_settled_term(stream), partner.closable_micros,
+                   partner.seals[stream].settled_term});
 }
 
-void Sealer::request_attempt(RegionIndex stream, ClockMicros version_micros) {
+bool Sealer::is_waiting() const {
+  return std::ranges::any_of(get_other_regions(context_.region), [this](RegionIndex stream) {
+    return state_.seals.get_attempt(stream).is_open ||
+           progress_[stream].seal.term > state_.seals.get_settled_term(stream);
+  });
+}
+
+ClockMicros Sealer::choose_term(RegionIndex stream, ClockMicros version_micros) const {
+  const bool is_origin_absent = state_.peers[stream].seals[stream].record.term < progress_[stream].seal.term;
+  return version_micros + (is_origin_absent ? kTermLeadMicros : kFirstTermLeadMicros);
+}
+
+void Sealer::request_attempt(RegionIndex stream, ClockMicros term) {
   const SealAttempt& attempt = state_.seals.get_attempt(stream);
-  const Progress& progress = progress_[stream];
-  const bool awaits_vote = attempt.voted_term == state_.seals[stream].term && attempt.voted_term > progress.seal.term &&
-                           !must_abandon(stream);
+  const bool awaits_vote = attempt.voted_term == state_.seals[stream].term &&
+                           attempt.voted_term > progress_[stream].seal.term && !must_abandon(stream);
   if (attempt.is_open || awaits_vote || !state_.is_peer_voting(get_partner(stream))) return;
-  const bool is_origin_absent = state_.peers[stream].seals[stream].record.term < progress.seal.term;
-  const ClockMicros term = version_micros + (is_origin_absent ? kTermLeadMicros : kFirstTermLeadMicros);
   open_attempt(stream, std::max(term, state_.seals[stream].term + 1));
 }
 
@@ -108,6 +127,7 @@ void Sealer::advance_seals() {
   if (state_.lifecycle.is_replicating()) adopt_term();
   for (const RegionIndex stream : get_other_regions(context_.region)) {
     advance_attempt(stream);
+    settle_seal(stream);
     answer_requests(stream);
   }
 }
@@ -155,7 +175,21 @@ void Sealer::advance_attempt(RegionIndex stream) {
   spdlog::debug("stream sealed: shard={} region={} stream={} term={} final_sequence={}", to_underlying(state_.shard_id),
                 context_.region, stream, record.accepted_term, record.final_sequence);
   kSeals.add_count();
-  progress.seal = {record.accepted_term, record.accepted_term, record.final_sequence};
+  // The origin obeys the acceptance of either peer.
+  const SealRecord& partner_record = state_.peers[partner_region].seals[stream].record;
+  const ClockMicros partner_micros =
+      partner_record.accepted_term == record.accepted_term ? partner_record.closed_micros : 0;
+  progress.seal.merge_record({.accepted_term = record.accepted_term,
+                              .final_sequence = record.final_sequence,
+                              .closed_micros = std::min(record.closed_micros, partner_micros)});
+}
+
+void Sealer::settle_seal(RegionIndex stream) {
+  const SealRecord& seal = progress_[stream].seal;
+  if (seal.term <= state_.seals.get_settled_term(stream) || state_.streams.get_applied()[stream] < seal.final_sequence)
+    return;
+  state_.seals.set_settled_term(stream, seal.term);
+  state_.streams.close_applied_prefix(stream, seal.closed_micros);
 }
 
 // A write that was acknowledged on the receipts of the origin and one peer loses a copy if the origin voids its entry.
@@ -170,7 +204,8 @@ void Sealer::try_accepting(RegionIndex stream, const Vector& own_logged, const V
     return;
   }
   const SealRecord acceptance{.accepted_term = state_.seals.get_attempt(stream).term,
-                              .final_sequence = std::max(own_logged[stream], partner_logged[stream])};
+                              .final_sequence = std::max(own_logged[stream], partner_logged[stream]),
+                              .closed_micros = get_closable_micros(stream)};
   if (state_.seals.merge_record(stream, acceptance)) log_records();
 }
 
@@ -187,7 +222,7 @@ void Sealer::answer_requests(RegionIndex stream) {
     if (!is_finished) awaited_micros = std::max(awaited_micros, request.version_micros);
     (is_finished ? finished : progress.requests).push_back(std::move(request));
   }
-  if (!progress.requests.empty()) request_attempt(stream, awaited_micros);
+  if (!progress.requests.empty()) request_attempt(stream, choose_term(stream, awaited_micros));
   for (Request& request : finished) {
     request.on_done(request.version_micros <= seal.term ? std::optional(seal.final_sequence) : std::nullopt);
   }
@@ -211,7 +246,7 @@ void Sealer::adopt_term() {
   std::optional<Sequence> final_sequence;
   // A peer holds a later entry only if log damage has taken this replica's earlier adoption of the term.
   if (reported.accepted_term > previous_term) final_sequence = std::max(reported.final_sequence, replicated);
-  origin_.adopt_term(reported.term, final_sequence, [this] { peer_tracker_.broadcast_status(); });
+  origin_.adopt_term(reported, final_sequence, [this] { peer_tracker_.broadcast_status(); });
 }
 
 }  // namespace tidemark::replication

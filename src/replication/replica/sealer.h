@@ -35,11 +35,17 @@ class Sealer {
   // cannot seal. May call `on_done` inside the call.
   void seal_stream(RegionIndex region, ClockMicros version_micros, Callback<std::optional<Sequence>> on_done);
 
+  // Starts a seal of that stream up to `now_micros` if one is needed to commit its tail or to raise its closed
+  // timestamp. Closing takes two: the first settles the intents in the stream, and the second closes it as far as they
+  // and both peers' own permit.
+  void close_stream(RegionIndex stream, ClockMicros now_micros);
+
   // Call after each status, before the phase can change.
   void merge_reports();
   // Call when the peers' reports, the phase or the streams have changed, and once per status interval.
   void advance_seals();
-  [[nodiscard]] bool has_open_attempt() const;
+  // Whether advance_seals waits for the progress of a stream.
+  [[nodiscard]] bool is_waiting() const;
 
  private:
   struct Request {
@@ -60,12 +66,15 @@ class Sealer {
   };
 
   // The other peer of the stream's origin.
-  [[nodiscard]] RegionIndex get_partner(RegionIndex stream) const;
-  void request_attempt(RegionIndex stream, ClockMicros version_micros);
+  [[nodiscard]] RegionIndex get_partner(RegionIndex stream) const { return get_third_region(stream, context_.region); }
+  [[nodiscard]] ClockMicros get_closable_micros(RegionIndex stream) const;
+  [[nodiscard]] ClockMicros choose_term(RegionIndex stream, ClockMicros version_micros) const;
+  void request_attempt(RegionIndex stream, ClockMicros term);
   void open_attempt(RegionIndex stream, ClockMicros term);
   void advance_attempt(RegionIndex stream);
   [[nodiscard]] bool must_abandon(RegionIndex stream) const;
   void try_accepting(RegionIndex stream, const Vector& own_logged, const Vector& partner_logged);
+  void settle_seal(RegionIndex stream);
   void answer_requests(RegionIndex stream);
   void adopt_term();
   void log_records();

@@ -5,16 +5,15 @@
 namespace tidemark::replication {
 namespace {
 
-constexpr uint64_t kTermMultiplier = 0x9e3779b97f4a7c15;
-
 SealRecord make_record(const proto::StreamSeal& seal) {
-  return {seal.term(), seal.accepted_term(), seal.final_sequence()};
+  return {seal.term(), seal.accepted_term(), seal.final_sequence(), seal.closed_micros()};
 }
 
 void store_record(const SealRecord& record, proto::StreamSeal& seal) {
   seal.set_term(record.term);
   seal.set_accepted_term(record.accepted_term);
   seal.set_final_sequence(record.final_sequence);
+  seal.set_closed_micros(record.closed_micros);
 }
 
 }  // namespace
@@ -24,13 +23,15 @@ void SealRecord::merge_record(const SealRecord& other) {
   if (other.accepted_term <= accepted_term) return;
   accepted_term = other.accepted_term;
   final_sequence = other.final_sequence;
+  closed_micros = std::max(closed_micros, other.closed_micros);
 }
 
 SealReports make_seal_reports(const proto::Status& status) {
   SealReports reports{};
   for (int stream = 0; stream < std::min<int>(status.seals_size(), kReplicaCount); ++stream) {
     const proto::StreamSeal& seal = status.seals(stream);
-    reports[stream] = {make_record(seal), {seal.term(), seal.is_open(), std::nullopt, seal.voted_term()}};
+    reports[stream] = {
+        make_record(seal), {seal.term(), seal.is_open(), std::nullopt, seal.voted_term()}, seal.settled_term()};
     if (!seal.logged().empty()) reports[stream].attempt.logged = make_vector(seal.logged());
   }
   return reports;
@@ -87,6 +88,7 @@ void StreamSeals::store_status(proto::Status& status) const {
     // The origin may take the term only together with every acceptance that this replica knows, durable or not.
     store_record(records_[stream], seal);
     seal.set_term(durable_records_[stream].term);
+    seal.set_settled_term(settled_terms_[stream]);
     const SealAttempt& attempt = attempts_[stream];
     seal.set_voted_term(attempt.voted_term);
     if (attempt.term != seal.term() || attempt.is_abandoned()) continue;
@@ -99,12 +101,6 @@ bool StreamSeals::is_being_sealed(RegionIndex stream, Sequence sequence) const {
   const SealRecord& record = records_[stream];
   return attempts_[stream].is_open && record.accepted_term == attempts_[stream].term &&
          sequence <= record.final_sequence;
-}
-
-uint64_t StreamSeals::hash_terms() const {
-  uint64_t hash = 0;
-  for (const SealRecord& record : records_) hash = (hash + record.term) * kTermMultiplier;
-  return hash;
 }
 
 }  // namespace tidemark::replication

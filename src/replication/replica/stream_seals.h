@@ -16,6 +16,8 @@ struct SealRecord {
   // The highest term for which both peers' fences are known, and the last entry that either had logged by then.
   ClockMicros accepted_term = 0;
   Sequence final_sequence = 0;
+  // Grows only with accepted_term. An origin accepts no batch part up to this version either.
+  ClockMicros closed_micros = 0;
 
   bool operator==(const SealRecord&) const = default;
 
@@ -36,6 +38,7 @@ struct SealAttempt {
 struct SealReport {
   SealRecord record;
   SealAttempt attempt;
+  ClockMicros settled_term = 0;  // See StreamSeals::get_settled_term.
 };
 
 using SealReports = std::array<SealReport, kReplicaCount>;  // By stream.
@@ -69,15 +72,18 @@ class StreamSeals {
   [[nodiscard]] const SealRecord& get_durable_record(RegionIndex stream) const { return durable_records_[stream]; }
   [[nodiscard]] SealAttempt& get_attempt(RegionIndex stream) { return attempts_[stream]; }
   [[nodiscard]] const SealAttempt& get_attempt(RegionIndex stream) const { return attempts_[stream]; }
+  // The term of the latest seal whose final entry this replica has applied.
+  [[nodiscard]] ClockMicros get_settled_term(RegionIndex stream) const { return settled_terms_[stream]; }
+  void set_settled_term(RegionIndex stream, ClockMicros term) { settled_terms_[stream] = term; }
   // Whether an open attempt needs the entry `sequence` on both peers of its origin.
   [[nodiscard]] bool is_being_sealed(RegionIndex stream, Sequence sequence) const;
-  // Changes with the term of every stream, and is zero before the first seal.
-  [[nodiscard]] uint64_t hash_terms() const;
+  [[nodiscard]] Vector get_terms() const { return {records_[0].term, records_[1].term, records_[2].term}; }
 
  private:
   Records records_{};
   Records durable_records_{};
   std::array<SealAttempt, kReplicaCount> attempts_{};
+  std::array<ClockMicros, kReplicaCount> settled_terms_{};
   std::map<Sequence, Sequence> voided_ranges_;
 };
 

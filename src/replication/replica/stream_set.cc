@@ -43,13 +43,22 @@ ApplyResult StreamSet::apply_entry(const Entry& entry) {
 
 void StreamSet::record_version(std::string_view mutation) {
   const std::optional<MutationHeader> header = read_mutation_header(mutation);
-  if (header && header->store_name == kIntentStore)
-    closable_micros_ = std::min(closable_micros_, header->version.clock_micros);
+  if (header && header->store_name == kIntentStore) lower_closable_micros(header->version.clock_micros);
   const ClockMicros version_micros = get_row_version_micros(header);
   if (version_micros == 0) return;
   const PartitionHash partition = hash_written_partition(*header);
   latest_versions_.add_version(header->store_name.table_id, version_micros);
   if (!has_clock_passed(version_micros)) future_versions_.add_version(partition, version_micros, clock_micros_);
+}
+
+void StreamSet::lower_closable_micros(ClockMicros max_micros) {
+  closable_micros_ = std::min(closable_micros_, max_micros);
+  search_limit_micros_ = std::min(search_limit_micros_, max_micros);
+}
+
+void StreamSet::close_applied_prefix(RegionIndex stream, ClockMicros closed_micros) {
+  streams_[stream].add_prefix(get_applied()[stream], closed_micros);
+  report_progress();
 }
 
 void StreamSet::record_local_write(std::string_view mutation) {

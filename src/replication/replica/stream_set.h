@@ -97,7 +97,14 @@ class StreamSet {
   void request_closed_timestamp() { needs_closed_timestamp_ = true; }
   // The highest closed timestamp that this replica's intents and decisions permit. A late intent lowers it.
   [[nodiscard]] ClockMicros get_closable_micros() const { return closable_micros_; }
-  void set_closable_micros(ClockMicros closable_micros) { closable_micros_ = closable_micros; }
+  void lower_closable_micros(ClockMicros max_micros);
+  // The search may miss the intents that are applied between these calls.
+  void begin_intent_search() { search_limit_micros_ = UINT64_MAX; }
+  void finish_intent_search(ClockMicros closable_micros) {
+    closable_micros_ = std::min(closable_micros, search_limit_micros_);
+  }
+  // No entry after the stream's applied prefix has a version up to `closed_micros`.
+  void close_applied_prefix(RegionIndex stream, ClockMicros closed_micros);
   [[nodiscard]] bool take_closed_timestamp_request() { return std::exchange(needs_closed_timestamp_, false); }
   // Whether a durable field has changed since the last call.
   [[nodiscard]] bool take_change_flag() { return std::exchange(has_changed_, false); }
@@ -216,6 +223,7 @@ class StreamSet {
   Vector flushed_applied_{};
   ClockMicros flushed_closed_micros_ = 0;
   ClockMicros closable_micros_ = 0;
+  ClockMicros search_limit_micros_ = 0;
   Vector overdue_{};
   std::optional<MonotonicTime> lag_start_;
   Vector past_commits_{};

@@ -63,7 +63,8 @@ bool Verifier::has_confirmed(RegionIndex region) const {
   if (peer.is_verified) return true;
   // A holder that has not joined has never voted, so only the holder that this disk knew counts.
   const Holder& holder = state_.peers.get_holder(region);
-  if (holder.is_vacant()) return holder == stored_holders_[region];
+  // The other peer has seen this disk's marks since long after the last status of an evicted one.
+  if (holder.is_vacant()) return holder.is_evicted() || holder == stored_holders_[region];
   return is_holder_joining(region) &&
          (stored_holders_[region].is_vacant() || progress_[region].has_stored_holder_reported);
 }

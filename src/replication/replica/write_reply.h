@@ -9,8 +9,6 @@ inline void send_write_reply(ReplicaState& replica, const Requester& requester, 
   HostContext& context = replica.context;
   reply.request_id = requester.request_id;
   reply.epoch = replica.peers.get_epoch();
-  // A seal voids an origin's entry, but ensures a second copy only of the entries that precede the peers' fences.
-  if (reply.state == WriteState::kLogged) reply.epoch += replica.seals.hash_terms();
   if (requester.region == context.region) {
     reply.lease = {context.region};
   } else if (requester.region && *requester.region < kReplicaCount) {
@@ -19,6 +17,12 @@ inline void send_write_reply(ReplicaState& replica, const Requester& requester, 
                    static_cast<uint32_t>(std::chrono::ceil<std::chrono::microseconds>(remaining).count())};
   }
   if (reply.lease && !reply.barriers) reply.ballot_micros = replica.streams.get_ballot_micros();
+  if (reply.state == WriteState::kLogged && replica.seals.get_terms() != Vector{}) {
+    if (!reply.lease) return;  // The terms cannot be encoded.
+    reply.ballot_micros = reply.ballot_micros.value_or(0);
+    reply.barriers.emplace();
+    reply.terms = replica.seals.get_terms();
+  }
   context.send_message(requester.node_id, replica.shard_id, MessageType::kWriteReply, reply);
 }
 

@@ -24,7 +24,8 @@ MAX_ATTEMPT_COUNT = 10
 @pytest.mark.parametrize("is_recovery_running", [False, True])
 def test_batch_is_atomic_without_origin_of_late_intent(new_cluster: LocalCluster, is_recovery_running: bool) -> None:
     cluster = new_cluster
-    cluster.start(wan="none", loop_count=1, memory_mib=256)
+    # In format 5 the other replicas would seal the isolated stream, which voids the intents.
+    cluster.start(wan="none", loop_count=1, memory_mib=256, config={"cluster.initial_format": 4})
     unused_first_keys = iter(find_shard_keys(7, MAX_ATTEMPT_COUNT * BATCH_COUNT))
     busy_key, *other_keys = find_shard_keys(8, MAX_ATTEMPT_COUNT * BATCH_COUNT + 1)
     unused_second_keys = iter(other_keys)

@@ -1,0 +1,259 @@
+// Two replicas close timestamps and purge while the third replica is absent.
+#include <gmock/gmock.h>
+
+#include "batch/intent.h"
+#include "simulation/recovery_operator.h"
+#include "simulation/seal_workload.h"
+#include "simulation/serial_cluster.h"
+#include "simulation/slow_faults.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using replication::Outcome;
+using replication::ReadLevel;
+
+constexpr RegionIndex kEurope = 2;
+constexpr size_t kLogCapBytes = 1 << 20;
+
+class AbsentReplicaTest : public SerialCluster {
+ protected:
+  AbsentReplicaTest() : SerialCluster({.replication = {.log_cap_bytes = kLogCapBytes}, .log = {.max_delay = 200us}}) {}
+
+  ClockMicros read_clock() { return get_node(4).get_boot()->clock.read_clock().value(); }
+  replication::ReplicaStatus get_status(uint32_t node_id) {
+    return get_node(node_id).find_replica_status(kShardId).value();
+  }
+
+  bool wait_until_closed(const std::vector<uint32_t>& node_ids, ClockMicros version_micros) {
+    const auto is_closed = [&](uint32_t node_id) { return get_status(node_id).closed_micros > version_micros; };
+    return simulator_.run_until([&] { return std::ranges::all_of(node_ids, is_closed); }, 35s);
+  }
+
+  // Returns a time after the delete.
+  ClockMicros delete_key_without_europe() {
+    EXPECT_EQ(write_value(3, "key", "old").outcome, Outcome::kSuccess);
+    simulator_.run_for(1s);
+    get_node(3).crash_node(/*loses_power=*/false);
+    EXPECT_EQ(write_value(1, "key", std::nullopt).outcome, Outcome::kSuccess);
+    simulator_.run_for(2s);
+    return read_clock();
+  }
+
+  static std::string make_part() {
+    MutationBuilder builder(kStore, "part-key");
+    builder.begin_row("");
+    builder.set_cell(0, "new");
+    return builder.finish_mutation();
+  }
+
+  // Only the origin on `node_id` receives the intent of a batch with one part, and no coordinator finishes it.
+  void send_intent(uint32_t node_id) {
+    batch::Intent intent{{.clock_micros = read_clock()}, {kShardId}, {{kShardId, make_part()}}};
+    stamp_mutation(intent.parts.front().mutation, intent.version);
+    const replication::WriteRequest request = batch::make_intent_write(intent);
+    send_write_request(get_node(node_id), kShardId, request.mutation, request.version_micros);
+    simulator_.run_for(50ms);
+    ASSERT_EQ(get_status(node_id).pending_entry_count, 1);
+  }
+
+  void pass_log_cap() {
+    for (int index = 0; index < 12; ++index)
+      ASSERT_EQ(write_value(1, "filler", std::string(kLogCapBytes / 10, 'x')).outcome, Outcome::kSuccess);
+  }
+
+  void expect_deleted_key_after_return() {
+    cluster_.network.unblock_all();
+    cluster_.start_nodes();
+    simulator_.run_for(5s);
+    check_convergence(cluster_);
+    for (const uint32_t node_id : {1, 2, 3}) {
+      const Answer answer = read_value(node_id, "key", ReadLevel::kStrong);
+      EXPECT_EQ(answer.outcome, Outcome::kSuccess) << "node " << node_id;
+      EXPECT_EQ(answer.value, std::nullopt) << "node " << node_id;
+    }
+    check_digests(cluster_);
+  }
+};
+
+class Format4AbsentReplicaTest : public AbsentReplicaTest {
+  [[nodiscard]] format::FormatVersion get_format() const override { return format::kFormat4; }
+};
+
+TEST_F(Format4AbsentReplicaTest, NeitherClosesNorPurges) {
+  const ClockMicros delete_micros = delete_key_without_europe();
+  pass_log_cap();
+  simulator_.run_for(30s);
+  EXPECT_FALSE(wait_until_closed({1}, delete_micros));
+  EXPECT_FALSE(get_status(1).holders[kEurope].is_vacant());
+  expect_deleted_key_after_return();
+}
+
+TEST_F(AbsentReplicaTest, ClosesButKeepsTombstonesBelowLogCap) {
+  const ClockMicros delete_micros = delete_key_without_europe();
+  EXPECT_TRUE(wait_until_closed({1, 2}, delete_micros));
+  simulator_.run_for(60s);
+  EXPECT_LT(get_status(1).purge_horizon, delete_micros);
+  // The absent replica still counts for a rebuild.
+  get_node(1).crash_node(/*loses_power=*/true);
+  get_node(1).erase_disk();
+  expect_deleted_key_after_return();
+  EXPECT_TRUE(get_status(3).is_founder);
+}
+
+// K24.
+TEST_F(AbsentReplicaTest, StrongReadSucceedsAfterSecondCrashOfOrigin) {
+  ASSERT_EQ(write_value(1, "key", "old").outcome, Outcome::kSuccess);
+  simulator_.run_for(200ms);
+  // Only node 3 receives an entry that its origin never syncs.
+  slow_down_disk(cluster_, NodeId{1}, 60s);
+  set_isolated(2, true);
+  start_write(1, "key", "unconfirmed", [](const Answer&) {});
+  simulator_.run_for(1ms);
+  get_node(1).crash_node(/*loses_power=*/false);
+  simulator_.run_for(100ms);
+  cluster_.network.unblock_all();
+  set_isolated(3, true);
+
+  // The origin fences its stream at node 2, and crashes before it has replicated its jump.
+  get_node(1).start_node();
+  ASSERT_TRUE(simulator_.run_until([&] { return cluster_.is_replica_active(kShardId, NodeId{1}); }, 20s));
+  get_node(1).crash_node(/*loses_power=*/false);
+  simulator_.run_for(1s);
+  cluster_.network.unblock_all();
+  ASSERT_GT(get_status(3).logged[0], get_status(2).logged[0]);
+  simulator_.run_for(10s);
+  ASSERT_EQ(write_value(2, "key", "new").outcome, Outcome::kSuccess);
+  ASSERT_EQ(read_value(2, "other-key", ReadLevel::kStrong).outcome, Outcome::kSuccess);
+  EXPECT_EQ(read_value(2, "key", ReadLevel::kStrong).value, "new");
+
+  get_node(1).start_node();
+  check_convergence(cluster_);
+  EXPECT_EQ(read_value(2, "key", ReadLevel::kStrong).value, "new");
+}
+
+TEST_F(AbsentReplicaTest, IdleShardStopsSealing) {
+  delete_key_without_europe();
+  simulator_.run_for(60s);
+  const LogPosition position = get_node(1).get_boot()->log->get_end_position();
+  simulator_.run_for(60s);
+  EXPECT_EQ(get_node(1).get_boot()->log->get_end_position(), position);
+}
+
+TEST_F(AbsentReplicaTest, ReturningOriginRefusesClosedBatchPart) {
+  const ClockMicros version_micros = read_clock();
+  ASSERT_TRUE(wait_until_closed({1, 2}, delete_key_without_europe()));
+  get_node(3).start_node();
+  for (int index = 0; index < 300; ++index) {
+    send_write_request(get_node(3), kShardId, make_part(), version_micros, /*is_batch_part=*/true);
+    simulator_.run_for(10ms);
+  }
+  expect_deleted_key_after_return();
+  EXPECT_EQ(read_value(3, "part-key", ReadLevel::kStrong).value, std::nullopt);
+}
+
+TEST_F(AbsentReplicaTest, OriginAcceptsBatchPartBelowItsTerm) {
+  const ClockMicros version_micros = read_clock();
+  bool is_sealed = false;
+  seal_stream(get_node(1), kShardId, kEurope, version_micros, [&](auto position) { is_sealed = position.has_value(); });
+  simulator_.run_for(1s);
+  ASSERT_TRUE(is_sealed);
+  send_write_request(get_node(3), kShardId, make_part(), version_micros, /*is_batch_part=*/true);
+  simulator_.run_for(1s);
+  EXPECT_EQ(read_value(1, "part-key", ReadLevel::kStrong).value, "new");
+}
+
+TEST_F(AbsentReplicaTest, IntentThatOnlyAbsentOriginHoldsNeverTakesEffect) {
+  set_isolated(3, true);
+  send_intent(3);
+  ASSERT_EQ(write_value(1, "other-key", "new").outcome, Outcome::kSuccess);
+  ASSERT_TRUE(wait_until_closed({1, 2}, read_clock()));
+  cluster_.network.unblock_all();
+  ASSERT_EQ(write_value(1, "other-key", "new").outcome, Outcome::kSuccess);
+  EXPECT_TRUE(wait_until_closed({1, 2, 3}, read_clock()));
+  EXPECT_EQ(read_value(3, "part-key", ReadLevel::kStrong).value, std::nullopt);
+}
+
+TEST_F(AbsentReplicaTest, PendingIntentOfPresentOriginHoldsClosedTimestamps) {
+  cluster_.network.drops_appends_from = NodeId{1};
+  send_intent(1);
+  ASSERT_EQ(write_value(2, "other-key", "new").outcome, Outcome::kSuccess);
+  simulator_.run_for(35s);
+  cluster_.network.drops_appends_from = {};
+  simulator_.run_for(35s);
+  EXPECT_EQ(read_value(3, "part-key", ReadLevel::kStrong).value, "new");
+}
+
+TEST_F(AbsentReplicaTest, PurgesPastLogCapAndRebuildsReturningReplica) {
+  const ClockMicros delete_micros = delete_key_without_europe();
+  pass_log_cap();
+  simulator_.run_for(40s);
+  for (const uint32_t node_id : {1, 2}) EXPECT_GT(get_status(node_id).purge_horizon, delete_micros);
+  // The two replicas restart without the evicted one.
+  get_node(1).crash_node(/*loses_power=*/true);
+  get_node(1).start_node();
+  simulator_.run_for(10s);
+  EXPECT_EQ(write_value(2, "filler", "new").outcome, Outcome::kSuccess);
+  get_node(3).start_node();
+  for (int index = 0; index < 50; ++index) EXPECT_EQ(read_value(6, "key", ReadLevel::kLocal).value, std::nullopt);
+  expect_deleted_key_after_return();
+  EXPECT_FALSE(get_status(3).is_founder);
+}
+
+TEST_F(AbsentReplicaTest, EvictedCopyIsKeptButNotMergedAfterSecondLoss) {
+  delete_key_without_europe();
+  pass_log_cap();
+  simulator_.run_for(40s);
+  get_node(1).crash_node(/*loses_power=*/true);
+  get_node(1).erase_disk();
+  cluster_.start_nodes();
+  simulator_.run_for(20s);
+  EXPECT_EQ(get_status(3).phase, replication::ReplicaPhase::kOutdated);
+  const auto plan = plan_recovery(cluster_, kShardId);
+  ASSERT_TRUE(plan.has_value());
+  EXPECT_THAT(plan->kept_node_ids(), testing::ElementsAre(2));
+  apply_plan(cluster_, *plan);
+  expect_deleted_key_after_return();
+}
+
+TEST_F(AbsentReplicaTest, PurgesOnlyOnceBothHaveStoredEviction) {
+  const ClockMicros delete_micros = delete_key_without_europe();
+  ASSERT_TRUE(wait_until_closed({1, 2}, delete_micros));
+  simulator_.run_for(20s);
+  pass_log_cap();
+  const auto has_evicted = [this](uint32_t node_id) { return get_status(node_id).holders[kEurope].is_evicted(); };
+  const Duration deadline = simulator_.get_time() + 40s;
+  while (!has_evicted(1) && !has_evicted(2) && simulator_.get_time() < deadline) simulator_.run_next_event();
+  ASSERT_NE(has_evicted(1), has_evicted(2));
+  const uint32_t first_id = has_evicted(1) ? 1 : 2;
+  get_node(3 - first_id).crash_node(/*loses_power=*/false);
+  simulator_.run_for(10s);
+  EXPECT_LT(get_status(first_id).purge_horizon, delete_micros);
+  expect_deleted_key_after_return();
+}
+
+// The parameter is the milliseconds from the start of a conditional write on node 3 to the isolation of that node.
+class AbsentAcceptorTest : public AbsentReplicaTest, public testing::WithParamInterface<int> {};
+
+TEST_P(AbsentAcceptorTest, DecisionTakesEffectBeforeItsVersionClosesOrNever) {
+  start_conditional_write(3, [](const serial::SerialResult&) {});
+  simulator_.run_for(std::chrono::milliseconds(GetParam()));
+  set_isolated(3, true);
+  ASSERT_EQ(write_value(1, "other-key", "new").outcome, Outcome::kSuccess);
+  ASSERT_TRUE(wait_until_closed({1, 2}, read_clock() + 1'000'000));
+  const std::optional<std::string> value = read_value(1, "key", ReadLevel::kStrong).value;
+  cluster_.network.unblock_all();
+  ASSERT_EQ(write_value(1, "other-key", "new").outcome, Outcome::kSuccess);
+  EXPECT_TRUE(wait_until_closed({1, 2, 3}, read_clock()));
+  EXPECT_EQ(read_value(3, "key", ReadLevel::kStrong).value, value);
+  std::optional<Outcome> outcome;
+  start_conditional_write(3, [&](const serial::SerialResult& result) { outcome = result.outcome; });
+  simulator_.run_for(3s);
+  EXPECT_EQ(outcome, Outcome::kSuccess);
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, AbsentAcceptorTest, testing::Range(0, 480, 30));
+
+}  // namespace
+}  // namespace tidemark::simulation

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "simulation/simulator.h"
+
+namespace tidemark::simulation {
+
+// Stops one node at a time for so long that the other replicas close timestamps and purge without it, with or without
+// further faults. Checks that they do, and that its return changes no answer.
+void run_outage_scenario(Simulator& simulator);
+
+}  // namespace tidemark::simulation
