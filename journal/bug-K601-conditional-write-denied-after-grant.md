@@ -16,4 +16,4 @@ The cached role suffices to resolve the table, so nothing reloads it. `finish_co
 
 ## Fix
 
-`resolve_statement` authorizes `SELECT` for a conditional write as it does `MODIFY`, with a strong read before a refusal.
+The fix of K511, which is the same bug.

@@ -100,12 +100,8 @@ Coroutine<absl::Status> resolve_statement(QueryEngine& engine, WorkScheduler& wo
     std::vector<uint32_t> permissions(1, get_required_permission(dml.get_accesses().front()));
     if (dml.is_conditional()) permissions.push_back(catalog::PERMISSION_SELECT);
     for (const uint32_t permission : permissions) {
-      absl::StatusOr<catalog::KeyspacePointer> keyspace =
+      const absl::StatusOr<catalog::KeyspacePointer> keyspace =
           co_await authorize_keyspace(catalog, role, keyspace_name, permission, catalog::Freshness::kCached);
-      if (keyspace.ok() && dml.is_conditional()) {
-        keyspace = co_await authorize_keyspace(catalog, role, keyspace_name, catalog::PERMISSION_SELECT,
-                                               catalog::Freshness::kCached);
-      }
       if (!keyspace.ok()) co_return convert_catalog_error(keyspace.status());
     }
   }
