@@ -15,7 +15,7 @@ attempts late, and a late write cost a reservation and a search.
 
 ## Fix
 
-[overload-recovery.md](overload-recovery.md) has the measurements and the four mechanisms. It was not run on separate machines. Until an upgrade from
+[overload-recovery.md](overload-recovery.md) has the measurements and the four mechanisms. Near the capacity, recovery often takes longer than 5 s. It was not shown above 30 nodes, nor on separate machines. Until an upgrade from
 release 0.5 is finalized, only the search queue and the retry budget apply.
 
 ## Evidence before the fix

@@ -97,7 +97,15 @@ the shared one. These runs preceded the lower [write window](admission.md), and 
 
 With both, and while a build and a test suite used the same cores, recovery was slower. In five runs at 22,000 Zipf writes/s it took 1.8 s (from a
 baseline p99 of 642 ms), 6.3 s, 7.9 s and twice over 10 s. **The target of 5 s is therefore missed**, although the median was back within 10 s in each.
-The three differences were not measured apart.
+Two alternating rounds with a partition did not separate the causes:
+
+| Build | Recovered after | p99 before the fault | Worst failures/s |
+| --- | --- | --- | --- |
+| That of the first table | 3.6 s; over 11 s | 156 ms; 162 ms | At least 445; 260 |
+| The complete request path, with a retry's second counted from its arrival (not kept) | 7.1 s; over 11 s | 1,024 ms; 287 ms | At least 1,057; 2,406 |
+| The same, without reservations for delayed writes (not kept) | 5.3 s; 6.6 s | 575 ms; 784 ms | At least 1,224; 584 |
+
+The higher p99 before the fault suggests that the lower write window, or the limit on a tenant's late writes, costs latency near the capacity.
 
 | Other load, on those shared cores | Result |
 | --- | --- |
