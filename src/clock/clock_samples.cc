@@ -8,11 +8,11 @@ namespace {
 // Bounds a clock that read `micros`, rounded down, while `reply` was written. The reply arrived at `arrival_time`.
 ClockBounds make_sample(const ClockReply& reply, ClockMicros micros, MonotonicTime arrival_time) {
   const ClockBounds at_origin{.anchor_time = get_origin_time(reply), .latest = micros + 1};
-  return {arrival_time, get_lease_end(reply), micros, at_origin.get_latest(arrival_time)};
+  return {arrival_time, get_lease_end(reply), micros, at_origin.get_latest(arrival_time), reply.credit_micros()};
 }
 
 ClockBounds move_anchor(const ClockBounds& bounds, MonotonicTime now) {
-  return {now, bounds.expiry_time, bounds.get_earliest(now), bounds.get_latest(now)};
+  return {now, bounds.expiry_time, bounds.get_earliest(now), bounds.get_latest(now), bounds.credit_micros};
 }
 
 }  // namespace
@@ -53,7 +53,10 @@ std::optional<ClockBounds> ClockSamples::get_bounds(MonotonicTime now, Duration 
     if (!result) result = current;
     result->expiry_time = std::min(result->expiry_time, current.expiry_time);
     result->earliest = std::max(result->earliest, current.earliest);
+    const ClockMicros max_visible_micros =
+        std::min(result->latest - result->credit_micros, current.latest - current.credit_micros);
     result->latest = std::min(result->latest, current.latest);
+    result->credit_micros = result->latest - max_visible_micros;
   }
   return result;
 }
@@ -83,6 +86,7 @@ ClockBounds combine_bounds(const std::vector<ClockBounds>& bounds, size_t quorum
     result.expiry_time = std::min(result.expiry_time, element.expiry_time);
     earliest_values.push_back(element.earliest);
     latest_values.push_back(element.latest);
+    result.credit_micros = std::min(result.credit_micros, element.credit_micros);
   }
   std::sort(earliest_values.begin(), earliest_values.end(), std::greater<>());
   std::sort(latest_values.begin(), latest_values.end());

@@ -40,6 +40,7 @@ class Synchronizer final : public ClockSynchronizer {
   void update_servers(const cluster::ClusterRecord& record) override {
     relay_selector_.update_tree(record, environment_.node_id);
     time_server_.update_regions(record);
+    for (const cluster::Member& member : record.members()) regions_[NodeId{member.node_id()}] = member.region();
     for (RegionIndex region = 0; region < kReplicaCount; ++region) {
       candidate_ids_[region] = spread_over_racks(record, list_members(record, region, cluster::Member::ACTIVE));
     }
@@ -164,6 +165,7 @@ class Synchronizer final : public ClockSynchronizer {
   void add_direct_reply(NodeId server_id, const ClockReply& reply, MonotonicTime now) {
     samples_.at(server_id).add_reply(reply, now);
     translation_tracker_.add_direct_reply(server_id, reply, now);
+    if (const auto region = find_region(server_id)) link_tracker_.add_reply(server_id, *region, reply, now);
     server_monitor_.record_reply(server_id, /*has_lease=*/get_lease_end(reply) > now);
   }
 
@@ -231,10 +233,16 @@ class Synchronizer final : public ClockSynchronizer {
       evidence.measured = translation_tracker_.update_translation(/*has_direct_bounds=*/true);
     } else {
       const cluster::TimestampEpoch& last = *schedule_.epochs().rbegin();
-      evidence.measured = translation_tracker_.measure_translation(
-          {std::chrono::microseconds(last.wall_offset_micros() + schedule_.wall_error_micros()),
-           std::chrono::microseconds(last.lead_micros())},
-          samples_.size());
+      using std::chrono::microseconds;
+      evidence.measured = {translation_tracker_.measure_wall_offset(
+                               microseconds(last.wall_offset_micros() + schedule_.wall_error_micros())),
+                           microseconds(last.lead_micros())};
+      const std::optional<Duration> link_floor =
+          schedule_.has_link_floor_micros() ? std::optional(get_link_floor()) : std::nullopt;
+      if (const auto plan = link_tracker_.plan_links(link_floor, evidence.measured.lead, samples_.size())) {
+        evidence.measured.lead = plan->lead;
+        evidence.link_floor = plan->link_floor;
+      }
     }
     return evidence;
   }
@@ -245,8 +253,10 @@ class Synchronizer final : public ClockSynchronizer {
     if (schedule.revision() <= schedule_.revision() || schedule.epochs_size() < min_epoch_count) return;
     const cluster::TimestampEpoch& last = *schedule.epochs().rbegin();
     if (schedule.deadline_micros() == 0) {
-      spdlog::info("the timestamp epoch is agreed: wall_offset_micros={} lead_micros={} wall_error_micros={}",
-                   last.wall_offset_micros(), last.lead_micros(), schedule.wall_error_micros());
+      spdlog::info(
+          "the timestamp epoch is agreed: wall_offset_micros={} lead_micros={} wall_error_micros={} "
+          "link_floor_micros={}",
+          last.wall_offset_micros(), last.lead_micros(), schedule.wall_error_micros(), schedule.link_floor_micros());
     }
     schedule_ = schedule;
     is_proposal_stored_ = false;
@@ -293,6 +303,14 @@ class Synchronizer final : public ClockSynchronizer {
     if (get_lease_end(reply) > now + kRelayedMinLeases.back()) relay_selector_.record_bounds(relay_id);
   }
 
+  [[nodiscard]] Duration get_link_floor() const { return std::chrono::microseconds(schedule_.link_floor_micros()); }
+
+  // A new time server can be known from a reply before the record that has it as a member.
+  [[nodiscard]] std::optional<RegionIndex> find_region(NodeId node_id) const {
+    const auto region = regions_.find(node_id);
+    return region == regions_.end() ? std::nullopt : std::optional(region->second);
+  }
+
   [[nodiscard]] bool is_time_server() const { return samples_.contains(environment_.node_id); }
 
   // `servers` was decided, but need not be durable here.
@@ -311,7 +329,9 @@ class Synchronizer final : public ClockSynchronizer {
     std::map<NodeId, ClockSamples> previous_samples = std::exchange(samples_, {});
     for (const NodeId node_id : list_time_servers(servers)) samples_[node_id] = std::move(previous_samples[node_id]);
     for (const auto& [node_id, samples] : previous_samples) {
-      if (!samples_.contains(node_id)) translation_tracker_.remove_server(node_id);
+      if (samples_.contains(node_id)) continue;
+      translation_tracker_.remove_server(node_id);
+      link_tracker_.remove_server(node_id);
     }
     for (const uint32_t node_id : servers.next_node_ids()) {
       if (!absl::c_linear_search(servers.node_ids(), node_id)) server_monitor_.reset_timeouts(NodeId{node_id});
@@ -333,7 +353,11 @@ class Synchronizer final : public ClockSynchronizer {
   // The reply has no lease if this node has no bounds to relay, or is no time server.
   ClockReply make_reply(const ClockRequest& request, MonotonicTime now) {
     ClockReply reply;
-    if (!request.is_relayed() && is_time_server()) reply = time_server_.answer_request(request, now);
+    if (!request.is_relayed() && is_time_server()) {
+      reply = time_server_.answer_request(request, now);
+      const std::optional<RegionIndex> region = find_region(environment_.node_id);
+      if (region && !schedule_.epochs().empty()) *reply.mutable_link_report() = link_tracker_.make_report(*region);
+    }
     *reply.mutable_request() = request;
     reply.set_durable_epoch(durable_epoch_);
     if (request.epoch() < servers_.epoch()) *reply.mutable_time_servers() = servers_;
@@ -343,6 +367,7 @@ class Synchronizer final : public ClockSynchronizer {
       const auto lease_micros = (bounds->expiry_time - now) / std::chrono::microseconds(1);
       reply.set_time_micros(bounds->earliest);
       reply.set_step_micros(bounds->latest - bounds->earliest);
+      reply.set_credit_micros(bounds->credit_micros);
       reply.set_lease_micros(lease_micros - lease_micros / 1000);
     }
     translation_tracker_.complete_reply(reply);
@@ -350,16 +375,19 @@ class Synchronizer final : public ClockSynchronizer {
   }
 
   // In a joint epoch, the result encloses the bounds of both groups.
-  [[nodiscard]] std::optional<ClockBounds> compute_direct_bounds(MonotonicTime now, Duration min_lease) const {
+  [[nodiscard]] std::optional<ClockBounds> compute_direct_bounds(MonotonicTime now, Duration min_lease,
+                                                                 Duration link_floor = {}) const {
+    const std::optional<RegionIndex> own_region = find_region(environment_.node_id);
     std::vector<ClockBounds> group_bounds;
     for (const std::vector<NodeId>& group : voting_groups_) {
-      std::vector<ClockBounds> server_bounds;
+      std::vector<ServerBounds> servers;
       for (const NodeId node_id : group) {
-        if (const auto bounds = samples_.at(node_id).get_bounds(now, min_lease)) server_bounds.push_back(*bounds);
+        const std::optional<ClockBounds> bounds = samples_.at(node_id).get_bounds(now, min_lease);
+        const std::optional<RegionIndex> region = find_region(node_id);
+        if (bounds) servers.push_back({*bounds, own_region && region && region != own_region});
       }
-      const size_t majority_size = group.size() / 2 + 1;
-      if (server_bounds.size() < majority_size) return std::nullopt;
-      group_bounds.push_back(combine_bounds(server_bounds, majority_size));
+      if (2 * servers.size() <= group.size()) return std::nullopt;
+      group_bounds.push_back(combine_floored_bounds(servers, group.size(), link_floor));
     }
     return combine_bounds(group_bounds, group_bounds.size());
   }
@@ -369,7 +397,7 @@ class Synchronizer final : public ClockSynchronizer {
                                                           std::span<const Duration> min_leases) const {
     if (environment_.clock.is_contradicted()) return std::nullopt;
     for (const Duration min_lease : min_leases) {
-      if (const auto bounds = compute_direct_bounds(now, min_lease)) return bounds;
+      if (const auto bounds = compute_direct_bounds(now, min_lease, get_link_floor())) return bounds;
       if (const auto bounds = relayed_samples_.get_bounds(now, min_lease)) return bounds;
     }
     return std::nullopt;
@@ -410,7 +438,9 @@ class Synchronizer final : public ClockSynchronizer {
   RelaySelector relay_selector_;
   ClockSamples relayed_samples_;
   TranslationTracker translation_tracker_;
-  cluster::TimestampSchedule schedule_;  // Empty before format 5.
+  LinkTracker link_tracker_{environment_.link_settings};
+  std::map<NodeId, RegionIndex> regions_;  // Of all members.
+  cluster::TimestampSchedule schedule_;    // Empty before format 5.
   uint64_t durable_schedule_revision_ = 0;
   ClientEvidence client_evidence_;
   bool is_proposal_stored_ = false;  // See EpochEvidence.

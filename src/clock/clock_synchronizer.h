@@ -11,6 +11,7 @@
 #include "base/transport.h"
 #include "clock/boot_time.h"
 #include "clock/epoch_planner.h"
+#include "clock/link_floor.h"
 #include "clock/start_time.h"
 #include "clock/version_clock.h"
 #include "cluster/cluster_record.h"
@@ -32,6 +33,7 @@ struct ClockEnvironment {
   std::function<void(std::string, Task)> persist_ceiling;
   std::function<ClockMicros()> read_wall_time = read_wall_clock;
   std::function<BootTime()> read_boot_time = [] { return BootTime{}; };
+  LinkSettings link_settings;
 };
 
 struct ClockStatus {

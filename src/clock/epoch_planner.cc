@@ -144,7 +144,15 @@ std::optional<cluster::TimestampSchedule> EpochPlanner::plan_schedule(const Epoc
     add_epoch(schedule, make_measured_schedule(measured).epochs.front());
     return schedule;
   }
-  if (schedule.deadline_micros() == 0) return plan_next_epoch(evidence, std::move(schedule), now, delay);
+  if (schedule.deadline_micros() == 0) {
+    const std::optional<Duration> link_floor = evidence.link_floor;
+    if (!link_floor || (schedule.has_link_floor_micros() && microseconds(schedule.link_floor_micros()) == *link_floor))
+      return plan_next_epoch(evidence, std::move(schedule), now, delay);
+    // Nodes need not adopt a floor in step, so it needs no epoch.
+    if (!track_change(evidence, {}, now, delay)) return std::nullopt;
+    schedule.set_link_floor_micros(*link_floor / 1us);
+    return schedule;
+  }
 
   const bool is_overdue = evidence.latest_micros > schedule.deadline_micros() + kCancellationDelay / 1us;
   if ((!evidence.is_proposal_stored && !is_overdue) || !track_change(evidence, {}, now, delay)) return std::nullopt;

@@ -23,6 +23,7 @@ struct EpochEvidence {
   ClientEvidence clients;
   // A majority of the time servers stored the proposal in `schedule` before its deadline.
   bool is_proposal_stored = false;
+  std::optional<Duration> link_floor;  // The one that the schedule should have, which measured.lead presumes.
 };
 
 // Decides when the schedule changes. An epoch is first proposed. It is agreed if every node with a clock must have

@@ -9,7 +9,9 @@
 
 namespace tidemark::clock {
 
-// On a healthy node, the version lead covers this age, so a younger write needs no conflict search.
+// On a healthy node, a younger write needs no conflict search.
+inline constexpr Duration kDefaultTimelyAge = std::chrono::milliseconds(30);
+// That age before the cluster record has a link floor. A younger request also counts as undelayed.
 inline constexpr Duration kMaxTimelyAge = std::chrono::milliseconds(50);
 // An older write is refused.
 inline constexpr Duration kMaxWriteAge = std::chrono::seconds(7);

@@ -11,8 +11,9 @@ namespace {
 using namespace std::chrono_literals;
 using std::chrono::microseconds;
 
-// The lead has few values, so that the servers' proposals are equal and constant. Each covers kMaxTimelyAge and the
-// distance of the upper bound from the cluster time, which is half the round trip to the nearest other region.
+// Before the first epoch, the lead has few values, so that the servers' proposals are equal and constant. Each covers
+// kMaxTimelyAge and the distance of the upper bound from the cluster time, which is half the round trip to the nearest
+// other region.
 constexpr Duration kMaxLocalRoundTrip = 10ms;
 constexpr Duration kMaxContinentalRoundTrip = 200ms;
 constexpr Duration kLeadStep = 50ms;
@@ -52,13 +53,9 @@ TimestampTranslation TranslationTracker::update_translation(bool has_direct_boun
   return translation_;
 }
 
-TimestampTranslation TranslationTracker::measure_translation(const TimestampTranslation& current,
-                                                             size_t server_count) const {
-  TimestampTranslation measured = compute_medians(current);
-  if (std::chrono::abs(measured.wall_offset) <= kWallOffsetTolerance) measured.wall_offset = 0ns;
-  // A server that has not answered since this boot may be the most distant one.
-  if (servers_.size() < server_count) measured.lead = current.lead;
-  return measured;
+Duration TranslationTracker::measure_wall_offset(Duration current) const {
+  const Duration wall_offset = compute_medians({current}).wall_offset;
+  return std::chrono::abs(wall_offset) <= kWallOffsetTolerance ? 0ns : wall_offset;
 }
 
 TimestampTranslation TranslationTracker::compute_medians(const TimestampTranslation& preferred) const {

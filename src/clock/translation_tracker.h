@@ -31,10 +31,8 @@ class TranslationTracker {
   // has answered recently, the result is a relay's or the previous one.
   TimestampTranslation update_translation(bool has_direct_bounds);
 
-  // Returns the translation that should follow `current`, of which it keeps what the answers of the `server_count` time
-  // servers do not contradict.
-  [[nodiscard]] TimestampTranslation measure_translation(const TimestampTranslation& current,
-                                                         size_t server_count) const;
+  // Returns the wall offset that should follow `current`, which stays unless the time servers' answers contradict it.
+  [[nodiscard]] Duration measure_wall_offset(Duration current) const;
 
   // Adds this time server's proposal to `reply`, or the translation if the request is for relayed bounds.
   void complete_reply(ClockReply& reply) const;

@@ -204,8 +204,8 @@ std::optional<AssignedVersion> VersionAssigner::assign_version(RequestStart star
     clock_.report_use();
     return std::nullopt;
   }
+  if (start.micros != 0) return assign_client_version(start, min_micros, ranks_ties, bounds, now);
   const ClockMicros latest = bounds.get_latest(now);
-  if (start.micros != 0) return assign_client_version(start, min_micros, ranks_ties, latest, now);
   const ClockMicros version_micros = std::max(latest, min_micros);
   // The upper bound decreases when a better sample arrives.
   last_version_.logical_counter = version_micros > last_version_.clock_micros ? 0 : last_version_.logical_counter + 1;
@@ -214,13 +214,15 @@ std::optional<AssignedVersion> VersionAssigner::assign_version(RequestStart star
 }
 
 AssignedVersion VersionAssigner::assign_client_version(RequestStart start, ClockMicros min_micros, bool ranks_ties,
-                                                       ClockMicros latest, MonotonicTime now) {
+                                                       const ClockBounds& bounds, MonotonicTime now) {
   constexpr std::chrono::microseconds kMicrosecond(1);
   constexpr ClockMicros kToleranceMicros = kMaxSynchronizationError / kMicrosecond;
   const MonotonicTime continuity_start = clock_.get_continuity_start();
   // During a gap in the bounds, the cluster time may have stood still.
   const MonotonicTime arrival_time = std::min(std::max(start.arrival_time, continuity_start), now);
-  const ClockMicros max_visible_micros = latest - get_min_advance_micros(now - arrival_time);
+  const ClockMicros latest = bounds.get_latest(now);
+  const ClockMicros max_arrival_micros = latest - get_min_advance_micros(now - arrival_time);
+  const ClockMicros max_visible_micros = max_arrival_micros - bounds.credit_micros;
   // The version of an older request is never written.
   if (start.time < continuity_start && now - start.time <= kMaxWriteAge) [[unlikely]] {
     // If the cluster time has jumped, other nodes may have dated later requests by the time before the jump, and
@@ -231,7 +233,7 @@ AssignedVersion VersionAssigner::assign_client_version(RequestStart start, Clock
     }
   }
   const bool has_timestamp = start.version_half_micros != 0;
-  if (!has_timestamp) start.micros = std::min(start.micros, max_visible_micros + kToleranceMicros);
+  if (!has_timestamp) start.micros = std::min(start.micros, max_arrival_micros + kToleranceMicros);
   const ClockMicros lead_micros =
       has_timestamp ? start.version_half_micros / 2 - start.micros : clock_.get_version_lead() / kMicrosecond;
   const bool is_ranked = ranks_ties && has_timestamp;

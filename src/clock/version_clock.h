@@ -31,6 +31,8 @@ struct ClockBounds {
   MonotonicTime expiry_time;
   ClockMicros earliest = 0;
   ClockMicros latest = 0;
+  ClockMicros credit_micros =
+      0;  // Every version that any node has acknowledged or returned is this far below `latest`.
 
   [[nodiscard]] ClockMicros get_earliest(MonotonicTime now) const;
   [[nodiscard]] ClockMicros get_latest(MonotonicTime now) const;
@@ -179,8 +181,8 @@ class VersionAssigner {
   std::optional<Duration> get_acknowledgement_delay(AssignedVersion& assigned, ClockMicros replica_clock_micros);
 
  private:
-  AssignedVersion assign_client_version(RequestStart start, ClockMicros min_micros, bool ranks_ties, ClockMicros latest,
-                                        MonotonicTime now);
+  AssignedVersion assign_client_version(RequestStart start, ClockMicros min_micros, bool ranks_ties,
+                                        const ClockBounds& bounds, MonotonicTime now);
   // Returns the usual width of the bounds: their minimum, which then rises slowly.
   int64_t update_usual_width_micros(const ClockBounds& bounds, MonotonicTime now);
   // Whether a request of this `age` should wait for better samples, because the upper bound is too far ahead.

@@ -244,6 +244,8 @@ absl::StatusOr<Config> parse_config(std::string_view text, const std::string& pa
                     "log_cap_mib",
                     "log_commit_interval_micros",
                     "scrub_interval_seconds",
+                    "timely_age_ms",
+                    "link_floor_ms",
                     "cql_address",
                     "peer_address",
                     "admin_address",
@@ -269,6 +271,9 @@ absl::StatusOr<Config> parse_config(std::string_view text, const std::string& pa
   config.log_cap_bytes = read_size_bytes(root, "log_cap_mib", 1, config.log_cap_bytes);
   config.log_commit_interval =
       std::chrono::microseconds(root.read_integer("log_commit_interval_micros", 0, 100'000, 0));
+  config.timely_age = std::chrono::milliseconds(root.read_integer("timely_age_ms", 1, 200, config.timely_age.count()));
+  if (const int64_t floor_ms = root.read_integer("link_floor_ms", 0, 20, -1); floor_ms >= 0)
+    config.link_floor = std::chrono::milliseconds(floor_ms);
   config.scrub_interval =
       std::chrono::seconds(root.read_integer("scrub_interval_seconds", 1, INT32_MAX, config.scrub_interval.count()));
   read_cluster(root, config);

@@ -46,8 +46,10 @@ struct Config {
   size_t loop_count = 0;                        // loop_count = 4 (default: the usable cores; never zero after parsing)
   size_t memory_limit_bytes = size_t{2} << 30;  // memory_limit_mib = 2048
   uint64_t log_cap_bytes = uint64_t{16} << 30;  // log_cap_mib = 16384
-  std::chrono::microseconds log_commit_interval{0};  // log_commit_interval_micros = 0
-  std::chrono::seconds scrub_interval{3600};         // scrub_interval_seconds = 3600
+  std::chrono::microseconds log_commit_interval{0};     // log_commit_interval_micros = 0
+  std::chrono::seconds scrub_interval{3600};            // scrub_interval_seconds = 3600
+  std::chrono::milliseconds timely_age{30};             // timely_age_ms = 30
+  std::optional<std::chrono::milliseconds> link_floor;  // link_floor_ms
 
   std::string rack;  // rack = "r12"
 

@@ -179,7 +179,8 @@ absl::Status NodeRuntime::create_cluster_services(const cluster::ClusterRecord& 
        .clock = clock_,
        .stored_ceiling = std::move(stored_ceiling),
        .persist_ceiling = make_file_writer(clock::kCeilingFileName, *control_loop_),
-       .read_boot_time = clock::read_boot_time},
+       .read_boot_time = clock::read_boot_time,
+       .link_settings = {config_.timely_age, config_.link_floor}},
       record);
   server_replacer_ = std::make_unique<clock::ServerReplacer>(
       clock::ServerReplacerEnvironment{.node_id = config_.node_id,

@@ -62,5 +62,55 @@ TEST(TimelyWriteTest, BeatsAcknowledgedWritesUnderOneWayDelaysAndRestarts) {
   }
 }
 
+// In virtual time. 60 nodes have two levels of relays.
+TEST(TimelyWriteTest, TakesOneRoundTripAndCoversTheTimelyAge) {
+  for (const size_t node_count : {3, 9, 60}) {
+    ClockCluster cluster(1, {.node_count = node_count, .has_wan_delay = true, .max_jitter = 100us, .has_epochs = true});
+    cluster.start_stopped_nodes();
+    cluster.run_writes(12s, 200ms);
+    ASSERT_EQ(cluster.get_schedule().link_floor_micros(), 20'000);
+    for (size_t index = 0; index < node_count; ++index) {
+      const Duration round_trip = index % kReplicaCount == 2 ? 80ms : 60ms;
+      size_t acknowledged_count = 0;
+      for (const Duration age : {Duration(0ms), kDefaultTimelyAge - 3ms})
+        cluster.start_stamped_write(index, age, [&acknowledged_count] { ++acknowledged_count; });
+      ASSERT_TRUE(cluster.simulator.run_until([&] { return acknowledged_count == 2; }, round_trip + 2ms))
+          << node_count << " nodes, index " << index;
+    }
+  }
+}
+
+std::optional<LinkPlan> plan_links(const std::vector<int>& round_trips_ms, std::optional<Duration> link_floor,
+                                   Duration lead, std::optional<Duration> configured_floor = {}) {
+  LinkTracker tracker({});
+  for (uint32_t index = 0; index < round_trips_ms.size(); ++index) {
+    ClockReply reply;
+    LinkReport& report = *reply.mutable_link_report();
+    report.set_nearest_round_trip_micros(round_trips_ms[index] * 1ms / 1us);
+    report.set_timely_age_micros(kDefaultTimelyAge / 1us);
+    if (configured_floor) report.set_link_floor_micros(*configured_floor / 1us);
+    tracker.add_reply(NodeId{index + 1}, index, reply, {});
+  }
+  return tracker.plan_links(link_floor, lead, 3);
+}
+
+// K357. The third server may be the most distant one.
+TEST(LinkTrackerTest, PlansNothingUntilAllServersHaveReported) { EXPECT_FALSE(plan_links({1, 1}, {}, 150ms)); }
+
+TEST(LinkTrackerTest, OnlyTheOperatorRaisesTheFloor) {
+  EXPECT_EQ(plan_links({60, 60, 80}, {}, 100ms).value().link_floor, 20ms);
+  EXPECT_EQ(plan_links({12, 12, 80}, 20ms, 30ms).value().link_floor, 4ms);
+  EXPECT_EQ(plan_links({60, 60, 80}, 4ms, 30ms).value().link_floor, 4ms);
+  EXPECT_EQ(plan_links({60, 60, 80}, 4ms, 30ms, /*configured_floor=*/20ms).value().link_floor, 20ms);
+  EXPECT_EQ(plan_links({60, 60, 80}, 20ms, 30ms, /*configured_floor=*/0ms).value().link_floor, 0ms);
+}
+
+TEST(LinkTrackerTest, LeadCoversTheMostRemoteRegion) {
+  EXPECT_EQ(plan_links({60, 60, 80}, {}, 100ms).value().lead, 30ms);
+  EXPECT_EQ(plan_links({60, 60, 250}, {}, 100ms).value().lead, 115ms);
+  EXPECT_EQ(plan_links({60, 60, 80}, 0ms, 100ms).value().lead, 70ms);
+  EXPECT_EQ(plan_links({0, 0, 0}, {}, 50ms).value().lead, 30ms);
+}
+
 }  // namespace
 }  // namespace tidemark::clock

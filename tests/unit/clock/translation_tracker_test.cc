@@ -28,23 +28,14 @@ TEST(TranslationTrackerTest, IgnoresSlowLinksAndOffsetsFromBeforeAJump) {
   EXPECT_GT(tracker.update_translation(true).wall_offset, 590ms);
 }
 
-// K357. Server 3 is distant and has not answered since this boot.
-TEST(TranslationTrackerTest, KeepsWhatTheAnswersDoNotContradict) {
+TEST(TranslationTrackerTest, KeepsWallOffsetThatTheAnswersDoNotContradict) {
   TranslationTracker tracker;
   const MonotonicTime now(1h);
-  const auto add_reply = [&](uint32_t node_id, Duration wall_offset) {
-    ClockReply reply = make_reply(now - 1ms, wall_offset);
-    reply.set_lead_micros(50'000);
-    tracker.add_direct_reply(NodeId{node_id}, reply, now);
-  };
-  const TimestampTranslation current{.wall_offset = 2s, .lead = 150ms};
-  add_reply(1, 2s);
-  add_reply(2, 1h);
-  EXPECT_EQ(tracker.measure_translation(current, 3).wall_offset, 2s);
-  EXPECT_EQ(tracker.measure_translation(current, 3).lead, 150ms);
-  add_reply(3, 1h);
-  EXPECT_EQ(tracker.measure_translation(current, 3).wall_offset, 1h);
-  EXPECT_EQ(tracker.measure_translation(current, 3).lead, 50ms);
+  tracker.add_direct_reply(NodeId{1}, make_reply(now - 1ms, 2s), now);
+  tracker.add_direct_reply(NodeId{2}, make_reply(now - 1ms, 1h), now);
+  EXPECT_EQ(tracker.measure_wall_offset(2s), 2s);
+  tracker.add_direct_reply(NodeId{3}, make_reply(now - 1ms, 1h), now);
+  EXPECT_EQ(tracker.measure_wall_offset(2s), 1h);
 }
 
 }  // namespace
