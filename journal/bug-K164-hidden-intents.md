@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Found by:** a model reading the code
-- **Test:** `tests/unit/batch/batch_writer_test.cc::IntentResolverTest.ReachesBatchesBehindUndecidableOnes`
+- **Test:** `IntentResolverTest.ReachesBatchesBehindUndecidableOnes` in `tests/unit/batch/batch_writer_test.cc`
 
 ## Symptom
 

@@ -28,13 +28,13 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K21](bug-K21-lost-disk-and-power-loss.md) | A lost disk and a peer after a power loss wait for each other | impossible | `tests/upgrade/test_mixed_recovery.py`, `tests/regression/durability/test_lost_disk_after_power_loss.py` |
 | [K22](bug-K22-orphaned-entries.md) | Replicas stay resynchronizing after log damage | fixed | `OrphanedEntryTest.PeersResynchronizeWithoutOrphanedEntries` in `tests/simulation/orphaned_entry_test.cc` |
 | [K23](bug-K23-move-to-recovered-copy.md) | A move to the node of a recovered copy never ends | fixed | `RecoveryTest.MoveCompletesToNodeWhoseCopyWasKeptByRecovery` in `tests/simulation/recovery_test.cc` |
-| [K24](bug-K24-second-origin-crash.md) | After an origin's second crash, strong reads wait for it | open, not reached | `OpenBugTest.StrongReadSucceedsAfterSecondCrashOfOrigin` in `tests/simulation/open_bugs_test.cc` |
+| [K24](bug-K24-second-origin-crash.md) | After an origin's second crash, strong reads wait for it | fixed | `AbsentReplicaTest.StrongReadSucceedsAfterSecondCrashOfOrigin` in `tests/simulation/absent_replica_test.cc` |
 | [K25](bug-K25-compaction-fills-disk.md) | A compaction that fills the disk keeps its output | fixed | `RowStoreFaultTest.CompactionThatFillsTheDiskRemovesItsOutput` in `tests/unit/storage/row_store_fault_test.cc`, `tests/regression/membership/test_removal_space.py` |
 | [K26](bug-K26-flapping-link-restarts-rebuild.md) | A rebuild over a flapping link starts again forever | fixed | `tests/regression/membership/test_flapping_rebuild.py` |
 | [K27](bug-K27-largest-writes.md) | Writes of the largest size exceed the memory limit | fixed | `tests/regression/memory/test_request_memory.py::test_largest_writes_stay_within_the_memory_limit` |
 | [K28](bug-K28-unread-responses.md) | Connections that do not read, and restore bodies, exceed the memory limit | partly fixed | `tests/regression/memory/test_unread_responses.py`, `tests/regression/memory/test_maintenance_memory.py::test_concurrent_restore_bodies`; for the remainder, `tests/regression/memory/test_dropped_store_entries.py` |
 | [K29](bug-K29-damaged-small-files.md) | A damaged manifest stops a node, and a damaged flush mark costs its disk | fixed | `tests/fault/test_small_files.py` |
-| [K30](bug-K30-large-writes-under-packet-loss.md) | Concurrent writes of 1 MB fail under packet loss | open, not reached | `ConnectionBacklogTest.SlowsDownClosedLoopOfLargeWritesWithoutRefusals` |
+| [K30](bug-K30-large-writes-under-packet-loss.md) | Concurrent writes of 1 MB fail under packet loss | open, partly fixed | `LargeWriteBacklogTest.ClosedLoopBeyondTheInputLimitWaitsInItsSocket`, for the refusals only |
 | [K31](bug-K31-login-guesses.md) | The limit on password guesses can be bypassed, reveals roles and locks them out | fixed | `tests/regression/tenant_isolation/test_login_guesses.py` |
 | [K32](bug-K32-cut-off-node-accepts-old-password.md) | A cut-off node accepts a replaced password for up to 60 s | refuted | None |
 | [K33](bug-K33-any-certificate-of-the-ca-is-a-node.md) | Any certificate of the nodes' CA is trusted as a node | refuted | None |
@@ -118,7 +118,7 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K111](bug-K111-sigterm-on-full-disk.md) | A node that starts on a full disk ignores SIGTERM | fixed | `tests/regression/durability/test_node_process_faults.py::test_node_that_starts_on_a_full_disk_obeys_sigterm` |
 | [K112](bug-K112-self-restart-leaks-connection.md) | A node that restarts itself leaks an admin connection | fixed | `tests/regression/durability/test_node_process_faults.py::test_self_restart_closes_every_admin_connection` |
 | [K113](bug-K113-writes-during-column-addition.md) | ALTER TABLE ADD fails concurrent prepared writes that call now() | fixed | `tests/regression/tables/test_writes_during_column_addition.py::test_write_is_repeated_with_the_same_values` |
-| [K114](bug-K114-contended-conditional-writes.md) | Contended conditional writes fail beside one failed node | impossible | `SerialStallTest` and `SerialFailoverTest.WriteAtSilentProposerTimesOutOnceOvertaken` in `tests/simulation/serial_failover_test.cc` |
+| [K114](bug-K114-contended-conditional-writes.md) | Contended conditional writes fail beside one failed node | impossible | `tests/regression/conditional_writes/test_conditional_availability.py`; `SerialStallTest` and `SerialFailoverTest.WriteAtSilentProposerTimesOutOnceOvertaken` in `tests/simulation/serial_failover_test.cc` |
 | [K115](bug-K115-keyspace-creator.md) | An interrupted CREATE KEYSPACE locks out its creator | fixed | `tests/regression/tenant_isolation/test_keyspace_creator.py::test_interrupted_creation_grants_to_creator` |
 | [K116](bug-K116-import-failures.md) | An import fails on a large row, and cannot be repeated after a kill in its last step | fixed | `tests/regression/imports/test_import_faults.py::test_row_above_the_read_limit_is_compared`, `tests/regression/imports/test_import_faults.py::test_copy_that_was_killed_in_its_last_step_can_be_repeated`, `tests/differential/test_migration.py::test_row_above_the_read_limit_is_imported` |
 | [K117](bug-K117-small-results-refused.md) | Small results are refused as too large | partly fixed | `tests/regression/cql/test_small_results.py::test_key_of_large_row_is_selected`, `tests/regression/cql/test_small_results.py::test_order_by_with_in_keeps_only_the_limit`, `tests/regression/cql/test_small_results.py::test_decimal_key_of_row_with_many_cells_is_selected` |
@@ -127,7 +127,7 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K120](bug-K120-inspect-passes-lost-directory.md) | `inspect` passes a directory that start-up discards | fixed | `tests/regression/damage/test_inspect_of_damaged_manifest.py` |
 | [K121](bug-K121-spilling-without-userfaultfd.md) | Without userfaultfd, resident memory can briefly pass the limit | open, not reached | `SpillRegionTest.AccessMapsOnePageWithoutUserfaultfd`, `tests/regression/memory/test_spilling_in_sandbox.py` |
 | [K122](bug-K122-write-from-before-restart.md) | A write from before a restart gets a wrong error | fixed | `tests/regression/write_order/test_write_order.py::test_write_from_before_a_restart_gets_a_true_error` |
-| [K123](bug-K123-overload-sustains-itself.md) | Overload from speculation and hedges sustains itself | open, not reached | `OpenBugTest.RepeatedAttemptJoinsTheFirstOne` in `tests/simulation/open_bugs_test.cc` |
+| [K123](bug-K123-overload-sustains-itself.md) | Overload from speculation and hedges sustains itself | fixed | `tests/simulation/repeated_attempt_test.cc`, `tests/simulation/retry_budget_test.cc` |
 | [K124](bug-K124-delay-at-old-coordinator.md) | A write that is delayed at a coordinator of release 0.3 undoes later writes | fixed | `tests/upgrade/test_old_formats.py` |
 | [K125](bug-K125-incomplete-merge-after-new-disk.md) | An incomplete merge goes unnoticed once a new disk has claimed the lost replica | fixed | `tests/simulation/interrupted_merge_test.cc` |
 | [K126](bug-K126-merge-outside-placement.md) | A kept copy outside the placement is not merged | fixed | `tests/simulation/interrupted_merge_test.cc` |
@@ -163,12 +163,12 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K156](bug-K156-full-keyspace-prevents-restore.md) | One keyspace at the size limit of a definition makes the restore of the whole cluster fail | fixed | `tests/regression/backup/test_restore_of_full_keyspace.py::test_keyspace_at_definition_size_limit_does_not_prevent_restore` |
 | [K157](bug-K157-status-misses-time-server-link.md) | The status is healthy while a link between time servers is down | fixed | `tests/regression/membership/test_healthy_status_conditions.py::test_healthy_cluster_with_link_down_between_time_servers_survives_region_loss` |
 | [K158](bug-K158-status-misses-stalled-row-store.md) | The status is healthy while the row stores refuse all writes | fixed | `tests/regression/membership/test_healthy_status_conditions.py::test_cluster_whose_row_stores_refuse_writes_is_not_healthy` |
-| [K159](bug-K159-summaries-of-release-0.4.md) | Damage to every copy of a log of 0.4 loses a write silently | fixed | `GapSurveyTest.SummaryOfRelease04IsNotPeriodic` |
+| [K159](bug-K159-summaries-of-release-0.4.md) | Damage to every copy of a log of 0.4 loses a write silently | fixed | `GapReplayTest` in `tests/simulation/gap_survey_test.cc`, and `GapSurveyTest.SummaryOfRelease04IsNotPeriodic` |
 | [K160](bug-K160-lookup-in-replaced-block.md) | A lookup in a replaced block crashes the node | fixed | `tests/unit/storage/table_salvager_test.cc` |
 | [K161](bug-K161-slow-truncate-is-cancelled.md) | A slow TRUNCATE of an idle table is cancelled | fixed | `tests/regression/membership/test_slow_removals.py::test_idle_table_can_be_truncated_through_slow_node` |
 | [K162](bug-K162-stalled-keyspace-drop.md) | A stalled DROP KEYSPACE drops a later table | fixed | `tests/regression/membership/test_slow_removals.py::test_stalled_keyspace_drop_keeps_later_table` |
 | [K163](bug-K163-reads-beside-release-0.4.md) | Unreleased changes of 0.5 did not work beside 0.4 | fixed | `tests/regression/upgrade/test_mixed_release_reads.py` |
-| [K164](bug-K164-hidden-intents.md) | Undecidable intents hide later committed batches | fixed | `tests/unit/batch/batch_writer_test.cc::IntentResolverTest.ReachesBatchesBehindUndecidableOnes` |
+| [K164](bug-K164-hidden-intents.md) | Undecidable intents hide later committed batches | fixed | `IntentResolverTest.ReachesBatchesBehindUndecidableOnes` in `tests/unit/batch/batch_writer_test.cc` |
 | [K165](bug-K165-batch-beside-stalled-truncate.md) | A stalled TRUNCATE erases part of a later logged batch | fixed | `tests/regression/truncation/test_batch_beside_stalled_truncate.py::test_stalled_truncate_keeps_later_logged_batch` |
 | [K166](bug-K166-unrelated-type-statements.md) | Statements on different types refuse each other | fixed | `tests/regression/tables/test_unrelated_type_statements.py::test_statements_on_different_types_do_not_conflict` |
 | [K167](bug-K167-superseded-log-repair.md) | A move's source with a damaged log becomes conflicting | fixed | `DamagedMoveSourceTest.DoesNotCommitEntryThatItsSuccessorSkipped` in `tests/simulation/orphaned_entry_test.cc` |
@@ -273,7 +273,7 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K266](bug-K266-batch-omits-added-field.md) | A prepared batch of the Node.js driver omits an added field | fixed | `tests/regression/prepared_statements/test_prepared_user_type_batch.py` |
 | [K267](bug-K267-index-update-of-imported-list.md) | After an import, a list update by index overwrites another element | fixed | `tests/regression/imports/test_edit_of_imported_list.py` |
 | [K268](bug-K268-packed-read-times-out.md) | A read of a packed collection times out instead of naming the limit | fixed | `tests/regression/tenant_isolation/test_costly_row_reads.py::test_read_of_long_collection_succeeds_or_names_the_limit` |
-| [K269](bug-K269-fenced-late-batch-loses.md) | Beside release 0.3, a late batch that overlaps `ALTER TABLE` is acknowledged although it lost | fixed | `tests/regression/batches/test_late_batch_during_column_addition.py` |
+| [K269](bug-K269-fenced-late-batch-loses.md) | Beside release 0.3, a late batch that overlaps `ALTER TABLE` is acknowledged although it lost | fixed | `tests/regression/batches/test_late_batch_during_column_addition.py`, and `LateBatchTest` in `tests/simulation/late_batch_test.cc` |
 | [K270](bug-K270-conditional-index-precedes-append.md) | A conditional edit by index misses its connection's earlier append | fixed | `tests/regression/pipelining/test_pipelined_conditional_list_edit.py` |
 | [K271](bug-K271-unanswered-append-in-roll.md) | During a roll, a list append gets no answer | fixed | `tests/regression/upgrade/test_late_write_beside_stopped_replica.py` |
 | [K272](bug-K272-revived-prepared-id.md) | A Node.js client writes with a wrong type after a table regains its original types | fixed | `tests/regression/prepared_statements/test_prepared_after_type_reversal.py`, `tests/integration/test_prepared_statements.py::test_nodejs_driver_gets_no_metadata_of_another_id` |
@@ -299,7 +299,7 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K292](bug-K292-delay-taken-for-clock-correction.md) | A lasting delay is taken for the correction of a clock that is ahead | fixed | `tests/regression/write_order/test_delay_of_clock_ahead.py` |
 | [K293](bug-K293-merged-role-keeps-old-connections.md) | After a merge, a dropped role's connection acts as its successor | fixed | `tests/regression/recovery/test_forked_catalogs.py::test_frozen_copy_changes_no_role` |
 | [K294](bug-K294-restore-omits-global-grants.md) | A restore of a cluster omits the grants on all keyspaces of a role that was restored before | fixed | `tests/regression/backup/test_restore_of_global_grants.py` |
-| [K295](bug-K295-delete-of-lagging-client-is-undone.md) | A delayed insert undoes the later delete of a client whose clock is behind | open, tried without success | `tests/regression/write_order/test_delete_of_lagging_client.py` |
+| [K295](bug-K295-delete-of-lagging-client-is-undone.md) | A delayed insert undoes the later delete of a client whose clock is behind | impossible | `tests/regression/write_order/test_delete_of_lagging_client.py` |
 | [K296](bug-K296-conditional-writes-beside-static-list.md) | Conditional writes and list edits without a common cell still run in turn, and most fail | partly fixed | `tests/regression/pipelining/test_static_list_edit_load.py` |
 | [K297](bug-K297-truncate-splits-interrupted-batch.md) | A stalled TRUNCATE erases part of a later logged batch whose coordinator fails | fixed | `tests/regression/truncation/test_interrupted_batch_beside_truncate.py`, and `FencedPartTest` in `tests/unit/batch/batch_writer_test.cc` |
 | [K298](bug-K298-lost-removal-discards-returning-copy.md) | A returning node's lost removal gives up its copy without confirmation | fixed | `tests/regression/recovery/test_return_with_lost_removal.py` |
@@ -308,7 +308,7 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K301](bug-K301-token-of-empty-key.md) | A scan from `token('')` silently omits half of the table | fixed | `tests/regression/cql/test_token_of_empty_key.py` |
 | [K302](bug-K302-accepted-loss-counts-as-delete.md) | A merge deletes the rows that `repair --accept-loss` gave up | fixed | `tests/regression/recovery/test_return_after_accepted_loss.py` |
 | [K303](bug-K303-lost-finalization-stops-old-release.md) | A lost finalization returns, and stops the nodes that were rolled back | fixed | `tests/regression/recovery/test_return_without_restart.py::test_resumed_node_with_lost_finalization_meets_no_rolled_back_node` |
-| [K304](bug-K304-truncate-refuses-other-tables.md) | Writes that wait for a TRUNCATE make requests for other tables fail | open, tried without success | `AdmissionControlTest.WritesThatWaitForATruncationFailNoRequestForAnotherTable` in `tests/unit/cql/admission_control_test.cc` |
+| [K304](bug-K304-truncate-refuses-other-tables.md) | Writes that wait for a TRUNCATE make requests for other tables fail | fixed | `AdmissionControlTest.WritesThatWaitForATruncationFailNoRequestForAnotherTable` in `tests/unit/cql/admission_control_test.cc`; `tests/regression/truncation/test_requests_beside_truncate.py` |
 | [K305](bug-K305-successor-listed-as-absent.md) | `recover --remove-absent-nodes` lists a running node as absent | fixed | `tests/regression/recovery/test_recover_report_after_removal.py` |
 | [K306](bug-K306-short-user-type-key.md) | gocql returns a partition key with a field of the previous row | fixed | `tests/regression/cql/test_short_user_type_key.py` |
 | [K307](bug-K307-read-of-released-record.md) | A read of a deleted large row uses freed memory | fixed | `tests/unit/storage/fragment_recovery_test.cc`, `ReadOfDeletedSplitRowUsesNoReleasedRecord` |
@@ -405,23 +405,32 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K431](bug-K431-truncate-erases-unguarded-part.md) | A stalled TRUNCATE erases a batch part that is written after its search | fixed | `FencedPartTest.EntersTheGenerationOfATruncationThatHasYetToFence` in `tests/unit/batch/batch_writer_test.cc` |
 | [K432](bug-K432-select-omits-listed-column.md) | `SELECT *` omits a column that `system_schema` has shown on the same node | fixed | `CacheTest.LoadUsesWhatAListingOfItsNodeHasShown` in `tests/unit/catalog/cache_test.cc` |
 | [K440](bug-K440-partial-row-beside-batch.md) | A logged batch or a late write leaves a partial row beside a conditional write | fixed | `tests/regression/conditional_writes/test_serial_order.py`, `ReservationTest` in `tests/simulation/reservation_test.cc` |
-| [K441](bug-K441-delayed-write-below-conditional-write.md) | A write that a fault holds at its origin takes effect below a conditional write | open | `ReservationTest.WriteAtIsolatedOriginIsNotAcknowledged` in `tests/simulation/reservation_test.cc` |
+| [K441](bug-K441-delayed-write-below-conditional-write.md) | A write that a fault holds at its origin takes effect below a conditional write | fixed | `BarrierTest.WriteAtIsolatedOriginNeverTakesEffect` in `tests/simulation/reservation_test.cc` |
 | [K442](bug-K442-conditional-writes-livelock.md) | After one stall, a busy partition's conditional writes keep failing | fixed | `SerialStallTest` in `tests/simulation/serial_failover_test.cc` |
 | [K443](bug-K443-edit-misses-slow-write.md) | A list edit restores an element that a slow write has removed | fixed | `tests/regression/conditional_writes/test_serial_order.py`, `ReservationTest` in `tests/simulation/reservation_test.cc` |
 | [K444](bug-K444-refutation-omits-null-columns.md) | A refuted condition omits its null columns behind its connection's update | fixed | `tests/regression/conditional_writes/test_refutation_after_plain_write.py` |
 | [K445](bug-K445-later-write-hides-lower-write.md) | A write above the ballot hides a lower one from a condition | fixed | `simulate --scenario cql` |
-| [K446](bug-K446-refutation-shows-later-row.md) | A refuted condition shows the row of its connection's later update | open | `tests/regression/conditional_writes/test_refutation_after_plain_write.py` |
+| [K446](bug-K446-refutation-shows-later-row.md) | A refuted condition shows the row of its connection's later update | fixed | `tests/regression/conditional_writes/test_refutation_after_plain_write.py` |
 | [K447](bug-K447-timeout-denies-execution.md) | A timeout says that a write with an effect was not executed | fixed | `QueryEngineTest.DoesNotDenyExecutionIfRepetitionOfFencedWriteIsRefused` in `tests/unit/cql/query_engine_test.cc` |
-| [K448](bug-K448-conditional-append-precedes-creating-append.md) | An append with IF EXISTS precedes the append that created its row | open | `OperationOrderTest.DefersAppendThatTestsExistenceOfRowWithHigherAppend` in `tests/unit/serial/operation_order_test.cc` |
+| [K448](bug-K448-conditional-append-precedes-creating-append.md) | An append with IF EXISTS precedes the append that created its row | fixed | `OperationOrderTest.DefersAppendThatTestsExistenceOfRowWithHigherAppend` in `tests/unit/serial/operation_order_test.cc` |
 | [K450](bug-K450-load-generator-rejects-lagging-row.md) | The load generator reports a lagging replica's row as a wrong answer | fixed | `bench/loadgen/workload/record_table_test.go` |
 | [K451](bug-K451-null-fields-and-empty-json.md) | `IF u = {a: null}` and `to_json` of an empty number differ from Cassandra | fixed | `tests/regression/cql/test_null_operands.py` |
 | [K460](bug-K460-conditional-removal-misses-held-batch.md) | A conditional list edit misses an acknowledged batch with a lower version | fixed | `ReservationTest.OvertakenWriteIsRefusedForTestedColumn` and `ConditionWaitsForReservationOfTestedColumn` in `tests/simulation/reservation_test.cc` |
 | [K461](bug-K461-late-index-update-uses-later-element.md) | A late update by index uses an element that a later write appended | fixed | `QueryEngineTest.RefusesLateUpdateByIndexOfElementWithHigherVersion` in `tests/unit/cql/query_engine_test.cc` |
-| [K480](bug-K480-long-clustering-keys-conflict.md) | Writes to distinct rows conflict if their clustering keys share 48 bytes | open | `tests/regression/lists/test_edits_with_long_clustering_keys.py` |
-| [K481](bug-K481-list-removals-starve-conditional-writes.md) | Plain list removals starve another client's conditional writes | open | `tests/regression/conditional_writes/test_starvation_by_list_removals.py` |
+| [K480](bug-K480-long-clustering-keys-conflict.md) | Writes to distinct rows conflict if their clustering keys share 48 bytes | fixed | `tests/regression/lists/test_edits_with_long_clustering_keys.py` |
+| [K481](bug-K481-list-removals-starve-conditional-writes.md) | Plain list removals starve another client's conditional writes | fixed | `tests/regression/conditional_writes/test_starvation_by_list_removals.py` |
 | [K482](bug-K482-json-insert-keeps-added-column.md) | INSERT JSON keeps a column that its connection has just added and written | fixed | `tests/regression/pipelining/test_json_insert_after_column_addition.py` |
-| [K490](bug-K490-export-of-recreated-type.md) | An export replaces the fields of a re-created type with blobs | open | `tests/regression/recovery/test_export_of_recreated_type.py` |
-| [K491](bug-K491-export-of-recreated-keyspace.md) | `--schemas-from` is ignored for a keyspace whose name the cluster has reused | open | None yet |
-| [K492](bug-K492-export-with-damaged-small-file.md) | An export fails if `manifest.json` or the cluster record is damaged | open | `tests/regression/recovery/test_export_with_damaged_small_file.py` |
-| [K493](bug-K493-export-of-expired-scale.md) | An export takes the scale of a decimal key from an expired write | open | `tests/regression/recovery/test_export_of_expired_scale.py` |
-| [K494](bug-K494-frozen-after-old-recovery.md) | After a recovery of release 0.5, a copy that lost no schema change stays frozen | open | `tests/regression/recovery/test_return_after_old_recovery.py` |
+| [K490](bug-K490-export-of-recreated-type.md) | An export replaces the fields of a re-created type with blobs | fixed | `tests/regression/recovery/test_export_of_recreated_type.py` |
+| [K491](bug-K491-export-of-recreated-keyspace.md) | `--schemas-from` is ignored for a keyspace whose name the cluster has reused | fixed | `tests/unit/cli/export_schema_test.cc`, `tests/regression/recovery/test_export_of_recreated_keyspace.py` |
+| [K492](bug-K492-export-with-damaged-small-file.md) | An export fails if `manifest.json` or the cluster record is damaged | fixed | `tests/regression/recovery/test_export_with_damaged_small_file.py` |
+| [K493](bug-K493-export-of-expired-scale.md) | An export takes the scale of a decimal key from an expired write | fixed | `tests/regression/recovery/test_export_of_expired_scale.py` |
+| [K494](bug-K494-frozen-after-old-recovery.md) | After a recovery of release 0.5, a copy that lost no schema change stays frozen | fixed | `tests/regression/recovery/test_return_after_old_recovery.py` |
+| [K510](bug-K510-index-error-after-later-delete.md) | A list edit reports an invalid index because of a later delete | fixed | `tests/regression/lists/test_index_before_later_delete.py` |
+| [K511](bug-K511-conditional-write-misses-grant.md) | A conditional write is refused just after `GRANT SELECT` | fixed | `simulation_cql_catalog_seeds` in `tests/simulation/CMakeLists.txt` |
+| [K540](bug-K540-creation-without-clock-admits-delayed-write.md) | A table that is re-created without a clock admits a write from before a later drop | fixed | `DelayedChangeTest.RecreationWaitsForTheClock` in `tests/unit/catalog/delayed_change_test.cc` |
+| [K541](bug-K541-model-rejects-shifted-conditional-index.md) | The simulation's model rejects a conditional index edit that follows a later prepend | fixed | `simulation_cql_catalog_seeds` in `tests/simulation/CMakeLists.txt` runs the rule; no fixed seed reaches this case |
+| [K550](bug-K550-simultaneous-replacements-overfill.md) | Simultaneous automatic replacements can overfill their targets | fixed | `RebalanceTest.LostRackIsReplacedOnlyAsFarAsItsReplicasFitTogether` in `tests/unit/cluster/rebalance_test.cc` |
+| [K560](bug-K560-discard-of-incomplete-export.md) | `--discard-exported` deletes copies whose rows the export cannot restore | fixed | `tests/regression/recovery/test_export_losses.py` |
+| [K570](bug-K570-old-conditional-write-seems-undecided.md) | A conditional write of a lagging client is reported as undecided | fixed | `tests/fault/test_client_clocks.py::test_conditional_write_of_lagging_clock_is_refused_with_its_cause` |
+| [K600](bug-K600-condition-skips-earlier-batch.md) | A condition sees a plain write without the logged batch that precedes it | fixed | `tests/regression/conditional_writes/test_condition_skips_earlier_batch.py` |
+| [K601](bug-K601-conditional-write-denied-after-grant.md) | A node that has missed a grant denies a conditional write | fixed | `tests/regression/tenant_isolation/test_conditional_write_after_grant.py` |

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "clock/clock_samples.h"
 
@@ -50,7 +51,13 @@ ClockBounds combine_floored_bounds(const std::vector<ServerBounds>& servers, siz
 void LinkTracker::add_reply(NodeId server_id, RegionIndex region, const ClockReply& reply, MonotonicTime now) {
   Server& server = servers_[server_id];
   server.region = region;
-  server.min_round_trip = std::min(server.min_round_trip, now - get_origin_time(reply));
+  // A stop of the hardware clock shortens the round trips that span it, so it takes two in sequence to count.
+  if (get_origin_time(reply) >= server.last_reply_time) {
+    const Duration round_trip = std::max(now - get_origin_time(reply), Duration::zero());
+    server.min_round_trip =
+        std::min(server.min_round_trip, std::max(round_trip, std::exchange(server.last_round_trip, round_trip)));
+    server.last_reply_time = now;
+  }
   if (reply.link_report().has_nearest_round_trip_micros()) server.report = reply.link_report();
 }
 

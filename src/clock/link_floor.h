@@ -54,6 +54,8 @@ class LinkTracker {
   struct Server {
     RegionIndex region = 0;
     Duration min_round_trip = Duration::max();  // Since this boot, so that slow links change nothing.
+    Duration last_round_trip = Duration::max();
+    MonotonicTime last_reply_time;
     LinkReport report;
   };
 

@@ -10,7 +10,8 @@ void ScheduleKeeper::run_step() {
   if (!node.is_responsive()) return;
   Boot& boot = *node.get_boot();
   const std::optional<clock::EpochEvidence> evidence = boot.synchronizer->get_status().epoch_evidence;
-  if (evidence && evidence->schedule.revision() == schedule_.revision()) {
+  if (evidence && evidence->schedule.revision() == schedule_.revision() &&
+      node.format_gate.is_active(format::kFormat5)) {
     if (const auto next =
             planners_[node.get_id()].plan_schedule(*evidence, MonotonicTime(cluster_.simulator.get_time()), {})) {
       cluster_.simulator.record_event("timestamp schedule changed");

@@ -245,12 +245,13 @@ TEST(ClockTest, EpochIsCancelledUnlessMostTimeServersStoreIt) {
   for (const PlantedBug planted_bug : {PlantedBug::kNone, PlantedBug::kNoStoredProposal}) {
     ClockCluster cluster(1, {.planted_bug = planted_bug, .has_epochs = true});
     start_with_epoch(cluster);
+    const int initial_count = cluster.get_schedule().epochs_size();
     cluster.machines[1].misses_records = cluster.machines[2].misses_records = true;
     step_wall_clocks(cluster, -500ms);
     run_clients(cluster, 12s, -500ms);
     const int agreed_count =
         cluster.get_schedule().epochs_size() - (cluster.get_schedule().deadline_micros() != 0 ? 1 : 0);
-    EXPECT_EQ(agreed_count, planted_bug == PlantedBug::kNone ? 1 : 2);
+    EXPECT_EQ(agreed_count - initial_count, planted_bug == PlantedBug::kNone ? 0 : 1);
   }
 }
 

@@ -80,6 +80,16 @@ TEST(TimelyWriteTest, TakesOneRoundTripAndCoversTheTimelyAge) {
   }
 }
 
+TEST(TimelyWriteTest, SuspensionOfTimeServerKeepsTheFloor) {
+  ClockCluster cluster(1, {.has_wan_delay = true, .has_epochs = true});
+  cluster.start_stopped_nodes();
+  for (int count = 0; count < 20; ++count) {
+    cluster.run_writes(cluster.simulator.draw_duration(2s, 3s), 200ms);
+    cluster.pause_node(0, 300ms, /*stops_hardware_clock=*/true);
+  }
+  EXPECT_EQ(cluster.get_schedule().link_floor_micros(), 20'000);
+}
+
 std::optional<LinkPlan> plan_links(const std::vector<int>& round_trips_ms, std::optional<Duration> link_floor,
                                    Duration lead, std::optional<Duration> configured_floor = {}) {
   LinkTracker tracker({});
