@@ -48,6 +48,7 @@ class Synchronizer final : public ClockSynchronizer {
     durable_epoch_ = record.time_servers().epoch();
     adopt_servers(record.time_servers());
     durable_schedule_revision_ = record.timestamp_schedule().revision();
+    has_default_lead_ |= record.timestamp_schedule().has_default_lead();
     adopt_schedule(record.timestamp_schedule());
   }
 
@@ -229,22 +230,28 @@ class Synchronizer final : public ClockSynchronizer {
     is_proposal_stored_ |=
         bounds->latest <= schedule_.deadline_micros() && absl::c_all_of(voting_groups_, has_majority);
     EpochEvidence evidence{bounds->latest, schedule_, {}, client_evidence_, is_proposal_stored_};
+    using std::chrono::microseconds;
     if (schedule_.epochs().empty()) {
-      evidence.measured = translation_tracker_.update_translation(/*has_direct_bounds=*/true);
+      evidence.measured = update_initial_translation(/*has_direct_bounds=*/true);
     } else {
       const cluster::TimestampEpoch& last = *schedule_.epochs().rbegin();
-      using std::chrono::microseconds;
-      evidence.measured = {translation_tracker_.measure_wall_offset(
-                               microseconds(last.wall_offset_micros() + schedule_.wall_error_micros())),
-                           microseconds(last.lead_micros())};
-      const std::optional<Duration> link_floor =
-          schedule_.has_link_floor_micros() ? std::optional(get_link_floor()) : std::nullopt;
-      if (const auto plan = link_tracker_.plan_links(link_floor, evidence.measured.lead, samples_.size())) {
-        evidence.measured.lead = plan->lead;
-        evidence.link_floor = plan->link_floor;
-      }
+      const microseconds wall_offset(last.wall_offset_micros() + schedule_.wall_error_micros());
+      evidence.measured = {translation_tracker_.measure_wall_offset(wall_offset), microseconds(last.lead_micros())};
+    }
+    const std::optional<Duration> link_floor =
+        schedule_.has_link_floor_micros() ? std::optional(get_link_floor()) : std::nullopt;
+    if (const auto plan = link_tracker_.plan_links(link_floor, evidence.measured.lead, samples_.size())) {
+      evidence.link_floor = plan->link_floor;
+      // The first epoch records the lead that the nodes already use.
+      if (!schedule_.epochs().empty()) evidence.measured.lead = plan->lead;
     }
     return evidence;
+  }
+
+  TimestampTranslation update_initial_translation(bool has_direct_bounds) {
+    TimestampTranslation translation = translation_tracker_.update_translation(has_direct_bounds);
+    if (has_default_lead_) translation.lead = kDefaultTimelyAge;
+    return translation;
   }
 
   // `schedule` was decided, but need not be durable here.
@@ -303,7 +310,11 @@ class Synchronizer final : public ClockSynchronizer {
     if (get_lease_end(reply) > now + kRelayedMinLeases.back()) relay_selector_.record_bounds(relay_id);
   }
 
-  [[nodiscard]] Duration get_link_floor() const { return std::chrono::microseconds(schedule_.link_floor_micros()); }
+  [[nodiscard]] Duration get_link_floor() const {
+    // The width of the bounds limits the credit until the floor is measured.
+    if (has_default_lead_ && schedule_.epochs().empty()) return kMaxLinkFloor;
+    return std::chrono::microseconds(schedule_.link_floor_micros());
+  }
 
   // A new time server can be known from a reply before the record that has it as a member.
   [[nodiscard]] std::optional<RegionIndex> find_region(NodeId node_id) const {
@@ -356,7 +367,7 @@ class Synchronizer final : public ClockSynchronizer {
     if (!request.is_relayed() && is_time_server()) {
       reply = time_server_.answer_request(request, now);
       const std::optional<RegionIndex> region = find_region(environment_.node_id);
-      if (region && !schedule_.epochs().empty()) *reply.mutable_link_report() = link_tracker_.make_report(*region);
+      if (region) *reply.mutable_link_report() = link_tracker_.make_report(*region);
     }
     *reply.mutable_request() = request;
     reply.set_durable_epoch(durable_epoch_);
@@ -421,8 +432,7 @@ class Synchronizer final : public ClockSynchronizer {
     if (!bounds) return;
     if (schedule_.epochs().empty()) {
       const bool has_direct_bounds = compute_direct_bounds(now, Duration::zero()).has_value();
-      environment_.clock.publish_schedule(
-          make_measured_schedule(translation_tracker_.update_translation(has_direct_bounds)));
+      environment_.clock.publish_schedule(make_measured_schedule(update_initial_translation(has_direct_bounds)));
     }
     environment_.clock.publish_bounds(*bounds);
   }
@@ -444,6 +454,7 @@ class Synchronizer final : public ClockSynchronizer {
   uint64_t durable_schedule_revision_ = 0;
   ClientEvidence client_evidence_;
   bool is_proposal_stored_ = false;  // See EpochEvidence.
+  bool has_default_lead_ = false;
   bool is_small_cluster_ = false;
   MonotonicTime direct_poll_end_time_;
   MonotonicTime next_fallback_poll_time_;

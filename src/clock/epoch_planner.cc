@@ -142,6 +142,7 @@ std::optional<cluster::TimestampSchedule> EpochPlanner::plan_schedule(const Epoc
     if (!track_change(evidence, measured.wall_offset, now, delay + kFirstMeasurementPeriod)) return std::nullopt;
     // The nodes already use these values.
     add_epoch(schedule, make_measured_schedule(measured).epochs.front());
+    if (evidence.link_floor) schedule.set_link_floor_micros(*evidence.link_floor / 1us);
     return schedule;
   }
   if (schedule.deadline_micros() == 0) {

@@ -16,7 +16,9 @@ using std::chrono::milliseconds;
 // Neither direction of a link is assumed to take less than this share of its round trip.
 constexpr int kRoundTripsPerFloor = 3;
 // Each change of the lead takes an epoch, so it follows only a difference above this share, and above 1 ms.
-constexpr int kLeadToleranceDivisor = 20;
+constexpr int kLeadToleranceDivisor = 5;
+// A measured floor is a multiple of this, so that scheduling delays do not change the cluster record.
+using FloorSteps = std::chrono::duration<int64_t, std::ratio<5, 1000>>;
 
 ClockMicros get_width(const ClockBounds& bounds) { return bounds.latest - std::min(bounds.latest, bounds.earliest); }
 
@@ -100,7 +102,7 @@ std::optional<LinkPlan> LinkTracker::plan_links(std::optional<Duration> link_flo
     shortest = std::min(shortest, round_trip);
     longest = std::max(longest, round_trip);
   }
-  LinkPlan plan{std::min<Duration>(configured_floor, std::chrono::floor<milliseconds>(shortest / kRoundTripsPerFloor))};
+  LinkPlan plan{std::min<Duration>(configured_floor, std::chrono::floor<FloorSteps>(shortest / kRoundTripsPerFloor))};
   // A measurement never raises it, because the links may only have been slow since the servers started.
   if (link_floor && configured_count < servers_.size()) plan.link_floor = std::min(plan.link_floor, *link_floor);
   // Half a round trip costs nothing. The second term gives the most remote region its timely age.

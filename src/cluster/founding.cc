@@ -9,6 +9,7 @@ void found_cluster(ClusterRecord& record, uint64_t founding_id, format::FormatVe
                  "revision={} founding_id={:016x}", record.revision(), record.founding_id());
   record.set_founding_id(founding_id);
   set_active_format(record, format);
+  if (format >= format::kFormat5) record.mutable_timestamp_schedule()->set_has_default_lead(true);
   record.set_configuration_id(record.cluster_id());
   record.set_cluster_id(founding_id);
 }

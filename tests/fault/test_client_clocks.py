@@ -14,7 +14,7 @@ HOUR = 3600
 # A write whose timestamp is over 1 s ahead is refused.
 MAX_GAIN_SECONDS = 0.9
 # See docs/write-order.md.
-VERSION_LEAD_MICROS = 50_000
+VERSION_LEAD_MICROS = 30_000
 
 
 class ClientClock:

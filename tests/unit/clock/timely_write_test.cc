@@ -109,7 +109,7 @@ TEST(LinkTrackerTest, PlansNothingUntilAllServersHaveReported) { EXPECT_FALSE(pl
 
 TEST(LinkTrackerTest, OnlyTheOperatorRaisesTheFloor) {
   EXPECT_EQ(plan_links({60, 60, 80}, {}, 100ms).value().link_floor, 20ms);
-  EXPECT_EQ(plan_links({12, 12, 80}, 20ms, 30ms).value().link_floor, 4ms);
+  EXPECT_EQ(plan_links({32, 32, 80}, 20ms, 30ms).value().link_floor, 10ms);
   EXPECT_EQ(plan_links({60, 60, 80}, 4ms, 30ms).value().link_floor, 4ms);
   EXPECT_EQ(plan_links({60, 60, 80}, 4ms, 30ms, /*configured_floor=*/20ms).value().link_floor, 20ms);
   EXPECT_EQ(plan_links({60, 60, 80}, 20ms, 30ms, /*configured_floor=*/0ms).value().link_floor, 0ms);
