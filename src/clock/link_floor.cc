@@ -15,8 +15,9 @@ using std::chrono::milliseconds;
 
 // Neither direction of a link is assumed to take less than this share of its round trip.
 constexpr int kRoundTripsPerFloor = 3;
-// Each change of the lead takes an epoch, so it follows only a difference above this share, and above 1 ms.
+// Each change of the lead takes an epoch, so it follows only a difference above this share, or above the maximum.
 constexpr int kLeadToleranceDivisor = 5;
+constexpr Duration kMaxLeadTolerance = 6ms;
 // A measured floor is a multiple of this, so that scheduling delays do not change the cluster record.
 using FloorSteps = std::chrono::duration<int64_t, std::ratio<5, 1000>>;
 
@@ -108,7 +109,8 @@ std::optional<LinkPlan> LinkTracker::plan_links(std::optional<Duration> link_flo
   // Half a round trip costs nothing. The second term gives the most remote region its timely age.
   plan.lead = std::chrono::floor<milliseconds>(std::max(shortest / 2, timely_age + longest / 2 - 2 * plan.link_floor));
   plan.lead = std::clamp<Duration>(plan.lead, 1ms, kMaxVersionLead);
-  if (std::chrono::abs(plan.lead - lead) <= std::max<Duration>(1ms, lead / kLeadToleranceDivisor)) plan.lead = lead;
+  if (std::chrono::abs(plan.lead - lead) <= std::clamp<Duration>(lead / kLeadToleranceDivisor, 1ms, kMaxLeadTolerance))
+    plan.lead = lead;
   return plan;
 }
 

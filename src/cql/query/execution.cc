@@ -14,7 +14,8 @@
 namespace tidemark::cql {
 namespace {
 
-constexpr int kMaxRefreshCount = 5;
+// Each change in a series can fence a request once. On a WAN, a write reaches its age limit before this count.
+constexpr int kMaxRefreshCount = 32;
 // A larger batch is freed on a worker thread, since each of its entries may own a syntax tree and a plan.
 constexpr size_t kMaxLoopStatementCount = 1024;
 constexpr int kMaxClockWaitCount = 100;
