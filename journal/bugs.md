@@ -432,5 +432,12 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K550](bug-K550-simultaneous-replacements-overfill.md) | Simultaneous automatic replacements can overfill their targets | fixed | `RebalanceTest.LostRackIsReplacedOnlyAsFarAsItsReplicasFitTogether` in `tests/unit/cluster/rebalance_test.cc` |
 | [K560](bug-K560-discard-of-incomplete-export.md) | `--discard-exported` deletes copies whose rows the export cannot restore | fixed | `tests/regression/recovery/test_export_losses.py` |
 | [K570](bug-K570-old-conditional-write-seems-undecided.md) | A conditional write of a lagging client is reported as undecided | fixed | `tests/fault/test_client_clocks.py::test_conditional_write_of_lagging_clock_is_refused_with_its_cause` |
+| [K580](bug-K580-backlog-blocks-new-sessions.md) | A loader's backlog blocks its tenant's new sessions | fixed | `BacklogTest.BacklogOfOneConnectionDoesNotDelayAnotherOfItsTenant` |
+| [K581](bug-K581-drain-leaves-queue-unanswered.md) | A drain leaves queued requests unanswered | fixed | `BacklogTest.DrainAnswersEveryQueuedRequestWithinASecond` |
+| [K582](bug-K582-reads-refused-after-clock-step.md) | Reads are refused after the client's clock steps back | fixed | `BacklogTest.ReadsAreNotRefusedAfterTheClientClockStepsBack` |
+| [K583](bug-K583-quota-halved-without-replica.md) | A quota is halved while the node that divides it is down | fixed | None; the tester's reproduction was run again |
+| [K584](bug-K584-timely-writes-block-late-ones.md) | Timely writes block the late ones that they wait for | fixed | `AdmissionControlTest.RequestsThatPassALateOneAndWaitForItDoNotBlockIt` |
 | [K600](bug-K600-condition-skips-earlier-batch.md) | A condition sees a plain write without the logged batch that precedes it | fixed | `tests/regression/conditional_writes/test_condition_skips_earlier_batch.py` |
 | [K601](bug-K601-conditional-write-denied-after-grant.md) | A node that has missed a grant denies a conditional write | fixed | `tests/regression/tenant_isolation/test_conditional_write_after_grant.py` |
+| [K630](bug-K630-undecided-epoch-refuses-writes.md) | An undecided timestamp epoch refuses writes | open | None yet |
+| [K631](bug-K631-series-of-changes-fails-write.md) | A series of schema changes fails a concurrent write | partly fixed | `tests/fault/test_schema_propagation.py::test_changes_fail_no_concurrent_write` |
