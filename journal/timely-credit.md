@@ -30,6 +30,7 @@ leases use the real bounds. A wrong floor therefore matters only if a client's c
 | Who measures it? | The time servers, in the cluster record, where it only falls | Each node. One that starts under a delay would measure a high one. |
 | Which round trips count? | The longer of two in sequence | Each one. The `driver` simulation showed that a stop of the hardware clock shortens one, which lowered the floor for good. |
 | What if the network becomes faster? | A node credits at most a third of its bounds' width, at once | Waiting for the record |
+| The ballot of a conditional write | Above the credited bound | The real bound. It now exceeds the version of the next request, so a pipelined plain write was always refused. |
 | Relayed clocks | A relay passes its credit on with its bounds | |
 | Backups | The cut uses the credited bound, since it too follows a lower bound | The real bound, which would record half of all writes as late |
 | Changing the lead | A timestamp epoch, so nothing changes beside release 0.5 | |

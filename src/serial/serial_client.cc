@@ -266,7 +266,7 @@ void SerialClient::run_request(ShardId shard_id, SerialRequest request, const Re
   operation.set_mutation(std::move(request.mutation));
   if (request.start_version != Version{}) operation.set_start_version(encode_version(request.start_version));
   operation.set_fence_micros(request.fence_micros);
-  operation.set_min_micros(std::max({times.start_micros, times.arrival_micros, request.fence_micros}));
+  operation.set_min_micros(std::max({times.start_micros, times.max_visible_micros, request.fence_micros}));
   operation.set_max_micros(times.start_micros + kOperationLifetime.count());
   std::make_shared<OperationCall>(*this, shard_id, std::move(call),
                                   make_guard_read(read.store_name, std::move(read.revision_guards)), std::move(on_done))

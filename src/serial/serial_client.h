@@ -41,6 +41,8 @@ bool is_complete_result(const ReadRequest& request, std::string_view rows);
 struct RequestTimes {
   ClockMicros start_micros = 0;
   ClockMicros arrival_micros = 0;
+  // See clock::AssignedVersion. A ballot above it can still precede the next plain write of the connection.
+  ClockMicros max_visible_micros = arrival_micros;
 };
 
 struct PendingWrite {

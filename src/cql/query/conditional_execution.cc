@@ -63,7 +63,7 @@ class ConditionalExecution final : public Execution {
     }
     const std::optional<clock::AssignedVersion> assigned = work_.get_version();
     if (!assigned) co_return restart_attempt(Restart::kAfterClockWait);
-    times_ = {assigned->version.clock_micros, assigned->arrival_micros};
+    times_ = {assigned->version.clock_micros, assigned->arrival_micros, assigned->max_visible_micros};
     start_version_ = assigned->version;
     start_time_ = assigned->start.time;
 
