@@ -549,6 +549,7 @@ PLANTED_BUGS = [
         "src/replication/replica/follower.cc",
         "== ApplyResult::kFenced",
         "== ApplyResult{2}",
+        ScriptedTests("RecoveryTest.PeerFencesWriteOfOriginThatMissedTheFence"),
     ),
     PlantedBug(
         "a proposer that ignores accepted values",

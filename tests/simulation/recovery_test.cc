@@ -141,6 +141,17 @@ TEST_F(RecoveryTest, FenceHoldsAfterItsOriginRestarts) {
   EXPECT_TRUE(get_node(1).get_boot()->store->is_store_fenced(kShardId, kStore));
 }
 
+TEST_F(RecoveryTest, PeerFencesWriteOfOriginThatMissedTheFence) {
+  cluster_.network.set_blocked(NodeId{1}, NodeId{3}, true);
+  std::optional<Outcome> outcome;
+  get_node(1).get_boot()->host->write_mutation(kShardId, {make_fence_mutation(kStore)},
+                                               [&](const auto& result) { outcome = result.outcome; });
+  while (!outcome) simulator_.run_for(100us);
+  ASSERT_EQ(outcome, Outcome::kSuccess);
+  ASSERT_FALSE(get_node(3).get_boot()->store->is_store_fenced(kShardId, kStore));
+  EXPECT_EQ(write_value(3, "key", "value").outcome, Outcome::kFenced);
+}
+
 TEST_F(RecoveryTest, SupersededReplicaDoesNotAcknowledgeFenceThatItsSuccessorInherits) {
   get_node(2).crash_node(true);
   cluster_.start_move(kShardId, NodeId{4});
