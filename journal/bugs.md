@@ -441,3 +441,4 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K601](bug-K601-conditional-write-denied-after-grant.md) | A node that has missed a grant denies a conditional write | fixed | `tests/regression/tenant_isolation/test_conditional_write_after_grant.py` |
 | [K630](bug-K630-undecided-epoch-refuses-writes.md) | An undecided timestamp epoch refuses writes | open | None yet |
 | [K631](bug-K631-series-of-changes-fails-write.md) | A series of schema changes fails a concurrent write | partly fixed | `tests/fault/test_schema_propagation.py::test_changes_fail_no_concurrent_write` |
+| [K632](bug-K632-recover-misses-started-node.md) | `recover` counts a node that has just started as absent | open, not diagnosed | None; `test_resumed_node_does_not_outdate_recovered_image` showed it in 1 of 10 runs |

@@ -36,6 +36,22 @@ leases use the real bounds. A wrong floor therefore matters only if a client's c
 | Changing the lead | A timestamp epoch, so nothing changes beside release 0.5 | |
 | A new cluster | It starts with the default lead | An epoch after 7 s, as after a finalization. With slow writes of the cluster record, the undecided proposal failed 48 writes ([K630](bug-K630-undecided-epoch-refuses-writes.md)). |
 
+## Results
+
+`make bench-faults ARGUMENTS="--systems tidemark --faults kill --speculation-ms 200"` on `55cd65e`, on an idle machine of 32 cores. The cells are east's p99 in each run, in ms.
+The figures of release 0.5 are from an earlier day, and did not alternate with these.
+
+| | Run 1 | Run 2 | Run 3 | Release 0.5 |
+| --- | --- | --- | --- | --- |
+| Writes before the fault | 103.3 | 63.1 | 63.2 | 131 |
+| Local reads before the fault | 1.3 | 1.5 | 1.5 | 62 |
+| Writes in the first second after the kill | 351 | 457 | 410 | 461 |
+| Writes in the later seconds, at worst | 83 | 83 | 83 | |
+
+The first run was slow in all regions before the fault (103 / 175 / 138), and normal after the heal. That was not traced; a test suite had ended just before it.
+In one run of `make bench-operations` before and after, an `INSERT` went from 131 to 63 ms. A conditional write went from 314 to 147 ms, together with the
+[barriers](write-barriers.md), and a list edit by index from 345 to 297 ms. Schema statements and `SERIAL` reads did not change.
+
 ## Without a WAN
 
 The lead equals `timely_age_ms`, whose default is 30 everywhere. That misses the target of 20 ms. A shorter one refuses more contended writes of
