@@ -4,13 +4,13 @@
 
 #include "batch/intent.h"
 #include "coordination/conflict_search.h"
+#include "model/ballot_version.h"
 #include "model/mutation.h"
 #include "model/read_result.h"
 #include "serial/acceptor_quorum.h"
 #include "serial/barrier_table.h"
 #include "serial/footprint.h"
 #include "serial/instance_rows.h"
-#include "serial/operation_order.h"
 #include "serial/timeouts.h"
 
 namespace tidemark::coordination {
@@ -99,11 +99,11 @@ class SlowWriteGuard::Check : public std::enable_shared_from_this<Check> {
 
   // A later ballot may have replaced the cells of the one that missed the write, so every ballot counts.
   void search_overwrites() {
-    find_later_writes(client_.shard_client, shard_id_, *result_.contended_mutation,
-                      [self = shared_from_this()](const absl::StatusOr<LaterWrites>& writes) {
-                        self->finish_check(writes.ok() && std::ranges::none_of(writes->overriding_versions,
-                                                                               serial::is_ballot_version));
-                      });
+    find_later_writes(
+        client_.shard_client, shard_id_, *result_.contended_mutation,
+        [self = shared_from_this()](const absl::StatusOr<LaterWrites>& writes) {
+          self->finish_check(writes.ok() && std::ranges::none_of(writes->overriding_versions, is_ballot_version));
+        });
   }
 
   void finish_check(bool may_acknowledge) {

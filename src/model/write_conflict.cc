@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/check.h"
+#include "model/ballot_version.h"
 #include "model/big_endian.h"
 #include "model/list_element_key.h"
 #include "model/logical_counter.h"
@@ -138,10 +139,11 @@ bool ConflictDetector::has_conflict() const {
 
 bool ConflictDetector::is_superseded() const {
   if (has_concurrent_write_ || !may_hide_concurrent_write_) return false;
-  const auto is_row_covered = [](const WrittenRow& row) {
-    return row.is_covered || (!row.is_deleted && std::ranges::all_of(row.cells, &WrittenCell::is_covered));
+  const auto is_covered = [this](const auto& part) { return part.cover_micros <= first_override_micros_; };
+  const auto is_row_covered = [&](const WrittenRow& row) {
+    return is_covered(row) || (!row.is_deleted && std::ranges::all_of(row.cells, is_covered));
   };
-  return is_partition_covered_ ||
+  return partition_cover_micros_ <= first_override_micros_ ||
          (deleted_ranges_.empty() && is_row_covered(static_row_) &&
           std::ranges::all_of(rows_, [&](const auto& entry) { return is_row_covered(entry.second); }));
 }
@@ -153,7 +155,7 @@ void ConflictDetector::add_stored_tombstones(std::string_view record) {
     return;
   }
   if (const Version& version = tombstones.get_partition_version(); version > version_) {
-    is_partition_covered_ = true;
+    partition_cover_micros_ = version.clock_micros;
     cover_row(static_row_, version);
     add_stored_range("", "", version);
   }
@@ -200,12 +202,12 @@ void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
     cells = find_equal_cells(cells, has_lower_key);
   }
   for (WrittenCell& written : cells) {
-    written.is_covered = true;
+    written.cover_micros = std::min(written.cover_micros, stored.version.clock_micros);
     if (is_same_change(stored, written)) continue;
     // The tombstone of an overwritten collection has the previous version, whose writer_id is another loop's.
-    const bool is_collection_tombstone = written.is_element && !stored.is_element;
-    record_override(is_collection_tombstone && !is_conditional_ ? Version{stored.version.clock_micros}
-                                                                : stored.version);
+    const bool has_wrong_writer =
+        written.is_element && !stored.is_element && !is_conditional_ && !is_ballot_version(stored.version);
+    record_override(has_wrong_writer ? Version{stored.version.clock_micros} : stored.version);
   }
 }
 
@@ -220,19 +222,20 @@ void ConflictDetector::check_index_shift(WrittenRow& row, const Cell& stored) {
 }
 
 void ConflictDetector::cover_row(WrittenRow& row, const Version& version) {
-  row.is_covered = true;
+  row.cover_micros = std::min(row.cover_micros, version.clock_micros);
   if (!std::ranges::all_of(row.cells, &Cell::is_tombstone)) record_override(version);
 }
 
 void ConflictDetector::record_override(const Version& version) {
   if (is_conditional_) later_writes_.overriding_versions.insert(version);
   has_concurrent_write_ |= !is_successor(version);
+  first_override_micros_ = std::min(first_override_micros_, version.clock_micros);
   // Replicas apply the writes of one coordinator in the order of logging, so none lacks such a successor.
   may_hide_concurrent_write_ |= version.writer_id != version_.writer_id;
 }
 
 bool ConflictDetector::is_successor(const Version& version) const {
-  if (is_conditional_) return false;
+  if (is_conditional_ || is_ballot_version(version)) return false;
   return version.clock_micros > max_micros_ || (version.writer_id == version_.writer_id &&
                                                 is_backdated_later(version.logical_counter, version_.logical_counter));
 }

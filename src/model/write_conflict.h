@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <map>
 #include <set>
 #include <string>
@@ -26,7 +27,7 @@ class ConflictDetector {
  public:
   // `mutation` is well-formed and stamped. Of the writes with higher versions, a **successor** was not visible when the
   // mutation started: it is above `max_micros`, or the same event loop assigned it later. Any other is a **concurrent
-  // write**.
+  // write**, and so is every conditional write, whose condition has not seen the mutation.
   ConflictDetector(std::string_view mutation, ClockMicros max_micros);
 
   // For a conditional write, which is stored with a later version than that of `mutation`. Every higher version is a
@@ -52,15 +53,18 @@ class ConflictDetector {
   // that lacks them would show beside the other part. Only this finds the removal of an assigned list element.
   [[nodiscard]] bool has_conflict() const;
 
-  // Whether successors override all of the mutation, so that it has taken effect without being logged.
+  // Whether one successor overrides all that remains of the mutation, so that it has taken effect just before it,
+  // without being logged. Between two successors, a reader would have had to see a part of the mutation.
   [[nodiscard]] bool is_superseded() const;
 
   // Requires the constructor for a conditional write.
   [[nodiscard]] const LaterWrites& get_later_writes() const { return later_writes_; }
 
  private:
+  static constexpr ClockMicros kNeverMicros = std::numeric_limits<ClockMicros>::max();
+
   struct WrittenCell : Cell {
-    bool is_covered = false;  // By a higher version.
+    ClockMicros cover_micros = kNeverMicros;  // Of the first higher version.
   };
   struct ElementMove {
     Version tombstone_version;  // At the assigned key.
@@ -72,7 +76,7 @@ class ConflictDetector {
     // By attribute id and assigned key. An update that moves an element shifts no index.
     std::map<std::pair<AttributeId, std::string>, ElementMove> element_moves;
     bool is_deleted = false;
-    bool is_covered = false;  // By a higher tombstone.
+    ClockMicros cover_micros = kNeverMicros;  // Of the first higher tombstone.
   };
 
   [[nodiscard]] bool deletes_range_of(std::string_view clustering_key) const;
@@ -98,7 +102,8 @@ class ConflictDetector {
 
   bool has_concurrent_write_ = false;
   bool may_hide_concurrent_write_ = false;
-  bool is_partition_covered_ = false;
+  ClockMicros partition_cover_micros_ = kNeverMicros;
+  ClockMicros first_override_micros_ = kNeverMicros;
   LaterWrites later_writes_;
 };
 

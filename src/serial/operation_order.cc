@@ -7,19 +7,12 @@
 namespace tidemark::serial {
 namespace {
 
-// A plain write has these bits only with the highest node id and a loop index above 767.
-constexpr uint64_t kBallotWriterBits = ~uint64_t{0} << 40;
-
 // The tombstone of an overwritten collection has the previous writer_id.
 bool has_same_writer(const Version& version, const Version& start) {
   return version.writer_id == start.writer_id || version.writer_id + 1 == start.writer_id;
 }
 
 }  // namespace
-
-uint64_t make_ballot_writer_id(uint64_t random_bits) { return kBallotWriterBits | random_bits | 1; }
-
-bool is_ballot_version(const Version& version) { return version.writer_id >= kBallotWriterBits; }
 
 Version get_start_version(const Operation& operation) {
   if (!operation.start_version().empty()) return decode_version(operation.start_version());

@@ -2,16 +2,12 @@
 // before its rows are read. These rules keep that version consistent with both events.
 #pragma once
 
-#include "model/version.h"
+#include "model/ballot_version.h"
 #include "model/write_conflict.h"
 #include "serial/instance_rows.h"
 #include "serial/serial.pb.h"
 
 namespace tidemark::serial {
-
-// Returns a Version::writer_id that distinguishes the changes of conditional writes from those of plain writes.
-uint64_t make_ballot_writer_id(uint64_t random_bits);
-bool is_ballot_version(const Version& version);
 
 // The version that a plain write would have in place of `operation`.
 Version get_start_version(const Operation& operation);

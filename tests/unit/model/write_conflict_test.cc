@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "model/ballot_version.h"
 #include "model/logical_counter.h"
 #include "model/mutation.h"
 
@@ -86,14 +87,47 @@ TEST(WriteConflictTest, WriteAfterTheArrivalConflictsOnlyWithSeveralCells) {
   EXPECT_TRUE(has_conflict(set_cells("b", {1, 2}, "late"), set_cells("b", {1}, "other"), kArrivalMicros + 1));
 }
 
-TEST(WriteConflictTest, SuccessorsSupersedeMutationOnceTheyCoverEveryCell) {
+TEST(WriteConflictTest, SuccessorSupersedesMutationOnceItCoversEveryCell) {
   ConflictDetector detector(make_mutation(set_cells("b", {1, 2}, "late"), kLateVersion), kArrivalMicros);
   EXPECT_FALSE(detector.is_superseded());
   add_stored_write(detector, set_cells("b", {1}, "other"), {kArrivalMicros + 1, 0, 2});
   EXPECT_FALSE(detector.is_superseded());
-  add_stored_write(detector, set_cells("b", {2}, "other"), {kArrivalMicros + 2, 0, 3});
+  add_stored_write(detector, set_cells("b", {2}, "other"), {kArrivalMicros + 1, 0, 2});
   EXPECT_TRUE(detector.is_superseded());
   EXPECT_FALSE(detector.has_conflict());
+}
+
+TEST(WriteConflictTest, CellsThatAreCoveredAfterTheFirstOverrideConflict) {
+  for (const char* second_value : {"other", "late"}) {
+    ConflictDetector detector(make_mutation(set_cells("b", {1, 2}, "late"), kLateVersion), kArrivalMicros);
+    add_stored_write(detector, set_cells("b", {1}, "other"), {kArrivalMicros + 1, 0, 2});
+    add_stored_write(detector, set_cells("b", {2}, second_value), {kArrivalMicros + 2, 0, 3});
+    EXPECT_FALSE(detector.is_superseded());
+    EXPECT_TRUE(detector.has_conflict());
+  }
+}
+
+TEST(WriteConflictTest, DeleteSupersedesMutationWhateverFollows) {
+  ConflictDetector detector(make_mutation(set_cells("b", {1, 2}, "late"), kLateVersion), kArrivalMicros);
+  add_stored_write(detector, delete_range({"a", "c"}), {kArrivalMicros + 1, 0, 2});
+  add_stored_write(detector, set_cells("b", {2}, "other"), {kArrivalMicros + 2, 0, 3});
+  EXPECT_TRUE(detector.is_superseded());
+}
+
+TEST(WriteConflictTest, ConditionalWriteIsNoSuccessor) {
+  const Version ballot{kArrivalMicros + 1, 0, make_ballot_writer_id(0)};
+  const Change late = set_cells("b", {1, 2}, "late");
+  EXPECT_TRUE(has_conflict(late, set_cells("b", {1, 2}, "other"), ballot));
+  EXPECT_TRUE(has_conflict(late, &MutationBuilder::delete_partition, ballot));
+  const Change add_element = [](MutationBuilder& builder) {
+    builder.begin_row("b");
+    builder.set_element(1, "key", "late");
+  };
+  const Change clear_collection = [](MutationBuilder& builder) {
+    builder.begin_row("b");
+    builder.delete_cell(1);
+  };
+  EXPECT_TRUE(has_conflict(add_element, clear_collection, ballot));
 }
 
 TEST(WriteConflictTest, WriteThatTheSameLoopAssignedLaterIsNotConcurrent) {
