@@ -102,10 +102,11 @@ package: build
 BENCHMARKS := bench-backup bench-compare bench-memory bench-latency bench-failure bench-faults bench-emulator bench-onboarding bench-tables bench-fairness
 BENCHMARKS += bench-conditional bench-link-resets bench-catch-up bench-rebuild bench-replace bench-slow-replica
 BENCHMARKS += bench-cost bench-growth bench-idle bench-capacity bench-large-node bench-write-amplification bench-costly-statements
-BENCHMARKS += bench-large-rows bench-logins bench-operations bench-overload bench-overload-recovery bench-roll bench-time-servers
+BENCHMARKS += bench-large-rows bench-logins bench-operations bench-overload bench-overload-recovery bench-roll bench-saltmere bench-time-servers
 .PHONY: $(BENCHMARKS)
 bench-onboarding bench-faults: driver-clients
 bench-faults: fault-tools
+bench-saltmere: previous-releases
 bench-link-resets: history-client
 $(BENCHMARKS): bench-%: build loadgen python-environment
 	PYTHONPATH=tests $(PYTHON) -m bench.$(subst -,_,$*) $(ARGUMENTS)

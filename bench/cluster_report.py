@@ -94,8 +94,14 @@ def compute_rate(samples: list[Sample], name: str) -> float:
     return sum(b[name] - a[name] for a, b in steps) / seconds if seconds else 0
 
 
+def measure_convergence_seconds(samples_by_node: list[list[Sample]], seconds: range) -> int:
+    """Returns how far into the interval any node was last behind."""
+    behind_seconds = [s["unix_second"] for samples in samples_by_node for s in samples if is_node_behind(s)]
+    return max(filter(seconds.__contains__, behind_seconds), default=seconds.start - 1) + 1 - seconds.start
+
+
 def summarize_nodes(samples_by_node: list[list[Sample]], seconds: range) -> dict[str, object]:
-    """Returns the median and the maximum over the nodes, and how far into the interval any node was last behind."""
+    """Returns the median and the maximum over the nodes, and the time until they had converged."""
     selected = [[sample for sample in samples if sample["unix_second"] in seconds] for samples in samples_by_node]
     values = {
         f"{name} %": [100 * compute_rate(samples, f"{name}_seconds") for samples in selected]
@@ -105,10 +111,9 @@ def summarize_nodes(samples_by_node: list[list[Sample]], seconds: range) -> dict
         values[f"{name}/s"] = [compute_rate(samples, name) for samples in selected]
     for name in ("descriptor_count", "resident_mib", "uncertainty_micros"):
         values[name] = [statistics.median([s[name] for s in samples if s.get(name)] or [0]) for samples in selected]
-    behind_seconds = [sample["unix_second"] for samples in selected for sample in samples if is_node_behind(sample)]
     return {
         **{name: f"{statistics.median(numbers):.0f} ({max(numbers):.0f})" for name, numbers in values.items()},
-        "converged after s": max(behind_seconds, default=seconds.start - 1) + 1 - seconds.start,
+        "converged after s": measure_convergence_seconds(selected, seconds),
     }
 
 

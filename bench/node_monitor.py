@@ -5,16 +5,29 @@ TIDEMARK_CA_FILE. CPU times and counts are totals since the boot of the machine,
 """
 
 import argparse
+import gzip
 import http.client
 import json
 import os
 import ssl
+import threading
 import time
 import urllib.request
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+
+
+@dataclass(frozen=True)
+class MonitoredNode:
+    node_id: int
+    admin_url: str
+    pid_path: Path
 
 
 def read_machine(interface: str) -> dict[str, Any]:
@@ -32,7 +45,7 @@ def read_machine(interface: str) -> dict[str, Any]:
 
 
 def read_process(pid_path: Path) -> dict[str, Any]:
-    process_directory = Path(f"/proc/{int(pid_path.read_text())}")
+    process_directory = Path(f"/proc/{int(pid_path.read_text().split()[0])}")
     fields = (process_directory / "stat").read_text().rpartition(")")[2].split()
     return {
         "node_seconds": (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND,
@@ -41,7 +54,7 @@ def read_process(pid_path: Path) -> dict[str, Any]:
     }
 
 
-def read_node(request: urllib.request.Request, context: ssl.SSLContext) -> dict[str, Any]:
+def read_node(request: urllib.request.Request, context: ssl.SSLContext | None) -> dict[str, Any]:
     with urllib.request.urlopen(request, timeout=2, context=context) as response:
         report = json.load(response)
     return {
@@ -52,6 +65,48 @@ def read_node(request: urllib.request.Request, context: ssl.SSLContext) -> dict[
     }
 
 
+def sample_node(admin_url: str, pid_path: Path, interface: str, stopped: threading.Event) -> Iterator[str]:
+    """Yields a line of JSON in each second."""
+    is_secure = admin_url.startswith("https:")
+    context = ssl.create_default_context(cafile=os.environ.get("TIDEMARK_CA_FILE")) if is_secure else None
+    token = os.environ.get("TIDEMARK_ADMIN_TOKEN")
+    request = urllib.request.Request(
+        f"{admin_url}/v1/node", headers={"Authorization": f"Bearer {token}"} if token else {}
+    )
+    while not stopped.wait(1 - time.time() % 1):
+        sample = {"unix_second": round(time.time()), **read_machine(interface)}
+        try:
+            sample |= read_process(pid_path)
+            sample |= read_node(request, context)
+        except (OSError, ValueError, IndexError, http.client.HTTPException) as error:
+            sample["state"] = f"down: {error}"
+        yield json.dumps(sample, separators=(",", ":"))
+
+
+def record_node(node: MonitoredNode, interface: str, output_directory: Path, stopped: threading.Event) -> None:
+    """Compresses the samples only at the end, so that a monitor that was killed can continue its file."""
+    path = output_directory / f"node{node.node_id}.jsonl"
+    with path.open("a") as file:
+        for line in sample_node(node.admin_url, node.pid_path, interface, stopped):
+            print(line, file=file, flush=True)
+    path.with_suffix(".jsonl.gz").write_bytes(gzip.compress(path.read_bytes()))
+    path.unlink()
+
+
+@contextmanager
+def monitor_nodes(nodes: list[MonitoredNode], interface: str, output_directory: Path) -> Iterator[None]:
+    """Writes nodeID.jsonl.gz for each of `nodes`, which run on this machine."""
+    stopped = threading.Event()
+    with ThreadPoolExecutor(len(nodes)) as executor:
+        futures = [executor.submit(record_node, node, interface, output_directory, stopped) for node in nodes]
+        try:
+            yield
+        finally:
+            stopped.set()
+        for future in futures:
+            future.result()
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--admin", required=True, help="the admin URL of this machine's node")
@@ -59,17 +114,8 @@ def main() -> None:
     parser.add_argument("--interface", default="eth0", help="whose packets are counted")
     arguments = parser.parse_args()
 
-    context = ssl.create_default_context(cafile=os.environ.get("TIDEMARK_CA_FILE"))
-    headers = {"Authorization": f"Bearer {os.environ['TIDEMARK_ADMIN_TOKEN']}"}
-    request = urllib.request.Request(f"{arguments.admin}/v1/node", headers=headers)
-    while True:
-        time.sleep(1 - time.time() % 1)
-        sample = {"unix_second": round(time.time()), **read_machine(arguments.interface)}
-        try:
-            sample |= read_process(arguments.pid_file) | read_node(request, context)
-        except (OSError, ValueError, http.client.HTTPException) as error:
-            sample["state"] = f"down: {error}"
-        print(json.dumps(sample, separators=(",", ":")), flush=True)
+    for line in sample_node(arguments.admin, arguments.pid_file, arguments.interface, threading.Event()):
+        print(line, flush=True)
 
 
 if __name__ == "__main__":

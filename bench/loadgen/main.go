@@ -160,6 +160,7 @@ func (r *runner) runStages() (err error) {
 		return err
 	}
 	r.report.Verifications, err = r.completeWorkloads("Verified", dataset.CreateVerifiers())
+	r.report.IsReadBack = err == nil
 	return err
 }
 

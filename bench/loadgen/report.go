@@ -41,6 +41,7 @@ type report struct {
 	Loads          []*phaseReport `json:"loads"`
 	Phases         []*phaseReport `json:"phases"`
 	Verifications  []*phaseReport `json:"verifications"`
+	IsReadBack     bool           `json:"is_read_back"`
 	ViolationCount int64          `json:"violation_count"`
 	// FailureCount covers Phases and their warm-up. Loads and verifications retry their failures.
 	FailureCount int64 `json:"failure_count"`

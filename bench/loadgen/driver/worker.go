@@ -150,7 +150,7 @@ func (w *worker) recordOutcome(pending request, err error, now time.Time) {
 	if err == nil {
 		histogram.RecordLatency(now.Sub(pending.dueTime))
 	} else {
-		histogram.FailureCount++
+		histogram.RecordFailure(err)
 	}
 	if cql.IsRefusal(err) {
 		w.result.RefusalLatency.RecordLatency(now.Sub(pending.dueTime))

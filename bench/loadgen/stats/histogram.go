@@ -21,6 +21,8 @@ type Histogram struct {
 	ranges       [rangeCount]*[bucketCount]uint32
 	SuccessCount int64
 	FailureCount int64
+	// FailureExample is the message of one failure.
+	FailureExample string
 }
 
 func (h *Histogram) getRange(index int) *[bucketCount]uint32 {
@@ -55,6 +57,16 @@ func (h *Histogram) AddHistogram(other *Histogram) {
 	}
 	h.SuccessCount += other.SuccessCount
 	h.FailureCount += other.FailureCount
+	if h.FailureExample == "" {
+		h.FailureExample = other.FailureExample
+	}
+}
+
+// RecordFailure counts one failure.
+func (h *Histogram) RecordFailure(err error) {
+	if h.FailureCount++; h.FailureExample == "" {
+		h.FailureExample = err.Error()
+	}
 }
 
 func getUpperBoundMicros(rangeIndex, bucket int) int64 {
@@ -74,7 +86,8 @@ func (h *Histogram) MarshalJSON() ([]byte, error) {
 			}
 		}
 	}
-	return json.Marshal(map[string]any{"failure_count": h.FailureCount, "counts_by_micros": buckets})
+	return json.Marshal(map[string]any{
+		"failure_count": h.FailureCount, "failure_example": h.FailureExample, "counts_by_micros": buckets})
 }
 
 // Milliseconds is a latency. Infinity stands for a failed request and is null in JSON.

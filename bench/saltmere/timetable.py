@@ -1,0 +1,49 @@
+"""The times of a run on separate machines, which each machine computes from the same arguments."""
+
+import argparse
+import math
+from dataclasses import dataclass
+
+from bench.saltmere.phases import Phase, StartTimes, get_duration_seconds, list_region_indexes
+from bench.write_configs import REGIONS
+
+# The batches are those of `tidemark upgrade roll` at its defaults.
+MAX_REGION_PERCENT = 34
+RESTART_INTERVAL_SECONDS = 0.25
+BATCH_PAUSE_SECONDS = 10
+
+
+@dataclass(frozen=True)
+class Restart:
+    unix_time: float
+    node_index: int
+    is_old_release: bool
+
+
+class Timetable:
+    def __init__(self, arguments: argparse.Namespace, node_count: int) -> None:
+        self.start_times: StartTimes = {}
+        self.restarts: list[Restart] = []
+        self._pause_seconds: float = BATCH_PAUSE_SECONDS * arguments.time_scale
+        regions = [list_region_indexes(region, node_count) for region in REGIONS]
+        self._batch_size = max(1, len(regions[0]) * MAX_REGION_PERCENT // 100)
+        first_half = [regions[0], regions[1][: len(regions[1]) // 2]]
+        rolls = {Phase.HALF_UPGRADE: first_half, Phase.ROLLBACK: first_half, Phase.UPGRADE: regions}
+        start_time: int = arguments.start_time
+        for phase in Phase:
+            self.start_times[phase] = start_time
+            if phase in rolls:
+                start_time = math.ceil(self._add_roll(start_time, rolls[phase], phase == Phase.ROLLBACK))
+            else:
+                start_time += get_duration_seconds(phase, arguments)
+
+    def _add_roll(self, unix_time: float, regions: list[range], is_old_release: bool) -> float:
+        """Returns its end. No machine waits for another, so a region gets a second pause before the next one stops."""
+        for indexes in regions:
+            for offset in range(0, len(indexes), self._batch_size):
+                for node_index in indexes[offset : offset + self._batch_size]:
+                    self.restarts.append(Restart(unix_time, node_index, is_old_release))
+                    unix_time += RESTART_INTERVAL_SECONDS
+                unix_time += self._pause_seconds
+            unix_time += self._pause_seconds
+        return unix_time
