@@ -234,8 +234,10 @@ void search_conflicts(replication::ShardClient& shard_client,
     SearchRequest search = make_partition_search(part, detector);
     search.is_unnecessary = [weak_parts] { return weak_parts.expired(); };
     run_search(shard_client, std::move(search),
-               [detector, report, index, on_searched = std::move(on_searched)](const absl::Status& status) mutable {
+               [detector, report, index, shard_id = part.shard_id,
+                on_searched = std::move(on_searched)](const absl::Status& status) mutable {
                  report->has_conflict |= detector->has_conflict();
+                 if (detector->has_higher_version()) report->overwritten_shard_ids.insert(shard_id);
                  report->superseded_parts[index] = detector->is_superseded();
                  on_searched(status);
                });

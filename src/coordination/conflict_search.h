@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "batch/intent.h"
@@ -14,7 +15,8 @@ struct ConflictReport {
   // Not kSuccess if the replicas could not be read.
   replication::Outcome outcome = replication::Outcome::kSuccess;
   bool has_conflict = false;
-  std::vector<bool> superseded_parts;  // By index; see ConflictDetector::is_superseded.
+  std::set<ShardId> overwritten_shard_ids;  // See ConflictDetector::has_higher_version.
+  std::vector<bool> superseded_parts;       // By index; see ConflictDetector::is_superseded.
 };
 
 // Applies a ConflictDetector with `max_micros` to every acknowledged write of the partitions of `parts`. The search

@@ -3,6 +3,7 @@
 #include "base/counter.h"
 #include "coordination/conflict_search.h"
 #include "model/mutation.h"
+#include "replication/lease/lease_timeouts.h"
 
 namespace tidemark::coordination {
 namespace {
@@ -57,13 +58,33 @@ Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(ClockMicros max_v
     const ConflictReport report = co_await await_callback<ConflictReport>(
         [&](auto on_done) { search_conflicts(shard_client_, shared_parts, max_visible_micros, std::move(on_done)); });
     queue_.finish_search(search);
-    if (report.outcome == Outcome::kSuccess && !report.has_conflict)
+    if (report.outcome == Outcome::kSuccess && !report.has_conflict) {
+      const Outcome outcome = co_await publish_committed_writes(report.overwritten_shard_ids);
+      if (outcome != Outcome::kSuccess) co_return Admission{outcome};
       co_return admit_remaining_parts(std::move(*shared_parts), report);
+    }
     const Duration wait = scheduler_.get_time() - *start_time;
     if (wait >= kEvidenceTimeout) co_return Admission{report.has_conflict ? Outcome::kTimeout : report.outcome};
     const Duration delay = std::min(std::max(kMinSearchInterval, wait), kEvidenceTimeout - wait);
     co_await sleep_for(scheduler_, delay);
   }
+}
+
+Coroutine<Outcome> LateWriteGate::publish_committed_writes(const std::set<ShardId>& shard_ids) {
+  bool has_failed = false;
+  bool has_missed_home = false;
+  CallbackGroup reads;
+  for (const ShardId shard_id : shard_ids) {
+    shard_client_.read_rows(shard_id, replication::ReadLevel::kStrong, {},
+                            reads.make_callback([&](const replication::ReadResult& result) {
+                              has_failed |= result.outcome != Outcome::kSuccess;
+                              has_missed_home |= result.replica_region != region_;
+                            }));
+  }
+  co_await reads.wait_for_all();
+  if (has_failed) co_return Outcome::kUnavailable;
+  if (has_missed_home) co_await sleep_for(scheduler_, replication::add_drift_allowance(replication::kMaxLeaseDuration));
+  co_return Outcome::kSuccess;
 }
 
 }  // namespace tidemark::coordination

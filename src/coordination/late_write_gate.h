@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/coroutine.h"
@@ -26,8 +27,8 @@ class LateWriteGate {
   };
   using SharedParts = std::shared_ptr<std::vector<batch::Part>>;
 
-  LateWriteGate(Scheduler& scheduler, replication::ShardClient& shard_client)
-      : scheduler_(scheduler), shard_client_(shard_client) {}
+  LateWriteGate(Scheduler& scheduler, replication::ShardClient& shard_client, RegionIndex region)
+      : scheduler_(scheduler), shard_client_(shard_client), region_(region) {}
 
   // Admits the stamped `parts` once a search finds no conflict.
   // `on_done` may run inside the call. Its searches wait for spare CPU time until `queue_timeout`; see SearchQueue.
@@ -40,9 +41,12 @@ class LateWriteGate {
  private:
   Coroutine<Admission> check_parts(ClockMicros max_visible_micros, std::vector<batch::Part> parts,
                                    Duration queue_timeout, bool is_redundant);
+  // Returns once this node's reads, and the regional ones of its region, see every committed write of those shards.
+  Coroutine<replication::Outcome> publish_committed_writes(const std::set<ShardId>& shard_ids);
 
   Scheduler& scheduler_;
   replication::ShardClient& shard_client_;
+  RegionIndex region_;
   SearchQueue queue_{scheduler_};
 };
 

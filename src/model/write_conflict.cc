@@ -165,6 +165,7 @@ void ConflictDetector::add_stored_tombstones(std::string_view record) {
 }
 
 void ConflictDetector::add_stored_range(std::string_view start, std::string_view end, const Version& version) {
+  has_higher_version_ |= !deleted_ranges_.empty();
   for (auto row = rows_.lower_bound(start); row != rows_.end() && (end.empty() || row->first < end); ++row) {
     cover_row(row->second, version);
   }
@@ -172,10 +173,12 @@ void ConflictDetector::add_stored_range(std::string_view start, std::string_view
 
 void ConflictDetector::add_stored_row(WrittenRow& row, bool is_in_deleted_range, std::string_view record) {
   RecordReader reader(record);
+  const bool deletes_row = row.is_deleted || is_in_deleted_range;
   if (reader.get_delete_version() > version_) cover_row(row, reader.get_delete_version());
   for (Cell stored; reader.read_cell(stored);) {
     if (stored.version <= version_) continue;
-    if ((row.is_deleted || is_in_deleted_range) && !stored.is_tombstone) record_override(stored.version);
+    has_higher_version_ |= deletes_row;
+    if (deletes_row && !stored.is_tombstone) record_override(stored.version);
     add_stored_cell(row, stored);
   }
   has_concurrent_write_ |= !reader.is_ok();
@@ -189,6 +192,7 @@ void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
   std::span<WrittenCell> cells = find_equal_cells(
       row.cells, [](const Cell& left, const Cell& right) { return left.attribute_id < right.attribute_id; });
   if (cells.empty()) return;
+  has_higher_version_ = true;
   if (stored.is_element) {
     if (!cells.front().is_element && !cells.front().is_tombstone) return check_index_shift(row, stored);
     if (!cells.front().is_element && !stored.is_tombstone) record_override(stored.version);
@@ -222,6 +226,7 @@ void ConflictDetector::check_index_shift(WrittenRow& row, const Cell& stored) {
 }
 
 void ConflictDetector::cover_row(WrittenRow& row, const Version& version) {
+  has_higher_version_ = true;
   row.cover_micros = std::min(row.cover_micros, version.clock_micros);
   if (!std::ranges::all_of(row.cells, &Cell::is_tombstone)) record_override(version);
 }

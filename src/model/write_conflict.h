@@ -57,6 +57,9 @@ class ConflictDetector {
   // without being logged. Between two successors, a reader would have had to see a part of the mutation.
   [[nodiscard]] bool is_superseded() const;
 
+  // Whether a higher version may hide a concurrent write, which a replica that lacks the former would still show.
+  [[nodiscard]] bool has_higher_version() const { return has_higher_version_; }
+
   // Requires the constructor for a conditional write.
   [[nodiscard]] const LaterWrites& get_later_writes() const { return later_writes_; }
 
@@ -100,6 +103,7 @@ class ConflictDetector {
   WrittenRow static_row_;
   std::map<std::string, WrittenRow, std::less<>> rows_;
 
+  bool has_higher_version_ = false;
   bool has_concurrent_write_ = false;
   bool may_hide_concurrent_write_ = false;
   ClockMicros partition_cover_micros_ = kNeverMicros;

@@ -43,6 +43,26 @@ TEST_F(LateWriteTest, AdmitsLateWriteOnlyWithoutAConflict) {
   EXPECT_EQ(read_value(4, "key", ReadLevel::kStrong).value, std::nullopt);
 }
 
+// K760. The search runs on a remote replica, and the home replica has a lease but lacks the successor.
+TEST_F(LateWriteTest, SupersededWriteOutlastsLeaseOfHomeReplica) {
+  // The lease has a different remaining duration in each round.
+  for (int round = 0; round < 8; ++round) {
+    const std::string key = std::to_string(round);
+    ASSERT_EQ(read_value(1, key, ReadLevel::kRegional).outcome, Outcome::kSuccess);
+    cut_link(4, 1);
+    simulator_.run_for(3s + round * 70ms);
+    ASSERT_EQ(write_value(5, key, "old").outcome, Outcome::kSuccess);
+    ASSERT_EQ(read_value(1, key, ReadLevel::kStrong).value, "old");
+    set_isolated(1, true);
+    get_node(5).get_boot()->process.schedule_task(20ms,
+                                                  [&] { start_write(5, key, "successor", [](const Answer&) {}); });
+    ASSERT_EQ(send_late_write(*get_node(4).get_boot()->database, key, "late"), Outcome::kSuccess);
+    EXPECT_NE(read_value(1, key, ReadLevel::kRegional).value, "old") << "round " << round;
+    cluster_.network.unblock_all();
+    simulator_.run_for(3s);
+  }
+}
+
 // K420. By the stopped clock, the acknowledged write seems to have followed the late one's arrival.
 TEST_F(LateWriteTest, StopOfHardwareClockMakesNoEarlierWriteASuccessor) {
   Boot& boot = *get_node(4).get_boot();

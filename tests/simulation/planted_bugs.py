@@ -695,7 +695,7 @@ PLANTED_BUGS = [
     PlantedBug(
         "overlooking a conflict with a late delete",
         "src/model/write_conflict.cc",
-        "(row.is_deleted || is_in_deleted_range) && !stored.is_tombstone",
+        "deletes_row && !stored.is_tombstone",
         "false",
         "driver",
     ),
