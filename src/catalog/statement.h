@@ -20,6 +20,12 @@ class Statement {
   // An upper bound on the version of a write that starts now, or nullopt if none is known.
   virtual std::optional<ClockMicros> find_present_version_micros() { return std::nullopt; }
 
+  // The highest version that counts as concurrent: at most that of a request that starts `tolerance` after the
+  // statement, whose start is `start_micros`.
+  [[nodiscard]] ClockMicros compute_max_concurrent_micros(ClockMicros start_micros, Duration tolerance) const {
+    return is_delayed() ? start_micros : advance_version(start_micros, tolerance);
+  }
+
   [[nodiscard]] virtual Duration get_age() const = 0;
 
   // Whether it was already old when its execution began, so that nothing after its start counts as concurrent.
@@ -30,6 +36,12 @@ class Statement {
 
   // Yields true if the store certainly has no acknowledged value with a version above `max_micros`.
   virtual void rule_out_store_writes(const StoreName& store_name, ClockMicros max_micros, Callback<bool> on_done) = 0;
+
+ private:
+  // A lower bound on the version of a request that starts `delay` after one with the version `version_micros`.
+  [[nodiscard]] virtual ClockMicros advance_version(ClockMicros version_micros, Duration delay) const {
+    return version_micros + delay / std::chrono::microseconds(1);
+  }
 };
 
 // Null for a change that takes effect whenever it runs.

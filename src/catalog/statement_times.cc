@@ -53,8 +53,7 @@ uint64_t get_type_subject(const std::string& type_name) { return static_cast<uin
 absl::Status check_statement_order(const StatementPointer& statement, ClockMicros other_micros, Duration tolerance) {
   if (statement == nullptr || other_micros == 0) return absl::OkStatus();
   const std::optional<ClockMicros> start_micros = statement->find_start_micros();
-  const ClockMicros tolerance_micros = statement->is_delayed() ? 0 : tolerance / std::chrono::microseconds(1);
-  if (start_micros ? other_micros <= *start_micros + tolerance_micros
+  if (start_micros ? other_micros <= statement->compute_max_concurrent_micros(*start_micros, tolerance)
                    : !statement->is_delayed() && statement->get_age() <= kRemovalTolerance) {
     return absl::OkStatus();
   }

@@ -80,8 +80,7 @@ void choose_removal_time(const Environment& environment, const StatementPointer&
   if (statement->get_age() > kUpdateTimeout) return on_done(absl::DeadlineExceededError("it timed out"));
   const std::optional<ClockMicros> start_micros = statement->find_start_micros();
   if (!start_micros) return on_done(make_clock_error());
-  const ClockMicros max_micros =
-      *start_micros + (statement->is_delayed() ? 0 : kStatementTolerance / std::chrono::microseconds(1));
+  const ClockMicros max_micros = statement->compute_max_concurrent_micros(*start_micros, kStatementTolerance);
   if (const auto present_micros = statement->find_present_version_micros();
       present_micros && *present_micros <= max_micros) {
     return on_done(std::max(*start_micros, *present_micros));

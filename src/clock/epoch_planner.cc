@@ -89,6 +89,19 @@ TimestampSchedule convert_schedule(const cluster::TimestampSchedule& schedule) {
   return converted;
 }
 
+ClockMicros advance_version(const TimestampSchedule& schedule, ClockMicros version_micros, Duration delay) {
+  const auto start_micros = static_cast<int64_t>(version_micros);
+  const int64_t delay_micros = delay / 1us;
+  int64_t overlap_micros = 0;
+  for (const TimestampEpoch& epoch : std::span(schedule.epochs.data(), schedule.epoch_count)) {
+    const int64_t ramp_start_micros = epoch.compute_half_micros(epoch.first_timestamp_micros) / 2;
+    overlap_micros += std::max<int64_t>(std::min(start_micros + delay_micros, ramp_start_micros + epoch.ramp_micros) -
+                                            std::max(start_micros, ramp_start_micros),
+                                        0);
+  }
+  return version_micros + delay_micros - std::min(overlap_micros, (delay_micros + 1) / 2);
+}
+
 TimestampSchedule make_measured_schedule(const TimestampTranslation& translation) {
   const int64_t lead_micros = translation.lead / 1us;
   TimestampSchedule schedule;

@@ -11,6 +11,10 @@ namespace tidemark::clock {
 // Requires an epoch.
 TimestampSchedule convert_schedule(const cluster::TimestampSchedule& schedule);
 
+// A lower bound on the version of the timestamp that lies `delay` after the one with the version `version_micros`.
+// During a ramp, versions advance at half the rate of timestamps.
+ClockMicros advance_version(const TimestampSchedule& schedule, ClockMicros version_micros, Duration delay);
+
 // What a node uses until the cluster record has an epoch. Like release 0.5, it accepts the clients that follow the
 // cluster time if the wall clocks are far from that.
 TimestampSchedule make_measured_schedule(const TimestampTranslation& translation);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/statement_times.h"
+#include "clock/epoch_planner.h"
 
 namespace tidemark::cql {
 namespace {
@@ -39,6 +40,10 @@ class ClientStatement final : public catalog::Statement {
   }
 
  private:
+  [[nodiscard]] ClockMicros advance_version(ClockMicros version_micros, Duration delay) const override {
+    return clock::advance_version(database_.read_clock_reference().schedule, version_micros, delay);
+  }
+
   // The version is missing if the node had no clock, and too early if the client's clock is behind.
   [[nodiscard]] std::optional<ClockMicros> compute_start_micros() const {
     const std::optional<ClockMicros> now_micros = database_.read_clock();

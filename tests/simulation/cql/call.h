@@ -40,6 +40,9 @@ struct Call {
 
   size_t client_index = 0;
   Duration clock_error{};  // The timestamp minus start_time.
+  // How far the cluster time was certainly behind a correct client's clock at start_time, as after a restart of all
+  // time servers. Requests without a timestamp are dated by the cluster time.
+  Duration cluster_clock_lag{};
   Duration start_time{};
   Duration end_time = kNever;
   std::vector<Attempt> attempts;

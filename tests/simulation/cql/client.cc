@@ -12,6 +12,19 @@ constexpr Duration kCallTimeout = 12s;
 constexpr Duration kReconnectionInterval = 300ms;
 constexpr size_t kMaxPreparationCount = 3;
 
+// Zero unless the present timestamp of a correct client lies above a node's upper bound on the cluster time.
+Duration measure_cluster_clock_lag(const Cluster& cluster) {
+  const auto timestamp_micros = static_cast<int64_t>(cluster.simulator.read_wall_clock({}));
+  Duration max_lag{};
+  for (const auto& node : cluster.nodes) {
+    if (node->get_boot() == nullptr) continue;
+    const clock::ClockReference reference = node->get_boot()->clock.read_reference();
+    const std::chrono::microseconds start(reference.date_timestamp(timestamp_micros, reference.time).start.micros);
+    if (start > reference.latest) max_lag = std::max(max_lag, start - reference.estimate_time());
+  }
+  return max_lag;
+}
+
 }  // namespace
 
 Client::Client(ServerDirectory& servers, ClientOptions options)
@@ -46,6 +59,7 @@ bool Client::is_connected_to_all() const { return std::ranges::all_of(connection
 void Client::start_call(Call& call, const std::shared_ptr<Connection>& connection, std::function<void()> on_done) {
   call.client_index = options.client_index;
   call.start_time = simulator_.get_time();
+  call.cluster_clock_lag = measure_cluster_clock_lag(servers_.cluster);
   if (const std::optional<int64_t>& timestamp_micros = call.request.timestamp_micros) {
     call.clock_error =
         std::chrono::microseconds(*timestamp_micros - static_cast<int64_t>(simulator_.read_wall_clock({})));

@@ -146,7 +146,8 @@ class OrderSearch {
   [[nodiscard]] std::vector<Edits> list_effects(const Operation& write, size_t read_count) const {
     std::vector<Edits> effects;
     if (undoes_later_write(write, {})) return effects;
-    const bool may_lack_effect = write.may_be_discarded || (write.outcome == Outcome::kUnknown && !write.is_committed);
+    const bool is_uncertain = write.outcome == Outcome::kUnknown && !write.is_committed;
+    const bool may_lack_effect = write.may_be_discarded || is_uncertain;
     for (const View& view : write.read_fields == 0 ? std::vector<View>(1) : list_views(write, read_count)) {
       if (write.is_view_valid && !write.is_view_valid(view.state)) continue;
       std::optional<Edits> edits = resolve_edits(write.edits, order_.size(), view.state);
@@ -155,7 +156,7 @@ class OrderSearch {
     }
     // Only the writes that read have to see such a write.
     if (write.kind == Operation::Kind::kPlainWrite && may_lack_effect &&
-        (write.read_fields != 0 || (promises_.has_barriers && has_reading_write_))) {
+        (write.read_fields != 0 || (promises_.has_barriers && has_reading_write_ && is_uncertain))) {
       effects.emplace_back();
     }
     return effects;

@@ -29,7 +29,8 @@ bool is_acknowledged_before(const Operation& first, const Operation& second) {
 // Whether `second` started over `tolerance` after `first` was stamped, by real time and by the clients' clocks.
 bool is_stamped_before(const Call& first, const Call& second, Duration tolerance) {
   if (!first.request.timestamp_micros) return false;
-  return first.start_time + std::max(first.clock_error - second.clock_error, Duration{}) + tolerance <
+  const Duration second_clock_error = second.request.timestamp_micros ? second.clock_error : -first.cluster_clock_lag;
+  return first.start_time + std::max(first.clock_error - second_clock_error, Duration{}) + tolerance <
          second.start_time;
 }
 

@@ -66,6 +66,22 @@ TEST(RequestStartTest, LowerLeadKeepsEveryTimestampAndItsOrder) {
   EXPECT_EQ(half_micros, 2 * (end_micros + 30'000));
 }
 
+TEST(RequestStartTest, AdvancedVersionNeverExceedsThatOfTheLaterTimestamp) {
+  TimestampSchedule schedule = convert_schedule(propose_translation({.lead = 30ms}));
+  schedule.proposed_count = 0;
+  const int64_t boundary_micros = schedule.epochs[1].first_timestamp_micros;
+  const ClockReference reference = make_reference(schedule, boundary_micros);
+  const auto get_version = [&](Duration offset) {
+    return reference.date_timestamp(boundary_micros + offset / 1us, reference.time).start.version_half_micros / 2;
+  };
+  for (Duration offset = -300ms; offset <= 200ms; offset += 1001us) {
+    const ClockMicros advanced_micros = advance_version(schedule, get_version(offset), 200ms);
+    EXPECT_LE(advanced_micros, get_version(offset + 200ms) + 1) << offset / 1us;
+    const bool meets_ramp = offset > -200ms && offset < 140ms;
+    EXPECT_GE(advanced_micros, get_version(offset) + (meets_ramp ? 130ms : 200ms) / 1us) << offset / 1us;
+  }
+}
+
 TEST(RequestStartTest, TimestampsThatAStepHasSkippedStayRefused) {
   TimestampSchedule schedule = convert_schedule(propose_translation({.wall_offset = -3s, .lead = 100ms}));
   schedule.proposed_count = 0;

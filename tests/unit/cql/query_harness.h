@@ -47,7 +47,9 @@ class QueryHarness : public Scheduler,
   void defer_task(Task task) override { schedule_task({}, std::move(task)); }
   uint64_t generate_random() override { return ++random_count_ * 0x9e3779b97f4a7c15; }
 
-  [[nodiscard]] clock::ClockReference read_clock_reference() const override { return {now_}; }
+  [[nodiscard]] clock::ClockReference read_clock_reference() const override {
+    return {.time = now_, .schedule = timestamp_schedule};
+  }
   std::optional<clock::AssignedVersion> assign_version(const clock::RequestStart& start,
                                                        ClockMicros min_micros) override;
   [[nodiscard]] MonotonicTime get_hardware_time() const override { return now_; }
@@ -108,6 +110,7 @@ class QueryHarness : public Scheduler,
   QueryEngine engine{*this, *this, *this, memory};
   uint64_t keyspace_id = 1;  // Of the tables that are defined next.
   bool is_clock_synchronized = true;
+  clock::TimestampSchedule timestamp_schedule;
   Duration request_age{};
   bool is_request_expired = false;
   bool is_request_late = false;             // Its version is below the writes that were visible at its arrival.
