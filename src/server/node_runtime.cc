@@ -59,8 +59,8 @@ absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::open_runtime(const Con
     TIDEMARK_ASSIGN_OR_RETURN(node->loops_.emplace_back(), net::EventLoop::create_loop());
   }
   TIDEMARK_ASSIGN_OR_RETURN(node->control_loop_, net::EventLoop::create_loop());
-  auto waiting_endpoint = std::make_unique<WaitingEndpoint>(config, *node->security_);
-  TIDEMARK_ASSIGN_OR_RETURN(const StartupPlan plan, plan_startup(config, *waiting_endpoint, stop_signal));
+  WaitingEndpoint waiting_endpoint(config, *node->security_);
+  TIDEMARK_ASSIGN_OR_RETURN(const StartupPlan plan, plan_startup(config, waiting_endpoint, stop_signal));
   const cluster::ClusterRecord& record = plan.record;
   TIDEMARK_RETURN_IF_ERROR(run_interruptible_step([&] { return node->open_data_directory(plan); }));
   // Only a check: until the node is ready, clients get a refused connection and use another node.
@@ -72,8 +72,7 @@ absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::open_runtime(const Con
     node->loops_[index]->start_thread(fmt::format("loop-{}", index), make_thread_options(config, index));
   }
   node->control_loop_->start_thread("control");
-  waiting_endpoint.reset();
-  TIDEMARK_RETURN_IF_ERROR(node->start_admin_server());
+  TIDEMARK_RETURN_IF_ERROR(node->start_admin_server(waiting_endpoint));
   return node;
 }
 
@@ -231,7 +230,7 @@ void NodeRuntime::measure_disk_usage(Callback<cluster::DiskUsage> on_done) {
   });
 }
 
-absl::Status NodeRuntime::start_admin_server() {
+absl::Status NodeRuntime::start_admin_server(WaitingEndpoint& waiting_endpoint) {
   NodeHandles handles{.config = config_,
                       .data_directory = *data_directory_,
                       .clock = clock_,
@@ -255,7 +254,7 @@ absl::Status NodeRuntime::start_admin_server() {
                              .database = services.statements.database});
   }
   handles_ = std::make_unique<NodeHandles>(std::move(handles));
-  TIDEMARK_ASSIGN_OR_RETURN(admin_server_, AdminServer::start_server(*handles_));
+  TIDEMARK_ASSIGN_OR_RETURN(admin_server_, AdminServer::start_server(*handles_, waiting_endpoint.release_server()));
   return absl::OkStatus();
 }
 

@@ -64,7 +64,7 @@ class NodeRuntime {
   absl::Status open_network(const cluster::ClusterRecord& record);
   absl::Status create_loop_services(const cluster::ClusterRecord& record);
   absl::Status create_cluster_services(const cluster::ClusterRecord& record);
-  absl::Status start_admin_server();
+  absl::Status start_admin_server(WaitingEndpoint& waiting_endpoint);
 
   void handle_message(const net::IncomingMessage& message);
   void activate_format(format::FormatVersion format, Task on_done);  // Thread-safe.

@@ -139,14 +139,17 @@ class Server final : public AdminServer {
     if (http_server_ != nullptr) http_server_->stop_thread();
   }
 
-  absl::Status start_listening() {
-    auto server = HttpServer::start_server(
-        node_.config.admin_address, node_.security.get_client_context(),
-        [this](HttpRequest request, Callback<HttpResponse> respond) {
-          dispatch_request(std::move(request), std::move(respond));
-        },
-        [this](const HttpRequest& request) { return get_body_limit(request); });
-    TIDEMARK_ASSIGN_OR_RETURN(http_server_, std::move(server));
+  absl::Status start_listening(std::unique_ptr<HttpServer> running_server) {
+    const HttpHandler handler = std::bind_front(&Server::dispatch_request, this);
+    const BodyLimiter body_limiter = std::bind_front(&Server::get_body_limit, this);
+    http_server_ = std::move(running_server);
+    if (http_server_ != nullptr) {
+      http_server_->replace_handler(handler, body_limiter);
+      return absl::OkStatus();
+    }
+    TIDEMARK_ASSIGN_OR_RETURN(
+        http_server_, HttpServer::start_server(node_.config.admin_address, node_.security.get_client_context(), handler,
+                                               body_limiter));
     return absl::OkStatus();
   }
 
@@ -207,10 +210,11 @@ class Server final : public AdminServer {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<AdminServer>> AdminServer::start_server(NodeHandles handles) {
+absl::StatusOr<std::unique_ptr<AdminServer>> AdminServer::start_server(NodeHandles handles,
+                                                                       std::unique_ptr<HttpServer> running_server) {
   handles.monitor = std::make_shared<NodeMonitor>(handles.loops, handles.membership);
   auto server = std::make_unique<Server>(std::move(handles));
-  TIDEMARK_RETURN_IF_ERROR(server->start_listening());
+  TIDEMARK_RETURN_IF_ERROR(server->start_listening(std::move(running_server)));
   return server;
 }
 

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "server/admin/http_server.h"
 #include "server/admin/node_handles.h"
 
 namespace tidemark::server {
@@ -12,8 +13,10 @@ namespace tidemark::server {
 // admin endpoints.
 class AdminServer {
  public:
-  // Listens on config.admin_address. Call it while the loops' threads run. Fails if the port is in use.
-  static absl::StatusOr<std::unique_ptr<AdminServer>> start_server(NodeHandles handles);
+  // Takes over `running_server`, or listens on config.admin_address if that is null. Call it while the loops' threads
+  // run. Fails if the port is in use.
+  static absl::StatusOr<std::unique_ptr<AdminServer>> start_server(NodeHandles handles,
+                                                                   std::unique_ptr<HttpServer> running_server);
 
   // Waits for the requests in progress and joins the threads. Destroy the server before the loops stop.
   virtual ~AdminServer() = default;

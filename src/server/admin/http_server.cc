@@ -1,5 +1,6 @@
 #include "server/admin/http_server.h"
 
+#include <absl/synchronization/notification.h>
 #include <pthread.h>
 
 #include <boost/asio/io_context.hpp>
@@ -161,6 +162,16 @@ class Server final : public HttpServer {
   }
 
   ~Server() override { Server::stop_thread(); }
+
+  void replace_handler(HttpHandler handler, BodyLimiter body_limiter) override {
+    absl::Notification is_replaced;
+    asio::post(io_context_, [&] {
+      state_.handler = std::move(handler);
+      state_.body_limiter = std::move(body_limiter);
+      is_replaced.Notify();
+    });
+    is_replaced.WaitForNotification();
+  }
 
   void stop_thread() override {
     io_context_.stop();

@@ -46,6 +46,10 @@ class HttpServer {
 
   virtual ~HttpServer() = default;
 
+  // Passes all further requests to these functions, also those of open connections. Once it returns, the previous ones
+  // are no longer called. The thread must be running.
+  virtual void replace_handler(HttpHandler handler, BodyLimiter body_limiter) = 0;
+
   // Joins the thread. Callbacks may still be called or destroyed afterwards, but not after the destructor.
   virtual void stop_thread() = 0;
 };

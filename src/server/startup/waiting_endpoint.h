@@ -31,6 +31,10 @@ class WaitingEndpoint {
 
   [[nodiscard]] StartupInput get_input() const;
 
+  // Returns the running server, or null if the node has not waited. Replace its handler before destroying this object,
+  // and destroy the server afterwards.
+  std::unique_ptr<HttpServer> release_server() { return std::move(http_server_); }
+
  private:
   [[nodiscard]] NodeIdentity get_identity() const;
   HttpResponse handle_request(const HttpRequest& request);
