@@ -63,6 +63,20 @@ expected failure needs a deterministic test. Rows 1 to 7 break that rule most cl
 | | K331, K369, K376 | The delete must be acknowledged, and K369's test awaits the first epoch. |
 | | `must_lose_to`; strict marks in real time | Unchanged, and not repeated. |
 
+### A third review, from `924e80f` to `742ef93`
+
+A model that wrote none of these changes found them, and another restored them. The restorations have had no second reader.
+
+| Check | What was weaker | Outcome |
+| --- | --- | --- |
+| `test_delete_of_lagging_client.py` (K295) | `5157c22` expected the undone delete, and `fbc278d` accepted both results after a failed insert. | **Restored** as a strict expected failure of BRIEF.5 and P9.1. The delete of a correct clock is a separate, mandatory test. |
+| `cql/episode.cc` | `e64578a` sent an equal call only when no other call ran, to avoid a false report of the model. | **Reverted.** The model now exempts only what the documents do: two calls of one connection whose timestamps decrease. |
+| `WritesThatWaitForATruncationFailNoRequestForAnotherTable` (K304) | The fault ended before the answer was awaited. | **Restored.** It then failed because the harness never advanced the cluster's clock, so the write pause of 1.5 s never ended. The test now advances it. |
+| `wall_clock_steps.py` | It slept before the step, so no timestamp could contradict it. | **Restored** as a second case, with its former limit of 15 s. |
+| `serial_cluster.h` | The reservation, failover and stall tests ran only in format 5. | **Restored**: each runs in formats 4 and 5. |
+| `test_batch_recovery*.py` | The three recoveries under load ran only in format 4. | **Restored**: a second case finalizes the upgrade as soon as the partition ends. The earliest batches may still be recovered in format 4. |
+| `test_late_batch_intents.py` (K41) | It ran only in format 4. Its set-up had to partition node 0 within 0.5 s of the intents, and ten attempts missed that in 1 of 12 runs on overloaded cores. | The set-up has no race: node 0 logs the intents as release 0.5, inside the partition, and then restarts as 0.6. A new case requires atomicity after a seal in format 5. |
+
 ### Tolerances of new checks
 
 These loosen no earlier test, but accept more than the documents promise.

@@ -30,7 +30,7 @@ class ScriptedTests:
 SCRIPTED = ScriptedTests("DiskEvidenceTest.*:ForgottenVoteTest.*:ShutdownTokenTest.*")
 ORPHANED_ENTRIES = ScriptedTests("OrphanedEntryTest.*")
 SEALS = ScriptedTests("*SealTest.*")
-BARRIERS = ScriptedTests("BarrierTest.*")
+BARRIERS = ScriptedTests("All/BarrierTest.*")
 BARRIER_SCENARIO = "cql --with conditions,lists,list_edits,faults --without format4"
 ABSENCE = ScriptedTests("*Absent*")
 TRANSPORT = ScriptedTests("*.DeliversAtMostOnce*", "tests/unit/net_test")

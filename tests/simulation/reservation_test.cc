@@ -21,7 +21,7 @@ constexpr uint32_t kCoordinatorId = 6;
 
 void set_customer(MutationBuilder& builder) { builder.set_cell(kCustomerAttribute, "bob"); }
 
-class ReservationTest : public SerialCluster {
+class ReservationTest : public SerialClusterInEachFormat {
  protected:
   void SetUp() override {
     SerialCluster::SetUp();
@@ -108,7 +108,9 @@ class ReservationTest : public SerialCluster {
   uint32_t coordinator_id_ = kCoordinatorId;
 };
 
-TEST_F(ReservationTest, ConditionWaitsForBatchOfCrashedCoordinator) {
+INSTANTIATE_TEST_SUITE_P(All, ReservationTest, list_active_formats());
+
+TEST_P(ReservationTest, ConditionWaitsForBatchOfCrashedCoordinator) {
   const clock::AssignedVersion assigned = assign_version();
   ASSERT_EQ(reserve_cells(make_deletion(assigned)).outcome, Outcome::kSuccess);
   get_database().write_batch(assigned, {{kShardId, make_deletion(assigned)}}, [](const WriteResult&) {});
@@ -121,7 +123,7 @@ TEST_F(ReservationTest, ConditionWaitsForBatchOfCrashedCoordinator) {
   EXPECT_THAT(read_values(), IsEmpty());
 }
 
-TEST_F(ReservationTest, ConditionAppliesAfterRelease) {
+TEST_P(ReservationTest, ConditionAppliesAfterRelease) {
   serial::ReservationResult reservation = reserve_cells(make_deletion(assign_version()));
   EXPECT_NE(ship_order().outcome, Outcome::kSuccess);
   EXPECT_THAT(read_values(), ElementsAre("open", "ann"));
@@ -129,7 +131,7 @@ TEST_F(ReservationTest, ConditionAppliesAfterRelease) {
   EXPECT_TRUE(ship_order().is_applied);
 }
 
-TEST_F(ReservationTest, ReleaseReachesAcceptorAfterPartition) {
+TEST_P(ReservationTest, ReleaseReachesAcceptorAfterPartition) {
   serial::ReservationResult reservation = reserve_cells(make_deletion(assign_version()));
   simulator_.run_for(1s);
   set_isolated(kCoordinatorId, true);
@@ -139,20 +141,20 @@ TEST_F(ReservationTest, ReleaseReachesAcceptorAfterPartition) {
   EXPECT_LT(measure_shipping(), 4s);
 }
 
-TEST_F(ReservationTest, AbandonedReservationEndsWithClosedTimestamp) {
+TEST_P(ReservationTest, AbandonedReservationEndsWithClosedTimestamp) {
   ASSERT_EQ(reserve_cells(make_deletion(assign_version())).outcome, Outcome::kSuccess);
   EXPECT_LT(measure_shipping(), serial::kReservationLifetime);
   EXPECT_THAT(read_values(), ElementsAre("shipped", "ann"));
 }
 
-TEST_F(ReservationTest, AbandonedReservationExpiresWithoutThirdReplica) {
+TEST_P(ReservationTest, AbandonedReservationExpiresWithoutThirdReplica) {
   ASSERT_EQ(reserve_cells(make_deletion(assign_version())).outcome, Outcome::kSuccess);
   get_node(3).crash_node(false);
   EXPECT_LT(measure_shipping(), serial::kReservationLifetime + 3s);
   EXPECT_THAT(read_values(), ElementsAre("shipped", "ann"));
 }
 
-TEST_F(ReservationTest, OvertakenWriteIsRefusedOnlyForChangedColumn) {
+TEST_P(ReservationTest, OvertakenWriteIsRefusedOnlyForChangedColumn) {
   const clock::AssignedVersion assigned = assign_version();
   simulator_.run_for(10ms);
   ASSERT_TRUE(ship_order().is_applied);
@@ -162,14 +164,14 @@ TEST_F(ReservationTest, OvertakenWriteIsRefusedOnlyForChangedColumn) {
 }
 
 // K460
-TEST_F(ReservationTest, OvertakenWriteIsRefusedForTestedColumn) {
+TEST_P(ReservationTest, OvertakenWriteIsRefusedForTestedColumn) {
   const clock::AssignedVersion assigned = assign_version();
   simulator_.run_for(10ms);
   ASSERT_TRUE(ship_order(serial::get_column_bit(kCustomerAttribute)).is_applied);
   EXPECT_EQ(reserve_cells(make_mutation(assigned, set_customer)).outcome, Outcome::kTimeout);
 }
 
-TEST_F(ReservationTest, ConditionWaitsForReservationOfTestedColumn) {
+TEST_P(ReservationTest, ConditionWaitsForReservationOfTestedColumn) {
   serial::ReservationResult reservation = reserve_cells(make_mutation(assign_version(), set_customer));
   EXPECT_NE(ship_order(serial::get_column_bit(kCustomerAttribute)).outcome, Outcome::kSuccess);
   EXPECT_THAT(read_values(), ElementsAre("open", "ann"));
@@ -177,14 +179,14 @@ TEST_F(ReservationTest, ConditionWaitsForReservationOfTestedColumn) {
   EXPECT_TRUE(ship_order(serial::get_column_bit(kCustomerAttribute)).is_applied);
 }
 
-TEST_F(ReservationTest, ReaderSeesLowerBallotThatWasUndecided) {
+TEST_P(ReservationTest, ReaderSeesLowerBallotThatWasUndecided) {
   start_shipping([](const serial::SerialResult& result) { EXPECT_TRUE(result.is_applied); });
   simulator_.run_for(10ms);
   ASSERT_EQ(reserve_cells(make_deletion(assign_version()), /*reads_cells=*/true).outcome, Outcome::kSuccess);
   EXPECT_THAT(read_values(), ElementsAre("shipped", "ann"));
 }
 
-TEST_F(ReservationTest, ReaderWaitsForLowerReservation) {
+TEST_P(ReservationTest, ReaderWaitsForLowerReservation) {
   serial::ReservationResult lower = reserve_cells(make_deletion(assign_version()));
   EXPECT_EQ(reserve_cells(make_deletion(assign_version()), /*reads_cells=*/true).outcome, Outcome::kTimeout);
   simulator_.schedule_event(500ms, [&lower] { lower.release_cells(true); });
@@ -193,7 +195,7 @@ TEST_F(ReservationTest, ReaderWaitsForLowerReservation) {
   EXPECT_GT(simulator_.get_time() - start_time, 500ms);
 }
 
-TEST_F(ReservationTest, WriteBelowReaderIsRefusedUnlessThatHadNoEffect) {
+TEST_P(ReservationTest, WriteBelowReaderIsRefusedUnlessThatHadNoEffect) {
   for (const bool has_effect : {false, true}) {
     const std::string lower = make_deletion(assign_version());
     simulator_.run_for(10ms);
@@ -237,8 +239,10 @@ class BarrierTest : public ReservationTest {
   std::optional<Outcome> deletion_outcome_;
 };
 
+INSTANTIATE_TEST_SUITE_P(All, BarrierTest, testing::Values(format::kFormat5));
+
 // K441
-TEST_F(BarrierTest, WriteAtIsolatedOriginNeverTakesEffect) {
+TEST_P(BarrierTest, WriteAtIsolatedOriginNeverTakesEffect) {
   start_isolated_deletion();
   ASSERT_TRUE(ship_order().is_applied);
   cluster_.network.unblock_all();
@@ -247,7 +251,7 @@ TEST_F(BarrierTest, WriteAtIsolatedOriginNeverTakesEffect) {
   EXPECT_THAT(read_values(), ElementsAre("shipped", "ann"));
 }
 
-TEST_F(BarrierTest, ListEditExcludesWriteAtIsolatedOrigin) {
+TEST_P(BarrierTest, ListEditExcludesWriteAtIsolatedOrigin) {
   start_isolated_deletion();
   coordinator_id_ = 4;
   ASSERT_EQ(reserve_cells(make_deletion(assign_version()), /*reads_cells=*/true).outcome, Outcome::kSuccess);
@@ -257,7 +261,7 @@ TEST_F(BarrierTest, ListEditExcludesWriteAtIsolatedOrigin) {
   EXPECT_THAT(read_values(), ElementsAre("open", "ann"));
 }
 
-TEST_F(BarrierTest, OvertakenWriteIsRefusedOnlyForUsedColumn) {
+TEST_P(BarrierTest, OvertakenWriteIsRefusedOnlyForUsedColumn) {
   const clock::AssignedVersion assigned = assign_version();
   simulator_.run_for(10ms);
   ASSERT_TRUE(ship_order().is_applied);
@@ -268,7 +272,7 @@ TEST_F(BarrierTest, OvertakenWriteIsRefusedOnlyForUsedColumn) {
   EXPECT_THAT(read_values(), ElementsAre("shipped", "bob"));
 }
 
-TEST_F(BarrierTest, WritePassesBarrierOfRoundThatAppliedNothing) {
+TEST_P(BarrierTest, WritePassesBarrierOfRoundThatAppliedNothing) {
   const clock::AssignedVersion assigned = assign_version();
   // The operation tests the customer, whose reservation only the nearest two acceptors report.
   cut_link(kCoordinatorId, kOriginId);
@@ -281,7 +285,7 @@ TEST_F(BarrierTest, WritePassesBarrierOfRoundThatAppliedNothing) {
 }
 
 // K600
-TEST_F(BarrierTest, BallotExceedsTestedWrite) {
+TEST_P(BarrierTest, BallotExceedsTestedWrite) {
   std::optional<serial::SerialResult> result;
   start_shipping([&result](serial::SerialResult value) { result = std::move(value); },
                  serial::get_column_bit(kCustomerAttribute));
@@ -297,7 +301,7 @@ TEST_F(BarrierTest, BallotExceedsTestedWrite) {
   EXPECT_GT(result->version, assigned.version);
 }
 
-TEST_F(BarrierTest, WriteBelowRefutationIsRefused) {
+TEST_P(BarrierTest, WriteBelowRefutationIsRefused) {
   const clock::AssignedVersion deletion = assign_version();
   ASSERT_EQ(write_mutation(deletion, make_deletion(deletion)).outcome, Outcome::kSuccess);
   const clock::AssignedVersion assigned = assign_version();
@@ -309,7 +313,7 @@ TEST_F(BarrierTest, WriteBelowRefutationIsRefused) {
   EXPECT_THAT(read_values(), IsEmpty());
 }
 
-TEST_F(BarrierTest, RestartedOriginRefusesLowerWrite) {
+TEST_P(BarrierTest, RestartedOriginRefusesLowerWrite) {
   const clock::AssignedVersion assigned = assign_version();
   simulator_.run_for(10ms);
   ASSERT_TRUE(ship_order().is_applied);
@@ -320,7 +324,7 @@ TEST_F(BarrierTest, RestartedOriginRefusesLowerWrite) {
   EXPECT_THAT(read_values(), ElementsAre("shipped", "ann"));
 }
 
-TEST_F(BarrierTest, OtherOriginAcceptsUnrelatedWriteAfterRestart) {
+TEST_P(BarrierTest, OtherOriginAcceptsUnrelatedWriteAfterRestart) {
   const clock::AssignedVersion assigned = assign_version();
   simulator_.run_for(10ms);
   ASSERT_TRUE(ship_order().is_applied);
@@ -329,7 +333,7 @@ TEST_F(BarrierTest, OtherOriginAcceptsUnrelatedWriteAfterRestart) {
   EXPECT_THAT(read_values(), ElementsAre("shipped", "bob"));
 }
 
-TEST_F(BarrierTest, WriteBelowListEditIsRefused) {
+TEST_P(BarrierTest, WriteBelowListEditIsRefused) {
   const clock::AssignedVersion assigned = assign_version();
   simulator_.run_for(10ms);
   reserve_cells(make_deletion(assign_version()), /*reads_cells=*/true).release_cells(true);
@@ -337,7 +341,7 @@ TEST_F(BarrierTest, WriteBelowListEditIsRefused) {
   EXPECT_THAT(read_values(), ElementsAre("open", "ann"));
 }
 
-TEST_F(BarrierTest, OvertakenBatchIsRefused) {
+TEST_P(BarrierTest, OvertakenBatchIsRefused) {
   const clock::AssignedVersion assigned = assign_version();
   simulator_.run_for(10ms);
   ASSERT_TRUE(ship_order().is_applied);
@@ -350,7 +354,7 @@ TEST_F(BarrierTest, OvertakenBatchIsRefused) {
 }
 
 // As after the loss of the batch's reservation.
-TEST_F(BarrierTest, ConditionWaitsForUnfinishedIntent) {
+TEST_P(BarrierTest, ConditionWaitsForUnfinishedIntent) {
   const clock::AssignedVersion assigned = assign_version();
   get_database().write_batch(assigned, {{kShardId, make_deletion(assigned)}}, [](const WriteResult&) {});
   simulator_.run_for(20ms);
@@ -362,11 +366,11 @@ TEST_F(BarrierTest, ConditionWaitsForUnfinishedIntent) {
   EXPECT_THAT(read_values(), IsEmpty());
 }
 
-class Format4BarrierTest : public BarrierTest {
-  [[nodiscard]] format::FormatVersion get_format() const override { return format::kFormat4; }
-};
+class Format4BarrierTest : public BarrierTest {};
 
-TEST_F(Format4BarrierTest, WriteAtIsolatedOriginIsNotAcknowledged) {
+INSTANTIATE_TEST_SUITE_P(All, Format4BarrierTest, testing::Values(format::kFormat4));
+
+TEST_P(Format4BarrierTest, WriteAtIsolatedOriginIsNotAcknowledged) {
   start_isolated_deletion();
   ASSERT_TRUE(ship_order().is_applied);
   cluster_.network.unblock_all();

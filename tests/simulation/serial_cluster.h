@@ -47,4 +47,11 @@ class SerialCluster : public ScriptedCluster {
   std::map<uint32_t, serial::PendingWrites> pending_writes_;  // By node id.
 };
 
+// Runs each test in the format of its parameter.
+class SerialClusterInEachFormat : public SerialCluster, public testing::WithParamInterface<format::FormatVersion> {
+  [[nodiscard]] format::FormatVersion get_format() const override { return GetParam(); }
+};
+
+inline auto list_active_formats() { return testing::Range(format::kOldestActiveFormat, format::kNewestFormat + 1); }
+
 }  // namespace tidemark::simulation

@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-class SerialFailoverTest : public SerialCluster {
+class SerialFailoverTest : public SerialClusterInEachFormat {
  protected:
   bool write_conditionally(uint32_t node_id) {
     const auto is_applied = std::make_shared<bool>(false);
@@ -72,7 +72,9 @@ class SerialFailoverTest : public SerialCluster {
   }
 };
 
-TEST_F(SerialFailoverTest, ContendedOverwritesSucceedWithoutTheFirstRegion) {
+INSTANTIATE_TEST_SUITE_P(All, SerialFailoverTest, list_active_formats());
+
+TEST_P(SerialFailoverTest, ContendedOverwritesSucceedWithoutTheFirstRegion) {
   get_node(1).crash_node(false);
   simulator_.run_for(5s);
   constexpr int kWarmUpCount = 60;
@@ -94,12 +96,15 @@ struct StallCase {
   Duration stall;  // Of the first region's proposer.
 };
 
-class SerialStallTest : public SerialCluster, public testing::WithParamInterface<StallCase> {};
+class SerialStallTest : public SerialCluster,
+                        public testing::WithParamInterface<std::tuple<format::FormatVersion, StallCase>> {
+  [[nodiscard]] format::FormatVersion get_format() const override { return std::get<0>(GetParam()); }
+};
 
 TEST_P(SerialStallTest, ContendedOverwritesSucceedSoonAfterProposerStalls) {
   constexpr Duration kStallStart = 5s;
   constexpr Duration kRecoveryTime = 3s;
-  const auto& [jitter, coordinator_ids, stall] = GetParam();
+  const auto& [jitter, coordinator_ids, stall] = std::get<1>(GetParam());
   for (const uint32_t node_id : {1, 2, 3}) cluster_.network.set_jitter(NodeId{node_id}, jitter);
   int expected_count = 0;
   int applied_count = 0;
@@ -118,13 +123,15 @@ TEST_P(SerialStallTest, ContendedOverwritesSucceedSoonAfterProposerStalls) {
   EXPECT_EQ(applied_count, expected_count);
 }
 
-INSTANTIATE_TEST_SUITE_P(All, SerialStallTest,
-                         testing::Values(StallCase{0ms, {4}, 1500ms}, StallCase{0ms, {2, 3}, 60s},
-                                         StallCase{20ms, {4}, 1500ms}, StallCase{20ms, {4}, 60s},
-                                         StallCase{20ms, {4, 5, 6}, 1500ms}, StallCase{20ms, {4, 5, 6}, 60s},
-                                         StallCase{20ms, {2, 3}, 1500ms}, StallCase{20ms, {2, 3}, 60s}));
+INSTANTIATE_TEST_SUITE_P(
+    All, SerialStallTest,
+    testing::Combine(list_active_formats(),
+                     testing::Values(StallCase{0ms, {4}, 1500ms}, StallCase{0ms, {2, 3}, 60s},
+                                     StallCase{20ms, {4}, 1500ms}, StallCase{20ms, {4}, 60s},
+                                     StallCase{20ms, {4, 5, 6}, 1500ms}, StallCase{20ms, {4, 5, 6}, 60s},
+                                     StallCase{20ms, {2, 3}, 1500ms}, StallCase{20ms, {2, 3}, 60s})));
 
-TEST_F(SerialFailoverTest, WriteAtSilentProposerTimesOutOnceOvertaken) {
+TEST_P(SerialFailoverTest, WriteAtSilentProposerTimesOutOnceOvertaken) {
   get_node(1).set_paused(true);
   std::optional<replication::Outcome> outcome;
   start_conditional_write(
@@ -139,12 +146,12 @@ TEST_F(SerialFailoverTest, WriteAtSilentProposerTimesOutOnceOvertaken) {
   EXPECT_EQ(read_value(2, "key", replication::ReadLevel::kStrong).value, "later");
 }
 
-TEST_F(SerialFailoverTest, OldDecisionDoesNotBlockThePartition) {
+TEST_P(SerialFailoverTest, OldDecisionDoesNotBlockThePartition) {
   restart_holder_of_old_decision(/*is_third_replica_paused=*/false);
   EXPECT_TRUE(write_conditionally(2));
 }
 
-TEST_F(SerialFailoverTest, OldDecisionDoesNotBlockThePartitionAfterTwoFailures) {
+TEST_P(SerialFailoverTest, OldDecisionDoesNotBlockThePartitionAfterTwoFailures) {
   restart_holder_of_old_decision(/*is_third_replica_paused=*/true);
   EXPECT_TRUE(write_conditionally(2));
   get_node(1).start_node();

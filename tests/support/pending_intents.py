@@ -1,22 +1,18 @@
 """Logged batches whose intents only their coordinator holds."""
 
 from collections.abc import Mapping, Sequence
-from concurrent.futures import Future
 from contextlib import ExitStack, suppress
-from typing import Any
 
 from support.cluster import BINARY, LocalCluster, Node
 from support.file_damage import LOG_SEGMENTS
 from support.item_table import open_calibrated_client, run_statement
-from support.releases import get_old_binary
-from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome
+from support.releases import NEW_FORMAT, finalize_upgrade, get_old_binary
+from support.stamped_client import ACKNOWLEDGED, get_outcome
 from support.waiting import wait_until
 
 INTENT_PARTITION_KEY = b"batches"
 # The pending windows of a node with four loops hold about 850 intents of 5 KB. It refuses further ones.
 MIN_LARGE_INTENT_COUNT = 700
-STABLE_POLL_COUNT = 3
-DELAY_MILLISECONDS = 500
 
 
 def count_logged_intents(node: Node) -> int:
@@ -25,23 +21,6 @@ def count_logged_intents(node: Node) -> int:
         with suppress(FileNotFoundError):
             intent_count += path.read_bytes().count(INTENT_PARTITION_KEY)
     return intent_count
-
-
-def isolate_batches(cluster: LocalCluster, batches: Sequence[tuple[StampedClient, str]]) -> list[Future[Any]]:
-    """Sends the batches through node 0, and partitions it after their reservations, with their intents in flight."""
-    counts = [count_logged_intents(cluster.nodes[0])]
-    futures: list[Future[Any]] = []
-
-    def has_logged_intents() -> bool:
-        counts.append(count_logged_intents(cluster.nodes[0]))
-        if counts[-1] == counts[0] and all(future.done() for future in futures):
-            futures[:] = [client.send_statement(text) for client, text in batches]
-        return len(counts) > STABLE_POLL_COUNT and counts[0] < counts[-1] == counts[-1 - STABLE_POLL_COUNT]
-
-    cluster.degrade_nodes(0, delay=DELAY_MILLISECONDS)
-    wait_until(has_logged_intents, "node 0 has logged intents, and logs no more")
-    cluster.partition_nodes(0)
-    return futures
 
 
 def make_update_batch(kind: str, keys: Sequence[int], value: str) -> str:
@@ -57,8 +36,10 @@ def send_in_partition(cluster: LocalCluster, texts: Sequence[str]) -> None:
         assert ACKNOWLEDGED not in [get_outcome(future) for future in futures]
 
 
-def abandon_batches(cluster: LocalCluster, values_by_keys: Mapping[range, str], min_intent_count: int) -> None:
-    """Leaves the logged batches to the recovery of this release. The cluster must be in OLD_FORMAT.
+def abandon_batches(
+    cluster: LocalCluster, values_by_keys: Mapping[range, str], min_intent_count: int, recovery_format: int
+) -> None:
+    """Leaves the logged batches to this release's recovery in `recovery_format`. The cluster must be in OLD_FORMAT.
 
     A partition fails this release's batches at their reservations, and its delay cannot span hundreds of those. So node
     0 runs the previous release, which has no reservations, until it has logged the intents.
@@ -68,6 +49,8 @@ def abandon_batches(cluster: LocalCluster, values_by_keys: Mapping[range, str], 
     assert count_logged_intents(cluster.nodes[0]) >= min_intent_count
     cluster.restart_nodes(0, binary=BINARY, wait=False)
     cluster.heal_partitions()
+    if recovery_format == NEW_FORMAT:
+        finalize_upgrade(cluster, index=1)
 
 
 def wait_for_recovered_rows(cluster: LocalCluster, min_row_count: int) -> None:

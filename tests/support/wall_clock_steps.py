@@ -13,6 +13,8 @@ from support.wall_clock import WallClock
 
 # The next epoch begins 7 s after the wall clocks have made up the step. A second proposal would exceed this limit.
 MAX_AGREEMENT_SECONDS = 9
+# The limit if a timestamp from before the step may have contradicted it.
+MAX_CONTRADICTED_AGREEMENT_SECONDS = 15
 # After this time, the time servers have the last timestamp, which could otherwise contradict the step.
 REPORT_SECONDS = 1
 REFUSAL_PATTERN = re.compile(
@@ -20,17 +22,22 @@ REFUSAL_PATTERN = re.compile(
 )
 
 
-def start_stepped_cluster(cluster: LocalCluster, step_seconds: float) -> float:
-    """Steps all wall clocks by the negative `step_seconds`. Returns the monotonic deadline of the next epoch."""
+def start_stepped_cluster(cluster: LocalCluster, step_seconds: float, follows_timestamp: bool) -> float:
+    """Steps all wall clocks by the negative `step_seconds`. Returns the monotonic deadline of the next epoch.
+
+    With `follows_timestamp`, the time servers learn of the last timestamp of the original clock only after the step.
+    """
     start_item_cluster(cluster)
     wall_clocks = [WallClock(node) for node in cluster.nodes]
     for index, wall_clock in enumerate(wall_clocks):
         cluster.restart_nodes(index, environment=wall_clock.make_environment())
     run_statement(cluster, 0, make_insert(0, "value"))
-    time.sleep(REPORT_SECONDS)
+    if not follows_timestamp:
+        time.sleep(REPORT_SECONDS)
     for wall_clock in wall_clocks:
         wall_clock.set_offset(step_seconds)
-    return time.monotonic() - step_seconds + MAX_AGREEMENT_SECONDS
+    agreement_seconds = MAX_CONTRADICTED_AGREEMENT_SECONDS if follows_timestamp else MAX_AGREEMENT_SECONDS
+    return time.monotonic() - step_seconds + agreement_seconds
 
 
 def execute_until_accepted(

@@ -3,11 +3,13 @@
 import time
 from contextlib import suppress
 
+import pytest
+
 from support.cluster import LocalCluster
 from support.item_table import find_shard_keys
 from support.pending_intents import MIN_LARGE_INTENT_COUNT, abandon_batches, make_update_batch, wait_for_recovered_rows
 from support.promises import check_promise
-from support.releases import OLD_FORMAT
+from support.releases import NEW_FORMAT, OLD_FORMAT
 from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome
 from support.stamped_statements import CREATE_KEYSPACE, run_statements
 from support.waiting import wait_until
@@ -22,7 +24,8 @@ def create_table(client: StampedClient, keyspace: str) -> None:
     run_statements(client, f"DELETE FROM {keyspace}.items WHERE id = -1")
 
 
-def test_recovery_on_narrow_links_lets_other_writes_succeed(new_cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("recovery_format", [OLD_FORMAT, NEW_FORMAT])
+def test_recovery_on_narrow_links_lets_other_writes_succeed(new_cluster: LocalCluster, recovery_format: int) -> None:
     cluster = new_cluster
     config = {"cluster.initial_format": OLD_FORMAT}
     cluster.start("--bandwidth", 100, wan="reference", loop_count=4, memory_mib=2048, config=config)
@@ -30,7 +33,7 @@ def test_recovery_on_narrow_links_lets_other_writes_succeed(new_cluster: LocalCl
         for keyspace in ("app", "other"):
             create_table(client, keyspace)
     values_by_keys = {range(10 * index, 10 * index + 10): "x" * 5000 for index in range(BATCH_COUNT)}
-    abandon_batches(cluster, values_by_keys, MIN_LARGE_INTENT_COUNT)
+    abandon_batches(cluster, values_by_keys, MIN_LARGE_INTENT_COUNT, recovery_format)
     time.sleep(50)  # The recovery starts within 20 s, and replicas converge within 30 s.
 
     outcomes = []

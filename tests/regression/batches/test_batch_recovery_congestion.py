@@ -3,6 +3,8 @@
 import random
 import time
 
+import pytest
+
 from support.cluster import LocalCluster
 from support.item_table import create_item_table, make_insert
 from support.pending_intents import (
@@ -47,21 +49,21 @@ def accepts_most_writes(cluster: LocalCluster) -> bool:
     return 2 * count_failed_writes(cluster) <= PROBE_COUNT * len(cluster.nodes)
 
 
-def test_writes_succeed_after_batch_recovery_on_narrow_links(new_cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("recovery_format", [OLD_FORMAT, NEW_FORMAT])
+def test_writes_succeed_after_batch_recovery_on_narrow_links(new_cluster: LocalCluster, recovery_format: int) -> None:
     start_narrow_cluster(new_cluster, OLD_FORMAT)
-    abandon_batches(
-        new_cluster, make_values_by_keys(batch_count=200, row_count=50, value_bytes=20), MIN_SMALL_INTENT_COUNT
-    )
+    values_by_keys = make_values_by_keys(batch_count=200, row_count=50, value_bytes=20)
+    abandon_batches(new_cluster, values_by_keys, MIN_SMALL_INTENT_COUNT, recovery_format)
     time.sleep(40)  # The recovery starts within 20 s.
     check_promise(accepts_most_writes(new_cluster), True, "most writes succeed")
     wait_for_recovered_rows(new_cluster, MIN_SMALL_INTENT_COUNT)
 
 
-def test_batch_recovery_lets_congested_links_drain(new_cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("recovery_format", [OLD_FORMAT, NEW_FORMAT])
+def test_batch_recovery_lets_congested_links_drain(new_cluster: LocalCluster, recovery_format: int) -> None:
     start_narrow_cluster(new_cluster, OLD_FORMAT)
-    abandon_batches(
-        new_cluster, make_values_by_keys(batch_count=100, row_count=10, value_bytes=5000), MIN_LARGE_INTENT_COUNT
-    )
+    values_by_keys = make_values_by_keys(batch_count=100, row_count=10, value_bytes=5000)
+    abandon_batches(new_cluster, values_by_keys, MIN_LARGE_INTENT_COUNT, recovery_format)
     time.sleep(25)  # The recovery starts within 20 s.
     has_recovered = poll_result(lambda: accepts_most_writes(new_cluster), True, timeout_seconds=120)
     check_promise(has_recovered, True, "most writes succeed")

@@ -12,8 +12,11 @@ SERVER_STEP_SECONDS = -10
 
 
 @pytest.mark.measures_resources
-def test_client_near_the_wall_clocks_of_the_servers_can_write(new_cluster: LocalCluster) -> None:
-    deadline = start_stepped_cluster(new_cluster, SERVER_STEP_SECONDS)
+@pytest.mark.parametrize("follows_timestamp", [False, True])
+def test_client_near_the_wall_clocks_of_the_servers_can_write(
+    new_cluster: LocalCluster, follows_timestamp: bool
+) -> None:
+    deadline = start_stepped_cluster(new_cluster, SERVER_STEP_SECONDS, follows_timestamp)
     time.sleep(2)
     for key, error_seconds in enumerate((0.03, -0.08), start=1):
         offset_seconds = SERVER_STEP_SECONDS + error_seconds

@@ -1,12 +1,12 @@
 """K295: writes of two clients that are closer together than their clocks are ordered by their timestamps."""
 
 import time
-
-import pytest
+from collections.abc import Iterator
+from typing import Any
 
 from support.cluster import LocalCluster
 from support.item_table import make_delete, make_insert, make_select, run_statement, start_item_cluster
-from support.promises import check_promise
+from support.promises import check_promise, mark_open_bug
 from support.stamped_client import ACKNOWLEDGED, StampedClient, get_outcome, get_wall_micros
 from support.stamped_statements import run_statements
 
@@ -36,27 +36,33 @@ def test_equally_delayed_writes_of_two_clients_succeed_in_order(new_cluster: Loc
     check_promise(run_statement(new_cluster, 0, make_select(0)), [("later",)], "the row")
 
 
-@pytest.mark.parametrize("lag_micros", [0, 1_000_000])
-def test_insert_at_isolated_node_is_ordered_by_timestamp(new_cluster: LocalCluster, lag_micros: int) -> None:
-    start_item_cluster(new_cluster)
-    time.sleep(2)  # So that the table is older than the lag of 1 s.
-    with StampedClient(new_cluster.nodes[0]) as lagging, StampedClient(new_cluster.nodes[2]) as delayed:
+def delete_beside_isolated_insert(cluster: LocalCluster, lag_micros: int) -> Iterator[tuple[object, list[Any]]]:
+    """Yields, for each trial, the outcome of a delete that starts 500 ms after an insert, and the converged rows."""
+    start_item_cluster(cluster)
+    time.sleep(2)  # So that the table is older than `lag_micros`.
+    with StampedClient(cluster.nodes[0]) as deleting, StampedClient(cluster.nodes[2]) as inserting:
         for key in range(TRIAL_COUNT):
-            run_statements(delayed, make_insert(-1, "ready"))
-            new_cluster.partition_nodes(2)
+            run_statements(inserting, make_insert(-1, "ready"))
+            cluster.partition_nodes(2)
             insert_micros = get_wall_micros()
-            insert = delayed.send_statement(make_insert(key, "deleted"), timestamp_micros=insert_micros)
+            insert = inserting.send_statement(make_insert(key, "deleted"), timestamp_micros=insert_micros)
             time.sleep(0.5)
             delete_micros = insert_micros + 500_000 - lag_micros
-            outcome = get_outcome(lagging.send_statement(make_delete(key), timestamp_micros=delete_micros))
-            new_cluster.heal_partitions()
-            is_inserted = get_outcome(insert) == ACKNOWLEDGED
-            new_cluster.verify_replicas()
-            rows = run_statement(new_cluster, 0, make_select(key))
-            if lag_micros == 0:
-                check_promise(outcome, ACKNOWLEDGED, "P1.6: the outcome of the timely delete")
-                check_promise(rows, [], "P9.1: the row after a delete that started 500 ms after its insert")
-            elif is_inserted:
-                check_promise(rows, [("deleted",)], "the row after an insert with the higher timestamp")
-            else:
-                assert rows in ([], [("deleted",)])
+            outcome = get_outcome(deleting.send_statement(make_delete(key), timestamp_micros=delete_micros))
+            cluster.heal_partitions()
+            get_outcome(insert)
+            cluster.verify_replicas()
+            yield outcome, run_statement(cluster, 0, make_select(key))
+
+
+def test_insert_at_isolated_node_loses_to_later_delete(new_cluster: LocalCluster) -> None:
+    for outcome, rows in delete_beside_isolated_insert(new_cluster, lag_micros=0):
+        check_promise(outcome, ACKNOWLEDGED, "P1.6: the outcome of the timely delete")
+        check_promise(rows, [], "P9.1: the row after a delete that started 500 ms after its insert")
+
+
+@mark_open_bug("K295")
+def test_insert_at_isolated_node_loses_to_later_delete_of_lagging_client(new_cluster: LocalCluster) -> None:
+    for outcome, rows in delete_beside_isolated_insert(new_cluster, lag_micros=1_000_000):
+        if outcome == ACKNOWLEDGED:
+            check_promise(rows, [], "BRIEF.5, P9.1: the row after a delete that started 500 ms after its insert")

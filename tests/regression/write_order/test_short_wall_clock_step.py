@@ -19,8 +19,11 @@ EFFECT_QUERIES = {
 
 
 @pytest.mark.measures_resources
-def test_client_near_stepped_wall_clocks_executes_all_statements(new_cluster: LocalCluster) -> None:
-    deadline = start_stepped_cluster(new_cluster, SERVER_STEP_SECONDS)
+@pytest.mark.parametrize("follows_timestamp", [False, True])
+def test_client_near_stepped_wall_clocks_executes_all_statements(
+    new_cluster: LocalCluster, follows_timestamp: bool
+) -> None:
+    deadline = start_stepped_cluster(new_cluster, SERVER_STEP_SECONDS, follows_timestamp)
     time.sleep(1 - SERVER_STEP_SECONDS)  # A node refuses timestamps that precede its start.
     for text, effect_query in EFFECT_QUERIES.items():
         execute_until_accepted(new_cluster, text, effect_query, SERVER_STEP_SECONDS + CLIENT_ERROR_SECONDS, deadline)

@@ -27,6 +27,8 @@ const Response* Call::find_result() const {
 }
 
 bool Call::is_sent_before(const Call& later) const {
+  const std::optional<int64_t>& later_micros = later.request.timestamp_micros;
+  if (request.timestamp_micros && later_micros && *later_micros < *request.timestamp_micros) return false;
   return attempts.size() == 1 && later.attempts.size() == 1 && attempts[0].connection == later.attempts[0].connection &&
          attempts[0].message_index < later.attempts[0].message_index;
 }

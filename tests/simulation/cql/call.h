@@ -29,7 +29,7 @@ struct Call {
   [[nodiscard]] const Attempt* find_answer() const { return answer_index ? &attempts[*answer_index] : nullptr; }
   // Null unless the application got a success.
   [[nodiscard]] const Response* find_result() const;
-  // Whether each has one attempt, and `later` followed this call on the same connection.
+  // Whether each has one attempt, and `later` followed this call on the same connection without a lower timestamp.
   [[nodiscard]] bool is_sent_before(const Call& later) const;
   [[nodiscard]] std::string describe_call() const;
 

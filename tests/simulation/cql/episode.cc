@@ -109,10 +109,8 @@ class Episode : public std::enable_shared_from_this<Episode> {
   // A replica that lacks a write of the meantime takes such a call for a repeated attempt (docs/guarantees.md), so it
   // is sent only without faults, and once the episode's writes have been delivered.
   bool try_equal_call(const Continuation& on_done) {
-    const bool has_running_call = std::ranges::count(calls_, kNever, &Call::end_time) > 0;
-    if (plain_writes_.empty() || waiting_probability_ < 1 || has_running_call ||
-        workload_.features.contains(Feature::kFaults) || write_count_ >= kMaxWriteCount ||
-        !workload_.draw_feature(Feature::kEqualCalls, 0.3)) {
+    if (plain_writes_.empty() || waiting_probability_ < 1 || workload_.features.contains(Feature::kFaults) ||
+        write_count_ >= kMaxWriteCount || !workload_.draw_feature(Feature::kEqualCalls, 0.3)) {
       return false;
     }
     ++write_count_;
@@ -146,7 +144,6 @@ class Episode : public std::enable_shared_from_this<Episode> {
       generate_read(record, partitions_, workload_.features, simulator_);
     }
     start_paged_call(client, connection, record, on_done);
-    calls_.push_back(&record.call);
     if (is_repeatable(record)) plain_writes_.push_back(&record);
   }
 
@@ -218,7 +215,6 @@ class Episode : public std::enable_shared_from_this<Episode> {
   const Duration max_gap_;
   Client* client_ = &workload_.draw_client();
   NodeId node_id_ = workload_.draw_node_id();
-  std::vector<const Call*> calls_;
   std::vector<const Record*> plain_writes_;
   size_t write_count_ = 0;
   bool has_truncated_ = false;

@@ -172,11 +172,10 @@ TEST_F(AdmissionControlTest, WritesThatWaitForATruncationFailNoRequestForAnother
   ASSERT_EQ(start_large_writes(20), 0);
   database.holds_writes = false;
 
-  other->receive_bytes(encode_request(1, Opcode::kQuery, insert));
-  cluster.run_for(catalog::kWriteBlockTimeout);
-  cluster.get_faults() = {};
+  database.advance_time(catalog::kWritePauseDuration);  // The cluster's clock, which run_for does not advance.
+  EXPECT_EQ(run_request(*other, Opcode::kQuery, insert).opcode, Opcode::kResult);
 
-  EXPECT_EQ(await_frames(*other).at(0).opcode, Opcode::kResult);
+  cluster.get_faults() = {};
   await_frames(*heavy_);
   await_frames(*light_);
 }
