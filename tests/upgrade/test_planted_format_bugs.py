@@ -44,7 +44,7 @@ def test_early_activation_of_new_format_is_caught(new_cluster: LocalCluster, tmp
     mutant = build_server_mutant(bug, tmp_path)
     with pytest.raises((AssertionError, RuntimeError, TimeoutError)):
         run_mixed_phase(new_cluster, mutant)
-    # The cause is the planted bug, not an unrelated failure.
-    refusal = f"release {PREVIOUS_RELEASE} cannot read this format: .*format {NEW_FORMAT} is outside the supported"
+    # The cause is the planted bug, not an unrelated failure. The mutant's log quotes the refusal inside a warning.
+    refusal = rf"(?m)^error: release {PREVIOUS_RELEASE} cannot read this format: .*format {NEW_FORMAT} is outside the "
     refusing_indexes = {node.index for node in new_cluster.nodes if re.search(refusal, node.log_file.read_text())}
     assert refusing_indexes and refusing_indexes <= {0, 2}
