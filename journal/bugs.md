@@ -446,3 +446,4 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K760](bug-K760-superseded-write-skips-lease.md) | A superseded write is acknowledged while the home replica still serves the old value | fixed | `LateWriteTest.SupersededWriteOutlastsLeaseOfHomeReplica` |
 | [K660](bug-K660-falling-constant-widens-removal.md) | A falling constant doubles the tolerance of `TRUNCATE` | fixed | `tests/unit/cql/statement_order_test.cc` |
 | [K632](bug-K632-recover-misses-started-node.md) | `recover` counts a node that has just started as absent | fixed | `tests/regression/recovery/test_admin_endpoint_during_start.py` |
+| [K761](bug-K761-superseded-write-skips-read-floor.md) | A node acknowledges a superseded write, and then returns the older value | fixed | `LateWriteTest.SupersededWriteRaisesReadFloorAboveItsSuccessor` |

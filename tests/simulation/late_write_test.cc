@@ -63,6 +63,27 @@ TEST_F(LateWriteTest, SupersededWriteOutlastsLeaseOfHomeReplica) {
   }
 }
 
+// K761. The successor reaches the searched replica between the search's strong read and its chunk.
+TEST_F(LateWriteTest, SupersededWriteRaisesReadFloorAboveItsSuccessor) {
+  for (Duration delay = 20ms; delay < 200ms; delay += 20ms) {
+    const std::string key = std::to_string(delay / 1ms);
+    cut_link(4, 1);
+    simulator_.run_for(3s);
+    ASSERT_EQ(write_value(5, key, "old").outcome, Outcome::kSuccess);
+    ASSERT_EQ(read_value(1, key, ReadLevel::kStrong).value, "old");
+    set_isolated(1, true);
+    get_node(5).get_boot()->process.schedule_task(delay,
+                                                  [&] { start_write(5, key, "successor", [](const Answer&) {}); });
+    ASSERT_EQ(send_late_write(*get_node(4).get_boot()->database, key, "late"), Outcome::kSuccess);
+    cluster_.network.unblock_all();
+    set_isolated(1, true);
+    set_isolated(4, true);
+    simulator_.run_for(2s);
+    EXPECT_NE(read_value(4, key, ReadLevel::kLocal).value, "old") << key << " ms";
+    cluster_.network.unblock_all();
+  }
+}
+
 // K420. By the stopped clock, the acknowledged write seems to have followed the late one's arrival.
 TEST_F(LateWriteTest, StopOfHardwareClockMakesNoEarlierWriteASuccessor) {
   Boot& boot = *get_node(4).get_boot();
