@@ -19,6 +19,7 @@
 namespace tidemark::catalog {
 
 inline constexpr int kMaxAttributeCount = 4096;  // Per table.
+inline constexpr int kMaxIndexCount = 64;        // Per table.
 
 // The id of no keyspace. A drop with it only finishes another statement's drop, and records its own start.
 inline constexpr uint64_t kMissingKeyspaceId = 1;
@@ -155,6 +156,14 @@ class Catalog : public TableLookup {
   virtual void truncate_table(TableReference table, ChangeCallback on_done,
                               const StatementPointer& statement = nullptr) = 0;
   virtual void drop_table(TableReference table, Conditional conditional, ChangeCallback on_done,
+                          const StatementPointer& statement = nullptr) = 0;
+
+  // Yields NotFound unless the table has `table_id`, for which the caller has validated `index`, and FailedPrecondition
+  // before format 5. `conditional` skips an index whose name or definition the table has, which is InvalidArgument
+  // otherwise. The names of other tables' indexes are not checked.
+  virtual void create_index(TableReference table, uint64_t table_id, IndexDescriptor index, Conditional conditional,
+                            ChangeCallback on_done, const StatementPointer& statement = nullptr) = 0;
+  virtual void drop_index(TableReference table, std::string index_name, ChangeCallback on_done,
                           const StatementPointer& statement = nullptr) = 0;
 
   virtual void create_role(RoleDescriptor role, Conditional conditional, ChangeCallback on_done,

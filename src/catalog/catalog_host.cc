@@ -5,6 +5,7 @@
 #include "catalog/descriptor_listing.h"
 #include "catalog/fence_collector.h"
 #include "catalog/field_addition.h"
+#include "catalog/index_operations.h"
 #include "catalog/keyspace_operations.h"
 #include "catalog/loop_cache.h"
 #include "catalog/paxos/paxos_service.h"
@@ -158,6 +159,15 @@ class LoopCatalog final : public CatalogHost, public Catalog {
   void drop_table(TableReference table, Conditional conditional, ChangeCallback on_done,
                   const StatementPointer& statement) override {
     catalog::drop_table(context_, table, conditional, statement, std::move(on_done));
+  }
+
+  void create_index(TableReference table, uint64_t table_id, IndexDescriptor index, Conditional conditional,
+                    ChangeCallback on_done, const StatementPointer& statement) override {
+    catalog::create_index(context_, table, table_id, std::move(index), conditional, statement, std::move(on_done));
+  }
+  void drop_index(TableReference table, std::string index_name, ChangeCallback on_done,
+                  const StatementPointer& statement) override {
+    catalog::drop_index(context_, table, index_name, statement, std::move(on_done));
   }
 
   void create_role(RoleDescriptor role, Conditional conditional, ChangeCallback on_done,

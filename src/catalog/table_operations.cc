@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "catalog/definition_copies.h"
+#include "catalog/index_operations.h"
 #include "catalog/recovery_ids.h"
 #include "catalog/type_usage.h"
 #include "catalog/write_block.h"
@@ -16,12 +17,10 @@ namespace {
 
 using UpdatedTable = absl::StatusOr<Updated<TableDescriptor>>;
 
+using catalog::make_table_key;
+
 RegisterKey make_table_key(const TableDescriptor& table) {
   return make_descriptor_key(DescriptorKind::kTable, table.keyspace_name(), table.name());
-}
-
-RegisterKey make_table_key(const TableReference& reference) {
-  return make_descriptor_key(DescriptorKind::kTable, reference.keyspace_name, reference.table_name);
 }
 
 Edit make_table_edit(EventMessage::Change change, const TableDescriptor& table) {
@@ -33,15 +32,6 @@ absl::StatusOr<KeyspaceDescriptor> parse_keyspace(const RegisterRecord& record, 
   TIDEMARK_ASSIGN_OR_RETURN(KeyspaceDescriptor keyspace, parse_descriptor<KeyspaceDescriptor>(record));
   if (is_expected_keyspace(keyspace, keyspace_id)) return keyspace;
   return make_not_found_error(make_descriptor_key(DescriptorKind::kKeyspace, keyspace_name));
-}
-
-// Returns the keyspace of `table`, or NotFound unless both are the visible objects that `reference` names.
-absl::StatusOr<KeyspaceDescriptor> resolve_reference(const TableReference& reference, const TableDescriptor& table,
-                                                     const RegisterRecord& parent) {
-  TIDEMARK_ASSIGN_OR_RETURN(KeyspaceDescriptor keyspace,
-                            parse_keyspace(parent, reference.keyspace_name, reference.keyspace_id));
-  if (is_visible(table) && table.keyspace_id() == keyspace.keyspace_id()) return keyspace;
-  return make_not_found_error(make_table_key(reference));
 }
 
 // Whether `parent` holds a visible keyspace other than the one with `keyspace_id`.
@@ -91,12 +81,6 @@ absl::Status validate_attributes(const Environment& environment, const KeyspaceD
     if (!attribute.user_type_names().empty()) uses.attributes.emplace_back(&table, &attribute);
   }
   return uses.attributes.empty() ? absl::OkStatus() : validate_new_uses(environment, keyspace, uses);
-}
-
-Edit make_alteration_edit(const TableDescriptor& table, bool changes_mutations) {
-  Edit edit = make_table_edit(EventMessage::CHANGE_UPDATED, table);
-  edit.enforcement = {table.table_id(), changes_mutations};
-  return edit;
 }
 
 // A restore passes the descriptor of a backed-up table, and writes keys and cell values in that table's encoding.
@@ -167,6 +151,7 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
     return absl::FailedPreconditionError(
         fmt::format("table {} was created in format 5; run 'tidemark upgrade finalize' first", table.name()));
   }
+  if (!table.indexes().empty()) TIDEMARK_RETURN_IF_ERROR(check_indexes_available(context.environment));
   table.set_table_id(generate_object_id(context));
   table.set_keyspace_id(keyspace.keyspace_id());
   table.set_keyspace_revision(parent.revision());
@@ -312,6 +297,24 @@ void remove_table(Context& context, Removal removal, ChangeCallback on_done) {
 
 }  // namespace
 
+RegisterKey make_table_key(const TableReference& reference) {
+  return make_descriptor_key(DescriptorKind::kTable, reference.keyspace_name, reference.table_name);
+}
+
+absl::StatusOr<KeyspaceDescriptor> resolve_reference(const TableReference& reference, const TableDescriptor& table,
+                                                     const RegisterRecord& parent) {
+  TIDEMARK_ASSIGN_OR_RETURN(KeyspaceDescriptor keyspace,
+                            parse_keyspace(parent, reference.keyspace_name, reference.keyspace_id));
+  if (is_visible(table) && table.keyspace_id() == keyspace.keyspace_id()) return keyspace;
+  return make_not_found_error(make_table_key(reference));
+}
+
+Edit make_alteration_edit(const TableDescriptor& table, bool changes_mutations) {
+  Edit edit = make_table_edit(EventMessage::CHANGE_UPDATED, table);
+  edit.enforcement = {table.table_id(), changes_mutations};
+  return edit;
+}
+
 void create_table(Context& context, TableDescriptor table, Conditional conditional, const StatementPointer& statement,
                   ChangeCallback on_done) {
   const auto definition = std::make_shared<const TableDescriptor>(std::move(table));
@@ -444,6 +447,7 @@ void finish_table_operation(Context& context, const TableDescriptor& table, Stat
     current.set_state(OBJECT_STATE_ABSENT);
     current.clear_attributes();
     current.clear_options();
+    current.clear_indexes();
     current.clear_write_block();
     Edit edit = make_table_edit(EventMessage::CHANGE_DROPPED, current);
     edit.is_awaited = is_awaited;

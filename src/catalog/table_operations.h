@@ -22,6 +22,15 @@ void truncate_table(Context& context, const TableReference& reference, const Sta
 void drop_table(Context& context, const TableReference& reference, Conditional conditional,
                 const StatementPointer& statement, ChangeCallback on_done);
 
+RegisterKey make_table_key(const TableReference& reference);
+
+// Returns the keyspace of `table`, or NotFound unless both are the visible objects that `reference` names.
+absl::StatusOr<KeyspaceDescriptor> resolve_reference(const TableReference& reference, const TableDescriptor& table,
+                                                     const RegisterRecord& parent);
+
+// Returns a change with a schema event and a revision floor. See Enforcement for `changes_mutations`.
+Edit make_alteration_edit(const TableDescriptor& table, bool changes_mutations);
+
 inline bool is_unfinished_table(const TableDescriptor& table) {
   return table.state() == OBJECT_STATE_DROPPING || table.state() == OBJECT_STATE_TRUNCATING;
 }

@@ -13,6 +13,7 @@ from cassandra.protocol import SyntaxException
 from cassandra.query import SimpleStatement
 
 from differential.condition_generator import ConditionGenerator
+from differential.index_generator import IndexGenerator
 from differential.statement_generator import USER_TYPE, StatementGenerator
 from support.cassandra_cluster import open_cassandra
 from support.cql_samples import LIST_STATEMENTS
@@ -77,6 +78,34 @@ def test_conditional_results_equal_those_of_cassandra(sessions: tuple[Session, S
         statement = generator.draw_statement()
         for text in (statement, f"SELECT * FROM {generator.table} WHERE k IN (0, 1)"):
             assert run_statement(tidemark, text, None) == run_statement(cassandra, text, None), statement
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_indexed_results_equal_those_of_filtering(sessions: tuple[Session, Session], seed: int) -> None:
+    """Cassandra gets the indexes last, because each of its two kinds refuses some conditions."""
+    tidemark, cassandra = sessions
+    generator = IndexGenerator(seed)
+    index_statements = generator.format_indexes()
+    for target in sessions:
+        target.execute(generator.format_table())
+    row_count = 0
+    for statement_index in range(STATEMENT_COUNT):
+        if statement_index == STATEMENT_COUNT // 4:
+            for text in index_statements:
+                tidemark.execute(text)
+        statement = generator.draw_statement()
+        if not statement.startswith("SELECT"):
+            assert run_statement(tidemark, statement, None) == run_statement(cassandra, statement, None), statement
+        elif statement_index >= STATEMENT_COUNT // 4:
+            expected = run_statement(cassandra, f"{statement} ALLOW FILTERING", None)
+            assert run_statement(tidemark, statement, generator.draw_page_size(statement)) == expected, statement
+            row_count += len(expected[1]) if isinstance(expected, tuple) else 0
+    assert row_count > 0
+    for text in index_statements:
+        cassandra.execute(text)
+    listing = f"SELECT * FROM system_schema.indexes WHERE keyspace_name = 'ks' AND table_name = '{generator.table}'"
+    for text in (listing, *(f"DESCRIBE INDEX {row.index_name}" for row in cassandra.execute(listing))):
+        assert run_statement(tidemark, text, None) == run_statement(cassandra, text, None)
 
 
 @pytest.mark.parametrize(("statement", "expected"), LIST_STATEMENTS)

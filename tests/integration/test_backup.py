@@ -32,6 +32,7 @@ STATEMENTS = """
     CREATE TABLE empty (k int PRIMARY KEY) WITH default_time_to_live = 500;
     ALTER TYPE point ADD y int;
     ALTER TABLE everything ADD added double;
+    CREATE INDEX ON everything (added);
     INSERT INTO everything (k, c, s, tags, v, l, m, u, "<b>{} %s\u00e9", added) VALUES
         ('full', 1, 's', {'b', 'a'}, 0x00ff, [3, 1, 3], {'p': {x: 1, y: 2}}, {corner: {x: 5}}, '', 1.5);
     UPDATE everything SET l = [0] + l WHERE k = 'full' AND c = 1;

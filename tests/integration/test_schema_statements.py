@@ -154,7 +154,7 @@ def test_bad_statements_get_an_error_and_change_nothing(session: Session, keyspa
         ("CREATE TABLE t (id int PRIMARY KEY) WITH typo = 1", SyntaxException, "Unknown property 'typo'"),
         ("CREATE TABLE t (id int PRIMARY KEY) WITH default_time_to_live = -1", ConfigurationException, "0 to"),
         ("CREATE TABLE t (id int PRIMARY KEY", SyntaxException, r"\)"),
-        ("CREATE INDEX ON parcels (owner)", InvalidRequest, "secondary index is not supported"),
+        ("CREATE CUSTOM INDEX ON parcels (owner) USING 'SASIIndex'", InvalidRequest, "'SASIIndex' is not supported"),
         ("CREATE MATERIALIZED VIEW v AS SELECT * FROM parcels", InvalidRequest, "materialized view"),
         ("CREATE OR REPLACE FUNCTION f () RETURNS int", InvalidRequest, "user-defined function"),
         ("CREATE ROLE reader", Unauthorized, "authentication"),

@@ -2,6 +2,7 @@
 
 #include "base/status_macros.h"
 #include "cql/error.h"
+#include "cql/query/index_selection.h"
 #include "cql/query/plan.h"
 
 namespace tidemark::cql {
@@ -101,12 +102,11 @@ class SelectPlanner {
   [[nodiscard]] absl::Status check_filtering() const {
     if (syntax_.allows_filtering || schema_.is_virtual) return absl::OkStatus();
     const Restrictions& restrictions = plan_.restrictions;
+    if (has_indexes_for_all_filters(restrictions, schema_)) return absl::OkStatus();
     if (!restrictions.has_filter(ColumnKind::kPartitionKey)) {
       TIDEMARK_RETURN_IF_ERROR(check_clustering_prefix(restrictions, schema_));
     }
-    const bool filters_scan = restrictions.partition_key.empty() && restrictions.has_clustering_key_condition();
-    return filters_scan || !restrictions.filters.empty() ? make_error(ErrorCode::kInvalid, kFilteringMessage)
-                                                         : absl::OkStatus();
+    return make_error(ErrorCode::kInvalid, kFilteringMessage);
   }
 
   absl::Status plan_distinct() {

@@ -48,6 +48,19 @@ size_t measure_unshared_type(const Type& type) {
   return size_bytes;
 }
 
+TermSource get_term_source(const catalog::IndexDescriptor& index) {
+  switch (index.target()) {
+    case catalog::INDEX_TARGET_KEYS:
+      return TermSource::kMapKeys;
+    case catalog::INDEX_TARGET_VALUES:
+      return TermSource::kElements;
+    case catalog::INDEX_TARGET_ENTRIES:
+      return TermSource::kMapEntries;
+    default:
+      return TermSource::kValue;
+  }
+}
+
 // Derives the counts and indexes from schema.columns.
 std::shared_ptr<const TableSchema> index_columns(TableSchema schema) {
   std::vector<Column>& columns = schema.columns;
@@ -110,6 +123,12 @@ absl::StatusOr<std::shared_ptr<const TableSchema>> TableSchema::create_schema(
                               .is_descending = attribute->is_descending(),
                               .attribute_id = attribute->attribute_id(),
                               .has_key_scales = has_key_scales});
+  }
+  for (const catalog::IndexDescriptor& index : table.indexes()) {
+    const auto column = std::ranges::find(schema.columns, index.attribute_name(), &Column::name);
+    if (column == schema.columns.end()) continue;
+    schema.secondary_indexes.push_back(
+        {.column_index = static_cast<uint16_t>(column - schema.columns.begin()), .source = get_term_source(index)});
   }
   return index_columns(std::move(schema));
 }

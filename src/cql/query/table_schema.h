@@ -36,6 +36,14 @@ struct Column {
   [[nodiscard]] bool is_primary_key() const { return kind <= ColumnKind::kClustering; }
 };
 
+// The terms that a secondary index derives from its column.
+enum class TermSource : uint8_t { kValue, kMapKeys, kElements, kMapEntries };
+
+struct SecondaryIndex {
+  uint16_t column_index = 0;
+  TermSource source{};
+};
+
 // Replaces the row marker, which has no value, in a table with clustering scales.
 inline constexpr uint32_t kScaledRowMarkerId = 0;
 
@@ -53,6 +61,7 @@ struct TableSchema {
   bool has_clustering_scales = false;  // A clustering column has_key_scales.
   // The partition key, the clustering columns, the static columns, then the regular columns.
   std::vector<Column> columns;
+  std::vector<SecondaryIndex> secondary_indexes;
   size_t partition_key_count = 0;
   size_t clustering_count = 0;
   size_t static_count = 0;

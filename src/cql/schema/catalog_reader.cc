@@ -268,6 +268,15 @@ Coroutine<absl::StatusOr<SchemaPage>> read_schema(catalog::Catalog& catalog, cat
   co_return co_await reader.read_page();
 }
 
+Coroutine<absl::Status> visit_tables(catalog::Catalog& catalog, const std::string& keyspace_name,
+                                     std::function<void(TableDescriptor)> visit_table) {
+  return visit_descriptors<TableDescriptor>(
+      [&catalog, keyspace_name](const std::string& cursor, auto on_done) {
+        catalog.list_tables(keyspace_name, cursor, std::move(on_done));
+      },
+      std::move(visit_table));
+}
+
 Coroutine<absl::Status> visit_roles(catalog::Catalog& catalog,
                                     std::function<void(catalog::RoleDescriptor)> visit_role) {
   return visit_descriptors<catalog::RoleDescriptor>(

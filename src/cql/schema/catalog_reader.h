@@ -41,6 +41,10 @@ struct SchemaPage {
 Coroutine<absl::StatusOr<SchemaPage>> read_schema(catalog::Catalog& catalog, catalog::RolePointer role,
                                                   SchemaRequest request);
 
+// Visits the tables of a keyspace in name order, holding one catalog page at a time. Checks no permission.
+Coroutine<absl::Status> visit_tables(catalog::Catalog& catalog, const std::string& keyspace_name,
+                                     std::function<void(catalog::TableDescriptor)> visit_table);
+
 // Visits the stored roles in no particular order, holding one catalog page at a time.
 Coroutine<absl::Status> visit_roles(catalog::Catalog& catalog, std::function<void(catalog::RoleDescriptor)> visit_role);
 

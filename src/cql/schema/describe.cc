@@ -3,6 +3,7 @@
 #include "cql/error.h"
 #include "cql/protocol/response.h"
 #include "cql/schema/catalog_reader.h"
+#include "cql/schema/index_definition.h"
 #include "cql/schema/schema_formatter.h"
 #include "cql/system/system_tables.h"
 
@@ -35,6 +36,7 @@ Selection get_selection(Target target) {
     case Target::kOnlyKeyspace:
       return {.has_keyspaces = true};
     case Target::kTable:
+    case Target::kIndex:
       return {.has_tables = true};
     case Target::kType:
       return {.has_types = true};
@@ -68,7 +70,12 @@ void append_rows(const SchemaOperation& operation, const Describe& statement, co
     append_row("type", type->name(), [&] { return format_create_type(keyspace.name(), *type); });
   }
   for (const catalog::TableDescriptor& table : contents.tables) {
-    append_row("table", table.name(), [&] { return format_create_table(table); });
+    const bool is_index = statement.target == Target::kIndex;
+    if (!is_index) append_row("table", table.name(), [&] { return format_create_table(table); });
+    for (const catalog::IndexDescriptor& index : table.indexes()) {
+      if (!selection.has_statements || (is_index && index.name() != statement.name.name)) continue;
+      append_row("index", index.name(), [&] { return format_create_index(table, index); });
+    }
   }
 }
 
@@ -87,17 +94,22 @@ absl::StatusOr<QueryResult> encode_page(const Describe& statement, const SchemaP
     return make_invalid_error("Keyspace '{}' not found", name.keyspace);
   }
   if (rows.empty() && !name.name.empty()) {
-    return make_invalid_error("{} '{}' not found in keyspace '{}'",
-                              statement.target == Target::kType ? "Type" : "Table", name.name, name.keyspace);
+    const char* kind = statement.target == Target::kType    ? "Type"
+                       : statement.target == Target::kIndex ? "Index"
+                                                            : "Table";
+    return make_invalid_error("{} '{}' not found in keyspace '{}'", kind, name.name, name.keyspace);
   }
   std::vector<const char*> column_names = {"keyspace_name", "type", "name"};
   if (get_selection(statement.target).has_statements) column_names.push_back("create_statement");
   return QueryResult{encode_text_rows(column_names, rows, page.next_keyspace_name.value_or(""))};
 }
 
+ResultCoroutine describe_table_or_index(const SchemaOperation& operation, const QualifiedName& name);
+
 // Describes `fallback` instead, unless it is null, if the statement's keyspace is not visible.
 ResultCoroutine describe_objects(const SchemaOperation& operation, const Describe& statement,
                                  const Describe* fallback) {
+  if (statement.target == Target::kTableOrIndex) co_return co_await describe_table_or_index(operation, statement.name);
   SchemaRequest request{.first_keyspace_name = operation.paging_state,
                         .needs_tables = get_selection(statement.target).has_tables,
                         .table_count_hint = static_cast<size_t>(std::max(operation.page_size, 0))};
@@ -123,6 +135,16 @@ ResultCoroutine describe_objects(const SchemaOperation& operation, const Describ
   }
 }
 
+ResultCoroutine describe_table_or_index(const SchemaOperation& operation, const QualifiedName& name) {
+  const Describe table{Target::kTable, name};
+  absl::StatusOr<QueryResult> result = co_await describe_objects(operation, table, nullptr);
+  if (result.ok() || get_error_code(result.status()) != ErrorCode::kInvalid) co_return result;
+  const Describe index{Target::kIndex, name};
+  absl::StatusOr<QueryResult> index_result = co_await describe_objects(operation, index, nullptr);
+  if (index_result.ok() || get_error_code(index_result.status()) != ErrorCode::kInvalid) co_return index_result;
+  co_return result;
+}
+
 }  // namespace
 
 ResultCoroutine execute_statement(const OperationPointer& operation, const Describe& statement) {
@@ -132,7 +154,7 @@ ResultCoroutine execute_statement(const OperationPointer& operation, const Descr
   }
   if (statement.target != Target::kKeyspaceOrTable) co_return co_await describe_objects(*operation, statement, nullptr);
   const Describe keyspace{Target::kKeyspace, {statement.name.name}};
-  const Describe table{Target::kTable, statement.name};
+  const Describe table{Target::kTableOrIndex, statement.name};
   const Describe* fallback = statement.name.keyspace.empty() ? nullptr : &table;
   co_return co_await describe_objects(*operation, keyspace, fallback);
 }

@@ -15,7 +15,6 @@
 namespace tidemark::cql {
 namespace {
 
-constexpr size_t kMaxObjectNameBytes = 48;
 constexpr size_t kMaxColumnCount = catalog::kMaxAttributeCount;
 
 void collect_user_type_names(const Type& type, std::set<std::string>& names) {
@@ -100,15 +99,15 @@ absl::Status check_clustering_order(const CreateTable& statement) {
 
 }  // namespace
 
-absl::Status validate_object_name(std::string_view object_kind, std::string_view name) {
+absl::Status validate_object_name(std::string_view object_kind, std::string_view name, size_t max_bytes) {
   const auto is_name_character = [](unsigned char character) {
     return absl::ascii_isalnum(character) || character == '_';
   };
-  if (name.empty() || name.size() > kMaxObjectNameBytes || !std::all_of(name.begin(), name.end(), is_name_character)) {
+  if (name.empty() || name.size() > max_bytes || !std::all_of(name.begin(), name.end(), is_name_character)) {
     return make_invalid_error(
         "{} name must not be empty, more than {} characters long, or contain non-alphanumeric-underscore characters "
         "(got \"{}\")",
-        object_kind, kMaxObjectNameBytes, name);
+        object_kind, max_bytes, name);
   }
   return absl::OkStatus();
 }

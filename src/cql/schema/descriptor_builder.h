@@ -12,8 +12,12 @@
 // Validates definitions and converts them into the catalog's descriptors. User types are resolved in `keyspace`.
 namespace tidemark::cql {
 
-// Checks the name of a new keyspace, table or type. `object_kind`, such as "Table", starts the message.
-absl::Status validate_object_name(std::string_view object_kind, std::string_view name);
+inline constexpr size_t kMaxObjectNameBytes = 48;
+inline constexpr size_t kMaxIndexNameBytes = 512;
+
+// Checks the name of a new keyspace, table or index. `object_kind`, such as "Table", starts the message.
+absl::Status validate_object_name(std::string_view object_kind, std::string_view name,
+                                  size_t max_bytes = kMaxObjectNameBytes);
 
 // `is_frozen` implies frozen<>, as for a user type's field.
 absl::StatusOr<TypePtr> resolve_keyspace_type(const catalog::KeyspaceDescriptor& keyspace, const TypeSyntax& syntax,

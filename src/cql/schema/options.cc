@@ -72,22 +72,6 @@ absl::StatusOr<bool> parse_flag(std::string_view name, const Term& value) {
   return make_value_error(name, value, "true or false");
 }
 
-absl::StatusOr<TextMap> parse_text_map(std::string_view name, const Term& value) {
-  const bool is_map = value.kind == TermKind::kMap || (value.kind == TermKind::kSet && value.children.empty());
-  if (!is_map || !std::all_of(value.children.begin(), value.children.end(), is_constant) ||
-      format_term(value).size() > kMaxOptionBytes) {
-    return make_value_error(name, value, fmt::format("a map of constants of at most {} bytes", kMaxOptionBytes));
-  }
-  TextMap entries;
-  for (size_t index = 0; index < value.children.size(); index += 2) {
-    if (!entries.emplace(value.children[index].text, value.children[index + 1].text).second) {
-      return make_error(ErrorCode::kSyntaxError, fmt::format("Multiple definitions for key '{}' of property '{}'",
-                                                             value.children[index].text, name));
-    }
-  }
-  return entries;
-}
-
 absl::StatusOr<std::string> encode_option_value(const IgnoredOption& option, const Term& value) {
   const std::string_view type = option.cql_type;
   if (type == "text") return parse_text(option.name, value);
@@ -150,6 +134,22 @@ absl::Status check_replication(const TextMap& replication) {
 }
 
 }  // namespace
+
+absl::StatusOr<TextMap> parse_text_map(std::string_view name, const Term& value) {
+  const bool is_map = value.kind == TermKind::kMap || (value.kind == TermKind::kSet && value.children.empty());
+  if (!is_map || !std::all_of(value.children.begin(), value.children.end(), is_constant) ||
+      format_term(value).size() > kMaxOptionBytes) {
+    return make_value_error(name, value, fmt::format("a map of constants of at most {} bytes", kMaxOptionBytes));
+  }
+  TextMap entries;
+  for (size_t index = 0; index < value.children.size(); index += 2) {
+    if (!entries.emplace(value.children[index].text, value.children[index + 1].text).second) {
+      return make_error(ErrorCode::kSyntaxError, fmt::format("Multiple definitions for key '{}' of property '{}'",
+                                                             value.children[index].text, name));
+    }
+  }
+  return entries;
+}
 
 absl::Span<const IgnoredOption> get_ignored_options() { return kIgnoredOptions; }
 

@@ -51,4 +51,7 @@ absl::Status apply_table_properties(const Properties& properties, catalog::Table
 absl::StatusOr<catalog::RoleQuotas> parse_role_quotas(const Term& options);
 TextMap format_role_quotas(const catalog::RoleQuotas& quotas);
 
+// Parses the value of the property `name`.
+absl::StatusOr<TextMap> parse_text_map(std::string_view name, const Term& value);
+
 }  // namespace tidemark::cql

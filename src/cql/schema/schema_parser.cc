@@ -43,12 +43,11 @@ void SchemaParser::refuse_feature(std::string_view feature, std::string_view adv
 
 void SchemaParser::refuse_unsupported_object() {
   accept_keywords({"or", "replace"});
-  if (cursor_.is_keyword("index") || cursor_.is_keyword("custom")) refuse_feature("A secondary index");
   if (cursor_.is_keyword("materialized")) refuse_feature("A materialized view");
   if (cursor_.is_keyword("function")) refuse_feature("A user-defined function");
   if (cursor_.is_keyword("aggregate")) refuse_feature("A user-defined aggregate");
   if (cursor_.is_keyword("trigger")) refuse_feature("A trigger");
-  cursor_.fail_expecting("KEYSPACE, TABLE, TYPE or ROLE");
+  cursor_.fail_expecting("KEYSPACE, TABLE, INDEX, TYPE or ROLE");
 }
 
 Conditional SchemaParser::parse_if_exists() {
@@ -110,6 +109,7 @@ SchemaStatement SchemaParser::parse_create() {
     return statement;
   }
   if (cursor_.accept_keyword("table") || cursor_.accept_keyword("columnfamily")) return parse_create_table();
+  if (cursor_.is_keyword("index") || cursor_.is_keyword("custom")) return parse_create_index();
   if (cursor_.accept_keyword("type")) return parse_create_type();
   if (cursor_.is_keyword("role") || cursor_.is_keyword("user")) return parse_role_definition(/*is_creation=*/true);
   refuse_unsupported_object();
@@ -136,6 +136,10 @@ SchemaStatement SchemaParser::parse_drop() {
   if (cursor_.accept_keyword("table") || cursor_.accept_keyword("columnfamily")) {
     const Conditional conditional = parse_if_exists();
     return DropTable{parse_object_name(), conditional};
+  }
+  if (cursor_.accept_keyword("index")) {
+    const Conditional conditional = parse_if_exists();
+    return DropIndex{parse_object_name(), conditional};
   }
   if (cursor_.accept_keyword("type")) {
     const Conditional conditional = parse_if_exists();
@@ -174,11 +178,12 @@ Describe SchemaParser::parse_describe() {
     statement = {Target::kTable, parse_object_name()};
   } else if (cursor_.accept_keyword("type")) {
     statement = {Target::kType, parse_object_name()};
-  } else if (cursor_.is_keyword("index") || cursor_.is_keyword("materialized") || cursor_.is_keyword("function") ||
-             cursor_.is_keyword("aggregate")) {
+  } else if (cursor_.accept_keyword("index")) {
+    statement = {Target::kIndex, parse_object_name()};
+  } else if (cursor_.is_keyword("materialized") || cursor_.is_keyword("function") || cursor_.is_keyword("aggregate")) {
     refuse_unsupported_object();
   } else if (cursor_.is_symbol(".", 1)) {
-    statement = {Target::kTable, parse_object_name()};
+    statement = {Target::kTableOrIndex, parse_object_name()};
   } else {
     statement.target = Target::kKeyspaceOrTable;
     statement.name.name = cursor_.parse_identifier();

@@ -44,6 +44,11 @@ class SchemaParser {
   CreateType parse_create_type();
   AddTypeField parse_alter_type();
 
+  // In index_parser.cc.
+  void parse_index_target(CreateIndex& statement);
+  void parse_index_class(CreateIndex& statement);
+  CreateIndex parse_create_index();
+
   // In role_parser.cc.
   std::string parse_role_name();
   std::string parse_user_name();  // Keeps the case of an unquoted name.

@@ -88,6 +88,21 @@ struct DropTable {
   Conditional conditional{};
 };
 
+struct CreateIndex {
+  QualifiedName table;
+  Conditional conditional{};
+  std::string index_name;  // Empty: derived from the table and the column.
+  std::string column_name;
+  catalog::IndexTarget target{};  // SIMPLE if the column is named alone.
+  std::string class_name;         // Empty unless the index is a StorageAttachedIndex.
+  Properties properties;
+};
+
+struct DropIndex {
+  QualifiedName index;
+  Conditional conditional{};
+};
+
 struct CreateType {
   QualifiedName type;
   Conditional conditional{};
@@ -155,16 +170,19 @@ struct Describe {
     kOnlyKeyspace,
     kTable,
     kType,
-    kKeyspaceOrTable,  // DESCRIBE name: the keyspace `name.name`, or else that table in the default keyspace.
+    kIndex,
+    kTableOrIndex,
+    kKeyspaceOrTable,  // DESCRIBE name: the keyspace `name.name`, or else that table or index in the default keyspace.
   };
 
   Target target{};
   QualifiedName name;  // Either part is empty if the target does not need it.
 };
 
-using SchemaStatement = std::variant<UseKeyspace, CreateKeyspace, AlterKeyspace, DropKeyspace, CreateTable, AddColumns,
-                                     AlterTableOptions, TruncateTable, DropTable, CreateType, AddTypeField, DropType,
-                                     DefineRole, DropRole, ChangePermissions, ListRoles, ListPermissions, Describe>;
+using SchemaStatement =
+    std::variant<UseKeyspace, CreateKeyspace, AlterKeyspace, DropKeyspace, CreateTable, AddColumns, AlterTableOptions,
+                 TruncateTable, DropTable, CreateIndex, DropIndex, CreateType, AddTypeField, DropType, DefineRole,
+                 DropRole, ChangePermissions, ListRoles, ListPermissions, Describe>;
 
 // Parses to the end of `cursor`. `default_keyspace` may be empty.
 absl::StatusOr<SchemaStatement> parse_schema_statement(TokenCursor& cursor, std::string_view default_keyspace);

@@ -24,6 +24,8 @@ struct AccessVisitor {
     return {statement.table.keyspace, PERMISSION_MODIFY};
   }
   KeyspaceAccess operator()(const DropTable& statement) const { return {statement.table.keyspace, PERMISSION_DROP}; }
+  KeyspaceAccess operator()(const CreateIndex& statement) const { return {statement.table.keyspace, PERMISSION_ALTER}; }
+  KeyspaceAccess operator()(const DropIndex& statement) const { return {statement.index.keyspace, PERMISSION_ALTER}; }
   KeyspaceAccess operator()(const CreateType& statement) const { return {statement.type.keyspace, PERMISSION_CREATE}; }
   KeyspaceAccess operator()(const AddTypeField& statement) const { return {statement.type.keyspace, PERMISSION_ALTER}; }
   KeyspaceAccess operator()(const DropType& statement) const { return {statement.type.keyspace, PERMISSION_DROP}; }

@@ -35,6 +35,8 @@ Event describe_event(const AlterTableOptions& statement) {
 }
 Event describe_event(const TruncateTable& statement) { return describe_change("TRUNCATE", statement.table); }
 Event describe_event(const DropTable& statement) { return describe_change("DROP TABLE", statement.table); }
+Event describe_event(const CreateIndex& statement) { return describe_change("CREATE INDEX", statement.table); }
+Event describe_event(const DropIndex& statement) { return describe_change("DROP INDEX", statement.index); }
 Event describe_event(const CreateType& statement) { return describe_change("CREATE TYPE", statement.type); }
 Event describe_event(const AddTypeField& statement) { return describe_change("ALTER TYPE ADD", statement.type); }
 Event describe_event(const DropType& statement) { return describe_change("DROP TYPE", statement.type); }

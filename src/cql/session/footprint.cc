@@ -53,6 +53,12 @@ struct AccessVisitor {
   Result operator()(const AlterTableOptions& change) const { return make_access(kTable, kAlter, change.table); }
   Result operator()(const TruncateTable& change) const { return make_access(kTable, kTruncate, change.table); }
   Result operator()(const DropTable& change) const { return make_access(kTable, kDrop, change.table); }
+  Result operator()(const CreateIndex& change) const {
+    SchemaAccess access = make_access(kTable, kCreateIndex, change.table);
+    if (!change.index_name.empty()) access.name_hashes = {absl::HashOf(change.index_name)};
+    return access;
+  }
+  Result operator()(const DropIndex& change) const { return make_access(kTable, kDropIndex, change.index.keyspace); }
   Result operator()(const CreateType& change) const { return make_access(kType, kCreate, change.type, change.fields); }
   Result operator()(const AddTypeField& change) const {
     return make_access(kType, kAdd, change.type, {&change.field, 1});

@@ -15,13 +15,24 @@ namespace tidemark::cql {
 // The object and the action of a schema or role change, or of a USE. Names are hashed, and a collision adds a wait.
 struct SchemaAccess {
   enum class ObjectType : uint8_t { kRole, kKeyspace, kTable, kType };
-  enum class Action : uint8_t { kCreate, kDrop, kTruncate, kAlter, kAdd, kGrant, kRevoke, kUse };
+  enum class Action : uint8_t {
+    kCreate,
+    kDrop,
+    kTruncate,
+    kAlter,
+    kAdd,
+    kCreateIndex,
+    kDropIndex,
+    kGrant,
+    kRevoke,
+    kUse
+  };
 
   ObjectType type{};
   Action action{};
   size_t keyspace_hash = 0;  // For a role, that of the granted permissions.
   size_t object_hash = 0;    // Of the type and the qualified name.
-  // Of the columns or fields that the statement defines.
+  // Of the columns, fields or named index that the statement defines.
   std::vector<size_t> name_hashes;  // Ascending.
   std::vector<size_t> type_hashes;  // Ascending. The object_hash of each type that they name.
   size_t definitions_hash = 0;

@@ -15,8 +15,17 @@ constexpr size_t kMaxExistingObjectCount = 1024;
 
 bool changes_existence(const SchemaAccess& access) { return access.action == kCreate || access.action == kDrop; }
 
+// An index name belongs to the keyspace, and DROP INDEX names no table.
+bool affects_indexes(const SchemaAccess& change, const SchemaAccess& other) {
+  if (other.type != kTable || change.keyspace_hash != other.keyspace_hash) return false;
+  if (change.object_hash == other.object_hash) return true;
+  if (change.action == kDropIndex) return other.action == kCreateIndex || other.action == kDrop;
+  return !change.name_hashes.empty() && (other.action == kDrop || change.name_hashes == other.name_hashes);
+}
+
 // Whether `left` changes the effect of `right`.
 bool affects_access(const SchemaAccess& left, const SchemaAccess& right) {
+  if (left.action == kCreateIndex || left.action == kDropIndex) return affects_indexes(left, right);
   if (changes_existence(left)) {
     if (left.type == kKeyspace) return left.keyspace_hash == right.keyspace_hash;
     return left.object_hash == right.object_hash || std::ranges::binary_search(right.type_hashes, left.object_hash);

@@ -183,7 +183,7 @@ class DmlParser {
     if (cursor_.accept_keyword("contains")) {
       return cursor_.accept_keyword("key") ? Comparison::kContainsKey : Comparison::kContains;
     }
-    if (cursor_.is_keyword("like")) cursor_.set_error(make_unsupported_error("LIKE, which needs a secondary index,"));
+    if (cursor_.is_keyword("like")) cursor_.set_error(make_unsupported_error("LIKE"));
     cursor_.fail_expecting("a comparison operator");
     return Comparison::kEqual;
   }

@@ -6,6 +6,7 @@
 #include "cql/error.h"
 #include "cql/schema/catalog_error.h"
 #include "cql/schema/catalog_reader.h"
+#include "cql/schema/index_definition.h"
 #include "cql/schema/options.h"
 #include "cql/system/size_estimator.h"
 #include "cql/system/system_tables.h"
@@ -75,6 +76,15 @@ void append_column_rows(const Topology& /*topology*/, const KeyspaceContents& co
   }
 }
 
+void append_index_rows(const Topology& /*topology*/, const KeyspaceContents& contents, std::vector<VirtualRow>& rows) {
+  for (const catalog::TableDescriptor& table : contents.tables) {
+    for (const catalog::IndexDescriptor& index : table.indexes()) {
+      rows.push_back({table.keyspace_name(), table.name(), index.name(),
+                      index.class_name().empty() ? "COMPOSITES" : "CUSTOM", encode_map(list_index_options(index))});
+    }
+  }
+}
+
 // Every node reports one range, the whole ring. A node of a large cluster may be the first owner of no range.
 void read_estimate_rows(coordination::Database& database, WorkScheduler& work, const SchemaPage& page,
                         bool has_range_types, Callback<absl::StatusOr<VirtualRows>> on_done) {
@@ -111,6 +121,7 @@ RowAppender find_row_appender(const TableSchema& table) {
   if (table.name == "keyspaces") return append_keyspace_row;
   if (table.name == "types") return append_type_rows;
   if (table.name == "tables") return append_table_rows;
+  if (table.name == "indexes") return append_index_rows;
   return table.name == "columns" ? append_column_rows : nullptr;
 }
 
@@ -123,7 +134,7 @@ void SystemRowProvider::read_virtual_rows(const VirtualRead& read, Callback<absl
   const RowAppender append_rows = find_row_appender(*read.table);
   if (append_rows == nullptr && !has_estimates) return on_done(VirtualRows{});
 
-  const bool needs_tables = has_estimates || append_rows == append_table_rows || append_rows == append_column_rows;
+  const bool needs_tables = append_rows != append_keyspace_row && append_rows != append_type_rows;
   SchemaRequest request{.keyspace_names = read.key_values[0],
                         .first_keyspace_name = read.first_partition_key,
                         .first_table_name = read.first_clustering_text,

@@ -72,9 +72,24 @@ Change make_creation(Table& table) {
           {{&table.exists, true}}};
 }
 
-void run_in_sequence(Workload& workload, const std::vector<Change>& changes, size_t index = 0) {
-  if (index == changes.size()) return;
-  repeat_until_success(workload, changes[index], [=, &workload] { run_in_sequence(workload, changes, index + 1); });
+// The flag is set by the last creation, and cleared by the first drop.
+std::vector<Change> make_index_changes(Table& table, bool is_creation) {
+  std::vector<Change> changes;
+  for (const char* column_name : {"a", "l"}) {
+    const std::string name = table.get_qualified_name();
+    changes.push_back({is_creation ? fmt::format("CREATE INDEX IF NOT EXISTS ON {} ({})", name, column_name)
+                                   : fmt::format("DROP INDEX IF EXISTS {}_{}_idx", name, column_name),
+                       &table});
+  }
+  (is_creation ? changes.back() : changes.front()).flag_values = {{&table.has_indexes, is_creation}};
+  return changes;
+}
+
+void run_in_sequence(Workload& workload, const std::vector<Change>& changes, const std::function<void()>& on_done,
+                     size_t index = 0) {
+  if (index == changes.size()) return on_done();
+  repeat_until_success(workload, changes[index],
+                       [=, &workload] { run_in_sequence(workload, changes, on_done, index + 1); });
 }
 
 }  // namespace
@@ -92,10 +107,14 @@ void create_catalog(Workload& workload) {
     changes.push_back({"CREATE KEYSPACE IF NOT EXISTS " + keyspace_name});
     if (has_roles)
       changes.push_back({fmt::format("GRANT ALL ON KEYSPACE {} TO {}", keyspace_name, workload.tenant_name)});
-    for (const char* table_name : {"stable", "changing"})
-      changes.push_back(make_creation(history.tables.emplace_back(Table{keyspace, table_name})));
+    for (const char* table_name : {"stable", "changing"}) {
+      Table& table = history.tables.emplace_back(Table{keyspace, table_name});
+      changes.push_back(make_creation(table));
+      if (workload.draw_feature(Feature::kIndexes, 0.6))
+        std::ranges::copy(make_index_changes(table, /*is_creation=*/true), std::back_inserter(changes));
+    }
   }
-  run_in_sequence(workload, changes);
+  run_in_sequence(workload, changes, [] {});
 }
 
 void start_truncation(Workload& workload, Client& client, const std::shared_ptr<Connection>& connection, Table& table,
@@ -108,7 +127,7 @@ void start_drop(Workload& workload, Table& table, const std::function<void()>& o
   const Change drop{"DROP TABLE IF EXISTS " + table.get_qualified_name(),
                     &table,
                     Operation::Kind::kDrop,
-                    {{&table.exists, false}, {&table.has_added_column, false}}};
+                    {{&table.exists, false}, {&table.has_added_column, false}, {&table.has_indexes, false}}};
   remove_and_restore(workload, drop, make_creation(table), table.is_changing, on_done);
 }
 
@@ -122,6 +141,25 @@ void start_column_addition(Workload& workload, Table& table, const std::function
     table.is_changing = false;
     on_done();
   });
+}
+
+// On one connection, DROP INDEX waits for the changes of the keyspace's other tables, and can then become too old.
+bool try_index_change(Workload& workload, Table& table, const std::function<void()>& on_done) {
+  std::vector<Table*> tables;
+  for (Table& other : workload.history.tables) {
+    if (&other.keyspace == &table.keyspace) tables.push_back(&other);
+  }
+  const bool is_creation = table.has_indexes.get_value() == false;
+  if (std::ranges::any_of(tables, &Table::is_changing) ||
+      !workload.draw_feature(Feature::kIndexes, is_creation ? 0.03 : 0.003)) {
+    return false;
+  }
+  for (Table* other : tables) other->is_changing = true;
+  run_in_sequence(workload, make_index_changes(table, is_creation), [tables, on_done] {
+    for (Table* other : tables) other->is_changing = false;
+    on_done();
+  });
+  return true;
 }
 
 void start_revocation(Workload& workload, Keyspace& keyspace, const std::function<void()>& on_done) {

@@ -16,4 +16,7 @@ void start_drop(Workload& workload, Table& table, const std::function<void()>& o
 void start_column_addition(Workload& workload, Table& table, const std::function<void()>& on_done);
 void start_revocation(Workload& workload, Keyspace& keyspace, const std::function<void()>& on_done);
 
+// Sometimes creates the indexes of `table`, or drops them if it has them. Calls `on_done` only if it returns true.
+bool try_index_change(Workload& workload, Table& table, const std::function<void()>& on_done);
+
 }  // namespace tidemark::simulation::application

@@ -92,6 +92,7 @@ class Episode : public std::enable_shared_from_this<Episode> {
 
   bool try_catalog_change(const Continuation& on_done) {
     Table& table = partitions_.front()->table;
+    if (try_index_change(workload_, table, on_done)) return true;
     if (!table.keyspace.is_changing && workload_.draw_feature(Feature::kRoles, 0.01)) {
       start_revocation(workload_, table.keyspace, on_done);
     } else if (table.name != "changing" || table.is_changing) {
@@ -140,6 +141,8 @@ class Episode : public std::enable_shared_from_this<Episode> {
     if (write_count_ < kMaxWriteCount && simulator_.draw_chance(0.7)) {
       ++write_count_;
       generator_.generate_write(record);
+    } else if (workload_.draw_feature(Feature::kIndexes, 0.5)) {
+      generate_index_read(record, workload_.history, partitions_, simulator_);
     } else {
       generate_read(record, partitions_, workload_.features, simulator_);
     }

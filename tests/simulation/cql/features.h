@@ -18,6 +18,7 @@ enum class Feature : uint8_t {
   kTruncate,
   kDrop,
   kAlter,
+  kIndexes,  // Not with kFormat4.
   kRoles,
   kPipelining,
   kPrepared,
@@ -41,6 +42,7 @@ inline const std::map<std::string, Feature> kFeaturesByName{{"conditions", Featu
                                                             {"truncate", Feature::kTruncate},
                                                             {"drop", Feature::kDrop},
                                                             {"alter", Feature::kAlter},
+                                                            {"indexes", Feature::kIndexes},
                                                             {"roles", Feature::kRoles},
                                                             {"pipelining", Feature::kPipelining},
                                                             {"prepared", Feature::kPrepared},

@@ -37,6 +37,7 @@ struct Table {
   std::string name;
   CatalogFlag exists{true};
   CatalogFlag has_added_column{false};
+  CatalogFlag has_indexes{false};  // On `a` and on `l`.
   bool is_changing = false;
   std::vector<const Call*> schema_calls;
 };

@@ -83,7 +83,64 @@ void generate_rows_read(Record& record, const Partition& partition, const std::s
   add_rows_part(record, partition, list_rows(record.call));
 }
 
+int draw_written_value(const History& history, const Partition& partition, Field field, Simulator& simulator) {
+  std::vector<int> values;
+  for (const Record& record : history.records) {
+    for (const Record::Part& part : record.parts) {
+      for (const Edit& edit : part.operation.edits) {
+        if (part.partition == &partition && edit.field == field && edit.value != kNull) values.push_back(edit.value);
+      }
+    }
+  }
+  // The last values are the likeliest to be present.
+  return values.empty() ? 1 : values[values.size() - 1 - simulator.draw_index(std::min<size_t>(values.size(), 4))];
+}
+
+// Appends a condition to `statement`, and returns its meaning.
+std::function<bool(const RowState&)> draw_filter(Statement& statement, const History& history,
+                                                 const Partition& partition, Simulator& simulator) {
+  const bool is_list = simulator.draw_chance(0.3);
+  const int value = draw_written_value(history, partition, is_list ? Field::kList : Field::kA, simulator);
+  statement.arguments.emplace_back(value);
+  if (is_list) {
+    statement.text += "l CONTAINS ?";
+    return [value](const RowState& row) { return std::ranges::count(row.get_list(), value) > 0; };
+  }
+  const bool is_range = simulator.draw_chance(0.5);
+  const int min_value = is_range ? std::max(value - static_cast<int>(simulator.draw_index(40)), 1) : value;
+  statement.text += is_range ? "a <= ? AND a > ?" : "a = ?";
+  if (is_range) statement.arguments.emplace_back(min_value - 1);
+  return [=](const RowState& row) { return row.get_cell(Field::kA) >= min_value && row.get_cell(Field::kA) <= value; };
+}
+
 }  // namespace
+
+void generate_index_read(Record& record, const History& history, const std::vector<const Partition*>& partitions,
+                         Simulator& simulator) {
+  using enum Consistency;
+  record.call.request.consistency = std::array{kLocalOne, kLocalQuorum, kQuorum}.at(simulator.draw_index(3));
+  const Partition& partition = *partitions[simulator.draw_index(partitions.size())];
+  Statement& statement = record.call.request.statements.emplace_back();
+  statement.text = fmt::format("SELECT * FROM {} WHERE ", partition.table.get_qualified_name());
+  const auto matches_filter = draw_filter(statement, history, partition, simulator);
+  const bool has_key = simulator.draw_chance(0.2);
+  if (has_key) {
+    statement.text += " AND k = ?";
+    statement.arguments.emplace_back(partition.key);
+  }
+  if (partition.table.has_indexes.get_value() == false) {
+    statement.text += " ALLOW FILTERING";
+  } else {
+    record.requirements.push_back({&partition.table.has_indexes, cql::ErrorCode::kInvalid});
+  }
+  for (const Partition* selected : partitions) {
+    if (has_key ? selected != &partition : &selected->table != &partition.table) continue;
+    add_part(record, *selected, [=, rows = list_rows(record.call)](const Response& result, PartitionState view) {
+      std::ranges::replace_if(view, std::not_fn(matches_filter), RowState{});
+      return are_rows_valid(result, selected->key, rows, view);
+    });
+  }
+}
 
 void generate_read(Record& record, const std::vector<const Partition*>& partitions, const Features& features,
                    Simulator& simulator) {

@@ -14,4 +14,8 @@ void generate_partition_read(Record& record, const Partition& partition, Consist
 // `previous` has returned a paging state.
 void generate_next_page(Record& record, const Record& previous);
 
+// Selects rows by values that were written to `partitions`, in the table of one of them.
+void generate_index_read(Record& record, const History& history, const std::vector<const Partition*>& partitions,
+                         Simulator& simulator);
+
 }  // namespace tidemark::simulation::application

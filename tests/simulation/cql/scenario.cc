@@ -30,6 +30,7 @@ Features draw_features(Simulator& simulator, const FeatureSelection& selection) 
         feature == Feature::kFormat4 || feature == Feature::kDiskLoss || feature == Feature::kClockErrors;
     if (simulator.draw_chance(is_rare ? 0.3 : 0.6) && !selection.excluded.contains(feature)) features.insert(feature);
   }
+  if (features.contains(Feature::kFormat4)) features.erase(Feature::kIndexes);
   return features;
 }
 

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "catalog/table_operations.h"
+
+// The index statements of Catalog, which states their contracts.
+namespace tidemark::catalog {
+
+// Returns FailedPrecondition before format 5.
+absl::Status check_indexes_available(const Environment& environment);
+
+void create_index(Context& context, const TableReference& reference, uint64_t table_id, IndexDescriptor index,
+                  Conditional conditional, const StatementPointer& statement, ChangeCallback on_done);
+void drop_index(Context& context, const TableReference& reference, const std::string& index_name,
+                const StatementPointer& statement, ChangeCallback on_done);
+
+}  // namespace tidemark::catalog
