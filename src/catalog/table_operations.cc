@@ -151,6 +151,13 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
     return absl::FailedPreconditionError(
         fmt::format("table {} was created in format 5; run 'tidemark upgrade finalize' first", table.name()));
   }
+  // Release 0.5 omits such a table from DESCRIBE TABLE, and from the reads with which drivers refresh it.
+  constexpr size_t kMaxFormat4NameBytes = 48;
+  if (table.name().size() > kMaxFormat4NameBytes && !has_format_5) {
+    return absl::FailedPreconditionError(
+        fmt::format("A table name of more than {} characters needs format 5; run 'tidemark upgrade finalize' first",
+                    kMaxFormat4NameBytes));
+  }
   if (!table.indexes().empty()) TIDEMARK_RETURN_IF_ERROR(check_indexes_available(context.environment));
   table.set_table_id(generate_object_id(context));
   table.set_keyspace_id(keyspace.keyspace_id());

@@ -4,6 +4,7 @@ import pytest
 from cassandra import InvalidRequest, Unauthorized
 from cassandra.cluster import Session
 from cassandra.protocol import SyntaxException
+from cassandra.query import SimpleStatement
 
 from support.cluster import REPLICATION, LocalCluster
 from support.releases import finalize_upgrade, start_unfinalized_cluster
@@ -75,6 +76,8 @@ def test_definitions_are_listed_and_described(session: Session, keyspace: str) -
     assert (indexes["amount"].kind, indexes["amount"].index_options["class_name"]) == ("CUSTOM", "sai")
     targets = [indexes[name].index_options["target"] for name in ("t_m_idx", "t_m_idx_1", "t_m_idx_2")]
     assert targets == ["keys(m)", "values(m)", "entries(m)"]
+    text = f"""SELECT index_name FROM system."IndexInfo" WHERE table_name = '{keyspace}'"""
+    assert [row.index_name for row in session.execute(SimpleStatement(text, fetch_size=3))] == sorted(indexes)
     expected = (keyspace, "index", "amount", f"CREATE CUSTOM INDEX amount ON {keyspace}.t (n) USING 'sai';")
     for name in ("INDEX amount", "amount", f"{keyspace}.amount"):
         assert read_rows(session, f"DESCRIBE {name}") == [expected]
@@ -87,6 +90,17 @@ def test_definitions_are_listed_and_described(session: Session, keyspace: str) -
         session.execute(row[3])
     session.execute("TRUNCATE t")
     assert read_rows(session, "DESCRIBE TABLE t") == description
+
+
+def test_table_with_the_longest_name_has_an_index(session: Session, keyspace: str) -> None:
+    name = "t" * 222
+    with pytest.raises(InvalidRequest, match="222 characters"):
+        session.execute(f"CREATE TABLE {name}t (k int PRIMARY KEY)")
+    session.execute(f"CREATE TABLE {name} (k int PRIMARY KEY, v int)")
+    session.execute(f"CREATE INDEX ON {name} (v)")
+    session.execute(f"INSERT INTO {name} (k, v) VALUES (1, 2)")
+    assert read_rows(session, f"SELECT k FROM {name} WHERE v = 2") == [(1,)]
+    assert [row.name for row in session.execute(f"DESCRIBE TABLE {name}")] == [name, f"{name}_v_idx"]
 
 
 def test_every_node_follows_creation_and_drop(shared_cluster: LocalCluster, session: Session, keyspace: str) -> None:
@@ -160,7 +174,7 @@ def test_index_statements_need_the_alter_permission(new_cluster: LocalCluster) -
     assert list_index_names(session, tenant.name) == ["t_v_idx"]
 
 
-def test_index_is_refused_before_finalization(new_cluster: LocalCluster) -> None:
+def test_index_and_long_table_name_are_refused_before_finalization(new_cluster: LocalCluster) -> None:
     start_unfinalized_cluster(new_cluster)
     session = new_cluster.connect_node(0)
     session.execute(f"CREATE KEYSPACE acme WITH replication = {REPLICATION}")
@@ -168,6 +182,8 @@ def test_index_is_refused_before_finalization(new_cluster: LocalCluster) -> None
     with pytest.raises(InvalidRequest, match="secondary index needs format 5"):
         session.execute("CREATE INDEX IF NOT EXISTS ON acme.t (v)")
     assert list_index_names(session, "acme") == []
+    with pytest.raises(InvalidRequest, match="more than 48 characters needs format 5"):
+        session.execute(f"CREATE TABLE acme.{'t' * 49} (k int PRIMARY KEY)")
     finalize_upgrade(new_cluster)
     session.execute("CREATE INDEX ON acme.t (v)")
     assert list_index_names(session, "acme") == ["t_v_idx"]

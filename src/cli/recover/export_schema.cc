@@ -16,7 +16,7 @@ using catalog::KeyspaceDescriptor;
 using catalog::TableDescriptor;
 using Definition = server::CopyCatalog::Definition;
 
-// With an underscore and an id, a name then has the maximum of 48 characters.
+// With an underscore and an id, a name then has the 48 characters that every format accepts.
 constexpr size_t kMaxRenamedPrefixLength = 31;
 
 // By table id: the latest generation that has records and no fence.

@@ -173,7 +173,7 @@ class SchemaReader {
   }
 
   Coroutine<absl::Status> read_table(const std::string& keyspace_name, Candidate& candidate) {
-    if (!validate_object_name("Table", *request_.table_name).ok()) co_return absl::OkStatus();
+    if (!validate_object_name("Table", *request_.table_name, kMaxTableNameBytes).ok()) co_return absl::OkStatus();
     absl::StatusOr<TableDescriptor> table = co_await await_callback<absl::StatusOr<TableDescriptor>>([&](auto on_done) {
       catalog_.read_table(keyspace_name, *request_.table_name, std::move(on_done), request_.fallback);
     });

@@ -132,7 +132,7 @@ absl::StatusOr<std::vector<catalog::Attribute>> build_attributes(const std::vect
 
 absl::StatusOr<catalog::TableDescriptor> build_table(const CreateTable& statement,
                                                      const catalog::KeyspaceDescriptor& keyspace) {
-  TIDEMARK_RETURN_IF_ERROR(validate_object_name("Table", statement.table.name));
+  TIDEMARK_RETURN_IF_ERROR(validate_object_name("Table", statement.table.name, kMaxTableNameBytes));
   if (statement.partition_key.empty()) {
     return make_invalid_error("No PRIMARY KEY specified for table '{}.{}' (exactly one required)",
                               statement.table.keyspace, statement.table.name);

@@ -13,6 +13,7 @@
 namespace tidemark::cql {
 
 inline constexpr size_t kMaxObjectNameBytes = 48;
+inline constexpr size_t kMaxTableNameBytes = 222;  // As in Cassandra 5.
 inline constexpr size_t kMaxIndexNameBytes = 512;
 
 // Checks the name of a new keyspace, table or index. `object_kind`, such as "Table", starts the message.

@@ -85,6 +85,14 @@ void append_index_rows(const Topology& /*topology*/, const KeyspaceContents& con
   }
 }
 
+// Cassandra lists the indexes that answer queries, which all do here. Its `table_name` is the keyspace.
+void append_usable_index_rows(const Topology& /*topology*/, const KeyspaceContents& contents,
+                              std::vector<VirtualRow>& rows) {
+  for (const catalog::TableDescriptor& table : contents.tables) {
+    for (const catalog::IndexDescriptor& index : table.indexes()) rows.push_back({table.keyspace_name(), index.name()});
+  }
+}
+
 // Every node reports one range, the whole ring. A node of a large cluster may be the first owner of no range.
 void read_estimate_rows(coordination::Database& database, WorkScheduler& work, const SchemaPage& page,
                         bool has_range_types, Callback<absl::StatusOr<VirtualRows>> on_done) {
@@ -117,6 +125,7 @@ void read_estimate_rows(coordination::Database& database, WorkScheduler& work, c
 
 // Returns null for a table that is always empty.
 RowAppender find_row_appender(const TableSchema& table) {
+  if (table.name == "IndexInfo") return append_usable_index_rows;
   if (table.keyspace != "system_schema") return nullptr;
   if (table.name == "keyspaces") return append_keyspace_row;
   if (table.name == "types") return append_type_rows;
@@ -129,10 +138,11 @@ RowAppender find_row_appender(const TableSchema& table) {
 
 void SystemRowProvider::read_virtual_rows(const VirtualRead& read, Callback<absl::StatusOr<VirtualRows>> on_done) {
   const bool has_estimates = read.table->name.ends_with("_estimates");
-  if (read.table->keyspace == "system" && !has_estimates)
-    return on_done(VirtualRows{make_topology_rows(read.table->name, *topology_)});
   const RowAppender append_rows = find_row_appender(*read.table);
-  if (append_rows == nullptr && !has_estimates) return on_done(VirtualRows{});
+  if (append_rows == nullptr && !has_estimates) {
+    return on_done(read.table->keyspace == "system" ? VirtualRows{make_topology_rows(read.table->name, *topology_)}
+                                                    : VirtualRows{});
+  }
 
   const bool needs_tables = append_rows != append_keyspace_row && append_rows != append_type_rows;
   SchemaRequest request{.keyspace_names = read.key_values[0],
@@ -142,8 +152,11 @@ void SystemRowProvider::read_virtual_rows(const VirtualRead& read, Callback<absl
                         .needs_tables = needs_tables,
                         .table_count_hint = read.row_count_hint};
   if (read.is_local) request.fallback = catalog::Fallback::kNearestReplica;
-  if (needs_tables && read.key_values[1] && read.key_values[1]->size() == 1)
+  if (append_rows == append_usable_index_rows) {
+    request.first_table_name.reset();
+  } else if (needs_tables && read.key_values[1] && read.key_values[1]->size() == 1) {
     request.table_name = read.key_values[1]->front();
+  }
   start_coroutine(read_schema(catalog_, role_, std::move(request)),
                   [append_rows, topology = topology_, &database = database_, &work = work_, table = read.table,
                    on_done = std::move(on_done)](const absl::StatusOr<SchemaPage>& page) mutable {
