@@ -61,6 +61,7 @@ Each of these rules reported histories that are right, and was replaced.
 | A connection's order is the order of writes | A plain write waits behind a conditional one, keeps its timestamp, and loses to a write that the condition saw | If they write different columns, the condition must only not see it |
 | Timestamps order all writes to one list | An update by index and an append commute | They order the writes that do not commute |
 | A conditional write precedes each write that started over 50 ms later | That write had been overwritten already | It must not undo such a write |
+| A conditional write sees every acknowledged plain write with a lower timestamp | That write was stalled, and acknowledged without logging beside a later plain write that replaced all of it | Only such a write may be missed; it is ordered just before its replacement. Accepting any set of later writes had hidden K640. |
 | Without faults, only concurrent calls conflict | A speculative attempt outlasted its call, and its reservation made the next conditional write time out | A call lasts until its last attempt is answered |
 
 ## Failures without a fault that the model permits
@@ -89,3 +90,5 @@ may have either order, since the nodes measure their constants separately.
 | A late logged batch with `l[0] = ?` succeeds on an element that a later write appended | Fixed as K461 |
 | A conditional removal misses an acknowledged batch with a lower version | Fixed as K460 |
 | In format 4, a client with a correct clock is refused as ahead after all faults have ended | K421, open |
+| Undelayed writes are late on nodes that are no time servers | A fault of the simulation: their cluster record lacked them, so they took every time server for a local one |
+| A late delete leaves acknowledged rows; reads and permissions are refused wrongly | Fixed as K700 to K703 |

@@ -34,19 +34,37 @@ Operation interpret_answer(const Record& record, Operation operation) {
   return operation;
 }
 
+FieldSet select_fields(const Operation& write, bool (*predicate)(const Edit&)) {
+  FieldSet fields = 0;
+  for (const Edit& edit : write.edits) fields |= predicate(edit) ? edit.get_written_fields() : 0;
+  return fields;
+}
+
+bool is_overwrite(const Edit& edit) { return !edit.adds_element() && !edit.reads_list(); }
+
+// Two writes make no other equal change.
+bool may_be_repeated(const Edit& edit) {
+  return is_overwrite(edit) && (edit.value == kNull || edit.field == Field::kRowMarker);
+}
+
+// The write can be ordered immediately before one plain write that replaces all of it, apart from the changes that
+// other writes repeat.
 bool may_be_superseded(const Operation& write, const std::vector<Operation>& operations) {
-  FieldSet remaining_fields = write.get_written_fields();
-  for (const Operation& other : operations) {
+  if (write.kind != Operation::Kind::kPlainWrite) return false;
+  const auto is_later = [&write](const Operation& other) {
     const Call& call = *other.call;
-    if (other.outcome == Outcome::kRefused || call.start_time > write.call->end_time ||
-        call.start_time + call.clock_error <= write.call->start_time + write.call->clock_error) {
-      continue;
-    }
-    for (const Edit& edit : other.edits) {
-      if (!edit.adds_element() && !edit.reads_list()) remaining_fields &= ~edit.get_written_fields();
-    }
-  }
-  return write.kind == Operation::Kind::kPlainWrite && remaining_fields == 0;
+    return other.outcome != Outcome::kRefused && call.start_time <= write.call->end_time &&
+           call.start_time + call.clock_error > write.call->start_time + write.call->clock_error;
+  };
+  FieldSet repeated_fields = 0;
+  for (const Operation& other : operations)
+    repeated_fields |= is_later(other) ? select_fields(other, may_be_repeated) : 0;
+  repeated_fields &= ~select_fields(write, [](const Edit& edit) { return !may_be_repeated(edit); });
+  return std::ranges::any_of(operations, [&](const Operation& other) {
+    const FieldSet replaced_fields = write.get_written_fields() & select_fields(other, is_overwrite);
+    return is_later(other) && other.kind != Operation::Kind::kConditionalWrite && replaced_fields != 0 &&
+           write.get_written_fields() == (replaced_fields | (write.get_written_fields() & repeated_fields));
+  });
 }
 
 std::vector<Operation> collect_operations(const History& history, const Partition& partition) {

@@ -126,8 +126,9 @@ bool is_expected_rejection(const Record& record, const Attempt& attempt, const R
     return true;
   // A write that is too old gets WriteTimeout, since none here reaches an age of a minute.
   const Duration age = attempt.response_time - call.start_time - call.clock_error;
-  return call.clock_error > promises.max_clock_lead ||
-         (call.request.consistency == Consistency::kSerial && age > clock::kMaxWriteAge - kMaxAgeError);
+  if (call.clock_error > promises.max_clock_lead) return true;
+  return call.request.consistency == Consistency::kSerial && age > clock::kMaxWriteAge - kMaxAgeError &&
+         (has_wrong_clock(call, promises) || !is_fault_free(call, promises));
 }
 
 bool is_transient(ErrorCode code) {

@@ -29,7 +29,8 @@ struct Operation {
   bool is_committed = false;
   // A concurrent removal of the table's data may have discarded it, before it read anything.
   bool may_be_discarded = false;
-  // Later writes that started before its answer replace all of it, so it may be acknowledged without being logged.
+  // A later plain write that started before its answer replaces all of it, so it may be acknowledged without being
+  // logged.
   bool may_be_superseded = false;
   Edits edits;
   std::optional<Duration> ttl;

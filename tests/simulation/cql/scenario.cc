@@ -10,6 +10,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/scenario.h"
 #include "simulation/schedule_keeper.h"
+#include "support/cluster_records.h"
 
 namespace tidemark::simulation::application {
 namespace {
@@ -82,9 +83,13 @@ class Scenario {
                   .max_clock_lead = workload_.features.contains(Feature::kFormat4) ? 0ms : 700ms,
                   .relies_on_connection_order = workload_.features.contains(Feature::kPipelining)} {
     cluster_.network.set_round_trips(round_trips);
-    for (const auto& node : cluster_.nodes)
+    for (const auto& node : cluster_.nodes) {
       node->format_gate.advance_format(workload_.features.contains(Feature::kFormat4) ? format::kFormat4
                                                                                       : format::kNewestFormat);
+      // The clock needs the node's region to tell the local time server from the remote ones.
+      if (const uint32_t node_id = to_underlying(node->get_id()); node_id > kReplicaCount)
+        *node->get_disk().record.add_members() = test::make_members(node_id).back();
+    }
   }
 
   std::string run_scenario() {
