@@ -447,3 +447,7 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K660](bug-K660-falling-constant-widens-removal.md) | A falling constant doubles the tolerance of `TRUNCATE` | fixed | `tests/unit/cql/statement_order_test.cc` |
 | [K632](bug-K632-recover-misses-started-node.md) | `recover` counts a node that has just started as absent | fixed | `tests/regression/recovery/test_admin_endpoint_during_start.py` |
 | [K761](bug-K761-superseded-write-skips-read-floor.md) | A node acknowledges a superseded write, and then returns the older value | fixed | `LateWriteTest.SupersededWriteRaisesReadFloorAboveItsSuccessor` |
+| [K700](bug-K700-stalled-attempt-hides-acknowledged-write.md) | A stalled attempt hides its acknowledged call from a late write | fixed | `LateWriteTest.StalledAttemptOfAnAcknowledgedCallIsNoSuccessor` in `tests/simulation/late_write_test.cc` |
+| [K701](bug-K701-read-refused-for-its-timestamp.md) | A plain read that waits for the clock is refused for its timestamp | fixed | `SessionTest.PlainReadWaitsForTheClockWhateverItsTimestamp` in `tests/unit/cql/session_test.cc` |
+| [K702](bug-K702-grant-missed-beside-role-change.md) | A statement misses a grant while its role changes again | fixed | `RoleChangeTest.StatementUsesAGrantWhileTheRoleChangesAgain` in `tests/unit/cql/role_change_test.cc` |
+| [K703](bug-K703-first-request-names-old-role.md) | A connection's first request after a role change names the old revision | fixed | `RoleChangeTest.FirstRequestAfterAChangeNamesTheNewRevision` in `tests/unit/cql/role_change_test.cc` |

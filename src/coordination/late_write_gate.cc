@@ -28,24 +28,28 @@ LateWriteGate::Admission admit_remaining_parts(std::vector<batch::Part> parts, c
 
 void LateWriteGate::admit_write(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts,
                                 Duration queue_timeout, bool is_redundant, Callback<Admission> on_done) {
-  start_coroutine(check_parts(assigned.max_visible_micros, std::move(parts), queue_timeout, is_redundant),
-                  std::move(on_done));
+  start_coroutine(check_parts(assigned, std::move(parts), queue_timeout, is_redundant), std::move(on_done));
 }
 
-void LateWriteGate::confirm_write(ClockMicros max_visible_micros, const SharedParts& parts, Callback<bool> on_done) {
-  start_coroutine(check_parts(max_visible_micros, *parts, kEvidenceTimeout, /*is_redundant=*/false),
+void LateWriteGate::confirm_write(clock::AssignedVersion assigned, ClockMicros max_visible_micros,
+                                  const SharedParts& parts, Callback<bool> on_done) {
+  assigned.max_visible_micros = max_visible_micros;
+  start_coroutine(check_parts(assigned, *parts, kEvidenceTimeout, /*is_redundant=*/false),
                   [on_done = std::move(on_done)](const Admission& admission) mutable {
                     on_done(admission.outcome == Outcome::kSuccess);
                   });
 }
 
-Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(ClockMicros max_visible_micros,
+Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(clock::AssignedVersion assigned,
                                                                std::vector<batch::Part> parts, Duration queue_timeout,
                                                                bool is_redundant) {
   const MutationHeader header = read_mutation_header(parts.front().mutation).value_or(MutationHeader{});
   const SearchQueue::Search search{header.store_name.table_id, parts.size(), scheduler_.get_time() + queue_timeout,
                                    is_redundant};
   const auto shared_parts = std::make_shared<std::vector<batch::Part>>(std::move(parts));
+  const ConflictDetector::SendOrder is_sent_later = [this, assigned](const Version& version) {
+    return send_order_.is_sent_later(version, assigned);
+  };
   std::optional<MonotonicTime> start_time;
   while (true) {
     const bool may_search =
@@ -55,8 +59,9 @@ Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(ClockMicros max_v
       co_return Admission{Outcome::kOverloaded};
     }
     if (!start_time) start_time = scheduler_.get_time();
-    const ConflictReport report = co_await await_callback<ConflictReport>(
-        [&](auto on_done) { search_conflicts(shard_client_, shared_parts, max_visible_micros, std::move(on_done)); });
+    const ConflictReport report = co_await await_callback<ConflictReport>([&](auto on_done) {
+      search_conflicts(shard_client_, shared_parts, assigned.max_visible_micros, is_sent_later, std::move(on_done));
+    });
     queue_.finish_search(search);
     if (report.outcome == Outcome::kSuccess && !report.has_conflict) {
       const Outcome outcome = co_await publish_committed_writes(report.overwritten_shard_ids);

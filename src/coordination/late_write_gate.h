@@ -8,6 +8,7 @@
 #include "batch/intent.h"
 #include "clock/version_clock.h"
 #include "coordination/search_queue.h"
+#include "coordination/send_order.h"
 #include "replication/shard_client.h"
 
 namespace tidemark::coordination {
@@ -30,16 +31,20 @@ class LateWriteGate {
   LateWriteGate(Scheduler& scheduler, replication::ShardClient& shard_client, RegionIndex region)
       : scheduler_(scheduler), shard_client_(shard_client), region_(region) {}
 
+  // Call for every write of the loop, before it is admitted or logged.
+  void record_write(const clock::AssignedVersion& assigned) { send_order_.record_write(assigned); }
+
   // Admits the stamped `parts` once a search finds no conflict.
   // `on_done` may run inside the call. Its searches wait for spare CPU time until `queue_timeout`; see SearchQueue.
   void admit_write(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts, Duration queue_timeout,
                    bool is_redundant, Callback<Admission> on_done);
 
   // Reports whether the committed `parts` conflict with no write up to `max_visible_micros`.
-  void confirm_write(ClockMicros max_visible_micros, const SharedParts& parts, Callback<bool> on_done);
+  void confirm_write(clock::AssignedVersion assigned, ClockMicros max_visible_micros, const SharedParts& parts,
+                     Callback<bool> on_done);
 
  private:
-  Coroutine<Admission> check_parts(ClockMicros max_visible_micros, std::vector<batch::Part> parts,
+  Coroutine<Admission> check_parts(clock::AssignedVersion assigned, std::vector<batch::Part> parts,
                                    Duration queue_timeout, bool is_redundant);
   // Returns once this node's reads, and the regional ones of its region, see every committed write of those shards.
   Coroutine<replication::Outcome> publish_committed_writes(const std::set<ShardId>& shard_ids);
@@ -48,6 +53,7 @@ class LateWriteGate {
   replication::ShardClient& shard_client_;
   RegionIndex region_;
   SearchQueue queue_{scheduler_};
+  SendOrderTracker send_order_;
 };
 
 }  // namespace tidemark::coordination

@@ -90,6 +90,7 @@ Coroutine<> NodeDatabase::run_write(AssignedVersion assigned, std::vector<batch:
                                     Callback<WriteResult> on_done) {
   if (is_too_old(assigned)) co_return on_done({Outcome::kTimeout, Effect::kNone});
   environment_.clock.report_use();
+  late_write_gate_.record_write(assigned);
   WriteResult result;
   // Only a ranked version is the same in all attempts.
   if (!assigned.is_certain() && !is_batch && assigned.is_ranked) [[unlikely]] {
@@ -181,7 +182,7 @@ Coroutine<> NodeDatabase::acknowledge_write(AssignedVersion assigned, ClockMicro
     // A slower link and a stop of the hardware clock give the same polls, so the write is checked as a late one.
     const ClockMicros max_visible_micros = *polled_micros + to_micros(clock::kMaxSynchronizationError);
     const bool is_confirmed = co_await await_callback<bool>(
-        [&](auto on_done) { late_write_gate_.confirm_write(max_visible_micros, copy, std::move(on_done)); });
+        [&](auto on_done) { late_write_gate_.confirm_write(assigned, max_visible_micros, copy, std::move(on_done)); });
     if (is_confirmed && get_age(assigned) <= clock::kMaxWriteAge) {
       assigned.arrival_micros = max_visible_micros;
     } else {

@@ -8,7 +8,6 @@
 #include "model/ballot_version.h"
 #include "model/big_endian.h"
 #include "model/list_element_key.h"
-#include "model/logical_counter.h"
 #include "model/mutation.h"
 #include "model/partition_tombstones.h"
 
@@ -45,8 +44,10 @@ bool is_added_list_element(const Cell& cell) {
 
 }  // namespace
 
-ConflictDetector::ConflictDetector(std::string_view mutation, ClockMicros max_micros)
-    : version_(read_mutation_header(mutation).value_or(MutationHeader{}).version), max_micros_(max_micros) {
+ConflictDetector::ConflictDetector(std::string_view mutation, ClockMicros max_micros, SendOrder is_sent_later)
+    : version_(read_mutation_header(mutation).value_or(MutationHeader{}).version),
+      max_micros_(max_micros),
+      is_sent_later_(std::move(is_sent_later)) {
   std::string tombstone_record;
   const auto add_record = [&](RecordKind kind, std::string_view clustering_key, std::string_view record) {
     if (kind == RecordKind::kRow) return merge_into(rows_[std::string(clustering_key)].record, record);
@@ -241,8 +242,7 @@ void ConflictDetector::record_override(const Version& version) {
 
 bool ConflictDetector::is_successor(const Version& version) const {
   if (is_conditional_ || is_ballot_version(version)) return false;
-  return version.clock_micros > max_micros_ || (version.writer_id == version_.writer_id &&
-                                                is_backdated_later(version.logical_counter, version_.logical_counter));
+  return version.clock_micros > max_micros_ || (is_sent_later_ && is_sent_later_(version));
 }
 
 }  // namespace tidemark

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <limits>
 #include <map>
 #include <set>
@@ -25,10 +26,13 @@ struct LaterWrites {
 // change.
 class ConflictDetector {
  public:
+  // Whether the write with a version was sent after the mutation, so that no attempt of it was acknowledged earlier.
+  using SendOrder = std::function<bool(const Version&)>;
+
   // `mutation` is well-formed and stamped. Of the writes with higher versions, a **successor** was not visible when the
-  // mutation started: it is above `max_micros`, or the same event loop assigned it later. Any other is a **concurrent
-  // write**, and so is every conditional write, whose condition has not seen the mutation.
-  ConflictDetector(std::string_view mutation, ClockMicros max_micros);
+  // mutation started: it is above `max_micros`, or `is_sent_later` holds. Any other is a **concurrent write**, and so
+  // is every conditional write, whose condition has not seen the mutation.
+  ConflictDetector(std::string_view mutation, ClockMicros max_micros, SendOrder is_sent_later = nullptr);
 
   // For a conditional write, which is stored with a later version than that of `mutation`. Every higher version is a
   // concurrent write, and the order of list elements does not count.
@@ -96,6 +100,7 @@ class ConflictDetector {
 
   Version version_;
   ClockMicros max_micros_;
+  SendOrder is_sent_later_;
   bool is_conditional_ = false;
   bool deletes_partition_ = false;
   bool changes_one_cell_ = false;

@@ -1,3 +1,4 @@
+#include "cql/session/request_stamper.h"
 #include "simulation/driver_scenario.h"
 #include "simulation/scripted_cluster.h"
 
@@ -21,7 +22,11 @@ class LateWriteTest : public ScriptedCluster {
     const MonotonicTime now = database.get_hardware_time();
     clock::RequestStart start = database.read_clock_reference().date_arrival(now - 500ms);
     start.arrival_time = now;
-    const clock::AssignedVersion assigned = database.assign_version(start, 0).value();
+    return send_write(database, database.assign_version(start, 0).value(), key, value);
+  }
+
+  Outcome send_write(coordination::NodeDatabase& database, const clock::AssignedVersion& assigned,
+                     const std::string& key, std::optional<std::string_view> value) {
     MutationBuilder builder(kStore, key);
     if (value) builder.begin_row("");
     value ? builder.set_cell(0, *value) : builder.delete_partition();
@@ -32,6 +37,16 @@ class LateWriteTest : public ScriptedCluster {
                             [&outcome](const replication::WriteResult& result) { outcome = result.outcome; });
     simulator_.run_until([&outcome] { return outcome.has_value(); }, 5s);
     return outcome.value();
+  }
+
+  cql::RequestStamper open_connection(uint32_t node_id) {
+    return {*get_node(node_id).get_boot()->database, [this] { return simulator_.read_wall_clock({}); }};
+  }
+
+  // For a request that arrives now.
+  clock::AssignedVersion stamp_request(cql::RequestStamper& connection, uint32_t node_id, int64_t timestamp_micros) {
+    const MonotonicTime now = get_node(node_id).get_boot()->database->get_hardware_time();
+    return cql::RequestStamp(connection, timestamp_micros, now).get_version().value();
   }
 };
 
@@ -103,6 +118,44 @@ TEST_F(LateWriteTest, StopOfHardwareClockMakesNoEarlierWriteASuccessor) {
   stopped_duration = boot.process.get_time() - stop_time;
   EXPECT_EQ(send_late_write(database, "key", "second"), Outcome::kTimeout);
   EXPECT_EQ(read_value(5, "key", ReadLevel::kStrong).value, "first");
+}
+
+// K700. The attempt on node 4 is stalled until after the delete's arrival, and replaces the version of node 2's.
+TEST_F(LateWriteTest, StalledAttemptOfAnAcknowledgedCallIsNoSuccessor) {
+  coordination::NodeDatabase& database = *get_node(4).get_boot()->database;
+  cql::RequestStamper fast_connection = open_connection(2);
+  cql::RequestStamper stalled_connection = open_connection(4);
+  cql::RequestStamper lagging_connection = open_connection(4);
+  const auto timestamp_micros = static_cast<int64_t>(simulator_.read_wall_clock(-200ms));
+  ASSERT_EQ(send_write(*get_node(2).get_boot()->database, stamp_request(fast_connection, 2, timestamp_micros), "key",
+                       "value"),
+            Outcome::kSuccess);
+  const clock::AssignedVersion deletion = stamp_request(lagging_connection, 4, timestamp_micros - 100'000);
+  ASSERT_EQ(send_write(database, stamp_request(stalled_connection, 4, timestamp_micros), "key", "value"),
+            Outcome::kSuccess);
+  EXPECT_EQ(send_write(database, deletion, "key", std::nullopt), Outcome::kTimeout);
+  EXPECT_EQ(read_value(4, "key", ReadLevel::kStrong).value, "value");
+}
+
+TEST_F(LateWriteTest, LaterWriteOfTheSameConnectionIsASuccessor) {
+  coordination::NodeDatabase& database = *get_node(4).get_boot()->database;
+  cql::RequestStamper connection = open_connection(4);
+  const auto timestamp_micros = static_cast<int64_t>(simulator_.read_wall_clock(-500ms));
+  const clock::AssignedVersion deletion = stamp_request(connection, 4, timestamp_micros);
+  ASSERT_EQ(send_write(database, stamp_request(connection, 4, timestamp_micros + 1), "key", "value"),
+            Outcome::kSuccess);
+  EXPECT_EQ(send_write(database, deletion, "key", std::nullopt), Outcome::kSuccess);
+  EXPECT_EQ(read_value(4, "key", ReadLevel::kStrong).value, "value");
+}
+
+// Its client's clock has stepped back.
+TEST_F(LateWriteTest, EarlierWriteOfTheSameConnectionIsNoSuccessor) {
+  coordination::NodeDatabase& database = *get_node(4).get_boot()->database;
+  cql::RequestStamper connection = open_connection(4);
+  const auto timestamp_micros = static_cast<int64_t>(simulator_.read_wall_clock(-500ms));
+  ASSERT_EQ(send_write(database, stamp_request(connection, 4, timestamp_micros), "key", "value"), Outcome::kSuccess);
+  EXPECT_EQ(send_write(database, stamp_request(connection, 4, timestamp_micros - 1), "key", std::nullopt),
+            Outcome::kTimeout);
 }
 
 }  // namespace

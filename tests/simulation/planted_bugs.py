@@ -49,6 +49,28 @@ class PlantedBug:
 
 PLANTED_BUGS = [
     PlantedBug(
+        "refusing a statement whose role has left the cache",
+        "src/cql/session/statement_store.cc",
+        "  const catalog::RolePointer role = client.role;\n",
+        "  const catalog::RolePointer role = client.role;\n"
+        '  if (!client.loop.catalog.find_role(role->descriptor.name())) co_return absl::NotFoundError("");\n',
+        ScriptedTests("RoleChangeTest.*", "tests/unit/cql_test"),
+    ),
+    PlantedBug(
+        "superseding a late write by a conditional write that missed it",
+        "src/model/write_conflict.cc",
+        "if (is_conditional_ || is_ballot_version(version)) return false;",
+        "if (is_conditional_) return false;",
+        "cql --with conditions,faults --without format4",
+    ),
+    PlantedBug(
+        "taking a stalled attempt on another connection for a successor",
+        "src/coordination/send_order.cc",
+        "(!write.has_timestamp || write.connection == assigned.start.connection)",
+        "true",
+        ScriptedTests("LateWriteTest.*"),
+    ),
+    PlantedBug(
         "counting the summaries of release 0.4 as a complete round",
         "src/replication/repair/gap_survey.cc",
         "if (is_periodic_summary(record))",

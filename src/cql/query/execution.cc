@@ -145,15 +145,19 @@ Coroutine<absl::Status> Execution::refresh_plans() {
 
 // Fails if the clock has been unsynchronized for too long.
 Coroutine<absl::Status> Execution::wait_for_clock() {
-  const bool is_write = statements_.empty() || !statements_.front().statement->is_select();
-  TIDEMARK_CO_ASSIGN_OR_RETURN(const Duration hold_time, work_.check_timestamp(is_write));
+  Duration hold_time{};
+  if (needs_version()) {
+    const bool is_write = statements_.empty() || !statements_.front().statement->is_select();
+    TIDEMARK_CO_ASSIGN_OR_RETURN(hold_time, work_.check_timestamp(is_write));
+  }
   // After a pause, an old request waits for better samples although a new one has a version at once.
   if (hold_time > Duration::zero() || ++clock_wait_count_ <= kMaxClockWaitCount) {
     const Duration delay = hold_time > Duration::zero() ? hold_time : kClockWaitInterval;
     co_await sleep_for(context_.scheduler, delay);
     co_return absl::OkStatus();
   }
-  if (context_.database.assign_current_version() && context_.database.read_clock() && !work_.get_version()) {
+  if (needs_version() && context_.database.assign_current_version() && context_.database.read_clock() &&
+      !work_.get_version()) {
     co_return make_unavailable_error(
         consistency_,
         "The request was stamped before this node started or the cluster time jumped, so the "

@@ -44,6 +44,8 @@ class Execution {
   // Runs the request from its beginning, with current plans and valid values.
   virtual ResultCoroutine run_attempt() = 0;
   virtual Coroutine<absl::Status> wait_for_memory() { co_return absl::OkStatus(); }
+  // Otherwise the request ignores its timestamp.
+  [[nodiscard]] virtual bool needs_version() const { return true; }
   // Returns what the client gets for the `error` that ends the request.
   virtual absl::Status finish_failure(absl::Status error) { return error; }
 

@@ -262,6 +262,8 @@ class SelectExecution final : public Execution {
            !get_select().schema->is_virtual;
   }
 
+  [[nodiscard]] bool needs_version() const override { return is_serial(); }
+
   absl::Status check_resume_position() {
     if (request_.resume_position.empty()) return absl::OkStatus();
     const ResumePosition position = *decode_resume_position(request_.resume_position);

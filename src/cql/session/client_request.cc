@@ -27,7 +27,10 @@ ClientRequest::ClientRequest(std::shared_ptr<ClientState> client_state, const Fr
   const std::optional<clock::AssignedVersion> version = stamp.get_version();
   is_late = version && !version->is_certain();
   client->pending_bytes += get_size_bytes();
-  if (client->role != nullptr) role_revision_ = {client->role->descriptor.role_id(), client->role->revision};
+}
+
+void ClientRequest::record_role_revision() {
+  role_revision_ = {client->role->descriptor.role_id(), client->role->revision};
 }
 
 void ClientRequest::set_statement(CompiledPointer compiled) {

@@ -27,6 +27,8 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
   // `body` is borrowed until retain_body() is called.
   ClientRequest(std::shared_ptr<ClientState> client_state, const FrameHeader& header, std::string_view body);
 
+  // Call before the statement is authorized.
+  void record_role_revision();
   void set_statement(CompiledPointer compiled);
 
   // As the functions of the connection's RequestSequencer.

@@ -117,6 +117,7 @@ bool RequestStamper::assign_version(RequestStamp& stamp) {
   const bool is_first_attempt = !timestamp_micros || *timestamp_micros >= last_timestamp_micros_;
   // The counter orders equal timestamps. A higher clock reading could overtake the client's next timestamp.
   const ClockMicros min_micros = timestamp_micros ? last_version_micros_ : max_version_micros_ + 1;
+  stamp.start_.connection = this;
   stamp.start_.follows_timely_tie = timestamp_micros == last_timely_timestamp_micros_;
   stamp.start_.is_retry =
       !is_first_attempt && std::chrono::microseconds(last_timestamp_micros_ - *timestamp_micros) > clock::kMaxTimelyAge;

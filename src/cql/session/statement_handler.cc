@@ -235,6 +235,7 @@ Coroutine<> serve_request(RequestPointer request) {
 
 void submit_with_current_role(const RequestPointer& request) {
   ClientState& client = *request->client;
+  request->record_role_revision();
   if (request->opcode == Opcode::kExecute) {
     if (const std::optional<PreparedId> id = decode_prepared_id(peek_prepared_id(request->get_body()))) {
       request->prepared_id = *id;

@@ -9,6 +9,8 @@
 #include "cql/error.h"
 #include "cql/protocol/response.h"
 #include "cql/query/limits.h"
+#include "cql/schema/authorization.h"
+#include "cql/schema/catalog_error.h"
 #include "cql/schema/statement_access.h"
 #include "cql/syntax/text.h"
 #include "cql/types/value.h"
@@ -89,21 +91,21 @@ absl::StatusOr<std::string> store_statement(ClientState& client, const SourcePoi
 }
 
 // Compiling may have loaded a later revision of the role, or a keyspace that was re-created meanwhile.
-absl::Status finish_compilation(ClientState& client, CompiledStatement& statement) {
-  if (statement.dml == nullptr || statement.is_system_read || statement.dml->get_accesses().empty())
-    return absl::OkStatus();
-  if (!is_authorized(client.role->descriptor, statement)) {
-    const catalog::RolePointer* latest = client.loop.catalog.find_role(client.role->descriptor.name());
-    if (latest == nullptr || (*latest)->descriptor.role_id() != client.role->descriptor.role_id() ||
-        !is_authorized((*latest)->descriptor, statement)) {
-      return make_error(
-          ErrorCode::kUnauthorized,
-          fmt::format("User {} has no permission on a keyspace of the statement", client.role->descriptor.name()));
-    }
-  }
+Coroutine<absl::Status> authorize_with_latest_role(ClientState& client, const CompiledStatement& statement) {
+  const catalog::RolePointer role = client.role;
+  const absl::StatusOr<catalog::RolePointer> latest =
+      co_await load_latest_role(client.loop.catalog, role->descriptor.name());
+  const absl::Status status = check_role_current(role->descriptor, latest);
+  if (!status.ok()) co_return convert_catalog_error(status);
+  if (is_authorized((*latest)->descriptor, statement)) co_return absl::OkStatus();
+  co_return make_error(ErrorCode::kUnauthorized, fmt::format("User {} has no permission on a keyspace of the statement",
+                                                             role->descriptor.name()));
+}
+
+void set_keyspace_tenant(ClientState& client, CompiledStatement& statement) {
+  if (statement.dml == nullptr || statement.is_system_read || statement.dml->get_accesses().empty()) return;
   statement.keyspace_tenant = client.loop.tenant_scheduler.get_tenant(
       get_keyspace_tenant_name(statement.dml->get_accesses().front().table.keyspace));
-  return absl::OkStatus();
 }
 
 // Returns a user type of which `bytes`, which may be malformed, holds a value with some but not all fields, or null.
@@ -207,7 +209,9 @@ Coroutine<absl::StatusOr<CompiledPointer>> compile_for_client(ClientRequest& req
       }
       status = co_await resolve_statement(engine, request, client.loop.catalog, client.role, **statement);
     }
-    if (status.ok()) status = finish_compilation(client, **statement);
+    if (status.ok() && !is_authorized(client.role->descriptor, **statement))
+      status = co_await authorize_with_latest_role(client, **statement);
+    if (status.ok()) set_keyspace_tenant(client, **statement);
     if (status.ok()) status = request.count_compiled_statement(**statement);
     if (status.ok()) co_return statement;
     if (!may_repeat || !depends_on_schema(status)) co_return status;

@@ -161,6 +161,12 @@ void QueryHarness::run_task() {
   entry.mapped()();
 }
 
+clock::ClockReference QueryHarness::read_clock_reference() const {
+  if (!has_clock_bounds) return {.time = now_, .schedule = timestamp_schedule};
+  const Duration time = std::chrono::microseconds(kStartMicros) + now_.time_since_epoch();
+  return {.time = now_, .earliest = time, .latest = time, .are_bounds_current = true, .schedule = timestamp_schedule};
+}
+
 std::optional<ClockMicros> QueryHarness::read_clock() {
   if (!is_clock_synchronized) return std::nullopt;
   return kStartMicros + now_.time_since_epoch() / std::chrono::microseconds(1);
@@ -213,6 +219,7 @@ void QueryHarness::write_batch(const clock::AssignedVersion& /*assigned*/, std::
 void QueryHarness::read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
                              Callback<replication::ReadResult> on_done) {
   last_read_level = level;
+  last_read_request = request;
   ++read_count;
   replication::ReadResult result{take_result().outcome};
   store_.read_rows(shard_id, request, [&](const absl::StatusOr<std::string>& rows) {

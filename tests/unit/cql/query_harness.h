@@ -47,9 +47,7 @@ class QueryHarness : public Scheduler,
   void defer_task(Task task) override { schedule_task({}, std::move(task)); }
   uint64_t generate_random() override { return ++random_count_ * 0x9e3779b97f4a7c15; }
 
-  [[nodiscard]] clock::ClockReference read_clock_reference() const override {
-    return {.time = now_, .schedule = timestamp_schedule};
-  }
+  [[nodiscard]] clock::ClockReference read_clock_reference() const override;
   std::optional<clock::AssignedVersion> assign_version(const clock::RequestStart& start,
                                                        ClockMicros min_micros) override;
   [[nodiscard]] MonotonicTime get_hardware_time() const override { return now_; }
@@ -111,6 +109,7 @@ class QueryHarness : public Scheduler,
   uint64_t keyspace_id = 1;  // Of the tables that are defined next.
   bool is_clock_synchronized = true;
   clock::TimestampSchedule timestamp_schedule;
+  bool has_clock_bounds = false;  // Without them, no timestamp gets a verdict.
   Duration request_age{};
   bool is_request_expired = false;
   bool is_request_late = false;             // Its version is below the writes that were visible at its arrival.
@@ -126,6 +125,7 @@ class QueryHarness : public Scheduler,
   size_t computation_count = 0;  // Of those that ran on a worker thread.
   int64_t charged_cost = 0;
   replication::ReadLevel last_read_level{};
+  std::string last_read_request;
 
  private:
   replication::WriteResult take_result();

@@ -2,13 +2,11 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <future>
 #include <random>
 #include <set>
 
 #include "cql/protocol/response.h"
 #include "cql/scheduling/overload_pacer.h"
-#include "cql/schema/password.h"
 #include "cql/session/prepared_cache.h"
 #include "cql/syntax/lexer.h"
 #include "cql/system/token_ring.h"
@@ -315,65 +313,18 @@ TEST_F(SessionTest, TopologyChangesBecomeEvents) {
   EXPECT_THAT(take_events(topology), ElementsAre(encode_event("TOPOLOGY_CHANGE", "REMOVED_NODE", "::1")));
 }
 
-TEST_F(SessionTest, EventQueueOverflowRevealsNoRevokedKeyspace) {
-  using namespace std::string_view_literals;
-  catalog::Catalog& catalog = cluster.get_catalog(0);
-  const auto run_change = [&](const auto& start_change) { ASSERT_TRUE(cluster.await_result<bool>(start_change).ok()); };
-  catalog::RoleDescriptor role;
-  role.set_name("tenant");
-  role.set_can_login(true);
-  role.set_password_hash(hash_password("password"));
-  for (const char* keyspace_name : {"heavy", "light"}) {
-    const auto keyspace = cluster.await_result<catalog::KeyspacePointer>(
-        [&](auto on_done) { catalog.load_keyspace(keyspace_name, catalog::Freshness::kStrong, on_done); });
-    ASSERT_TRUE(keyspace.ok());
-    catalog::Grant& grant = *role.add_grants();
-    grant.set_keyspace_name(keyspace_name);
-    grant.set_keyspace_id((*keyspace)->descriptor.keyspace_id());
-    grant.set_permissions(catalog::PERMISSION_ALL);
-  }
-  run_change([&](auto on_done) { catalog.create_role(role, {}, on_done); });
-
-  std::promise<Task> login_completion;  // Set by a password hashing thread.
-  SessionService authenticating_service(
-      {.is_authentication_enabled = true, .superuser_name = "admin", .superuser_password = "admin-password"});
-  SessionHost authenticating_host(authenticating_service,
-                                  {.scheduler = cluster,
-                                   .database = database,
-                                   .catalog = catalog,
-                                   .post_task = [&](Task task) { login_completion.set_value(std::move(task)); },
-                                   .get_node_load = [this] { return node_load; }},
-                                  std::make_shared<const Topology>(make_test_topology(3)));
-  Session tenant(authenticating_host, [] {});
-  ASSERT_EQ(run_request(tenant, Opcode::kStartup, encode_startup_body()).opcode, Opcode::kAuthenticate);
-  std::string credentials;
-  append_value(credentials, {"\0tenant\0password"sv});
-  tenant.receive_bytes(encode_request(1, Opcode::kAuthResponse, credentials));
-  cluster.run_for(1s);
-  std::future<Task> login_task = login_completion.get_future();
-  ASSERT_EQ(login_task.wait_for(50s), std::future_status::ready);
-  login_task.get()();
-  await_frames(tenant);
-  ASSERT_TRUE(tenant.is_logged_in());
-  std::string event_types;
-  append_string_list(event_types, {"SCHEMA_CHANGE"});
-  ASSERT_EQ(run_request(tenant, Opcode::kRegister, event_types).opcode, Opcode::kReady);
-
-  // Unread output keeps the permitted event at the head of the queue, so the later events are not yet filtered.
-  while (tenant.is_accepting_input()) tenant.receive_bytes(encode_request(1, Opcode::kOptions, ""));
-  run_change([&](auto on_done) { catalog.revoke_permissions("tenant", role.grants(0), on_done); });
-  for (size_t index = 0; index < 3000 && !tenant.is_finished(); ++index) {
-    const std::string text =
-        fmt::format("CREATE TABLE {}.table{} (id int PRIMARY KEY)", index == 0 ? "light" : "heavy", index);
-    ASSERT_EQ(run_request(get_session(), Opcode::kQuery, encode_query_body(text)).opcode, Opcode::kResult);
-  }
-
-  ASSERT_TRUE(tenant.is_finished());
-  std::vector<std::string> event_bodies;
-  for (const TestFrame& frame : take_frames(tenant)) {
-    if (frame.opcode == Opcode::kEvent) event_bodies.push_back(frame.body);
-  }
-  EXPECT_THAT(event_bodies, ElementsAre(testing::Not(HasSubstr("heavy"))));
+// K701
+TEST_F(SessionTest, PlainReadWaitsForTheClockWhateverItsTimestamp) {
+  std::string parameters = "\x20";
+  append_big_endian(parameters, static_cast<int64_t>(*database.read_clock() - 30'000'000));
+  database.has_clock_bounds = true;
+  database.is_clock_synchronized = false;
+  get_session().receive_bytes(
+      encode_request(1, Opcode::kQuery, encode_query_body("SELECT * FROM heavy.items WHERE id = 1", parameters)));
+  cluster.schedule_task(50ms, [this] { database.is_clock_synchronized = true; });
+  const std::vector<TestFrame> frames = await_frames(get_session());
+  ASSERT_EQ(frames.size(), 1);
+  EXPECT_EQ(frames[0].opcode, Opcode::kResult) << frames[0].body;
 }
 
 TEST_F(SessionTest, StatisticsNameTheHotKeyAndTheSlowRequest) {

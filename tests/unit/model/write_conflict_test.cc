@@ -130,13 +130,13 @@ TEST(WriteConflictTest, ConditionalWriteIsNoSuccessor) {
   EXPECT_TRUE(has_conflict(add_element, clear_collection, ballot));
 }
 
-TEST(WriteConflictTest, WriteThatTheSameLoopAssignedLaterIsNotConcurrent) {
-  const Change late = set_cells("b", {1, 2}, "late");
-  const Change other = set_cells("b", {1}, "other");
-  EXPECT_FALSE(has_conflict(late, other, Version{kArrivalMicros, kFirstBackdatedCounter + 2, 1}));
-  EXPECT_TRUE(has_conflict(late, other, Version{kArrivalMicros, kFirstBackdatedCounter, 1}));
-  EXPECT_TRUE(has_conflict(late, other, Version{kArrivalMicros, kRepetitionCounterStep - 1, 1}));
-  EXPECT_TRUE(has_conflict(late, other, Version{kArrivalMicros, 0, 1}));
+TEST(WriteConflictTest, WriteThatWasSentLaterIsNotConcurrent) {
+  for (const bool is_sent_later : {false, true}) {
+    ConflictDetector detector(make_mutation(set_cells("b", {1, 2}, "late"), kLateVersion), kArrivalMicros,
+                              [is_sent_later](const Version& /*version*/) { return is_sent_later; });
+    add_stored_write(detector, set_cells("b", {1}, "other"), {kArrivalMicros, kFirstBackdatedCounter + 2, 1});
+    EXPECT_EQ(detector.has_conflict(), !is_sent_later);
+  }
 }
 
 TEST(WriteConflictTest, DifferentElementsConflictOnlyInLists) {
