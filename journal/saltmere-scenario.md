@@ -1,3 +1,11 @@
+# The large-cluster scenario on release 0.6
+
+## The question for separate machines
+
+On one machine, 30 nodes finish the scenario at 3,000 writes/s. That machine cannot offer 300 nodes the full 60,000 writes/s and as many reads, and
+its emulator has no real handshakes, packets or power loss. **Does the scenario hold on 300 nodes at the full rate?** A rehearsal on 30 machines of
+two cores comes first, at the same load per node or more.
+
 # The large-cluster scenario on release 0.4
 
 **Release 0.5 leaves out `bench.saltmere` and the `tidemark stop` that it needs.** The runs used a build between 0.4 and 0.5.
