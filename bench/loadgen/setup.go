@@ -15,6 +15,8 @@ const (
 	schemaAgreementTimeout = 2 * time.Minute
 	prepareBatchSize       = 128
 	maxSetupAttemptCount   = 5
+	// Each node connects to the replicas of all catalog shards, which one machine cannot do for hundreds at once.
+	prepareConcurrency = 16
 )
 
 func containsString(list []string, value string) bool {
@@ -159,5 +161,10 @@ func prepareStatements(o *options, statements []*cql.Statement) error {
 		return err
 	}
 	otherNodes := o.client.Coordinators[1:]
-	return driver.RunInParallel(len(otherNodes), func(index int) error { return prepareOnNode(otherNodes[index]) })
+	return driver.RunInParallel(prepareConcurrency, func(first int) (err error) {
+		for index := first; index < len(otherNodes) && err == nil; index += prepareConcurrency {
+			err = prepareOnNode(otherNodes[index])
+		}
+		return err
+	})
 }

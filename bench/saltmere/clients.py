@@ -82,7 +82,7 @@ class Load:
     def wait_until_measuring(self) -> None:
         while "Measuring" not in (output := self._log_path.read_text(errors="replace")):
             if self._process.poll() is not None:
-                raise RuntimeError(f"the load generator exited before its measurement:\n{output}")
+                raise RuntimeError(f"the load generator exited before its measurement:\n{output[-2000:]}")
             time.sleep(0.2)
 
     def finish_load(self) -> None:
