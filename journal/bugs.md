@@ -451,3 +451,4 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K701](bug-K701-read-refused-for-its-timestamp.md) | A plain read that waits for the clock is refused for its timestamp | fixed | `SessionTest.PlainReadWaitsForTheClockWhateverItsTimestamp` in `tests/unit/cql/session_test.cc` |
 | [K702](bug-K702-grant-missed-beside-role-change.md) | A statement misses a grant while its role changes again | fixed | `RoleChangeTest.StatementUsesAGrantWhileTheRoleChangesAgain` in `tests/unit/cql/role_change_test.cc` |
 | [K703](bug-K703-first-request-names-old-role.md) | A connection's first request after a role change names the old revision | fixed | `RoleChangeTest.FirstRequestAfterAChangeNamesTheNewRevision` in `tests/unit/cql/role_change_test.cc` |
+| [K800](bug-K800-roll-restarts-isolated-nodes.md) | `upgrade roll` restarts all isolated nodes at once | fixed | `BatchPlannerTest.RestartsIsolatedNodesTogetherOnlyInRollback` |

@@ -121,8 +121,7 @@ class Roll {
     // The first batch is one node, which tests the command and the release.
     const BatchLimits limits{.max_node_count = batches_.empty() ? 1 : SIZE_MAX,
                              .max_region_percent = options_.max_region_percent,
-                             // The release that is rolled back may be their cause.
-                             .ignores_client_failures = is_rollback(options_.release),
+                             .is_rollback = is_rollback(options_.release),
                              .is_by_rack = options_.is_by_rack};
     absl::StatusOr<std::vector<NodeStatus>> batch;
     TIDEMARK_RETURN_IF_ERROR(retry_with_progress(timeout_, [&] {

@@ -13,7 +13,9 @@ namespace {
 
 using server::NodeStatus;
 
-bool is_out_of_service(const NodeStatus& node) {
+// The status counts no vote of an isolated node, although it serves again once its links or its load recover.
+bool is_out_of_service(const NodeStatus& node, bool is_rollback) {
+  if (node.state() == server::kIsolatedState && !is_rollback) return false;
   return node.state() != server::kServingState && node.voting_replica_count() == 0 &&
          !node.has_clock_uncertainty_micros();
 }
@@ -44,7 +46,8 @@ absl::StatusOr<std::vector<NodeStatus>> plan_batch(const server::ClusterStatus& 
                                                    const BatchLimits& limits) {
   std::vector<NodeStatus> pending_nodes = list_pending_nodes(status, release);
   std::vector<NodeStatus> batch;
-  absl::c_copy_if(pending_nodes, std::back_inserter(batch), is_out_of_service);
+  absl::c_copy_if(pending_nodes, std::back_inserter(batch),
+                  [&](const NodeStatus& node) { return is_out_of_service(node, limits.is_rollback); });
   if (!batch.empty() || pending_nodes.empty()) return batch;
 
   if (limits.is_by_rack) {
@@ -52,7 +55,7 @@ absl::StatusOr<std::vector<NodeStatus>> plan_batch(const server::ClusterStatus& 
                              [](const NodeStatus& node) { return std::tie(node.region(), node.rack()); });
   }
   const auto can_stop = [&](const NodeStatus& node) {
-    return node.can_stop() || (limits.ignores_client_failures && node.can_stop_despite_failures());
+    return node.can_stop() || (limits.is_rollback && node.can_stop_despite_failures());
   };
   const auto first = std::ranges::find_if(pending_nodes, can_stop);
   if (first == pending_nodes.end()) {

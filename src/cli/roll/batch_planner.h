@@ -18,13 +18,14 @@ struct BatchLimits {
   size_t max_node_count = SIZE_MAX;
   // Of a region's nodes, whose clients move to the others. One node is always allowed.
   uint32_t max_region_percent = 0;
-  bool ignores_client_failures = false;
+  // The release that is rolled back may be the cause of failed requests, and of isolated nodes.
+  bool is_rollback = false;
   bool is_by_rack = false;  // A batch lies in one rack, and a rack that has begun is finished first.
 };
 
-// Returns pending nodes that may restart together: those that are down or hold no vote while unready, or else nodes of
-// one region without which every shard keeps two replicas and the time servers their majority. Returns an empty batch
-// if no node is pending, and Unavailable, with the reason, if none may restart now.
+// Returns pending nodes that may restart together: those that are down, hold no vote while unready or are isolated in a
+// rollback, or else nodes of one region without which every shard keeps two replicas and the time servers their
+// majority. Returns an empty batch if no node is pending, and Unavailable, with the reason, if none may restart now.
 absl::StatusOr<std::vector<server::NodeStatus>> plan_batch(const server::ClusterStatus& status,
                                                            const std::string& release, const BatchLimits& limits);
 

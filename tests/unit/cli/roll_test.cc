@@ -48,7 +48,7 @@ TEST(BatchPlannerTest, IgnoresClientFailuresOnlyOnRequestAndKeepsQuorums) {
   for (server::NodeStatus& node : *status.mutable_nodes()) node.set_can_stop(false);
   status.mutable_nodes(1)->set_can_stop_despite_failures(true);
   EXPECT_TRUE(absl::IsUnavailable(plan_batch(status, "new", {}).status()));
-  const auto batch = plan_batch(status, "new", {.ignores_client_failures = true}).value();
+  const auto batch = plan_batch(status, "new", {.is_rollback = true}).value();
   ASSERT_EQ(batch.size(), 1);
   EXPECT_EQ(batch.front().node_id(), status.nodes(1).node_id());
 }
@@ -81,6 +81,19 @@ TEST(BatchPlannerTest, RestartsNoRunningNodeThatCannotStop) {
   server::ClusterStatus status = make_status(3);
   for (server::NodeStatus& node : *status.mutable_nodes()) node.set_can_stop(false);
   EXPECT_TRUE(absl::IsUnavailable(plan_batch(status, "new", {}).status()));
+}
+
+// K800.
+TEST(BatchPlannerTest, RestartsIsolatedNodesTogetherOnlyInRollback) {
+  server::ClusterStatus status = make_status(3);
+  for (server::NodeStatus& node : *status.mutable_nodes()) {
+    node.set_state(server::kIsolatedState);
+    node.set_voting_replica_count(0);
+    node.clear_clock_uncertainty_micros();
+    node.set_can_stop(false);
+  }
+  EXPECT_TRUE(absl::IsUnavailable(plan_batch(status, "new", {}).status()));
+  EXPECT_EQ(plan_batch(status, "new", {.is_rollback = true}).value().size(), 3);
 }
 
 RequestCounts make_counts(int fast_count, int slow_count, int error_count) {
