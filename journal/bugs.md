@@ -452,3 +452,4 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K702](bug-K702-grant-missed-beside-role-change.md) | A statement misses a grant while its role changes again | fixed | `RoleChangeTest.StatementUsesAGrantWhileTheRoleChangesAgain` in `tests/unit/cql/role_change_test.cc` |
 | [K703](bug-K703-first-request-names-old-role.md) | A connection's first request after a role change names the old revision | fixed | `RoleChangeTest.FirstRequestAfterAChangeNamesTheNewRevision` in `tests/unit/cql/role_change_test.cc` |
 | [K800](bug-K800-roll-restarts-isolated-nodes.md) | `upgrade roll` restarts all isolated nodes at once | fixed | `BatchPlannerTest.RestartsIsolatedNodesTogetherOnlyInRollback` |
+| [K704](bug-K704-ballot-below-write-of-its-microsecond.md) | A conditional write loses to a write with its timestamp that it has read | fixed | `ReservationTest.BallotExceedsOverwrittenWriteWithItsTimestamp` in `tests/simulation/reservation_test.cc` |

@@ -92,3 +92,6 @@ may have either order, since the nodes measure their constants separately.
 | In format 4, a client with a correct clock is refused as ahead after all faults have ended | K421, open |
 | Undelayed writes are late on nodes that are no time servers | A fault of the simulation: their cluster record lacked them, so they took every time server for a local one |
 | A late delete leaves acknowledged rows; reads and permissions are refused wrongly | Fixed as K700 to K703 |
+| A conditional write loses to a write with its timestamp | Fixed as K704 |
+| At round trips of 240 ms in format 4, a conditional write directly after a logged batch of its partition gets `Overloaded` | 1 of 1,500 seeds; not diagnosed |
+| After power losses beside a stepped wall clock, that node refuses a correct client as 5 s ahead, with `Invalid` | 1 of 1,500 seeds; not diagnosed |

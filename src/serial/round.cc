@@ -339,10 +339,17 @@ class Round : public std::enable_shared_from_this<Round> {
         [self = shared_from_this()](const absl::Status& /*status*/) { self->await_concurrent_writes(); });
   }
 
+  // A ballot in the microsecond of the operation's start is below it, and below other writes of that microsecond.
+  [[nodiscard]] std::string stamp_for_search(const Operation& operation) const {
+    std::string mutation = operation.mutation();
+    stamp_mutation(mutation, std::min(get_start_version(operation), ballot_->get_version()));
+    return mutation;
+  }
+
   void check_write_order(size_t index, StatusCallback on_checked) {
     const Operation& operation = input_.operations[index].operation;
     if (operation.mutation().empty() || !is_undecided(index)) return on_checked(absl::OkStatus());
-    environment_.find_later_writes(input_.shard_id, stamp_with_start_version(operation),
+    environment_.find_later_writes(input_.shard_id, stamp_for_search(operation),
                                    [this, self = shared_from_this(), index, on_checked = std::move(on_checked)](
                                        const absl::StatusOr<LaterWrites>& later_writes) mutable {
                                      PendingOperation& pending = input_.operations[index];
@@ -369,9 +376,10 @@ class Round : public std::enable_shared_from_this<Round> {
     if (!is_applicable(index)) return on_checked(absl::OkStatus());
     PendingOperation& pending = input_.operations[index];
     // After one retry, the later write that made a row exist is below the ballot, and further ones need not count.
+    // The plain writes of the ballot's own microsecond are above it.
     TestedCells cells{decode_read_request(pending.operation.read_request()).value(),
                       environment_.find_tested_cells(pending.operation.condition()),
-                      ballot_->get_version().clock_micros, !pending.has_read_later_write};
+                      ballot_->get_version().clock_micros - 1, !pending.has_read_later_write};
     environment_.find_later_version(
         input_.shard_id, std::move(cells),
         [this, self = shared_from_this(), index, &pending,
@@ -452,7 +460,7 @@ class Round : public std::enable_shared_from_this<Round> {
 
   void validate_write_order(size_t index, StatusCallback on_checked) {
     if (!is_applicable(index) || !evaluations_[index].is_validated) return on_checked(absl::OkStatus());
-    environment_.find_later_writes(input_.shard_id, stamp_with_start_version(input_.operations[index].operation),
+    environment_.find_later_writes(input_.shard_id, stamp_for_search(input_.operations[index].operation),
                                    [this, self = shared_from_this(), index, on_checked = std::move(on_checked)](
                                        absl::StatusOr<LaterWrites> later_writes) mutable {
                                      PendingOperation& pending = input_.operations[index];

@@ -70,13 +70,18 @@ class ReservationTest : public SerialClusterInEachFormat {
         [&](auto on_done) { get_database().reserve_cells(std::move(request), std::move(on_done)); });
   }
 
-  // Sets the state to "shipped" if the row has a state. The condition also depends on `tested_column_mask`.
-  void start_shipping(Callback<serial::SerialResult> on_done, uint64_t tested_column_mask = 0) {
+  // Holds if the row has a state, and also depends on `tested_column_mask`.
+  static std::string make_condition(uint64_t tested_column_mask) {
     std::string condition;
     append_varint(condition, /*modulus=*/2);
     append_varint(condition, /*cell count=*/1);
     append_varint(condition, tested_column_mask);
-    start_conditional_write(1, std::move(on_done), "shipped", std::move(condition));
+    return condition;
+  }
+
+  // Sets the state to "shipped" under that condition.
+  void start_shipping(Callback<serial::SerialResult> on_done, uint64_t tested_column_mask = 0) {
+    start_conditional_write(1, std::move(on_done), "shipped", make_condition(tested_column_mask));
   }
 
   serial::SerialResult ship_order(uint64_t tested_column_mask = 0) {
@@ -103,6 +108,27 @@ class ReservationTest : public SerialClusterInEachFormat {
     RecordReader reader(row.cells);
     for (Cell cell; reader.read_cell(cell);) values.emplace_back(cell.value);
     return values;
+  }
+
+  // Starts a plain write, and a conditional one that tests the customer and has the same timestamp.
+  void expect_ballot_above_tied_write(const std::function<void(MutationBuilder&)>& add_changes) {
+    coordinator_id_ = 4;
+    clock::AssignedVersion assigned = assign_version();
+    assigned.version.logical_counter = 1;
+    get_database().write_mutation(assigned, kShardId, make_mutation(assigned, add_changes), [](const WriteResult&) {});
+    MutationBuilder builder(kStore, "key");
+    builder.begin_row("");
+    builder.set_cell(kStateAttribute, "shipped");
+    const ClockMicros start_micros = assigned.version.clock_micros;
+    const serial::SerialRequest request{make_row_read(), make_condition(serial::get_column_bit(kCustomerAttribute)),
+                                        builder.finish_mutation(), Version{start_micros, /*logical_counter=*/2}};
+    const auto result = wait_for_result<serial::SerialResult>([&](auto on_done) {
+      Boot& boot = *get_node(1).get_boot();
+      serial::SerialClient{get_region(NodeId{1}), boot.process, *boot.host}.run_request(
+          kShardId, request, {start_micros}, std::move(on_done));
+    });
+    ASSERT_TRUE(result.is_applied);
+    EXPECT_GT(result.version, assigned.version);
   }
 
   uint32_t coordinator_id_ = kCoordinatorId;
@@ -210,6 +236,11 @@ TEST_P(ReservationTest, WriteBelowReaderIsRefusedUnlessThatHadNoEffect) {
   }
 }
 
+// K704
+TEST_P(ReservationTest, BallotExceedsOverwrittenWriteWithItsTimestamp) {
+  expect_ballot_above_tied_write([](MutationBuilder& builder) { builder.set_cell(kStateAttribute, "paid"); });
+}
+
 // The coordinator and the origin in europe.
 class BarrierTest : public ReservationTest {
  protected:
@@ -300,6 +331,9 @@ TEST_P(BarrierTest, BallotExceedsTestedWrite) {
   ASSERT_TRUE(result.value().is_applied);
   EXPECT_GT(result->version, assigned.version);
 }
+
+// K704
+TEST_P(BarrierTest, BallotExceedsTestedWriteWithItsTimestamp) { expect_ballot_above_tied_write(set_customer); }
 
 TEST_P(BarrierTest, WriteBelowRefutationIsRefused) {
   const clock::AssignedVersion deletion = assign_version();
