@@ -11,6 +11,17 @@ A third model, which wrote none of the weakening changes, restored the rest as [
 A fault test may not be loosened to pass. A wrong test, or one of withdrawn behavior, needs a successor that is as strict, and a non-strict
 expected failure needs a deterministic test. Rows 1 to 7 break that rule most clearly.
 
+### The burst on one row
+
+`test_burst_on_one_row_ends_with_its_last_acknowledged_write` failed once in CI, whose output is lost, and in none of 148 repetitions. It accepted only
+the refusal of a late write. With the nodes stopped at random for 0.4 to 1.2 s, 75 runs had no wrong final value, but got `Unavailable`, `Overloaded` and
+a `WriteTimeout` with an effect, all as documented. So it probably depended on the machine never stalling. Two tests replace it:
+
+| Test | Errors | Final value |
+| --- | --- | --- |
+| `tests/simulation/cql/burst_test.cc`, where no node stalls | None; only the refusal of a late write if the client stalls | The last acknowledged one |
+| The cluster test | Also those of a stalled node | That, or a later one whose `WriteTimeout` does not say "not executed" |
+
 ### Weaker than before
 
 | | Check | What is weaker | Why it changed | How to restore it |

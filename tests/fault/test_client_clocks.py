@@ -4,8 +4,9 @@ import time
 from collections.abc import Iterator
 
 import pytest
-from cassandra import InvalidRequest, WriteTimeout
+from cassandra import InvalidRequest, Unavailable, WriteTimeout
 from cassandra.cluster import Session
+from cassandra.protocol import OverloadedErrorMessage
 
 from support.cluster import LocalCluster
 from support.order_table import OrderTable, wait_for_responses
@@ -222,18 +223,27 @@ def test_slow_client_gets_no_error(shared_cluster: LocalCluster, table: OrderTab
 def test_burst_on_one_row_ends_with_its_last_acknowledged_write(
     shared_cluster: LocalCluster, table: OrderTable
 ) -> None:
-    """K133: a write that its client stalls may be refused, and then has no effect."""
+    """K133. A stalled node may fail a write, which has an effect only if its error says so.
+
+    tests/simulation/cql/burst_test.cc checks which errors occur if no node stalls.
+    """
     clock = ClientClock(is_monotonic=True)
     sessions = [shared_cluster.connect_node(index, timestamp_generator=clock) for index in range(3)]
-    acknowledged_values = []
+    permitted_values: set[int] = set()
+    acknowledged_count = 0
     inserts = [sessions[value % 3].execute_async(table.format_insert(1, value)) for value in range(6000)]
     for value, insert in enumerate(inserts):
         try:
             insert.result()
-            acknowledged_values.append(value)
+            permitted_values = {value}
+            acknowledged_count += 1
+        except (Unavailable, OverloadedErrorMessage):
+            pass
         except WriteTimeout as error:
-            assert "not executed" in str(error)
-    assert table.read_values() == {1: acknowledged_values[-1]}
+            if "not executed" not in str(error):
+                permitted_values.add(value)
+    assert acknowledged_count > 0
+    assert table.read_values() in [{1: value} for value in permitted_values]
 
 
 def test_fast_client_keeps_its_order_across_nodes(shared_cluster: LocalCluster, table: OrderTable) -> None:
