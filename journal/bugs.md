@@ -453,3 +453,5 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K703](bug-K703-first-request-names-old-role.md) | A connection's first request after a role change names the old revision | fixed | `RoleChangeTest.FirstRequestAfterAChangeNamesTheNewRevision` in `tests/unit/cql/role_change_test.cc` |
 | [K800](bug-K800-roll-restarts-isolated-nodes.md) | `upgrade roll` restarts all isolated nodes at once | fixed | `BatchPlannerTest.RestartsIsolatedNodesTogetherOnlyInRollback` |
 | [K704](bug-K704-ballot-below-write-of-its-microsecond.md) | A conditional write loses to a write with its timestamp that it has read | fixed | `ReservationTest.BallotExceedsOverwrittenWriteWithItsTimestamp` in `tests/simulation/reservation_test.cc` |
+| [K780](bug-K780-delayed-index-statement.md) | A delayed index statement undoes a later one that changed nothing | fixed | `tests/regression/tables/test_delayed_index_statements.py` |
+| [K781](bug-K781-index-listing-memory.md) | Listings of indexes reserve no memory | fixed | `tests/fault/test_statement_memory.py` |

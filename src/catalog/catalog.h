@@ -160,9 +160,14 @@ class Catalog : public TableLookup {
 
   // Yields NotFound unless the table has `table_id`, for which the caller has validated `index`, and FailedPrecondition
   // before format 5. `conditional` skips an index whose name or definition the table has, which is InvalidArgument
-  // otherwise. The names of other tables' indexes are not checked.
+  // otherwise. The names of other tables' indexes are not checked. An `index` that has only a name is never created:
+  // the result is NotFound if the table lacks that name.
   virtual void create_index(TableReference table, uint64_t table_id, IndexDescriptor index, Conditional conditional,
                             ChangeCallback on_done, const StatementPointer& statement = nullptr) = 0;
+  // Yields the names of the tables that have the index, and prevents its creation by an earlier statement.
+  virtual void begin_index_drop(std::string keyspace_name, uint64_t keyspace_id, std::string index_name,
+                                ResultCallback<std::vector<std::string>> on_done,
+                                const StatementPointer& statement = nullptr) = 0;
   virtual void drop_index(TableReference table, std::string index_name, ChangeCallback on_done,
                           const StatementPointer& statement = nullptr) = 0;
 

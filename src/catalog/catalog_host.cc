@@ -165,6 +165,10 @@ class LoopCatalog final : public CatalogHost, public Catalog {
                     ChangeCallback on_done, const StatementPointer& statement) override {
     catalog::create_index(context_, table, table_id, std::move(index), conditional, statement, std::move(on_done));
   }
+  void begin_index_drop(std::string keyspace_name, uint64_t keyspace_id, std::string index_name,
+                        ResultCallback<std::vector<std::string>> on_done, const StatementPointer& statement) override {
+    catalog::begin_index_drop(context_, keyspace_name, keyspace_id, index_name, statement, std::move(on_done));
+  }
   void drop_index(TableReference table, std::string index_name, ChangeCallback on_done,
                   const StatementPointer& statement) override {
     catalog::drop_index(context_, table, index_name, statement, std::move(on_done));

@@ -4,18 +4,26 @@
 
 #include <algorithm>
 
+#include "catalog/keyspace_operations.h"
 #include "model/token.h"
 
 namespace tidemark::catalog {
 namespace {
 
 Ordering make_ordering(const StatementPointer& statement, ChangeKind kind, const std::string& index_name) {
-  return {.statement = statement, .kind = kind, .subject_id = static_cast<uint64_t>(compute_token(index_name))};
+  return {.statement = statement,
+          .kind = kind,
+          .subject_id = static_cast<uint64_t>(compute_token("index " + index_name)),
+          .group_subject_id = kAllIndexesSubject};
+}
+
+bool has_index(const TableDescriptor& table, const std::string& index_name) {
+  return std::ranges::count(table.indexes(), index_name, &IndexDescriptor::name) > 0;
 }
 
 // Returns InvalidArgument if `table` has an index with the name or the definition of `index`.
 absl::Status check_index_new(const TableDescriptor& table, const IndexDescriptor& index) {
-  if (std::ranges::count(table.indexes(), index.name(), &IndexDescriptor::name) > 0)
+  if (has_index(table, index.name()))
     return absl::InvalidArgumentError(fmt::format("Index '{}' already exists", index.name()));
   for (const IndexDescriptor& other : table.indexes()) {
     if (other.attribute_name() == index.attribute_name() && other.target() == index.target() &&
@@ -40,14 +48,17 @@ void create_index(Context& context, const TableReference& reference, uint64_t ta
   const Ordering ordering = make_ordering(statement, ChangeKind::kAddition, index.name());
   change_descriptor<TableDescriptor>(
       context, make_table_key(reference),
-      [reference, table_id, index = std::move(index), conditional](
+      [reference, table_id, index = std::move(index), conditional, ordering](
           TableDescriptor& table, const RegisterRecord& parent) -> absl::StatusOr<Edit> {
-        TIDEMARK_RETURN_IF_ERROR(resolve_reference(reference, table, parent).status());
+        TIDEMARK_ASSIGN_OR_RETURN(const KeyspaceDescriptor keyspace, resolve_reference(reference, table, parent));
         if (table.table_id() != table_id) return make_not_found_error(make_table_key(reference));
-        if (absl::Status status = check_index_new(table, index); !status.ok()) {
-          if (conditional == Conditional::kNo) return status;
-          return Edit{.enforcement = {table.table_id()}};
-        }
+        if (index.attribute_name().empty() && !has_index(table, index.name()))
+          return absl::NotFoundError(fmt::format("Index '{}' doesn't exist", index.name()));
+        // A repetition needs no floor: a node that refuses a query for lack of the index reads the table strongly.
+        if (absl::Status status = check_index_new(table, index); !status.ok())
+          return skip_or_fail(conditional, status, kCreationRecordingInterval);
+        TIDEMARK_RETURN_IF_ERROR(check_statement_order(
+            ordering.statement, get_removal_micros(keyspace.statement_times(), ordering.subject_id)));
         if (table.indexes_size() >= kMaxIndexCount) {
           return absl::InvalidArgumentError(
               fmt::format("Table {} has reached the limit of {} indexes", table.name(), kMaxIndexCount));
@@ -57,6 +68,34 @@ void create_index(Context& context, const TableReference& reference, uint64_t ta
         return make_alteration_edit(table, /*changes_mutations=*/false);
       },
       std::move(on_done), ordering);
+}
+
+void begin_index_drop(Context& context, const std::string& keyspace_name, uint64_t keyspace_id,
+                      const std::string& index_name, const StatementPointer& statement,
+                      ResultCallback<std::vector<std::string>> on_done) {
+  const RegisterKey key = make_descriptor_key(DescriptorKind::kKeyspace, keyspace_name);
+  update_descriptor<KeyspaceDescriptor>(
+      context, key,
+      [key, keyspace_id](KeyspaceDescriptor& keyspace, const RegisterRecord& /*parent*/) -> absl::StatusOr<Edit> {
+        if (!is_expected_keyspace(keyspace, keyspace_id)) return make_not_found_error(key);
+        return Edit{.recording_interval = kRecordingInterval};
+      },
+      [&context, index_name,
+       on_done = std::move(on_done)](const absl::StatusOr<Updated<KeyspaceDescriptor>>& result) mutable {
+        if (!result.ok()) return on_done(result.status());
+        const auto table_names = std::make_shared<std::vector<std::string>>();
+        list_settled_tables(
+            context, result->descriptor, result->revision,
+            [table_names, index_name](const std::vector<TableDescriptor>& tables) {
+              for (const TableDescriptor& table : tables) {
+                if (has_index(table, index_name)) table_names->push_back(table.name());
+              }
+            },
+            [table_names, on_done = std::move(on_done)](const absl::Status& status) mutable {
+              status.ok() ? on_done(std::move(*table_names)) : on_done(status);
+            });
+      },
+      make_ordering(statement, ChangeKind::kRemoval, index_name));
 }
 
 void drop_index(Context& context, const TableReference& reference, const std::string& index_name,

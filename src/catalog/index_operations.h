@@ -10,6 +10,9 @@ absl::Status check_indexes_available(const Environment& environment);
 
 void create_index(Context& context, const TableReference& reference, uint64_t table_id, IndexDescriptor index,
                   Conditional conditional, const StatementPointer& statement, ChangeCallback on_done);
+void begin_index_drop(Context& context, const std::string& keyspace_name, uint64_t keyspace_id,
+                      const std::string& index_name, const StatementPointer& statement,
+                      ResultCallback<std::vector<std::string>> on_done);
 void drop_index(Context& context, const TableReference& reference, const std::string& index_name,
                 const StatementPointer& statement, ChangeCallback on_done);
 

@@ -19,6 +19,7 @@ inline constexpr uint64_t kOptionsSubject = 1;
 inline constexpr uint64_t kColumnsSubject = 2;
 inline constexpr uint64_t kAllKeyspacesSubject = 3;
 inline constexpr uint64_t kAllTypesSubject = 4;
+inline constexpr uint64_t kAllIndexesSubject = 5;
 
 inline uint64_t get_grant_subject(const Grant& grant) {
   return grant.keyspace_id() == 0 ? kAllKeyspacesSubject : grant.keyspace_id();

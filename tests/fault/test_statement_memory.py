@@ -165,6 +165,7 @@ def test_concurrent_schema_listings_keep_the_limit(session: Session) -> None:
     for statement, expected in [
         (f"SELECT count(*) {source}", table_count * column_count),
         (f"SELECT keyspace_name {source}", "large"),
+        ("SELECT count(*) FROM system_schema.indexes WHERE keyspace_name = 'large'", 0),
         ("DESCRIBE KEYSPACE large", "large"),
     ]:
         first_values = set()

@@ -1,8 +1,7 @@
 #include "cql/schema/index_executor.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
-
-#include <map>
 
 #include "cql/error.h"
 #include "cql/protocol/response.h"
@@ -22,20 +21,21 @@ using catalog::SchemaEvent;
 using catalog::TableDescriptor;
 
 struct IndexListing {
-  // By index name. Concurrent statements can give one name to indexes of several tables.
-  std::multimap<std::string, std::string> table_names;
-  std::optional<TableDescriptor> table;
+  absl::flat_hash_set<std::string> index_names;  // Of the keyspace.
+  std::optional<TableDescriptor> table;          // Of the statement.
+  std::optional<TableDescriptor> name_owner;     // A table that has an index with the statement's name.
 };
 
-// Keeps the descriptor of `table_name`.
 Coroutine<absl::StatusOr<IndexListing>> list_indexes(catalog::Catalog& catalog, const KeyspaceDescriptor& keyspace,
-                                                     std::string table_name) {
+                                                     const CreateIndex& statement) {
   IndexListing listing;
   const std::function<void(TableDescriptor)> add_table = [&](TableDescriptor table) {
     if (table.keyspace_id() != keyspace.keyspace_id()) return;
-    for (const catalog::IndexDescriptor& index : table.indexes())
-      listing.table_names.emplace(index.name(), table.name());
-    if (table.name() == table_name) listing.table = std::move(table);
+    for (const catalog::IndexDescriptor& index : table.indexes()) {
+      listing.index_names.insert(index.name());
+      if (index.name() == statement.index_name) listing.name_owner = table;
+    }
+    if (table.name() == statement.table.name) listing.table = std::move(table);
   };
   TIDEMARK_CO_RETURN_IF_ERROR(co_await visit_tables(catalog, keyspace.name(), add_table));
   co_return listing;
@@ -48,33 +48,30 @@ std::string derive_index_name(const CreateIndex& statement, const IndexListing& 
   std::erase_if(stem, [](unsigned char character) { return !absl::ascii_isalnum(character) && character != '_'; });
   stem.resize(std::min(stem.size(), kMaxIndexNameBytes - kMaxSuffixBytes));
   std::string name = stem + "_idx";
-  for (int number = 1; listing.table_names.contains(name); ++number) name = fmt::format("{}_idx_{}", stem, number);
+  for (int number = 1; listing.index_names.contains(name); ++number) name = fmt::format("{}_idx_{}", stem, number);
   return name;
 }
 
 Coroutine<absl::StatusOr<bool>> create_index(OperationPointer operation, const CreateIndex& statement,
                                              const KeyspaceDescriptor& keyspace) {
   TIDEMARK_CO_ASSIGN_OR_RETURN(const IndexListing listing,
-                               co_await list_indexes(operation->catalog, keyspace, statement.table.name));
+                               co_await list_indexes(operation->catalog, keyspace, statement));
   if (!listing.table) co_return make_invalid_error("Table '{}' doesn't exist", statement.table.name);
-  const std::string name = statement.index_name.empty() ? derive_index_name(statement, listing) : statement.index_name;
-  const auto existing = listing.table_names.find(name);
+  // The table that has the name refuses or records the statement.
+  const TableDescriptor& table = listing.name_owner ? *listing.name_owner : *listing.table;
   catalog::IndexDescriptor index;
-  if (existing == listing.table_names.end()) {
-    TIDEMARK_CO_ASSIGN_OR_RETURN(index, build_index(statement, keyspace, *listing.table));
-  } else if (statement.conditional == Conditional::kNo) {
-    co_return make_invalid_error("Index '{}' already exists", name);
-  } else if (existing->second != statement.table.name) {
-    co_return false;
-  } else {
-    // The statement may repeat one that timed out before every node used the index.
-    index = *std::ranges::find(listing.table->indexes(), name, &catalog::IndexDescriptor::name);
+  if (!listing.name_owner) {
+    TIDEMARK_CO_ASSIGN_OR_RETURN(index, build_index(statement, keyspace, table));
   }
-  index.set_name(name);
-  co_return co_await await_change([&](auto on_done) {
-    operation->catalog.create_index(make_reference(keyspace, statement.table), listing.table->table_id(), index,
+  index.set_name(statement.index_name.empty() ? derive_index_name(statement, listing) : statement.index_name);
+  const absl::StatusOr<bool> is_created = co_await await_change([&](auto on_done) {
+    operation->catalog.create_index({keyspace.name(), keyspace.keyspace_id(), table.name()}, table.table_id(), index,
                                     statement.conditional, std::move(on_done), operation->catalog_statement);
   });
+  // The name has become free since the listing.
+  if (listing.name_owner && absl::IsNotFound(is_created.status()))
+    co_return co_await create_index(operation, statement, keyspace);
+  co_return is_created;
 }
 
 SchemaEvent make_table_event(const QualifiedName& table) {
@@ -103,11 +100,15 @@ ResultCoroutine execute_statement(const OperationPointer& operation, const DropI
       operation->catalog, operation->role, index.keyspace, catalog::PERMISSION_ALTER, catalog::Freshness::kStrong);
   if (absl::IsNotFound(keyspace.status())) co_return result;
   TIDEMARK_CO_RETURN_IF_ERROR(keyspace.status());
-  const std::string no_table_name;
-  TIDEMARK_CO_ASSIGN_OR_RETURN(const IndexListing listing,
-                               co_await list_indexes(operation->catalog, (*keyspace)->descriptor, no_table_name));
-  for (const auto& [index_name, table_name] : listing.table_names) {
-    if (index_name != index.name) continue;
+  using TableNames = absl::StatusOr<std::vector<std::string>>;
+  const TableNames table_names = co_await await_callback<TableNames>([&](auto on_done) {
+    operation->catalog.begin_index_drop(index.keyspace, (*keyspace)->descriptor.keyspace_id(), index.name,
+                                        std::move(on_done), operation->catalog_statement);
+  });
+  if (absl::IsNotFound(table_names.status())) co_return result;
+  TIDEMARK_CO_RETURN_IF_ERROR(table_names.status());
+  // Concurrent statements can give one name to indexes of several tables.
+  for (const std::string& table_name : *table_names) {
     const QualifiedName table{index.keyspace, table_name};
     const auto apply_change = [&](const KeyspaceDescriptor& current_keyspace, ChangeCallback on_done) {
       operation->catalog.drop_index(make_reference(current_keyspace, table), index.name, std::move(on_done),

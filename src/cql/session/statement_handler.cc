@@ -42,13 +42,13 @@ bool lists_roles(const SchemaStatement& statement) {
 size_t estimate_listing_bytes(const CompiledStatement& statement) {
   if (statement.dml == nullptr) {
     if (lists_roles(*statement.schema_statement)) return kMaxRoleListingBytes;
-    return std::holds_alternative<Describe>(*statement.schema_statement) ? kDescribeListingBytes : 0;
+    if (std::holds_alternative<Describe>(*statement.schema_statement)) return kDescribeListingBytes;
+    const bool lists_tables = std::holds_alternative<CreateIndex>(*statement.schema_statement) ||
+                              std::holds_alternative<DropIndex>(*statement.schema_statement);
+    return lists_tables ? kSelectListingBytes : 0;
   }
   if (!statement.is_system_read) return 0;
-  const std::string& name = statement.dml->get_accesses().front().table.name;
-  const bool is_listing =
-      name == "keyspaces" || name == "types" || name == "tables" || name == "columns" || name.ends_with("_estimates");
-  return is_listing ? kSelectListingBytes : 0;
+  return lists_catalog(statement.dml->get_accesses().front().table.name) ? kSelectListingBytes : 0;
 }
 
 bool is_read_only(const SchemaStatement& statement) {

@@ -123,23 +123,25 @@ void read_estimate_rows(coordination::Database& database, WorkScheduler& work, c
                  });
 }
 
-// Returns null for a table that is always empty.
-RowAppender find_row_appender(const TableSchema& table) {
-  if (table.name == "IndexInfo") return append_usable_index_rows;
-  if (table.keyspace != "system_schema") return nullptr;
-  if (table.name == "keyspaces") return append_keyspace_row;
-  if (table.name == "types") return append_type_rows;
-  if (table.name == "tables") return append_table_rows;
-  if (table.name == "indexes") return append_index_rows;
-  return table.name == "columns" ? append_column_rows : nullptr;
+// Returns null for a table whose rows do not follow from the descriptors alone.
+RowAppender find_row_appender(std::string_view table_name) {
+  if (table_name == "keyspaces") return append_keyspace_row;
+  if (table_name == "types") return append_type_rows;
+  if (table_name == "tables") return append_table_rows;
+  if (table_name == "indexes") return append_index_rows;
+  if (table_name == "IndexInfo") return append_usable_index_rows;
+  return table_name == "columns" ? append_column_rows : nullptr;
 }
 
 }  // namespace
 
+bool lists_catalog(std::string_view table_name) {
+  return find_row_appender(table_name) != nullptr || table_name.ends_with("_estimates");
+}
+
 void SystemRowProvider::read_virtual_rows(const VirtualRead& read, Callback<absl::StatusOr<VirtualRows>> on_done) {
-  const bool has_estimates = read.table->name.ends_with("_estimates");
-  const RowAppender append_rows = find_row_appender(*read.table);
-  if (append_rows == nullptr && !has_estimates) {
+  const RowAppender append_rows = find_row_appender(read.table->name);
+  if (read.table->keyspace == "system_virtual_schema" || !lists_catalog(read.table->name)) {
     return on_done(read.table->keyspace == "system" ? VirtualRows{make_topology_rows(read.table->name, *topology_)}
                                                     : VirtualRows{});
   }

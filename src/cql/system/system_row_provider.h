@@ -27,4 +27,7 @@ class SystemRowProvider final : public VirtualRowProvider {
   std::shared_ptr<const Topology> topology_;
 };
 
+// Whether a read of the system table `table_name` holds a page of the catalog.
+bool lists_catalog(std::string_view table_name);
+
 }  // namespace tidemark::cql
