@@ -74,5 +74,17 @@ TEST_F(RetryBudgetTest, StoppedHomeReplicaIsBypassedWithoutABudget) {
   EXPECT_EQ(success_count_, kWriteCount);
 }
 
+// K801.
+TEST_F(RetryBudgetTest, ReadInCutOffRegionIsRefusedAfterFewAttempts) {
+  for (const uint32_t node_id : {1, 4}) set_isolated(node_id, true);
+  read_value(1, "key", replication::ReadLevel::kRegional);
+  simulator_.run_for(5s);
+  const CounterIncrease hedged_reads("hedged_reads_total");
+  const Answer answer = read_value(1, "key", replication::ReadLevel::kRegional);
+  EXPECT_EQ(answer.outcome, replication::Outcome::kUnavailable);
+  EXPECT_GE(answer.latency, 600ms);
+  EXPECT_LE(hedged_reads.get_count(), 12);
+}
+
 }  // namespace
 }  // namespace tidemark::simulation

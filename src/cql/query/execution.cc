@@ -18,8 +18,10 @@ namespace {
 constexpr int kMaxRefreshCount = 32;
 // A larger batch is freed on a worker thread, since each of its entries may own a syntax tree and a plan.
 constexpr size_t kMaxLoopStatementCount = 1024;
-constexpr int kMaxClockWaitCount = 100;
-constexpr auto kClockWaitInterval = std::chrono::milliseconds(10);
+// Each wait is one step longer than the previous one, because every request of a node without a clock repeats them all.
+// Together they last about a second.
+constexpr int kMaxClockWaitCount = 14;
+constexpr auto kClockWaitStep = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -152,7 +154,7 @@ Coroutine<absl::Status> Execution::wait_for_clock() {
   }
   // After a pause, an old request waits for better samples although a new one has a version at once.
   if (hold_time > Duration::zero() || ++clock_wait_count_ <= kMaxClockWaitCount) {
-    const Duration delay = hold_time > Duration::zero() ? hold_time : kClockWaitInterval;
+    const Duration delay = hold_time > Duration::zero() ? hold_time : clock_wait_count_ * kClockWaitStep;
     co_await sleep_for(context_.scheduler, delay);
     co_return absl::OkStatus();
   }

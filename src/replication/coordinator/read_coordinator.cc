@@ -90,10 +90,11 @@ void ReadCoordinator::try_replicas(RequestId id, Read& read, size_t max_count) {
   Duration delay = (kMinRetryDelay + 2 * round_trip + kLatencyMultiplier * read_latency_.get_average()) *
                    (1 + read.timeout_count / 2);
   if (!read.is_waiting()) {
-    if (now - read.start_time >= timeout / kRefusalTimeoutDivisor) {
-      return finish_read(id, read, {Outcome::kUnavailable});
-    }
-    delay = kRefusalRetryDelay;
+    const Duration age = now - read.start_time;
+    const Duration remaining_time = timeout / kRefusalTimeoutDivisor - age;
+    if (remaining_time <= Duration::zero()) return finish_read(id, read, {Outcome::kUnavailable});
+    // The delay doubles, since in a region that is cut off every read uses all its attempts.
+    delay = std::max(kRefusalRetryDelay, std::min(age, remaining_time));
   }
   read.retry_time = std::min(now + delay, read.start_time + timeout);
   wait_for_replies(id, read, now);

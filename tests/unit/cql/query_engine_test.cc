@@ -78,6 +78,16 @@ TEST_F(QueryEngineTest, RefusesRequestsWhileClockIsUnsynchronized) {
   EXPECT_THAT(read_all_rows("SELECT v FROM t WHERE k = 1"), ElementsAre("\"a\""));
 }
 
+// K801.
+TEST_F(QueryEngineTest, WaitsOneSecondForClockWithFewAttempts) {
+  is_clock_synchronized = false;
+  task_count = 0;
+  const MonotonicTime start_time = get_time();
+  EXPECT_THAT(execute_text("DELETE FROM t WHERE k = 1"), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_GE(get_time() - start_time, 1s);
+  EXPECT_LE(task_count, 20);
+}
+
 TEST_F(QueryEngineTest, ReadsStronglyAboveLocalQuorum) {
   ASSERT_TRUE(execute_text("SELECT * FROM t WHERE k = 1", {.consistency = Consistency::kLocalQuorum}).ok());
   EXPECT_EQ(last_read_level, replication::ReadLevel::kRegional);

@@ -43,7 +43,10 @@ class QueryHarness : public Scheduler,
   std::vector<std::string> read_all_rows(std::string_view text, int32_t page_size = 0);
 
   [[nodiscard]] MonotonicTime get_time() const override { return now_; }
-  void schedule_task(Duration delay, Task task) override { tasks_.emplace(now_ + delay, std::move(task)); }
+  void schedule_task(Duration delay, Task task) override {
+    ++task_count;
+    tasks_.emplace(now_ + delay, std::move(task));
+  }
   void defer_task(Task task) override { schedule_task({}, std::move(task)); }
   uint64_t generate_random() override { return ++random_count_ * 0x9e3779b97f4a7c15; }
 
@@ -120,6 +123,7 @@ class QueryHarness : public Scheduler,
   // While set, writes have no effect, and their callbacks are kept.
   bool holds_writes = false;
   std::vector<Callback<replication::WriteResult>> held_writes;
+  size_t task_count = 0;
   size_t write_count = 0;
   size_t read_count = 0;
   size_t computation_count = 0;  // Of those that ran on a worker thread.
