@@ -456,3 +456,4 @@ An open bug is also among the [known issues](../README.md#known-issues), and an 
 | [K780](bug-K780-delayed-index-statement.md) | A delayed index statement undoes a later one that changed nothing | fixed | `tests/regression/tables/test_delayed_index_statements.py` |
 | [K781](bug-K781-index-listing-memory.md) | Listings of indexes reserve no memory | fixed | `tests/fault/test_statement_memory.py` |
 | [K801](bug-K801-cut-off-region-polls.md) | A region that is cut off saturates its nodes with repeated attempts | fixed | `QueryEngineTest.WaitsOneSecondForClockWithFewAttempts`, `RetryBudgetTest.ReadInCutOffRegionIsRefusedAfterFewAttempts` |
+| [K802](bug-K802-empty-datagrams-on-rare-links.md) | Rarely used links send 15 empty datagrams per message | fixed | `RedundantSenderTest.RarelyUsedStreamSendsNoEmptyDatagrams` |

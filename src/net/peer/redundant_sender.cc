@@ -20,6 +20,10 @@ constexpr uint64_t kMaxProtectedWriteCount = 10 * kProtectedWritesPerLoss;
 constexpr uint64_t kDatagramsBeforeLossProbes = 100;
 constexpr uint64_t kLossProbesPerWrite = 15;
 constexpr Duration kMinLossProbeInterval = 8ms;
+// On average. During a fault, a node of a large cluster uses hundreds of streams a few times per second each.
+constexpr Duration kMaxLossProbeInterval = 50ms;
+constexpr int kIntervalAveragingDivisor = 8;
+constexpr Duration kMaxIntervalSample = 1000ms;
 // One overflow of a queue drops many datagrams, but says little about the later loss rate.
 constexpr uint32_t kMaxLossCountPerFeedback = 2;
 // The second copy travels with the next write, or alone after this interval. It is also the interval between bursts.
@@ -86,8 +90,10 @@ void RedundantSender::write_bytes(std::string_view bytes, bool is_tcp_idle) {
 }
 
 void RedundantSender::send_loss_probes() {
-  if (has_seen_loss_ || last_datagram_number_ < kDatagramsBeforeLossProbes ||
-      scheduler_.get_time() - transmission_time_ < kMinLossProbeInterval) {
+  const Duration interval = std::min(scheduler_.get_time() - transmission_time_, kMaxIntervalSample);
+  average_write_interval_ += (interval - average_write_interval_) / kIntervalAveragingDivisor;
+  if (has_seen_loss_ || last_datagram_number_ < kDatagramsBeforeLossProbes || interval < kMinLossProbeInterval ||
+      average_write_interval_ > kMaxLossProbeInterval) {
     return;
   }
   const uint64_t probe_count = std::min(protected_write_count_, kLossProbesPerWrite);

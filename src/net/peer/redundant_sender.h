@@ -99,6 +99,7 @@ class RedundantSender {
   uint64_t burst_bytes_ = 0;
   MonotonicTime burst_time_;
   MonotonicTime transmission_time_;
+  Duration average_write_interval_{};
   Timer timer_;
 };
 

@@ -210,6 +210,13 @@ TEST(RedundantSenderTest, InfrequentWritesEndTheInitialCopiesEarlyAfterAsManyDat
   EXPECT_EQ(path.datagram_count, 2000);
 }
 
+// K802.
+TEST(RedundantSenderTest, RarelyUsedStreamSendsNoEmptyDatagrams) {
+  SimulatedPath path(1);
+  for (int index = 0; index < 300; ++index) path.write_bytes(100, index % 2 == 0 ? 20ms : 400ms);
+  EXPECT_LE(path.datagram_count, 300);
+}
+
 TEST(RedundantSenderTest, OneBurstOfLossDoesNotFillTheBudget) {
   SimulatedPath path(1);
   for (int index = 0; index < 7000; ++index) {
