@@ -39,6 +39,19 @@ struct TimestampSchedule {
     }
     return epochs[index];
   }
+
+  // Whether versions advance at half the rate of timestamps anywhere between these two.
+  [[nodiscard]] bool has_ramp(ClockMicros first_version_micros, ClockMicros last_version_micros) const {
+    for (size_t index = 0; index < epoch_count; ++index) {
+      const TimestampEpoch& epoch = epochs[index];
+      const auto start_micros = static_cast<ClockMicros>(epoch.compute_half_micros(epoch.first_timestamp_micros) / 2);
+      if (epoch.ramp_micros > 0 && last_version_micros > start_micros &&
+          first_version_micros < start_micros + epoch.ramp_micros) {
+        return true;
+      }
+    }
+    return false;
+  }
 };
 
 }  // namespace tidemark::clock

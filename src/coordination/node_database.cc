@@ -209,6 +209,9 @@ Coroutine<serial::SerialResult> NodeDatabase::decide_request(serial::RequestTime
   if (times.arrival_micros > times.start_micros + serial::kOperationLifetime.count())
     co_return serial::SerialResult{Outcome::kTimeout};
   environment_.clock.report_use();
+  const ClockMicros version_micros = request.start_version.clock_micros;
+  times.is_in_ramp = environment_.clock.read_reference().schedule.has_ramp(
+      version_micros, version_micros + serial::kConcurrencyWindow.count());
   const ShardId shard_id = get_partition_shard(request.read_request.partition_key.value_or(""));
   const serial::SerialClient client{environment_.region, environment_.scheduler, environment_.shard_client,
                                     &pending_conditional_writes_};

@@ -20,12 +20,16 @@ Version get_start_version(const Operation& operation) {
   return {.clock_micros = std::max<ClockMicros>(operation.max_micros(), lifetime_micros + 1) - lifetime_micros};
 }
 
+ClockMicros get_concurrency_micros(const Operation& operation) {
+  return kConcurrencyWindow.count() / (operation.is_in_ramp() ? 2 : 1);
+}
+
 OrderResult check_order(const Operation& operation, const Version& ballot, const LatestStarts& latest_starts,
                         const LaterWrites& later_writes) {
   const Version start = get_start_version(operation);
   if (start.clock_micros < latest_starts.read_micros) return {OrderCheck::kSuperseded};
 
-  const ClockMicros last_concurrent_micros = start.clock_micros + kConcurrencyWindow.count();
+  const ClockMicros last_concurrent_micros = start.clock_micros + get_concurrency_micros(operation);
   // The condition may hold only because of that addition, or of another change of its write.
   Version conflict = later_writes.latest_list_addition;
   for (const Version& version : later_writes.overriding_versions) {

@@ -12,6 +12,9 @@ namespace tidemark::serial {
 // The version that a plain write would have in place of `operation`.
 Version get_start_version(const Operation& operation);
 
+// Returns by how much the version of a write that starts kConcurrencyWindow after `operation` is higher, at least.
+ClockMicros get_concurrency_micros(const Operation& operation);
+
 enum class OrderCheck : uint8_t {
   kPassed,
   kBallotTooLow,  // The mutation would precede a write that the condition may have read.

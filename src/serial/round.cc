@@ -539,7 +539,8 @@ class Round : public std::enable_shared_from_this<Round> {
       if (pending.operation.mutation().empty() || !is_undecided(index)) continue;
       const ClockMicros start_micros = get_start_version(pending.operation).clock_micros;
       // The remaining writes could supersede one that waits for the next round.
-      if (start_micros > std::min(start_micros, first_waiting_micros) + kConcurrencyWindow.count()) break;
+      if (start_micros > std::min(start_micros, first_waiting_micros) + get_concurrency_micros(pending.operation))
+        break;
       decide_write(pending, evaluations_[index], reserved_cells);
       if (is_undecided(index)) first_waiting_micros = std::min(first_waiting_micros, start_micros);
     }

@@ -265,6 +265,7 @@ void SerialClient::run_request(ShardId shard_id, SerialRequest request, const Re
   operation.set_condition(std::move(request.condition));
   operation.set_mutation(std::move(request.mutation));
   if (request.start_version != Version{}) operation.set_start_version(encode_version(request.start_version));
+  operation.set_is_in_ramp(times.is_in_ramp);
   operation.set_fence_micros(request.fence_micros);
   operation.set_min_micros(std::max({times.start_micros, times.max_visible_micros, request.fence_micros}));
   operation.set_max_micros(times.start_micros + kOperationLifetime.count());

@@ -43,6 +43,7 @@ struct RequestTimes {
   ClockMicros arrival_micros = 0;
   // See clock::AssignedVersion. A ballot above it can still precede the next plain write of the connection.
   ClockMicros max_visible_micros = arrival_micros;
+  bool is_in_ramp = false;  // See Operation.
 };
 
 struct PendingWrite {

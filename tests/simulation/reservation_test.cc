@@ -1,6 +1,7 @@
 // Conditional writes beside plain writes that reach the replicas late, in virtual time.
 #include <gmock/gmock.h>
 
+#include "model/token.h"
 #include "serial/footprint.h"
 #include "serial/timeouts.h"
 #include "simulation/serial_cluster.h"
@@ -398,6 +399,30 @@ TEST_P(BarrierTest, ConditionWaitsForUnfinishedIntent) {
   EXPECT_NE(ship_order().outcome, Outcome::kSuccess);
   simulator_.run_for(30s);
   EXPECT_THAT(read_values(), IsEmpty());
+}
+
+// K680. In a ramp, a version that is 31 ms higher belongs to a write that started 62 ms later.
+TEST_P(BarrierTest, ConditionalWriteUndoesNoLaterWriteInRamp) {
+  ReadRequest read = make_row_read();
+  while (get_partition_shard(*read.partition_key) != kShardId) *read.partition_key += 'x';
+  for (const int64_t ramp_micros : {0, 70'000}) {
+    const clock::AssignedVersion start = assign_version();
+    simulator_.run_for(31ms);
+    // A later write of the same writer would never count as concurrent.
+    ASSERT_EQ(write_value(kOriginId, *read.partition_key, "later").outcome, Outcome::kSuccess);
+    MutationBuilder deletion(kStore, *read.partition_key);
+    deletion.delete_partition();
+    clock::TimestampSchedule schedule;
+    schedule.epochs[0] = {.first_timestamp_micros = static_cast<int64_t>(start.version.clock_micros) - ramp_micros,
+                          .ramp_micros = ramp_micros};
+    get_node(kCoordinatorId).get_boot()->clock.publish_schedule(schedule);
+    const auto result = wait_for_result<serial::SerialResult>([&](auto on_done) {
+      get_database().run_serial_request({start.version.clock_micros, start.arrival_micros},
+                                        {read, "", deletion.finish_mutation(), start.version}, std::move(on_done));
+    });
+    EXPECT_EQ(result.outcome, ramp_micros == 0 ? Outcome::kSuccess : Outcome::kTimeout);
+    EXPECT_EQ(read_value(1, *read.partition_key, replication::ReadLevel::kStrong).value.has_value(), ramp_micros != 0);
+  }
 }
 
 class Format4BarrierTest : public BarrierTest {};
