@@ -17,11 +17,11 @@ holds whenever a higher version hides a concurrent write from the search: the ho
 
 ## Fix
 
-If the search met a higher version of the write's cells, a second strong read follows. It raises the node's read floor above that version. If the home
-replica does not answer it, the write waits for the longest lease.
+If the search met a higher version of the write's cells, a second strong read follows. It raises the node's read floor above that version. The write
+then [publishes that floor](bug-K762-list-edit-skips-lease.md).
 
 Refusing the write in that case would be simpler, but would fail the late writes of every hot row for as long as a node is down.
 
 ## Cost
 
-One more round trip for such a write, and 1 s more while its home replica is unreachable.
+One more round trip for such a write, and another while its home replica is unreachable.

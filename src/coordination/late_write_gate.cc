@@ -3,7 +3,6 @@
 #include "base/counter.h"
 #include "coordination/conflict_search.h"
 #include "model/mutation.h"
-#include "replication/lease/lease_timeouts.h"
 
 namespace tidemark::coordination {
 namespace {
@@ -13,6 +12,9 @@ using replication::Outcome;
 
 // A conflict ends when a later write replaces the concurrent write, so the search is repeated.
 constexpr Duration kMinSearchInterval = 100ms;
+
+// The first raises the read floor.
+constexpr std::array kPublicationLevels{replication::ReadLevel::kStrong, replication::ReadLevel::kPublishing};
 
 const Counter kShedWrites("shed_late_writes_total", "Late writes whose search found no spare CPU time.");
 
@@ -77,18 +79,16 @@ Coroutine<LateWriteGate::Admission> LateWriteGate::check_parts(clock::AssignedVe
 
 Coroutine<Outcome> LateWriteGate::publish_committed_writes(const std::set<ShardId>& shard_ids) {
   bool has_failed = false;
-  bool has_missed_home = false;
   CallbackGroup reads;
-  for (const ShardId shard_id : shard_ids) {
-    shard_client_.read_rows(shard_id, replication::ReadLevel::kStrong, {},
-                            reads.make_callback([&](const replication::ReadResult& result) {
-                              has_failed |= result.outcome != Outcome::kSuccess;
-                              has_missed_home |= result.replica_region != region_;
-                            }));
+  for (const replication::ReadLevel level : kPublicationLevels) {
+    for (const ShardId shard_id : shard_ids) {
+      shard_client_.read_rows(shard_id, level, {}, reads.make_callback([&](const replication::ReadResult& result) {
+        has_failed |= result.outcome != Outcome::kSuccess;
+      }));
+    }
+    co_await reads.wait_for_all();
+    if (has_failed) co_return Outcome::kUnavailable;
   }
-  co_await reads.wait_for_all();
-  if (has_failed) co_return Outcome::kUnavailable;
-  if (has_missed_home) co_await sleep_for(scheduler_, replication::add_drift_allowance(replication::kMaxLeaseDuration));
   co_return Outcome::kSuccess;
 }
 

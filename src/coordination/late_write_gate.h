@@ -28,8 +28,8 @@ class LateWriteGate {
   };
   using SharedParts = std::shared_ptr<std::vector<batch::Part>>;
 
-  LateWriteGate(Scheduler& scheduler, replication::ShardClient& shard_client, RegionIndex region)
-      : scheduler_(scheduler), shard_client_(shard_client), region_(region) {}
+  LateWriteGate(Scheduler& scheduler, replication::ShardClient& shard_client)
+      : scheduler_(scheduler), shard_client_(shard_client) {}
 
   // Call for every write of the loop, before it is admitted or logged.
   void record_write(const clock::AssignedVersion& assigned) { send_order_.record_write(assigned); }
@@ -51,7 +51,6 @@ class LateWriteGate {
 
   Scheduler& scheduler_;
   replication::ShardClient& shard_client_;
-  RegionIndex region_;
   SearchQueue queue_{scheduler_};
   SendOrderTracker send_order_;
 };

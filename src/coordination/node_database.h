@@ -78,7 +78,7 @@ class NodeDatabase final : public Database {
   DatabaseEnvironment environment_;
   std::shared_ptr<size_t> copied_bytes_ = std::make_shared<size_t>(0);  // Of the live results of copy_parts.
   serial::PendingWrites pending_conditional_writes_;
-  LateWriteGate late_write_gate_{environment_.scheduler, environment_.shard_client, environment_.region};
+  LateWriteGate late_write_gate_{environment_.scheduler, environment_.shard_client};
   SlowWriteGuard guarded_client_{
       {environment_.region, environment_.scheduler, environment_.shard_client}, environment_.format_gate, [this] {
         return environment_.clock.read_reference().latest / std::chrono::microseconds(1);

@@ -215,6 +215,7 @@ enum class ReadMode : uint8_t {
   // Since format 3.
   kPartitionProbed = 2,  // Of the probed entries, only those that can change the read partition must be applied.
   kSelfProbed = 3,       // The same for the entries that the replica itself has logged.
+  kReportsLeases = 4,    // Since release 0.6, for an empty request. Release 0.5 treats it as kPlain.
 };
 
 // Served once the replica has applied `floor` and, unless `probed` is empty, two of its vectors.
@@ -244,7 +245,9 @@ struct ReadReplyMessage {
   Vector visible{};  // Covers every entry that the read can have seen.
   std::string_view rows;
   std::optional<SelfProbe> probe;
-  TIDEMARK_FIELDS(request_id, region, outcome, visible, rows, probe)
+  // For kReportsLeases, by holder region: the remaining time of the sender's grants.
+  std::optional<std::array<uint32_t, kReplicaCount>> lease_micros;
+  TIDEMARK_FIELDS(request_id, region, outcome, visible, rows, probe, lease_micros)
 };
 
 struct LeaseRequest {
@@ -272,7 +275,8 @@ struct ProbeReplyMessage {
   bool is_refused = false;
   uint64_t epoch = 0;
   Vector logged{};
-  TIDEMARK_FIELDS(request_id, region, is_refused, epoch, logged)
+  std::optional<Vector> published;  // Since release 0.6, with a lease. See LeaseGrants::get_published.
+  TIDEMARK_FIELDS(request_id, region, is_refused, epoch, logged, published)
 };
 
 // Asks a replica to grant no lease to the holder in that region for kRevocationDuration. It only affects latency.

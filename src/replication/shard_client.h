@@ -42,6 +42,9 @@ enum class ReadLevel : uint8_t {
   // As kLocal, but never probes, so it needs no other region. It may miss what this node returned before a restart,
   // or acknowledged on two receipts.
   kUnprobed,
+  // For an empty request. Always succeeds, once the region's kRegional reads cover this node's read
+  // floor. A write needs it before its acknowledgement if it has left out a change because of what it read (P10).
+  kPublishing,
 };
 
 struct ReadResult {

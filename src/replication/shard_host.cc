@@ -7,6 +7,7 @@
 #include "replication/coordinator/call_coordinator.h"
 #include "replication/coordinator/read_coordinator.h"
 #include "replication/coordinator/write_coordinator.h"
+#include "replication/lease/floor_publisher.h"
 #include "replication/lease/lease_keeper.h"
 #include "replication/repair/backlog_keeper.h"
 #include "replication/repair/backlog_server.h"
@@ -64,6 +65,7 @@ class LoopShardHost final : public ShardHost {
   }
 
   void read_rows(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done) override {
+    if (level == ReadLevel::kPublishing) return floor_publisher_.publish_floor(shard_id, std::move(on_done));
     read_coordinator_.start_read(shard_id, level, std::move(request), std::move(on_done));
   }
 
@@ -167,8 +169,10 @@ class LoopShardHost final : public ShardHost {
         return decode_and_handle<WriteReplyMessage>(
             body, [&](auto& reply) { write_coordinator_.handle_reply(sender_id, reply); });
       case MessageType::kReadReply:
-        return decode_and_handle<ReadReplyMessage>(
-            body, [&](auto& reply) { read_coordinator_.handle_read_reply(sender_id, reply, std::string(reply.rows)); });
+        return decode_and_handle<ReadReplyMessage>(body, [&](auto& reply) {
+          if (!floor_publisher_.handle_reply(reply))
+            read_coordinator_.handle_read_reply(sender_id, reply, std::string(reply.rows));
+        });
       case MessageType::kProbeReply:
         return decode_and_handle<ProbeReplyMessage>(body, [&](auto& reply) {
           if (!lease_keeper_.handle_reply(shard_id, reply)) read_coordinator_.handle_probe_reply(sender_id, reply);
@@ -315,6 +319,7 @@ class LoopShardHost final : public ShardHost {
   CoordinatedShards coordinated_shards_;
   WriteCoordinator write_coordinator_{context_, coordinated_shards_};
   ReadCoordinator read_coordinator_{context_, coordinated_shards_};
+  FloorPublisher floor_publisher_{context_, coordinated_shards_};
   CallCoordinator call_coordinator_{context_, coordinated_shards_};
   LeaseKeeper lease_keeper_{context_};
   BacklogKeeper backlog_keeper_{context_};

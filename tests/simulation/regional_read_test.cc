@@ -73,6 +73,28 @@ TEST_P(RegionalReadTest, UnreachableHomeReplicaCannotKeepDelayingWrites) {
   EXPECT_LT(std::ranges::max(latencies), 80ms * 1.1);
 }
 
+// K762. The home replica keeps its lease, and lacks a write that a neighbor has read elsewhere.
+TEST_P(RegionalReadTest, SeesPublishedFloorOfNeighbor) {
+  ASSERT_EQ(write_value(4, "key", "old").outcome, Outcome::kSuccess);
+  ASSERT_EQ(read_value(1, "key", ReadLevel::kRegional).value, "old");
+  cut_link(4, 1);
+  simulator_.run_for(3s);
+  set_isolated(1, true);
+  ASSERT_EQ(write_value(5, "key", "new").outcome, Outcome::kSuccess);
+  ASSERT_EQ(read_value(4, "key", ReadLevel::kStrong).value, "new");
+  ASSERT_EQ(read_value(1, "key", ReadLevel::kRegional).value, "old");
+  ASSERT_EQ(read_value(4, "", ReadLevel::kPublishing).outcome, Outcome::kSuccess);
+  EXPECT_NE(read_value(1, "key", ReadLevel::kRegional).value, "old");
+}
+
+TEST_P(RegionalReadTest, FloorIsPublishedInRegionOrInOneRoundTripWithoutHomeReplica) {
+  ASSERT_EQ(write_value(4, "key", "value").outcome, Outcome::kSuccess);
+  EXPECT_LT(read_value(4, "", ReadLevel::kPublishing).latency, 5ms);
+  get_node(1).crash_node(false);
+  simulator_.run_for(3s);
+  EXPECT_LT(read_value(4, "", ReadLevel::kPublishing).latency, 140ms);
+}
+
 INSTANTIATE_TEST_SUITE_P(Formats, RegionalReadTest,
                          testing::Values(format::kOldestActiveFormat, format::kNewestFormat));
 

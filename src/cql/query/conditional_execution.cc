@@ -258,6 +258,12 @@ class ConditionalExecution final : public Execution {
     if (result.is_too_large) co_return handle_incomplete_rows();
     if (!result.is_applied && !list_rows_.empty())
       co_return retry_with_rows(std::move(result.rows), /*are_serial=*/true);
+    if (!list_rows_.empty()) {
+      co_await await_callback<replication::ReadResult>([&](auto on_done) {
+        context_.database.read_rows(get_partition_shard(attempt_->partition_key), replication::ReadLevel::kPublishing,
+                                    std::string(), std::move(on_done));
+      });
+    }
     rows_ = result.is_applied ? std::nullopt : std::optional(std::move(result.rows));
     co_return co_await encode_result();
   }

@@ -450,6 +450,10 @@ class WriteExecution final : public Execution {
     } else if (is_batch_committed_) {
       context_.database.discard_write(admitted, make_result_callback(std::nullopt));
     }
+    for (const ListRows::value_type& row : list_rows_) {
+      context_.database.read_rows(get_partition_shard(row.first.partition_key), replication::ReadLevel::kPublishing, {},
+                                  operations_.make_callback([](const replication::ReadResult& /*success*/) {}));
+    }
     if (!is_batch_committed_ && has_intents_) {
       write_logged_batch();
     } else if (!is_batch_committed_ || evaluation_->has_added_columns) {

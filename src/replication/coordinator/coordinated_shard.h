@@ -4,6 +4,7 @@
 
 #include "replication/coordinator/receipt_floor.h"
 #include "replication/host_context.h"
+#include "replication/lease/lease_timeouts.h"
 
 namespace tidemark::replication {
 
@@ -43,6 +44,15 @@ struct CoordinatedShard {
       routes[region] =
           node_id == assignment.incoming[region] ? assignment.placement[region] : assignment.incoming[region];
     }
+  }
+
+  // A home replica that is slow, or cut off from this node only, would otherwise renew its lease and delay every write.
+  void revoke_lease(HostContext& context, ShardId shard_id, MonotonicTime now) {
+    if (now < revocation_time + kRevocationInterval) return;
+    revocation_time = now;
+    for (const RegionIndex region : get_other_regions(context.region))
+      context.send_message(routes[region], shard_id, MessageType::kLeaseRevocation,
+                           LeaseRevocationMessage{context.region});
   }
 
   void record_commit(RegionIndex stream, Sequence sequence) {

@@ -271,7 +271,8 @@ void WriteCoordinator::acknowledge_durable_write(RequestId id, Write& write) {
   write.request.mutation = {};
   const MonotonicTime end_time = write.lease_wait.get_end_time(*write.durable_time);
   const MonotonicTime revocation_time = std::min(end_time, *write.durable_time + kRevocationDelay);
-  if (now >= revocation_time && !write.lease_wait.is_skipped()) revoke_lease(write.shard_id, now);
+  if (now >= revocation_time && !write.lease_wait.is_skipped())
+    shards_[to_underlying(write.shard_id)].revoke_lease(context_, write.shard_id, now);
   const MonotonicTime deadline = write.start_time + context_.options.request_timeout;
   if (now < end_time) {
     if (now >= deadline) return finish_write(id, write, Outcome::kTimeout);
@@ -286,17 +287,6 @@ void WriteCoordinator::acknowledge_durable_write(RequestId id, Write& write) {
   writes_.set_timer(id, write, deadline);
   std::exchange(write.on_done, nullptr)(
       {Outcome::kSuccess, Effect::kCommitted, write.replica_clock_micros, std::move(write.contended_mutation)});
-}
-
-// A home replica that is slow, or cut off from this node only, would otherwise renew its lease and delay every write.
-void WriteCoordinator::revoke_lease(ShardId shard_id, MonotonicTime now) {
-  CoordinatedShard& shard = shards_[to_underlying(shard_id)];
-  if (now < shard.revocation_time + kRevocationInterval) return;
-  shard.revocation_time = now;
-  for (const RegionIndex region : get_other_regions(context_.region)) {
-    context_.send_message(shard.routes[region], shard_id, MessageType::kLeaseRevocation,
-                          LeaseRevocationMessage{context_.region});
-  }
 }
 
 void WriteCoordinator::handle_refusal(RequestId id, Write& write, const WriteReplyMessage& reply) {

@@ -73,7 +73,6 @@ class WriteCoordinator {
   void handle_timer(RequestId id, Write& write);
   void wait_for_replies(RequestId id, Write& write);
   void acknowledge_durable_write(RequestId id, Write& write);
-  void revoke_lease(ShardId shard_id, MonotonicTime now);
   void finish_write(RequestId id, Write& write, Outcome outcome);
   [[nodiscard]] std::optional<Duration> find_hedge_delay(const CoordinatedShard& shard);
   [[nodiscard]] Duration get_retry_delay(const CoordinatedShard& shard);

@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "replication/lease/lease_timeouts.h"
+#include "replication/vector.h"
 
 namespace tidemark::replication {
 
@@ -30,7 +31,12 @@ class LeaseGrants {
     return std::max(Duration{}, (*expiry_times_)[holder_region] - now);
   }
 
+  // What a holder must have applied under each further grant, whichever region wrote it. The first call starts with
+  // `logged`, which covers the floors that were published to an earlier boot or to a predecessor.
+  Vector& get_published(const Vector& logged) { return published_ ? *published_ : published_.emplace(logged); }
+
  private:
+  std::optional<Vector> published_;
   std::optional<std::array<MonotonicTime, kReplicaCount>> expiry_times_;
 };
 

@@ -89,10 +89,11 @@ void LeaseKeeper::handle_probe(NodeId sender_id, ShardId shard_id, const ProbeRe
   if (replica == nullptr) return;
   const bool is_refused =
       !replica->lifecycle.is_active() || (probe.lease && !grant_lease(sender_id, *replica, *probe.lease));
-  context_.send_message(sender_id, shard_id, MessageType::kProbeReply,
-                        ProbeReplyMessage{probe.request_id, context_.region, is_refused, replica->peers.get_epoch(),
-                                          partition ? replica->streams.find_logged_for_partition(*partition)
-                                                    : replica->streams.get_logged()});
+  ProbeReplyMessage reply{
+      probe.request_id, context_.region, is_refused, replica->peers.get_epoch(),
+      partition ? replica->streams.find_logged_for_partition(*partition) : replica->streams.get_logged()};
+  if (probe.lease && !is_refused) reply.published = replica->lease_grants.get_published(reply.logged);
+  context_.send_message(sender_id, shard_id, MessageType::kProbeReply, reply);
 }
 
 bool LeaseKeeper::grant_lease(NodeId sender_id, ReplicaState& replica, const LeaseRequest& request) {

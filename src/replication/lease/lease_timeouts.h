@@ -7,6 +7,9 @@ namespace tidemark::replication {
 // No lease is longer. Part of the protocol: a node that cannot know of a lease waits this long.
 inline constexpr Duration kMaxLeaseDuration = std::chrono::seconds(1);
 
+// A holder has applied the writes of other regions that were committed this long ago. Part of the protocol.
+inline constexpr Duration kMaxForeignWriteLag = std::chrono::seconds(2);
+
 // How long a loop keeps its leases after a regional read, and after a write.
 inline constexpr Duration kReadDemandDuration = std::chrono::hours(1);
 inline constexpr Duration kWriteDemandDuration = std::chrono::seconds(30);

@@ -15,15 +15,16 @@ class LeaseWait {
   // `reply` says that its sender has logged or committed the write.
   void record_reply(const WriteReplyMessage& reply, RegionIndex home_region, MonotonicTime now) {
     if (!reply.lease) return;
-    const RegionIndex sender_region = reply.lease->sender_region;
-    if (sender_region == home_region) {
-      if (reply.state == WriteState::kCommitted) skip_wait();
-      return;
-    }
+    if (reply.lease->sender_region != home_region) return record_report(*reply.lease, reply.epoch, home_region, now);
+    if (reply.state == WriteState::kCommitted) skip_wait();
+  }
+
+  // `lease` is from a remote replica.
+  void record_report(const LeaseReport& lease, uint64_t epoch, RegionIndex home_region, MonotonicTime now) {
     // A peer's later grants include the write, so its first report of an epoch is the best.
-    std::optional<Report>& report = reports_[sender_region == get_other_regions(home_region)[0] ? 0 : 1];
-    if (report && report->epoch == reply.epoch) return;
-    report = {reply.epoch, now + add_drift_allowance(std::chrono::microseconds(reply.lease->remaining_micros))};
+    std::optional<Report>& report = reports_[lease.sender_region == get_other_regions(home_region)[0] ? 0 : 1];
+    if (report && report->epoch == epoch) return;
+    report = {epoch, now + add_drift_allowance(std::chrono::microseconds(lease.remaining_micros))};
   }
 
   void skip_wait() { is_skipped_ = true; }
@@ -31,9 +32,9 @@ class LeaseWait {
   [[nodiscard]] bool is_skipped() const { return is_skipped_; }
 
   // From the result on, every valid lease covers the write, which was durable on two replicas at `durable_time`.
-  [[nodiscard]] MonotonicTime get_end_time(MonotonicTime durable_time) const {
+  [[nodiscard]] MonotonicTime get_end_time(MonotonicTime durable_time, Duration max_wait = kMaxLeaseDuration) const {
     if (is_skipped_) return durable_time;
-    const MonotonicTime latest_time = durable_time + add_drift_allowance(kMaxLeaseDuration);
+    const MonotonicTime latest_time = durable_time + add_drift_allowance(max_wait);
     // A replica that was replaced without knowing it cannot speak for its successor.
     if (!reports_[0] || !reports_[1] || reports_[0]->epoch != reports_[1]->epoch) return latest_time;
     return std::min(latest_time, std::max(reports_[0]->expiry_time, reports_[1]->expiry_time));

@@ -22,6 +22,7 @@ bool ReadLease::record_reply(const ProbeReplyMessage& reply) {
   if (renewal == renewals_.end()) return false;
   if (!reply.is_refused && reply.epoch == renewal->epoch && reply.region < kReplicaCount) {
     raise_vector(renewal->targets[reply.region].emplace(reply.logged), renewal->own_logged);
+    raise_vector(renewal->published, reply.published.value_or(Vector{}));
   }
   return true;
 }
@@ -51,7 +52,17 @@ bool ReadLease::covers_time(MonotonicTime time, const Vector& applied) const {
 bool ReadLease::is_valid(MonotonicTime now, const Vector& applied) {
   if (now < expiry_time_) return true;
   for (const Renewal& renewal : renewals_) {
-    if (renewal.is_complete(applied)) expiry_time_ = std::max(expiry_time_, renewal.expiry_time);
+    if (!renewal.is_complete(applied)) continue;
+    expiry_time_ = std::max(expiry_time_, renewal.expiry_time);
+    max_expiry_time_ = std::max(max_expiry_time_, renewal.start_time + kMaxForeignWriteLag);
+  }
+  return now < expiry_time_;
+}
+
+bool ReadLease::is_valid_for_region(MonotonicTime now, const Vector& applied, const Vector& applied_for_region) {
+  for (const Renewal& renewal : renewals_) {
+    if (renewal.is_complete(applied_for_region) && covers_vector(applied, renewal.published))
+      expiry_time_ = std::max(expiry_time_, std::min(renewal.expiry_time, max_expiry_time_));
   }
   return now < expiry_time_;
 }

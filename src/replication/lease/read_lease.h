@@ -21,6 +21,9 @@ class ReadLease {
   bool record_reply(const ProbeReplyMessage& reply);
 
   [[nodiscard]] bool is_valid(MonotonicTime now, const Vector& applied);
+  // Call after is_valid has failed. `applied_for_region` skips the entries of other regions' coordinators. That is
+  // permitted above the grants' published vectors, and within kMaxForeignWriteLag of a renewal that skipped none.
+  [[nodiscard]] bool is_valid_for_region(MonotonicTime now, const Vector& applied, const Vector& applied_for_region);
 
   // Keeps the latest complete renewal for covers_time, however many unanswered ones follow it.
   void retain_complete_renewal(const Vector& applied);
@@ -40,6 +43,7 @@ class ReadLease {
     MonotonicTime start_time;
     MonotonicTime expiry_time;
     std::array<std::optional<Vector>, kReplicaCount> targets;  // By grantor: what this replica must have applied.
+    Vector published{};
 
     [[nodiscard]] bool is_complete(const Vector& applied) const;
   };
@@ -47,6 +51,7 @@ class ReadLease {
   Renewal retained_renewal_;
   std::vector<Renewal> renewals_;  // Oldest first.
   MonotonicTime expiry_time_;      // Of the renewals that are known to be complete.
+  MonotonicTime max_expiry_time_;  // For is_valid_for_region.
 };
 
 }  // namespace tidemark::replication

@@ -29,6 +29,7 @@ void ReadServer::handle_read(NodeId sender_id, ReadRequestMessage read) {
     // Before format 3, release 0.5 adds a single vector, which keeps older releases from serving the request.
     if (read.probed.size() == 1 && read.probed.front() == Vector{}) read.probed.clear();
   }
+  reader.reports_leases = read.mode == ReadMode::kReportsLeases;
   if (read.mode == ReadMode::kSelfProbed) {
     reader.probe = {state_.peers.get_epoch()};
     read.probed.assign(2, state_.streams.get_logged());
@@ -64,8 +65,9 @@ bool ReadServer::check_lease(const Reader& reader, const ReadRequestMessage& rea
   }
   const MonotonicTime now = context_.scheduler.get_time();
   context_.lease_demand.record_regional_read(now);
-  return state_.read_lease.is_valid(now, state_.streams.get_applied()) ||
-         state_.read_lease.is_valid(now, state_.streams.find_applied_for_region());
+  const Vector applied = state_.streams.get_applied();
+  return state_.read_lease.is_valid(now, applied) ||
+         state_.read_lease.is_valid_for_region(now, applied, state_.streams.find_applied_for_region());
 }
 
 void ReadServer::serve_waiting_reads() {
@@ -102,6 +104,7 @@ bool ReadServer::check_readiness(Reader& reader, const ReadRequestMessage& read)
 }
 
 void ReadServer::serve_read(const Reader& reader, std::string_view request, bool replies_directly) {
+  if (reader.reports_leases) return send_lease_report(reader);
   if (request.empty()) return send_reply(reader, Outcome::kSuccess);
   context_.store.read_rows(
       state_.shard_id, request,
@@ -141,6 +144,18 @@ void ReadServer::send_rows_later(const Reader& reader, std::string rows, ClockMi
                                      context.waiting_read_bytes -= size_bytes;
                                      retry();
                                    });
+}
+
+void ReadServer::send_lease_report(const Reader& reader) {
+  ReadReplyMessage reply{reader.request_id, context_.region, Outcome::kSuccess, state_.streams.get_visible()};
+  reply.probe = {state_.peers.get_epoch()};
+  reply.lease_micros.emplace();
+  raise_vector(state_.lease_grants.get_published(state_.streams.get_logged()), state_.streams.get_applied());
+  for (RegionIndex region = 0; region < kReplicaCount; ++region) {
+    const Duration remaining = state_.lease_grants.get_remaining_time(region, context_.scheduler.get_time());
+    (*reply.lease_micros)[region] = std::chrono::ceil<std::chrono::microseconds>(remaining).count();
+  }
+  context_.send_message(reader.node_id, state_.shard_id, MessageType::kReadReply, reply);
 }
 
 void ReadServer::send_reply(const Reader& reader, Outcome outcome, std::string_view rows) {

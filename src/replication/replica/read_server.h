@@ -28,6 +28,7 @@ class ReadServer {
     std::optional<PartitionHash> partition;
     std::optional<SelfProbe> probe;
     std::optional<MonotonicTime> floor_time;  // The replica must hold everything that was committed then.
+    bool reports_leases = false;
   };
   struct WaitingRead {
     Reader reader;
@@ -45,6 +46,7 @@ class ReadServer {
   void serve_read(const Reader& reader, std::string_view request, bool replies_directly);
   // Sends a successful reply once the clock has passed `version_micros`.
   void send_rows_later(const Reader& reader, std::string rows, ClockMicros version_micros);
+  void send_lease_report(const Reader& reader);
   void send_reply(const Reader& reader, Outcome outcome, std::string_view rows = {});
 
   ReplicaState& state_;

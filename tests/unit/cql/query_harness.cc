@@ -218,6 +218,7 @@ void QueryHarness::write_batch(const clock::AssignedVersion& /*assigned*/, std::
 
 void QueryHarness::read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
                              Callback<replication::ReadResult> on_done) {
+  if (level == replication::ReadLevel::kPublishing) return on_done({Outcome::kSuccess});
   last_read_level = level;
   last_read_request = request;
   ++read_count;

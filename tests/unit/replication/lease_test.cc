@@ -66,5 +66,19 @@ TEST(LeaseWaitTest, EndsWithLaterLeaseOfBothPeersInOneEpoch) {
   EXPECT_EQ(wait.get_end_time(kStart), kStart + add_drift_allowance(200ms));
 }
 
+// K762
+TEST(ReadLeaseTest, SkipsEntriesOfOtherRegionsOnlyBrieflyAndAboveThePublishedVector) {
+  ReadLease lease;
+  lease.start_renewal(1, kEpoch, {}, kStart, 700ms);
+  lease.record_reply({1, 1, false, kEpoch, {}});
+  const MonotonicTime end_time = kStart + kMaxForeignWriteLag;
+  lease.start_renewal(2, kEpoch, {}, end_time - 200ms, 700ms);
+  lease.record_reply({2, 1, false, kEpoch, {0, 5, 0}, Vector{0, 3, 0}});
+  EXPECT_FALSE(lease.is_valid(end_time - 1ms, {0, 3, 0}));
+  EXPECT_FALSE(lease.is_valid_for_region(end_time - 1ms, {0, 2, 0}, {0, 5, 0}));
+  EXPECT_TRUE(lease.is_valid_for_region(end_time - 1ms, {0, 3, 0}, {0, 5, 0}));
+  EXPECT_FALSE(lease.is_valid_for_region(end_time, {0, 3, 0}, {0, 5, 0}));
+}
+
 }  // namespace
 }  // namespace tidemark::replication
