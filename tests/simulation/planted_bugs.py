@@ -144,8 +144,8 @@ PLANTED_BUGS = [
     PlantedBug(
         "combining receipts of different terms",
         "src/replication/coordinator/write_coordinator.cc",
-        " && have_equal_terms;",
-        ";",
+        "!have_equal_terms)",
+        "(have_equal_terms && false))",
         SEALS,
     ),
     PlantedBug(

@@ -212,6 +212,7 @@ void WriteCoordinator::handle_commit(RequestId id, Write& write, const WriteRepl
     uncapped_write_latency_.add_sample(now - write.start_time);
   }
   if (!write.on_done) return finish_write(id, write, Outcome::kSuccess);
+  write.lease_wait.confirm_receipt(reply.region, reply.sequence, context_.region);
   write.lease_wait.record_reply(reply, context_.region, now);
   acknowledge_durable_write(id, write);
 }
@@ -247,12 +248,16 @@ void WriteCoordinator::handle_receipt(RequestId id, Write& write, const WriteRep
   // A replica that replaces one of the two is certain to copy the write only if both logged it in the same epoch.
   // A seal voids an origin's entry, but ensures a second copy only of the entries that precede its peers' fences.
   const Vector& terms = write.receipt_terms[reply.region] = reply.terms.value_or(Vector{});
-  const bool has_two_receipts = std::ranges::any_of(get_other_regions(reply.region), [&](RegionIndex other) {
+  bool has_two_receipts = false;
+  for (const RegionIndex other : get_other_regions(reply.region)) {
     const Vector& other_terms = write.receipt_terms[other];
     const bool have_equal_terms =
         other_terms[other] == terms[other] && other_terms[reply.region] == terms[reply.region];
-    return write.receipt_epochs[other] == reply.epoch && have_equal_terms;
-  });
+    if (write.receipt_epochs[other] != reply.epoch || !have_equal_terms) continue;
+    has_two_receipts = true;
+    for (const RegionIndex region : {other, reply.region})
+      write.lease_wait.confirm_receipt(region, write.receipt_sequences[region], context_.region);
+  }
   if (has_two_receipts) write.quorum_epoch = reply.epoch;
   if (write.durable_time || (has_two_receipts && write.request.version_micros != 0))
     acknowledge_durable_write(id, write);

@@ -25,6 +25,10 @@ class LeaseGrants {
     expiry_time = std::max(expiry_time, now + add_drift_allowance(duration));
   }
 
+  // Call after voiding entries. A renewal that is in flight may precede the other copies of their writes.
+  void suspend_grants(MonotonicTime now) { resumption_time_ = now + add_drift_allowance(kMaxLeaseDuration); }
+  [[nodiscard]] bool is_suspended(MonotonicTime now) const { return now < resumption_time_; }
+
   // The time after which no lease that was granted so far is valid in `holder_region`.
   [[nodiscard]] Duration get_remaining_time(RegionIndex holder_region, MonotonicTime now) const {
     if (!expiry_times_) return add_drift_allowance(kMaxLeaseDuration);
@@ -37,6 +41,7 @@ class LeaseGrants {
 
  private:
   std::optional<Vector> published_;
+  MonotonicTime resumption_time_;
   std::optional<std::array<MonotonicTime, kReplicaCount>> expiry_times_;
 };
 

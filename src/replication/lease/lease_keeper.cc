@@ -101,6 +101,7 @@ bool LeaseKeeper::grant_lease(NodeId sender_id, ReplicaState& replica, const Lea
   const Duration duration = std::chrono::milliseconds(request.duration_millis);
   const auto revocation = revocation_deadlines_.find(sender_id);
   if (request.holder_region >= kReplicaCount || duration > kMaxLeaseDuration ||
+      replica.lease_grants.is_suspended(now) ||
       (revocation != revocation_deadlines_.end() && now < revocation->second)) {
     return false;
   }

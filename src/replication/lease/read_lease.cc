@@ -49,6 +49,15 @@ bool ReadLease::covers_time(MonotonicTime time, const Vector& applied) const {
   return is_proof(retained_renewal_) || std::ranges::any_of(renewals_, is_proof);
 }
 
+void ReadLease::discard_voided_grants(MonotonicTime now, absl::FunctionRef<bool(const Vector&)> has_skipped) {
+  if (now < expiry_time_) return;
+  for (Renewal& renewal : renewals_) {
+    for (std::optional<Vector>& target : renewal.targets) {
+      if (target && has_skipped(*target)) target.reset();
+    }
+  }
+}
+
 bool ReadLease::is_valid(MonotonicTime now, const Vector& applied) {
   if (now < expiry_time_) return true;
   for (const Renewal& renewal : renewals_) {

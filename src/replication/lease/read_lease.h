@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <optional>
 #include <vector>
@@ -19,6 +21,9 @@ class ReadLease {
 
   // Returns false if `reply` answers none of the recent renewals.
   bool record_reply(const ProbeReplyMessage& reply);
+
+  // Discards the grants that name a voided entry, since the write of that entry may have another one that they lack.
+  void discard_voided_grants(MonotonicTime now, absl::FunctionRef<bool(const Vector&)> has_skipped);
 
   [[nodiscard]] bool is_valid(MonotonicTime now, const Vector& applied);
   // Call after is_valid has failed. `applied_for_region` skips the entries of other regions' coordinators. That is

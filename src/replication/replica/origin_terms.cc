@@ -25,6 +25,7 @@ void Origin::adopt_term(const SealRecord& record, std::optional<Sequence> final_
     state_.seals.add_voided_range({std::max(*final_sequence, get_committed()), last_sequence});
     voided = remove_voided_entries();
     kVoidedEntries.add_count(voided.size());
+    state_.lease_grants.suspend_grants(context_.scheduler.get_time());
   }
   // As after a restart, TailRecovery now takes the entries that this replica lacks, and the next one jumps.
   if (!voided.empty() || final_sequence > last_sequence) {

@@ -65,6 +65,8 @@ bool ReadServer::check_lease(const Reader& reader, const ReadRequestMessage& rea
   }
   const MonotonicTime now = context_.scheduler.get_time();
   context_.lease_demand.record_regional_read(now);
+  state_.read_lease.discard_voided_grants(now,
+                                          [&](const Vector& target) { return state_.streams.has_skipped(target); });
   const Vector applied = state_.streams.get_applied();
   return state_.read_lease.is_valid(now, applied) ||
          state_.read_lease.is_valid_for_region(now, applied, state_.streams.find_applied_for_region());

@@ -59,11 +59,32 @@ TEST(LeaseWaitTest, EndsWithCommitOfHomeReplicaButNotWithItsReceipt) {
 
 TEST(LeaseWaitTest, EndsWithLaterLeaseOfBothPeersInOneEpoch) {
   LeaseWait wait;
-  wait.record_reply(make_reply(WriteState::kLogged, 1, 200'000), kHome, kStart);
-  wait.record_reply(make_reply(WriteState::kLogged, 2, 0, kEpoch - 1), kHome, kStart);
+  wait.record_reply(make_reply(WriteState::kCommitted, 1, 200'000), kHome, kStart);
+  wait.record_reply(make_reply(WriteState::kCommitted, 2, 0, kEpoch - 1), kHome, kStart);
   EXPECT_GE(wait.get_end_time(kStart), kStart + kMaxLeaseDuration);
-  wait.record_reply(make_reply(WriteState::kLogged, 2, 100'000), kHome, kStart);
+  wait.record_reply(make_reply(WriteState::kCommitted, 2, 100'000), kHome, kStart);
   EXPECT_EQ(wait.get_end_time(kStart), kStart + add_drift_allowance(200ms));
+}
+
+// K681
+TEST(LeaseWaitTest, CountsReportOfReceiptOnlyOnceItsEntryIsConfirmed) {
+  LeaseWait wait;
+  wait.record_reply(make_reply(WriteState::kLogged, 1, 100'000), kHome, kStart);
+  wait.record_reply(make_reply(WriteState::kCommitted, 2, 0), kHome, kStart);
+  wait.confirm_receipt(1, /*sequence=*/5, kHome);
+  EXPECT_GE(wait.get_end_time(kStart), kStart + kMaxLeaseDuration);
+  wait.record_reply(make_reply(WriteState::kCommitted, 1, 500'000), kHome, kStart);
+  EXPECT_EQ(wait.get_end_time(kStart), kStart + add_drift_allowance(500ms));
+  wait.confirm_receipt(1, /*sequence=*/0, kHome);
+  EXPECT_EQ(wait.get_end_time(kStart), kStart + add_drift_allowance(100ms));
+}
+
+TEST(ReadLeaseTest, IsNotCompletedByVoidedEntry) {
+  ReadLease lease;
+  lease.start_renewal(1, kEpoch, {}, kStart, 400ms);
+  lease.record_reply({.request_id = 1, .region = 1, .epoch = kEpoch, .logged = {0, 3, 0}});
+  lease.discard_voided_grants(kStart, [](const Vector& target) { return target[1] == 3; });
+  EXPECT_FALSE(lease.is_valid(kStart, {0, 9, 0}));
 }
 
 // K762
