@@ -111,7 +111,7 @@ absl::StatusOr<std::string> ShardView::copy_records(const Store& store, const st
                          is_row && !cells.empty() && !std::exchange(is_row_counted, true));
     return is_valid_record(scanned.record);
   };
-  const storage::ShardScanLimits limits{.max_bytes = max_bytes, .max_record_bytes = max_bytes};
+  const storage::ShardScanLimits limits{.max_bytes = max_bytes, .max_record_bytes = max_bytes, .sums_counters = true};
   return read_merged_records<std::string>([&](storage::RecordSource& source) -> absl::StatusOr<std::string> {
     if (store.has_clustering_scales()) {
       TIDEMARK_ASSIGN_OR_RETURN(row_scales, read_newest_scales(source, shard_id_, cursors, limits, now_micros));

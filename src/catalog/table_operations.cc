@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "catalog/counter_tables.h"
 #include "catalog/definition_copies.h"
 #include "catalog/index_operations.h"
 #include "catalog/recovery_ids.h"
@@ -115,7 +116,7 @@ void begin_generation(const Environment& environment, uint32_t generation, Clock
                  table.name(), generation, table.table_id());
   table.set_state(OBJECT_STATE_LIVE);
   table.set_generation(generation);
-  table.set_store_format(environment.format_gate.get_store_format());
+  table.set_store_format(is_counter_table(table) ? kCounterStoreFormat : environment.format_gate.get_store_format());
   table.clear_write_block();
   table.clear_next_generation_start();
   table.clear_generation_start();
@@ -147,6 +148,9 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
     table.set_unmaps_addresses(true);
     table.set_has_cassandra_conversions(has_format_5);
   }
+  TIDEMARK_RETURN_IF_ERROR(check_counter_table(table, is_counter_table(table)));
+  if (is_counter_table(table) && !has_format_5)
+    return absl::FailedPreconditionError("counter columns need format 5; run 'tidemark upgrade finalize' first");
   if (table.has_cassandra_conversions() && !has_format_5) {
     return absl::FailedPreconditionError(
         fmt::format("table {} was created in format 5; run 'tidemark upgrade finalize' first", table.name()));
@@ -380,6 +384,7 @@ void add_attributes(Context& context, const TableReference& reference, std::vect
         TIDEMARK_RETURN_IF_ERROR(append_attributes(table, attributes, keyspace, conditional));
         if (table.attributes_size() == previous_count) return Edit{.enforcement = {table.table_id()}};
         TIDEMARK_RETURN_IF_ERROR(validate_attributes(context.environment, keyspace, table, previous_count));
+        TIDEMARK_RETURN_IF_ERROR(check_counter_table(table, is_counter_store(get_store_name(table))));
         for (int index = previous_count; index < table.attributes_size(); ++index) {
           table.mutable_attributes(index)->set_attribute_id(derive_attribute_id(table, table.attributes(index)));
         }
@@ -404,6 +409,7 @@ void alter_table(Context& context, const TableReference& reference, Editor<Table
         TIDEMARK_RETURN_IF_ERROR(resolve_reference(reference, table, parent).status());
         const uint32_t previous_ttl_seconds = table.options().default_ttl_seconds();
         TIDEMARK_RETURN_IF_ERROR(editor(*table.mutable_options()));
+        TIDEMARK_RETURN_IF_ERROR(check_counter_table(table, is_counter_store(get_store_name(table))));
         return make_alteration_edit(table, table.options().default_ttl_seconds() != previous_ttl_seconds);
       },
       std::move(on_done), {.statement = statement, .kind = ChangeKind::kReplacement, .subject_id = kOptionsSubject});

@@ -90,6 +90,8 @@ void add_source_options(CLI::App& command, ImportOptions& options) {
       ->capture_default_str();
   command.add_flag("--ignore-collection-ttls", options.ignores_collection_ttls,
                    "Import elements without their TTLs, which Cassandra 4 cannot return");
+  command.add_flag("--skip-counter-tables", options.skips_counter_tables,
+                   "Leave out the tables with counters, which cannot be imported");
 }
 
 void add_import_step(CLI::App& parent, const char* name, const char* description, ImportStep run_step) {

@@ -79,7 +79,8 @@ Duration get_distance(Duration left, Duration right) { return std::chrono::abs(l
 }  // namespace
 
 TimestampSchedule convert_schedule(const cluster::TimestampSchedule& schedule) {
-  TimestampSchedule converted{.epoch_count = 0, .proposed_count = schedule.deadline_micros() != 0 ? 1U : 0U};
+  TimestampSchedule converted{
+      .epoch_count = 0, .proposed_count = schedule.deadline_micros() != 0 ? 1U : 0U, .is_agreed = true};
   const int first_index = std::max<int>(schedule.epochs_size() - TimestampSchedule::kMaxEpochCount, 0);
   for (int index = first_index; index < schedule.epochs_size(); ++index) {
     const cluster::TimestampEpoch& epoch = schedule.epochs(index);

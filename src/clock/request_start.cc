@@ -43,7 +43,7 @@ DatedTimestamp ClockReference::date_timestamp(int64_t timestamp_micros, Monotoni
     if (!has_ended && index < agreed_count) {
       return {TimestampVerdict::kAccepted,
               {time - (now - start), static_cast<ClockMicros>(start.count()), arrival_time,
-               static_cast<uint64_t>(half_micros)}};
+               static_cast<uint64_t>(half_micros), schedule.is_agreed}};
     }
     is_undecided |= schedule.proposed_count != 0 && index + 1 >= agreed_count;
   }

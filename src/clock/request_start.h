@@ -28,6 +28,7 @@ struct RequestStart {
   MonotonicTime arrival_time = time;
   // The version that the request's timestamp has on every node, in half microseconds. Zero without a timestamp.
   uint64_t version_half_micros = 0;
+  bool has_agreed_version = false;   // That version is from a timestamp epoch, and not from this node's measurement.
   const void* connection = nullptr;  // Only compared.
   bool follows_timely_tie = false;   // A timely request of its connection has had the same timestamp.
   bool is_retry = false;             // Its connection has had a timestamp that is over kMaxTimelyAge higher.

@@ -29,6 +29,7 @@ struct TimestampSchedule {
   std::array<TimestampEpoch, kMaxEpochCount> epochs{};
   uint32_t epoch_count = 1;
   uint32_t proposed_count = 0;  // One if the last epoch may still be cancelled, else zero.
+  bool is_agreed = false;       // Otherwise this node has measured the constant.
 
   // The latest agreed epoch that has begun at the cluster time `now_micros`.
   [[nodiscard]] const TimestampEpoch& find_current_epoch(ClockMicros now_micros) const {

@@ -101,9 +101,10 @@ struct ChangedCells {
 
   uint32_t row_hash = kAnyRow;
   uint32_t column_mask = 0;  // By attribute id, modulo its width.
+  bool commutes = false;     // All changes are increments of counters, which replace no other increment.
 
   [[nodiscard]] bool may_overlap(const ChangedCells& other) const {
-    return (column_mask & other.column_mask) != 0 &&
+    return (column_mask & other.column_mask) != 0 && !(commutes && other.commutes) &&
            (row_hash == other.row_hash || row_hash == kAnyRow || other.row_hash == kAnyRow);
   }
 };

@@ -43,7 +43,8 @@ class MutationDecoder {
                   DecodingBuffers& buffers, MutationSummary* summary = nullptr)
       : reader_(mutation),
         header_(read_header(reader_)),
-        format_(std::max(min_format, header_.store_name.format)),
+        format_(is_counter_store(header_.store_name) ? kCompactStoreFormat
+                                                     : std::max(min_format, header_.store_name.format)),
         consume_record_(consume_record),
         buffers_(buffers),
         summary_(summary) {}
@@ -210,6 +211,9 @@ class MutationDecoder {
                    std::span<Cell> cells) {
     if (summary_ != nullptr) {
       add_changed_record(summary_->cells, kind, clustering_key, delete_version != Version{}, cells);
+      summary_->cells.commutes &=
+          is_counter_store(header_.store_name) && delete_version == Version{} &&
+          std::ranges::none_of(cells, [](const Cell& cell) { return cell.is_tombstone || !cell.is_element; });
       const Version& version = kind == RecordKind::kPartitionTombstones ? header_.version : row_version_;
       summary_->has_other_versions |= version.clock_micros != header_micros_;
     }
@@ -272,7 +276,7 @@ bool is_well_formed_mutation(std::string_view mutation) {
 }
 
 MutationSummary summarize_mutation(std::string_view mutation) {
-  MutationSummary summary;
+  MutationSummary summary{.cells = {.commutes = true}};
   decode_mutation(mutation, nullptr, kPlainStoreFormat, &summary);
   return summary;
 }

@@ -160,7 +160,8 @@ RecordReader::RecordReader(std::string_view record) : reader_(record), format_(g
   if (record.empty()) return;
   const auto header = reader_.read_fixed<uint8_t>();
   const uint8_t known_flags = format_ == kPlainStoreFormat ? kHasDeleteVersion : kHasDeleteVersion | kIsSplit;
-  if (!is_supported_store_format(format_) || (header & 0x0f & ~known_flags) != 0) reader_.set_failed();
+  if ((format_ != kPlainStoreFormat && format_ != kCompactStoreFormat) || (header & 0x0f & ~known_flags) != 0)
+    reader_.set_failed();
   const bool has_delete_version = (header & kHasDeleteVersion) != 0;
   if (format_ == kPlainStoreFormat) {
     reader_.read_bytes(kVersionBytes);  // The stamp.

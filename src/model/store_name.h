@@ -15,7 +15,9 @@ namespace tidemark {
 using StoreFormat = uint8_t;
 inline constexpr StoreFormat kPlainStoreFormat = 1;
 inline constexpr StoreFormat kCompactStoreFormat = 2;
-inline constexpr StoreFormat kMaxStoreFormat = kCompactStoreFormat;
+// Since format 5, and only in a store's name: its records are compact, and hold counters (model/counter_cells.h).
+inline constexpr StoreFormat kCounterStoreFormat = 3;
+inline constexpr StoreFormat kMaxStoreFormat = kCounterStoreFormat;
 
 // Table ids below this value name system stores.
 inline constexpr uint64_t kFirstUserTableId = 256;
@@ -43,6 +45,8 @@ inline constexpr StoreName kSerialStore{.table_id = 6};  // Since format 3.
 inline constexpr StoreName kImportStore{.table_id = 7};  // Since format 3.
 
 constexpr bool is_system_store(const StoreName& name) { return name.table_id < kFirstUserTableId; }
+
+constexpr bool is_counter_store(const StoreName& name) { return name.format == kCounterStoreFormat; }
 
 // The other stores have no tombstones or TTLs.
 constexpr bool is_purged_store(const StoreName& name) { return name != kDescriptorStore && name != kAcceptorStore; }

@@ -13,6 +13,7 @@ from cassandra.protocol import SyntaxException
 from cassandra.query import SimpleStatement
 
 from differential.condition_generator import ConditionGenerator
+from differential.counter_generator import CounterGenerator
 from differential.index_generator import IndexGenerator
 from differential.statement_generator import USER_TYPE, StatementGenerator
 from support.cassandra_cluster import open_cassandra
@@ -47,10 +48,13 @@ def run_statement(session: Session, text: str, page_size: int | None) -> object:
         return type(error)
 
 
+@pytest.mark.parametrize("generator_class", [StatementGenerator, CounterGenerator])
 @pytest.mark.parametrize("seed", SEEDS)
-def test_results_equal_those_of_cassandra(sessions: tuple[Session, Session], seed: int) -> None:
+def test_results_equal_those_of_cassandra(
+    sessions: tuple[Session, Session], seed: int, generator_class: type[StatementGenerator]
+) -> None:
     tidemark, cassandra = sessions
-    generator = StatementGenerator(seed)
+    generator = generator_class(seed)
     for target in sessions:
         target.execute(generator.format_table())
     row_count = 0

@@ -138,7 +138,6 @@ def test_errors_name_features_that_are_not_offered(session: Session) -> None:
     for statement, feature in [
         ("INSERT INTO t (k) VALUES (1) USING TTL 5 AND TIMESTAMP 5", "USING TIMESTAMP"),
         ("BEGIN BATCH USING TIMESTAMP 5 INSERT INTO t (k) VALUES (1) APPLY BATCH", "USING TIMESTAMP"),
-        ("BEGIN COUNTER BATCH APPLY BATCH", "counter"),
         ("SELECT * FROM t WHERE v LIKE 'a%'", "LIKE"),
         ("SELECT library.shorten(v) FROM t", "user-defined function"),
     ]:

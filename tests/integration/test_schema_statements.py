@@ -147,7 +147,6 @@ def test_bad_statements_get_an_error_and_change_nothing(session: Session, keyspa
         ("CREATE TABLE t (id list<int> PRIMARY KEY)", InvalidRequest, "non-frozen"),
         ("CREATE TABLE t (id int PRIMARY KEY, s int static)", InvalidRequest, "Static columns"),
         ("CREATE TABLE t (id int PRIMARY KEY, v typo)", InvalidRequest, "typo"),
-        ("CREATE TABLE t (id int PRIMARY KEY, v counter)", InvalidRequest, "(?i)counter.*not supported"),
         ("CREATE TABLE t (id int PRIMARY KEY) WITH CLUSTERING ORDER BY (id ASC)", InvalidRequest, "CLUSTERING ORDER"),
         ("CREATE TABLE t (id int PRIMARY KEY) WITH COMPACT STORAGE", InvalidRequest, "COMPACT STORAGE is not"),
         ("CREATE TABLE t (id int PRIMARY KEY) WITH cdc = true", InvalidRequest, "Change data capture"),

@@ -32,6 +32,7 @@ ORPHANED_ENTRIES = ScriptedTests("OrphanedEntryTest.*")
 SEALS = ScriptedTests("*SealTest.*")
 BARRIERS = ScriptedTests("All/BarrierTest.*")
 BARRIER_SCENARIO = "cql --with conditions,lists,list_edits,faults --without format4"
+COUNTER_SCENARIO = "cql --with counters,retries,equal_calls --without format4"
 ABSENCE = ScriptedTests("*Absent*")
 TRANSPORT = ScriptedTests("*.DeliversAtMostOnce*", "tests/unit/net_test")
 
@@ -76,6 +77,34 @@ PLANTED_BUGS = [
         "if (is_periodic_summary(record))",
         "if (record.type == RecordType::kState)",
         ScriptedTests("GapReplayTest.*"),
+    ),
+    PlantedBug(
+        "ignoring the request id of an increment",
+        "src/cql/query/write_execution.cc",
+        "request_id_.value_or(make_increment_id(assigned_.version))",
+        "make_increment_id(assigned_.version)",
+        COUNTER_SCENARIO,
+    ),
+    PlantedBug(
+        "taking equal increments of two calls for one",
+        "src/cql/query/write_execution.cc",
+        "request_id_.value_or(make_increment_id(assigned_.version))",
+        "IncrementId{}",
+        COUNTER_SCENARIO,
+    ),
+    PlantedBug(
+        "folding the increments under a range tombstone",
+        "src/storage/rows/counter_rows.cc",
+        "fold_increments(record, covering_version,",
+        "fold_increments(record, Version{},",
+        COUNTER_SCENARIO,
+    ),
+    PlantedBug(
+        "omitting the total from the later pieces of a counter",
+        "src/storage/rows/record_pieces.cc",
+        "repeat_total(range->start);",
+        "{}",
+        ScriptedTests("CounterRowTest.*", "tests/unit/storage_test"),
     ),
     PlantedBug(
         "logging a late batch without its search",

@@ -33,6 +33,7 @@ type Dataset struct {
 	startTime      time.Time
 	records, large *recordTable
 	events         *eventTable
+	counters       *counterTable
 }
 
 // NewDataset returns a dataset without tables. CreateWorkload adds them.
@@ -66,6 +67,13 @@ func (d *Dataset) getLargeRecords() *recordTable {
 		d.large = newRecordTable(d, recordLayout{"documents", 1, 1, 1_000_000}, d.options.LargeCount)
 	}
 	return d.large
+}
+
+func (d *Dataset) getCounters() *counterTable {
+	if d.counters == nil {
+		d.counters = newCounterTable(d, d.options.RecordCount)
+	}
+	return d.counters
 }
 
 func (d *Dataset) getEvents() *eventTable {

@@ -11,7 +11,8 @@ import (
 )
 
 // Names lists the workloads that CreateWorkload accepts.
-const Names = "update, read, mixed, unprepared, scan, append, batch, range, latest, main, large-write, large-read"
+const Names = "update, read, mixed, unprepared, scan, append, batch, range, latest, main, large-write, large-read, " +
+	"increment, counter"
 
 const (
 	multiRowWeight = 8
@@ -37,6 +38,15 @@ func mixRecordOperations(t *recordTable, writeFraction float64, weight int) keye
 	return keyedWorkload{t.keySpace, weight, func(key int, random *rand.Rand) driver.Operation {
 		if random.Float64() < writeFraction {
 			return t.newUpdate(key, random.Intn(t.groupCount))
+		}
+		return t.newRead(key, t.dataset.options.ReadConsistency)
+	}}
+}
+
+func mixCounterOperations(t *counterTable, writeFraction float64) keyedWorkload {
+	return keyedWorkload{t.keySpace, 1, func(key int, random *rand.Rand) driver.Operation {
+		if random.Float64() < writeFraction {
+			return t.newIncrement(key)
 		}
 		return t.newRead(key, t.dataset.options.ReadConsistency)
 	}}
@@ -84,6 +94,10 @@ func (d *Dataset) findWorkload(name string) (keyedWorkload, error) {
 		return mixRecordOperations(d.getLargeRecords(), 1, largeWeight), nil
 	case "large-read":
 		return mixRecordOperations(d.getLargeRecords(), 0, largeWeight), nil
+	case "increment":
+		return mixCounterOperations(d.getCounters(), 1), nil
+	case "counter":
+		return mixCounterOperations(d.getCounters(), 0.99), nil
 	case "append":
 		return appendEvents(d.getEvents(), 1, 1), nil
 	case "latest":
@@ -178,7 +192,7 @@ func (d *Dataset) CreateLoaders() []Workload {
 // CreateVerifiers returns the workloads that read all data back at QUORUM. No write may run concurrently.
 func (d *Dataset) CreateVerifiers() []Workload {
 	readRecord := func(t *recordTable, key int) driver.Operation { return t.newRead(key, cql.Quorum) }
-	return d.visitTables(readRecord, func(stream, page int) driver.Operation {
+	verifiers := d.visitTables(readRecord, func(stream, page int) driver.Operation {
 		first, end := uint32(1+page*verificationPageSize), d.events.history.getKey(stream).lastID+1
 		if first >= end {
 			return nil
@@ -188,4 +202,13 @@ func (d *Dataset) CreateVerifiers() []Workload {
 		}
 		return d.events.newRead(stream, first, end, cql.Quorum)
 	})
+	if d.counters == nil {
+		return verifiers
+	}
+	return append(verifiers, visitKeys(&d.counters.table, 1, func(key, page int) driver.Operation {
+		if page > 0 {
+			return nil
+		}
+		return d.counters.newRead(key, cql.Quorum)
+	}))
 }

@@ -83,12 +83,32 @@ absl::Status KeyspaceImport::open_source() {
   return open_new_tables();
 }
 
+// A counter that was read from the source may or may not include each increment that both sides have received.
+absl::Status KeyspaceImport::remove_counter_tables(std::vector<SourcePage::Row>& table_names) {
+  TIDEMARK_ASSIGN_OR_RETURN(
+      const std::vector<SourcePage::Row> columns,
+      source_.read_rows("SELECT table_name, type FROM system_schema.columns WHERE keyspace_name = " +
+                        cql::quote_string(options_.transfer.keyspace_name)));
+  for (const SourcePage::Row& column : columns) {
+    if (column.at(1) != "counter") continue;
+    if (!options_.skips_counter_tables) {
+      return absl::FailedPreconditionError(
+          fmt::format("table {:?} has counters, which cannot be imported; pass --skip-counter-tables, and copy them "
+                      "while nothing increments them",
+                      column[0].value_or("")));
+    }
+    std::erase(table_names, SourcePage::Row{column[0]});
+  }
+  return absl::OkStatus();
+}
+
 absl::Status KeyspaceImport::open_new_tables() {
   const std::string& keyspace_name = options_.transfer.keyspace_name;
   TIDEMARK_ASSIGN_OR_RETURN(std::vector<SourcePage::Row> rows,
                             source_.read_rows("SELECT table_name FROM system_schema.tables WHERE keyspace_name = " +
                                               cql::quote_string(keyspace_name)));
   if (rows.empty()) return absl::NotFoundError(fmt::format("the source has no table in keyspace {:?}", keyspace_name));
+  TIDEMARK_RETURN_IF_ERROR(remove_counter_tables(rows));
   std::erase_if(rows, [this](const SourcePage::Row& row) {
     return std::ranges::any_of(tables_, [&](const SourceTable& table) { return table.get_schema().name == row[0]; });
   });

@@ -12,6 +12,7 @@ struct ImportOptions {
   TransferOptions transfer;
   SourceOptions source;
   bool ignores_collection_ttls = false;
+  bool skips_counter_tables = false;
 };
 
 // The steps of `tidemark import` (docs/migrating-from-cassandra.md). Each can be repeated after any failure.
@@ -37,6 +38,7 @@ class KeyspaceImport {
 
  private:
   absl::Status read_target_schema();
+  absl::Status remove_counter_tables(std::vector<SourcePage::Row>& table_names);
   // Appends the source's tables that tables_ lacks.
   absl::Status open_new_tables();
   absl::Status compare_table_rows(std::span<const SourceTable> tables, ComparisonMode mode);

@@ -59,11 +59,12 @@ void skip_batch_entries(ByteReader& reader) {
 
 }  // namespace
 
-absl::StatusOr<std::string_view> skip_custom_payload(std::string_view body) {
+absl::StatusOr<std::string_view> read_custom_payload(std::string_view body, std::string_view& request_id) {
   ByteReader reader(body);
   for (size_t count = read_short(reader); count > 0 && reader.is_ok(); --count) {
-    read_string(reader);
-    read_value(reader);
+    const std::string_view key = read_string(reader);
+    const Value value = read_value(reader);
+    if (key == kRequestIdPayloadKey) request_id = value.bytes;
   }
   TIDEMARK_RETURN_IF_ERROR(check_complete(reader, "custom payload"));
   return reader.get_remaining();

@@ -48,8 +48,10 @@ struct Credentials {
   std::string password;
 };
 
-// Returns what follows the custom payload at the start of `body`.
-absl::StatusOr<std::string_view> skip_custom_payload(std::string_view body);
+inline constexpr std::string_view kRequestIdPayloadKey = "tidemark-request-id";
+
+// Returns what follows the custom payload at the start of `body`. Sets `request_id` if that has kRequestIdPayloadKey.
+absl::StatusOr<std::string_view> read_custom_payload(std::string_view body, std::string_view& request_id);
 
 absl::StatusOr<std::map<std::string_view, std::string_view>> decode_startup(std::string_view body);
 absl::StatusOr<std::vector<std::string_view>> decode_register(std::string_view body);

@@ -71,6 +71,7 @@ void RowWriter::apply_operation(const EvaluatedOperation& evaluated) {
   const Value& value = evaluated.value;
   if (operation.kind == OperationKind::kSetElement) return set_element(operation, evaluated.key, value);
   if (value.is_unset()) return;
+  if (column.type->is_counter && operation.kind != OperationKind::kDelete) return add_increment(operation, value);
   if (!column.type->is_multi_cell() && value.is_present()) {
     return builder_.set_cell(column.attribute_id, prefix_scales(value.bytes), ttl_seconds_);
   }
@@ -115,6 +116,25 @@ void RowWriter::finish_row() {
       }
     }
   }
+}
+
+void RowWriter::add_increment(const ColumnOperation& operation, const Value& value) {
+  const bool is_decrement = operation.kind == OperationKind::kRemove;
+  if (value.bytes.size() != sizeof(int64_t) || !partition_.versions) {
+    evaluator_.record_error(make_invalid_error("Invalid {} value for counter {}", value.is_null() ? "null" : "empty",
+                                               is_decrement ? "decrement" : "increment"));
+    return;
+  }
+  const auto amount = decode_number<int64_t>(value.bytes);
+  if (is_decrement && amount == INT64_MIN) {
+    evaluator_.record_error(make_invalid_error(
+        "The negation of {} overflows supported counter precision (signed 8 bytes integer)", amount));
+    return;
+  }
+  const std::string key = make_increment_key(partition_.versions->assigned.clock_micros,
+                                             partition_.versions->increment_id, partition_.increment_count++);
+  builder_.set_element(operation.column->attribute_id, key,
+                       prefix_scales(encode_number(is_decrement ? -amount : amount)));
 }
 
 void RowWriter::add_elements(const Column& column, const ValueList& components, bool is_prepend) {

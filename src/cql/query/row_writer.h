@@ -8,6 +8,7 @@
 
 #include "cql/query/plan.h"
 #include "cql/types/value.h"
+#include "model/counter_cells.h"
 #include "model/mutation.h"
 
 namespace tidemark::cql {
@@ -28,6 +29,7 @@ struct PlainWriteVersions {
   Version assigned;
   // A list edit ignores the elements that a higher version has prepended. Exceeds `assigned` for a late write.
   Version max_visible;
+  IncrementId increment_id;
 };
 
 struct PartitionWrite {
@@ -39,6 +41,7 @@ struct PartitionWrite {
   // The lists with elements that the mutation appends, in any row. See RowWriter::finish_row.
   std::set<AttributeId> appended_lists;
   uint32_t assigned_element_count = 0;
+  uint32_t increment_count = 0;
   // Sets a whole cell for each list that the mutation addresses by index; see ConflictDetector.
   std::optional<MutationBuilder> index_probe;
   // A removal by value deletes an assigned element whose value was updated in place. A repetition of the assignment
@@ -93,6 +96,7 @@ class RowWriter {
   // Returns the cell value for `value`, valid until the next call. `key_type` is null unless `element_key` has scales.
   std::string_view prefix_scales(std::string_view value, const Type* key_type = nullptr,
                                  std::string_view element_key = {});
+  void add_increment(const ColumnOperation& operation, const Value& value);
   void add_elements(const Column& column, const ValueList& components, bool is_prepend);
   void remove_elements(const Column& column, const ValueList& elements);
   void set_element(const ColumnOperation& operation, const Value& key, const Value& value);

@@ -130,6 +130,8 @@ void add_blob_functions(OverloadTable& table) {
     table[name + "asblob"] = {{{kind}, TypeKind::kBlob, make_unary(check_bytes, true)}};
     table["blobas" + name] = {{{TypeKind::kBlob}, kind, make_unary(check_bytes, true)}};
   }
+  table["counterasblob"] = table["bigintasblob"];
+  table["blobascounter"] = table["blobasbigint"];
 }
 
 Bytes negate_value(TypeKind kind, std::string_view bytes) {
@@ -233,7 +235,7 @@ Function make_strict(Function function, bool accepts_empty) {
 }
 
 absl::StatusOr<Expression> make_cast(Expression argument, const TypePtr& target, ConversionRules rules) {
-  if (is_same_type(*argument.type, *target)) return argument;
+  if (is_same_type(*argument.type, *target) && argument.type->is_counter == target->is_counter) return argument;
   Function function = find_cast_function(argument.type->kind, target->kind, rules);
   if (!function)
     return make_invalid_error("{} cannot be cast to {}", format_type(*argument.type), format_type(*target));

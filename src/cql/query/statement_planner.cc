@@ -7,6 +7,7 @@
 #include "catalog/missing_table.h"
 #include "catalog/restore_mark.h"
 #include "cql/error.h"
+#include "cql/query/counter_rules.h"
 #include "cql/query/limits.h"
 #include "cql/query/outcome_error.h"
 
@@ -147,11 +148,15 @@ absl::Status StatementPlanner::build_plan(const Statement& statement, StatementP
     }
     append_rows_metadata(plan.result_metadata, plan.result_columns, {}, false);
   }
+  CounterBatchCheck batch_check(syntax.is_counter_batch ? BatchKind::kCounter
+                                : syntax.is_logged      ? BatchKind::kLogged
+                                                        : BatchKind::kUnlogged);
   for (const WriteSyntax& write : syntax.writes) {
     const size_t table_index = statement.find_access(write.table);
     TIDEMARK_RETURN_IF_ERROR(check_writable(plan.tables[table_index]));
     TermCompiler compiler = make_compiler(plan, table_index);
     TIDEMARK_ASSIGN_OR_RETURN(plan.writes.emplace_back(), plan_write(write, compiler));
+    TIDEMARK_RETURN_IF_ERROR(batch_check.check_write(plan.writes.back()));
   }
   return absl::OkStatus();
 }

@@ -85,6 +85,7 @@ struct TableSchema {
     return find_derived_attribute(attribute_id);
   }
   [[nodiscard]] const Column* find_derived_attribute(uint32_t attribute_id) const;
+  [[nodiscard]] bool has_counters() const { return is_counter_store(store_name); }
   [[nodiscard]] size_t get_key_count() const { return partition_key_count + clustering_count; }
 };
 

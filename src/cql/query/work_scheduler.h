@@ -10,6 +10,7 @@
 #include "clock/version_clock.h"
 #include "cql/query/list_access.h"
 #include "cql/query/memory_queue.h"
+#include "model/counter_cells.h"
 #include "model/revision_floor.h"
 
 namespace tidemark::cql {
@@ -84,6 +85,9 @@ class WorkScheduler {
   virtual bool try_order_write(const Version& /*version*/, std::span<const uint64_t> /*partition_hashes*/) {
     return true;
   }
+
+  // The hash of the id that the client gives to all attempts of the request, if it has one.
+  [[nodiscard]] virtual std::optional<IncrementId> get_request_id() const { return std::nullopt; }
 
   // Returns false if `accesses` depend on an unanswered, earlier request of the connection. `retry` then runs as a
   // step. A null `retry` only declares the accesses.

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cql/error.h"
+#include "cql/query/counter_rules.h"
 #include "cql/query/execution.h"
 #include "cql/query/mutation_set.h"
 #include "cql/query/outcome_error.h"
@@ -117,6 +118,9 @@ class WriteExecution final : public Execution {
       co_return make_unsupported_error("A write without IF at a serial consistency level");
     if (work_.is_expired()) co_return make_expiry_error();
     if (!try_assign_version()) co_return restart_attempt(Restart::kAfterClockWait);
+    if (request_id_ && has_counters()) [[unlikely]] {
+      TIDEMARK_CO_RETURN_IF_ERROR(check_repeatable_version(assigned_, consistency_));
+    }
     evaluation_.reset();
     TIDEMARK_CO_RETURN_IF_ERROR(co_await prepare_mutations());
     if (needs_reservation()) [[unlikely]] {
@@ -144,6 +148,12 @@ class WriteExecution final : public Execution {
   static bool has_deletion(const BoundStatement& bound) {
     return std::ranges::any_of(bound.plan->writes,
                                [](const WritePlan& plan) { return plan.kind == WriteKind::kDelete; });
+  }
+
+  [[nodiscard]] bool has_counters() const {
+    return std::ranges::any_of(statements_, [](const BoundStatement& bound) {
+      return !bound.plan->writes.empty() && bound.plan->writes.front().schema->has_counters();
+    });
   }
 
   // Sets evaluation_, and waits until the connection's order and the node's memory permit its mutations. They are freed
@@ -194,7 +204,8 @@ class WriteExecution final : public Execution {
     Evaluator& evaluator = evaluation.evaluator;
     // A late write may have started after any element that was visible at its arrival.
     evaluation.mutations.set_versions(
-        {assigned_.version, assigned_.is_certain() ? assigned_.version : Version{assigned_.max_visible_micros + 1}});
+        {assigned_.version, assigned_.is_certain() ? assigned_.version : Version{assigned_.max_visible_micros + 1},
+         request_id_.value_or(make_increment_id(assigned_.version))});
     visit_writes([&](const BoundStatement& bound, const WritePlan& write, WriteInputs& inputs) {
       if (!evaluator.get_status().ok()) return;
       if (precedes_generation(*write.schema)) [[unlikely]] {
@@ -283,7 +294,7 @@ class WriteExecution final : public Execution {
   // one, which is cheaper for the many late writes of an overload.
   [[nodiscard]] bool needs_reservation() const {
     if (needs_intents() || !list_rows_.empty() || has_waited_) return true;
-    return assigned_.is_certain() ? is_delayed() : !context_.database.has_barriers();
+    return assigned_.is_certain() ? is_delayed() && !has_counters() : !context_.database.has_barriers();
   }
 
   // A wait for the CPU does not count, because reservations would add to an overload.
@@ -554,11 +565,13 @@ class WriteExecution final : public Execution {
 
   // Drivers resend a logged batch after the type BATCH_LOG, which could apply it twice.
   [[nodiscard]] absl::Status make_timeout_error(const std::string& message) const {
+    if (has_counters()) return make_write_timeout_error(consistency_, "COUNTER", message);
     return make_write_timeout_error(consistency_, is_single_partition_ || is_logged_ ? "SIMPLE" : "UNLOGGED_BATCH",
                                     message);
   }
 
   const bool is_logged_;
+  const std::optional<IncrementId> request_id_ = work_.get_request_id();
   clock::AssignedVersion assigned_;
   absl::InlinedVector<WriteInputs, 1> inputs_;  // In the order of visit_writes.
   ListRows list_rows_;

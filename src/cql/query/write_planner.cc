@@ -2,6 +2,7 @@
 
 #include "base/status_macros.h"
 #include "cql/error.h"
+#include "cql/query/counter_rules.h"
 #include "cql/query/plan.h"
 
 namespace tidemark::cql {
@@ -23,6 +24,7 @@ class WritePlanner {
     if (schema_.is_virtual) {
       return make_error(ErrorCode::kUnauthorized, fmt::format("{} keyspace is not user-modifiable.", schema_.keyspace));
     }
+    if (schema_.has_counters()) TIDEMARK_RETURN_IF_ERROR(check_counter_write(syntax_));
     plan_.schema = &schema_;
     plan_.kind = syntax_.kind;
     plan_.row_operations.reserve(syntax_.assignments.size());
@@ -90,6 +92,11 @@ class WritePlanner {
       return make_invalid_error("Invalid identifier {} for deletion (should not be a PRIMARY KEY part)", column->name);
     }
     const ColumnUse use = is_part || assignment.kind != AssignmentKind::kSet ? ColumnUse::kPartial : ColumnUse::kWhole;
+    if (column->type->is_counter && use == ColumnUse::kWhole && syntax_.kind != WriteKind::kDelete) {
+      return make_invalid_error(
+          "Cannot set the value of counter column {} (counters can only be incremented/decremented, not set)",
+          column->name);
+    }
     const ColumnUse earlier_use = std::exchange(uses_[column->index], use);
     if (syntax_.kind != WriteKind::kDelete && earlier_use != ColumnUse::kNone &&
         std::max(use, earlier_use) == ColumnUse::kWhole) {
@@ -111,6 +118,7 @@ class WritePlanner {
     const bool is_prepend = assignment.kind == AssignmentKind::kPrepend;
     if (!type.is_collection() &&
         (assignment.kind == AssignmentKind::kAdd || assignment.kind == AssignmentKind::kSubtract)) {
+      if (type.is_counter) return absl::OkStatus();
       return make_invalid_error("Invalid operation ({0} = {0} {1} {2}) for {3} column {0}", column.name,
                                 assignment.kind == AssignmentKind::kAdd ? '+' : '-', format_term(assignment.value),
                                 type.is_scalar() ? "non counter" : get_type_name(type.kind));

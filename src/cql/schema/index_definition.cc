@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/status_macros.h"
+#include "catalog/counter_tables.h"
 #include "cql/error.h"
 #include "cql/query/table_schema.h"
 
@@ -76,6 +77,8 @@ absl::StatusOr<catalog::IndexDescriptor> build_index(const CreateIndex& statemen
                                                      const catalog::KeyspaceDescriptor& keyspace,
                                                      const catalog::TableDescriptor& table) {
   TIDEMARK_ASSIGN_OR_RETURN(const TextMap options, parse_index_options(statement));
+  if (catalog::is_counter_table(table))
+    return make_invalid_error("Secondary indexes on counter tables aren't supported");
   const std::string& column_name = statement.column_name;
   const auto attribute = std::ranges::find(table.attributes(), column_name, &catalog::Attribute::name);
   if (attribute == table.attributes().end()) return make_invalid_error("Column '{}' doesn't exist", column_name);

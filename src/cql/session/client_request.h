@@ -78,6 +78,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
   bool try_order_write(const Version& version, std::span<const uint64_t> partition_hashes) override {
     return stamp.try_order_write(version, partition_hashes);
   }
+  [[nodiscard]] std::optional<IncrementId> get_request_id() const override { return request_id; }
   bool try_start_list_accesses(const ListAccesses& accesses, Task retry) override;
   void mark_write_submitted(ListAccess::Kind kind) override;
   [[nodiscard]] bool is_refutation_outdated() const override { return get_context().is_refutation_outdated; }
@@ -92,6 +93,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
   const StreamId stream_id;
   const Opcode opcode;
   RequestStamp stamp;
+  std::optional<IncrementId> request_id;
   CompiledPointer statement;  // Of a QUERY or EXECUTE, once it is known.
   PreparedId prepared_id{};   // Of an EXECUTE.
   bool is_sampled = false;    // See HotKeySampler::select_statement.

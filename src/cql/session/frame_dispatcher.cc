@@ -111,9 +111,9 @@ absl::Status check_opcode(const FrameHeader& header, HandshakeState state) {
   }
 }
 
-// Applies the header's flags to `body`, which then may refer to `expanded`.
+// Applies the header's flags to `body`, which then may refer to `expanded`, as may `request_id`.
 absl::Status unwrap_body(const ClientState& client, const FrameHeader& header, std::string_view& body,
-                         std::string& expanded) {
+                         std::string& expanded, std::string_view& request_id) {
   if ((header.flags & kCompressedFlag) != 0 && !body.empty()) {
     if (!client.is_lz4_enabled) return make_protocol_error("The frame is compressed, but STARTUP chose no compression");
     absl::StatusOr<std::string> result = decompress_body(body, get_body_limit(client));
@@ -126,7 +126,7 @@ absl::Status unwrap_body(const ClientState& client, const FrameHeader& header, s
     body = expanded;
   }
   if ((header.flags & kCustomPayloadFlag) != 0) {
-    TIDEMARK_ASSIGN_OR_RETURN(body, skip_custom_payload(body));
+    TIDEMARK_ASSIGN_OR_RETURN(body, read_custom_payload(body, request_id));
   }
   return is_statement(header.opcode) && (header.flags & kTracingFlag) != 0 ? make_unsupported_error("Query tracing")
                                                                            : absl::OkStatus();
@@ -135,12 +135,14 @@ absl::Status unwrap_body(const ClientState& client, const FrameHeader& header, s
 void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std::string_view body,
                     Admission admission) {
   std::string expanded;
+  std::string_view request_id;
   absl::Status status = check_opcode(header, client->handshake_state);
-  if (header.flags != 0 && status.ok()) status = unwrap_body(*client, header, body, expanded);
+  if (header.flags != 0 && status.ok()) status = unwrap_body(*client, header, body, expanded, request_id);
   if (!status.ok()) return send_error(*client, header, status);
   if (shed_statement(*client, header, body)) return;
 
   const auto request = std::make_shared<ClientRequest>(client, header, body);
+  if (!request_id.empty()) request->request_id = hash_request_id(request_id);
   switch (header.opcode) {
     case Opcode::kOptions:
       // A heartbeat lets an idle connection receive the events of a keyspace that was granted meanwhile.

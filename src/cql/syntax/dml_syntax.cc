@@ -190,8 +190,8 @@ class DmlParser {
 
   void parse_batch() {
     statement_.is_batch = true;
-    if (cursor_.is_keyword("counter")) cursor_.set_error(make_unsupported_error("A counter batch"));
-    statement_.is_logged = !cursor_.accept_keyword("unlogged");
+    statement_.is_counter_batch = cursor_.accept_keyword("counter");
+    statement_.is_logged = !statement_.is_counter_batch && !cursor_.accept_keyword("unlogged");
     cursor_.expect_keyword("batch");
     if (parse_using_clause()) {
       cursor_.set_error(make_invalid_error("Global TTL on the BATCH statement is not supported."));

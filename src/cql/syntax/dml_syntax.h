@@ -85,6 +85,7 @@ struct StatementSyntax {
   std::vector<WriteSyntax> writes;  // One, or any number in a batch.
   bool is_batch = false;
   bool is_logged = false;
+  bool is_counter_batch = false;
   bool uses_default_keyspace = false;
   size_t marker_count = 0;
   size_t text_bytes = 0;

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "catalog/counter_tables.h"
 #include "catalog/descriptor_records.h"
 #include "cql/error.h"
 #include "cql/schema/catalog_error.h"
@@ -44,10 +45,12 @@ std::string make_table_uuid(uint64_t table_id) {
 void append_table_rows(const Topology& /*topology*/, const KeyspaceContents& contents, std::vector<VirtualRow>& rows) {
   // Without this flag, drivers assume compact storage and hide columns.
   const std::string flags = encode_collection(std::array<std::string_view, 1>{"compound"});
+  const std::string counter_flags = encode_collection(std::array<std::string_view, 2>{"compound", "counter"});
   for (const catalog::TableDescriptor& table : contents.tables) {
     const catalog::TableOptions& options = table.options();
-    rows.push_back({table.keyspace_name(), table.name(), flags, options.comment(),
-                    encode_number(options.default_ttl_seconds()), make_table_uuid(table.table_id())});
+    rows.push_back({table.keyspace_name(), table.name(), catalog::is_counter_table(table) ? counter_flags : flags,
+                    options.comment(), encode_number(options.default_ttl_seconds()),
+                    make_table_uuid(table.table_id())});
     for (const IgnoredOption& option : get_ignored_options())
       rows.back().emplace_back(encode_ignored_option(option, options));
     rows.back().emplace_back();

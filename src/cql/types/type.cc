@@ -26,6 +26,8 @@ constexpr TypeName kTypeNames[] = {
     {"tinyint", TypeKind::kTinyint}, {"duration", TypeKind::kDuration}, {"list", TypeKind::kList},
     {"map", TypeKind::kMap},         {"set", TypeKind::kSet},           {"tuple", TypeKind::kTuple}};
 
+constexpr uint16_t kCounterOptionId = 0x05;
+
 // Bounds on a type with its user types expanded. The depth leaves room for the frozen<> of each level.
 constexpr size_t kMaxTypeNodeCount = 4096;
 constexpr int kMaxTypeDepth = kMaxNestingDepth / 2 - 1;
@@ -43,6 +45,7 @@ absl::Status check_parameters(TypeKind kind, const std::vector<TypePtr>& paramet
                       fmt::format("Type {} cannot have {} parameters", get_type_name(kind), parameters.size()));
   }
   for (const TypePtr& parameter : parameters) {
+    if (parameter->is_counter) return make_invalid_error("Counters are not allowed inside collections");
     if (parameter->is_multi_cell()) {
       return make_invalid_error("Non-frozen {} are not allowed inside collections: {}",
                                 parameter->is_collection() ? "collections" : "UDTs", format_type(*parameter));
@@ -59,7 +62,10 @@ absl::StatusOr<TypePtr> resolve_nested_type(const TypeSyntax& syntax, UserTypeRe
                                             TypeRules rules) {
   const std::string& name = syntax.name.name;
   const bool is_builtin = !syntax.is_quoted && syntax.name.keyspace.empty();
-  if (is_builtin && name == "counter") return make_unsupported_error("The counter type");
+  if (is_builtin && name == "counter" && syntax.parameters.empty()) {
+    if (is_frozen) return make_invalid_error("Counters are not allowed inside frozen types, tuples or user types");
+    return get_counter_type();
+  }
   if (is_builtin && name == "frozen" && syntax.parameters.size() == 1) {
     TIDEMARK_ASSIGN_OR_RETURN(TypePtr type, resolve_nested_type(syntax.parameters[0], resolver, true, rules));
     if (type->is_scalar() && find_type_kind(syntax.parameters[0].name.name)) {
@@ -120,6 +126,11 @@ const TypePtr& get_scalar_type(TypeKind kind) {
   return kScalars->pointers.at(static_cast<size_t>(kind));
 }
 
+const TypePtr& get_counter_type() {
+  static const auto* const kPointer = new TypePtr(TypePtr(), new Type{.kind = TypeKind::kBigint, .is_counter = true});
+  return *kPointer;
+}
+
 TypePtr make_composite_type(TypeKind kind, std::vector<TypePtr> parameters, bool is_frozen) {
   return std::make_shared<const Type>(Type{kind, is_frozen, std::move(parameters)});
 }
@@ -142,7 +153,7 @@ absl::StatusOr<TypePtr> resolve_type(const TypeSyntax& syntax, UserTypeResolver 
 }
 
 std::string format_type(const Type& type) {
-  if (type.is_scalar()) return std::string(get_type_name(type.kind));
+  if (type.is_scalar()) return std::string(type.is_counter ? "counter" : get_type_name(type.kind));
   std::string text;
   if (type.kind == TypeKind::kUserType) {
     text = quote_identifier(type.name);
@@ -159,7 +170,7 @@ void append_type_option(std::string& output, const Type& type) {
     append_short_bytes(output, "org.apache.cassandra.db.marshal.DurationType");
     return;
   }
-  append_big_endian(output, static_cast<uint16_t>(type.kind));
+  append_big_endian(output, type.is_counter ? kCounterOptionId : static_cast<uint16_t>(type.kind));
   if (type.kind == TypeKind::kUserType) {
     append_short_bytes(output, type.keyspace);
     append_short_bytes(output, type.name);
@@ -198,6 +209,8 @@ absl::StatusOr<size_t> find_field(const Type& type, std::string_view field_name)
 }
 
 absl::Status check_key_type(const Type& type, std::string_view column_name) {
+  if (type.is_counter)
+    return make_invalid_error("counter type is not supported for PRIMARY KEY column '{}'", column_name);
   if (type.is_multi_cell()) {
     return make_invalid_error("Invalid non-frozen {} type {} for PRIMARY KEY column '{}'",
                               type.is_collection() ? "collection" : "user-defined", format_type(type), column_name);

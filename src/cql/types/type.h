@@ -51,6 +51,7 @@ struct Type {
   std::string keyspace;
   std::string name;
   std::vector<std::string> field_names;
+  bool is_counter = false;  // Its kind is kBigint, whose values and functions it shares.
 
   [[nodiscard]] bool is_collection() const {
     return kind == TypeKind::kList || kind == TypeKind::kSet || kind == TypeKind::kMap;
@@ -66,6 +67,7 @@ std::string_view get_type_name(TypeKind kind);
 
 // `kind` must be scalar. The result does not own the static instance, so copying it touches no shared counter.
 const TypePtr& get_scalar_type(TypeKind kind);
+const TypePtr& get_counter_type();
 // `kind` is kList, kSet, kMap or kTuple.
 TypePtr make_composite_type(TypeKind kind, std::vector<TypePtr> parameters, bool is_frozen = true);
 TypePtr make_user_type(std::string keyspace, std::string name, std::vector<std::string> field_names,
@@ -79,8 +81,8 @@ enum class TypeRules : uint8_t {
   kStored,  // For a descriptor, which must stay readable: no limits, and durations anywhere.
 };
 
-// Checks `syntax` as the type of a column. Refuses counters, non-frozen nested types, and durations in set elements or
-// map keys. `is_frozen` implies frozen<>, as for a user type's field.
+// Checks `syntax` as the type of a column. Refuses nested counters, non-frozen nested types, and durations in set
+// elements or map keys. `is_frozen` implies frozen<>, as for a user type's field.
 absl::StatusOr<TypePtr> resolve_type(const TypeSyntax& syntax, UserTypeResolver resolve_user_type,
                                      bool is_frozen = false, TypeRules rules = TypeRules::kNew);
 

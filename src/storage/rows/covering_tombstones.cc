@@ -73,4 +73,16 @@ absl::StatusOr<bool> CoveringTombstones::append_fragments(const KeyRange& keys, 
   return max_count == 0;
 }
 
+absl::StatusOr<Version> read_covering_version(RecordSource& source, std::string_view key) {
+  const std::optional<RecordKey> parsed = parse_record_key(key);
+  if (!parsed) return make_malformed_record_error(key);
+  TIDEMARK_ASSIGN_OR_RETURN(
+      const std::string_view record,
+      source.get_record(make_record_key(parsed->partition_prefix, RecordKind::kPartitionTombstones)));
+  CoveringTombstones tombstones(source);
+  TIDEMARK_RETURN_IF_ERROR(tombstones.load_record(parsed->partition_prefix, record));
+  if (parsed->kind != RecordKind::kRow) return tombstones.get_partition_version();
+  return tombstones.find_covering_version(parsed->clustering_key);
+}
+
 }  // namespace tidemark::storage

@@ -49,4 +49,7 @@ class CoveringTombstones {
   std::vector<Fragment> fragments_;  // All that overlap `window_`, ascending.
 };
 
+// Returns the highest partition or range tombstone over the row or static row at `key`.
+absl::StatusOr<Version> read_covering_version(RecordSource& source, std::string_view key);
+
 }  // namespace tidemark::storage

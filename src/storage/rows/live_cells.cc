@@ -6,6 +6,7 @@
 
 #include "base/status_macros.h"
 #include "model/record_filter.h"
+#include "storage/rows/counter_rows.h"
 
 namespace tidemark::storage {
 namespace {
@@ -163,18 +164,31 @@ absl::StatusOr<LiveCells> copy_live_cells(RecordSource& source, StoredRow row, c
   return cells;
 }
 
+absl::StatusOr<LiveCells> copy_totals(RecordSource& source, StoredRow row, const ReadRequest& request,
+                                      size_t max_cost_bytes, std::string& buffer, bool is_static) {
+  std::string totals;
+  TIDEMARK_ASSIGN_OR_RETURN(const size_t scanned_bytes, sum_counter_row(source, row, totals));
+  TIDEMARK_ASSIGN_OR_RETURN(LiveCells cells,
+                            copy_live_cells(source, {row.key, totals}, request, max_cost_bytes, buffer, is_static));
+  cells.scanned_bytes = scanned_bytes;
+  return cells;
+}
+
 }  // namespace
 
 absl::StatusOr<LiveCells> read_live_cells(RecordSource& source, const StoredRow& row, const ReadRequest& request,
                                           size_t max_cost_bytes, std::string& buffer, bool is_static) {
   LiveCells cells;
+  const bool has_counters = is_counter_store(request.store_name);
   const bool selects_stored_cells = !request.cell_ranges && request.packed_collections.empty();
-  if (!request.keeps_row_markers && (selects_stored_cells || row.record.size() <= kMaxUnselectedBytes)) {
+  if (!has_counters && !request.keeps_row_markers &&
+      (selects_stored_cells || row.record.size() <= kMaxUnselectedBytes)) {
     cells.record = find_live_prefix(row.record, row.covering_version, request.now_micros);
     cells.is_live = !cells.record.empty();
   }
   if (!cells.is_live) {
-    TIDEMARK_ASSIGN_OR_RETURN(cells, copy_live_cells(source, row, request, max_cost_bytes, buffer, is_static));
+    const auto copy_cells = has_counters ? copy_totals : copy_live_cells;
+    TIDEMARK_ASSIGN_OR_RETURN(cells, copy_cells(source, row, request, max_cost_bytes, buffer, is_static));
   } else if (request.cell_ranges && request.cell_ranges->empty() && !request.reads_newest_prefix) {
     cells.record = {};
   } else if (cells.record.size() * kMaxCostPerByte > max_cost_bytes) {

@@ -15,7 +15,7 @@ struct LiveCells {
   bool is_live = false;  // The row has a live cell or marker, selected or not.
   std::string_view record;
   size_t cost_bytes = 0;     // The sum of get_cell_cost. Zero for a record that is far below the limit.
-  size_t scanned_bytes = 0;  // At most the stored size of the live cells scanned for reads_newest_prefix.
+  size_t scanned_bytes = 0;  // At most the stored size of the cells scanned for reads_newest_prefix or for totals.
 };
 
 // Returns the live cells of `row` that `request` selects; a small row may have others too. The result points into

@@ -161,7 +161,7 @@ void MergingStore::merge_indexed_record(ShardId shard_id, const StoreName& store
   if (const auto capture = captures_.find(shard_id); capture != captures_.end())
     capture->second.add_record(key, record);
   index_record(shard_id, store_name, kind, key,
-               !is_purged_store(store_name) ? kNeverPurged : get_purge_index_time(record, purge_interval_micros_));
+               !is_purged_store(store_name) ? kNeverPurged : get_purge_index_time(key, record, purge_interval_micros_));
 }
 
 void MergingStore::index_record(ShardId shard_id, const StoreName& store_name, RecordKind kind, std::string_view key,

@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "model/import_state.h"
 #include "model/partition_tombstones.h"
+#include "storage/rows/counter_rows.h"
 
 namespace tidemark::storage {
 namespace {
@@ -102,6 +103,8 @@ absl::Status PurgePass::purge_key(Step& step, std::string_view key) {
     return make_malformed_record_error(key);
   } else if (parsed->kind == RecordKind::kPartitionTombstones) {
     TIDEMARK_RETURN_IF_ERROR(purge_covered_rows(step, parsed->partition_prefix, record));
+  } else if (is_counter_store(parsed->store_name)) {
+    return purge_counter_row(step, key);
   } else if (is_split_record(record)) {
     TIDEMARK_RETURN_IF_ERROR(purge_hidden_fragments(step, key, record));
   } else {
@@ -198,6 +201,20 @@ absl::Status PurgePass::purge_hidden_fragments(Step& step, std::string_view key,
     step.budget.charge_record({});
     TIDEMARK_RETURN_IF_ERROR(remove_hidden_fragment(step.editor, keys, cell));
   }
+  return absl::OkStatus();
+}
+
+// The fold also removes the fragments under the tombstones that are about to be purged.
+absl::Status PurgePass::purge_counter_row(Step& step, std::string_view key) {
+  TIDEMARK_ASSIGN_OR_RETURN(const bool is_folded,
+                            fold_counter_row(step.editor, key, horizon_, !sweep_.cursor.empty(), step.budget));
+  sweep_.cursor = is_folded ? std::string_view() : key;
+  if (!is_folded) return absl::OkStatus();
+  TIDEMARK_ASSIGN_OR_RETURN(std::string_view record, step.editor.get_record(key));
+  TIDEMARK_RETURN_IF_ERROR(purge_own_cells(step, key, record));
+  TIDEMARK_ASSIGN_OR_RETURN(record, step.editor.get_record(key));
+  // Increments that are fragments have no index entries.
+  if (is_split_record(record)) step.editor.add_index_entry(key, (horizon_ / interval_micros_ + 1) * interval_micros_);
   return absl::OkStatus();
 }
 

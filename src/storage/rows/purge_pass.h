@@ -42,6 +42,7 @@ class PurgePass {
   absl::Status purge_fragment(Step& step, std::string_view key, std::string_view fragment);
   absl::Status purge_covered_rows(Step& step, std::string_view partition_prefix, std::string_view tombstone_record);
   absl::Status purge_hidden_fragments(Step& step, std::string_view key, std::string_view record);
+  absl::Status purge_counter_row(Step& step, std::string_view key);
 
   absl::Status purge_covered_row(Step& step, std::string_view key, std::string_view record,
                                  const Version& covering_version) const;

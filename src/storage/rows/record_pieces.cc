@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/status_macros.h"
+#include "storage/rows/counter_rows.h"
 #include "storage/rows/fragment_key.h"
 
 namespace tidemark::storage {
@@ -36,6 +37,7 @@ class PieceScanner {
   absl::StatusOr<std::string> scan_positions(const CellRange& positions) {
     if (const std::optional<CellRange> range = select_kind(positions, FragmentKind::kCell)) {
       begin_piece();  // For the row tombstone, also if no cell follows.
+      if (is_counter_key(row_.key)) repeat_total(range->start);
       TIDEMARK_RETURN_IF_ERROR(scan_cells(source_, row_, {&*range, 1}, [this](const Cell& cell) {
         if (is_full()) append_cell_position(next_position_ = static_cast<char>(FragmentKind::kCell), cell);
         return next_position_.empty() && append_cell(cell);
@@ -53,6 +55,16 @@ class PieceScanner {
 
  private:
   [[nodiscard]] bool is_full() const { return scanned_bytes_ > 0 && scanned_bytes_ >= max_bytes_; }
+
+  // Since the previous scan, the counter at `position` may have folded increments that no piece has held.
+  void repeat_total(std::string_view position) {
+    Cell next_cell;
+    if (!read_cell_position(position, next_cell) || !next_cell.is_element) return;
+    RecordReader reader(row_.record);
+    for (Cell cell; reader.read_cell(cell);) {
+      if (cell.attribute_id == next_cell.attribute_id && !cell.is_element) return begin_piece().append_cell(cell);
+    }
+  }
 
   // The scan continues right after the last visited position, because a split may meanwhile divide the next range
   // tombstone, whose first part then has a lower position.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status_macros.h"
+#include "storage/rows/counter_rows.h"
 #include "storage/rows/fragment_removal.h"
 
 namespace tidemark::storage {
@@ -114,7 +115,9 @@ class RecordSplitter {
 
   [[nodiscard]] bool should_move(const Cell& cell) const {
     if (cell.is_element) return cell.is_tombstone || sizes_.live_element_bytes > limits_.max_retained_element_bytes;
-    return sizes_.value_bytes > limits_.max_value_bytes && cell.value.size() >= limits_.min_moved_value_bytes;
+    // A total covers increments only while it is in the record.
+    return !is_counter_key(key_) && sizes_.value_bytes > limits_.max_value_bytes &&
+           cell.value.size() >= limits_.min_moved_value_bytes;
   }
 
   void store_fragment(const std::string& key, std::string fragment) {

@@ -6,6 +6,7 @@
 
 #include "base/status_macros.h"
 #include "model/record_filter.h"
+#include "storage/rows/counter_rows.h"
 #include "storage/rows/covering_tombstones.h"
 #include "storage/rows/record_pieces.h"
 
@@ -88,6 +89,8 @@ class ShardScanner {
     scanned_bytes_ += key.size();
     const std::string_view start_position = get_position(start_, key);
     const std::string_view end_position = get_position(end_, key);
+    if (limits_.sums_counters && is_counter_store(store_name_) && parsed->kind != RecordKind::kPartitionTombstones)
+      return start_position.empty() ? visit_totals(scanned) : absl::OkStatus();
     if (is_split_record(record) || record.size() > limits_.max_record_bytes || !start_position.empty() ||
         !end_position.empty()) {
       return visit_pieces(scanned, {std::string(start_position), std::string(end_position)});
@@ -98,6 +101,16 @@ class ShardScanner {
 
   static std::string_view get_position(const RecordCursor& cursor, std::string_view key) {
     return !cursor.position.empty() && cursor.key == key ? cursor.position : std::string_view();
+  }
+
+  absl::Status visit_totals(ScannedRecord scanned) {
+    std::string totals;
+    TIDEMARK_ASSIGN_OR_RETURN(
+        const size_t size_bytes,
+        sum_counter_row(source_, {scanned.key, scanned.record, scanned.covering_version}, totals));
+    scanned_bytes_ += size_bytes;
+    scanned.record = totals;
+    return visit_record_(scanned) ? absl::OkStatus() : make_malformed_record_error(scanned.key);
   }
 
   absl::Status visit_pieces(ScannedRecord scanned, const CellRange& positions) {
@@ -267,7 +280,7 @@ absl::StatusOr<DigestResult> compute_live_digest(RecordSource& source, ShardId s
   };
   TIDEMARK_ASSIGN_OR_RETURN(std::string next_cursor,
                             scan_shard(source, shard_id, {.start = request.start_cursor, .end = request.end_cursor},
-                                       {.max_bytes = request.max_bytes}, hash_record));
+                                       {.max_bytes = request.max_bytes, .sums_counters = true}, hash_record));
   return builder.finish_digest(std::move(next_cursor));
 }
 

@@ -25,6 +25,8 @@ struct ScannedRecord {
 struct ShardScanLimits {
   size_t max_bytes = SIZE_MAX;         // The scan stops after about this size.
   size_t max_record_bytes = SIZE_MAX;  // A larger record is visited in pieces, as a split one always is.
+  // A row of a counter store is visited whole, as the result of sum_counter_row, by the scan that includes its start.
+  bool sums_counters = false;
 };
 
 // Visits the records of all unfenced stores in `cursors` (storage/rows/record_pieces.h), whose empty members stand for

@@ -65,11 +65,12 @@ void remove_and_restore(Workload& workload, const Change& removal, const Change&
 }
 
 Change make_creation(Table& table) {
-  return {fmt::format("CREATE TABLE IF NOT EXISTS {} (k int, c int, a int, b int, l list<int>, PRIMARY KEY (k, c))",
-                      table.get_qualified_name()),
-          &table,
-          std::nullopt,
-          {{&table.exists, true}}};
+  return {
+      fmt::format("CREATE TABLE IF NOT EXISTS {} (k int, c int, {}, PRIMARY KEY (k, c))", table.get_qualified_name(),
+                  table.has_counters ? "a counter, b counter" : "a int, b int, l list<int>"),
+      &table,
+      std::nullopt,
+      {{&table.exists, true}}};
 }
 
 // The flag is set by the last creation, and cleared by the first drop.
@@ -107,10 +108,11 @@ void create_catalog(Workload& workload) {
     changes.push_back({"CREATE KEYSPACE IF NOT EXISTS " + keyspace_name});
     if (has_roles)
       changes.push_back({fmt::format("GRANT ALL ON KEYSPACE {} TO {}", keyspace_name, workload.tenant_name)});
+    const bool has_counters = history.keyspaces.size() == 2 && workload.features.contains(Feature::kCounters);
     for (const char* table_name : {"stable", "changing"}) {
-      Table& table = history.tables.emplace_back(Table{keyspace, table_name});
+      Table& table = history.tables.emplace_back(Table{keyspace, table_name, has_counters});
       changes.push_back(make_creation(table));
-      if (workload.draw_feature(Feature::kIndexes, 0.6))
+      if (!has_counters && workload.draw_feature(Feature::kIndexes, 0.6))
         std::ranges::copy(make_index_changes(table, /*is_creation=*/true), std::back_inserter(changes));
     }
   }
@@ -133,7 +135,8 @@ void start_drop(Workload& workload, Table& table, const std::function<void()>& o
 
 void start_column_addition(Workload& workload, Table& table, const std::function<void()>& on_done) {
   table.is_changing = true;
-  const Change addition{fmt::format("ALTER TABLE {} ADD IF NOT EXISTS x int", table.get_qualified_name()),
+  const Change addition{fmt::format("ALTER TABLE {} ADD IF NOT EXISTS x {}", table.get_qualified_name(),
+                                    table.has_counters ? "counter" : "int"),
                         &table,
                         std::nullopt,
                         {{&table.has_added_column, true}}};
@@ -150,7 +153,7 @@ bool try_index_change(Workload& workload, Table& table, const std::function<void
     if (&other.keyspace == &table.keyspace) tables.push_back(&other);
   }
   const bool is_creation = table.has_indexes.get_value() == false;
-  if (std::ranges::any_of(tables, &Table::is_changing) ||
+  if (table.has_counters || std::ranges::any_of(tables, &Table::is_changing) ||
       !workload.draw_feature(Feature::kIndexes, is_creation ? 0.03 : 0.003)) {
     return false;
   }

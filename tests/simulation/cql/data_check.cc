@@ -40,7 +40,9 @@ FieldSet select_fields(const Operation& write, bool (*predicate)(const Edit&)) {
   return fields;
 }
 
-bool is_overwrite(const Edit& edit) { return !edit.adds_element() && !edit.reads_list(); }
+bool is_overwrite(const Edit& edit) {
+  return !edit.adds_element() && !edit.reads_list() && edit.kind != Edit::Kind::kIncrement;
+}
 
 // Two writes make no other equal change.
 bool may_be_repeated(const Edit& edit) {

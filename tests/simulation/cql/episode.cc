@@ -25,7 +25,8 @@ std::vector<const Partition*> add_partitions(Workload& workload) {
     int key = history.partitions.empty() ? 0 : history.partitions.back().key + 1;
     while (!is_in_used_shard(cql::encode_number(key))) ++key;
     partition = &history.partitions.emplace_back(Partition{*table, key});
-    if (workload.simulator.draw_chance(0.4)) table = draw_table();
+    Table* next_table = workload.simulator.draw_chance(0.4) ? draw_table() : table;
+    if (next_table->has_counters == table->has_counters) table = next_table;
   }
   return partitions;
 }
@@ -33,9 +34,9 @@ std::vector<const Partition*> add_partitions(Workload& workload) {
 // Whether the request has a timestamp, and the same meaning on any connection and at any time.
 bool is_repeatable(const Record& record) {
   const Record::Part& part = record.parts.front();
-  return record.call.request.timestamp_micros && record.call.is_idempotent && !record.call.is_pinned &&
-         !record.call.request.batch_type && part.operation.kind == Operation::Kind::kPlainWrite &&
-         part.table->name != "changing";
+  return record.call.request.timestamp_micros && (record.call.is_idempotent || part.operation.has_increment()) &&
+         !record.call.is_pinned && !record.call.request.batch_type &&
+         part.operation.kind == Operation::Kind::kPlainWrite && part.table->name != "changing";
 }
 
 class Episode : public std::enable_shared_from_this<Episode> {
@@ -141,7 +142,7 @@ class Episode : public std::enable_shared_from_this<Episode> {
     if (write_count_ < kMaxWriteCount && simulator_.draw_chance(0.7)) {
       ++write_count_;
       generator_.generate_write(record);
-    } else if (workload_.draw_feature(Feature::kIndexes, 0.5)) {
+    } else if (!table.has_counters && workload_.draw_feature(Feature::kIndexes, 0.5)) {
       generate_index_read(record, workload_.history, partitions_, simulator_);
     } else {
       generate_read(record, partitions_, workload_.features, simulator_);

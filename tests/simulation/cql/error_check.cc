@@ -113,6 +113,9 @@ bool is_expected_rejection(const Record& record, const Attempt& attempt, const R
         response.error_code == requirement.error_code || response.error_code == ErrorCode::kUnprepared;
     if (has_code && requirement.flag->may_have_value(false, start_time, attempt.response_time)) return true;
   }
+  if (response.error_code == ErrorCode::kUnavailable && !call.request.request_id.empty() &&
+      call.start_time < promises.first_epoch_time)
+    return true;
   if (response.error_code != ErrorCode::kInvalid) return false;
   const auto reads_list = [](const Record::Part& part) {
     return std::ranges::any_of(part.operation.edits, &Edit::reads_list);

@@ -35,6 +35,7 @@ struct Table {
 
   Keyspace& keyspace;
   std::string name;
+  bool has_counters = false;
   CatalogFlag exists{true};
   CatalogFlag has_added_column{false};
   CatalogFlag has_indexes{false};  // On `a` and on `l`.

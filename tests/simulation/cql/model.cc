@@ -42,6 +42,7 @@ bool Edit::commutes_with(const Edit& other) const {
   using enum Kind;
   if ((get_written_fields() & other.get_written_fields()) == 0) return true;
   if (other.kind < kind) return other.commutes_with(*this);
+  if (other.kind == kIncrement) return kind == kIncrement;
   if (other.kind < kAppend) return value == kNull && other.value == kNull;
   if (kind < kAppend) return other.kind == kRemoveValue;
   if (other.kind == kRemoveValue) return kind == kRemoveValue || value != other.value;
@@ -80,6 +81,7 @@ void apply_edits(const Edits& edits, bool is_expired, PartitionState& state) {
     const int value = is_expired ? kNull : edit.value;
     if (edit.kind == kDeleteRow) row = {};
     if (edit.kind == kSetCell) row.cells.at(static_cast<size_t>(edit.field)) = value;
+    if (edit.kind == kIncrement) row.cells.at(static_cast<size_t>(edit.field)) += value;
     if (edit.kind == kClearList) row.elements.clear();
     if (edit.kind == kSetPosition) set_element(row, edit.index, value);
   }

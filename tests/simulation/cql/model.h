@@ -1,5 +1,5 @@
 // The sequential specification of one partition of `(k int, c int, a int, b int, l list<int>, PRIMARY KEY (k, c))`,
-// to which ALTER TABLE may add `x int`.
+// to which ALTER TABLE may add `x int`. In a counter table, `a`, `b` and `x` are counters, and there is no `l`.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -41,6 +41,7 @@ struct Edit {
   enum class Kind : uint8_t {
     kDeleteRow,
     kSetCell,
+    kIncrement,
     kClearList,
     kAppend,
     kPrepend,

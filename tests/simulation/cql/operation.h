@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 
 #include "simulation/cql/call.h"
@@ -16,6 +17,9 @@ struct Operation {
     FieldSet fields = 0;
     for (const Edit& edit : edits) fields |= edit.get_written_fields();
     return fields;
+  }
+  [[nodiscard]] bool has_increment() const {
+    return std::ranges::count(edits, Edit::Kind::kIncrement, &Edit::kind) > 0;
   }
   [[nodiscard]] bool conflicts_with(const Operation& other) const {
     return ((get_written_fields() & (other.get_written_fields() | other.read_fields)) |

@@ -135,6 +135,7 @@ class OrderSearch {
         return true;
       }
       for (const Edit& edit : earlier->edits) {
+        if (edit.kind == Edit::Kind::kIncrement) continue;
         if (edit.kind != Edit::Kind::kSetPosition || edit.value == kNull)
           remaining_fields &= ~edit.get_written_fields();
       }

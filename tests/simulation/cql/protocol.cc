@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 
+#include "cql/protocol/request.h"
 #include "cql/types/wire.h"
 #include "simulation/simulator.h"
 
@@ -51,6 +52,10 @@ void append_arguments(std::string& body, const Statement& statement) {
   for (const auto& argument : statement.arguments) {
     if (const int* number = std::get_if<int>(&argument)) {
       append_value(body, {encode_number(*number)});
+      continue;
+    }
+    if (const int64_t* amount = std::get_if<int64_t>(&argument)) {
+      append_value(body, {encode_number(*amount)});
       continue;
     }
     std::vector<std::string> elements;
@@ -136,8 +141,10 @@ std::string Request::describe_request() const {
   for (const Statement& statement : statements)
     texts.emplace_back(absl::StripTrailingAsciiWhitespace(statement.format_with_literals()));
   texts.erase(std::unique(texts.begin(), texts.end()), texts.end());
+  if (!request_id.empty()) texts.back() += " with request id " + request_id;
   if (batch_type) {
-    return fmt::format("{} BATCH of {}: {}", batch_type == BatchType::kLogged ? "LOGGED" : "UNLOGGED",
+    return fmt::format("{} BATCH of {}: {}",
+                       std::array{"LOGGED", "UNLOGGED", "COUNTER"}.at(static_cast<size_t>(*batch_type)),
                        statements.size(), fmt::join(texts, "; "));
   }
   if (!texts.front().starts_with("SELECT")) return texts.front();
@@ -163,7 +170,7 @@ bool Response::is_index_error() const {
 }
 
 std::string encode_frame(cql::StreamId stream_id, const Message& message) {
-  std::string frame{static_cast<char>(cql::kProtocolVersion), '\0'};
+  std::string frame{static_cast<char>(cql::kProtocolVersion), static_cast<char>(message.flags)};
   frame += encode_number(stream_id) + static_cast<char>(message.opcode);
   append_value(frame, {message.body});
   return frame;
@@ -190,8 +197,14 @@ Message encode_prepare(const std::string& text) {
 Message encode_request(const Request& request, const std::vector<const PreparedStatement*>& prepared) {
   const bool is_execute = !request.batch_type && prepared.front() != nullptr;
   std::string body;
+  const uint8_t flags = request.request_id.empty() ? 0 : cql::kCustomPayloadFlag;
+  if (flags != 0) {
+    body = encode_number<uint16_t>(1);
+    append_short_bytes(body, cql::kRequestIdPayloadKey);
+    append_value(body, {request.request_id});
+  }
   if (request.batch_type) {
-    body = static_cast<char>(*request.batch_type) + encode_number(static_cast<uint16_t>(request.statements.size()));
+    body += static_cast<char>(*request.batch_type) + encode_number(static_cast<uint16_t>(request.statements.size()));
     for (size_t index = 0; index < request.statements.size(); ++index) {
       body += static_cast<char>(prepared[index] != nullptr);
       append_statement(body, request.statements[index], prepared[index]);
@@ -210,8 +223,8 @@ Message encode_request(const Request& request, const std::vector<const PreparedS
   if (request.page_size > 0) body += encode_number(request.page_size);
   if (!request.paging_state.empty()) append_value(body, {request.paging_state});
   if (request.timestamp_micros) body += encode_number(*request.timestamp_micros);
-  if (request.batch_type) return {Opcode::kBatch, body};
-  return {is_execute ? Opcode::kExecute : Opcode::kQuery, body};
+  if (request.batch_type) return {Opcode::kBatch, body, flags};
+  return {is_execute ? Opcode::kExecute : Opcode::kQuery, body, flags};
 }
 
 Response decode_response(const Message& message, const std::vector<Column>& prepared_columns) {

@@ -13,7 +13,7 @@
 namespace tidemark::simulation::application {
 
 enum class Consistency : uint16_t { kQuorum = 4, kLocalQuorum = 6, kSerial = 8, kLocalOne = 10 };
-enum class BatchType : uint8_t { kLogged = 0, kUnlogged = 1 };
+enum class BatchType : uint8_t { kLogged = 0, kUnlogged = 1, kCounter = 2 };
 
 // A list, or one number or boolean. Null is empty.
 using Value = std::vector<int64_t>;
@@ -24,7 +24,7 @@ struct Statement {
   [[nodiscard]] std::string format_with_literals() const;
 
   std::string text;
-  std::vector<std::variant<int, Value>> arguments;  // An int or a list<int> for each `?`.
+  std::vector<std::variant<int, int64_t, Value>> arguments;  // An int, a counter or a list<int> for each `?`.
 };
 
 struct Request {
@@ -34,7 +34,8 @@ struct Request {
   std::optional<BatchType> batch_type;
   Consistency consistency = Consistency::kLocalQuorum;
   std::optional<int64_t> timestamp_micros;
-  int page_size = 0;  // Zero turns paging off.
+  std::string request_id;  // Empty if it has none.
+  int page_size = 0;       // Zero turns paging off.
   std::string paging_state;
 };
 
@@ -67,6 +68,7 @@ struct Response {
 struct Message {
   cql::Opcode opcode{};
   std::string body;
+  uint8_t flags = 0;
 };
 
 std::string encode_frame(cql::StreamId stream_id, const Message& message);

@@ -31,7 +31,9 @@ Features draw_features(Simulator& simulator, const FeatureSelection& selection) 
         feature == Feature::kFormat4 || feature == Feature::kDiskLoss || feature == Feature::kClockErrors;
     if (simulator.draw_chance(is_rare ? 0.3 : 0.6) && !selection.excluded.contains(feature)) features.insert(feature);
   }
-  if (features.contains(Feature::kFormat4)) features.erase(Feature::kIndexes);
+  if (features.contains(Feature::kFormat4)) {
+    for (const Feature feature : {Feature::kIndexes, Feature::kCounters}) features.erase(feature);
+  }
   return features;
 }
 

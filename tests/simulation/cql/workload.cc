@@ -57,6 +57,10 @@ void Workload::start_call(Client& client, const std::shared_ptr<Connection>& con
     if (operation.kind == kRead || operation.kind == kConditionalWrite)
       record.requirements.push_back({&table->keyspace.may_select, cql::ErrorCode::kUnauthorized});
   }
+  if (std::ranges::any_of(record.parts, &Operation::has_increment, &Record::Part::operation)) {
+    call.is_idempotent = client.options.sends_timestamps && draw_feature(Feature::kRetries, 0.7);
+    call.request.request_id = call.is_idempotent ? std::to_string(++last_value) : "";
+  }
   const bool is_data_call = !record.parts.empty() && record.parts.front().partition != nullptr;
   if (is_data_call && !connection->keyspace_name.empty() && call.request.page_size == 0 && simulator.draw_chance(0.7)) {
     call.is_pinned = true;

@@ -43,6 +43,7 @@ WriteGenerator::WriteGenerator(Simulator& simulator, const Features& features, s
 }
 
 double WriteGenerator::draw_probability(Feature feature) const {
+  if (has_counters() && feature != Feature::kBatches) return 0;
   return features_.contains(feature) ? std::array{0.0, 0.2, 0.5, 0.8}.at(simulator_.draw_index(4)) : 0;
 }
 
@@ -51,7 +52,19 @@ RowState WriteGenerator::guess_row(const Partition& partition, int row) {
   return states[states.size() - 1 - simulator_.draw_index(std::min<size_t>(states.size(), 2))].at(row);
 }
 
+WriteGenerator::Write WriteGenerator::draw_increment(const Partition& partition, int row) {
+  const int amount = ++last_value_;
+  if (simulator_.draw_chance(0.7))
+    return {make_update(partition, row, "a = a + ?", {int64_t{amount}}), {{kIncrement, row, Field::kA, amount}}};
+  const bool uses_added_column = partition.table.has_added_column.get_value() != false && simulator_.draw_chance(0.5);
+  const Field field = uses_added_column ? Field::kX : Field::kB;
+  const std::string assignments = fmt::format("a += ?, {} -= ?", kScalarNames.at(static_cast<size_t>(field)));
+  return {make_update(partition, row, assignments, {int64_t{amount}, int64_t{-amount}}),
+          {{kIncrement, row, Field::kA, amount}, {kIncrement, row, field, amount}}};
+}
+
 WriteGenerator::Write WriteGenerator::draw_insert(const Partition& partition, int row) {
+  if (has_counters()) return draw_increment(partition, row);
   const int value = ++last_value_;
   Write write{{"", {partition.key, row, value, value}}};
   for (const Field field : {Field::kRowMarker, Field::kA, Field::kB})
@@ -83,6 +96,7 @@ WriteGenerator::Write WriteGenerator::draw_scalar_write(const Partition& partiti
   const Field field = simulator_.draw_chance(0.7) ? Field::kA : Field::kB;
   const std::string name = kScalarNames.at(static_cast<size_t>(field));
   if (choice == 3) return {make_deletion(partition, row, name + " "), {{kSetCell, row, field, kNull}}};
+  if (has_counters()) return draw_increment(partition, row);
   const int value = ++last_value_;
   if (choice > 4) return {make_update(partition, row, name + " = ?", {value}), {{kSetCell, row, field, value}}};
   return {make_update(partition, row, "a = ?, b = ?", {value, value}),
@@ -224,8 +238,8 @@ void WriteGenerator::generate_write(Record& record) {
     const int statement_count = is_batch ? 1 + static_cast<int>(simulator_.draw_index(2)) : 1;
     add_part(record, *partitions_[(first_index + offset) % partitions_.size()], statement_count, is_conditional);
   }
-  if (is_batch)
-    record.call.request.batch_type = simulator_.draw_chance(0.8) ? BatchType::kLogged : BatchType::kUnlogged;
+  const BatchType usual_type = has_counters() ? BatchType::kCounter : BatchType::kLogged;
+  if (is_batch) record.call.request.batch_type = simulator_.draw_chance(0.8) ? usual_type : BatchType::kUnlogged;
   if (is_batch && simulator_.draw_chance(0.15)) pad_batch(record);
   finish_record(record);
 }

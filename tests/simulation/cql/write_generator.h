@@ -28,11 +28,13 @@ class WriteGenerator {
     std::function<bool(const RowState&)> is_met;
   };
 
+  [[nodiscard]] bool has_counters() const { return partitions_.front()->table.has_counters; }
   [[nodiscard]] double draw_probability(Feature feature) const;
   // A recent state of the row, had all writes succeeded in the order of their generation.
   [[nodiscard]] RowState guess_row(const Partition& partition, int row);
 
   Write draw_insert(const Partition& partition, int row);
+  Write draw_increment(const Partition& partition, int row);
   Write draw_scalar_write(const Partition& partition, int row);
   Write draw_list_write(const Partition& partition, int row);
   Write draw_range_deletion(const Partition& partition);

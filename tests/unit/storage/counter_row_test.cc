@@ -1,0 +1,230 @@
+// Replicas that fold at different times, split on their own and exchange snapshots return the same sums.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <map>
+#include <random>
+
+#include "model/big_endian.h"
+#include "model/counter_cells.h"
+#include "row_store_fixture.h"
+#include "storage/rows/snapshot_chunk.h"
+#include "support/memory_store.h"
+
+namespace tidemark::storage {
+namespace {
+
+constexpr StoreName kCounterStore{.table_id = 1000, .format = kCounterStoreFormat};
+constexpr std::string_view kPartitionKey = "p";
+constexpr AttributeId kAttributeCount = 2;
+constexpr std::array<std::string_view, 3> kRows{"a", "b", "c"};
+
+std::string encode_amount(uint64_t amount) {
+  std::string bytes;
+  append_big_endian(bytes, amount);
+  return bytes;
+}
+
+std::string make_mutation(const Version& version, const std::function<void(MutationBuilder&)>& add_changes) {
+  MutationBuilder builder(kCounterStore, kPartitionKey);
+  add_changes(builder);
+  std::string mutation = builder.finish_mutation();
+  stamp_mutation(mutation, version);
+  return mutation;
+}
+
+std::string make_increment(const Version& version, const IncrementId& id, std::string_view row,
+                           AttributeId attribute_id, uint64_t amount) {
+  return make_mutation(version, [&](MutationBuilder& builder) {
+    builder.begin_row(row);
+    builder.set_element(attribute_id, make_increment_key(version.clock_micros, id, 0), encode_amount(amount));
+  });
+}
+
+class CounterRowTest : public RowStoreFixture {
+ protected:
+  CounterRowTest() {
+    options_.format_gate = &format_gate_;
+    options_.split_limits = kTinySplitLimits;
+    EXPECT_EQ(reopen_store(), absl::OkStatus());
+  }
+  ~CounterRowTest() override { close_store(); }
+
+  std::unique_ptr<MemoryStore> make_memory_store() {
+    return std::make_unique<MemoryStore>(loop_, MemoryStoreOptions{.format_gate = &format_gate_});
+  }
+
+  std::vector<RowText> read_counters(StoreHandle& store) {
+    return read_pages(store, {.store_name = kCounterStore, .partition_key = std::string(kPartitionKey)}).value();
+  }
+
+  SnapshotChunk export_chunk(StoreHandle& store, const std::string& cursor, size_t max_bytes) {
+    return wait_for_result<absl::StatusOr<SnapshotChunk>>([&](auto on_done) {
+             store.export_chunk(kTestShard, {cursor, max_bytes}, on_done);
+           })
+        .value();
+  }
+
+  void import_chunk(StoreHandle& store, const SnapshotChunk& chunk) {
+    EXPECT_EQ(wait_for_result<absl::Status>([&](auto on_done) { store.import_chunk(kTestShard, chunk.data, on_done); }),
+              absl::OkStatus());
+  }
+
+  size_t count_stored_cells(StoreHandle& store) {
+    const SnapshotChunk chunk = export_chunk(store, "", SIZE_MAX);
+    const std::vector<ChunkRecord> records = decode_chunk(kTestShard, chunk.data).value();
+    size_t cell_count = 0;
+    for (const ChunkRecord& stored : records) {
+      RecordReader reader(stored.record);
+      for (Cell cell; reader.read_cell(cell);) ++cell_count;
+    }
+    return cell_count;
+  }
+
+  format::FormatGate format_gate_{format::kNewestFormat};
+};
+
+// Draws mutations with ascending versions, and keeps the sums that they must give.
+class CounterHistory {
+ public:
+  explicit CounterHistory(uint64_t seed) : random_(seed) {}
+
+  size_t draw_index(size_t count) { return random_() % count; }
+
+  // Appends the mutations of one microsecond.
+  void add_mutations(ClockMicros clock_micros) {
+    uint32_t counter = 0;
+    for (size_t count = draw_index(5); count > 0; --count) {
+      const std::string_view row = kRows.at(draw_index(2) * draw_index(kRows.size()));
+      const auto attribute_id = static_cast<AttributeId>(1 + draw_index(kAttributeCount));
+      const IncrementId id{random_(), random_()};
+      const uint64_t amount = random_();
+      sums_[row][attribute_id] += amount;
+      for (size_t attempt_count = 1 + draw_index(2); attempt_count > 0; --attempt_count)
+        mutations.push_back(make_increment({clock_micros, ++counter}, id, row, attribute_id, amount));
+    }
+    if (draw_index(8) == 0)
+      mutations.push_back(make_mutation({clock_micros, ++counter}, [this](auto& builder) { add_deletion(builder); }));
+  }
+
+  [[nodiscard]] std::vector<RowText> format_rows() const {
+    std::vector<RowText> rows;
+    for (const auto& [row, sums] : sums_) {
+      if (sums.empty()) continue;
+      RowText& text = rows.emplace_back(fmt::format("{}/{}", kPartitionKey, row));
+      for (const auto& [attribute_id, sum] : sums) text += fmt::format(" {}={}", attribute_id, encode_amount(sum));
+    }
+    return rows;
+  }
+
+  [[nodiscard]] size_t count_counters() const {
+    size_t counter_count = 0;
+    for (const auto& [row, sums] : sums_) counter_count += sums.size();
+    return counter_count;
+  }
+
+  std::vector<std::string> mutations;
+
+ private:
+  void add_deletion(MutationBuilder& builder) {
+    const std::string_view row = kRows.at(draw_index(kRows.size()));
+    switch (draw_index(5)) {
+      case 0:
+        sums_.clear();
+        return builder.delete_partition();
+      case 1:
+        sums_.erase(sums_.begin(), sums_.upper_bound(row));
+        return builder.delete_range({.end = std::string(row) + "z"});
+      case 2:
+        sums_.erase(row);
+        builder.begin_row(row);
+        return builder.delete_row();
+      default:
+        sums_[row].erase(1);
+        builder.begin_row(row);
+        return builder.delete_cell(1);
+    }
+  }
+
+  std::mt19937_64 random_;
+  std::map<std::string_view, std::map<AttributeId, uint64_t>> sums_;
+};
+
+TEST_F(CounterRowTest, ReplicasReturnTheSumsOfTheModel) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    store_->clear_shard(kTestShard);
+    const std::array memory_stores{make_memory_store(), make_memory_store()};
+    const std::array<StoreHandle*, 3> stores{store_.get(), memory_stores[0].get(), memory_stores[1].get()};
+    CounterHistory history(seed);
+    ClockMicros clock_micros = 0;
+    for (int round = 0; round < 12; ++round) {
+      const ClockMicros closed_micros = clock_micros;
+      history.mutations.clear();
+      for (size_t count = 1 + history.draw_index(12); count > 0; --count) history.add_mutations(++clock_micros);
+      // Hedges deliver a mutation twice.
+      for (StoreHandle* store : stores) {
+        for (size_t count = history.mutations.size(); count > 0; --count) {
+          store->apply_mutation(kTestShard, history.mutations[history.draw_index(history.mutations.size())]);
+          if (history.draw_index(10) == 0) store->set_purge_horizon(kTestShard, history.draw_index(closed_micros + 1));
+        }
+      }
+      const size_t index = history.draw_index(stores.size());
+      for (const std::string& mutation : history.mutations) stores.at(index)->apply_mutation(kTestShard, mutation);
+      ASSERT_EQ(copy_shard(*stores.at(index), *stores.at((index + 1) % 3), 1 + history.draw_index(300)),
+                absl::OkStatus());
+      for (const std::string& mutation : history.mutations)
+        stores.at((index + 2) % 3)->apply_mutation(kTestShard, mutation);
+      for (StoreHandle* store : stores) {
+        ASSERT_EQ(read_counters(*store), history.format_rows());
+        ASSERT_EQ(compute_digest(*store, clock_micros, 1 + history.draw_index(300)).digest,
+                  compute_digest(*store_, clock_micros).digest);
+      }
+    }
+    for (StoreHandle* store : stores) {
+      store->set_purge_horizon(kTestShard, clock_micros);
+      while (count_stored_cells(*store) > history.count_counters()) flush_store();
+      ASSERT_EQ(read_counters(*store), history.format_rows());
+    }
+  }
+}
+
+TEST_F(CounterRowTest, FoldLeavesOneRecordForEachRow) {
+  const std::unique_ptr<MemoryStore> store = make_memory_store();
+  for (ClockMicros time = 1; time <= 200; ++time)
+    store->apply_mutation(kTestShard, make_increment({time}, {}, "a", 1, 1));
+  ASSERT_GT(store->get_record_count(), 200);
+  store->set_purge_horizon(kTestShard, 200);
+  EXPECT_EQ(store->get_record_count(), 1);
+  EXPECT_THAT(read_counters(*store), testing::ElementsAre("p/a 1=" + encode_amount(200)));
+}
+
+TEST_F(CounterRowTest, SnapshotHoldsTheIncrementsThatAreFoldedBetweenItsChunks) {
+  const std::unique_ptr<MemoryStore> source = make_memory_store();
+  for (ClockMicros time = 1; time <= 100; ++time)
+    source->apply_mutation(kTestShard, make_increment({time}, {}, "a", 1, 1));
+  SnapshotChunk chunk = export_chunk(*source, "", 100);
+  ASSERT_FALSE(chunk.next_cursor.empty());
+  import_chunk(*store_, chunk);
+  source->set_purge_horizon(kTestShard, 80);
+  while (!chunk.next_cursor.empty()) import_chunk(*store_, chunk = export_chunk(*source, chunk.next_cursor, 100));
+  EXPECT_THAT(read_counters(*store_), testing::ElementsAre("p/a 1=" + encode_amount(100)));
+}
+
+TEST(CounterMutationTest, IncrementsOverlapOnlyWithDeletions) {
+  const ChangedCells increment = summarize_mutation(make_increment({1}, {}, "a", 1, 1)).cells;
+  EXPECT_FALSE(increment.may_overlap(increment));
+  const std::vector<std::function<void(MutationBuilder&)>> deletions{
+      [](auto& builder) { builder.delete_partition(); }, [](auto& builder) { builder.delete_range({.end = "b"}); },
+      [](auto& builder) { builder.delete_row(); }, [](auto& builder) { builder.delete_cell(1); }};
+  for (const auto& add_deletion : deletions) {
+    const std::string mutation = make_mutation({2}, [&](MutationBuilder& builder) {
+      builder.begin_row("a");
+      add_deletion(builder);
+    });
+    EXPECT_TRUE(increment.may_overlap(summarize_mutation(mutation).cells));
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::storage
