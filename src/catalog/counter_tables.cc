@@ -23,6 +23,8 @@ absl::Status check_counter_table(const TableDescriptor& table, bool was_counter_
   }
   if (was_counter_table && table.options().default_ttl_seconds() != 0)
     return absl::InvalidArgumentError("Cannot set default_time_to_live on a table with counters");
+  if (was_counter_table && table.options().keeps_tombstones())
+    return absl::InvalidArgumentError("Cannot disable tombstone_gc on a table with counters");
   return absl::OkStatus();
 }
 

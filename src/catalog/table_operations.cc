@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "catalog/backfill_mode.h"
 #include "catalog/counter_tables.h"
 #include "catalog/definition_copies.h"
 #include "catalog/index_operations.h"
@@ -116,7 +117,9 @@ void begin_generation(const Environment& environment, uint32_t generation, Clock
                  table.name(), generation, table.table_id());
   table.set_state(OBJECT_STATE_LIVE);
   table.set_generation(generation);
-  table.set_store_format(is_counter_table(table) ? kCounterStoreFormat : environment.format_gate.get_store_format());
+  table.set_store_format(is_counter_table(table)              ? kCounterStoreFormat
+                         : table.options().keeps_tombstones() ? kBackfillStoreFormat
+                                                              : environment.format_gate.get_store_format());
   table.clear_write_block();
   table.clear_next_generation_start();
   table.clear_generation_start();
@@ -143,6 +146,8 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   const bool has_format_5 = context.environment.format_gate.is_active(format::kFormat5);
   if (is_restored) {
     copy_value_encodings(definition, table);
+    // A backup has neither tombstones nor write times.
+    if (table.options().keeps_tombstones()) table.mutable_options()->clear_keeps_tombstones();
   } else {
     TIDEMARK_RETURN_IF_ERROR(validate_attributes(context.environment, keyspace, table, 0));
     table.set_unmaps_addresses(true);
@@ -151,6 +156,10 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
   TIDEMARK_RETURN_IF_ERROR(check_counter_table(table, is_counter_table(table)));
   if (is_counter_table(table) && !has_format_5)
     return absl::FailedPreconditionError("counter columns need format 5; run 'tidemark upgrade finalize' first");
+  if (table.options().keeps_tombstones() && !has_format_5) {
+    return absl::FailedPreconditionError(
+        "tombstone_gc = {'mode': 'disabled'} needs format 5; run 'tidemark upgrade finalize' first");
+  }
   if (table.has_cassandra_conversions() && !has_format_5) {
     return absl::FailedPreconditionError(
         fmt::format("table {} was created in format 5; run 'tidemark upgrade finalize' first", table.name()));
@@ -402,17 +411,24 @@ void add_attributes(Context& context, const TableReference& reference, std::vect
 
 void alter_table(Context& context, const TableReference& reference, Editor<TableOptions> editor,
                  const StatementPointer& statement, ChangeCallback on_done) {
-  change_descriptor<TableDescriptor>(
+  const auto needs_release = std::make_shared<bool>(false);
+  update_descriptor<TableDescriptor>(
       context, make_table_key(reference),
-      [reference, editor = std::move(editor)](TableDescriptor& table,
-                                              const RegisterRecord& parent) -> absl::StatusOr<Edit> {
+      [reference, needs_release, editor = std::move(editor)](TableDescriptor& table,
+                                                             const RegisterRecord& parent) -> absl::StatusOr<Edit> {
         TIDEMARK_RETURN_IF_ERROR(resolve_reference(reference, table, parent).status());
         const uint32_t previous_ttl_seconds = table.options().default_ttl_seconds();
-        TIDEMARK_RETURN_IF_ERROR(editor(*table.mutable_options()));
+        TIDEMARK_ASSIGN_OR_RETURN(*needs_release, edit_table_options(table, editor));
         TIDEMARK_RETURN_IF_ERROR(check_counter_table(table, is_counter_store(get_store_name(table))));
         return make_alteration_edit(table, table.options().default_ttl_seconds() != previous_ttl_seconds);
       },
-      std::move(on_done), {.statement = statement, .kind = ChangeKind::kReplacement, .subject_id = kOptionsSubject});
+      [&context, needs_release, on_done = std::move(on_done)](const UpdatedTable& result) mutable {
+        if (!result.ok()) return on_done(result.status());
+        // The descriptor may be that of a later table with this name.
+        if (!*needs_release || result->descriptor.options().keeps_tombstones()) return on_done(result->is_changed);
+        release_backfill_store(context, result->descriptor, std::move(on_done));
+      },
+      {.statement = statement, .kind = ChangeKind::kReplacement, .subject_id = kOptionsSubject});
 }
 
 void truncate_table(Context& context, const TableReference& reference, const StatementPointer& statement,

@@ -49,6 +49,9 @@ class Database {
   // Whether the active format has write barriers (docs/conditional-writes.md).
   [[nodiscard]] virtual bool has_barriers() const { return false; }
 
+  // Whether it has USING TIMESTAMP.
+  [[nodiscard]] virtual bool has_explicit_timestamps() const { return false; }
+
   // As serial::reserve_cells.
   virtual void reserve_cells(serial::ReservationRequest request, Callback<serial::ReservationResult> on_done) = 0;
 

@@ -33,6 +33,9 @@ class NodeDatabase final : public Database {
   void write_batch(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts,
                    Callback<replication::WriteResult> on_done) override;
   [[nodiscard]] bool has_barriers() const override { return environment_.format_gate.is_active(format::kFormat5); }
+  [[nodiscard]] bool has_explicit_timestamps() const override {
+    return environment_.format_gate.is_active(format::kFormat5);
+  }
   void reserve_cells(serial::ReservationRequest request, Callback<serial::ReservationResult> on_done) override {
     guarded_client_.reserve_cells(std::move(request), std::move(on_done));
   }

@@ -35,6 +35,7 @@ std::span<const FeatureDefinition> get_known_features() {
       FeatureDefinition{.name = "write_barriers", .first_format = kFormat5, .first_release = "0.6"},
       FeatureDefinition{.name = "secondary_indexes", .first_format = kFormat5, .first_release = "0.6"},
       FeatureDefinition{.name = "counters", .first_format = kFormat5, .first_release = "0.6"},
+      FeatureDefinition{.name = "explicit_timestamps", .first_format = kFormat5, .first_release = "0.6"},
   };
   return kFeatures;
 }

@@ -22,6 +22,10 @@ class MutationBuilder {
  public:
   MutationBuilder(const StoreName& store_name, std::string_view partition_key);
 
+  // The later changes get this explicit timestamp, or the mutation's version again. Their TTLs and list keys still
+  // derive from that version. The next change of a row must begin it. Requires format 5.
+  void set_timestamp(std::optional<ClockMicros> timestamp_micros);
+
   void delete_partition();
   void delete_range(const ClusteringRange& range);
 

@@ -26,6 +26,11 @@ MutationBuilder::MutationBuilder(const StoreName& store_name, std::string_view p
   append_sized(bytes_, partition_key);
 }
 
+void MutationBuilder::set_timestamp(std::optional<ClockMicros> timestamp_micros) {
+  append_operation(bytes_, MutationOperation::kSetTimestamp);
+  append_varint(bytes_, timestamp_micros ? *timestamp_micros + 1 : 0);
+}
+
 void MutationBuilder::delete_partition() { append_operation(bytes_, MutationOperation::kDeletePartition); }
 
 void MutationBuilder::delete_range(const ClusteringRange& range) {

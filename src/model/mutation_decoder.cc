@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "model/big_endian.h"
+#include "model/explicit_timestamp.h"
 #include "model/mutation.h"
 #include "model/mutation_operation.h"
 #include "model/partition_tombstones.h"
@@ -43,8 +44,7 @@ class MutationDecoder {
                   DecodingBuffers& buffers, MutationSummary* summary = nullptr)
       : reader_(mutation),
         header_(read_header(reader_)),
-        format_(is_counter_store(header_.store_name) ? kCompactStoreFormat
-                                                     : std::max(min_format, header_.store_name.format)),
+        format_(std::clamp(header_.store_name.format, min_format, kCompactStoreFormat)),
         consume_record_(consume_record),
         buffers_(buffers),
         summary_(summary) {}
@@ -58,16 +58,27 @@ class MutationDecoder {
   }
 
  private:
+  // Returns the version with which a change at `version` is stored.
+  [[nodiscard]] Version get_stored_version(const Version& version, bool is_tombstone) const {
+    return timestamp_micros_ ? make_explicit_version(*timestamp_micros_, is_tombstone) : version;
+  }
+
   // Emits the remaining records of the changes that carry header_.version.
   void finish_version() {
+    finish_timestamp();
+    list_element_count_ = 0;
+  }
+
+  // The same for timestamp_micros_.
+  void finish_timestamp() {
     finish_row();
     if (deletes_partition_ || !range_tombstones_.empty()) {
-      emit_record(RecordKind::kPartitionTombstones, {}, deletes_partition_ ? header_.version : Version{},
+      emit_record(RecordKind::kPartitionTombstones, {},
+                  deletes_partition_ ? get_stored_version(header_.version, /*is_tombstone=*/true) : Version{},
                   range_tombstones_);
     }
     has_row_ = deletes_partition_ = false;
     range_tombstones_.clear();
-    list_element_count_ = 0;
   }
 
   void check_attachment() {
@@ -93,6 +104,11 @@ class MutationDecoder {
       case MutationOperation::kAdvanceVersion:
         finish_version();
         ++header_.version.logical_counter;
+        return;
+      case MutationOperation::kSetTimestamp:
+        finish_timestamp();
+        timestamp_micros_ = reader_.read_varint() - 1;
+        if (timestamp_micros_ == UINT64_MAX) timestamp_micros_.reset();
         return;
       case MutationOperation::kDeletePartition:
         deletes_partition_ = true;
@@ -123,7 +139,8 @@ class MutationDecoder {
       return;
     }
     Cell& cell = buffers_.cells.emplace_back();
-    cell.version = row_version_;
+    cell.version = get_stored_version(
+        row_version_, operation == MutationOperation::kDeleteCell || operation == MutationOperation::kDeleteElement);
     if (operation == MutationOperation::kSetRowMarker) {
       cell.attribute_id = kRowMarkerId;
       return read_expiry(cell);
@@ -133,7 +150,7 @@ class MutationDecoder {
       case MutationOperation::kSetCell:
         break;
       case MutationOperation::kOverwriteCollection:
-        cell.version = get_previous_version(row_version_);
+        cell.version = get_previous_version(cell.version);
         [[fallthrough]];
       case MutationOperation::kDeleteCell:
         cell.is_tombstone = true;
@@ -189,7 +206,7 @@ class MutationDecoder {
                                  .is_element = true,
                                  .is_tombstone = true,
                                  .element_key = key,
-                                 .version = header_.version});
+                                 .version = get_stored_version(header_.version, /*is_tombstone=*/true)});
   }
 
   void begin_row(RecordKind kind, std::string_view clustering_key) {
@@ -202,7 +219,8 @@ class MutationDecoder {
 
   void finish_row() {
     if (!has_row_) return;
-    emit_record(row_kind_, clustering_key_, deletes_row_ ? row_version_ : Version{}, buffers_.cells);
+    emit_record(row_kind_, clustering_key_,
+                deletes_row_ ? get_stored_version(row_version_, /*is_tombstone=*/true) : Version{}, buffers_.cells);
     buffers_.cells.clear();
     deletes_row_ = false;
   }
@@ -215,7 +233,7 @@ class MutationDecoder {
           is_counter_store(header_.store_name) && delete_version == Version{} &&
           std::ranges::none_of(cells, [](const Cell& cell) { return cell.is_tombstone || !cell.is_element; });
       const Version& version = kind == RecordKind::kPartitionTombstones ? header_.version : row_version_;
-      summary_->has_other_versions |= version.clock_micros != header_micros_;
+      summary_->has_other_versions |= timestamp_micros_ || version.clock_micros != header_micros_;
     }
     if (!reader_.is_ok() || consume_record_ == nullptr) return;
     buffers_.record.clear();
@@ -231,6 +249,7 @@ class MutationDecoder {
   DecodingBuffers& buffers_;
   MutationSummary* summary_;
 
+  std::optional<ClockMicros> timestamp_micros_;  // The explicit one of the current changes.
   bool deletes_partition_ = false;
   std::vector<Cell> range_tombstones_;
   std::forward_list<std::string> element_keys_;  // Owns the keys that the mutation does not contain.

@@ -26,6 +26,8 @@ enum class MutationOperation : uint8_t {
   kSetVersion = 17,
   kAdvanceVersion = 18,
   kBeginVersionedStaticRow = 19,
+  // Since format 5.
+  kSetTimestamp = 31,
 };
 
 }  // namespace tidemark

@@ -15,9 +15,10 @@ namespace tidemark {
 using StoreFormat = uint8_t;
 inline constexpr StoreFormat kPlainStoreFormat = 1;
 inline constexpr StoreFormat kCompactStoreFormat = 2;
-// Since format 5, and only in a store's name: its records are compact, and hold counters (model/counter_cells.h).
-inline constexpr StoreFormat kCounterStoreFormat = 3;
-inline constexpr StoreFormat kMaxStoreFormat = kCounterStoreFormat;
+// Since format 5, and only in the names of stores, whose records are compact.
+inline constexpr StoreFormat kCounterStoreFormat = 3;   // See model/counter_cells.h.
+inline constexpr StoreFormat kBackfillStoreFormat = 4;  // See model/explicit_timestamp.h.
+inline constexpr StoreFormat kMaxStoreFormat = kBackfillStoreFormat;
 
 // Table ids below this value name system stores.
 inline constexpr uint64_t kFirstUserTableId = 256;

@@ -12,6 +12,7 @@
 #include "base/scheduler.h"
 #include "base/transport.h"
 #include "format/format_gate.h"
+#include "model/explicit_timestamp.h"
 #include "replication/disk_evidence.h"
 
 namespace tidemark::replication {
@@ -44,6 +45,8 @@ struct Options {
   Duration min_hedge_delay = std::chrono::milliseconds(4);
   // Origins refuse versions that are older than this.
   Duration closed_timestamp_lag = std::chrono::seconds(10);
+  // By which the store's purging follows the purge horizon, because a mutation's cells can be this much older than it.
+  Duration purge_delay = kMaxBackdating;
   // Origins refuse versions that are further ahead of their clock than this.
   Duration max_version_lead = std::chrono::seconds(1);
   // How long the target of a move waits for the outgoing replica before it copies the other two instead.

@@ -136,8 +136,6 @@ def test_batch_writes_all_partitions_and_tables(session: Session, batch_type: Ba
 def test_errors_name_features_that_are_not_offered(session: Session) -> None:
     session.execute("CREATE TABLE t (k int PRIMARY KEY, v text)")
     for statement, feature in [
-        ("INSERT INTO t (k) VALUES (1) USING TTL 5 AND TIMESTAMP 5", "USING TIMESTAMP"),
-        ("BEGIN BATCH USING TIMESTAMP 5 INSERT INTO t (k) VALUES (1) APPLY BATCH", "USING TIMESTAMP"),
         ("SELECT * FROM t WHERE v LIKE 'a%'", "LIKE"),
         ("SELECT library.shorten(v) FROM t", "user-defined function"),
     ]:

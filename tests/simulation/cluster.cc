@@ -33,6 +33,7 @@ ClusterOptions draw_cluster_options(Simulator& simulator) {
   replication::Options& replication = options.node.replication;
   replication.status_interval = simulator.draw_duration(milliseconds(100), milliseconds(500));
   replication.closed_timestamp_lag = simulator.draw_duration(milliseconds(500), seconds(3));
+  replication.purge_delay = {};  // These workloads have no explicit timestamps.
   replication.handover_timeout = simulator.draw_duration(seconds(2), seconds(5));
   replication.log_cap_bytes = simulator.draw_chance(0.5) ? 16 << 10 : 1 << 30;
   replication.max_pending_bytes = simulator.draw_chance(0.2) ? 4 << 10 : 1 << 20;

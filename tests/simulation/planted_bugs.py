@@ -33,6 +33,7 @@ SEALS = ScriptedTests("*SealTest.*")
 BARRIERS = ScriptedTests("All/BarrierTest.*")
 BARRIER_SCENARIO = "cql --with conditions,lists,list_edits,faults --without format4"
 COUNTER_SCENARIO = "cql --with counters,retries,equal_calls --without format4"
+TIMESTAMP_SCENARIO = "cql --with explicit_timestamps,clock_errors --without format4,counters,faults"
 ABSENCE = ScriptedTests("*Absent*")
 TRANSPORT = ScriptedTests("*.DeliversAtMostOnce*", "tests/unit/net_test")
 
@@ -105,6 +106,20 @@ PLANTED_BUGS = [
         "repeat_total(range->start);",
         "{}",
         ScriptedTests("CounterRowTest.*", "tests/unit/storage_test"),
+    ),
+    PlantedBug(
+        "purging a table in backfill mode",
+        "src/storage/rows/purge_pass.cc",
+        "if (step.is_unreleased)",
+        "if (false)",
+        TIMESTAMP_SCENARIO,
+    ),
+    PlantedBug(
+        "purging a tombstone that a recent explicit timestamp can precede",
+        "src/replication/replica/checkpointer.cc",
+        "to_micros(context_.options.purge_delay)",
+        "0",
+        TIMESTAMP_SCENARIO,
     ),
     PlantedBug(
         "logging a late batch without its search",
@@ -445,8 +460,8 @@ PLANTED_BUGS = [
     PlantedBug(
         "early tombstone purge",
         "src/replication/replica/checkpointer.cc",
-        "shard_id, replica->get_purge_horizon()",
-        "shard_id, context_.read_clock().value_or(0)",
+        "std::max(replica->get_purge_horizon(), delay_micros)",
+        "std::max(context_.read_clock().value_or(0), delay_micros)",
     ),
     PlantedBug(
         "rebuilding from one peer",

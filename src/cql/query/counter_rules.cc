@@ -11,6 +11,7 @@ absl::Status check_counter_write(const WriteSyntax& syntax) {
     return make_invalid_error("INSERT statements are not allowed on counter tables, use UPDATE instead");
   if (syntax.is_conditional()) return make_invalid_error("Conditional updates are not supported on counter tables");
   if (syntax.ttl) return make_invalid_error("Cannot provide custom TTL for counter updates");
+  if (syntax.timestamp) return make_invalid_error("Cannot provide custom timestamp for counter updates");
   return absl::OkStatus();
 }
 

@@ -3,6 +3,7 @@
 #include "cql/error.h"
 #include "cql/query/limits.h"
 #include "cql/types/json.h"
+#include "model/explicit_timestamp.h"
 #include "model/read_result.h"
 #include "model/token.h"
 
@@ -125,6 +126,9 @@ uint64_t find_existence_columns(uint64_t column_mask, const ReadRequest& read_re
 void MutationSet::add_write(const WritePlan& plan, const TableSchema* later_schema) {
   column_mask_ |= compute_column_mask(plan);
   EvaluatedWrite write{.plan = plan, .ttl_seconds = evaluate_ttl(plan, later_schema)};
+  const std::optional<ClockMicros> timestamp_micros =
+      plan.timestamp ? evaluate_timestamp(plan, later_schema != nullptr ? *later_schema : *plan.schema) : std::nullopt;
+  (timestamp_micros ? timestamp_use_.has_explicit : timestamp_use_.has_implicit) = true;
   const Arguments bound_values = evaluator_.values;
   const ValueList json_values = plan.json ? evaluate_json_columns(plan) : ValueList();
   if (plan.json) evaluator_.values = json_values;
@@ -170,6 +174,10 @@ void MutationSet::add_write(const WritePlan& plan, const TableSchema* later_sche
     if (row_count == 0 || !evaluator_.charge_work(kWorkBytesPerRow + key.size())) break;
     if (!evaluator_.charge_written_cells(row_count * key.size())) break;
     PartitionWrite& partition = find_partition(plan.schema->store_name, std::move(key));
+    if (partition.timestamp_micros != timestamp_micros) [[unlikely]] {
+      partition.timestamp_micros = timestamp_micros;
+      partition.builder.set_timestamp(timestamp_micros);
+    }
     deletes_rows ? add_deletion(write, partition) : add_rows(write, partition);
     update_size(partition);
   }
@@ -217,6 +225,35 @@ uint32_t MutationSet::evaluate_ttl(const WritePlan& plan, const TableSchema* lat
         make_invalid_error("ttl is too large. requested ({}) maximum ({})", ttl_seconds, kMaxTtlSeconds));
   }
   return static_cast<uint32_t>(ttl_seconds);
+}
+
+std::optional<ClockMicros> MutationSet::evaluate_timestamp(const WritePlan& plan, const TableSchema& table) {
+  const auto refuse_value = [this](const absl::Status& error) {
+    evaluator_.record_error(error);
+    return std::nullopt;
+  };
+  if (!versions_) return refuse_value(make_invalid_error("Cannot provide custom timestamp for conditional BATCH"));
+  const Value value = evaluator_.evaluate_expression(*plan.timestamp);  // NOLINT(bugprone-unchecked-optional-access)
+  if (value.is_unset()) return std::nullopt;
+  if (value.bytes.size() != sizeof(int64_t)) return refuse_value(make_invalid_error("Invalid null value of timestamp"));
+  const auto timestamp_micros = decode_number<int64_t>(value.bytes);
+  const auto version_micros = static_cast<int64_t>(versions_->assigned.clock_micros);
+  if (timestamp_micros < 0 || timestamp_micros > version_micros) {
+    return refuse_value(make_invalid_error(
+        "USING TIMESTAMP {} is {}: expected microseconds since 1970, up to the time of the request, {}",
+        timestamp_micros, timestamp_micros < 0 ? "negative" : "in the future", version_micros));
+  }
+  if (version_micros - timestamp_micros <= kMaxBackdating.count()) return timestamp_micros;
+  if (!table.is_in_backfill_mode) {
+    return refuse_value(make_unknown_name_error(
+        "USING TIMESTAMP {} is over {} s older than the request, so table {}.{} may have purged a later delete. A "
+        "table "
+        "that is created WITH tombstone_gc = {{'mode': 'disabled'}} accepts it",
+        timestamp_micros, kMaxBackdating / std::chrono::seconds(1), table.keyspace, table.name));
+  }
+  std::vector<const TableSchema*>& tables = timestamp_use_.backfilled_tables;
+  if (std::ranges::count(tables, &table) == 0) tables.push_back(&table);
+  return timestamp_micros;
 }
 
 PartitionWrite& MutationSet::find_partition(const StoreName& store_name, std::string key) {

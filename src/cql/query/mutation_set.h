@@ -31,6 +31,14 @@ uint64_t find_existence_columns(uint64_t column_mask, const ReadRequest& read_re
 // The error of a write that may have taken effect, and that its repetition would change.
 inline absl::Status make_changed_write_error() { return absl::AbortedError("the schema changed during the write"); }
 
+// How the statements of a write use explicit timestamps.
+struct TimestampUse {
+  bool has_explicit = false;
+  bool has_implicit = false;
+  // Those for which a timestamp is older than kMaxBackdating, which needs their backfill mode.
+  std::vector<const TableSchema*> backfilled_tables;
+};
+
 // Builds the mutations of one statement or batch: one per partition and table. Errors go to the evaluator.
 class MutationSet {
  public:
@@ -47,6 +55,7 @@ class MutationSet {
   absl::InlinedVector<PartitionWrite, 1>& get_partitions() { return partitions_; }
   [[nodiscard]] size_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] size_t get_row_count() const { return row_count_; }
+  [[nodiscard]] const TimestampUse& get_timestamp_use() const { return timestamp_use_; }
   [[nodiscard]] uint64_t get_column_mask() const { return column_mask_; }
   [[nodiscard]] const ListAccesses& get_list_accesses() const { return list_accesses_; }
   // Returns accesses of `kind` that cover all written rows, and for a conditional write the static row.
@@ -68,6 +77,8 @@ class MutationSet {
   };
 
   uint32_t evaluate_ttl(const WritePlan& plan, const TableSchema* later_schema);
+  // `table` is the latest revision of the plan's.
+  std::optional<ClockMicros> evaluate_timestamp(const WritePlan& plan, const TableSchema& table);
   PartitionWrite& find_partition(const StoreName& store_name, std::string key);
   // Returns false once the mutations exceed their limit or an error has occurred.
   bool update_size(PartitionWrite& partition);
@@ -85,6 +96,7 @@ class MutationSet {
   ListAccesses list_accesses_;
   ListAccesses row_accesses_;  // Incomplete once its size exceeds kMaxListAccessCount.
   std::optional<PlainWriteVersions> versions_;
+  TimestampUse timestamp_use_;
   size_t size_bytes_ = 0;
   size_t row_count_ = 0;
   uint64_t column_mask_ = 0;

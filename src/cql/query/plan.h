@@ -54,6 +54,7 @@ struct WritePlan {
   std::vector<ColumnOperation> row_operations;
   bool is_static_only = false;
   std::optional<Expression> ttl;
+  std::optional<Expression> timestamp;
   // For INSERT JSON. The restrictions then use a column's index as the index of its marker. The plan has no operations,
   // because their size would depend on the table and not on the statement: it assigns every other column.
   std::optional<Expression> json;

@@ -10,6 +10,7 @@
 #include "base/mutex.h"
 #include "base/scheduler.h"
 #include "coordination/database.h"
+#include "cql/query/backfill_leases.h"
 #include "cql/query/memory_permit.h"
 #include "cql/query/planned_schemas.h"
 #include "cql/query/table_schema.h"
@@ -37,6 +38,7 @@ struct QueryContext {
   // By keyspace name, then table name.
   absl::flat_hash_map<std::string, absl::flat_hash_map<std::string, std::shared_ptr<const TableSchema>>> virtual_tables;
   PlannedSchemas planned_schemas;
+  BackfillLeases backfill_leases;
   UuidSource uuid_source;  // With `memory`, the only member that worker threads use.
 };
 

@@ -288,6 +288,10 @@ bool RowWriter::has_read_elements(AttributeId attribute_id) {
 }
 
 RowWriter::List* RowWriter::read_list(const Column& column) {
+  if (partition_.timestamp_micros) {
+    evaluator_.record_error(make_unsupported_error("USING TIMESTAMP with a change of a list by index or value"));
+    return nullptr;
+  }
   List& list = lists_[column.attribute_id];
   // Each operation by index or value visits the whole list.
   if (!evaluator_.charge_work(Evaluator::kWorkBytesPerValue * list.elements.size())) return nullptr;

@@ -97,6 +97,7 @@ absl::StatusOr<std::shared_ptr<const TableSchema>> TableSchema::create_schema(
       .default_ttl_seconds = table.options().default_ttl_seconds(),
       .generation_start_micros = catalog::find_generation_start(table).value_or(0),
       .is_truncated = table.generation_start().is_truncation(),
+      .is_in_backfill_mode = table.options().keeps_tombstones(),
       .conversion_rules = table.has_cassandra_conversions() ? ConversionRules::kFormat5
                           : table.unmaps_addresses()        ? ConversionRules::kFormat4
                                                             : ConversionRules::kFormat1};

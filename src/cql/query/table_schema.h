@@ -57,6 +57,7 @@ struct TableSchema {
   ClockMicros generation_start_micros = 0;  // Of the creation or the last truncation; zero if it was not recorded.
   bool is_truncated = false;                // A truncation began the generation.
   bool is_virtual = false;
+  bool is_in_backfill_mode = false;  // It takes explicit timestamps of any age.
   ConversionRules conversion_rules = ConversionRules::kFormat1;
   bool has_clustering_scales = false;  // A clustering column has_key_scales.
   // The partition key, the clustering columns, the static columns, then the regular columns.

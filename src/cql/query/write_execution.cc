@@ -130,6 +130,9 @@ class WriteExecution final : public Execution {
       TIDEMARK_CO_RETURN_IF_ERROR(co_await resolve_list_edits());
       TIDEMARK_CO_RETURN_IF_ERROR(co_await prepare_mutations());
     }
+    if (evaluation_->mutations.get_timestamp_use().has_explicit) [[unlikely]] {
+      TIDEMARK_CO_RETURN_IF_ERROR(co_await check_explicit_timestamps());
+    }
     TIDEMARK_CO_RETURN_IF_ERROR(start_writes());
     evaluation_.reset();
     co_await operations_.wait_for_all();
@@ -436,6 +439,19 @@ class WriteExecution final : public Execution {
     return encode_read_request(request);
   }
 
+  Coroutine<absl::Status> check_explicit_timestamps() {
+    if (!context_.database.has_explicit_timestamps())
+      co_return make_invalid_error("USING TIMESTAMP needs format 5; run 'tidemark upgrade finalize' first");
+    for (const TableSchema* table : evaluation_->mutations.get_timestamp_use().backfilled_tables) {
+      absl::StatusOr<bool> is_confirmed =
+          co_await context_.backfill_leases.confirm_mode(context_, *table, assigned_.version.clock_micros);
+      if (!is_confirmed.ok())
+        co_return make_unavailable_error(consistency_, std::string(is_confirmed.status().message()));
+      if (!*is_confirmed) co_return restart_attempt(Restart::kWithNewPlans);
+    }
+    co_return absl::OkStatus();
+  }
+
   // Consumes the mutations. operations_ then ends with result_.
   absl::Status start_writes() {
     const absl::Span<PartitionWrite> partitions = get_partitions();
@@ -454,6 +470,9 @@ class WriteExecution final : public Execution {
       work_.sample_partition(*statements_.front().plan->writes.front().schema, partitions.front().key);
     clock::AssignedVersion admitted = assigned_;
     if (is_batch_committed_) admitted.max_visible_micros = 0;  // If it was late, it has passed its conflict search.
+    // Explicit timestamps order the write, however late it is.
+    if (const TimestampUse& use = evaluation_->mutations.get_timestamp_use(); use.has_explicit && !use.has_implicit)
+      admitted.max_visible_micros = 0;
     if (evaluation_->has_discarded_write) {
       context_.database.discard_write(assigned_, make_result_callback(std::nullopt));
       // A late write is refused, and must have no effect on its other tables.
@@ -466,7 +485,7 @@ class WriteExecution final : public Execution {
                                   operations_.make_callback([](const replication::ReadResult& /*success*/) {}));
     }
     if (!is_batch_committed_ && has_intents_) {
-      write_logged_batch();
+      write_logged_batch(admitted);
     } else if (!is_batch_committed_ || evaluation_->has_added_columns) {
       // With the version of a committed batch, its mutations change only the added columns.
       write_mutations(admitted);
@@ -474,13 +493,13 @@ class WriteExecution final : public Execution {
     return absl::OkStatus();
   }
 
-  void write_logged_batch() {
+  void write_logged_batch(const clock::AssignedVersion& admitted) {
     std::vector<batch::Part> parts;
     for (PartitionWrite& partition : get_partitions()) {
       parts.push_back(finish_part(partition, partition.builder, assigned_.version));
       parts.back().revision_guards = make_revision_guards(partition.store_name);
     }
-    context_.database.write_batch(assigned_, std::move(parts), make_result_callback(std::nullopt));
+    context_.database.write_batch(admitted, std::move(parts), make_result_callback(std::nullopt));
   }
 
   void write_mutations(const clock::AssignedVersion& admitted) {

@@ -32,6 +32,13 @@ class WritePlanner {
       TIDEMARK_ASSIGN_OR_RETURN(plan_.ttl,
                                 compiler_.compile_value(*syntax_.ttl, get_scalar_type(TypeKind::kInt), "[ttl]"));
     }
+    if (syntax_.timestamp) {
+      TIDEMARK_ASSIGN_OR_RETURN(
+          plan_.timestamp,
+          compiler_.compile_value(*syntax_.timestamp, get_scalar_type(TypeKind::kBigint), "[timestamp]"));
+      if (syntax_.is_conditional())
+        return make_invalid_error("Cannot provide custom timestamp for conditional updates");
+    }
     if (syntax_.json) TIDEMARK_RETURN_IF_ERROR(plan_json());
     for (const Assignment& assignment : syntax_.assignments) TIDEMARK_RETURN_IF_ERROR(add_assignment(assignment));
     if (syntax_.kind == WriteKind::kInsert) {

@@ -123,6 +123,16 @@ absl::Status apply_ignored_option(const std::string& name, const Term& value, ca
   return absl::OkStatus();
 }
 
+// The option and its modes are ScyllaDB's. Returns whether the mode is 'disabled'; the others are equivalent.
+absl::StatusOr<bool> parse_tombstone_gc(std::string_view name, const Term& value) {
+  TIDEMARK_ASSIGN_OR_RETURN(TextMap entries, parse_text_map(name, value));
+  const std::string mode = entries["mode"];
+  entries.erase("propagation_delay_in_seconds");
+  if (entries.size() == 1 && (mode == "disabled" || mode == "timeout" || mode == "repair" || mode == "immediate"))
+    return mode == "disabled";
+  return make_value_error(name, value, "{'mode': 'disabled'} or {'mode': 'timeout'}");
+}
+
 absl::Status check_replication(const TextMap& replication) {
   const auto strategy = replication.find("class");
   if (strategy == replication.end()) return make_error(ErrorCode::kConfigError, "Missing replication strategy class");
@@ -232,6 +242,9 @@ absl::Status apply_table_properties(const Properties& properties, catalog::Table
     } else if (name == "default_time_to_live") {
       TIDEMARK_ASSIGN_OR_RETURN(const uint64_t seconds, parse_count(name, value, kMaxDefaultTtlSeconds));
       options.set_default_ttl_seconds(static_cast<uint32_t>(seconds));
+    } else if (name == "tombstone_gc") {
+      TIDEMARK_ASSIGN_OR_RETURN(const bool is_disabled, parse_tombstone_gc(name, value));
+      options.set_keeps_tombstones(is_disabled);
     } else {
       TIDEMARK_RETURN_IF_ERROR(apply_ignored_option(name, value, options));
       ignored_names.push_back(name);

@@ -69,6 +69,7 @@ std::string format_create_table(const catalog::TableDescriptor& table) {
   TextMap options = format_ignored_options(table.options());
   options["comment"] = quote_string(table.options().comment());
   options["default_time_to_live"] = std::to_string(table.options().default_ttl_seconds());
+  if (table.options().keeps_tombstones()) options["tombstone_gc"] = "{'mode': 'disabled'}";
   std::vector<std::string> clauses;
   if (!clustering_order.empty())
     clauses.push_back(fmt::format("CLUSTERING ORDER BY ({})", fmt::join(clustering_order, ", ")));

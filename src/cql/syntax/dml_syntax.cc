@@ -193,14 +193,18 @@ class DmlParser {
     statement_.is_counter_batch = cursor_.accept_keyword("counter");
     statement_.is_logged = !statement_.is_counter_batch && !cursor_.accept_keyword("unlogged");
     cursor_.expect_keyword("batch");
-    if (parse_using_clause()) {
-      cursor_.set_error(make_invalid_error("Global TTL on the BATCH statement is not supported."));
-    }
+    WriteSyntax batch;
+    parse_using_clause(batch);
+    if (batch.ttl) cursor_.set_error(make_invalid_error("Global TTL on the BATCH statement is not supported."));
     while (cursor_.is_ok() && !cursor_.accept_keyword("apply")) {
       parse_write();
       cursor_.accept_symbol(";");
+      if (batch.timestamp && std::exchange(statement_.writes.back().timestamp, batch.timestamp))
+        cursor_.set_error(make_invalid_error("Timestamp must be set either on BATCH or individual statements"));
     }
     cursor_.expect_keyword("batch");
+    if (statement_.writes.empty() && statement_.marker_count > 0)
+      cursor_.set_error(make_invalid_error("A batch without statements cannot have a bind marker"));
   }
 
   void parse_write() {
@@ -234,19 +238,15 @@ class DmlParser {
     return parse_right_side(std::move(relation));
   }
 
-  // Returns the TTL.
-  std::optional<Term> parse_using_clause() {
-    std::optional<Term> ttl;
-    if (!cursor_.accept_keyword("using")) return ttl;
+  void parse_using_clause(WriteSyntax& write) {
+    if (!cursor_.accept_keyword("using")) return;
     do {
-      if (cursor_.is_keyword("timestamp")) {
-        cursor_.set_error(make_unsupported_error("USING TIMESTAMP", "the server assigns the version of each write"));
-      }
-      if (ttl) cursor_.fail_expecting("one TTL at most");
-      cursor_.expect_keyword("ttl");
-      ttl = parse_integer_or_marker();
+      const bool is_timestamp = cursor_.accept_keyword("timestamp");
+      std::optional<Term>& value = is_timestamp ? write.timestamp : write.ttl;
+      if (value) cursor_.fail_expecting(is_timestamp ? "one TIMESTAMP at most" : "one TTL at most");
+      if (!is_timestamp) cursor_.expect_keyword("ttl");
+      value = parse_integer_or_marker();
     } while (cursor_.accept_keyword("and"));
-    return ttl;
   }
 
   void parse_insert(WriteSyntax& write) {
@@ -266,7 +266,7 @@ class DmlParser {
       cursor_.expect_keyword("exists");
       write.expects_row = false;
     }
-    write.ttl = parse_using_clause();
+    parse_using_clause(write);
   }
 
   void parse_insert_values(WriteSyntax& write) {
@@ -294,7 +294,7 @@ class DmlParser {
   void parse_update(WriteSyntax& write) {
     write.kind = WriteKind::kUpdate;
     write.table = parse_table_name();
-    write.ttl = parse_using_clause();
+    parse_using_clause(write);
     cursor_.expect_keyword("set");
     do {
       write.assignments.push_back(parse_assignment());
@@ -335,9 +335,8 @@ class DmlParser {
     }
     cursor_.expect_keyword("from");
     write.table = parse_table_name();
-    if (parse_using_clause()) {
-      cursor_.set_error(make_error(ErrorCode::kSyntaxError, "DELETE does not accept USING TTL"));
-    }
+    parse_using_clause(write);
+    if (write.ttl) cursor_.set_error(make_error(ErrorCode::kSyntaxError, "DELETE does not accept USING TTL"));
     cursor_.expect_keyword("where");
     parse_relations(write.relations);
   }

@@ -72,7 +72,8 @@ struct WriteSyntax {
   std::vector<Assignment> assignments;
   std::vector<Relation> relations;
   std::optional<Term> ttl;
-  std::optional<Term> json;  // Of INSERT JSON.
+  std::optional<Term> timestamp;  // Its own, or that of its batch.
+  std::optional<Term> json;       // Of INSERT JSON.
   bool is_default_unset = false;
   std::optional<bool> expects_row;  // IF EXISTS or IF NOT EXISTS.
   std::vector<Relation> conditions;

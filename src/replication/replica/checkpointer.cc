@@ -5,6 +5,7 @@
 
 #include "replication/replica/origin.h"
 #include "replication/replica/replica_state.h"
+#include "replication/write_timeouts.h"
 
 namespace tidemark::replication {
 namespace {
@@ -65,7 +66,10 @@ void Checkpointer::run_cycle() {
   if (++cycle_count_ % kCyclesPerLogSummary == 0) log_summaries();
   if (std::none_of(context_.replicas.begin(), context_.replicas.end(), is_repairing_log)) release_log();
   for (const ReplicaState* replica : context_.replicas) {
-    if (may_purge(replica)) context_.store.set_purge_horizon(replica->shard_id, replica->get_purge_horizon());
+    if (!may_purge(replica)) continue;
+    const ClockMicros delay_micros = to_micros(context_.options.purge_delay);
+    context_.store.set_purge_horizon(replica->shard_id,
+                                     std::max(replica->get_purge_horizon(), delay_micros) - delay_micros);
   }
 }
 

@@ -43,7 +43,8 @@ void Origin::update_closable_time(ClockMicros now_micros) {
   const ClockMicros lag_micros = to_micros(context_.options.closed_timestamp_lag);
   if (state_.streams.take_closed_timestamp_request()) {
     // One further step of lag_micros, because the store rounds its purge times up by as much.
-    close_target_micros_ = now_micros + 2 * to_micros(context_.options.max_version_lead) + lag_micros;
+    close_target_micros_ = now_micros + 2 * to_micros(context_.options.max_version_lead) + lag_micros +
+                           to_micros(context_.options.purge_delay);
   }
   const ClockMicros previous_micros = state_.streams.get_closable_micros();
   if (previous_micros >= close_target_micros_ || now_micros < previous_micros + 2 * lag_micros) return;

@@ -5,6 +5,7 @@
 #include "base/status_macros.h"
 #include "model/import_state.h"
 #include "model/partition_tombstones.h"
+#include "storage/rows/backfill_stores.h"
 #include "storage/rows/counter_rows.h"
 
 namespace tidemark::storage {
@@ -83,6 +84,11 @@ absl::Status PurgePass::purge_key(Step& step, std::string_view key) {
     if (key.size() < kStorePrefixBytes) return make_malformed_record_error(key);
     step.store_prefix = key.substr(0, kStorePrefixBytes);
     TIDEMARK_ASSIGN_OR_RETURN(step.import_hold, find_import_hold(step.editor, key, horizon_));
+    TIDEMARK_ASSIGN_OR_RETURN(step.is_unreleased, is_in_unreleased_store(step.editor, key, horizon_));
+  }
+  if (step.is_unreleased) {
+    sweep_ = {};
+    return absl::OkStatus();
   }
   if (const std::optional<Cell>& hold = step.import_hold) {
     // Postponed by half the import's age, so an entry moves a logarithmic number of times.
@@ -103,6 +109,10 @@ absl::Status PurgePass::purge_key(Step& step, std::string_view key) {
     return make_malformed_record_error(key);
   } else if (parsed->kind == RecordKind::kPartitionTombstones) {
     TIDEMARK_RETURN_IF_ERROR(purge_covered_rows(step, parsed->partition_prefix, record));
+  } else if (parsed->store_name == kImportStore) {
+    TIDEMARK_ASSIGN_OR_RETURN(
+        sweep_.cursor, index_released_store(step.editor, *parsed, static_cast<ShardId>(key.front()), record, horizon_,
+                                            sweep_.cursor, step.budget));
   } else if (is_counter_store(parsed->store_name)) {
     return purge_counter_row(step, key);
   } else if (is_split_record(record)) {

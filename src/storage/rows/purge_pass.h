@@ -32,6 +32,7 @@ class PurgePass {
     RecordBudget budget;
     std::string store_prefix;         // Of the last key.
     std::optional<Cell> import_hold;  // Of that store.
+    bool is_unreleased = false;       // It is a backfill store that may not be purged.
     std::string searched_owner_key;   // The last one that was missing.
   };
 

@@ -66,8 +66,9 @@ void remove_and_restore(Workload& workload, const Change& removal, const Change&
 
 Change make_creation(Table& table) {
   return {
-      fmt::format("CREATE TABLE IF NOT EXISTS {} (k int, c int, {}, PRIMARY KEY (k, c))", table.get_qualified_name(),
-                  table.has_counters ? "a counter, b counter" : "a int, b int, l list<int>"),
+      fmt::format("CREATE TABLE IF NOT EXISTS {} (k int, c int, {}, PRIMARY KEY (k, c)){}", table.get_qualified_name(),
+                  table.has_counters ? "a counter, b counter" : "a int, b int, l list<int>",
+                  table.is_in_backfill_mode ? " WITH tombstone_gc = {'mode': 'disabled'}" : ""),
       &table,
       std::nullopt,
       {{&table.exists, true}}};
@@ -111,6 +112,7 @@ void create_catalog(Workload& workload) {
     const bool has_counters = history.keyspaces.size() == 2 && workload.features.contains(Feature::kCounters);
     for (const char* table_name : {"stable", "changing"}) {
       Table& table = history.tables.emplace_back(Table{keyspace, table_name, has_counters});
+      table.is_in_backfill_mode = !has_counters && workload.draw_feature(Feature::kExplicitTimestamps, 0.5);
       changes.push_back(make_creation(table));
       if (!has_counters && workload.draw_feature(Feature::kIndexes, 0.6))
         std::ranges::copy(make_index_changes(table, /*is_creation=*/true), std::back_inserter(changes));

@@ -31,6 +31,20 @@ std::vector<const Partition*> add_partitions(Workload& workload) {
   return partitions;
 }
 
+// The model orders a write with an explicit timestamp by that. Truncations, conditions and the positions of list
+// elements follow real time instead, so an episode has one or the other.
+Features draw_episode_features(const Workload& workload, const std::vector<const Partition*>& partitions) {
+  using enum Feature;
+  Features features = workload.features;
+  const auto is_stable = [](const Partition* partition) { return partition->table.name == "stable"; };
+  if (std::ranges::all_of(partitions, is_stable) && workload.draw_feature(kExplicitTimestamps, 0.6)) {
+    for (const Feature feature : {kConditions, kLists, kListEdits}) features.erase(feature);
+  } else {
+    features.erase(kExplicitTimestamps);
+  }
+  return features;
+}
+
 // Whether the request has a timestamp, and the same meaning on any connection and at any time.
 bool is_repeatable(const Record& record) {
   const Record::Part& part = record.parts.front();
@@ -45,7 +59,8 @@ class Episode : public std::enable_shared_from_this<Episode> {
       : workload_(workload),
         simulator_(workload.simulator),
         partitions_(add_partitions(workload)),
-        generator_(simulator_, workload.features, partitions_, workload.last_value),
+        features_(draw_episode_features(workload, partitions_)),
+        generator_(simulator_, features_, partitions_, workload.last_value),
         step_count_(4 + simulator_.draw_index(9)),
         is_sequential_(is_sequential),
         waiting_probability_(is_sequential || workload.draw_feature(Feature::kEqualCalls, 0.3)
@@ -79,6 +94,13 @@ class Episode : public std::enable_shared_from_this<Episode> {
 
   void run_next_step() {
     if (step_count_-- == 0) return read_all_partitions();
+    // The last steps then follow the purge of the earlier tombstones.
+    if (step_count_ == 1 && features_.contains(Feature::kExplicitTimestamps) && !std::exchange(has_paused_, true) &&
+        simulator_.draw_chance(0.3)) {
+      step_count_ = 3;
+      const Duration pause = simulator_.draw_duration(9s, partitions_.front()->table.is_in_backfill_mode ? 40s : 16s);
+      return workload_.run_later(pause, [self = shared_from_this()] { self->run_next_step(); });
+    }
     Continuation on_done = [self = shared_from_this()] { self->run_next_step(); };
     if (!simulator_.draw_chance(waiting_probability_))
       workload_.run_later(simulator_.draw_duration({}, max_gap_), std::exchange(on_done, [] {}));
@@ -141,7 +163,7 @@ class Episode : public std::enable_shared_from_this<Episode> {
     Record& record = add_record();
     if (write_count_ < kMaxWriteCount && simulator_.draw_chance(0.7)) {
       ++write_count_;
-      generator_.generate_write(record);
+      generator_.generate_write(record, client.options.clock_error);
     } else if (!table.has_counters && workload_.draw_feature(Feature::kIndexes, 0.5)) {
       generate_index_read(record, workload_.history, partitions_, simulator_);
     } else {
@@ -212,6 +234,7 @@ class Episode : public std::enable_shared_from_this<Episode> {
   Workload& workload_;
   Simulator& simulator_;
   const std::vector<const Partition*> partitions_;
+  const Features features_;
   WriteGenerator generator_;
   size_t step_count_;
   const bool is_sequential_;
@@ -222,6 +245,7 @@ class Episode : public std::enable_shared_from_this<Episode> {
   std::vector<const Record*> plain_writes_;
   size_t write_count_ = 0;
   bool has_truncated_ = false;
+  bool has_paused_ = false;
 };
 
 }  // namespace

@@ -122,6 +122,9 @@ bool is_expected_rejection(const Record& record, const Attempt& attempt, const R
   };
   if (response.is_index_error()) return std::ranges::any_of(record.parts, reads_list);
   if (response.message.ends_with("truncated or re-created")) return record.parts.front().table->schema_calls.size() > 1;
+  // A request without a timestamp is dated by its arrival.
+  if (response.message.starts_with("USING TIMESTAMP"))
+    return !is_fault_free(call, promises) || !call.request.timestamp_micros;
   if (response.message.find("timestamp") == std::string::npos) return false;
   // K421: in format 4, faults of the time servers can make a correct clock seem ahead.
   if (promises.max_clock_lead == Duration{} && !is_fault_free(call, promises) &&

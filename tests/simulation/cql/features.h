@@ -26,7 +26,8 @@ enum class Feature : uint8_t {
   kEqualCalls,  // A call has the statement and the timestamp of an earlier one, as after a step of its clock.
   kClockErrors,
   kNoTimestamps,
-  kCounters,  // In the second keyspace. Not with kFormat4.
+  kCounters,            // In the second keyspace. Not with kFormat4.
+  kExplicitTimestamps,  // Not with kFormat4.
   kFaults,
   kDiskLoss,  // With moves of replicas. Needs kFaults.
   kFormat4,   // With a finalization in most runs.
@@ -52,6 +53,7 @@ inline const std::map<std::string, Feature> kFeaturesByName{{"conditions", Featu
                                                             {"clock_errors", Feature::kClockErrors},
                                                             {"no_timestamps", Feature::kNoTimestamps},
                                                             {"counters", Feature::kCounters},
+                                                            {"explicit_timestamps", Feature::kExplicitTimestamps},
                                                             {"faults", Feature::kFaults},
                                                             {"disk_loss", Feature::kDiskLoss},
                                                             {"format4", Feature::kFormat4}};

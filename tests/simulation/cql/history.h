@@ -36,6 +36,7 @@ struct Table {
   Keyspace& keyspace;
   std::string name;
   bool has_counters = false;
+  bool is_in_backfill_mode = false;
   CatalogFlag exists{true};
   CatalogFlag has_added_column{false};
   CatalogFlag has_indexes{false};  // On `a` and on `l`.

@@ -38,6 +38,7 @@ struct Operation {
   bool may_be_superseded = false;
   Edits edits;
   std::optional<Duration> ttl;
+  std::optional<Duration> explicit_time;  // The simulated real time that its USING TIMESTAMP names.
   FieldSet read_fields = 0;  // Those that its conditions test, and the lists that it edits by index or value.
   // Whether the operation can have read this state. Null if it reads nothing, or only for `edits`.
   std::function<bool(const PartitionState&)> is_view_valid;

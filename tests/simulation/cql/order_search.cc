@@ -41,8 +41,9 @@ class OrderSearch {
     }
     TIDEMARK_CHECK(writes_.size() < 64, "write_count={}", writes_.size());
     // The order of the timestamps usually explains everything, so it is tried first.
-    std::ranges::stable_sort(writes_, {},
-                             [](const Operation* write) { return write->call->start_time + write->call->clock_error; });
+    std::ranges::stable_sort(writes_, {}, [](const Operation* write) {
+      return write->explicit_time.value_or(write->call->start_time + write->call->clock_error);
+    });
     std::ranges::stable_sort(reads_, {}, [](const Operation* read) { return read->call->end_time; });
     for (const Operation* write : writes_) {
       predecessors_.push_back(select_writes(

@@ -58,6 +58,20 @@ bool must_lose_to(const Operation& first, const Operation& second, Duration firs
   return is_stamped_before(earlier, later, earlier.start_time < first_epoch_time ? kMaxVersionLead : 10us);
 }
 
+// For two writes of which at least one has an explicit timestamp.
+bool has_lower_version(const Operation& first, const Operation& second) {
+  if (first.explicit_time && second.explicit_time) return first.explicit_time < second.explicit_time;
+  if (first.explicit_time) {
+    return (is_acknowledged_before(first, second) && second.call->clock_error >= Duration{}) ||
+           *first.explicit_time + kMaxClockUncertainty < second.call->start_time + second.call->clock_error;
+  }
+  const Call& call = *first.call;
+  const Duration latest_start = call.request.timestamp_micros        ? call.start_time + call.clock_error
+                                : first.outcome == Outcome::kSuccess ? call.end_time
+                                                                     : kNever;
+  return latest_start + kMaxVersionLead + kMaxClockUncertainty < second.explicit_time;
+}
+
 // P5 and P10: whether `read` reflects what the node that answered `earlier` had acknowledged or returned.
 bool covers_node(const Call& read, const Call& earlier, bool includes_region) {
   const NodeId node_id = read.find_answer()->node_id;
@@ -71,6 +85,7 @@ bool covers_node(const Call& read, const Call& earlier, bool includes_region) {
 }  // namespace
 
 bool Promises::must_precede(const Operation& first, const Operation& second) const {
+  if (first.explicit_time || second.explicit_time) return has_lower_version(first, second);
   const bool has_conflict = first.conflicts_with(second);
   if (is_acknowledged_before(first, second)) {
     // P6. A write whose clock is behind keeps its timestamp, so it succeeds only if that gives the same data.
@@ -132,7 +147,7 @@ bool Promises::must_follow_read(const Operation& read, const Operation& earlier)
 }
 
 bool Promises::must_win_over_read(const Operation& write, const Operation& read) {
-  return write.outcome == Outcome::kSuccess && is_acknowledged_before(read, write) &&
+  return !write.explicit_time && write.outcome == Outcome::kSuccess && is_acknowledged_before(read, write) &&
          write.call->clock_error >= Duration{};
 }
 

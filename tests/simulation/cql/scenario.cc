@@ -32,7 +32,8 @@ Features draw_features(Simulator& simulator, const FeatureSelection& selection) 
     if (simulator.draw_chance(is_rare ? 0.3 : 0.6) && !selection.excluded.contains(feature)) features.insert(feature);
   }
   if (features.contains(Feature::kFormat4)) {
-    for (const Feature feature : {Feature::kIndexes, Feature::kCounters}) features.erase(feature);
+    for (const Feature feature : {Feature::kIndexes, Feature::kCounters, Feature::kExplicitTimestamps})
+      features.erase(feature);
   }
   return features;
 }

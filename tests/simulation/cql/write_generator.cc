@@ -1,24 +1,26 @@
 #include "simulation/cql/write_generator.h"
 
 #include <absl/strings/str_replace.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
 namespace tidemark::simulation::application {
 namespace {
 
+using namespace std::chrono_literals;
 using enum Edit::Kind;
 
 Statement make_update(const Partition& partition, int row, const std::string& assignments,
                       decltype(Statement::arguments) arguments) {
   arguments.insert(arguments.end(), {partition.key, row});
-  return {fmt::format("UPDATE {}{{ttl}} SET {} WHERE k = ? AND c = ?{{condition}}",
+  return {fmt::format("UPDATE {}{{using}} SET {} WHERE k = ? AND c = ?{{condition}}",
                       partition.table.get_qualified_name(), assignments),
           std::move(arguments)};
 }
 
 Statement make_deletion(const Partition& partition, int row, const std::string& selection) {
-  return {fmt::format("DELETE {}FROM {} WHERE k = ? AND c = ?{{condition}}", selection,
+  return {fmt::format("DELETE {}FROM {}{{using}} WHERE k = ? AND c = ?{{condition}}", selection,
                       partition.table.get_qualified_name()),
           {partition.key, row}};
 }
@@ -84,7 +86,7 @@ WriteGenerator::Write WriteGenerator::draw_insert(const Partition& partition, in
   }
   std::string markers = "?";
   for (size_t index = 1; index < write.statement.arguments.size(); ++index) markers += ", ?";
-  write.statement.text = fmt::format("INSERT INTO {} (k, c, a, b{}) VALUES ({}){{condition}}{{ttl}}",
+  write.statement.text = fmt::format("INSERT INTO {} (k, c, a, b{}) VALUES ({}){{condition}}{{using}}",
                                      partition.table.get_qualified_name(), more_columns, markers);
   return write;
 }
@@ -129,7 +131,8 @@ WriteGenerator::Write WriteGenerator::draw_list_write(const Partition& partition
 }
 
 WriteGenerator::Write WriteGenerator::draw_range_deletion(const Partition& partition) {
-  Write write{{fmt::format("DELETE FROM {} WHERE k = ?", partition.table.get_qualified_name()), {partition.key}}};
+  Write write{
+      {fmt::format("DELETE FROM {}{{using}} WHERE k = ?", partition.table.get_qualified_name()), {partition.key}}};
   const auto last_row = static_cast<int>(simulator_.draw_index(kRowCount));
   for (int row = 0; row <= last_row; ++row) write.edits.push_back({kDeleteRow, row});
   if (last_row + 1 < kRowCount) {
@@ -167,9 +170,14 @@ void WriteGenerator::add_statement(Record& record, Write write, bool is_conditio
       return is_result_valid(call, is_met(view.at(row)), view.at(row));
     };
   }
-  const std::string ttl_clause =
-      operation.ttl ? fmt::format(" USING TTL {}", *operation.ttl / std::chrono::seconds(1)) : "";
-  absl::StrReplaceAll({{"{ttl}", ttl_clause}, {"{condition}", condition.clause.text}}, &write.statement.text);
+  std::vector<std::string> options;
+  if (operation.ttl && !write.statement.text.starts_with("DELETE"))
+    options.push_back(fmt::format("TTL {}", *operation.ttl / 1s));
+  if (operation.explicit_time)
+    options.push_back(
+        fmt::format("TIMESTAMP {}", simulator_.read_wall_clock(*operation.explicit_time - simulator_.get_time())));
+  const std::string using_clause = options.empty() ? "" : fmt::format(" USING {}", fmt::join(options, " AND "));
+  absl::StrReplaceAll({{"{using}", using_clause}, {"{condition}", condition.clause.text}}, &write.statement.text);
   std::ranges::copy(condition.clause.arguments, std::back_inserter(write.statement.arguments));
   record.call.request.statements.push_back(std::move(write.statement));
   for (const Edit& edit : write.edits) {
@@ -183,6 +191,8 @@ void WriteGenerator::add_part(Record& record, const Partition& partition, int st
   record.parts.push_back({&partition.table, &partition, {.kind = Operation::Kind::kPlainWrite}});
   if (simulator_.draw_chance(ttl_probability_))
     record.parts.back().operation.ttl = std::chrono::seconds(1 + simulator_.draw_index(4));
+  if (simulator_.draw_chance(timestamp_probability_))
+    record.parts.back().operation.explicit_time = draw_explicit_time(partition.table);
   if (statement_count == 1 && !is_conditional && simulator_.draw_chance(0.08))
     return add_statement(record, draw_range_deletion(partition), false);
   const auto first_row = static_cast<int>(simulator_.draw_index(row_count_));
@@ -193,6 +203,14 @@ void WriteGenerator::add_part(Record& record, const Partition& partition, int st
         simulator_.draw_chance(list_probability_) ? draw_list_write(partition, row) : draw_scalar_write(partition, row),
         is_conditional && index == 0);
   }
+}
+
+Duration WriteGenerator::draw_explicit_time(const Table& table) const {
+  const Duration max_age = table.is_in_backfill_mode ? 60s : 9500ms;
+  const Duration age = simulator_.draw_chance(0.3)
+                           ? simulator_.draw_duration(max_age - 500ms, max_age)
+                           : simulator_.draw_duration(50ms, simulator_.draw_chance(0.5) ? 1s : max_age);
+  return simulator_.get_time() + client_clock_error_ - age;
 }
 
 // A node handles a long batch in several steps.
@@ -229,7 +247,8 @@ void WriteGenerator::generate_initial_rows(Record& record, const Partition& part
   finish_record(record);
 }
 
-void WriteGenerator::generate_write(Record& record) {
+void WriteGenerator::generate_write(Record& record, Duration client_clock_error) {
+  client_clock_error_ = client_clock_error;
   const bool is_conditional = simulator_.draw_chance(condition_probability_ * 0.7);
   const bool is_batch = simulator_.draw_chance(batch_probability_ * (is_conditional ? 0.3 : 1));
   const size_t first_index = simulator_.draw_chance(0.7) ? 0 : simulator_.draw_index(partitions_.size());

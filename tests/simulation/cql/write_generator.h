@@ -15,11 +15,11 @@ class WriteGenerator {
 
   // Both fill `record`. Statements name their tables with the keyspace.
   void generate_initial_rows(Record& record, const Partition& partition);
-  void generate_write(Record& record);
+  void generate_write(Record& record, Duration client_clock_error);
 
  private:
   struct Write {
-    Statement statement;  // With "{ttl}" and "{condition}" where those clauses belong.
+    Statement statement;  // With "{using}" and "{condition}" where those clauses belong.
     Edits edits;
   };
   struct Condition {
@@ -43,6 +43,7 @@ class WriteGenerator {
   // Appends a statement to the request, and its effect to the last part.
   void add_statement(Record& record, Write write, bool is_conditional);
   void add_part(Record& record, const Partition& partition, int statement_count, bool is_conditional);
+  [[nodiscard]] Duration draw_explicit_time(const Table& table) const;
   void pad_batch(Record& record);
   void finish_record(Record& record);
 
@@ -56,6 +57,8 @@ class WriteGenerator {
   const double condition_probability_ = draw_probability(Feature::kConditions);
   const double batch_probability_ = draw_probability(Feature::kBatches);
   const double ttl_probability_ = draw_probability(Feature::kTtls);
+  const double timestamp_probability_ = draw_probability(Feature::kExplicitTimestamps);
+  Duration client_clock_error_{};  // Of the current write.
   std::map<const Partition*, std::vector<PartitionState>> guesses_;
 };
 

@@ -90,6 +90,7 @@ void QueryHarness::define_table(const std::string& name, const std::vector<std::
   table.mutable_generation_start()->set_clock_micros(generation_start_micros);
   table.mutable_generation_start()->set_is_truncation(latest_tables_.contains(name));
   table.set_store_format(store_name.format);
+  table.mutable_options()->set_keeps_tombstones(keeps_tombstones);
   for (const std::string& column : columns) add_attribute(table, column);
   const auto keyspace = std::make_shared<catalog::CachedKeyspace>();
   keyspace->descriptor = keyspace_;

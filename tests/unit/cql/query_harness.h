@@ -62,6 +62,7 @@ class QueryHarness : public Scheduler,
                       Callback<replication::WriteResult> on_done) override;
   void write_batch(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts,
                    Callback<replication::WriteResult> on_done) override;
+  [[nodiscard]] bool has_explicit_timestamps() const override { return true; }
   void reserve_cells(serial::ReservationRequest /*request*/, Callback<serial::ReservationResult> on_done) override {
     on_done({});
   }
@@ -117,6 +118,7 @@ class QueryHarness : public Scheduler,
   bool is_request_expired = false;
   bool is_request_late = false;             // Its version is below the writes that were visible at its arrival.
   ClockMicros generation_start_micros = 0;  // Of the tables that are defined next.
+  bool keeps_tombstones = false;            // Likewise.
   Duration read_delay{};                    // Zero answers inside the call.
   // The results of the next reads and writes. Any but kSuccess leaves the store unchanged.
   std::deque<replication::WriteResult> forced_results;
