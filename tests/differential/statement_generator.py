@@ -53,6 +53,8 @@ class Column:
 class StatementGenerator:
     """Generates one table and statements on it, some of which are invalid."""
 
+    tidemark_option = ""  # A table option that Cassandra lacks.
+
     def __init__(self, seed: int) -> None:
         self.random = random.Random(seed)
         self.table = f"table_{seed}"
@@ -101,12 +103,13 @@ class StatementGenerator:
     def draw_nullable(self, column: Column) -> str:
         return "null" if self.draw_chance(0.15) else self.draw_value(column)
 
-    def format_table(self) -> str:
+    def format_table(self, option: str = "") -> str:
         columns = self.partition_key + self.clustering + self.values
         definitions = [f"{item.name} {item.format_type()}{' STATIC' * item.is_static}" for item in columns]
         key = [f"({join_names(self.partition_key)})", *(column.name for column in self.clustering)]
         order = ", ".join(f"{item.name} {'DESC' if self.is_descending[item] else 'ASC'}" for item in self.clustering)
-        options = f" WITH CLUSTERING ORDER BY ({order})" if order else ""
+        clauses = [f"CLUSTERING ORDER BY ({order})"] * bool(order) + [option] * bool(option)
+        options = f" WITH {' AND '.join(clauses)}" if clauses else ""
         return f"CREATE TABLE {self.table} ({', '.join(definitions)}, PRIMARY KEY ({', '.join(key)})){options}"
 
     def draw_partition_relations(self, in_probability: float) -> list[str]:

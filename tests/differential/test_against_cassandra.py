@@ -16,6 +16,7 @@ from differential.condition_generator import ConditionGenerator
 from differential.counter_generator import CounterGenerator
 from differential.index_generator import IndexGenerator
 from differential.statement_generator import USER_TYPE, StatementGenerator
+from differential.timestamp_generator import TimestampGenerator
 from support.cassandra_cluster import open_cassandra
 from support.cql_samples import LIST_STATEMENTS
 
@@ -48,15 +49,15 @@ def run_statement(session: Session, text: str, page_size: int | None) -> object:
         return type(error)
 
 
-@pytest.mark.parametrize("generator_class", [StatementGenerator, CounterGenerator])
+@pytest.mark.parametrize("generator_class", [StatementGenerator, CounterGenerator, TimestampGenerator])
 @pytest.mark.parametrize("seed", SEEDS)
 def test_results_equal_those_of_cassandra(
     sessions: tuple[Session, Session], seed: int, generator_class: type[StatementGenerator]
 ) -> None:
     tidemark, cassandra = sessions
     generator = generator_class(seed)
-    for target in sessions:
-        target.execute(generator.format_table())
+    tidemark.execute(generator.format_table(generator.tidemark_option))
+    cassandra.execute(generator.format_table())
     row_count = 0
     for _ in range(STATEMENT_COUNT):
         statement = generator.draw_statement()
