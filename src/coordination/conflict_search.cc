@@ -11,6 +11,7 @@
 #include "model/partition_tombstones.h"
 #include "model/record.h"
 #include "model/write_conflict.h"
+#include "model/write_mark.h"
 #include "replication/partition_hash.h"
 #include "serial/footprint.h"
 #include "storage/rows/fragment_key.h"
@@ -48,6 +49,7 @@ struct SearchRequest {
   size_t chunk_bytes = 64;  // Of the next chunk.
   size_t max_chunk_bytes = kMaxChunkBytes;
   size_t max_chunk_count = SIZE_MAX;
+  bool has_distant_ranges = false;  // A chunk ends with its range, instead of including the records up to the next.
   replication::ReadLevel read_level = replication::ReadLevel::kStrong;
   // The search ends early if the replica knows that all versions in `partition` are below `min_version_micros`.
   std::optional<replication::PartitionHash> partition;
@@ -98,6 +100,7 @@ class RecordSearch : public std::enable_shared_from_this<RecordSearch> {
     const std::string& start_key = search_.key_ranges.front().start;
     request.mutable_range()->set_start_cursor(next_key < start_key ? storage::encode_record_cursor({.key = start_key})
                                                                    : cursor);
+    if (search_.has_distant_ranges) end_key_ = search_.key_ranges.front().end;
     request.mutable_range()->set_end_cursor(storage::encode_record_cursor({.key = end_key_}));
     if (search_.partition) request.set_partition_hash(*search_.partition);
     request.set_max_bytes(search_.chunk_bytes);
@@ -117,7 +120,8 @@ class RecordSearch : public std::enable_shared_from_this<RecordSearch> {
       return on_done_(absl::AbortedError("a later write conflicts"));
     if (reply.has_max_version_micros() && reply.max_version_micros() < search_.min_version_micros)
       return on_done_(absl::OkStatus());
-    reply.next_cursor().empty() ? on_done_(absl::OkStatus()) : fetch_chunk(search_.advance_cursor(reply.next_cursor()));
+    fetch_chunk(reply.next_cursor().empty() ? storage::encode_record_cursor({.key = end_key_})
+                                            : search_.advance_cursor(reply.next_cursor()));
   }
 
   replication::ShardClient& shard_client_;
@@ -325,16 +329,18 @@ void rule_out_store_writes(replication::ShardClient& shard_client, const StoreNa
                            ClockMicros start_micros, Callback<bool> on_done) {
   const auto make_search = [store_name, start_micros](size_t index) {
     const auto shard_id = static_cast<ShardId>(index);
-    return SearchRequest{.shard_id = shard_id,
-                         .key_ranges = {storage::get_store_range(shard_id, store_name)},
-                         .has_conflict =
-                             [store_name, start_micros](const storage::ChunkRecord& stored) {
-                               return stored.parsed_key.store_name == store_name &&
-                                      has_later_version(stored, start_micros);
-                             },
-                         .chunk_bytes = kStoreChunkBytes,
-                         .max_chunk_bytes = kStoreChunkBytes,
-                         .max_chunk_count = kMaxStoreChunkCount};
+    std::string prefix;
+    storage::append_partition_prefix(prefix, shard_id, kImportStore, kWriteMarkPartitionKey);
+    const std::string mark_key = storage::make_record_key(prefix, RecordKind::kRow, make_import_row_key(store_name));
+    return SearchRequest{
+        .shard_id = shard_id,
+        .key_ranges = {{mark_key, storage::get_next_key(mark_key)}, storage::get_store_range(shard_id, store_name)},
+        .has_conflict =
+            [start_micros](const storage::ChunkRecord& stored) { return has_later_version(stored, start_micros); },
+        .chunk_bytes = kStoreChunkBytes,
+        .max_chunk_bytes = kStoreChunkBytes,
+        .max_chunk_count = kMaxStoreChunkCount + 1,
+        .has_distant_ranges = true};
   };
   run_steps(
       kShardCount, kMaxConcurrentShardCount,

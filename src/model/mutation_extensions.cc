@@ -49,12 +49,23 @@ void append_later_mutation(std::string& mutation, std::string_view other) {
   mutation.append(1, static_cast<char>(MutationOperation::kAdvanceVersion)).append(get_operations(other));
 }
 
+void announce_explicit_timestamps(std::string& mutation) {
+  if (read_mutation_extensions(mutation).has_explicit_timestamps) return;
+  const std::string no_timestamp{static_cast<char>(MutationOperation::kSetTimestamp), '\0'};
+  mutation.insert(mutation.size() - get_operations(mutation).size(), no_timestamp);
+}
+
 MutationExtensions read_mutation_extensions(std::string_view mutation) {
   ByteReader reader(get_operations(mutation));
-  const auto operation = static_cast<MutationOperation>(reader.read_fixed<uint8_t>());
-  if (operation == MutationOperation::kRevisionGuards) return {.revision_guards = reader.read_sized()};
+  MutationExtensions extensions;
+  auto operation = reader.read_fixed<MutationOperation>();
   if (operation == MutationOperation::kAttachment) return {.attachment = reader.read_sized()};
-  return {};
+  if (operation == MutationOperation::kRevisionGuards) {
+    extensions.revision_guards = reader.read_sized();
+    operation = reader.read_fixed<MutationOperation>();
+  }
+  extensions.has_explicit_timestamps = operation == MutationOperation::kSetTimestamp;
+  return extensions;
 }
 
 }  // namespace tidemark

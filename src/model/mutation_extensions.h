@@ -22,9 +22,13 @@ void append_mutation(std::string& mutation, std::string_view other);
 // As append_mutation, but the changes carry the version of `mutation` with the next logical counter.
 void append_later_mutation(std::string& mutation, std::string_view other);
 
+// Must precede add_revision_guards for a mutation with explicit timestamps.
+void announce_explicit_timestamps(std::string& mutation);
+
 struct MutationExtensions {
   std::string_view revision_guards;
   std::string_view attachment;
+  bool has_explicit_timestamps = false;
 };
 
 // Takes constant time.

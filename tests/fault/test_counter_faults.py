@@ -62,15 +62,16 @@ def test_increments_count_once_under_faults(new_cluster: LocalCluster) -> None:
     with ThreadPoolExecutor(WRITER_COUNT) as executor:
         futures = [executor.submit(writers.run_writer, index) for index in range(WRITER_COUNT)]
         try:
-            for inject_fault, end_fault in (
-                (lambda: cluster.pause_nodes(0), lambda: cluster.resume_nodes(0)),
-                (lambda: cluster.partition_nodes(1), cluster.heal_partitions),
-                (lambda: cluster.kill_nodes(2), lambda: cluster.restart_nodes(2)),
-            ):
-                writers.wait_for_progress()
-                inject_fault()
-                writers.wait_for_progress()
-                end_fault()
+            writers.wait_for_progress()
+            cluster.pause_nodes(0)
+            writers.wait_for_progress()
+            cluster.resume_nodes(0)
+            cluster.partition_nodes(1)
+            writers.wait_for_progress()
+            cluster.heal_partitions()
+            cluster.kill_nodes(2)
+            writers.wait_for_progress()
+            cluster.restart_nodes(2)
             wait_until(lambda: count_purged_rows(cluster, 1) > 1000, "node 1 has folded fragments", 180)
             cluster.kill_nodes(0)
             cluster.wipe_disk(0)

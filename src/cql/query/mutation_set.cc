@@ -176,6 +176,7 @@ void MutationSet::add_write(const WritePlan& plan, const TableSchema* later_sche
     PartitionWrite& partition = find_partition(plan.schema->store_name, std::move(key));
     if (partition.timestamp_micros != timestamp_micros) [[unlikely]] {
       partition.timestamp_micros = timestamp_micros;
+      partition.has_explicit_timestamps = true;
       partition.builder.set_timestamp(timestamp_micros);
     }
     deletes_rows ? add_deletion(write, partition) : add_rows(write, partition);

@@ -57,6 +57,7 @@ uint32_t find_commutation_class(const ListAccesses& list_accesses) {
 batch::Part finish_part(const PartitionWrite& partition, MutationBuilder& builder, const Version& version) {
   batch::Part part{get_partition_shard(partition.key), builder.finish_mutation()};
   stamp_mutation(part.mutation, version);
+  if (partition.has_explicit_timestamps) announce_explicit_timestamps(part.mutation);
   return part;
 }
 

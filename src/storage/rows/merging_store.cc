@@ -6,6 +6,7 @@
 #include "base/status_macros.h"
 #include "model/mutation.h"
 #include "model/mutation_extensions.h"
+#include "model/write_mark.h"
 #include "storage/rows/purge_index.h"
 #include "storage/rows/snapshot_chunk.h"
 
@@ -34,6 +35,7 @@ ApplyResult MergingStore::apply_mutation(ShardId shard_id, std::string_view muta
                  format_store_name(header.store_name), mutation.size());
   if (const std::optional<StoreName> fenced_store = get_fenced_store(header)) handle_fence(shard_id, *fenced_store);
   const MutationExtensions extensions = read_mutation_extensions(mutation);
+  if (extensions.has_explicit_timestamps) MergingStore::apply_mutation(shard_id, make_write_mark_mutation(header));
   if (!extensions.attachment.empty()) MergingStore::apply_mutation(shard_id, extensions.attachment);
   return floors_.is_any_stale(header.store_name, extensions.revision_guards) ? ApplyResult::kFenced
                                                                              : ApplyResult::kApplied;

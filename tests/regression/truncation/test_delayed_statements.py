@@ -123,6 +123,19 @@ def test_briefly_delayed_drop_keeps_overlapping_write(new_cluster: LocalCluster,
     check_promise(is_write_removed, False, "whether the DROP removed a write that started 350 ms after it")
 
 
+@pytest.mark.parametrize("text", ["TRUNCATE app.items", "DROP TABLE app.items"], ids=["truncate", "drop"])
+def test_delayed_removal_keeps_later_write_with_explicit_timestamp(clients: Clients, text: str) -> None:
+    direct, stalled = clients
+    run_statements(stalled, CREATE_TABLE % "app.items" + " WITH tombstone_gc = {'mode': 'disabled'}")
+    frame, removal = stalled.stamp_statement(text)
+    time.sleep(0.5)
+    run_statements(direct, "INSERT INTO app.items (id) VALUES (1) USING TIMESTAMP 1")
+    stalled.send_bytes(frame)
+    get_outcome(removal)
+    rows = get_final_outcomes(direct, ["SELECT id FROM app.items WHERE id = 1"])
+    check_promise(rows, [[(1,)]], "the row whose write started 500 ms after the removal (K782)")
+
+
 def test_truncate_succeeds_under_write_load(clients: Clients) -> None:
     run_statements(clients[0], CREATE_TABLE % "app.items")
     stop_event = threading.Event()
