@@ -108,6 +108,13 @@ PLANTED_BUGS = [
         ScriptedTests("CounterRowTest.*", "tests/unit/storage_test"),
     ),
     PlantedBug(
+        "keeping the sum of a bucket whose tombstone is purged",
+        "src/storage/rows/bucket_sums.cc",
+        "} else if (start_micros <= horizon) {",
+        "} else if (false) {",
+        ScriptedTests("CounterRowTest.*", "tests/unit/storage_test"),
+    ),
+    PlantedBug(
         "purging a table in backfill mode",
         "src/storage/rows/purge_pass.cc",
         "if (step.is_unreleased)",

@@ -7,21 +7,29 @@
 
 #include "base/status_macros.h"
 #include "model/counter_cells.h"
+#include "storage/rows/bucket_sums.h"
 #include "storage/rows/covering_tombstones.h"
 
 namespace tidemark::storage {
 namespace {
 
-// Omits the increments below each total, so that a scan does not pass the deleted keys of the folded fragments.
-std::vector<CellRange> list_unfolded_ranges(std::string_view record) {
+// Omits the buckets of `sums`, and the increments below each total, where a scan would pass the deleted keys of the
+// folded fragments.
+std::vector<CellRange> list_unsummed_ranges(std::string_view record, std::span<const BucketSum> sums = {}) {
   std::vector<CellRange> ranges(1);
   if (!is_split_record(record)) return ranges;
+  std::vector<CellRange> omitted_ranges;
+  for (const BucketSum& sum : sums) omitted_ranges.push_back(sum.increments);
   RecordReader reader(record);
   for (Cell cell; reader.read_cell(cell);) {
     if (cell.is_element || cell.is_tombstone) continue;
-    CellRange folded = make_element_range(cell.attribute_id, {}, make_first_increment_key(cell.version.clock_micros));
-    ranges.back().end = std::move(folded.start);
-    ranges.push_back({.start = std::move(folded.end)});
+    omitted_ranges.push_back(
+        make_element_range(cell.attribute_id, {}, make_first_increment_key(cell.version.clock_micros)));
+  }
+  normalize_cell_ranges(omitted_ranges);
+  for (CellRange& omitted : omitted_ranges) {
+    ranges.back().end = std::move(omitted.start);
+    ranges.push_back({.start = std::move(omitted.end)});
   }
   return ranges;
 }
@@ -96,17 +104,31 @@ class FragmentCollector {
 
 absl::StatusOr<size_t> sum_counter_row(RecordSource& source, StoredRow row, std::string& output) {
   std::string split_record;
-  if (is_split_record(row.record)) row.record = split_record = row.record;
+  std::vector<BucketSum> sums;
+  if (is_split_record(row.record)) {
+    row.record = split_record = row.record;
+    TIDEMARK_ASSIGN_OR_RETURN(sums, read_bucket_sums(source, row));
+  }
   output.clear();
   RecordWriter writer(output, kCompactStoreFormat, Version{}, 0);
   TotalWriter totals(writer);
   size_t scanned_bytes = 0;
   bool are_values_valid = true;
-  TIDEMARK_RETURN_IF_ERROR(scan_cells(source, row, list_unfolded_ranges(row.record), [&](const Cell& cell) {
-    scanned_bytes += cell.element_key.size() + cell.value.size();
+  const auto add_cell = [&](const Cell& cell) {
+    scanned_bytes += kVersionBytes + cell.element_key.size() + cell.value.size();
     are_values_valid &= totals.add_cell(cell);
+  };
+  auto next_sum = sums.begin();
+  const auto add_sums_through = [&](AttributeId attribute_id) {
+    for (; next_sum != sums.end() && next_sum->attribute_id <= attribute_id; ++next_sum)
+      add_cell({.attribute_id = next_sum->attribute_id, .value = next_sum->value, .version = next_sum->version});
+  };
+  TIDEMARK_RETURN_IF_ERROR(scan_cells(source, row, list_unsummed_ranges(row.record, sums), [&](const Cell& cell) {
+    add_sums_through(cell.attribute_id);
+    add_cell(cell);
     return are_values_valid;
   }));
+  add_sums_through(kRowMarkerId);
   if (!are_values_valid) return make_malformed_record_error(row.key);
   totals.finish_counter();
   writer.finish_record();
@@ -124,9 +146,10 @@ absl::StatusOr<bool> fold_counter_row(RecordEditor& editor, std::string_view key
   if (is_split_record(record)) {
     // The first step also removes the fragments under a total that came from another replica.
     FragmentCollector collector(editor, key, horizon, budget);
-    for (const CellRange& range : is_resumed ? list_unfolded_ranges(record) : std::vector<CellRange>(1))
+    for (const CellRange& range : is_resumed ? list_unsummed_ranges(record) : std::vector<CellRange>(1))
       TIDEMARK_RETURN_IF_ERROR(collector.collect_range(range));
     end_position = collector.get_end_position();
+    if (!end_position) TIDEMARK_RETURN_IF_ERROR(remove_folded_sums(editor, FragmentKeys(key), horizon));
     if (!merge_records(std::array<std::string_view, 2>{record, collector.encode_cells()}, joined_record))
       return make_malformed_record_error(key);
     record = joined_record;

@@ -18,6 +18,7 @@ enum class FragmentKind : uint8_t {
   kOwner = 0,      // Holds the key of the split record.
   kCell = 1,       // A value or an element that no kTombstone fragment covers.
   kTombstone = 2,  // An element tombstone, or one of a partition's disjoint range tombstones.
+  kBucketSum = 3,  // Since format 5; see storage/rows/bucket_sums.h.
 };
 
 // Follows the token. No partition key has a size that starts with these bytes, or with greater ones.

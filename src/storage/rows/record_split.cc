@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status_macros.h"
+#include "storage/rows/bucket_sums.h"
 #include "storage/rows/counter_rows.h"
 #include "storage/rows/fragment_removal.h"
 
@@ -149,7 +150,9 @@ class RecordSplitter {
       bound = std::max(bound, cell.version);
     }
     TIDEMARK_ASSIGN_OR_RETURN(const bool wins_over_cell, wins_over_fragment(FragmentKind::kCell, cell));
-    if (wins_over_cell) store_fragment(keys_.make_cell_key(FragmentKind::kCell, cell), encode_cell_fragment(cell));
+    if (!wins_over_cell) return absl::OkStatus();
+    if (is_counter_key(key_)) TIDEMARK_RETURN_IF_ERROR(add_to_bucket_sum(editor_, keys_, cell));
+    store_fragment(keys_.make_cell_key(FragmentKind::kCell, cell), encode_cell_fragment(cell));
     return absl::OkStatus();
   }
 

@@ -8,6 +8,7 @@
 #include "model/big_endian.h"
 #include "model/counter_cells.h"
 #include "row_store_fixture.h"
+#include "storage/rows/counter_rows.h"
 #include "storage/rows/snapshot_chunk.h"
 #include "support/memory_store.h"
 
@@ -151,7 +152,7 @@ class CounterHistory {
 };
 
 TEST_F(CounterRowTest, ReplicasReturnTheSumsOfTheModel) {
-  for (uint64_t seed = 1; seed <= 40; ++seed) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     store_->clear_shard(kTestShard);
     const std::array memory_stores{make_memory_store(), make_memory_store()};
@@ -161,7 +162,10 @@ TEST_F(CounterRowTest, ReplicasReturnTheSumsOfTheModel) {
     for (int round = 0; round < 12; ++round) {
       const ClockMicros closed_micros = clock_micros;
       history.mutations.clear();
-      for (size_t count = 1 + history.draw_index(12); count > 0; --count) history.add_mutations(++clock_micros);
+      // A bucket has the increments of none to many of these microseconds.
+      const size_t max_step_micros = size_t{1} << (12 + seed % 6);
+      for (size_t count = 1 + history.draw_index(12); count > 0; --count)
+        history.add_mutations(clock_micros += 1 + history.draw_index(max_step_micros));
       // Hedges deliver a mutation twice.
       for (StoreHandle* store : stores) {
         for (size_t count = history.mutations.size(); count > 0; --count) {
@@ -197,6 +201,25 @@ TEST_F(CounterRowTest, FoldLeavesOneRecordForEachRow) {
   store->set_purge_horizon(kTestShard, 200);
   EXPECT_EQ(store->get_record_count(), 1);
   EXPECT_THAT(read_counters(*store), testing::ElementsAre("p/a 1=" + encode_amount(200)));
+}
+
+TEST_F(CounterRowTest, ReadOfABusyCounterVisitsFewCells) {
+  constexpr uint64_t kIncrementCount = 20'000;
+  const std::unique_ptr<MemoryStore> store = make_memory_store();
+  for (uint64_t index = 1; index <= kIncrementCount; ++index)
+    store->apply_mutation(kTestShard, make_increment({100 * index}, {}, "a", 1, 1));
+  EXPECT_THAT(read_counters(*store), testing::ElementsAre("p/a 1=" + encode_amount(kIncrementCount)));
+  std::string prefix;
+  append_partition_prefix(prefix, kTestShard, kCounterStore, kPartitionKey);
+  const std::string key = make_record_key(prefix, RecordKind::kRow, "a");
+  const auto pinned =
+      wait_for_result<std::unique_ptr<PinnedShard>>([&](auto on_done) { store->pin_shard(kTestShard, on_done); });
+  const auto check_scanned_bytes = [&](RecordSource& source) {
+    std::string totals;
+    EXPECT_LT(sum_counter_row(source, {key, source.get_record(key).value()}, totals).value(), 4 * kIncrementCount);
+    return absl::OkStatus();
+  };
+  EXPECT_EQ(pinned->read_records(check_scanned_bytes), absl::OkStatus());
 }
 
 TEST_F(CounterRowTest, SnapshotHoldsTheIncrementsThatAreFoldedBetweenItsChunks) {
