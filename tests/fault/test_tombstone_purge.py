@@ -47,7 +47,7 @@ def test_deleted_rows_stay_deleted_after_the_purge(
 
     if misses_deletes:
         # Passes the log cap and the time after which tombstones are normally purged.
-        for _ in range(25):
+        for _ in range(35):
             filler.write_rows(session, 20)
             time.sleep(1)
         if initial_format == 4:

@@ -467,8 +467,8 @@ PLANTED_BUGS = [
     PlantedBug(
         "early tombstone purge",
         "src/replication/replica/checkpointer.cc",
-        "std::max(replica->get_purge_horizon(), delay_micros)",
-        "std::max(context_.read_clock().value_or(0), delay_micros)",
+        "std::max(replica->get_purge_horizon(), delay_micros) - delay_micros",
+        "context_.read_clock().value_or(0)",
     ),
     PlantedBug(
         "rebuilding from one peer",

@@ -164,6 +164,6 @@ def test_shard_purges_nothing_until_absent_copy_is_merged(new_cluster: LocalClus
             cluster.run_admin("compact", index=index)
         return count_purged_rows(cluster, 0) > 0
 
-    check_promise(poll_result(has_purged_tombstones, True, timeout_seconds=30), False, "whether node 0 has purged")
+    check_promise(poll_result(has_purged_tombstones, True, timeout_seconds=40), False, "whether node 0 has purged")
     merge_returning_node(cluster)
     check_promise(count_items(cluster, 1, "further"), 20, "merged rows")
