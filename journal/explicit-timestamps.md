@@ -47,7 +47,8 @@ edits are refused.
 
 ## Checks
 
-The `cql` simulation orders such writes by their values, and pauses until their tombstones can be purged. PLANTED The differential test
+The `cql` simulation orders such writes by their values, and pauses until their tombstones can be purged. It catches both planted bugs: purging in backfill
+mode, and purging without the delay. The differential test
 gives every write one of six neighboring timestamps, and found no difference in the data.
 
 Of ScyllaDB's 19 cqlpy tests of timestamps that also apply to Cassandra, 8 pass as they are, and 16 with the table option added to each `CREATE TABLE`. The others
