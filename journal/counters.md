@@ -41,14 +41,15 @@ Folding trails by 40 to 70 s, so a counter with 10,000 increments per second has
 | Visit every fragment | 71 to 91 ms, with about 250,000 unfolded. A hundred reads per second would take nine cores. |
 | Fold at the replica's closed timestamp | Not built: about a third of that. |
 | One fragment for many increments | Not built: every scan and removal of fragments would change. |
-| **A local sum of every 66 ms** | READ_FIGURE |
+| **A local sum of every 66 ms** | See below |
 
 The sums are derived data of one replica, and a missing one means a scan. A sum is used only if no tombstone or total reaches into its bucket, so the many
 places that remove covered fragments need not maintain it. Only the fold must, before it purges the tombstone; a planted bug shows that.
 
 ## Measurements
 
-MEASUREMENTS
+One run on a machine with a load average near 190: three nodes and the load generator on three cores, with the reference WAN. One counter took 9,993
+increments per second for 70 s without a failure, at a median of 66 ms in east and west and 85 ms in europe.
 
 ## Checks
 
