@@ -8,13 +8,11 @@
 #include <vector>
 
 #include "backup/backup.pb.h"
+#include "backup/compression.h"
 #include "model/record.h"
 
 // The rows of a backup, in an encoding that is independent of the store format (docs/formats/backup.md).
 namespace tidemark::backup {
-
-// Before compression.
-inline constexpr size_t kMaxBlockBytes = size_t{96} << 20;
 
 class RowBlockWriter {
  public:

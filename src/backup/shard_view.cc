@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "backup/clustering_scales.h"
+#include "backup/shard_file.h"
 #include "backup/store.h"
 #include "base/status_macros.h"
 #include "model/big_endian.h"
@@ -118,6 +119,25 @@ absl::StatusOr<std::string> ShardView::copy_records(const Store& store, const st
     }
     return storage::scan_shard(source, shard_id_, cursors, limits, copy_record);
   });
+}
+
+absl::StatusOr<ShardFile> ShardView::write_files(const std::vector<Store>& stores, ClockMicros now_micros,
+                                                 const std::string& directory) const {
+  constexpr size_t kBlockBytes = size_t{2} << 20;
+  ShardFileWriter file(directory, to_underlying(shard_id_));
+  for (const Store& store : stores) {
+    ScanPosition position;
+    position.set_first_token(get_first_token(shard_id_));
+    for (bool is_exhausted = false; !is_exhausted;) {
+      RowBlockWriter writer;
+      while (!is_exhausted && writer.get_size_bytes() < kBlockBytes) {
+        TIDEMARK_ASSIGN_OR_RETURN(is_exhausted, copy_page(store, now_micros, position, writer));
+      }
+      TIDEMARK_ASSIGN_OR_RETURN(const RowBlock block, writer.finish_block(/*read_time_micros=*/0));
+      TIDEMARK_RETURN_IF_ERROR(file.append_block(block));
+    }
+  }
+  return file.finish_files();
 }
 
 }  // namespace tidemark::backup

@@ -1,5 +1,7 @@
 #include "catalog/keyspace_operations.h"
 
+#include "catalog/removal_notice.h"
+#include "catalog/restore_mark.h"
 #include "catalog/role_operations.h"
 #include "catalog/table_operations.h"
 #include "catalog/write_block.h"
@@ -17,6 +19,12 @@ RegisterKey make_keyspace_key(const std::string& name) { return make_descriptor_
 
 Edit make_keyspace_edit(EventMessage::Change change, const KeyspaceDescriptor& keyspace) {
   return make_event_edit(change, EventMessage::TARGET_KEYSPACE, keyspace.keyspace_id());
+}
+
+absl::Status check_history_format(const Context& context, const KeyspaceOptions& options) {
+  if (options.history_retention_seconds() == 0 || context.environment.format_gate.is_active(format::kFormat5))
+    return absl::OkStatus();
+  return absl::InvalidArgumentError("history_retention_seconds needs format 5; run 'tidemark upgrade finalize' first");
 }
 
 // Always writes a new revision, so that no proposal from before the keyspace's drop can still take effect.
@@ -76,7 +84,11 @@ void run_creation(Context& context, const KeyspaceCreation& creation, ChangeCall
         if (is_visible(current))
           return skip_or_fail(creation.conditional, make_already_exists_error(key), kCreationRecordingInterval);
         if (current.state() != OBJECT_STATE_ABSENT || creation.needs_reservation(current)) return Edit{};
+        TIDEMARK_RETURN_IF_ERROR(check_history_format(context, creation.definition->options()));
         current = *creation.definition;
+        // The history lacks the rows that a restore writes.
+        if (get_restore_mark(current.options()).phase != RestorePhase::kNone)
+          current.mutable_options()->set_history_change_count(1);
         current.clear_write_block();
         current.clear_pending_field();
         current.set_keyspace_id(creation.reservation ? creation.reservation->keyspace_id()
@@ -197,9 +209,17 @@ void create_keyspace(Context& context, KeyspaceDescriptor keyspace, const RolePo
 
 void alter_keyspace(Context& context, const std::string& keyspace_name, uint64_t keyspace_id,
                     Editor<KeyspaceOptions> editor, const StatementPointer& statement, ChangeCallback on_done) {
-  auto edit_options = [editor = std::move(editor)](KeyspaceDescriptor& keyspace) -> absl::StatusOr<Edit> {
-    TIDEMARK_RETURN_IF_ERROR(editor(*keyspace.mutable_options()));
-    return make_keyspace_edit(EventMessage::CHANGE_UPDATED, keyspace);
+  auto edit_options = [&context, editor = std::move(editor)](KeyspaceDescriptor& keyspace) -> absl::StatusOr<Edit> {
+    KeyspaceOptions& options = *keyspace.mutable_options();
+    const uint32_t previous_seconds = options.history_retention_seconds();
+    TIDEMARK_RETURN_IF_ERROR(editor(options));
+    TIDEMARK_RETURN_IF_ERROR(check_history_format(context, options));
+    if (options.history_retention_seconds() != previous_seconds)
+      options.set_history_change_count(options.history_change_count() + 1);
+    Edit edit = make_keyspace_edit(EventMessage::CHANGE_UPDATED, keyspace);
+    // A write that was planned earlier may lack its tag.
+    if (options.history_retention_seconds() != 0) edit.enforcement = {keyspace.keyspace_id()};
+    return edit;
   };
   change_descriptor<KeyspaceDescriptor>(context, make_keyspace_key(keyspace_name),
                                         require_keyspace(keyspace_name, keyspace_id, std::move(edit_options)),
@@ -247,7 +267,7 @@ void finish_keyspace_drop(Context& context, const KeyspaceDescriptor& keyspace, 
               [&context, key = make_keyspace_key(keyspace.name()), free_name,
                on_done = std::move(on_done)](const absl::Status& status) mutable {
                 if (!status.ok()) return on_done(status);
-                change_descriptor<KeyspaceDescriptor>(context, key, free_name, discard_value(std::move(on_done)));
+                finish_removal<KeyspaceDescriptor>(context, key, free_name, std::move(on_done));
               });
 }
 

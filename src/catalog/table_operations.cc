@@ -9,6 +9,7 @@
 #include "catalog/definition_copies.h"
 #include "catalog/index_operations.h"
 #include "catalog/recovery_ids.h"
+#include "catalog/removal_notice.h"
 #include "catalog/type_usage.h"
 #include "catalog/write_block.h"
 #include "catalog/write_pause.h"
@@ -486,8 +487,8 @@ void finish_table_operation(Context& context, const TableDescriptor& table, Stat
                                   [&context, key = make_table_key(table), edit_fenced_table,
                                    on_done = std::move(on_done)](const absl::Status& status) mutable {
                                     if (!status.ok()) return on_done(status);
-                                    change_descriptor<TableDescriptor>(context, key, edit_fenced_table,
-                                                                       discard_value(std::move(on_done)));
+                                    finish_removal<TableDescriptor>(context, key, edit_fenced_table,
+                                                                    std::move(on_done));
                                   });
 }
 

@@ -4,12 +4,10 @@
 #include <random>
 
 #include "backup/backup_files.h"
-#include "catalog/descriptor_records.h"
 #include "cli/backup/schema_reader.h"
 #include "cli/backup/snapshot_copier.h"
 #include "cli/backup/transfer_report.h"
 #include "cli/command.h"
-#include "cql/query/table_schema.h"
 
 namespace tidemark::cli {
 namespace {
@@ -23,21 +21,6 @@ struct Options {
   bool resumes = false;
   bool has_concurrency = false;  // --concurrency was given.
 };
-
-backup::StoreSelection select_stores(const backup::Schema& schema) {
-  std::map<uint64_t, const catalog::KeyspaceDescriptor*> keyspaces;
-  for (const catalog::KeyspaceDescriptor& keyspace : schema.keyspaces()) keyspaces[keyspace.keyspace_id()] = &keyspace;
-  backup::StoreSelection stores;
-  for (const catalog::TableDescriptor& table : schema.tables()) {
-    // A table that is being truncated has lost its rows in some shards only, so none of them is copied.
-    if (table.state() != catalog::OBJECT_STATE_LIVE) continue;
-    const StoreName store_name = catalog::get_store_name(table);
-    backup::Store& store = stores[store_name] = backup::make_store(store_name);
-    const auto table_schema = cql::TableSchema::create_schema(*keyspaces.at(table.keyspace_id()), table);
-    store.set_has_clustering_scales(table_schema.ok() && (*table_schema)->has_clustering_scales);
-  }
-  return stores;
-}
 
 // `start_time` precedes the snapshot. Returns Aborted if its schema shows a removal after `max_removal_micros`.
 absl::Status write_plan(ClusterClient& client, const TransferOptions& options, const ClusterSnapshot& snapshot,

@@ -27,6 +27,7 @@ void add_roll_command(CLI::App& app);
 void add_compact_command(CLI::App& app);
 void add_repair_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
+void add_archive_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
 void add_import_command(CLI::App& app);
 void add_inspect_command(CLI::App& app);

@@ -35,6 +35,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_compact_command(app);
   add_repair_command(app);
   add_backup_command(app);
+  add_archive_command(app);
   add_restore_command(app);
   add_import_command(app);
   add_inspect_command(app);

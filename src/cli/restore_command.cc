@@ -1,8 +1,14 @@
+#include <absl/time/time.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
+#include <filesystem>
+
+#include "backup/archive_store.h"
 #include "backup/backup_files.h"
 #include "backup/row_block.h"
 #include "backup/shard_file.h"
+#include "cli/archive/archive_replay.h"
 #include "cli/backup/parallel_steps.h"
 #include "cli/backup/schema_reader.h"
 #include "cli/backup/schema_restorer.h"
@@ -14,10 +20,14 @@
 namespace tidemark::cli {
 namespace {
 
+constexpr const char* kAdminRequiredMessage = "--admin is required, except with --verify-only";
+
 struct Options {
   TransferOptions transfer;
   std::string new_keyspace_name;
   std::set<std::string> table_names;  // Empty: all.
+  std::string time_text;              // Empty for a backup.
+  std::string scratch_directory;
   bool verifies_only = false;
   bool returns_withdrawn_access = false;
 };
@@ -157,7 +167,7 @@ absl::Status restore_backup(const Options& options) {
     print_transfer_report("Verified", manifest, std::move(report), transfer.admin.prints_json);
     return absl::OkStatus();
   }
-  if (transfer.admin.url.empty()) return absl::InvalidArgumentError("--admin is required, except with --verify-only");
+  if (transfer.admin.url.empty()) return absl::InvalidArgumentError(kAdminRequiredMessage);
   TIDEMARK_ASSIGN_OR_RETURN(const auto client, ClusterClient::create_client(transfer));
   TIDEMARK_RETURN_IF_ERROR(verify_files(options, manifest, report));
   SchemaRestorer restorer(*client, manifest, make_restore_id(options, manifest), options.returns_withdrawn_access);
@@ -169,11 +179,51 @@ absl::Status restore_backup(const Options& options) {
   return absl::OkStatus();
 }
 
+absl::StatusOr<ClockMicros> parse_time(const std::string& text) {
+  absl::Time time;
+  if (absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) && time > absl::UnixEpoch() &&
+      time < absl::InfiniteFuture())
+    return absl::ToUnixMicros(time);
+  return absl::InvalidArgumentError(fmt::format("--at {:?} is no RFC 3339 time, such as 2030-01-31T09:30:00Z", text));
+}
+
+absl::Status restore_archive(Options options) {
+  ReplayOptions replay{options.transfer.directory, options.transfer.keyspace_name, options.table_names};
+  replay.thread_count = options.transfer.concurrency;
+  TIDEMARK_ASSIGN_OR_RETURN(replay.time_micros, parse_time(options.time_text));
+  if (!options.verifies_only) {
+    if (options.transfer.admin.url.empty()) return absl::InvalidArgumentError(kAdminRequiredMessage);
+    // The replay can take long.
+    TIDEMARK_ASSIGN_OR_RETURN(const auto client, ClusterClient::create_client(options.transfer));
+  }
+  spdlog::set_level(spdlog::level::off);
+  std::error_code error;
+  if (options.scratch_directory.empty()) options.scratch_directory = std::filesystem::temp_directory_path(error);
+  std::string directory = options.scratch_directory + "/tidemark-restore-XXXXXX";
+  if (::mkdtemp(directory.data()) == nullptr)
+    return absl::ErrnoToStatus(errno, fmt::format("cannot create a directory in {:?}", options.scratch_directory));
+  options.transfer.directory = directory;
+  absl::Status status = replay_archive(replay, directory);
+  if (status.ok()) status = restore_backup(options);
+  status.Update(storage::get_posix_file_system().remove_entry(directory));
+  return status;
+}
+
+absl::Status run_restore(const Options& options) {
+  if (!options.time_text.empty()) return restore_archive(options);
+  if (backup::ArchiveStore::is_archive(options.transfer.directory))
+    return absl::InvalidArgumentError("the directory is an archive, so --keyspace and --at are required");
+  if (options.verifies_only && !(options.transfer.keyspace_name.empty() && options.table_names.empty()))
+    return absl::InvalidArgumentError("--verify-only excludes --keyspace and --table, except for an archive");
+  return restore_backup(options);
+}
+
 }  // namespace
 
 void add_restore_command(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command = *app.add_subcommand("restore", "Load a backup, or a part of it, into a running cluster");
+  CLI::App& command =
+      *app.add_subcommand("restore", "Load a backup, a part of it, or an archived keyspace into a running cluster");
   add_transfer_options(command, options->transfer);
   command.get_option("--admin")->required(false);
   command.add_option("--as", options->new_keyspace_name, "Give the restored keyspace this name")
@@ -181,9 +231,15 @@ void add_restore_command(CLI::App& app) {
   command.add_option("--table", options->table_names, "Only these tables of the keyspace");
   command.add_flag("--return-withdrawn-access", options->returns_withdrawn_access,
                    "Also create the roles and grants that may have been dropped or revoked since the backup");
-  command.add_flag("--verify-only", options->verifies_only, "Only check the backup's files; needs no cluster")
-      ->excludes("--keyspace", "--table");
-  set_command_action(command, [options] { return restore_backup(*options); });
+  command.add_flag("--verify-only", options->verifies_only, "Only check the backup's files; needs no cluster");
+  command.add_option("--at", options->time_text, "Restore from an archive, as of this RFC 3339 time")
+      ->needs("--keyspace")
+      ->check([](const std::string& text) { return std::string(parse_time(text).status().message()); });
+  command
+      .add_option("--scratch-directory", options->scratch_directory,
+                  "Where --at merges the rows; by default, the directory for temporary files")
+      ->needs("--at");
+  set_command_action(command, [options] { return run_restore(*options); });
 }
 
 }  // namespace tidemark::cli

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "batch/intent.h"
+#include "model/history.h"
 #include "model/mutation.h"
 
 namespace tidemark::lifecycle {
@@ -37,14 +38,17 @@ ApplyResult JournaledStore::apply_mutation(ShardId shard_id, std::string_view mu
     notify_observers([&](StoreObserver& observer) { observer.handle_system_mutation(shard_id, mutation); });
   } else if (header) {
     notify_observers([&](StoreObserver& observer) { observer.handle_user_mutation(shard_id, mutation); });
-    if (get_cache_slot(header->store_name) != header->store_name)
-      return apply_uncached_mutation(shard_id, header->store_name, mutation);
+    // Also for a fenced store, since another replica may have applied the mutation before the fence.
+    if (const std::optional<std::string> history = make_history_mutation(mutation))
+      apply_user_mutation(shard_id, kHistoryStore, *history);
+    return apply_user_mutation(shard_id, header->store_name, mutation);
   }
   return store_.apply_mutation(shard_id, mutation);
 }
 
-ApplyResult JournaledStore::apply_uncached_mutation(ShardId shard_id, const StoreName& store_name,
-                                                    std::string_view mutation) {
+ApplyResult JournaledStore::apply_user_mutation(ShardId shard_id, const StoreName& store_name,
+                                                std::string_view mutation) {
+  if (get_cache_slot(store_name) == store_name) return store_.apply_mutation(shard_id, mutation);
   // A late entry must not re-create a dropped store.
   if (store_.is_store_fenced(shard_id, store_name)) return ApplyResult::kFenced;
   const bool is_new = journal_.record_create_intent(store_name);

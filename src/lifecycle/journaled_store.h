@@ -78,7 +78,7 @@ class JournaledStore final : public storage::StoreHandle {
   }
 
  private:
-  ApplyResult apply_uncached_mutation(ShardId shard_id, const StoreName& store_name, std::string_view mutation);
+  ApplyResult apply_user_mutation(ShardId shard_id, const StoreName& store_name, std::string_view mutation);
   // Journals the stores of a chunk that is about to be imported. Returns the callback to pass to the store.
   Callback<absl::Status> journal_chunk(ShardId shard_id, std::string_view data, Callback<absl::Status> on_done);
   void drop_store(ShardId shard_id, const StoreName& store_name);

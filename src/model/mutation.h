@@ -22,6 +22,9 @@ class MutationBuilder {
  public:
   MutationBuilder(const StoreName& store_name, std::string_view partition_key);
 
+  // Makes replicas copy the mutation to their history (model/history.h). Must precede every change.
+  void keep_history(uint64_t keyspace_id, uint32_t retention_seconds);
+
   // The later changes get this explicit timestamp, or the mutation's version again. Their TTLs and list keys still
   // derive from that version. The next change of a row must begin it. Requires format 5.
   void set_timestamp(std::optional<ClockMicros> timestamp_micros);

@@ -26,6 +26,12 @@ MutationBuilder::MutationBuilder(const StoreName& store_name, std::string_view p
   append_sized(bytes_, partition_key);
 }
 
+void MutationBuilder::keep_history(uint64_t keyspace_id, uint32_t retention_seconds) {
+  append_operation(bytes_, MutationOperation::kKeepHistory);
+  append_fixed(bytes_, keyspace_id);
+  append_varint(bytes_, retention_seconds);
+}
+
 void MutationBuilder::set_timestamp(std::optional<ClockMicros> timestamp_micros) {
   append_operation(bytes_, MutationOperation::kSetTimestamp);
   append_varint(bytes_, timestamp_micros ? *timestamp_micros + 1 : 0);

@@ -95,6 +95,10 @@ class MutationDecoder {
       case MutationOperation::kRevisionGuards:
         reader_.read_sized();
         return;
+      case MutationOperation::kKeepHistory:
+        reader_.read_fixed<uint64_t>();
+        read_number(UINT32_MAX);
+        return;
       case MutationOperation::kAttachment:
         return check_attachment();
       case MutationOperation::kSetVersion:

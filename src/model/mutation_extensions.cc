@@ -59,12 +59,20 @@ MutationExtensions read_mutation_extensions(std::string_view mutation) {
   ByteReader reader(get_operations(mutation));
   MutationExtensions extensions;
   auto operation = reader.read_fixed<MutationOperation>();
-  if (operation == MutationOperation::kAttachment) return {.attachment = reader.read_sized()};
-  if (operation == MutationOperation::kRevisionGuards) {
-    extensions.revision_guards = reader.read_sized();
+  if (operation == MutationOperation::kRevisionGuards || operation == MutationOperation::kAttachment) {
+    (operation == MutationOperation::kAttachment ? extensions.attachment : extensions.revision_guards) =
+        reader.read_sized();
     operation = reader.read_fixed<MutationOperation>();
   }
-  extensions.has_explicit_timestamps = operation == MutationOperation::kSetTimestamp;
+  if (operation == MutationOperation::kSetTimestamp) {
+    extensions.has_explicit_timestamps = true;
+    reader.read_varint();
+    operation = reader.read_fixed<MutationOperation>();
+  }
+  if (operation == MutationOperation::kKeepHistory) {
+    extensions.history_tag = {reader.read_fixed<uint64_t>(), static_cast<uint32_t>(reader.read_varint())};
+    extensions.tagged_operations = reader.get_remaining();
+  }
   return extensions;
 }
 

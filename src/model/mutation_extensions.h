@@ -2,8 +2,11 @@
 // or neither.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
+
+#include "model/history.h"
 
 namespace tidemark {
 
@@ -29,6 +32,8 @@ struct MutationExtensions {
   std::string_view revision_guards;
   std::string_view attachment;
   bool has_explicit_timestamps = false;
+  std::optional<HistoryTag> history_tag;
+  std::string_view tagged_operations;  // Those that follow the tag.
 };
 
 // Takes constant time.

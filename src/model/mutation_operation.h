@@ -27,6 +27,7 @@ enum class MutationOperation : uint8_t {
   kAdvanceVersion = 18,
   kBeginVersionedStaticRow = 19,
   // Since format 5.
+  kKeepHistory = 25,
   kSetTimestamp = 31,
 };
 

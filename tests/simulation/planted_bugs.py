@@ -49,7 +49,23 @@ class PlantedBug:
     scenario: str | ScriptedTests = "replication"
 
 
+HISTORY_SCENARIO = "cql --with history,truncate,conditions --without format4"
+
 PLANTED_BUGS = [
+    PlantedBug(
+        "keeping no history of a conditional write",
+        "src/model/mutation_extensions.cc",
+        "if (operation == MutationOperation::kKeepHistory)",
+        "if (operation == MutationOperation::kKeepHistory && extensions.attachment.empty())",
+        HISTORY_SCENARIO,
+    ),
+    PlantedBug(
+        "removing a generation without a notice",
+        "src/catalog/removal_notice.cc",
+        "!notice || is_same_removal(*notice, stored_notice)",
+        "true",
+        HISTORY_SCENARIO,
+    ),
     PlantedBug(
         "refusing a statement whose role has left the cache",
         "src/cql/session/statement_store.cc",

@@ -26,7 +26,11 @@ ClockMicros count_micros(Duration duration) {
 
 void add_transfer_options(CLI::App& command, TransferOptions& options) {
   add_admin_options(command, options.admin);
-  command.add_option("--dir", options.directory, "The directory of the backup")->required();
+  command.add_option("--dir", options.directory, "The directory of the backup")
+      ->required()
+      ->check([](const std::string& path) {
+        return path.starts_with("s3://") ? "S3 storage is not supported; give a directory" : "";
+      });
   command.add_option("--keyspace", options.keyspace_name, "Only this keyspace (case-sensitive, without quotes)")
       ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
   command.add_option("--concurrency", options.concurrency, "Shards in progress at a time")
@@ -64,6 +68,11 @@ bool ClusterClient::is_format_active(format::FormatVersion format) {
 std::string ClusterClient::get_cluster_name() {
   const MutexLock lock(mutex_);
   return status_.cluster_name();
+}
+
+std::string ClusterClient::get_cluster_id() {
+  const MutexLock lock(mutex_);
+  return status_.cluster_id();
 }
 
 std::vector<std::string> ClusterClient::list_live_addresses() {

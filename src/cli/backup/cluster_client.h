@@ -53,6 +53,7 @@ class ClusterClient {
   [[nodiscard]] ClockMicros estimate_cluster_time(MonotonicTime time = std::chrono::steady_clock::now()) const;
 
   [[nodiscard]] std::string get_cluster_name();
+  [[nodiscard]] std::string get_cluster_id();
   [[nodiscard]] bool is_format_active(format::FormatVersion format);
   [[nodiscard]] const AdminClient& get_admin_client() const { return client_; }
   [[nodiscard]] Duration get_retry_period() const { return retry_period_; }

@@ -4,7 +4,9 @@
 
 #include <set>
 
+#include "catalog/descriptor_records.h"
 #include "cli/backup/parallel_steps.h"
+#include "cql/query/table_schema.h"
 #include "model/token.h"
 
 namespace tidemark::cli {
@@ -63,7 +65,8 @@ absl::Status read_pages(ClusterClient& client, backup::SchemaRequest request, co
 }  // namespace
 
 absl::StatusOr<backup::Schema> read_schema(ClusterClient& client, const std::string& keyspace_name,
-                                           RoleSelection role_selection, const SnapshotSchemaSource* source) {
+                                           RoleSelection role_selection, const SnapshotSchemaSource* source,
+                                           UnfinishedDrops drops) {
   std::vector<backup::SchemaRequest> requests;
   if (!keyspace_name.empty()) {
     requests.emplace_back().set_keyspace_name(keyspace_name);
@@ -78,12 +81,28 @@ absl::StatusOr<backup::Schema> read_schema(ClusterClient& client, const std::str
   }
   std::vector<backup::Schema> parts(requests.size());
   TIDEMARK_RETURN_IF_ERROR(run_parallel_steps("Reading the schema", requests.size(), kThreadCount, [&](size_t index) {
+    requests[index].set_lists_unfinished_drops(drops == UnfinishedDrops::kList);
     return read_pages(client, requests[index], source, parts[index]);
   }));
   backup::Schema schema;
   for (backup::Schema& part : parts) schema.MergeFrom(std::exchange(part, {}));
   if (role_selection == RoleSelection::kNone) schema.clear_roles();
   return schema;
+}
+
+backup::StoreSelection select_stores(const backup::Schema& schema) {
+  std::map<uint64_t, const catalog::KeyspaceDescriptor*> keyspaces;
+  for (const catalog::KeyspaceDescriptor& keyspace : schema.keyspaces()) keyspaces[keyspace.keyspace_id()] = &keyspace;
+  backup::StoreSelection stores;
+  for (const catalog::TableDescriptor& table : schema.tables()) {
+    // A table that is being truncated has lost its rows in some shards only, so none of them is copied.
+    if (table.state() != catalog::OBJECT_STATE_LIVE) continue;
+    const StoreName store_name = catalog::get_store_name(table);
+    backup::Store& store = stores[store_name] = backup::make_store(store_name);
+    const auto table_schema = cql::TableSchema::create_schema(*keyspaces.at(table.keyspace_id()), table);
+    store.set_has_clustering_scales(table_schema.ok() && (*table_schema)->has_clustering_scales);
+  }
+  return stores;
 }
 
 absl::Status select_keyspace(backup::Schema& schema, const std::string& keyspace_name) {

@@ -70,6 +70,12 @@ absl::Status KeyspaceImport::read_target_schema() {
   TIDEMARK_RETURN_IF_ERROR(select_keyspace(schema, keyspace_name));
   if (!schema_.keyspaces().empty() && schema.keyspaces(0).keyspace_id() != schema_.keyspaces(0).keyspace_id())
     return absl::FailedPreconditionError(fmt::format("keyspace {:?} was dropped meanwhile", keyspace_name));
+  if (schema.keyspaces(0).options().history_retention_seconds() != 0) {
+    return absl::FailedPreconditionError(fmt::format(
+        "keyspace {:?} has history_retention_seconds, and its history would lack the imported rows; set it to 0 until "
+        "the import has ended",
+        keyspace_name));
+  }
   schema_ = std::move(schema);
   return absl::OkStatus();
 }

@@ -28,7 +28,6 @@ namespace {
 using replication::proto::CopyReport;
 
 constexpr const char* kCopiesName = "copies";
-constexpr size_t kBlockBytes = size_t{2} << 20;
 constexpr size_t kThreadCount = 4;
 
 std::string get_record_directory(const std::string& directory) { return directory + "/records"; }
@@ -46,20 +45,7 @@ absl::StatusOr<backup::ShardFile> write_rows(const server::CopyAccess& access, S
       [&](auto on_done) { access.store.pin_shard(shard_id, std::move(on_done)); });
   backup::ShardView view(shard_id, std::move(pinned_shard), /*closed_micros=*/0);
   view.keep_expired_cells();
-  backup::ShardFileWriter file(directory, to_underlying(shard_id));
-  for (const backup::Store& store : stores) {
-    backup::ScanPosition position;
-    position.set_first_token(get_first_token(shard_id));
-    for (bool is_exhausted = false; !is_exhausted;) {
-      backup::RowBlockWriter writer;
-      while (!is_exhausted && writer.get_size_bytes() < kBlockBytes) {
-        TIDEMARK_ASSIGN_OR_RETURN(is_exhausted, view.copy_page(store, now_micros, position, writer));
-      }
-      TIDEMARK_ASSIGN_OR_RETURN(const backup::RowBlock block, writer.finish_block(/*read_time_micros=*/0));
-      TIDEMARK_RETURN_IF_ERROR(file.append_block(block));
-    }
-  }
-  return file.finish_files();
+  return view.write_files(stores, now_micros, directory);
 }
 
 absl::Status add_attribute_ids(const std::string& chunk, ExportedCatalog& copy) {

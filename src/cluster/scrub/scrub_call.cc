@@ -10,6 +10,7 @@ absl::StatusOr<ScrubReply> decode_reply(const absl::StatusOr<replication::CallRe
   ScrubReply reply;
   const bool is_parsed = reply.ParseFromString(result->payload);
   if (is_parsed && reply.has_no_copy()) return absl::NotFoundError(reply.error());
+  if (is_parsed && reply.is_not_closed()) return absl::OutOfRangeError(reply.error());
   if (is_parsed && !reply.error().empty()) return absl::UnavailableError(reply.error());
   if (!is_parsed || reply.applied_before_size() != kReplicaCount || reply.applied_after_size() != kReplicaCount) {
     return absl::InternalError("malformed scrub reply");

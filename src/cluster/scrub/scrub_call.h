@@ -12,7 +12,7 @@ namespace tidemark::cluster {
 using ScrubCallback = Callback<absl::StatusOr<ScrubReply>>;
 
 // Calls one replica's ScrubService. A reply with an error becomes a status, which is NotFound if the replica has no
-// copy yet; any other has complete vectors.
+// copy yet, and OutOfRange if it is not closed; any other has complete vectors.
 void call_scrub_service(replication::ShardClient& client, ShardId shard_id, RegionIndex replica,
                         const ScrubRequest& request, ScrubCallback on_done, Duration timeout = kScrubCallTimeout);
 

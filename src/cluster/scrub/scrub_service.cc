@@ -67,6 +67,12 @@ void ScrubService::handle_call(replication::LocalReplica& replica, NodeId /*call
                                Callback<std::string> reply) {
   ScrubRequest request;
   if (!request.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) return;
+  if (replica.get_closed_micros() < request.min_closed_micros()) {
+    replica.request_closed_timestamp();
+    ScrubReply refusal = make_error_reply(absl::OutOfRangeError("the closed timestamp is too low"));
+    refusal.set_is_not_closed(true);
+    return reply(refusal.SerializeAsString());
+  }
   const auto partition_hash = request.has_partition_hash() ? std::optional(request.partition_hash()) : std::nullopt;
   handle_request(replica.get_shard_id(), std::move(request),
                  [&replica, partition_hash, reply = std::move(reply)](ScrubReply result) mutable {
@@ -93,6 +99,8 @@ void ScrubService::handle_request(ShardId shard_id, ScrubRequest request, Callba
     reply->mutable_applied_after()->Assign(after->applied.begin(), after->applied.end());
     reply->mutable_visible()->Assign(after->visible.begin(), after->visible.end());
     reply->mutable_logged()->Assign(after->logged.begin(), after->logged.end());
+    reply->set_recovery_number(std::ranges::max(after->holders, {}, &replication::Holder::generation).generation /
+                               replication::kGenerationStep);
     on_done(*std::move(reply));
   };
   switch (request.operation()) {

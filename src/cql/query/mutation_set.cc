@@ -151,12 +151,12 @@ void MutationSet::add_write(const WritePlan& plan, const TableSchema* later_sche
   }
   evaluator_.values = bound_values;
   write.static_operation_count = plan.static_operations.size();
-  const TableSchema& json_schema = later_schema != nullptr ? *later_schema : *plan.schema;
+  const TableSchema& latest_schema = later_schema != nullptr ? *later_schema : *plan.schema;
   const Value omitted_value = plan.is_default_unset ? Value::make_unset() : Value::make_null();
-  std::vector<ColumnOperation> json_operations(plan.json ? json_schema.columns.size() : 0);
-  for (size_t index = json_schema.get_key_count(); index < json_operations.size(); ++index) {
-    const Column& column = json_schema.columns[index];
-    const Column* planned = &json_schema == plan.schema ? &column : plan.schema->find_column(column.name);
+  std::vector<ColumnOperation> json_operations(plan.json ? latest_schema.columns.size() : 0);
+  for (size_t index = latest_schema.get_key_count(); index < json_operations.size(); ++index) {
+    const Column& column = latest_schema.columns[index];
+    const Column* planned = &latest_schema == plan.schema ? &column : plan.schema->find_column(column.name);
     json_operations[index].column = &column;
     json_operations[index].value.type = column.type;
     write.operations.push_back(
@@ -173,7 +173,7 @@ void MutationSet::add_write(const WritePlan& plan, const TableSchema* later_sche
   for (std::string& key : partition_keys) {
     if (row_count == 0 || !evaluator_.charge_work(kWorkBytesPerRow + key.size())) break;
     if (!evaluator_.charge_written_cells(row_count * key.size())) break;
-    PartitionWrite& partition = find_partition(plan.schema->store_name, std::move(key));
+    PartitionWrite& partition = find_partition(latest_schema, std::move(key));
     if (partition.timestamp_micros != timestamp_micros) [[unlikely]] {
       partition.timestamp_micros = timestamp_micros;
       partition.has_explicit_timestamps = true;
@@ -257,7 +257,8 @@ std::optional<ClockMicros> MutationSet::evaluate_timestamp(const WritePlan& plan
   return timestamp_micros;
 }
 
-PartitionWrite& MutationSet::find_partition(const StoreName& store_name, std::string key) {
+PartitionWrite& MutationSet::find_partition(const TableSchema& schema, std::string key) {
+  const StoreName& store_name = schema.store_name;
   if (!partitions_.empty()) {
     if (partitions_[0].store_name == store_name && partitions_[0].key == key) return partitions_[0];
     const auto [entry, is_new] = partition_indexes_.try_emplace({store_name, key}, partitions_.size());
@@ -267,6 +268,7 @@ PartitionWrite& MutationSet::find_partition(const StoreName& store_name, std::st
     evaluator_.record_error(make_invalid_error("The write changes more than {} partitions", kMaxWritePartitionCount));
   }
   MutationBuilder builder(store_name, key);
+  if (schema.history_retention_seconds != 0) builder.keep_history(schema.keyspace_id, schema.history_retention_seconds);
   return partitions_.emplace_back(PartitionWrite{store_name, std::move(key), std::move(builder), versions_});
 }
 

@@ -79,7 +79,7 @@ class MutationSet {
   uint32_t evaluate_ttl(const WritePlan& plan, const TableSchema* later_schema);
   // `table` is the latest revision of the plan's.
   std::optional<ClockMicros> evaluate_timestamp(const WritePlan& plan, const TableSchema& table);
-  PartitionWrite& find_partition(const StoreName& store_name, std::string key);
+  PartitionWrite& find_partition(const TableSchema& schema, std::string key);
   // Returns false once the mutations exceed their limit or an error has occurred.
   bool update_size(PartitionWrite& partition);
   void add_deletion(const EvaluatedWrite& write, PartitionWrite& partition);

@@ -94,6 +94,7 @@ absl::StatusOr<std::shared_ptr<const TableSchema>> TableSchema::create_schema(
       .name = table.name(),
       .store_name = {table.table_id(), table.generation(), static_cast<StoreFormat>(table.store_format())},
       .keyspace_id = table.keyspace_id(),
+      .history_retention_seconds = keyspace.options().history_retention_seconds(),
       .default_ttl_seconds = table.options().default_ttl_seconds(),
       .generation_start_micros = catalog::find_generation_start(table).value_or(0),
       .is_truncated = table.generation_start().is_truncation(),

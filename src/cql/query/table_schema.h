@@ -53,6 +53,7 @@ struct TableSchema {
   std::string name;
   StoreName store_name;
   uint64_t keyspace_id = 0;
+  uint32_t history_retention_seconds = 0;
   uint32_t default_ttl_seconds = 0;
   ClockMicros generation_start_micros = 0;  // Of the creation or the last truncation; zero if it was not recorded.
   bool is_truncated = false;                // A truncation began the generation.

@@ -15,6 +15,9 @@ namespace tidemark::cql {
 namespace {
 
 constexpr uint32_t kMaxDefaultTtlSeconds = 630'720'000;
+// An archive lags by up to a minute.
+constexpr uint32_t kMinHistorySeconds = 60;
+constexpr uint32_t kMaxHistorySeconds = 366 * 24 * 3600;
 constexpr size_t kMaxOptionBytes = 4096;
 constexpr const char* kTextMapType = "frozen<map<text, text>>";
 constexpr const char* kRateOption = "max_requests_per_second";
@@ -221,6 +224,13 @@ absl::Status apply_keyspace_properties(const Properties& properties, const Topol
     } else if (name == kMaxTablesProperty) {
       TIDEMARK_ASSIGN_OR_RETURN(const uint64_t count, parse_count(name, value, std::numeric_limits<uint32_t>::max()));
       options.set_max_table_count(static_cast<uint32_t>(count));
+    } else if (name == kHistoryProperty) {
+      const uint64_t seconds = parse_count(name, value, kMaxHistorySeconds).value_or(1);
+      if (seconds != 0 && seconds < kMinHistorySeconds) {
+        return make_value_error(name, value,
+                                fmt::format("0, or an integer from {} to {}", kMinHistorySeconds, kMaxHistorySeconds));
+      }
+      options.set_history_retention_seconds(static_cast<uint32_t>(seconds));
     } else {
       return make_unknown_property_error(name);
     }

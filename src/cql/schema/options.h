@@ -17,6 +17,7 @@ namespace tidemark::cql {
 using TextMap = std::map<std::string, std::string>;
 
 inline constexpr const char* kMaxTablesProperty = "max_tables";
+inline constexpr const char* kHistoryProperty = "history_retention_seconds";
 
 // A storage option of Cassandra's that is accepted and reported back, but has no effect.
 struct IgnoredOption {

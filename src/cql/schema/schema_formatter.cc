@@ -32,6 +32,8 @@ std::string format_create_keyspace(const catalog::KeyspaceDescriptor& keyspace, 
   if (keyspace.options().has_max_table_count()) {
     text += fmt::format(" AND {} = {}", kMaxTablesProperty, keyspace.options().max_table_count());
   }
+  if (const uint32_t seconds = keyspace.options().history_retention_seconds(); seconds != 0)
+    text += fmt::format(" AND {} = {}", kHistoryProperty, seconds);
   return text + ";";
 }
 

@@ -6,6 +6,7 @@
 #include "base/worker_pool.h"
 #include "server/admin/activity.h"
 #include "server/admin/admin_event_log.h"
+#include "server/admin/archive.h"
 #include "server/admin/backup.h"
 #include "server/admin/clock_recovery.h"
 #include "server/admin/compaction.h"
@@ -122,6 +123,8 @@ std::map<std::string, Endpoint> make_endpoints() {
       {"/v1/backup/stores", make_post_endpoint(Queue::kClusterScan, list_shard_stores)},
       {"/v1/backup/rows", make_post_endpoint(Queue::kClusterScan, read_row_block)},
       {"/v1/backup/write", make_post_endpoint(Queue::kClusterScan, write_shard_files)},
+      {"/v1/archive/read", make_post_endpoint(Queue::kClusterScan, read_closed_records)},
+      {"/v1/archive/enforce", make_post_endpoint(Queue::kClusterScan, enforce_history)},
       {"/v1/restore/schema", make_post_endpoint(Queue::kClusterScan, apply_schema_changes)},
       {"/v1/restore/rows", make_post_endpoint(Queue::kClusterScan, write_row_block)},
       {"/v1/import/read", make_post_endpoint(Queue::kClusterScan, read_import_rows)},
@@ -161,7 +164,8 @@ class Server final : public AdminServer {
   // Only a client that has shown the token may make the node buffer a large body.
   [[nodiscard]] size_t get_body_limit(const HttpRequest& request) const {
     const bool is_large = request.path.starts_with("/v1/restore/") || request.path.starts_with("/v1/import/") ||
-                          request.path == "/v1/backup/snapshot" || request.path == "/v1/node/recover-copies";
+                          request.path == "/v1/archive/read" || request.path == "/v1/backup/snapshot" ||
+                          request.path == "/v1/node/recover-copies";
     return is_large && !check_access(request) ? kMaxHttpBodyBytes : size_t{1} << 20;
   }
 

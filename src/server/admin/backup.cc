@@ -30,11 +30,12 @@ absl::StatusOr<std::shared_ptr<const backup::ShardView>> find_view(const NodeHan
 }
 
 template <typename Descriptor>
-absl::Status append_descriptor(const catalog::RegisterRow& row, DescriptorKind kind,
+absl::Status append_descriptor(const catalog::RegisterRow& row, DescriptorKind kind, bool lists_unfinished_drops,
                                google::protobuf::RepeatedPtrField<Descriptor>& descriptors) {
   if (!catalog::has_kind(row.key.name, kind)) return absl::OkStatus();
   TIDEMARK_ASSIGN_OR_RETURN(Descriptor descriptor, catalog::parse_descriptor<Descriptor>(row.record));
-  if (catalog::is_visible(descriptor)) descriptors.Add(std::move(descriptor));
+  const bool is_listed_drop = lists_unfinished_drops && descriptor.state() == catalog::OBJECT_STATE_DROPPING;
+  if (catalog::is_visible(descriptor) || is_listed_drop) descriptors.Add(std::move(descriptor));
   return absl::OkStatus();
 }
 
@@ -96,10 +97,12 @@ absl::StatusOr<backup::SchemaPage> read_schema_page(const NodeHandles& node, con
   TIDEMARK_RETURN_IF_ERROR(registers.status());
   backup::SchemaPage page;
   backup::Schema& schema = *page.mutable_schema();
+  const bool lists_drops = request.lists_unfinished_drops();
   for (const catalog::RegisterRow& row : registers->rows) {
-    TIDEMARK_RETURN_IF_ERROR(append_descriptor(row, DescriptorKind::kKeyspace, *schema.mutable_keyspaces()));
-    TIDEMARK_RETURN_IF_ERROR(append_descriptor(row, DescriptorKind::kTable, *schema.mutable_tables()));
-    TIDEMARK_RETURN_IF_ERROR(append_descriptor(row, DescriptorKind::kRole, *schema.mutable_roles()));
+    TIDEMARK_RETURN_IF_ERROR(
+        append_descriptor(row, DescriptorKind::kKeyspace, lists_drops, *schema.mutable_keyspaces()));
+    TIDEMARK_RETURN_IF_ERROR(append_descriptor(row, DescriptorKind::kTable, lists_drops, *schema.mutable_tables()));
+    TIDEMARK_RETURN_IF_ERROR(append_descriptor(row, DescriptorKind::kRole, false, *schema.mutable_roles()));
     if (request.lists_dropped_roles() && is_dropped_role(row)) schema.add_dropped_role_names(row.key.partition);
     if (request.max_removal_micros() != 0 && backup::get_removal_micros(row) > request.max_removal_micros())
       page.set_removed_name(catalog::describe_key(row.key));

@@ -5,6 +5,7 @@
 
 #include "base/loop_assignment.h"
 #include "catalog/descriptor_listing.h"
+#include "model/history.h"
 #include "server/admin/json.h"
 #include "server/admin/loop_call.h"
 #include "server/admin/member_calls.h"
@@ -94,7 +95,7 @@ absl::StatusOr<VerifyReply> verify_local_stores(const NodeHandles& node) {
   VerifyReply reply;
   for (const std::string& problem : report.problems) add_node_finding(node_id, true, problem, reply);
   for (const StoreName& store_name : report.stores_with_data) {
-    if (is_system_store(store_name)) continue;
+    if (is_system_store(store_name) || store_name == kHistoryStore) continue;
     reply.set_store_count(reply.store_count() + 1);
     if (described_stores->contains(store_name)) continue;
     add_node_finding(node_id, true,

@@ -10,6 +10,7 @@
 #include "catalog/definition_copies.h"
 #include "catalog/descriptor_records.h"
 #include "cluster/record_shard.h"
+#include "model/history.h"
 #include "model/mutation.h"
 #include "server/admin/loop_call.h"
 #include "storage/rows/record_pieces.h"
@@ -135,6 +136,7 @@ absl::StatusOr<CopyCatalog> read_copy_catalog(const CopyAccess& access, ShardId 
       [&](auto on_done) { access.store.list_stores(shard_id, std::move(on_done)); });
   catalog.set_are_stores_listed(stores.ok());
   if (stores.ok()) store_names.insert(stores->begin(), stores->end());
+  store_names.erase(kHistoryStore);
   for (const StoreName& store_name : store_names) *catalog.add_stores() = backup::make_store(store_name);
   return catalog;
 }

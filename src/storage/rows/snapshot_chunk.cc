@@ -50,13 +50,32 @@ absl::Status visit_chunk(ShardId shard_id, std::string_view chunk_data, Visitor 
   return absl::OkStatus();
 }
 
+void append_chunk_header(std::string& chunk_data, ShardId shard_id) {
+  append_fixed(chunk_data, kChunkFormat);
+  append_fixed(chunk_data, shard_id);
+}
+
+void append_checksum(std::string& chunk_data) {
+  append_fixed<uint64_t>(chunk_data, XXH3_64bits(chunk_data.data(), chunk_data.size()));
+}
+
 }  // namespace
+
+std::string encode_records(ShardId shard_id, const std::vector<std::pair<std::string, std::string>>& records) {
+  std::string chunk_data;
+  append_chunk_header(chunk_data, shard_id);
+  for (const auto& [key, record] : records) {
+    append_sized(chunk_data, key);
+    append_sized(chunk_data, record);
+  }
+  append_checksum(chunk_data);
+  return chunk_data;
+}
 
 absl::StatusOr<SnapshotChunk> encode_chunk(RecordSource& source, ShardId shard_id, const ChunkRequest& request) {
   SnapshotChunk chunk;
   if (request.max_bytes <= kMaxReservedBytes) chunk.data.reserve(request.max_bytes + request.max_bytes / 8);
-  append_fixed(chunk.data, kChunkFormat);
-  append_fixed(chunk.data, shard_id);
+  append_chunk_header(chunk.data, shard_id);
   std::string covered_record;
   std::string deferred_cursor;
   const auto append_record = [&](const ScannedRecord& scanned) {
@@ -81,7 +100,7 @@ absl::StatusOr<SnapshotChunk> encode_chunk(RecordSource& source, ShardId shard_i
   const ShardScanLimits limits{.max_bytes = request.max_bytes, .max_record_bytes = kMaxWholeRecordBytes};
   TIDEMARK_ASSIGN_OR_RETURN(chunk.next_cursor, scan_shard(source, shard_id, cursors, limits, append_record));
   if (!deferred_cursor.empty()) chunk.next_cursor = std::move(deferred_cursor);
-  append_fixed<uint64_t>(chunk.data, XXH3_64bits(chunk.data.data(), chunk.data.size()));
+  append_checksum(chunk.data);
   return chunk;
 }
 

@@ -15,6 +15,9 @@ namespace tidemark::storage {
 // never reveals deleted data, whichever other chunks the receiver has merged or purged.
 absl::StatusOr<SnapshotChunk> encode_chunk(RecordSource& source, ShardId shard_id, const ChunkRequest& request);
 
+// Returns a chunk of `records`, which are pairs of a key and a nonempty record that is not split.
+std::string encode_records(ShardId shard_id, const std::vector<std::pair<std::string, std::string>>& records);
+
 // The views point into the chunk.
 struct ChunkRecord {
   std::string_view key;

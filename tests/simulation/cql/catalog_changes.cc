@@ -106,7 +106,8 @@ void create_catalog(Workload& workload) {
   }
   for (const std::string& keyspace_name : {make_catalog_name("first"), make_catalog_name("second")}) {
     Keyspace& keyspace = history.keyspaces.emplace_back(Keyspace{keyspace_name});
-    changes.push_back({"CREATE KEYSPACE IF NOT EXISTS " + keyspace_name});
+    const char* options = workload.features.contains(Feature::kHistory) ? " WITH history_retention_seconds = 3600" : "";
+    changes.push_back({"CREATE KEYSPACE IF NOT EXISTS " + keyspace_name + options});
     if (has_roles)
       changes.push_back({fmt::format("GRANT ALL ON KEYSPACE {} TO {}", keyspace_name, workload.tenant_name)});
     const bool has_counters = history.keyspaces.size() == 2 && workload.features.contains(Feature::kCounters);

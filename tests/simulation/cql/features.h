@@ -19,6 +19,7 @@ enum class Feature : uint8_t {
   kDrop,
   kAlter,
   kIndexes,  // Not with kFormat4.
+  kHistory,  // Not with kFormat4.
   kRoles,
   kPipelining,
   kPrepared,
@@ -45,6 +46,7 @@ inline const std::map<std::string, Feature> kFeaturesByName{{"conditions", Featu
                                                             {"drop", Feature::kDrop},
                                                             {"alter", Feature::kAlter},
                                                             {"indexes", Feature::kIndexes},
+                                                            {"history", Feature::kHistory},
                                                             {"roles", Feature::kRoles},
                                                             {"pipelining", Feature::kPipelining},
                                                             {"prepared", Feature::kPrepared},

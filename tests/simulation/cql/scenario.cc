@@ -6,6 +6,7 @@
 #include "simulation/cql/data_check.h"
 #include "simulation/cql/episode.h"
 #include "simulation/cql/error_check.h"
+#include "simulation/cql/history_store_check.h"
 #include "simulation/cql/read_generator.h"
 #include "simulation/fault_injector.h"
 #include "simulation/scenario.h"
@@ -32,7 +33,8 @@ Features draw_features(Simulator& simulator, const FeatureSelection& selection) 
     if (simulator.draw_chance(is_rare ? 0.3 : 0.6) && !selection.excluded.contains(feature)) features.insert(feature);
   }
   if (features.contains(Feature::kFormat4)) {
-    for (const Feature feature : {Feature::kIndexes, Feature::kCounters, Feature::kExplicitTimestamps})
+    for (const Feature feature :
+         {Feature::kIndexes, Feature::kCounters, Feature::kExplicitTimestamps, Feature::kHistory})
       features.erase(feature);
   }
   return features;
@@ -103,11 +105,13 @@ class Scenario {
     wait_until_idle();
     if (simulator_.draw_chance(0.7))
       simulator_.run_until([this] { return promises_.first_epoch_time <= simulator_.get_time(); }, 5s);
+    if (workload_.features.contains(Feature::kHistory)) history_store_check_.emplace(cluster_);
     workload_.add_clients();
     wait_for_connections();
     run_episodes();
     promises_.convergence_time = simulator_.get_time();
     read_from_all_nodes();
+    if (history_store_check_) history_store_check_->check_history();
     start_episode(workload_, /*is_sequential=*/true);
     wait_until_idle();
     check_data(workload_.history, promises_, simulator_);
@@ -212,6 +216,7 @@ class Scenario {
   Workload workload_;
   Promises promises_;
   std::optional<FaultInjector> fault_injector_;
+  std::optional<HistoryStoreCheck> history_store_check_;
 };
 
 }  // namespace

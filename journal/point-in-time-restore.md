@@ -1,0 +1,50 @@
+# Point-in-time restore
+
+## Problem
+
+With 4,000 tenants a wrong `DELETE` or `TRUNCATE` is routine, and the only remedy was the last full backup, which a rolling restart breaks (K39).
+The [manual](../docs/point-in-time-restore.md) and the [format](../docs/formats/archive.md) describe the result. This entry has the choices. Except where a
+figure is given, an option was rejected by reasoning.
+
+## Where the history lives
+
+| Option | Result |
+| --- | --- |
+| Ship the replication logs | A replica that catches up by a snapshot has no log of those writes |
+| One store per keyspace, keyed by table and version | Suits a change feed, but an archiver of 4,000 keyspaces then needs a million seeks per round, and each store a lifecycle of its own |
+| **One store, keyed by version** | One range scan per shard and round, and appends at the end of the key range. `--keyspace` reads the history of all, and a change feed will need another key or a filter |
+
+The copy is made in `JournaledStore`, not in the row store. The history store thus gets its journal entry like any table, and the scratch store of a restore
+does not copy the mutations again.
+
+## The base copy needs no snapshot
+
+Every record that changes during the copy has its write in the history, and merging is idempotent. So the copy reads any replica, page by page, and
+survives restarts. The price is that no time before the copy's end can be restored.
+
+The first design skipped every replayed cell up to each shard's purge horizon. That is needless for ordinary writes: a tombstone above a replayed
+cell is in the history too. It matters only for `USING TIMESTAMP`, whose cells can precede the history. So the copy waits for 10 s more of closed
+timestamps, and the replay omits such cells from the writes of those 10 s. A backfill table takes cells of any age, so a copy is repeated if such a table
+is released during it.
+
+## Schemas
+
+| Option | Result |
+| --- | --- |
+| Only poll the schemas | Misses a table that is created and dropped between two rounds, and the time of the first of two truncations |
+| Save the descriptors before the removal is decided | Leaves notices of cancelled removals, which the archiver cannot tell from real ones |
+| **Save them between the decision and its last step** | The notice has the final removal time, and replicas repeat the step until it succeeds. The last step reads the keyspace anyway, so other keyspaces pay nothing |
+
+Two orders within a round looked right and were not. Reading the history before the schemas misses a table that is dropped between the two, since its
+notice is not closed yet. Reading the schemas only before the history misses that a late write, planned after the history was turned off, can have a
+version before that read. A round therefore reads them on both sides.
+
+`ALTER KEYSPACE` can time out before its revision floor is complete. So the archiver enforces that floor itself, and starts 4 s later.
+
+## Checks
+
+The simulation samples replicas beside faults. Their history up to the closed timestamp must never change, replaying it must give each table's digest,
+and every fenced store needs a notice. The archiver runs against a store in virtual time, and against real nodes that are killed, wiped and cut off.
+
+The simulation's first find was at the merge with `USING TIMESTAMP`: its marker and the history's tag each expected to be a mutation's first operation, so
+such writes had no history (10 of 39 seeds). One function now parses that prefix.

@@ -1,0 +1,113 @@
+#include "backup/archive_schema.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "catalog/definition_copies.h"
+#include "catalog/descriptor_records.h"
+#include "catalog/nested_types.h"
+
+namespace tidemark::backup {
+namespace {
+
+using catalog::TableDescriptor;
+
+bool has_ended(const TableDescriptor& table, ClockMicros time_micros) {
+  return table.state() != catalog::OBJECT_STATE_LIVE && table.next_generation_start().clock_micros() <= time_micros;
+}
+
+// Grows with each change of a generation's removal.
+auto get_removal_progress(const TableDescriptor& table) {
+  return std::tuple(table.state() != catalog::OBJECT_STATE_LIVE, table.state() == catalog::OBJECT_STATE_DROPPING,
+                    table.next_generation_start().clock_micros());
+}
+
+// Adds the types of `generation` to `types`, by name. A type only grows, unless it is dropped and created again.
+absl::Status merge_types(const TableGeneration& generation, std::map<std::string, const catalog::UserType*>& types) {
+  for (const catalog::UserType& type : generation.user_types()) {
+    const catalog::UserType*& known = types.try_emplace(type.name(), &type).first->second;
+    if (catalog::have_conflicting_fields(*known, type)) {
+      return absl::FailedPreconditionError(
+          fmt::format("table {} uses another definition of type {} than the other tables; restore it with --table",
+                      generation.table().name(), type.name()));
+    }
+    if (type.fields_size() > known->fields_size()) known = &type;
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void record_generation(const catalog::KeyspaceDescriptor& keyspace, const TableDescriptor& table, Series& series) {
+  auto& generations = *series.mutable_generations();
+  const auto key = [](const TableDescriptor& descriptor) {
+    return std::pair(descriptor.table_id(), descriptor.generation());
+  };
+  const auto found = std::ranges::lower_bound(generations, key(table), {},
+                                              [&](const TableGeneration& known) { return key(known.table()); });
+  const auto index = found - generations.begin();
+  if (found == generations.end() || key(found->table()) != key(table)) {
+    generations.Add();
+    std::rotate(generations.pointer_begin() + index, generations.pointer_end() - 1, generations.pointer_end());
+  } else if (get_removal_progress(found->table()) > get_removal_progress(table)) {
+    return;
+  }
+  TableGeneration& generation = generations[static_cast<int>(index)];
+  *generation.mutable_table() = table;
+  catalog::TypeNames names;
+  catalog::add_type_names(table, names);
+  names = catalog::add_nested_types(keyspace, std::move(names));
+  generation.clear_user_types();
+  for (const catalog::UserType& type : keyspace.user_types()) {
+    if (names.contains(type.name())) *generation.add_user_types() = type;
+  }
+}
+
+void remove_ended_generations(ClockMicros time_micros, Series& series) {
+  auto& generations = *series.mutable_generations();
+  for (int index = generations.size() - 1; index >= 0; --index) {
+    const TableDescriptor& table = generations[index].table();
+    const bool is_replaced =
+        index + 1 < generations.size() && generations[index + 1].table().table_id() == table.table_id();
+    if (has_ended(table, time_micros) && (is_replaced || table.state() == catalog::OBJECT_STATE_DROPPING)) {
+      // The earlier generations of a dropped table end with it.
+      int first_index = index;
+      while (first_index > 0 && generations[first_index - 1].table().table_id() == table.table_id()) --first_index;
+      generations.DeleteSubrange(first_index, index + 1 - first_index);
+      index = first_index;
+    }
+  }
+}
+
+absl::StatusOr<Schema> get_schema_at(const Series& series, ClockMicros time_micros,
+                                     const std::set<std::string>& table_names) {
+  // Generations also grow with each re-creation of a name.
+  std::map<std::string, const TableGeneration*> latest_generations;
+  for (const TableGeneration& generation : series.generations()) {
+    const TableDescriptor& table = generation.table();
+    if (catalog::find_generation_start(table).value_or(0) > time_micros) continue;
+    if (!table_names.empty() && !table_names.contains(table.name())) continue;
+    const TableGeneration*& latest = latest_generations.try_emplace(table.name(), &generation).first->second;
+    if (table.generation() > latest->table().generation()) latest = &generation;
+  }
+  Schema schema;
+  std::map<std::string, const catalog::UserType*> types;
+  for (const auto& [name, generation] : latest_generations) {
+    const bool is_ended = has_ended(generation->table(), time_micros);
+    if (is_ended && generation->table().state() == catalog::OBJECT_STATE_DROPPING) continue;
+    if (const absl::Status status = merge_types(*generation, types); !status.ok()) return status;
+    TableDescriptor& table = *schema.add_tables() = generation->table();
+    table.set_state(is_ended ? catalog::OBJECT_STATE_TRUNCATING : catalog::OBJECT_STATE_LIVE);
+  }
+  catalog::KeyspaceDescriptor& keyspace = *schema.add_keyspaces() = series.keyspace();
+  keyspace.set_state(catalog::OBJECT_STATE_LIVE);
+  keyspace.clear_removal_micros();
+  for (catalog::UserType& type : *keyspace.mutable_user_types()) {
+    if (const auto used = types.extract(type.name())) type = *used.mapped();
+  }
+  for (const auto& [name, type] : types) *keyspace.add_user_types() = *type;
+  return schema;
+}
+
+}  // namespace tidemark::backup

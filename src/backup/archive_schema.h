@@ -1,0 +1,27 @@
+// The tables of an archived keyspace over time.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <set>
+#include <span>
+
+#include "backup/archive.pb.h"
+#include "backup/backup.pb.h"
+#include "base/ids.h"
+
+namespace tidemark::backup {
+
+// Records the descriptors of one generation, unless `series` has later ones. `keyspace` defines the types of `table`.
+void record_generation(const catalog::KeyspaceDescriptor& keyspace, const catalog::TableDescriptor& table,
+                       Series& series);
+
+// Forgets the generations that ended by `time_micros`, and that a later one has replaced or a drop has ended.
+void remove_ended_generations(ClockMicros time_micros, Series& series);
+
+// Returns the keyspace with those of its tables that existed at `time_micros`, all or those of `table_names`. A table
+// is in the state LIVE unless a truncation has just emptied it. Its columns and options are its generation's last.
+absl::StatusOr<Schema> get_schema_at(const Series& series, ClockMicros time_micros,
+                                     const std::set<std::string>& table_names);
+
+}  // namespace tidemark::backup

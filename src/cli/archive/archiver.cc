@@ -1,0 +1,307 @@
+#include "cli/archive/archiver.h"
+
+#include <fmt/format.h>
+
+#include "backup/archive_schema.h"
+#include "base/random_id.h"
+#include "catalog/descriptor_records.h"
+#include "catalog/restore_mark.h"
+#include "cli/backup/parallel_steps.h"
+#include "cli/backup/schema_reader.h"
+
+namespace tidemark::cli {
+namespace {
+
+using backup::Series;
+using catalog::KeyspaceDescriptor;
+
+constexpr ClockMicros kMicrosPerSecond = 1'000'000;
+// Exceeds the difference between two nodes' readings of the cluster time.
+constexpr ClockMicros kClockErrorMicros = 500'000;
+// A write that was planned before a revision floor has a version below the floor's completion plus this.
+constexpr ClockMicros kBarrierMicros = 4 * kMicrosPerSecond;
+// A late write has a version above its keyspace's creation minus this.
+constexpr ClockMicros kMaxWriteAgeMicros = 10 * kMicrosPerSecond;
+// Each round gives this much time to base copies. It overlaps the wait for the closed timestamps.
+constexpr ClockMicros kCopySliceMicros = 20 * kMicrosPerSecond;
+
+ClockMicros get_retention_micros(const KeyspaceDescriptor& keyspace) {
+  return keyspace.options().history_retention_seconds() * kMicrosPerSecond;
+}
+
+// Whether every write until `keyspace` was read has the tag of `series`.
+bool has_same_history(const Series& series, const KeyspaceDescriptor& keyspace) {
+  return keyspace.options().history_change_count() == series.keyspace().options().history_change_count();
+}
+
+const backup::Schema* find_schema(const std::map<uint64_t, backup::Schema>& schemas, const Series& series) {
+  const auto found = schemas.find(series.keyspace().keyspace_id());
+  return found == schemas.end() ? nullptr : &found->second;
+}
+
+// The generations of `series` were read before the start of a base copy.
+std::set<StoreName> list_backfilled_stores(const Series& series, const backup::StoreSelection& stores) {
+  std::set<StoreName> store_names;
+  for (const auto& [store_name, store] : stores) {
+    if (store_name.format == kBackfillStoreFormat) store_names.insert(store_name);
+  }
+  for (const backup::TableGeneration& generation : series.generations()) {
+    if (!generation.table().options().keeps_tombstones())
+      store_names.erase(catalog::get_store_name(generation.table()));
+  }
+  return store_names;
+}
+
+// What one round has read, in this order.
+struct Round {
+  ClockMicros start_micros = 0;
+  std::map<uint64_t, backup::Schema> schemas;
+  ClockMicros end_micros = 0;  // Of the fetched history, which thus has the notice of whatever `schemas` lack.
+  FetchResult fetched;
+  std::map<uint64_t, backup::Schema> later_schemas;
+};
+
+// Returns why the fetched history may be incomplete, or an empty string.
+std::string find_gap(const Round& round, const Series& series) {
+  if (series.has_recovery_sum() && series.recovery_sum() != round.fetched.recovery_sum)
+    return "`tidemark recover` has changed the cluster";
+  if (series.fetched_micros() + get_retention_micros(series.keyspace()) <=
+      round.fetched.clock_micros + kClockErrorMicros)
+    return "its history expired before it was archived";
+  return "";
+}
+
+void extend_series(const Round& round, Series& series) {
+  const FetchedHistory& history = round.fetched.histories.at(series.keyspace().keyspace_id());
+  series.set_recovery_sum(round.fetched.recovery_sum);
+  series.set_segment_count(history.segment_count);
+  series.set_fetched_micros(round.end_micros);
+  const backup::Schema* schema = find_schema(round.schemas, series);
+  const backup::Schema* later_schema = find_schema(round.later_schemas, series);
+  if (schema != nullptr) {
+    for (const catalog::TableDescriptor& table : schema->tables())
+      record_generation(schema->keyspaces(0), table, series);
+  }
+  const KeyspaceDescriptor* dropped = nullptr;
+  for (const catalog::RemovalNotice& notice : history.notices) {
+    if (notice.has_table()) record_generation(notice.keyspace(), notice.table(), series);
+    if (!notice.has_table() && has_same_history(series, notice.keyspace())) dropped = &notice.keyspace();
+  }
+  if (dropped != nullptr) {
+    *series.mutable_keyspace() = *dropped;
+    series.set_end_micros(std::max<ClockMicros>(dropped->removal_micros(), 1) - 1);
+    series.set_end_reason("the keyspace was dropped");
+  } else if (schema == nullptr || (later_schema != nullptr && !has_same_history(series, later_schema->keyspaces(0)))) {
+    series.set_end_reason("history_retention_seconds was changed");
+  } else if (later_schema != nullptr && schema->keyspaces(0).state() == catalog::OBJECT_STATE_LIVE) {
+    // A late write up to the start may have been planned until the closure, so only the later read vouches for its tag.
+    *series.mutable_keyspace() = schema->keyspaces(0);
+    series.set_end_micros(round.start_micros);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<ArchiveProgress> Archiver::run_round() {
+  if (!std::exchange(is_loaded_, true)) TIDEMARK_RETURN_IF_ERROR(load_series());
+  source_.wait_until(last_copy_end_micros_);  // So that this round makes that copy usable.
+  Round round;
+  TIDEMARK_ASSIGN_OR_RETURN(round.start_micros, source_.read_clock());
+  TIDEMARK_ASSIGN_OR_RETURN(round.schemas, read_schemas());
+  TIDEMARK_RETURN_IF_ERROR(start_new_series(round.schemas, round.start_micros));
+  TIDEMARK_RETURN_IF_ERROR(remove_old_series(round.start_micros));
+  ArchiveProgress progress{.archived_micros = round.start_micros};
+  if (open_series_.empty()) return progress;
+
+  TIDEMARK_ASSIGN_OR_RETURN(round.end_micros, source_.read_clock());
+  for (const auto& [keyspace_id, series] : open_series_)
+    round.end_micros = std::max<ClockMicros>(round.end_micros, series.fetched_micros());
+  round.end_micros += kClockErrorMicros;
+  source_.wait_until(round.end_micros);
+  TIDEMARK_RETURN_IF_ERROR(request_closure(source_, round.end_micros, options_.thread_count));
+  TIDEMARK_RETURN_IF_ERROR(continue_base_copies(round.end_micros + kCopySliceMicros));
+  TIDEMARK_ASSIGN_OR_RETURN(round.fetched,
+                            fetch_history(source_, store_, open_series_, round.end_micros, options_.thread_count));
+  TIDEMARK_ASSIGN_OR_RETURN(round.later_schemas, read_schemas());
+
+  std::vector<Series*> changed_series;
+  listed_stores_.clear();
+  for (auto& [keyspace_id, series] : open_series_) {
+    changed_series.push_back(&series);
+    series.set_end_reason(find_gap(round, series));
+    if (!series.end_reason().empty()) {
+      progress.gaps.push_back(
+          fmt::format("the archive of keyspace {} has a gap after {}, because {}", series.keyspace().name(),
+                      backup::format_time(std::min(series.fetched_micros(), round.start_micros)), series.end_reason()));
+    } else {
+      extend_series(round, series);
+    }
+    const backup::Schema* schema = find_schema(round.later_schemas, series);
+    if (series.end_reason().empty()) {
+      if (schema != nullptr && needs_base_copy(series)) listed_stores_[keyspace_id] = select_stores(*schema);
+    } else if (running_copy_ && running_copy_->keyspace_id == keyspace_id) {
+      running_copy_.reset();
+    }
+    // A series that has ended has a successor in the next round, unless the keyspace no longer keeps a history.
+    if (!series.end_reason().empty() && (schema == nullptr || get_retention_micros(schema->keyspaces(0)) == 0))
+      continue;
+    ++progress.keyspace_count;
+    if (series.end_reason().empty() && !series.base_copies().empty() &&
+        series.base_copies(0).end_micros() <= series.end_micros()) {
+      progress.archived_micros = std::min<ClockMicros>(progress.archived_micros, series.end_micros());
+    } else {
+      ++progress.pending_keyspace_count;
+    }
+  }
+  TIDEMARK_RETURN_IF_ERROR(
+      run_parallel_steps("Writing heads", changed_series.size(), options_.thread_count,
+                         [&](size_t index) { return store_series(*changed_series[index], round.start_micros); }));
+  progress.has_due_base_copy = !listed_stores_.empty();
+  std::erase_if(open_series_, [this](const auto& entry) {
+    if (!entry.second.end_reason().empty()) ended_series_.push_back(entry.second);
+    return !entry.second.end_reason().empty();
+  });
+  return progress;
+}
+
+absl::Status Archiver::load_series() {
+  TIDEMARK_ASSIGN_OR_RETURN(std::vector<Series> all_series, store_.list_series(options_.keyspace_name));
+  for (Series& series : all_series) {
+    TIDEMARK_RETURN_IF_ERROR(store_.remove_unused_objects(series));
+    const uint64_t keyspace_id = series.keyspace().keyspace_id();
+    (series.end_reason().empty() ? open_series_[keyspace_id] : ended_series_.emplace_back()) = std::move(series);
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Archiver::Schemas> Archiver::read_schemas() {
+  TIDEMARK_ASSIGN_OR_RETURN(backup::Schema schema, source_.read_schema());
+  Schemas schemas;
+  for (KeyspaceDescriptor& keyspace : *schema.mutable_keyspaces()) {
+    backup::Schema& own_schema = schemas[keyspace.keyspace_id()];
+    *own_schema.add_keyspaces() = std::move(keyspace);
+  }
+  for (catalog::TableDescriptor& table : *schema.mutable_tables()) {
+    backup::Schema& own_schema = schemas.at(table.keyspace_id());
+    *own_schema.add_tables() = std::move(table);
+  }
+  return schemas;
+}
+
+absl::Status Archiver::start_new_series(const Schemas& schemas, ClockMicros now_micros) {
+  std::vector<const KeyspaceDescriptor*> keyspaces;
+  for (const auto& [keyspace_id, schema] : schemas) {
+    const KeyspaceDescriptor& keyspace = schema.keyspaces(0);
+    // The rows that a restore writes bypass the history.
+    if (get_retention_micros(keyspace) != 0 && keyspace.state() == catalog::OBJECT_STATE_LIVE &&
+        get_restore_mark(keyspace.options()).phase != catalog::RestorePhase::kLoading &&
+        !open_series_.contains(keyspace_id))
+      keyspaces.push_back(&keyspace);
+  }
+  std::vector<Series> new_series(keyspaces.size());
+  const auto start_series = [&](size_t index) -> absl::Status {
+    TIDEMARK_ASSIGN_OR_RETURN(new_series[index], create_series(*keyspaces[index], now_micros));
+    return store_.write_series(new_series[index]);
+  };
+  TIDEMARK_RETURN_IF_ERROR(
+      run_parallel_steps("Adding keyspaces", keyspaces.size(), options_.thread_count, start_series));
+  for (const Series& series : new_series) open_series_[series.keyspace().keyspace_id()] = series;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Series> Archiver::create_series(const KeyspaceDescriptor& keyspace, ClockMicros now_micros) {
+  Series series;
+  series.set_series_id(generate_nonzero_id<uint64_t>());
+  *series.mutable_keyspace() = keyspace;
+  const ClockMicros creation_micros = keyspace.statement_times().creation_micros();
+  const bool has_earlier_series = std::ranges::any_of(
+      ended_series_, [&](const Series& ended) { return ended.keyspace().keyspace_id() == keyspace.keyspace_id(); });
+  // A young keyspace's whole past is in the history, so its base copy is empty.
+  if (keyspace.options().history_change_count() == 0 && !has_earlier_series && creation_micros > kMaxWriteAgeMicros &&
+      creation_micros + get_retention_micros(keyspace) > now_micros + kMaxWriteAgeMicros + 2 * kCopySliceMicros) {
+    series.set_fetched_micros(creation_micros - kMaxWriteAgeMicros);
+    backup::BaseCopy& base = *series.add_base_copies();
+    base.set_start_micros(series.fetched_micros());
+    base.set_end_micros(creation_micros);
+    return series;
+  }
+  TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros enforced_micros, source_.enforce_history(keyspace));
+  series.set_fetched_micros(enforced_micros + kBarrierMicros);
+  return series;
+}
+
+bool Archiver::needs_base_copy(const Series& series) const {
+  return series.base_copies().empty() ||
+         series.base_copies().rbegin()->end_micros() + options_.base_interval_seconds * kMicrosPerSecond <
+             std::min<ClockMicros>(series.fetched_micros(), options_.max_due_micros);
+}
+
+absl::Status Archiver::continue_base_copies(ClockMicros deadline_micros) {
+  // A keyspace without any copy precedes the others.
+  std::vector<uint64_t> keyspace_ids;
+  for (const auto& [keyspace_id, stores] : listed_stores_) keyspace_ids.push_back(keyspace_id);
+  std::partition(keyspace_ids.begin(), keyspace_ids.end(),
+                 [this](uint64_t id) { return !open_series_.at(id).base_copies().empty(); });
+  while (running_copy_ || !keyspace_ids.empty()) {
+    if (!running_copy_) {
+      const uint64_t keyspace_id = keyspace_ids.back();
+      keyspace_ids.pop_back();
+      TIDEMARK_ASSIGN_OR_RETURN(const bool is_imported, is_being_imported(source_, keyspace_id));
+      if (is_imported) continue;
+      const Series& series = open_series_.at(keyspace_id);
+      const backup::StoreSelection& stores = listed_stores_.at(keyspace_id);
+      running_copy_ = {keyspace_id, std::make_unique<BaseCopier>(source_, store_, series, stores),
+                       list_backfilled_stores(series, stores)};
+    }
+    TIDEMARK_ASSIGN_OR_RETURN(const auto base,
+                              running_copy_->copier->continue_copy(deadline_micros, options_.thread_count));
+    if (!base) break;
+    TIDEMARK_RETURN_IF_ERROR(add_base_copy(*running_copy_, *base));
+    std::erase(keyspace_ids, running_copy_->keyspace_id);
+    running_copy_.reset();
+    if (base->end_micros() >= deadline_micros) break;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Archiver::add_base_copy(const RunningCopy& copy, const backup::BaseCopy& base) {
+  if (!copy.backfilled_stores.empty()) {
+    TIDEMARK_ASSIGN_OR_RETURN(const backup::Schema schema, source_.read_schema());
+    const auto is_released = [&](const catalog::TableDescriptor& table) {
+      return !table.options().keeps_tombstones() && copy.backfilled_stores.contains(catalog::get_store_name(table));
+    };
+    if (std::ranges::any_of(schema.tables(), is_released)) return absl::OkStatus();
+  }
+  *open_series_.at(copy.keyspace_id).add_base_copies() = base;
+  last_copy_end_micros_ = base.end_micros();
+  return absl::OkStatus();
+}
+
+ClockMicros Archiver::get_prune_time(ClockMicros now_micros) const {
+  return options_.keep_seconds == 0 ? 0 : now_micros - std::min(now_micros, options_.keep_seconds * kMicrosPerSecond);
+}
+
+absl::Status Archiver::store_series(Series& series, ClockMicros now_micros) {
+  const ClockMicros prune_micros = std::min<ClockMicros>(get_prune_time(now_micros), series.end_micros());
+  // The objects of a running copy are not in the head yet.
+  const bool is_being_copied = running_copy_ && running_copy_->keyspace_id == series.keyspace().keyspace_id();
+  bool is_pruned = false;
+  while (!is_being_copied && series.base_copies_size() > 1 && series.base_copies(1).end_micros() <= prune_micros) {
+    series.mutable_base_copies()->DeleteSubrange(0, 1);
+    remove_ended_generations(series.base_copies(0).end_micros(), series);
+    is_pruned = true;
+  }
+  TIDEMARK_RETURN_IF_ERROR(store_.write_series(series));
+  return is_pruned || !series.end_reason().empty() ? store_.remove_unused_objects(series) : absl::OkStatus();
+}
+
+absl::Status Archiver::remove_old_series(ClockMicros now_micros) {
+  const auto is_old = [&](const Series& series) { return series.fetched_micros() < get_prune_time(now_micros); };
+  for (const Series& series : ended_series_) {
+    if (is_old(series)) TIDEMARK_RETURN_IF_ERROR(store_.remove_series(series));
+  }
+  std::erase_if(ended_series_, is_old);
+  return absl::OkStatus();
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,72 @@
+// Extends an archive in rounds (docs/formats/archive.md). Its methods block.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cli/archive/base_copier.h"
+#include "cli/archive/history_fetcher.h"
+
+namespace tidemark::cli {
+
+struct ArchiverOptions {
+  std::string keyspace_name;  // Empty: all.
+  size_t thread_count = 16;
+  uint32_t base_interval_seconds = 7 * 24 * 3600;
+  ClockMicros max_due_micros = UINT64_MAX;  // No base copy is repeated whose interval ends later.
+  uint32_t keep_seconds = 0;                // Zero: nothing is pruned.
+};
+
+struct ArchiveProgress {
+  size_t keyspace_count = 0;
+  size_t pending_keyspace_count = 0;  // No time of their current series can be restored yet.
+  ClockMicros archived_micros = 0;    // Up to which all others can be.
+  bool has_due_base_copy = false;
+  std::vector<std::string> gaps;  // That this round has found.
+};
+
+// Must not be used after an error; a new one continues from the archive.
+class Archiver {
+ public:
+  // The caller has opened `store` for writing.
+  Archiver(ArchiveSource& source, backup::ArchiveStore& store, ArchiverOptions options)
+      : source_(source), store_(store), options_(std::move(options)) {}
+
+  // Archives the writes up to its start, and continues the base copies for some seconds.
+  absl::StatusOr<ArchiveProgress> run_round();
+
+ private:
+  using Schemas = std::map<uint64_t, backup::Schema>;  // Of one keyspace each, by its id.
+
+  struct RunningCopy {
+    uint64_t keyspace_id = 0;
+    std::unique_ptr<BaseCopier> copier;
+    std::set<StoreName> backfilled_stores;  // Those that may have taken cells of any age since its start.
+  };
+
+  absl::Status load_series();
+  absl::StatusOr<Schemas> read_schemas();
+  absl::Status start_new_series(const Schemas& schemas, ClockMicros now_micros);
+  absl::StatusOr<backup::Series> create_series(const catalog::KeyspaceDescriptor& keyspace, ClockMicros now_micros);
+  absl::Status continue_base_copies(ClockMicros deadline_micros);
+  // Discards a copy that may lack a tombstone above a backfilled cell of the history.
+  absl::Status add_base_copy(const RunningCopy& copy, const backup::BaseCopy& base);
+  // Returns whether `series` should begin a base copy.
+  [[nodiscard]] bool needs_base_copy(const backup::Series& series) const;
+  absl::Status store_series(backup::Series& series, ClockMicros now_micros);
+  absl::Status remove_old_series(ClockMicros now_micros);
+  [[nodiscard]] ClockMicros get_prune_time(ClockMicros now_micros) const;
+
+  ArchiveSource& source_;
+  backup::ArchiveStore& store_;
+  const ArchiverOptions options_;
+  bool is_loaded_ = false;
+  ClockMicros last_copy_end_micros_ = 0;
+  std::map<uint64_t, backup::Series> open_series_;  // By keyspace id.
+  std::vector<backup::Series> ended_series_;
+  // By keyspace id: the stores after the closure of fetched_micros, for the series that need a base copy.
+  std::map<uint64_t, backup::StoreSelection> listed_stores_;
+  std::optional<RunningCopy> running_copy_;
+};
+
+}  // namespace tidemark::cli

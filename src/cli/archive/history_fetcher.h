@@ -1,0 +1,31 @@
+// Appends the cluster's history up to one version to the series that lack it.
+#pragma once
+
+#include <map>
+
+#include "backup/archive_store.h"
+#include "catalog/removal_notice.pb.h"
+#include "cli/archive/archive_source.h"
+
+namespace tidemark::cli {
+
+struct FetchedHistory {
+  uint64_t segment_count = 0;  // Including the earlier segments.
+  std::vector<catalog::RemovalNotice> notices;
+};
+
+struct FetchResult {
+  std::map<uint64_t, FetchedHistory> histories;  // By keyspace id.
+  uint64_t recovery_sum = 0;
+  ClockMicros clock_micros = 0;  // After the last read.
+};
+
+// Makes the closed timestamps of all shards pass the present, which is at least `end_micros`.
+absl::Status request_closure(ArchiveSource& source, ClockMicros end_micros, size_t thread_count);
+
+// Writes the segments that follow those of each of `all_series`, by keyspace id, but not its head.
+absl::StatusOr<FetchResult> fetch_history(ArchiveSource& source, backup::ArchiveStore& store,
+                                          const std::map<uint64_t, backup::Series>& all_series, ClockMicros end_micros,
+                                          size_t thread_count);
+
+}  // namespace tidemark::cli

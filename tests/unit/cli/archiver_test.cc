@@ -1,0 +1,301 @@
+#include "cli/archive/archiver.h"
+
+#include <gmock/gmock.h>
+
+#include "backup/backup_files.h"
+#include "backup/row_block.h"
+#include "backup/shard_file.h"
+#include "catalog/descriptor_records.h"
+#include "cli/archive/archive_replay.h"
+#include "model/history.h"
+#include "model/mutation.h"
+#include "model/mutation_extensions.h"
+#include "model/token.h"
+#include "support/memory_store.h"
+#include "support/task_queue.h"
+#include "support/temporary_directory.h"
+
+namespace tidemark::cli {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Keys = std::set<std::string>;
+
+constexpr ClockMicros kSecond = 1'000'000;
+constexpr uint64_t kKeyspaceId = 1000;
+
+// One replica of every shard, in virtual time.
+class FakeCluster final : public ArchiveSource {
+ public:
+  FakeCluster() {
+    catalog::KeyspaceDescriptor& keyspace = *schema.add_keyspaces();
+    keyspace.set_name("shop");
+    keyspace.set_keyspace_id(kKeyspaceId);
+    keyspace.set_state(catalog::OBJECT_STATE_LIVE);
+    keyspace.mutable_statement_times()->set_creation_micros(now_micros);
+    keyspace.mutable_options()->set_history_retention_seconds(600);
+    catalog::TableDescriptor& table = *schema.add_tables();
+    table.set_name("orders");
+    table.set_keyspace_id(kKeyspaceId);
+    table.set_table_id(2000);
+    table.set_generation(1);
+    table.set_store_format(kCompactStoreFormat);
+    table.set_state(catalog::OBJECT_STATE_LIVE);
+  }
+
+  void change_retention(uint32_t seconds) {
+    catalog::KeyspaceOptions& options = *schema.mutable_keyspaces(0)->mutable_options();
+    options.set_history_retention_seconds(seconds);
+    options.set_history_change_count(options.history_change_count() + 1);
+  }
+
+  // The cells of an insert with `cell_micros` have that version.
+  void write_row(const std::string& key, bool is_delete = false, ClockMicros cell_micros = 0) {
+    MutationBuilder builder(catalog::get_store_name(schema.tables(0)), key);
+    if (const uint32_t seconds = schema.keyspaces(0).options().history_retention_seconds(); seconds != 0)
+      builder.keep_history(kKeyspaceId, seconds);
+    cell_micros == 0 ? builder.begin_row("") : builder.begin_versioned_row("", {cell_micros});
+    is_delete ? builder.delete_row() : builder.set_cell(1, "value");
+    std::string mutation = builder.finish_mutation();
+    stamp_mutation(mutation, {++now_micros});
+    if (const auto history = make_history_mutation(mutation)) store_.apply_mutation(get_partition_shard(key), *history);
+    store_.apply_mutation(get_partition_shard(key), mutation);
+  }
+
+  // Ends the table's generation as the last step of a DROP TABLE does.
+  void finish_drop() {
+    catalog::RemovalNotice notice;
+    *notice.mutable_keyspace() = schema.keyspaces(0);
+    *notice.mutable_table() = schema.tables(0);
+    store_.apply_mutation({}, make_history_mutation({kKeyspaceId, 600}, {++now_micros}, HistoryKind::kRemovalNotice,
+                                                    notice.SerializeAsString()));
+    schema.clear_tables();
+  }
+
+  absl::StatusOr<ClockMicros> read_clock() override { return ++now_micros; }
+  void wait_until(ClockMicros time_micros) override { now_micros = std::max(now_micros, time_micros); }
+  absl::StatusOr<backup::Schema> read_schema() override { return schema; }
+  absl::StatusOr<ClockMicros> enforce_history(const catalog::KeyspaceDescriptor& /*keyspace*/) override {
+    return now_micros;
+  }
+
+  absl::StatusOr<backup::ArchiveReadReply> read_records(const backup::ArchiveReadRequest& request) override {
+    if (before_read) TIDEMARK_RETURN_IF_ERROR(before_read(request));
+    const auto shard_id = static_cast<ShardId>(request.shard());
+    backup::ArchiveReadReply reply;
+    reply.set_clock_micros(now_micros);
+    reply.set_is_waiting(request.min_closed_micros() + 10 * kSecond > now_micros);
+    if (reply.is_waiting()) return reply;
+    store_.set_purge_horizon(shard_id, now_micros - 20 * kSecond);
+    bool is_done = false;
+    store_.export_chunk(
+        shard_id,
+        {.cursor = request.ranges(0).start_cursor(), .max_bytes = 200, .end_cursor = request.ranges(0).end_cursor()},
+        [&](const absl::StatusOr<SnapshotChunk>& chunk) {
+          reply.add_chunks(chunk->data);
+          reply.set_next_cursor(chunk->next_cursor);
+          reply.set_finished_range_count(chunk->next_cursor.empty() ? 1 : 0);
+          is_done = true;
+        });
+    queue_.run_until([&] { return is_done; });
+    return reply;
+  }
+
+  ClockMicros now_micros = 1'900'000'000 * kSecond;
+  backup::Schema schema;
+  std::function<absl::Status(const backup::ArchiveReadRequest&)> before_read;
+
+ private:
+  test::TaskQueue queue_;
+  storage::MemoryStore store_{queue_};
+};
+
+class ArchiverTest : public testing::Test {
+ protected:
+  ArchiveProgress run_rounds(int round_count) {
+    ArchiveProgress progress;
+    for (int index = 0; index < round_count; ++index) progress = archiver_->run_round().value();
+    return progress;
+  }
+
+  void restart_archiver(ArchiverOptions options = {.thread_count = 1}) { archiver_.emplace(cluster_, store_, options); }
+
+  absl::StatusOr<Keys> restore_keys(ClockMicros time_micros) {
+    const test::TemporaryDirectory output;
+    TIDEMARK_RETURN_IF_ERROR(replay_archive({directory_.get_path(), "shop", {}, time_micros, 1}, output.get_path()));
+    const backup::Manifest manifest = backup::read_manifest(output.get_path()).value();
+    if (manifest.schema().tables().empty()) return absl::NotFoundError("no table");
+    Keys keys;
+    const auto add_keys = [&](backup::RowBlock block) {
+      backup::WriteRequest request;
+      (*request.mutable_targets())[2000] = backup::make_store({2000});
+      *request.mutable_block() = std::move(block);
+      const backup::BlockMutations decoded = backup::decode_row_block(request, time_micros).value();
+      for (const std::string& mutation : decoded.mutations)
+        keys.emplace(read_mutation_header(mutation).value().partition_key);
+      return absl::OkStatus();
+    };
+    for (const backup::ShardFile& file : manifest.files())
+      TIDEMARK_RETURN_IF_ERROR(backup::read_shard_file(output.get_path(), file, std::nullopt, add_keys).status());
+    return keys;
+  }
+
+  std::string get_refusal(ClockMicros time_micros) { return std::string(restore_keys(time_micros).status().message()); }
+
+  // Returns a time after it.
+  ClockMicros write_row(const std::string& key, bool is_delete = false) {
+    cluster_.write_row(key, is_delete);
+    return cluster_.now_micros;
+  }
+
+  [[nodiscard]] size_t count_objects(std::string_view prefix) const {
+    return std::ranges::count_if(
+        std::filesystem::recursive_directory_iterator(directory_.get_path()),
+        [&](const auto& entry) { return entry.path().filename().string().starts_with(prefix); });
+  }
+
+  FakeCluster cluster_;
+  test::TemporaryDirectory directory_;
+  backup::ArchiveStore store_{directory_.get_path()};
+  net::FileDescriptor lock_ = store_.open_for_writing("cluster").value();
+  std::optional<Archiver> archiver_{std::in_place, cluster_, store_, ArchiverOptions{.thread_count = 1}};
+};
+
+TEST_F(ArchiverTest, ExpiredHistoryIsAGap) {
+  const ClockMicros first_micros = write_row("a");
+  EXPECT_THAT(run_rounds(1).gaps, IsEmpty());
+  const ClockMicros lost_micros = write_row("b");
+  cluster_.now_micros += 700 * kSecond;
+  EXPECT_THAT(run_rounds(1).gaps, ElementsAre(HasSubstr("its history expired")));
+  EXPECT_EQ(run_rounds(3).pending_keyspace_count, 0);
+  const ClockMicros last_micros = write_row("c");
+  run_rounds(1);
+  EXPECT_EQ(restore_keys(first_micros).value(), Keys({"a"}));
+  EXPECT_THAT(get_refusal(lost_micros), HasSubstr("(then its history expired before it was archived) and from"));
+  EXPECT_EQ(restore_keys(last_micros).value(), Keys({"a", "b", "c"}));
+}
+
+TEST_F(ArchiverTest, WritesWithoutHistoryBetweenTwoRoundsAreAGap) {
+  run_rounds(1);
+  cluster_.change_retention(0);
+  const ClockMicros lost_micros = write_row("a");
+  cluster_.change_retention(600);
+  EXPECT_EQ(run_rounds(1).pending_keyspace_count, 1);
+  run_rounds(3);
+  const ClockMicros last_micros = write_row("b");
+  run_rounds(1);
+  EXPECT_THAT(get_refusal(lost_micros), HasSubstr("history_retention_seconds was changed"));
+  EXPECT_EQ(restore_keys(last_micros).value(), Keys({"a", "b"}));
+}
+
+TEST_F(ArchiverTest, FailedRoundIsRepeated) {
+  Keys keys;
+  for (int index = 0; index < 300; ++index) write_row(*keys.insert(std::to_string(index)).first);
+  const ClockMicros time_micros = cluster_.now_micros;
+  cluster_.before_read = [&](const backup::ArchiveReadRequest& request) {
+    const bool is_closed = cluster_.now_micros > time_micros + 5 * kSecond;
+    return is_closed && request.shard() == 200 ? absl::UnavailableError("down") : absl::OkStatus();
+  };
+  EXPECT_FALSE(archiver_->run_round().ok());
+  EXPECT_THAT(get_refusal(time_micros), HasSubstr("no complete copy"));
+  cluster_.before_read = nullptr;
+  restart_archiver();
+  run_rounds(1);
+  EXPECT_EQ(restore_keys(time_micros).value(), keys);
+}
+
+TEST_F(ArchiverTest, SlowBaseCopyBesideWritesAndPurgesIsExact) {
+  cluster_.change_retention(0);
+  Keys keys;
+  for (int index = 0; index < 100; ++index) write_row(*keys.insert(std::to_string(index)).first);
+  cluster_.change_retention(600);
+  cluster_.before_read = [&, index = 0](const backup::ArchiveReadRequest& /*request*/) mutable {
+    cluster_.now_micros += 150'000;
+    const std::string key = std::to_string(++index * 7 % 150);
+    const bool is_delete = index % 11 < 5;
+    write_row(key, is_delete);
+    is_delete ? static_cast<void>(keys.erase(key)) : static_cast<void>(keys.insert(key));
+    return absl::OkStatus();
+  };
+  int round_count = 1;
+  while (run_rounds(1).pending_keyspace_count != 0) ++round_count;
+  EXPECT_GT(round_count, 3);
+  const Keys expected = keys;
+  const ClockMicros time_micros = cluster_.now_micros;
+  run_rounds(1);
+  EXPECT_EQ(restore_keys(time_micros).value(), expected);
+}
+
+TEST_F(ArchiverTest, BackdatedCellStaysBelowPurgedTombstone) {
+  cluster_.change_retention(600);
+  run_rounds(1);
+  restart_archiver();
+  const ClockMicros delete_micros = write_row("deleted", /*is_delete=*/true);
+  // The base copy starts before these writes, and reads their shards after the purge.
+  bool is_written = false;
+  cluster_.before_read = [&](const backup::ArchiveReadRequest& /*request*/) {
+    if (std::exchange(is_written, true)) return absl::OkStatus();
+    cluster_.write_row("deleted", false, delete_micros - 1);
+    cluster_.write_row("live", false, delete_micros - 1);
+    return absl::OkStatus();
+  };
+  run_rounds(1);
+  cluster_.now_micros += 60 * kSecond;
+  EXPECT_EQ(run_rounds(2).pending_keyspace_count, 0);
+  const ClockMicros time_micros = cluster_.now_micros;
+  run_rounds(1);
+  EXPECT_EQ(restore_keys(time_micros).value(), Keys({"live"}));
+}
+
+TEST_F(ArchiverTest, BaseCopyIsRepeatedIfBackfillModeEndsDuringIt) {
+  catalog::TableDescriptor& table = *cluster_.schema.mutable_tables(0);
+  table.set_store_format(kBackfillStoreFormat);
+  table.mutable_options()->set_keeps_tombstones(true);
+  cluster_.change_retention(600);
+  run_rounds(1);
+  table.mutable_options()->set_keeps_tombstones(false);
+  EXPECT_EQ(run_rounds(2).pending_keyspace_count, 1);
+  EXPECT_EQ(run_rounds(1).pending_keyspace_count, 0);
+}
+
+TEST_F(ArchiverTest, UnfinishedDropEndsTheTable) {
+  const ClockMicros live_micros = write_row("a");
+  cluster_.schema.mutable_tables(0)->set_state(catalog::OBJECT_STATE_DROPPING);
+  cluster_.schema.mutable_tables(0)->mutable_next_generation_start()->set_clock_micros(++cluster_.now_micros);
+  for (const bool is_finished : {false, true}) {
+    if (is_finished) cluster_.finish_drop();
+    run_rounds(1);
+    EXPECT_EQ(restore_keys(live_micros).value(), Keys({"a"}));
+    EXPECT_EQ(get_refusal(live_micros + 1), "no table");
+  }
+}
+
+TEST_F(ArchiverTest, PruningKeepsEveryTimeOfTheRequestedPeriod) {
+  restart_archiver({.thread_count = 1, .base_interval_seconds = 100, .keep_seconds = 250});
+  std::vector<std::pair<ClockMicros, Keys>> states;
+  Keys keys;
+  for (int index = 0; index < 20; ++index) {
+    const ClockMicros time_micros = write_row(*keys.insert(std::to_string(index)).first);
+    states.emplace_back(time_micros, keys);
+    cluster_.now_micros += 40 * kSecond;
+    run_rounds(1);
+  }
+  EXPECT_THAT(get_refusal(states.front().first), HasSubstr("is outside the archive"));
+  for (const auto& [time_micros, expected] : states) {
+    if (time_micros + 250 * kSecond < cluster_.now_micros) continue;
+    EXPECT_EQ(restore_keys(time_micros).value(), expected);
+  }
+  EXPECT_LE(count_objects("base-"), 3);
+  EXPECT_LE(count_objects("history-"), 10);
+
+  cluster_.change_retention(0);
+  run_rounds(1);
+  cluster_.now_micros += 300 * kSecond;
+  run_rounds(1);
+  EXPECT_EQ(count_objects("series-"), 0);
+}
+
+}  // namespace
+}  // namespace tidemark::cli
