@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "model/big_endian.h"
+#include "model/read_header.h"
 
 namespace tidemark {
 namespace {
@@ -188,6 +189,15 @@ std::string encode_read_request(const ReadRequest& request) {
   append_sized(bytes, request.resume_position);
   append_ranges(bytes, request);
   return bytes;
+}
+
+std::optional<ReadHeader> read_request_header(std::string_view request) {
+  ByteReader reader(request);
+  const auto flags = reader.read_fixed<uint8_t>();
+  ReadHeader header{read_store_name(reader)};
+  if ((flags & kHasRevisionGuards) != 0) reader.read_sized();
+  if ((flags & kHasPartitionKey) != 0) header.partition_key = reader.read_sized();
+  return reader.is_ok() ? std::optional(header) : std::nullopt;
 }
 
 absl::StatusOr<ReadRequest> decode_read_request(std::string_view bytes) {

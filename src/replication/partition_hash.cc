@@ -1,6 +1,6 @@
 #include "replication/partition_hash.h"
 
-#include "model/read_request.h"
+#include "model/read_header.h"
 #include "model/token.h"
 
 namespace tidemark::replication {
@@ -17,8 +17,8 @@ PartitionHash hash_written_partition(const MutationHeader& header) {
 }
 
 std::optional<PartitionHash> hash_read_partition(std::string_view request) {
-  const absl::StatusOr<ReadRequest> decoded = decode_read_request(request);
-  if (!decoded.ok() || is_system_store(decoded->store_name)) return std::nullopt;
+  const std::optional<ReadHeader> decoded = read_request_header(request);
+  if (!decoded || is_system_store(decoded->store_name)) return std::nullopt;
   return decoded->partition_key ? hash_partition(decoded->store_name, *decoded->partition_key) : kAnyPartition;
 }
 

@@ -318,7 +318,10 @@ class LoopShardHost final : public ShardHost {
   std::array<ShardAssignment, kShardCount> durable_assignments_;
   CoordinatedShards coordinated_shards_;
   WriteCoordinator write_coordinator_{context_, coordinated_shards_};
-  ReadCoordinator read_coordinator_{context_, coordinated_shards_};
+  ReadCoordinator read_coordinator_{context_, coordinated_shards_,
+                                    [this](ShardId shard_id, const ReadRequestMessage& read) {
+                                      slots_[to_underlying(shard_id)]->get_replica().handle_local_read(read);
+                                    }};
   FloorPublisher floor_publisher_{context_, coordinated_shards_};
   CallCoordinator call_coordinator_{context_, coordinated_shards_};
   LeaseKeeper lease_keeper_{context_};

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/counter.h"
-#include "model/read_request.h"
+#include "model/read_header.h"
 
 namespace tidemark::replication {
 namespace {
@@ -19,15 +19,23 @@ std::optional<PartitionHash> find_single_partition(std::string_view request) {
   return partition == kAnyPartition ? std::nullopt : partition;
 }
 
+bool is_user_read(std::string_view request) {
+  const std::optional<ReadHeader> header = read_request_header(request);
+  return header && !is_system_store(header->store_name);
+}
+
 }  // namespace
 
-ReadCoordinator::ReadCoordinator(HostContext& context, CoordinatedShards& shards)
+ReadCoordinator::ReadCoordinator(HostContext& context, CoordinatedShards& shards, LocalReader read_locally)
     : context_(context),
       shards_(shards),
+      read_locally_(std::move(read_locally)),
       reads_(context.scheduler, [this](RequestId id, Read& read) { handle_timer(id, read); }) {
   for (CoordinatedShard& shard : shards) shard.probe_demand_time = context.scheduler.get_time();
   context.deliver_local_rows = [this](const ReadReplyMessage& reply, std::string rows) {
-    handle_read_reply(context_.node_id, reply, std::move(rows));
+    if (reply.request_id != direct_read_id_) return handle_read_reply(context_.node_id, reply, std::move(rows));
+    direct_rows_ = std::move(rows);
+    direct_visible_ = reply.visible;
   };
 }
 
@@ -35,8 +43,17 @@ void ReadCoordinator::start_read(ShardId shard_id, ReadLevel level, std::string 
                                  const Vector& positions) {
   const CoordinatedShard& shard = shards_[to_underlying(shard_id)];
   const RequestId id = context_.allocate_request_id();
+  // Services read system stores from inside the replica, which must not be entered again.
+  const bool is_direct = (level == ReadLevel::kLocal || level == ReadLevel::kRegional) && !shard.needs_probe() &&
+                         shard.routes[context_.region] == context_.node_id && !context_.is_stopped &&
+                         is_user_read(request);
+  if (is_direct) {
+    if (std::optional<std::string> rows = read_directly(id, shard_id, level, request))
+      return on_done({Outcome::kSuccess, *std::move(rows), context_.node_id, context_.region});
+  }
   Read& read = reads_.insert_request(
       id, {shard_id, std::move(request), std::move(on_done), shard.floor, context_.scheduler.get_time()});
+  read.was_sent_directly = is_direct;
   raise_vector(read.floor, positions);
   if (level == ReadLevel::kStrong) return start_probing(id, read);
   if (level != ReadLevel::kUnprobed && shard.needs_probe()) {
@@ -48,6 +65,19 @@ void ReadCoordinator::start_read(ShardId shard_id, ReadLevel level, std::string 
   }
   read.needs_lease = level == ReadLevel::kRegional;
   try_replicas(id, read, 1);
+}
+
+std::optional<std::string> ReadCoordinator::read_directly(RequestId id, ShardId shard_id, ReadLevel level,
+                                                          std::string_view request) {
+  CoordinatedShard& shard = shards_[to_underlying(shard_id)];
+  direct_read_id_ = id;
+  read_locally_(shard_id, {.request_id = id,
+                           .floor = shard.floor,
+                           .request = request,
+                           .mode = level == ReadLevel::kRegional ? ReadMode::kLeased : ReadMode::kPlain});
+  direct_read_id_ = 0;
+  if (direct_rows_) raise_vector(shard.floor, direct_visible_);
+  return std::exchange(direct_rows_, std::nullopt);
 }
 
 void ReadCoordinator::start_probing(RequestId id, Read& read) {
@@ -73,6 +103,7 @@ void ReadCoordinator::try_replicas(RequestId id, Read& read, size_t max_count) {
     if (max_count == 0 || std::exchange(read.is_tried[region], true)) return;
     // Two probes are left for the nearest remote replica only if the home replica does not count.
     read.is_open[region] =
+        std::exchange(read.was_sent_directly, false) ||
         send_request(id, read, region, region != context_.region && max_count == 2 && read.timeout_count == 0);
     if (!read.is_open[region]) return;
     const HomeMonitor* home = context_.find_home(shard.routes[region]);

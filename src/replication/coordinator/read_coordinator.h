@@ -14,7 +14,10 @@ namespace tidemark::replication {
 // Without the home replica, the nearest one probes itself and reads at once, and the other's probe validates the rows.
 class ReadCoordinator {
  public:
-  ReadCoordinator(HostContext& context, CoordinatedShards& shards);
+  // Passes a read to this node's replica of the shard, inside the call.
+  using LocalReader = absl::AnyInvocable<void(ShardId, const ReadRequestMessage&)>;
+
+  ReadCoordinator(HostContext& context, CoordinatedShards& shards, LocalReader read_locally);
 
   // The read also covers the entries up to `positions`.
   void start_read(ShardId shard_id, ReadLevel level, std::string request, Callback<ReadResult> on_done,
@@ -37,9 +40,10 @@ class ReadCoordinator {
     Vector floor{};
     MonotonicTime start_time;
     MonotonicTime timer_time;
-    MonotonicTime retry_time;      // Later than timer_time while the home replica is watched for silence.
-    bool needs_lease = false;      // Only the home replica can serve the read, unless it probes.
-    bool delegates_probe = false;  // The same, because the home replica completes the floor.
+    MonotonicTime retry_time;        // Later than timer_time while the home replica is watched for silence.
+    bool needs_lease = false;        // Only the home replica can serve the read, unless it probes.
+    bool delegates_probe = false;    // The same, because the home replica completes the floor.
+    bool was_sent_directly = false;  // The home replica already has the first attempt.
     ReceiptFloor receipt_floor;
     std::unique_ptr<ProbeQuorum> probes;
     uint64_t probe_demand = 0;               // That the read satisfies.
@@ -54,6 +58,8 @@ class ReadCoordinator {
     [[nodiscard]] bool is_waiting() const { return is_open[0] || is_open[1] || is_open[2]; }
   };
 
+  // Sends the read to this node's replica. Returns the rows if it has them at once; otherwise its reply follows.
+  std::optional<std::string> read_directly(RequestId id, ShardId shard_id, ReadLevel level, std::string_view request);
   void start_probing(RequestId id, Read& read);
   // Sends the probe or the read to up to `max_count` replicas that were not tried, nearest first, and sets the timer.
   // A suspected home replica does not count.
@@ -68,6 +74,10 @@ class ReadCoordinator {
 
   HostContext& context_;
   CoordinatedShards& shards_;
+  LocalReader read_locally_;
+  RequestId direct_read_id_ = 0;  // Nonzero inside read_directly.
+  std::optional<std::string> direct_rows_;
+  Vector direct_visible_{};
   RequestTable<Read> reads_;
   LatencyEstimate read_latency_;  // Of reads without a probe that the home replica answered.
 };

@@ -33,6 +33,7 @@ class Replica {
   // Creates the replica, or ends it, if the assignment requires that.
   void follow_assignment();
 
+  void handle_local_read(const ReadRequestMessage& read) { read_server_.handle_read(state_.context.node_id, read); }
   void handle_message(NodeId sender_id, MessageType type, std::string_view body);
 
   // Called once per status interval.
