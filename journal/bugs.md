@@ -1,7 +1,7 @@
 # Bugs
 
 Each file has the symptom, the cause, the fix with its failed attempts, and the cost. K1 to K120 were found on release 0.4.
-An open bug is also among the [known issues](../README.md#known-issues), and an impossible one among the [assumptions and promises](../docs/guarantees.md).
+An open bug is also among the [known issues](../docs/known-issues.md), and an impossible one among the [assumptions and promises](../docs/guarantees.md).
 
 | Id | Bug | State | Test |
 | --- | --- | --- | --- |
