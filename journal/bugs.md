@@ -461,3 +461,4 @@ An open bug is also among the [known issues](../docs/known-issues.md), and an im
 | [K762](bug-K762-list-edit-skips-lease.md) | A list edit is acknowledged while the home replica still serves the removed element | fixed | `tests/regression/lists/test_list_edit_beside_read_lease.py`; `RegionalReadTest.SeesPublishedFloorOfNeighbor` |
 | [K681](bug-K681-voided-receipt-shortens-lease-wait.md) | A write is acknowledged inside a lease that lacks it, after a seal has voided its first entry | fixed | `LeaseWaitTest.CountsReportOfReceiptOnlyOnceItsEntryIsConfirmed` in `tests/unit/replication/lease_test.cc` |
 | [K782](bug-K782-delayed-removal-misses-explicit-timestamp.md) | A delayed removal erases a later write with an explicit timestamp | fixed | `tests/regression/truncation/test_delayed_statements.py` |
+| [K783](bug-K783-recovery-restores-backfill-mode.md) | A lossy recovery restores the backfill mode of a purged table | fixed | `tests/unit/server/catalog_plan_test.cc` |

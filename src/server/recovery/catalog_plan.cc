@@ -34,6 +34,10 @@ class CatalogPlanner {
     uint64_t keyspace_revision = 0;
     for (const auto& [key, surviving_record] : registers_) {
       RegisterRecord record = surviving_record;
+      const auto changes = catalog_.change_revisions.find(get_object_id(key, record));
+      const bool has_lost_change =
+          changes != catalog_.change_revisions.end() && *changes->second.rbegin() > record.revision();
+      if (has_lost_change) notes_.insert(describe_key(key) + " has lost a change; check it afterwards.");
       if (has_kind(key.name, DescriptorKind::kKeyspace)) {
         keyspace = catalog::parse_descriptor<KeyspaceDescriptor>(record).value_or(KeyspaceDescriptor());
         keyspace_revision = record.revision();
@@ -43,13 +47,11 @@ class CatalogPlanner {
         const bool has_keyspace = is_visible(keyspace) && keyspace.keyspace_id() == table->keyspace_id();
         skip_fenced_generations(key, has_keyspace ? keyspace_revision : 0, *table);
         if (has_keyspace) restore_columns(keyspace, record.revision(), *table);
+        if (has_lost_change) end_backfill_mode(key, *table);
         if (registers_.contains(make_descriptor_key(DescriptorKind::kKeyspace, key.partition)))
           table->set_keyspace_revision(revision);
         record.set_value(table->SerializeAsString());
       }
-      const auto changes = catalog_.change_revisions.find(get_object_id(key, record));
-      if (changes != catalog_.change_revisions.end() && *changes->second.rbegin() > record.revision())
-        notes_.insert(describe_key(key) + " has lost a change; check it afterwards.");
       record.add_continued_revisions(record.revision());
       record.set_revision(revision);
       plan_.add_mutations(make_publish_mutation(key, record));
@@ -103,6 +105,15 @@ class CatalogPlanner {
     table.set_state(catalog::OBJECT_STATE_LIVE);
     table.clear_write_block();
     table.clear_next_generation_start();
+  }
+
+  // The lost change may have ended the mode, after which the other shards have purged their tombstones.
+  void end_backfill_mode(const RegisterKey& key, TableDescriptor& table) {
+    if (!table.options().keeps_tombstones()) return;
+    table.mutable_options()->set_keeps_tombstones(false);
+    notes_.insert(
+        describe_key(key) +
+        " is no longer in backfill mode; set tombstone_gc = {'mode': 'timeout'} so that all shards purge it.");
   }
 
   void restore_columns(const KeyspaceDescriptor& keyspace, uint64_t table_revision, TableDescriptor& table) const {
