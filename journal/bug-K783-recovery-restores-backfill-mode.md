@@ -19,3 +19,7 @@ The end of the mode raises the table's revision floor before any shard is releas
 ## Cost
 
 A backfill cannot continue after the loss of any change of its table, such as an added column.
+
+## Evidence
+
+With the fix, the reproduction lost the same change, and all 3,000 writes were refused.

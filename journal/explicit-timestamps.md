@@ -45,11 +45,17 @@ edits are refused.
 
 [K782](bug-K782-delayed-removal-misses-explicit-timestamp.md): a delayed `TRUNCATE` looked for later writes in the cells' versions.
 
+### A descriptor can go back
+
+[K783](bug-K783-recovery-restores-backfill-mode.md): the lease assumes that the mode never returns, which a lossy recovery broke.
+
 ## Checks
 
 The `cql` simulation orders such writes by their values, and pauses until their tombstones can be purged. It catches both planted bugs: purging in backfill
 mode, and purging without the delay. The differential test
 gives every write one of six neighboring timestamps, and found no difference in the data.
+
+JanusGraph 1.1.0 at its defaults uses recent values, and works on ordinary tables. Spark's `writetime` option with a past value needs the table option.
 
 Of ScyllaDB's 19 cqlpy tests of timestamps that also apply to Cassandra, 8 pass as they are, and 16 with the table option added to each `CREATE TABLE`. The others
 write negative values (2) or future ones (1).

@@ -1,4 +1,4 @@
-"""Stock frameworks that depend on size estimates or conditional writes. Maven downloads those for Java."""
+"""Stock frameworks that need size estimates, conditional writes or USING TIMESTAMP. Maven downloads those for Java."""
 
 import os
 import shutil
@@ -35,6 +35,8 @@ def run_java(shared_cluster: LocalCluster, keyspace: str, tmp_path: Path) -> Cal
 def test_spark_copies_a_table_in_splits_of_one_mib(session: Session, run_java: Callable[[str], bytes]) -> None:
     for name in ("items", "copies"):
         session.execute(f"CREATE TABLE {name} (k int PRIMARY KEY, v blob)")
+    session.execute("CREATE TABLE backfills (k int PRIMARY KEY, v blob) WITH tombstone_gc = {'mode': 'disabled'}")
+    session.execute("DELETE FROM backfills WHERE k = 0")
     rows = [(key, key.to_bytes(VALUE_BYTES, "little")) for key in range(ROW_COUNT)]
     execute_concurrent_with_args(session, session.prepare("INSERT INTO items (k, v) VALUES (?, ?)"), rows)
 
@@ -42,6 +44,13 @@ def test_spark_copies_a_table_in_splits_of_one_mib(session: Session, run_java: C
     size_mib = ROW_COUNT * VALUE_BYTES >> 20
     assert 0.8 * size_mib <= split_count <= 1.5 * size_mib
     assert sorted(map(tuple, session.execute("SELECT k, v FROM copies"))) == rows
+    backfilled_rows = session.execute("SELECT k, v, writetime(v) FROM backfills")
+    assert sorted(map(tuple, backfilled_rows)) == [(*row, 5) for row in rows[1:]]
+
+
+def test_janusgraph_edits_a_graph_at_its_defaults(run_java: Callable[[str], bytes]) -> None:
+    vertex_count, edge_count, open_count = map(int, run_java("janusgraph").split()[-3:])
+    assert (vertex_count, edge_count, open_count) == (99, 97, 98)
 
 
 def test_spring_data_version_loses_no_increment(session: Session, run_java: Callable[[str], bytes]) -> None:

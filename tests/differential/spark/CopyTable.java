@@ -3,7 +3,10 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
-/** Copies KEYSPACE.items to KEYSPACE.copies, and prints the number of splits. Arguments: HOST PORT KEYSPACE. */
+/**
+ * Copies KEYSPACE.items to KEYSPACE.copies, and with the write time 5 to KEYSPACE.backfills. Prints the number of
+ * splits. Arguments: HOST PORT KEYSPACE.
+ */
 public final class CopyTable {
   private static final String FORMAT = "org.apache.spark.sql.cassandra";
 
@@ -18,6 +21,8 @@ public final class CopyTable {
         .getOrCreate();
     Dataset<Row> items = spark.read().format(FORMAT).options(Map.of("keyspace", arguments[2], "table", "items")).load();
     items.write().format(FORMAT).options(Map.of("keyspace", arguments[2], "table", "copies")).mode("append").save();
+    items.write().format(FORMAT).options(Map.of("keyspace", arguments[2], "table", "backfills", "writetime", "5"))
+        .mode("append").save();
     System.out.println(items.rdd().getNumPartitions());
     spark.stop();
     System.exit(0);
