@@ -22,6 +22,7 @@ from bench.saltmere.phases import (
     StartTimes,
     add_scenario_arguments,
     get_duration_seconds,
+    list_phases,
     list_power_loss_indexes,
     list_region_indexes,
     save_start_times,
@@ -30,7 +31,7 @@ from bench.saltmere.phases import (
 from bench.saltmere.report import report_run
 from bench.write_configs import REGIONS
 from support.cluster import BINARY, LocalCluster, open_cluster
-from support.releases import NEW_RELEASE, OLD_FORMAT, PREVIOUS_RELEASE, get_old_binary
+from support.releases import NEW_RELEASE, PREVIOUS_RELEASE, get_old_binary
 
 # All tenants use one role.
 MAX_PREPARED_MIB = 256
@@ -86,7 +87,7 @@ def run_scenario(arguments: argparse.Namespace) -> None:
             loop_count=1,
             memory_mib=arguments.memory_mib,
             binary=arguments.old_binary,
-            config={"cluster.initial_format": OLD_FORMAT, "quotas.max_prepared_mib": MAX_PREPARED_MIB},
+            config={"quotas.max_prepared_mib": MAX_PREPARED_MIB},
         )
         endpoint = Endpoint(cluster.nodes[0].cql_host, cluster.cql_port)
         load, operator = Load(stack, arguments, endpoint, REGIONS), Operator(stack, arguments, endpoint)
@@ -94,7 +95,7 @@ def run_scenario(arguments: argparse.Namespace) -> None:
         nodes = [MonitoredNode(n.node_id, n.admin_url, n.data_directory.parent / "pid") for n in cluster.nodes]
         start_times: StartTimes = {}
         with monitor_nodes(nodes, "lo", arguments.output_directory):
-            for phase in Phase:
+            for phase in list_phases(arguments):
                 start_times[phase] = math.ceil(time.time())
                 sleep_until(start_times[phase])
                 print(f"{time.strftime('%X')} {phase}", flush=True)
@@ -120,7 +121,8 @@ def main() -> None:
     if arguments.nodes < 2 * len(REGIONS):
         parser.error("--nodes must be at least 6, since clients need a second node in their region")
     arguments.binary = arguments.binary.resolve()
-    arguments.old_binary = (arguments.old_binary or get_old_binary()).resolve()
+    arguments.old_binary = arguments.binary if arguments.skip_upgrade else arguments.old_binary or get_old_binary()
+    arguments.old_binary = arguments.old_binary.resolve()
     arguments.output_directory.mkdir(parents=True)
     run_scenario(arguments)
     sys.exit(report_run(arguments.output_directory, {}))

@@ -155,8 +155,10 @@ def main() -> None:
         return
     if not 0 <= arguments.index < (len(endpoints) if arguments.role == "node" else arguments.clients):
         parser.error(f"there is no {arguments.role} with --index {arguments.index}")
-    if not arguments.old_binary:
-        parser.error("--old-binary is required")
+    if arguments.skip_upgrade:
+        arguments.old_binary = arguments.binary
+    elif not arguments.old_binary:
+        parser.error("--old-binary is required without --skip-upgrade")
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     os.environ["CQL_PASSWORD"] = derive_secret(arguments.config_directory, "password")
     os.environ["TIDEMARK_ADMIN_TOKEN"] = derive_secret(arguments.config_directory, "token")

@@ -50,6 +50,11 @@ DURATION_SECONDS = {
 StartTimes = dict[Phase, int]
 
 
+def list_phases(arguments: argparse.Namespace) -> list[Phase]:
+    phases = list(Phase)
+    return phases[phases.index(Phase.STEADY) :] if arguments.skip_upgrade else phases
+
+
 def get_duration_seconds(phase: Phase, arguments: argparse.Namespace) -> int:
     return max(1, round(DURATION_SECONDS.get(phase, 0) * arguments.time_scale))
 
@@ -76,6 +81,7 @@ def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--old-binary", type=Path, help="the previous release; locally, that of `make previous-releases`"
     )
+    parser.add_argument("--skip-upgrade", action="store_true", help="start on the new release, in its own format")
     parser.add_argument("--write-rate", type=int, default=60_000, help="writes/s of all clients, and as many reads")
     parser.add_argument("--tenants", type=int, default=4000, help="that exist from the start")
     parser.add_argument("--records", type=int, default=1_000_000, help="of 400 bytes, over all tenants")

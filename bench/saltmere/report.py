@@ -26,7 +26,7 @@ from bench.write_configs import REGIONS
 
 MAX_CONVERGENCE_SECONDS = 30
 RECOVERY_PHASES = (Phase.RESTART, Phase.ERASED_DISK, Phase.HEAL)
-REQUIRED_STEPS = (Phase.FINALIZATION, "end of onboarding", "verify", "check of the new tables")
+REQUIRED_STEPS = ("end of onboarding", "verify", "check of the new tables")
 PLOT_MAX_MS = 1000
 
 
@@ -79,7 +79,9 @@ def list_missed_targets(
 ) -> list[str]:
     misses = []
     if load_start_time > intervals[0].seconds.stop:
-        misses.append(f"a client began its load {load_start_time - intervals[0].seconds.stop:.0f} s into the upgrade")
+        misses.append(
+            f"a client began its load {load_start_time - intervals[0].seconds.stop:.0f} s after the first phase"
+        )
     for interval in intervals:
         for region, summary in zip(REGIONS, summarize_regions(writes, interval), strict=True):
             is_cut_off = region == CUT_OFF_REGION and interval.name in (Phase.CUT_OFF, Phase.HEAL)

@@ -4,7 +4,7 @@ import argparse
 import math
 from dataclasses import dataclass
 
-from bench.saltmere.phases import Phase, StartTimes, get_duration_seconds, list_region_indexes
+from bench.saltmere.phases import Phase, StartTimes, get_duration_seconds, list_phases, list_region_indexes
 from bench.write_configs import REGIONS
 
 # The batches are those of `tidemark upgrade roll` at its defaults.
@@ -30,7 +30,7 @@ class Timetable:
         first_half = [regions[0], regions[1][: len(regions[1]) // 2]]
         rolls = {Phase.HALF_UPGRADE: first_half, Phase.ROLLBACK: first_half, Phase.UPGRADE: regions}
         start_time: int = arguments.start_time
-        for phase in Phase:
+        for phase in list_phases(arguments):
             self.start_times[phase] = start_time
             if phase in rolls:
                 start_time = math.ceil(self._add_roll(start_time, rolls[phase], phase == Phase.ROLLBACK))

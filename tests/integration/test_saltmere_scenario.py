@@ -44,7 +44,7 @@ def test_local_run_is_complete_and_correct(tmp_path: Path) -> None:
 
 
 def test_timetable_restarts_one_region_at_a_time_and_ends_on_the_new_release() -> None:
-    timetable = Timetable(argparse.Namespace(start_time=1000, time_scale=1), node_count=300)
+    timetable = Timetable(argparse.Namespace(start_time=1000, time_scale=1, skip_upgrade=False), node_count=300)
 
     def count_new_nodes(phase: Phase) -> int:
         restarts = [restart for restart in timetable.restarts if restart.unix_time < timetable.start_times[phase]]
