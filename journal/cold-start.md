@@ -62,3 +62,5 @@ finished within the dialler's 3 s. That also held for the clock's connections, a
 The loop that owns a connection now only sends the last hello, which takes it one task. If even that takes 3 s, the peer would close an established
 connection as silent too. `PeerNetworkTest.CompletesHandshakesWhileRequestLoopIsBlocked` connects to the control loop and to the second loop while the first is blocked.
 The experiment with 450 diallers was not repeated. Handshakes still time out if the whole process gets no CPU, as in the run of 300 nodes above.
+
+With these changes, 300 local nodes started in 3.7 s and kept 5,215 connections, in one run. 600 nodes were not run.

@@ -48,7 +48,10 @@ The figures of release 0.5 are from an earlier day, and did not alternate with t
 | Writes in the first second after the kill | 351 | 457 | 410 | 461 |
 | Writes in the later seconds, at worst | 83 | 83 | 83 | |
 
-The first run was slow in all regions before the fault (103 / 175 / 138), and normal after the heal. That was not traced; a test suite had ended just before it.
+On a machine that ran nothing else, four runs of `742ef93` alternated with release 0.5. The write p99 of east, west and europe was 62.0, 62.1 and 82.1 ms against
+131, 131 and 141, and east's read p99 0.9 ms against 61. The first second after the kill had 323 to 466 ms.
+
+The first run of the table was slow in all regions before the fault (103 / 175 / 138), and normal after the heal. That was not traced; a test suite had ended just before it.
 In one run of `make bench-operations` before and after, an `INSERT` went from 131 to 63 ms. A conditional write went from 314 to 147 ms, together with the
 [barriers](write-barriers.md), and a list edit by index from 345 to 297 ms. Schema statements and `SERIAL` reads did not change.
 
