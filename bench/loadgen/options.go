@@ -93,6 +93,7 @@ func defineConnectionFlags(o *options) {
 func defineDatasetFlags(dataset *workload.Options) {
 	flag.StringVar(&dataset.KeyspacePrefix, "keyspace", fmt.Sprintf("load_%x", time.Now().UnixMilli()),
 		"the prefix of the new keyspaces' names")
+	flag.IntVar(&dataset.HistorySeconds, "history-seconds", 0, "the keyspaces' history_retention_seconds, if not 0")
 	flag.StringVar(&dataset.TableOptions, "table-options", "", "a WITH clause for CREATE TABLE")
 	definePositiveNumber(&dataset.TenantCount, "tenants", 4, "the `number` of keyspaces")
 	definePositiveNumber(&dataset.ShardCount, "shards", workload.MaxShardCount, "the `number` of shards that hold the data")

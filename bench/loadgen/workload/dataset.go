@@ -12,6 +12,7 @@ import (
 type Options struct {
 	KeyspacePrefix                       string
 	TableOptions                         string
+	HistorySeconds                       int
 	TenantCount, ShardCount              int
 	RecordCount, StreamCount, LargeCount int
 	ReadConsistency, WriteConsistency    cql.Consistency
@@ -39,9 +40,12 @@ type Dataset struct {
 // NewDataset returns a dataset without tables. CreateWorkload adds them.
 func NewDataset(options Options) *Dataset {
 	dataset := &Dataset{options: options, values: newValueGenerator(options.Seed), startTime: time.Now()}
+	clause := " WITH replication = {'class': 'NetworkTopologyStrategy', 'replication_factor': 1}"
+	if options.HistorySeconds != 0 {
+		clause += fmt.Sprintf(" AND history_retention_seconds = %d", options.HistorySeconds)
+	}
 	for tenant := 0; tenant < options.TenantCount; tenant++ {
-		dataset.Schemas = append(dataset.Schemas, []string{"CREATE KEYSPACE " + dataset.getKeyspaceName(tenant) +
-			" WITH replication = {'class': 'NetworkTopologyStrategy', 'replication_factor': 1}"})
+		dataset.Schemas = append(dataset.Schemas, []string{"CREATE KEYSPACE " + dataset.getKeyspaceName(tenant) + clause})
 	}
 	return dataset
 }
