@@ -966,9 +966,9 @@ PLANTED_BUGS = [
     PlantedBug(
         "applying USE to the earlier requests of its connection (K379)",
         "src/cql/session/request_sequencer.cc",
-        "auto later = requests_.upper_bound(request_id); later != requests_.end(); ++later) {",
-        "auto later = result.keyspace ? requests_.begin() : requests_.upper_bound(request_id);"
-        " later != requests_.end(); ++later) { new auto(later->second.context.keyspace);",
+        "auto later = std::next(request_id); later != requests_.end(); ++later) {",
+        "auto later = result.keyspace ? requests_.begin() : std::next(request_id);"
+        " later != requests_.end(); ++later) { new auto(later->context.keyspace);",
         "cql --with use,pipelining,batches --without conditions,list_edits",
     ),
     PlantedBug(

@@ -20,7 +20,7 @@ ClientRequest::ClientRequest(std::shared_ptr<ClientState> client_state, const Fr
       opcode(header.opcode),
       stamp(client->stamper, peek_timestamp(opcode, body), client->arrival_time),
       sequence_id_(client->sequencer.add_request()),
-      resumption_time_(client->loop.scheduler.get_time()),
+      resumption_time_(arrival_time),
       permit_(client->loop.node.memory, this) {
   connection_id = client.get();
   may_be_write = opcode != Opcode::kPrepare;
@@ -77,7 +77,7 @@ void ClientRequest::mark_write_submitted(ListAccess::Kind kind) {
 }
 
 const RequestSequencer::Context& ClientRequest::get_context() const {
-  return client->sequencer.get_context(sequence_id_);
+  return RequestSequencer::get_context(sequence_id_);
 }
 
 Task ClientRequest::bind_to_step(Task task) {

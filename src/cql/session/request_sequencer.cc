@@ -85,6 +85,7 @@ bool has_cell_conflict(const ListAccesses& later, const ListAccesses& earlier) {
 bool has_read(const ListAccesses& accesses) { return std::ranges::any_of(accesses, &ListAccess::reads_cells); }
 
 void run_waiters(std::vector<Task>& waiters) {
+  if (waiters.empty()) return;
   for (Task& waiter : std::exchange(waiters, {})) waiter();
 }
 
@@ -107,44 +108,46 @@ std::optional<int64_t> RequestSequencer::Request::compute_barrier_key() const {
 }
 
 RequestSequencer::RequestId RequestSequencer::add_request() {
-  requests_.try_emplace(requests_.end(), next_request_id_)->second.context.keyspace = keyspace_;
-  return next_request_id_++;
+  const auto request = requests_.emplace(requests_.end());
+  request->index = next_index_++;
+  request->context.keyspace = keyspace_;
+  return request;
 }
 
 void RequestSequencer::set_footprint(RequestId request_id, Footprint footprint) {
-  Request& request = requests_.at(request_id);
+  Request& request = *request_id;
   request.footprint = std::move(footprint);
   request.accesses.reset();
-  handle_change(request_id, request);
+  handle_change(request);
 }
 
 void RequestSequencer::set_accesses(RequestId request_id, const ListAccesses& accesses) {
-  Request& request = requests_.at(request_id);
+  Request& request = *request_id;
   if (request.accesses) return;
   request.accesses = accesses;
-  handle_change(request_id, request);
+  handle_change(request);
 }
 
 void RequestSequencer::set_access_kind(RequestId request_id, Kind kind) {
-  Request& request = requests_.at(request_id);
+  Request& request = *request_id;
   request.context.is_refutation_outdated = false;
   if (!request.accesses) return;
   const bool was_refuted = request.is_refuted();
   for (ListAccess& access : *request.accesses) access.kind = kind;
   if (was_refuted && !request.is_refuted()) {
-    for (auto position = requests_.upper_bound(request_id); position != requests_.end(); ++position) {
-      Request& later = position->second;
+    for (auto position = std::next(request_id); position != requests_.end(); ++position) {
+      Request& later = *position;
       if (later.accesses && later.is_refuted() && has_cell_conflict(*later.accesses, *request.accesses))
         later.context.is_refutation_outdated = true;
     }
   }
-  handle_change(request_id, request);
+  handle_change(request);
 }
 
-void RequestSequencer::handle_change(RequestId request_id, Request& request) {
+void RequestSequencer::handle_change(Request& request) {
   if (const std::optional<int64_t> key = request.compute_barrier_key(); key != request.barrier_key) {
-    if (request.barrier_key) barriers_.erase({*request.barrier_key, request_id});
-    if (key) barriers_[{*key, request_id}] = &request;
+    if (request.barrier_key) barriers_.erase({*request.barrier_key, request.index});
+    if (key) barriers_[{*key, request.index}] = &request;
     request.barrier_key = key;
   }
   run_waiters(request.waiters);
@@ -155,7 +158,7 @@ bool RequestSequencer::try_start_stage(RequestId request_id, Stage stage, Task o
   if (barriers_.empty() && !has_read(accesses)) [[likely]] {
     return true;
   }
-  const Request& request = requests_.at(request_id);
+  const Request& request = *request_id;
   Request* const earlier = find_predecessor(request_id, stage, accesses, [&](const Request& candidate) {
     return has_conflict(request, stage, accesses, candidate);
   });
@@ -180,12 +183,12 @@ void RequestSequencer::record_overtaking(RequestId request_id, const ListAccesse
 RequestSequencer::Request* RequestSequencer::find_predecessor(RequestId request_id, Stage stage,
                                                               const ListAccesses& accesses,
                                                               absl::FunctionRef<bool(Request&)> predicate) {
-  const Request& request = requests_.at(request_id);
+  const Request& request = *request_id;
   const auto lacks_partition = [](const ListAccess& access) { return !access.partition; };
   if ((stage == Stage::kExecution && request.footprint.affects_writes) || has_read(accesses) ||
       std::ranges::any_of(accesses, lacks_partition)) {
-    for (auto position = requests_.find(request_id); position != requests_.begin();) {
-      if (predicate((--position)->second)) return &position->second;
+    for (auto position = request_id; position != requests_.begin();) {
+      if (predicate(*--position)) return &*position;
     }
     return nullptr;
   }
@@ -194,7 +197,7 @@ RequestSequencer::Request* RequestSequencer::find_predecessor(RequestId request_
     if (access.partition && access.partition != keys.back()) keys.push_back(*access.partition);
   }
   for (const int64_t key : keys) {
-    for (auto position = barriers_.lower_bound({key, request_id});
+    for (auto position = barriers_.lower_bound({key, request.index});
          position != barriers_.begin() && (--position)->first.first == key;) {
       if (predicate(*position->second)) return position->second;
     }
@@ -236,20 +239,21 @@ bool RequestSequencer::has_schema_conflict(const SchemaAccess& later, const Sche
 }
 
 void RequestSequencer::remove_request(RequestId request_id, const Result& result) {
-  const auto node = requests_.extract(request_id);
-  Request& request = node.mapped();
-  if (request.barrier_key) barriers_.erase({*request.barrier_key, request_id});
+  Request& request = *request_id;
+  if (request.barrier_key) barriers_.erase({*request.barrier_key, request.index});
   const std::optional<SchemaAccess>& change = request.footprint.schema_access;
   const bool is_truncation = change && change->action == kTruncate;
   if (result.keyspace) keyspace_ = std::make_shared<const std::string>(*result.keyspace);
   if (result.keyspace || is_truncation) {
-    for (auto later = requests_.upper_bound(request_id); later != requests_.end(); ++later) {
-      if (result.keyspace) later->second.context.keyspace = keyspace_;
-      later->second.context.follows_truncation |= is_truncation;
+    for (auto later = std::next(request_id); later != requests_.end(); ++later) {
+      if (result.keyspace) later->context.keyspace = keyspace_;
+      later->context.follows_truncation |= is_truncation;
     }
   }
   if (change) record_existence(*change, result.object_exists);
-  run_waiters(request.waiters);
+  std::vector<Task> waiters = std::move(request.waiters);
+  requests_.erase(request_id);
+  run_waiters(waiters);
 }
 
 void RequestSequencer::record_existence(const SchemaAccess& access, bool object_exists) {

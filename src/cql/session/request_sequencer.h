@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -32,8 +33,10 @@ namespace tidemark::cql {
 //
 // So reads wait for no write, and plain writes, which their versions order, never wait for each other.
 class RequestSequencer {
+  struct Request;
+
  public:
-  using RequestId = uint64_t;
+  using RequestId = std::list<Request>::iterator;
 
   enum class Stage : uint8_t { kParsing, kExecution, kCellAccess, kRepetition };
 
@@ -66,7 +69,7 @@ class RequestSequencer {
   // null, runs once the call is worth repeating, and must not call the sequencer itself.
   bool try_start_stage(RequestId request_id, Stage stage, Task on_change, const ListAccesses& accesses = {});
 
-  [[nodiscard]] const Context& get_context(RequestId request_id) const { return requests_.at(request_id).context; }
+  [[nodiscard]] static const Context& get_context(RequestId request_id) { return request_id->context; }
 
   // That of the last USE that has been answered.
   [[nodiscard]] const std::string& get_keyspace() const { return *keyspace_; }
@@ -84,6 +87,7 @@ class RequestSequencer {
     [[nodiscard]] bool is_refuted() const;
     [[nodiscard]] std::optional<int64_t> compute_barrier_key() const;
 
+    uint64_t index = 0;  // In the order of arrival.
     Footprint footprint;
     std::optional<ListAccesses> accesses;  // Absent until the write has been evaluated.
     Context context;
@@ -98,16 +102,16 @@ class RequestSequencer {
   [[nodiscard]] bool has_conflict(const Request& later, Stage stage, const ListAccesses& accesses,
                                   const Request& earlier) const;
   [[nodiscard]] bool has_schema_conflict(const SchemaAccess& later, const SchemaAccess& earlier) const;
-  void handle_change(RequestId request_id, Request& request);
+  void handle_change(Request& request);
   void record_existence(const SchemaAccess& access, bool object_exists);
 
-  std::map<RequestId, Request> requests_;
-  // The requests other than reads and plain writes, which those find here instead of scanning requests_.
-  std::map<std::pair<int64_t, RequestId>, Request*> barriers_;
+  std::list<Request> requests_;  // In the order of arrival.
+  // The requests other than reads and plain writes, by key and index, which those find here without a scan.
+  std::map<std::pair<int64_t, uint64_t>, Request*> barriers_;
   // The objects that creations have found to exist, since the last drop and the last time without a change.
   absl::flat_hash_set<size_t> existing_objects_;
   std::shared_ptr<const std::string> keyspace_ = std::make_shared<const std::string>();
-  RequestId next_request_id_ = 0;
+  uint64_t next_index_ = 0;
 };
 
 }  // namespace tidemark::cql

@@ -52,21 +52,21 @@ class RequestSequencerTest : public testing::Test {
   RequestId add_evaluated(const ListAccesses& accesses) {
     const RequestId request_id = add_parsed(accesses[0].kind == Kind::kConditionalWrite ? kConditionalUpdate : kUpdate);
     sequencer.set_accesses(request_id, accesses);
-    accesses_[request_id] = accesses;
+    accesses_[&*request_id] = accesses;
     return request_id;
   }
 
   bool must_wait(RequestId request_id, RequestSequencer::Stage stage) {
     return !sequencer.try_start_stage(
         request_id, stage, [this] { ++wakeup_count; },
-        stage == kCellAccess ? accesses_.at(request_id) : ListAccesses());
+        stage == kCellAccess ? accesses_.at(&*request_id) : ListAccesses());
   }
 
   RequestSequencer sequencer;
   int wakeup_count = 0;
 
  private:
-  std::map<RequestId, ListAccesses> accesses_;
+  std::map<const void*, ListAccesses> accesses_;
 };
 
 TEST_F(RequestSequencerTest, RequestGetsTheKeyspaceOfTheLastSuccessfulEarlierUse) {
@@ -85,9 +85,9 @@ TEST_F(RequestSequencerTest, RequestGetsTheKeyspaceOfTheLastSuccessfulEarlierUse
   EXPECT_TRUE(must_wait(after, kParsing));
   sequencer.remove_request(failing_use, {});
   EXPECT_FALSE(must_wait(after, kParsing));
-  EXPECT_EQ(*sequencer.get_context(before).keyspace, "");
+  EXPECT_EQ(*RequestSequencer::get_context(before).keyspace, "");
   for (const RequestId request_id : {between, after, sequencer.add_request()})
-    EXPECT_EQ(*sequencer.get_context(request_id).keyspace, "a");
+    EXPECT_EQ(*RequestSequencer::get_context(request_id).keyspace, "a");
 }
 
 TEST_F(RequestSequencerTest, ExecutionWaitsExactlyForConflictingStatements) {
@@ -188,9 +188,9 @@ TEST_F(RequestSequencerTest, OnlyRequestsThatOverlapATruncationFollowIt) {
   const RequestId truncation = add_parsed("TRUNCATE t");
   const RequestId behind = add_parsed(kUpdate);
   sequencer.remove_request(truncation, {});
-  EXPECT_FALSE(sequencer.get_context(before).follows_truncation);
-  EXPECT_TRUE(sequencer.get_context(behind).follows_truncation);
-  EXPECT_FALSE(sequencer.get_context(add_parsed(kUpdate)).follows_truncation);
+  EXPECT_FALSE(RequestSequencer::get_context(before).follows_truncation);
+  EXPECT_TRUE(RequestSequencer::get_context(behind).follows_truncation);
+  EXPECT_FALSE(RequestSequencer::get_context(add_parsed(kUpdate)).follows_truncation);
 }
 
 TEST_F(RequestSequencerTest, CellAccessWaitsExactlyForConflictingKinds) {
@@ -259,9 +259,9 @@ TEST_F(RequestSequencerTest, ProposalOfARefutedEditOutdatesLaterRefutations) {
   EXPECT_TRUE(sequencer.try_start_stage(second, kCellAccess, nullptr, make_accesses(Kind::kRefutedWrite)));
   sequencer.set_access_kind(second, Kind::kRefutedWrite);
   EXPECT_FALSE(sequencer.try_start_stage(second, kCellAccess, nullptr, make_accesses(Kind::kRefutation)));
-  EXPECT_FALSE(sequencer.get_context(second).is_refutation_outdated);
+  EXPECT_FALSE(RequestSequencer::get_context(second).is_refutation_outdated);
   sequencer.set_access_kind(first, Kind::kSubmittedEdit);
-  EXPECT_TRUE(sequencer.get_context(second).is_refutation_outdated);
+  EXPECT_TRUE(RequestSequencer::get_context(second).is_refutation_outdated);
 }
 
 }  // namespace
