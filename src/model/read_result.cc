@@ -1,5 +1,6 @@
 #include "model/read_result.h"
 
+#include <algorithm>
 #include <cstring>
 
 namespace tidemark {
@@ -12,6 +13,10 @@ constexpr uint8_t kIsStaticOnly = 0x02;
 constexpr size_t kHeaderBytes = 2 * sizeof(uint32_t);
 // A bit of that size. The id precedes the resume position.
 constexpr uint32_t kHasSnapshotId = uint32_t{1} << 31;
+
+// Doubling would copy a result of a few dozen rows about twice, in five allocations.
+constexpr size_t kSmallGrowthFactor = 16;
+constexpr size_t kMaxSmallResultBytes = size_t{14} << 10;
 
 }  // namespace
 
@@ -57,9 +62,12 @@ bool attach_snapshot_id(std::string& result, uint64_t snapshot_id) {
 ReadResultWriter::ReadResultWriter() : bytes_(kHeaderBytes, '\0') {}
 
 void ReadResultWriter::append_row(const ResultRow& row, bool starts_partition) {
+  const size_t end_bytes = bytes_.size() + 2 * kMaxVarintBytes + row.partition_key.size() + row.static_cells.size() +
+                           row.clustering_key.size() + row.cells.size();
   if (row_count_++ == 0) {
-    bytes_.reserve(kHeaderBytes + 2 * kMaxVarintBytes + row.partition_key.size() + row.static_cells.size() +
-                   row.clustering_key.size() + row.cells.size());
+    bytes_.reserve(end_bytes);
+  } else if (end_bytes > bytes_.capacity()) {
+    bytes_.reserve(std::max(end_bytes, std::min(kSmallGrowthFactor * end_bytes, kMaxSmallResultBytes)));
   }
   bytes_.push_back(
       static_cast<char>((starts_partition ? kStartsPartition : 0) | (row.is_static_only ? kIsStaticOnly : 0)));

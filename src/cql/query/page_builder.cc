@@ -14,6 +14,7 @@ namespace {
 
 constexpr int32_t kRowsResultKind = 2;
 constexpr size_t kInitialBodyBytes = 1000;
+constexpr size_t kMaxReservedBytes = size_t{64} << 10;
 // The number of rows to read at a time if the number of result rows does not follow from it.
 constexpr uint32_t kFilteredReadRowCount = 5000;
 // Rows to sort are reduced to the LIMIT whenever they exceed it by this fraction.
@@ -77,6 +78,11 @@ uint32_t PageBuilder::get_read_row_limit() const {
 uint32_t PageBuilder::get_read_partition_limit() const {
   if (select_.sorts_partitions && returns_every_row()) return std::min(partition_limit_, limit_);
   return select_.is_distinct || returns_every_row() ? partition_limit_ : kUnlimited;
+}
+
+void PageBuilder::reserve_rows(size_t stored_bytes) {
+  if (row_count_ == 0 && returns_every_row())
+    body_.reserve(std::min(body_.size() + stored_bytes * 9 / 8, kMaxReservedBytes));
 }
 
 bool PageBuilder::add_row(const ResultRow& row, size_t source_index) {

@@ -26,6 +26,9 @@ class PageBuilder {
   // `row` if rows are grouped.
   bool add_row(const ResultRow& row, size_t source_index);
 
+  // Avoids reallocations for stored rows of that size.
+  void reserve_rows(size_t stored_bytes);
+
   // Call after the last row of the last source.
   void finish_rows();
 

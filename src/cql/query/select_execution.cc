@@ -135,6 +135,7 @@ class SelectExecution final : public Execution {
     if (result.rows == kOversizedResult) co_return handle_oversized_row();
     result_bytes_ -= result.rows.size();
     current_rows_ = std::exchange(result.rows, {});
+    builder_->reserve_rows(current_rows_.size());
     ReadResultReader reader(current_rows_);
     unread_count_ = reader.get_row_count();
     consumed_row_count_ += unread_count_;

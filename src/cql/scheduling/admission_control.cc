@@ -47,14 +47,20 @@ ResponseEstimate& get_response_estimate(const ScheduledRequest& request) {
                                                               : request.profile->response;
 }
 
+// Several times as fast as std::count for a rare byte.
+size_t count_byte(std::string_view bytes, char byte) {
+  size_t count = 0;
+  for (size_t offset = bytes.find(byte); offset != std::string_view::npos; offset = bytes.find(byte, offset + 1))
+    ++count;
+  return count;
+}
+
 // A term of a few bytes becomes about 256 in the syntax tree and the plan. The limit allows for eight copies of a byte.
 size_t estimate_syntax_bytes(const ScheduledRequest& request) {
   constexpr size_t kBytesPerTerm = 256 / 8;
   const std::string_view body = request.get_body();
   if (request.profile != nullptr || body.size() <= kMinWeightedBodyBytes) return 0;
-  if (!request.syntax_bytes)
-    request.syntax_bytes =
-        kBytesPerTerm * std::ranges::count_if(body, [](char byte) { return byte == ',' || byte == '='; });
+  if (!request.syntax_bytes) request.syntax_bytes = kBytesPerTerm * (count_byte(body, ',') + count_byte(body, '='));
   return *request.syntax_bytes;
 }
 

@@ -4,6 +4,7 @@
 #include "model/record.h"
 #include "storage/engine/engine_file_system.h"
 #include "storage/engine/large_read_scope.h"
+#include "storage/engine/prefetch.h"
 #include "storage/rows/fragment_key.h"
 
 namespace tidemark::storage {
@@ -14,6 +15,9 @@ constexpr size_t kRecordCostBytes = 1024;
 
 // A read that has joined this many bytes of fragments counts as that of a large row.
 constexpr size_t kLargeRowFragmentBytes = size_t{1} << 20;
+
+constexpr size_t kPrefetchedRowCount = 24;
+constexpr size_t kPrefetchedRowBytes = 4 * kCacheLineBytes;
 
 template <typename RecordList>
 void append_operands(const WriteBuffer::Row& row, RecordList& records) {
@@ -30,6 +34,7 @@ class BufferCursor {
     for (const auto& buffer : buffers) {
       buffer->update_order();
       spans_.emplace_back(buffer->find_lower_bound(range.start), buffer->find_lower_bound(range.end));
+      prefetch_rows(spans_.back());
     }
     find_next_row();
   }
@@ -53,6 +58,12 @@ class BufferCursor {
 
  private:
   using Span = std::pair<WriteBuffer::Iterator, WriteBuffer::Iterator>;
+
+  // A row is usually followed by its key and its record. Without this, each would miss the cache in series.
+  void prefetch_rows(Span span) const {
+    for (size_t count = 0; count < kPrefetchedRowCount && span.first != span.second; ++count)
+      prefetch_bytes((is_ascending_ ? span.first++ : --span.second)->row, kPrefetchedRowBytes);
+  }
 
   void find_next_row() {
     row_ = nullptr;
