@@ -14,6 +14,9 @@ inline bool is_point_read(const ReadRequest& request) {
   return request.partition_key && request.ranges.size() == 1 && is_row_range(request.ranges.front());
 }
 
+// Returns the result of `request` if a record in `cache` decides it, without the sources of a read_page.
+std::optional<std::string> read_cached_row(RowCache& cache, ShardId shard_id, const ReadRequest& request);
+
 // Serves one point read from a RowCache, or from `base` while filling the cache.
 class CachedSource final : public RecordSource {
  public:

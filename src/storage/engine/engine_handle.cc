@@ -129,6 +129,7 @@ std::optional<absl::StatusOr<std::string>> EngineHandle::read_on_loop(ShardId sh
                                pipeline_.has_pending_removal(shard_id, get_request_range(shard_id, request)))) {
     return std::nullopt;
   }
+  if (std::optional<std::string> rows = read_cached_row(row_cache_, shard_id, request)) return *std::move(rows);
   const NonblockingReadScope scope;
   EngineSource base(engine_, nullptr);
   base.limit_skipped_keys(kLoopSkippedKeyCount);
