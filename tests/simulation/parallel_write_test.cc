@@ -79,6 +79,26 @@ class ParallelWriteTest : public ScriptedCluster {
   }
 };
 
+// An acknowledgement covers all earlier entries, so a peer must not send one across a gap.
+TEST_F(ParallelWriteTest, EntryAfterALostOneCommitsNeither) {
+  size_t dropped_count = 0;
+  cluster_.network.edit_message = [&](const Route& route, std::string& message) {
+    if (route.node_id == NodeId{1} || message.find("lost-key") == std::string::npos) return;
+    message.clear();
+    ++dropped_count;
+  };
+  std::vector<Outcome> outcomes;
+  for (const char* key : {"lost-key", "next-key"})
+    start_write(1, key, "new", [&](const Answer& answer) { outcomes.push_back(answer.outcome); });
+  simulator_.run_for(180ms);  // Longer than a round trip to each peer.
+  EXPECT_GE(dropped_count, 2);
+  EXPECT_TRUE(outcomes.empty());
+
+  cluster_.network.edit_message = nullptr;
+  simulator_.run_for(1500ms);
+  EXPECT_EQ(outcomes, std::vector(2, Outcome::kSuccess));
+}
+
 TEST_F(ParallelWriteTest, WriteWaitsForOneSync) {
   for (const uint32_t node_id : {1, 2, 3}) slow_down_disk(cluster_, NodeId{node_id}, 1ms);
   for (const auto& [node_id, round_trip] : {std::pair{1, 60ms}, {2, 60ms}, {3, 80ms}, {4, 60ms}}) {

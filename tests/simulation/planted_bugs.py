@@ -521,6 +521,7 @@ PLANTED_BUGS = [
         "src/replication/replica/follower.cc",
         "entry.get_previous() > std::max(entry.get_committed(), accepted_through_)",
         "false",
+        ScriptedTests("ParallelWriteTest.EntryAfterALostOneCommitsNeither"),
     ),
     PlantedBug(
         "trusting an old disk",
