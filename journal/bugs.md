@@ -462,3 +462,5 @@ An open bug is also among the [known issues](../docs/known-issues.md), and an im
 | [K681](bug-K681-voided-receipt-shortens-lease-wait.md) | A write is acknowledged inside a lease that lacks it, after a seal has voided its first entry | fixed | `LeaseWaitTest.CountsReportOfReceiptOnlyOnceItsEntryIsConfirmed` in `tests/unit/replication/lease_test.cc` |
 | [K782](bug-K782-delayed-removal-misses-explicit-timestamp.md) | A delayed removal erases a later write with an explicit timestamp | fixed | `tests/regression/truncation/test_delayed_statements.py` |
 | [K783](bug-K783-recovery-restores-backfill-mode.md) | A lossy recovery restores the backfill mode of a purged table | fixed | `tests/unit/server/catalog_plan_test.cc` |
+| [K784](bug-K784-restore-lacks-fenced-batch-part.md) | A restore lacks the part of a batch whose table was truncated later | fixed | `FencedPartTest.EntersTheHistoryBeforeItsIntentIsRemoved`, `QueryEngineTest.RefusesLoggedBatchWhoseHistoryWouldLackADiscardedWrite` |
+| [K785](bug-K785-restore-lacks-superseded-batch-part.md) | A restore lacks the part of a late batch that was overwritten | fixed | `LateBatchTest.SupersededPartIsOmittedOnlyWithoutHistory` |

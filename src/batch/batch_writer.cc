@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/concurrent_steps.h"
 #include "model/guard_read.h"
+#include "model/history.h"
 #include "model/mutation.h"
 #include "model/mutation_extensions.h"
 #include "model/revision_floor.h"
@@ -84,6 +85,25 @@ void send_intents(replication::ShardClient& shard_client, const Version& version
     shard_client.write_mutation(shard_id, std::move(request), std::move(on_written));
   };
   send_requests(shard_parts, send_intent, std::move(on_done));
+}
+
+// No origin logs a part whose store has been removed, but a restore to an earlier time needs the whole batch.
+void send_part(replication::ShardClient& shard_client, const Version& version, const Part& part,
+               Callback<WriteResult> on_done) {
+  std::string mutation = part.mutation;
+  add_revision_guards(mutation, part.revision_guards);
+  // A part with guards is sent again without them.
+  std::optional<std::string> history = part.revision_guards.empty() ? make_history_mutation(mutation) : std::nullopt;
+  auto keep_history = [&shard_client, shard_id = part.shard_id, version, history = std::move(history),
+                       on_done = std::move(on_done)](const WriteResult& result) mutable {
+    if (result.outcome != Outcome::kFenced || !history) return on_done(result);
+    shard_client.write_mutation(shard_id, {*std::move(history), version.clock_micros, true},
+                                [result, on_done = std::move(on_done)](const WriteResult& kept) mutable {
+                                  on_done(kept.outcome == Outcome::kSuccess ? result : WriteResult{Outcome::kTimeout});
+                                });
+  };
+  shard_client.write_mutation(part.shard_id, {std::move(mutation), version.clock_micros, true},
+                              std::move(keep_history));
 }
 
 }  // namespace
@@ -188,14 +208,12 @@ void BatchWriter::commit_batch(const Version& version, std::vector<Part> parts, 
   const bool has_guards = std::ranges::any_of(parts, [](const Part& part) { return !part.revision_guards.empty(); });
   const auto fenced_stores = std::make_shared<std::set<StoreName>>();
   const auto write_part = [&](const Part& part, Callback<WriteResult> on_written) {
-    std::string mutation = part.mutation;
-    add_revision_guards(mutation, part.revision_guards);
-    shard_client_.write_mutation(part.shard_id, {std::move(mutation), version.clock_micros, true},
-                                 [fenced_stores, store_name = get_store_name(part),
-                                  on_written = std::move(on_written)](const WriteResult& result) mutable {
-                                   if (result.outcome == Outcome::kFenced) fenced_stores->insert(store_name);
-                                   on_written(result);
-                                 });
+    send_part(shard_client_, version, part,
+              [fenced_stores, store_name = get_store_name(part),
+               on_written = std::move(on_written)](const WriteResult& result) mutable {
+                if (result.outcome == Outcome::kFenced) fenced_stores->insert(store_name);
+                on_written(result);
+              });
   };
   const auto sent_parts = std::make_shared<std::vector<Part>>(std::move(parts));
   auto finish_batch = [this, version, sent_parts, fenced_stores, has_guards,

@@ -3,6 +3,7 @@
 #include "base/counter.h"
 #include "coordination/conflict_search.h"
 #include "model/mutation.h"
+#include "model/mutation_extensions.h"
 
 namespace tidemark::coordination {
 namespace {
@@ -30,7 +31,16 @@ LateWriteGate::Admission admit_remaining_parts(std::vector<batch::Part> parts, c
 
 void LateWriteGate::admit_write(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts,
                                 Duration queue_timeout, bool is_redundant, Callback<Admission> on_done) {
-  start_coroutine(check_parts(assigned, std::move(parts), queue_timeout, is_redundant), std::move(on_done));
+  const bool keeps_history = std::ranges::any_of(
+      parts, [](const batch::Part& part) { return read_mutation_extensions(part.mutation).history_tag.has_value(); });
+  // A restore to a time before the successor would show the batch without its superseded part.
+  auto refuse_incomplete_batch = [keeps_history, part_count = parts.size(),
+                                  on_done = std::move(on_done)](Admission admission) mutable {
+    const bool is_incomplete = !admission.parts.empty() && admission.parts.size() < part_count;
+    on_done(keeps_history && is_incomplete ? Admission{Outcome::kTimeout} : std::move(admission));
+  };
+  start_coroutine(check_parts(assigned, std::move(parts), queue_timeout, is_redundant),
+                  std::move(refuse_incomplete_batch));
 }
 
 void LateWriteGate::confirm_write(clock::AssignedVersion assigned, ClockMicros max_visible_micros,

@@ -111,6 +111,7 @@ class WriteExecution final : public Execution {
     const bool follows_truncation;   // A worker thread must not call work_.
     ClockMicros removal_micros = 0;  // The latest removal time of the tables whose writes are discarded.
     bool has_discarded_write = false;
+    bool has_discarded_history = false;
     bool has_added_columns = false;  // See assigns_added_column.
   };
 
@@ -242,6 +243,7 @@ class WriteExecution final : public Execution {
 
   void discard_write(const TableSchema& table, Evaluation& evaluation) const {
     evaluation.has_discarded_write = true;
+    evaluation.has_discarded_history |= table.history_retention_seconds != 0;
     evaluation.removal_micros = std::max(evaluation.removal_micros, table.generation_start_micros);
     // Success needs a removal that overlapped the write. A DROP may have finished before it started.
     if (!table.is_truncated && !written_tables_.contains({table.keyspace, table.name}))
@@ -256,6 +258,9 @@ class WriteExecution final : public Execution {
   absl::Status check_evaluation() {
     if (work_.is_expired()) return make_expiry_error();
     if (!evaluation_->evaluator.get_status().ok()) return handle_error(evaluation_->evaluator.get_status());
+    // A restore to a time before the removal would show only the other writes.
+    if (evaluation_->has_discarded_history && is_logged_ && !is_batch_committed_ && !get_partitions().empty())
+      return make_timeout_error("The batch precedes a TRUNCATE of one of its tables, and was not executed");
     // Release 0.5 decides a removal before its time, and a recovery can set the cluster time back.
     if (evaluation_->has_discarded_write && context_.database.read_clock().value_or(0) < evaluation_->removal_micros) {
       return make_timeout_error(

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "batch/intent_resolver.h"
+#include "model/history.h"
 #include "model/mutation.h"
 #include "model/mutation_extensions.h"
 #include "model/revision_floor.h"
@@ -38,10 +39,11 @@ struct FakeShardClient final : replication::ShardClient {
   std::set<std::string> call_payloads;
 };
 
-std::vector<Part> make_parts(size_t part_count, const StoreName& store_name = kStore) {
+std::vector<Part> make_parts(size_t part_count, const StoreName& store_name = kStore, bool keeps_history = false) {
   std::vector<Part> parts;
   for (size_t index = 0; index < part_count; ++index) {
     MutationBuilder builder(store_name, std::to_string(index));
+    if (keeps_history) builder.keep_history(/*keyspace_id=*/1000, /*retention_seconds=*/60);
     builder.begin_row("");
     builder.set_cell(1, "value");
     Part& part = parts.emplace_back(Part{static_cast<ShardId>(index), builder.finish_mutation()});
@@ -91,7 +93,7 @@ class FencedPartTest : public testing::Test {
         [&](const StoreName& store_name, const Version&, SuccessorCallback on_done) {
           on_done(store_name == kStore ? successor : std::optional<StoreName>());
         });
-    std::vector<Part> parts = make_parts(1);
+    std::vector<Part> parts = make_parts(1, kStore, keeps_history_);
     parts.push_back(make_parts(1, kOtherStore).front());
     std::optional<Outcome> outcome;
     for (Part& part : parts) part.revision_guards.clear();
@@ -102,6 +104,7 @@ class FencedPartTest : public testing::Test {
   std::set<StoreName> fenced_stores_{kStore};
   std::vector<StoreName> written_stores_;
   bool has_intents_ = true;
+  bool keeps_history_ = false;
 };
 
 TEST_F(FencedPartTest, EntersTheGenerationOfAnEarlierTruncation) {
@@ -122,6 +125,18 @@ TEST_F(FencedPartTest, IsDiscardedWithoutSuccessor) {
   EXPECT_EQ(recover_batch(std::optional<StoreName>()), Outcome::kSuccess);
   EXPECT_EQ(written_stores_, std::vector{kOtherStore});
   EXPECT_FALSE(has_intents_);
+}
+
+// K784.
+TEST_F(FencedPartTest, EntersTheHistoryBeforeItsIntentIsRemoved) {
+  keeps_history_ = true;
+  fenced_stores_.insert(kHistoryStore);
+  EXPECT_EQ(recover_batch(std::optional<StoreName>()), Outcome::kTimeout);
+  EXPECT_TRUE(has_intents_);
+  fenced_stores_.erase(kHistoryStore);
+  written_stores_.clear();
+  EXPECT_EQ(recover_batch(std::optional<StoreName>()), Outcome::kSuccess);
+  EXPECT_EQ(written_stores_, (std::vector{kHistoryStore, kOtherStore}));
 }
 
 TEST_F(FencedPartTest, IsDiscardedIfEveryStoreIsFenced) {

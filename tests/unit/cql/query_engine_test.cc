@@ -202,6 +202,18 @@ TEST(ConditionTest, FindsTestedColumnsOfEachRow) {
 }
 
 // K430
+// K784.
+TEST_F(QueryEngineTest, RefusesLoggedBatchWhoseHistoryWouldLackADiscardedWrite) {
+  define_table("lists", {"key k int", "l list<int>"}, {1001, 1});
+  advance_time(2s);
+  generation_start_micros = read_clock().value();
+  set_history_retention(60);
+  define_table("t", kColumns, {1000, 2});
+  request_age = 1s;
+  EXPECT_THAT(execute_text(kLoggedBatch), FailsWith(ErrorCode::kWriteTimeout));
+  EXPECT_THAT(read_all_rows("SELECT l FROM lists"), IsEmpty());
+}
+
 TEST_F(QueryEngineTest, RefusesWriteBeforeGenerationThatStartsInTheFuture) {
   generation_start_micros = read_clock().value() + 1h / 1us;
   define_table("t", kColumns, {1000, 2});

@@ -33,6 +33,8 @@ class QueryHarness : public Scheduler,
   // and more columns it alters the table. Another `store_name` re-creates or truncates it, and fences the old store.
   void define_table(const std::string& name, const std::vector<std::string>& columns, const StoreName& store_name);
   // Each field is "name type". Applies to the tables that are defined afterwards.
+  // For the tables that are defined next.
+  void set_history_retention(uint32_t seconds) { keyspace_.mutable_options()->set_history_retention_seconds(seconds); }
   void define_type(const std::string& name, const std::vector<std::string>& fields);
 
   absl::StatusOr<std::shared_ptr<Statement>> prepare_text(std::string_view text);
