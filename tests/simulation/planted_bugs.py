@@ -142,7 +142,7 @@ PLANTED_BUGS = [
         "src/replication/replica/checkpointer.cc",
         "to_micros(context_.options.purge_delay)",
         "0",
-        TIMESTAMP_SCENARIO,
+        ScriptedTests("PurgeDelayTest.*"),
     ),
     PlantedBug(
         "logging a late batch without its search",
