@@ -44,6 +44,7 @@ edits are refused.
 ### What the cells no longer show
 
 [K782](bug-K782-delayed-removal-misses-explicit-timestamp.md): a delayed `TRUNCATE` looked for later writes in the cells' versions.
+[K763](bug-K763-late-append-beside-explicit-timestamp.md): so did a late append.
 
 ### A descriptor can go back
 
@@ -51,8 +52,8 @@ edits are refused.
 
 ## Checks
 
-The `cql` simulation orders such writes by their values, and pauses until their tombstones can be purged. It catches both planted bugs: purging in backfill
-mode, and purging without the delay. The differential test
+The `cql` simulation orders such writes by their values, and pauses until their tombstones can be purged. It catches a planted purge in backfill
+mode. None of 600 seeds catches purging without the delay, which needs a write that is delayed for seconds, so `PurgeDelayTest` scripts it. The differential test
 gives every write one of six neighboring timestamps, and found no difference in the data.
 
 JanusGraph 1.1.0 at its defaults uses recent values, and works on ordinary tables. Spark's `writetime` option with a past value needs the table option.

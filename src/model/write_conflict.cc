@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "model/ballot_version.h"
 #include "model/big_endian.h"
+#include "model/explicit_timestamp.h"
 #include "model/list_element_key.h"
 #include "model/mutation.h"
 #include "model/partition_tombstones.h"
@@ -35,11 +36,25 @@ bool is_same_change(const Cell& left, const Cell& right) {
 }
 
 // The key of an appended or prepended list element derives from its version (docs/formats/records.md).
-bool is_added_list_element(const Cell& cell) {
+bool is_added_at(const Cell& cell, const Version& version) {
   if (cell.element_key.empty()) return false;
   std::string prefix(1, cell.element_key.front());
-  append_big_endian(prefix, prefix.front() == 0 ? ~cell.version.clock_micros : cell.version.clock_micros);
+  append_big_endian(prefix, prefix.front() == 0 ? ~version.clock_micros : version.clock_micros);
   return cell.element_key.starts_with(prefix);
+}
+
+bool has_explicit_timestamp(const Cell& cell) {
+  return cell.version == make_explicit_version(cell.version.clock_micros, /*is_tombstone=*/false);
+}
+
+// Returns the version of the request that has added the list element with `element_key`, which is zero if it assigned.
+Version decode_addition_version(std::string_view element_key) {
+  ByteReader reader(element_key.substr(std::min<size_t>(1, element_key.size())));
+  const uint64_t mask = element_key.starts_with('\0') ? UINT64_MAX : 0;
+  const Version version{read_big_endian<uint64_t>(reader) ^ mask,
+                        static_cast<uint32_t>(read_big_endian<uint32_t>(reader) ^ mask),
+                        read_big_endian<uint64_t>(reader) ^ mask};
+  return reader.is_ok() && version.clock_micros != 0 ? version : Version{};
 }
 
 }  // namespace
@@ -70,6 +85,7 @@ ConflictDetector::ConflictDetector(std::string_view mutation, ClockMicros max_mi
     deletes_rows |= row.is_deleted;
     for (Cell cell; reader.read_cell(cell);) {
       row.cells.push_back({cell});
+      if (is_added_at(cell, cell.version) || is_added_at(cell, version_)) row.extended_lists.insert(cell.attribute_id);
       if (cell.attribute_id != kRowMarkerId) ++cell_count;
     }
   };
@@ -105,7 +121,7 @@ std::vector<CellRange> ConflictDetector::list_cell_ranges(RecordKind kind, std::
     if (cell.attribute_id == kRowMarkerId) continue;
     if (!cell.is_element) {
       ranges.push_back(make_element_range(cell.attribute_id));
-    } else if (!is_added_list_element(cell)) {
+    } else if (!is_added_at(cell, cell.version) && !is_added_at(cell, version_)) {
       ranges.push_back(make_element_range(cell.attribute_id, cell.element_key, std::string(cell.element_key) + '\0'));
     } else if (cell.element_key.front() == 0) {  // Later prepends have lower keys.
       ranges.push_back(make_element_range(cell.attribute_id, {}, cell.element_key));
@@ -177,6 +193,8 @@ void ConflictDetector::add_stored_row(WrittenRow& row, bool is_in_deleted_range,
   const bool deletes_row = row.is_deleted || is_in_deleted_range;
   if (reader.get_delete_version() > version_) cover_row(row, reader.get_delete_version());
   for (Cell stored; reader.read_cell(stored);) {
+    if (has_explicit_timestamp(stored) && row.extended_lists.contains(stored.attribute_id))
+      check_addition_order(decode_addition_version(stored.element_key));
     if (stored.version <= version_) continue;
     has_higher_version_ |= deletes_row;
     if (deletes_row && !stored.is_tombstone) record_override(stored.version);
@@ -197,13 +215,8 @@ void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
   if (stored.is_element) {
     if (!cells.front().is_element && !cells.front().is_tombstone) return check_index_shift(row, stored);
     if (!cells.front().is_element && !stored.is_tombstone) record_override(stored.version);
-    if (is_added_list_element(stored) && std::ranges::any_of(cells, is_added_list_element)) {
-      if (is_conditional_) {
-        later_writes_.latest_list_addition = std::max(later_writes_.latest_list_addition, stored.version);
-      } else {
-        has_concurrent_write_ |= !is_successor(stored.version);
-      }
-    }
+    if (is_added_at(stored, stored.version) && row.extended_lists.contains(stored.attribute_id))
+      check_addition_order(stored.version);
     cells = find_equal_cells(cells, has_lower_key);
   }
   for (WrittenCell& written : cells) {
@@ -213,6 +226,16 @@ void ConflictDetector::add_stored_cell(WrittenRow& row, const Cell& stored) {
     const bool has_wrong_writer =
         written.is_element && !stored.is_element && !is_conditional_ && !is_ballot_version(stored.version);
     record_override(has_wrong_writer ? Version{stored.version.clock_micros} : stored.version);
+  }
+}
+
+void ConflictDetector::check_addition_order(const Version& version) {
+  if (version <= version_) return;
+  has_higher_version_ = true;
+  if (is_conditional_) {
+    later_writes_.latest_list_addition = std::max(later_writes_.latest_list_addition, version);
+  } else {
+    has_concurrent_write_ |= !is_successor(version);
   }
 }
 

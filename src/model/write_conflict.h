@@ -79,7 +79,8 @@ class ConflictDetector {
   };
   struct WrittenRow {
     std::string record;
-    std::vector<WrittenCell> cells;  // Of `record`.
+    std::vector<WrittenCell> cells;        // Of `record`.
+    std::set<AttributeId> extended_lists;  // To which the mutation appends or prepends.
     // By attribute id and assigned key. An update that moves an element shifts no index.
     std::map<std::pair<AttributeId, std::string>, ElementMove> element_moves;
     bool is_deleted = false;
@@ -91,6 +92,8 @@ class ConflictDetector {
   void add_stored_range(std::string_view start, std::string_view end, const Version& version);
   void add_stored_row(WrittenRow& row, bool is_in_deleted_range, std::string_view record);
   void add_stored_cell(WrittenRow& row, const Cell& stored);
+  // Takes the version of a request that has added to one of the extended_lists.
+  void check_addition_order(const Version& version);
   // Takes a later element of a list whose indexes the mutation uses.
   void check_index_shift(WrittenRow& row, const Cell& stored);
   void cover_row(WrittenRow& row, const Version& version);

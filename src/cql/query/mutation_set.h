@@ -56,6 +56,13 @@ class MutationSet {
   [[nodiscard]] size_t get_size_bytes() const { return size_bytes_; }
   [[nodiscard]] size_t get_row_count() const { return row_count_; }
   [[nodiscard]] const TimestampUse& get_timestamp_use() const { return timestamp_use_; }
+  // Such a write needs no check, however late it is. Added list elements are ordered by the request's version.
+  [[nodiscard]] bool is_ordered_by_explicit_timestamps() const {
+    return timestamp_use_.has_explicit && !timestamp_use_.has_implicit &&
+           std::ranges::none_of(partitions_, [](const PartitionWrite& partition) {
+             return partition.has_prepended_element || !partition.appended_lists.empty();
+           });
+  }
   [[nodiscard]] uint64_t get_column_mask() const { return column_mask_; }
   [[nodiscard]] const ListAccesses& get_list_accesses() const { return list_accesses_; }
   // Returns accesses of `kind` that cover all written rows, and for a conditional write the static row.

@@ -96,8 +96,9 @@ void RowWriter::apply_operation(const EvaluatedOperation& evaluated) {
 void RowWriter::finish_row() {
   for (const auto& [attribute_id, list] : lists_) {
     for (auto element = list.elements.rbegin(); element != list.elements.rend(); ++element) {
-      if (element->state == ElementState::kPrepended)
-        builder_.prepend_list_element(attribute_id, prefix_scales(element->value), ttl_seconds_);
+      if (element->state != ElementState::kPrepended) continue;
+      partition_.has_prepended_element = true;
+      builder_.prepend_list_element(attribute_id, prefix_scales(element->value), ttl_seconds_);
     }
     // An assignment that follows an append in a batch must keep its elements behind the appended ones. One beside an
     // edit must not reuse the keys that the edit addresses.

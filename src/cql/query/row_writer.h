@@ -44,6 +44,7 @@ struct PartitionWrite {
   uint32_t increment_count = 0;
   std::optional<ClockMicros> timestamp_micros;  // The explicit one that the builder has.
   bool has_explicit_timestamps = false;
+  bool has_prepended_element = false;
   // Sets a whole cell for each list that the mutation addresses by index; see ConflictDetector.
   std::optional<MutationBuilder> index_probe;
   // A removal by value deletes an assigned element whose value was updated in place. A repetition of the assignment

@@ -476,9 +476,7 @@ class WriteExecution final : public Execution {
       work_.sample_partition(*statements_.front().plan->writes.front().schema, partitions.front().key);
     clock::AssignedVersion admitted = assigned_;
     if (is_batch_committed_) admitted.max_visible_micros = 0;  // If it was late, it has passed its conflict search.
-    // Explicit timestamps order the write, however late it is.
-    if (const TimestampUse& use = evaluation_->mutations.get_timestamp_use(); use.has_explicit && !use.has_implicit)
-      admitted.max_visible_micros = 0;
+    if (evaluation_->mutations.is_ordered_by_explicit_timestamps()) admitted.max_visible_micros = 0;
     if (evaluation_->has_discarded_write) {
       context_.database.discard_write(assigned_, make_result_callback(std::nullopt));
       // A late write is refused, and must have no effect on its other tables.

@@ -156,5 +156,28 @@ TEST(WriteConflictTest, DifferentElementsConflictOnlyInLists) {
   EXPECT_TRUE(has_conflict(clear_collection, add_element("x")));
 }
 
+// K763.
+TEST(WriteConflictTest, OrdersListAdditionsWithExplicitTimestampsByTheirRequests) {
+  const auto add_element = [](bool is_append, std::optional<ClockMicros> timestamp_micros) -> Change {
+    return [=](MutationBuilder& builder) {
+      builder.set_timestamp(timestamp_micros);
+      builder.begin_row("b");
+      is_append ? builder.append_list_element(1, "value") : builder.prepend_list_element(1, "value");
+    };
+  };
+  const std::vector<std::optional<ClockMicros>> timestamps{std::nullopt, 5, kLateMicros - 2};
+  for (const bool is_append : {false, true}) {
+    for (const std::optional<ClockMicros>& late_micros : timestamps) {
+      for (const std::optional<ClockMicros>& stored_micros : timestamps) {
+        const Change late = add_element(is_append, late_micros);
+        const Change stored = add_element(is_append, stored_micros);
+        EXPECT_TRUE(has_conflict(late, stored));
+        EXPECT_FALSE(has_conflict(late, stored, kLateMicros - 1));
+        EXPECT_FALSE(has_conflict(late, stored, kArrivalMicros + 1));
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tidemark
