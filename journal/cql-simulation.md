@@ -95,3 +95,11 @@ may have either order, since the nodes measure their constants separately.
 | A conditional write loses to a write with its timestamp | Fixed as K704 |
 | At round trips of 240 ms in format 4, a conditional write directly after a logged batch of its partition gets `Overloaded` | 1 of 1,500 seeds; not diagnosed |
 | After power losses beside a stepped wall clock, that node refuses a correct client as 5 s ahead, with `Invalid` | 1 of 1,500 seeds; not diagnosed |
+
+Three rare reports are documented behavior that the model lacks. They are left, because a tolerance for each would weaken a common check.
+
+| Report | Documented as |
+| --- | --- |
+| A conditional write fails 3.5 s after a logged batch of its partition has timed out | The batch's reservation lasts for 10 to 30 s |
+| In format 4, one client's writes through two nodes are misordered by 2 ms | Each node measures its own constant |
+| An equal call loses to a write without a timestamp that precedes it on its connection | It counts as an attempt of the earlier call |
