@@ -1,6 +1,7 @@
 # Failover in format 5
 
-**The designs of this entry are reasoned only. None is built.** [failure-latency.md](failure-latency.md) has the gains of their predecessors.
+**[The witnesses and the expiring hedge delay](lease-witnesses.md) are built. The other designs of this entry are not**, and no commit or branch has
+their prototype. [failure-latency.md](failure-latency.md) has the gains of their predecessors.
 
 ## Problem
 
@@ -20,24 +21,10 @@ unless stated otherwise.
 | Crash of a neighbor | 63, 0 | 63, 0 |
 | Crash of the nearer peer | 87, 0 | 84, 0 |
 
-## Hedge delay and relay
+## Relay
 
-`WriteCoordinator::receipt_latency_` expires a second after its last sample. `RelayTransport` selects a neighbor 15 ms after the longer round
-trip, without today's minimum of 150 ms on a WAN, and its loop then resends and renews at once. A late timer must postpone that, as it does a hedge.
-
-## Witnesses
-
-1. A loop asks the two nodes of `cluster::list_neighbors` for a **grant** of 40 ms. One of the loop's shard ids routes the messages. Reads renew it.
-2. A grant carries the age of the last revocation, and a random id of the witness's boot.
-3. A renewal at the peers names both witnesses with those ids, or none while one does not answer.
-4. A peer adds the names to its write replies, with the remaining time of its leases that name no or other witnesses. The existing field keeps the full time.
-5. Once its write is durable, a coordinator whose home replica is silent revokes at both witnesses. It waits for the grants that they report under the named ids.
-6. A read needs a grant that was valid at its arrival, and a peer lease that started after that grant's revocation.
-
-A grant that precedes the revocation has expired by the acknowledgement. A later one counts only with a renewal that started after the write was
-durable, and so covers it. The boot ids exclude both a restarted witness and a second process with its node id. A witness refuses for 50 ms
-after a revocation. That costs nothing, because the holder needs a WAN round trip anyway, and it keeps a starved holder from delaying each write.
-A revocation stops a whole loop's local reads for that round trip, so a home replica that is only busy must not cause one.
+`RelayTransport` could select a neighbor 15 ms after the longer round trip, and its loop then resend and renew at once. In a prototype, that timeout of 95 ms
+broke `SerialStallTest`, so the minimum of 150 ms stays.
 
 ## Reads without the home replica
 
@@ -49,6 +36,13 @@ The earlier design listed pending entries and then asked their coordinators. Thi
 
 A neighbor that does not answer is left out, and its entries are awaited as today. In a large region most are, unless the replicas name the
 coordinators. A coordinator with a lost floor should send its age to the remote replica, instead of probing the whole shard.
+
+Two rules without further messages would bound the wait less tightly. They are reasoned for east without its replica:
+
+| Rule | Worst read |
+| --- | --- |
+| An applied entry covers the pending one of the same write in the other remote stream, and other regions' writes above the published floor do not count | 140 ms |
+| Also, no entry counts whose version is above the credited upper bound at the read's arrival | 100 ms, but P10 would then depend on the reader's clock |
 
 ## The first read
 

@@ -22,6 +22,7 @@
 namespace tidemark::replication {
 
 class ReplicaState;
+class WitnessClient;
 
 // The latest acknowledgement with which a peer confirmed a pending entry.
 struct DeliveryProgress {
@@ -127,6 +128,7 @@ struct HostContext : Environment {
   absl::node_hash_map<NodeId, OverloadPeriod> overload_periods;     // By source.
   RetryBudget retry_budget;
   LeaseDemand lease_demand;
+  WitnessClient* witness_client = nullptr;
   // The store holds every revision floor that two replicas of each shard had applied at this cluster time.
   ClockMicros floor_sync_micros = 0;
   size_t pending_bytes = 0;

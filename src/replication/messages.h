@@ -40,7 +40,12 @@ enum class MessageType : uint8_t {
   kOffer = 33,
   kPartitionProbe = 34,
   kRelay = 35,
-  kLateWriteCheck = 40,  // Since format 5.
+  // Since format 5.
+  kLateWriteCheck = 40,
+  kGrantRequest = 50,
+  kGrantReply = 51,
+  kGrantRevocation = 52,
+  kGrantRevocationReply = 53,
 };
 
 using RequestId = uint64_t;
@@ -135,6 +140,23 @@ struct LeaseReport {
   TIDEMARK_FIELDS(sender_region, remaining_micros)
 };
 
+// The two nodes of a lease holder's region, from either of which it also needs a grant. See lease/witness_client.h.
+struct WitnessSet {
+  ShardId shard_id{};  // Routes the messages to the witnesses.
+  std::array<NodeId, 2> node_ids{};
+  std::array<uint64_t, 2> tokens{};  // Each names the holder's grants at that witness.
+  TIDEMARK_FIELDS(shard_id, node_ids, tokens)
+
+  bool operator==(const WitnessSet&) const = default;
+};
+
+// Refines a LeaseReport whose latest lease names witnesses.
+struct WitnessReport {
+  WitnessSet witnesses;
+  uint32_t remaining_micros = 0;  // Of the leases that name no or other witnesses.
+  TIDEMARK_FIELDS(witnesses, remaining_micros)
+};
+
 struct WriteReplyMessage {
   RequestId request_id = 0;
   WriteState state{};
@@ -147,8 +169,9 @@ struct WriteReplyMessage {
   std::optional<ClockMicros> ballot_micros;  // Since release 0.5. See StreamSet::get_ballot_micros.
   std::optional<std::string_view> barriers;  // With kBelowBarrier: the result of BarrierSource::find_barriers.
   std::optional<Vector> terms;  // In a receipt: the sender's SealRecord::term of each stream, unless all are zero.
+  std::optional<WitnessReport> witness_report;  // Since format 5.
   TIDEMARK_FIELDS(request_id, state, region, attempt, sequence, epoch, clock_micros, lease, ballot_micros, barriers,
-                  terms)
+                  terms, witness_report)
 };
 
 struct AppendMessage {
@@ -258,8 +281,31 @@ struct LeaseRequest {
 
 struct ProbeRequestMessage {
   RequestId request_id = 0;
-  std::optional<LeaseRequest> lease;  // A reply that is not a refusal grants it.
-  TIDEMARK_FIELDS(request_id, lease)
+  std::optional<LeaseRequest> lease;    // A reply that is not a refusal grants it.
+  std::optional<WitnessSet> witnesses;  // Since format 5. Of that lease.
+  TIDEMARK_FIELDS(request_id, lease, witnesses)
+};
+
+// A holder's request, and the witness's reply with its own state. The reply is a grant if both states are equal.
+struct GrantMessage {
+  RequestId request_id = 0;
+  uint64_t token = 0;
+  uint64_t revocation_count = 0;
+  TIDEMARK_FIELDS(request_id, token, revocation_count)
+};
+
+struct GrantRevocationMessage {
+  RequestId request_id = 0;
+  uint64_t token = 0;
+  ShardId reply_shard_id{};
+  TIDEMARK_FIELDS(request_id, token, reply_shard_id)
+};
+
+struct GrantRevocationReplyMessage {
+  RequestId request_id = 0;
+  uint64_t token = 0;
+  uint32_t remaining_micros = 0;  // Of the grants that preceded the revocation.
+  TIDEMARK_FIELDS(request_id, token, remaining_micros)
 };
 
 // Its reply's vector may omit entries that cannot change `partition`.

@@ -9,6 +9,7 @@
 #include "replication/coordinator/write_coordinator.h"
 #include "replication/lease/floor_publisher.h"
 #include "replication/lease/lease_keeper.h"
+#include "replication/lease/witness_server.h"
 #include "replication/repair/backlog_keeper.h"
 #include "replication/repair/backlog_server.h"
 #include "replication/repair/gap_survey.h"
@@ -58,6 +59,11 @@ class LoopShardHost final : public ShardHost {
 
   void set_rack_members(std::vector<NodeId> node_ids) override {
     context_.relay_transport.set_rack_members(std::move(node_ids));
+  }
+
+  void set_witnesses(const std::vector<NodeId>& node_ids) override {
+    const auto slot = std::ranges::find_if(slots_, [](const auto& other) { return other != nullptr; });
+    if (slot != slots_.end()) lease_keeper_.get_witness_client().set_witnesses((*slot)->get_shard_id(), node_ids);
   }
 
   void write_mutation(ShardId shard_id, WriteRequest request, Callback<WriteResult> on_done) override {
@@ -187,6 +193,18 @@ class LoopShardHost final : public ShardHost {
       case MessageType::kLeaseRevocation:
         return decode_and_handle<LeaseRevocationMessage>(
             body, [&](auto& revocation) { lease_keeper_.handle_revocation(shard_id, revocation); });
+      case MessageType::kGrantRequest:
+        return decode_and_handle<GrantMessage>(
+            body, [&](auto& request) { witness_server_.handle_request(sender_id, shard_id, request); });
+      case MessageType::kGrantReply:
+        return decode_and_handle<GrantMessage>(
+            body, [&](auto& reply) { lease_keeper_.get_witness_client().handle_reply(reply); });
+      case MessageType::kGrantRevocation:
+        return decode_and_handle<GrantRevocationMessage>(
+            body, [&](auto& revocation) { witness_server_.handle_revocation(sender_id, revocation); });
+      case MessageType::kGrantRevocationReply:
+        return decode_and_handle<GrantRevocationReplyMessage>(
+            body, [&](auto& reply) { write_coordinator_.handle_revocation_reply(reply); });
       case MessageType::kCallRequest:
         return decode_and_handle<CallRequestMessage>(body, [&](auto& call) {
           if (const auto& slot = slots_[to_underlying(shard_id)]) slot->handle_call(sender_id, call);
@@ -267,6 +285,7 @@ class LoopShardHost final : public ShardHost {
       checkpointer_.run_cycle();
       if (++tick_count_ % kTicksPerWaitWarning == 0) warn_of_waiting_replicas();
       lease_keeper_.handle_tick();
+      witness_server_.remove_unused_tokens();
       tick_replicas(0);
     });
   }
@@ -325,6 +344,7 @@ class LoopShardHost final : public ShardHost {
   FloorPublisher floor_publisher_{context_, coordinated_shards_};
   CallCoordinator call_coordinator_{context_, coordinated_shards_};
   LeaseKeeper lease_keeper_{context_};
+  WitnessServer witness_server_{context_};
   BacklogKeeper backlog_keeper_{context_};
   BacklogServer backlog_server_{context_};
   RepairScheduler repair_scheduler_{context_, [this] { start_snapshots(); }};

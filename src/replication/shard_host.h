@@ -75,6 +75,9 @@ class ShardHost : public ShardClient {
   // The nodes that may lose their WAN links together with this one.
   virtual void set_rack_members(std::vector<NodeId> node_ids) = 0;
 
+  // The two other nodes of the region at which this loop's read leases can be revoked. Any other count means none.
+  virtual void set_witnesses(const std::vector<NodeId>& node_ids) = 0;
+
   // While draining, the replicas refuse new writes as origins, so that coordinators use other replicas, and
   // renew no read lease.
   virtual void set_draining(bool is_draining) = 0;

@@ -145,6 +145,7 @@ absl::Status NodeRuntime::create_loop_services(const cluster::ClusterRecord& rec
   for (const auto& loop : loops_) {
     services_.push_back(std::make_unique<LoopServices>(shared, *loop, services_.size(), record));
     services_.back()->shard_host->set_rack_members(cluster::list_rack_members(record, config_.node_id));
+    services_.back()->shard_host->set_witnesses(cluster::list_neighbors(record, config_.node_id, 2));
     shard_owners_.push_back({.loop = loop.get(), .client = services_.back()->shard_host.get()});
   }
   return absl::OkStatus();
@@ -418,12 +419,14 @@ void NodeRuntime::handle_membership_change() {
   const std::shared_ptr<const cql::Topology> topology = make_topology(
       record, config_.node_id, [this](NodeId node_id) { return membership_->is_live(node_id); }, topology_.get());
   topology_ = topology;
+  const std::vector<NodeId> witness_ids = cluster::list_neighbors(record, config_.node_id, 2);
   for (size_t loop_index = 0; loop_index < services_.size(); ++loop_index) {
     LoopServices& services = *services_[loop_index];
     services.loop.post_task([this, &services, topology,
                              assignments = make_loop_assignments(record, loop_index, services_.size()),
-                             rack_member_ids = cluster::list_rack_members(record, config_.node_id)] {
+                             rack_member_ids = cluster::list_rack_members(record, config_.node_id), witness_ids] {
       services.shard_host->set_rack_members(rack_member_ids);
+      services.shard_host->set_witnesses(witness_ids);
       // A member that `tidemark recover` has removed may hold the last copy of some writes, so it deletes nothing.
       if (!has_departed_) services.update_assignments(assignments);
       services.session_host.update_topology(topology);

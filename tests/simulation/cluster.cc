@@ -24,12 +24,22 @@ std::string describe_unmet_assignment(const Cluster& cluster, ShardId shard_id) 
   return description;
 }
 
+std::vector<NodeId> list_witnesses(uint32_t node_id, size_t node_count) {
+  std::vector<NodeId> node_ids;
+  for (uint32_t id = 1 + (node_id - 1) % kReplicaCount; id <= node_count; id += kReplicaCount) {
+    if (id != node_id) node_ids.push_back(NodeId{id});
+  }
+  if (!node_ids.empty()) node_ids.resize(2, node_ids.front());
+  return node_ids;
+}
+
 }  // namespace
 
 ClusterOptions draw_cluster_options(Simulator& simulator) {
   ClusterOptions options{.node_count = kReplicaCount + simulator.draw_index(5),
                          .shard_count = 1 + simulator.draw_index(2),
                          .has_wan_delay = simulator.draw_chance(0.6)};
+  options.has_witnesses = true;
   replication::Options& replication = options.node.replication;
   replication.status_interval = simulator.draw_duration(milliseconds(100), milliseconds(500));
   replication.closed_timestamp_lag = simulator.draw_duration(milliseconds(500), seconds(3));
@@ -73,6 +83,11 @@ Cluster::Cluster(Simulator& simulator, const ClusterOptions& options)
     nodes.back()->on_old_disk = nodes.back()->on_lost_disk = [id](const std::string& reason) {
       throw Violation("node {} discarded an intact disk: {}", id, reason);
     };
+    if (options.has_witnesses) {
+      nodes.back()->boot_listeners.emplace_back([node_ids = list_witnesses(id, options.node_count)](Node& node) {
+        node.get_boot()->host->set_witnesses(node_ids);
+      });
+    }
     network.set_format_gate(NodeId{id}, nodes.back()->format_gate);
     if (!options.max_finalization_time) continue;
     simulator.schedule_event(simulator.draw_duration({}, *options.max_finalization_time),

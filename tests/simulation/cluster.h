@@ -11,6 +11,7 @@ struct ClusterOptions {
   size_t node_count = kReplicaCount;  // Node i is in region (i - 1) % 3.
   size_t shard_count = 1;
   bool has_wan_delay = true;
+  bool has_witnesses = false;        // A node with one neighbor uses it twice.
   bool has_fixed_placement = false;  // All shards start on nodes 1, 2 and 3.
   bool has_rebalancer = false;       // The nodes run MembershipNode, which changes and spreads the record.
   // Each node switches to the newest format at a random time up to this one; never if it is absent.

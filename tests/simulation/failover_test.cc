@@ -1,4 +1,5 @@
 // Latencies and P10 while a home replica that serves regional reads fails, in virtual time with up to 5% of jitter.
+#include "cluster/racks.h"
 #include "replication/lease/lease_timeouts.h"
 #include "replication/messages.h"
 #include "simulation/scripted_cluster.h"
@@ -30,6 +31,9 @@ class FailoverTest : public ScriptedCluster {
     for (const auto& node : cluster_.nodes) {
       node->format_gate.advance_format(get_format());
       node->get_disk().record = test::make_record(cluster_.nodes.size());
+      node->boot_listeners.emplace_back([](Node& booted) {
+        booted.get_boot()->host->set_witnesses(cluster::list_neighbors(booted.get_disk().record, booted.get_id(), 2));
+      });
     }
     ScriptedCluster::SetUp();
     cluster_.start_move(ShardId{1}, NodeId{4});
@@ -159,6 +163,17 @@ TEST_F(RegionalFailoverTest, HomeWhoseNeighborRestartsAfterWriteServesNoStaleRea
   });
 }
 
+// Until the revocation, the witness grants to a holder that the peers can no longer reach.
+TEST_F(RegionalFailoverTest, HomeWithCurrentGrantServesNoStaleRead) {
+  for (const Duration delay : {0ms, 10ms, 20ms, 30ms}) {
+    simulator_.schedule_event(100ms - delay, [this] { hide_writes_from_home(4); });
+    expect_no_stale_read_at_home([] {});
+    cluster_.network.unblock_all();
+    cluster_.network.edit_message = nullptr;
+    run_load(1, 1);
+  }
+}
+
 // The bounds of the following tests include the network's jitter.
 constexpr Duration kMaxNearLatency = 66ms;
 constexpr Duration kMaxFarLatency = 88ms;
@@ -167,21 +182,50 @@ constexpr Duration kMaxBusyLease = replication::kBusyRenewalInterval + 80ms + re
 // The pending writes of the key travel between the two remote replicas and back.
 constexpr Duration kMaxProbedLatency = 220ms;
 
-TEST_F(RegionalFailoverTest, CrashOfHomeDelaysWritesByOneLease) {
+// The oldest write that the home replica holds at its failure waits for the last grant.
+constexpr Duration kMaxHeldWriteLatency = kMaxNearLatency + replication::kGrantDuration;
+
+TEST_F(RegionalFailoverTest, CrashOfHomeAndWitnessDelaysWritesByOneLease) {
+  const WorstLatencies worst = run_load(4, 4, [this] {
+    for (const uint32_t node_id : {1, 7}) get_node(node_id).crash_node(false);
+  });
+  EXPECT_LT(worst.write, kMaxFarLatency + kMaxBusyLease + 40ms);
+}
+
+TEST_F(RegionalFailoverTest, ReadsReturnToRegionAfterCrashOfBothWitnesses) {
+  const WorstLatencies first = run_load(1, 1, [this] {
+    for (const uint32_t node_id : {4, 7}) get_node(node_id).crash_node(false);
+  });
+  EXPECT_LT(first.read, kMaxFarLatency + 40ms);
+  // They were time servers too, so the clock's wider bounds delay the reads of new writes.
+  EXPECT_LT(run_load(1, 1).read, kMaxNearLatency / 2);
+}
+
+TEST_F(RegionalFailoverTest, RestartOfEitherWitnessDelaysNoRead) {
+  for (const uint32_t node_id : {4, 7}) {
+    const WorstLatencies worst = run_load(1, 1, [this, node_id] {
+      get_node(node_id).crash_node(false);
+      get_node(node_id).start_node();
+    });
+    EXPECT_LT(worst.read, kMaxLocalLatency);
+  }
+}
+
+TEST_F(RegionalFailoverTest, CrashOfHomeDelaysWritesByOneGrant) {
   const WorstLatencies first = run_load(4, 7, [this] { get_node(1).crash_node(false); });
-  EXPECT_LT(first.write, kMaxFarLatency + kMaxBusyLease + 40ms);
+  EXPECT_LT(first.write, kMaxHeldWriteLatency);
   const WorstLatencies later = run_load(4, 7);
   EXPECT_LT(later.write, kMaxFarLatency);
   EXPECT_LT(later.read, kMaxProbedLatency);
 }
 
-TEST_F(RegionalFailoverTest, PauseOfHomeAfterJitterDelaysWritesByLessThanLongestLease) {
+TEST_F(RegionalFailoverTest, PauseOfHomeAfterJitterCostsOnlyTheFartherRoundTrip) {
   cluster_.network.set_jitter(NodeId{1}, 50ms);
   run_load(4, 7);
   cluster_.network.set_jitter(NodeId{1}, {});
-  run_load(1, 1);
+  for (int index = 0; index < 2; ++index) run_load(1, 1);  // Outlasts a suspension of the witnesses.
   get_node(1).set_paused(true);
-  EXPECT_LT(run_load(4, 7).write, replication::kMaxLeaseDuration);
+  EXPECT_LT(run_load(4, 7).write, kMaxFarLatency + 4ms);
 }
 
 TEST_F(RegionalFailoverTest, HomeWithoutWanLinksReturnsToItsUsualLatency) {

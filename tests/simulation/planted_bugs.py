@@ -34,6 +34,7 @@ BARRIERS = ScriptedTests("All/BarrierTest.*")
 BARRIER_SCENARIO = "cql --with conditions,lists,list_edits,faults --without format4"
 COUNTER_SCENARIO = "cql --with counters,retries,equal_calls --without format4"
 TIMESTAMP_SCENARIO = "cql --with explicit_timestamps,clock_errors --without format4,counters,faults"
+WITNESSES = ScriptedTests("RegionalFailoverTest.*ServesNoStaleRead")
 ABSENCE = ScriptedTests("*Absent*")
 TRANSPORT = ScriptedTests("*.DeliversAtMostOnce*", "tests/unit/net_test")
 
@@ -408,9 +409,28 @@ PLANTED_BUGS = [
         "renewal->targets[reply.region].emplace()",
     ),
     PlantedBug(
+        "acknowledging before a witness's grant has ended",
+        "src/replication/lease/witness_server.cc",
+        "ceil_to_micros(remaining)",
+        "0",
+        WITNESSES,
+    ),
+    PlantedBug(
+        "keeping the leases after a witness's revocation",
+        "src/replication/lease/witness_client.cc",
+        "witness->usable_time = witnessed_lease_end_;",
+        "",
+    ),
+    PlantedBug(
+        "reading without a witness's grant",
+        "src/replication/lease/witness_client.cc",
+        "return arrival_time < expiry_time;",
+        "return true;",
+    ),
+    PlantedBug(
         "forgetting a granted lease",
         "src/replication/lease/lease_keeper.cc",
-        "record_grant(request.holder_region, now, duration)",
+        "record_grant(request.holder_region, now, duration, probe.witnesses)",
         "start_granting(now)",
     ),
     PlantedBug(

@@ -25,6 +25,9 @@ class HomeMonitor {
   // Whether a write should go to the remote replicas at once, without waiting for the receipt.
   [[nodiscard]] bool is_suspected(MonotonicTime now) const { return failure_time_ || now < recovery_deadline_; }
 
+  // Whether it has missed a receipt, and sent none since.
+  [[nodiscard]] bool has_failed() const { return failure_time_.has_value(); }
+
   [[nodiscard]] bool is_silent_since(MonotonicTime time) const { return last_reply_time_ <= time; }
 
   // Whether its silence is too long to be that of a busy node.

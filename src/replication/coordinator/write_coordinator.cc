@@ -72,7 +72,8 @@ bool WriteCoordinator::try_take_retry(const Write& write) {
 // Hedging early pays only if the home replica is another node, and the other replicas are much further away.
 std::optional<Duration> WriteCoordinator::find_hedge_delay(const CoordinatedShard& shard) {
   if (shard.routes[context_.region] == context_.node_id) return std::nullopt;
-  const Duration delay = std::max(context_.get_min_hedge_delay(), kLatencyMultiplier * receipt_latency_.get_average());
+  const Duration delay = std::max(context_.get_min_hedge_delay(),
+                                  kLatencyMultiplier * receipt_latency_.get_average(context_.scheduler.get_time()));
   if (!shard.has_distant_replicas(context_, 2 * delay)) return std::nullopt;
   return delay;
 }
@@ -230,7 +231,7 @@ void WriteCoordinator::handle_copy(RequestId id, Write& write, const WriteReplyM
 
 void WriteCoordinator::handle_home_receipt(RequestId id, Write& write) {
   const MonotonicTime now = context_.scheduler.get_time();
-  if (write.home == nullptr || !write.home->is_suspected(now)) receipt_latency_.add_sample(now - write.start_time);
+  if (write.home == nullptr || !write.home->is_suspected(now)) receipt_latency_.add_sample(now - write.start_time, now);
   if (write.home != nullptr) {
     write.home->record_receipt(now);
     std::deque<RequestId>& ids = write.home->get_unhedged_writes();
@@ -275,13 +276,11 @@ void WriteCoordinator::acknowledge_durable_write(RequestId id, Write& write) {
   if (!write.durable_time) write.durable_time = now;
   write.request.mutation = {};
   const MonotonicTime end_time = write.lease_wait.get_end_time(*write.durable_time);
-  const MonotonicTime revocation_time = std::min(end_time, *write.durable_time + kRevocationDelay);
-  if (now >= revocation_time && !write.lease_wait.is_skipped())
-    shards_[to_underlying(write.shard_id)].revoke_lease(context_, write.shard_id, now);
+  const MonotonicTime next_time = shorten_lease_wait(id, write, end_time);
   const MonotonicTime deadline = write.start_time + context_.options.request_timeout;
   if (now < end_time) {
     if (now >= deadline) return finish_write(id, write, Outcome::kTimeout);
-    return writes_.set_timer(id, write, std::min(now < revocation_time ? revocation_time : end_time, deadline));
+    return writes_.set_timer(id, write, std::min(next_time, deadline));
   }
   if (write.is_in_floor) return finish_write(id, write, Outcome::kSuccess);
   for (RegionIndex region = 0; region < kReplicaCount; ++region) {
@@ -292,6 +291,34 @@ void WriteCoordinator::acknowledge_durable_write(RequestId id, Write& write) {
   writes_.set_timer(id, write, deadline);
   std::exchange(write.on_done, nullptr)(
       {Outcome::kSuccess, Effect::kCommitted, write.replica_clock_micros, std::move(write.contended_mutation)});
+}
+
+MonotonicTime WriteCoordinator::shorten_lease_wait(RequestId id, Write& write, MonotonicTime end_time) {
+  const MonotonicTime now = context_.scheduler.get_time();
+  LeaseWait& wait = write.lease_wait;
+  if (wait.can_revoke_grants() && now < end_time) {
+    const bool has_home_failed = write.home != nullptr && write.home->has_failed();
+    const MonotonicTime due_time = *write.durable_time + (has_home_failed ? Duration{} : kGrantRevocationDelay);
+    if (now < due_time) return std::min(due_time, end_time);
+    const WitnessSet& witnesses = wait.begin_revocation();
+    for (size_t index = 0; index < witnesses.node_ids.size(); ++index) {
+      context_.send_message(witnesses.node_ids[index], witnesses.shard_id, MessageType::kGrantRevocation,
+                            GrantRevocationMessage{id, witnesses.tokens[index], write.shard_id});
+    }
+  }
+  // After a revocation at the witnesses alone, a holder that was only slow is back in one round trip.
+  if (wait.is_skipped() || end_time == wait.get_grant_end_time()) return end_time;
+  const MonotonicTime revocation_time = std::min(end_time, *write.durable_time + kRevocationDelay);
+  if (now < revocation_time) return revocation_time;
+  shards_[to_underlying(write.shard_id)].revoke_lease(context_, write.shard_id, now);
+  return end_time;
+}
+
+void WriteCoordinator::handle_revocation_reply(const GrantRevocationReplyMessage& reply) {
+  Write* write = writes_.find_request(reply.request_id);
+  if (write == nullptr || !write->on_done || !write->durable_time) return;
+  write->lease_wait.record_revocation(reply, context_.scheduler.get_time());
+  acknowledge_durable_write(reply.request_id, *write);
 }
 
 void WriteCoordinator::handle_refusal(RequestId id, Write& write, const WriteReplyMessage& reply) {

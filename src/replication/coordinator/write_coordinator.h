@@ -20,6 +20,7 @@ class WriteCoordinator {
 
   void start_write(ShardId shard_id, WriteRequest request, Callback<WriteResult> on_done);
   void handle_reply(NodeId sender_id, const WriteReplyMessage& reply);
+  void handle_revocation_reply(const GrantRevocationReplyMessage& reply);
 
  private:
   struct Write {
@@ -73,6 +74,8 @@ class WriteCoordinator {
   void handle_timer(RequestId id, Write& write);
   void wait_for_replies(RequestId id, Write& write);
   void acknowledge_durable_write(RequestId id, Write& write);
+  // Revokes the home replica's grants and leases once that is due. Returns when to call again.
+  MonotonicTime shorten_lease_wait(RequestId id, Write& write, MonotonicTime end_time);
   void finish_write(RequestId id, Write& write, Outcome outcome);
   [[nodiscard]] std::optional<Duration> find_hedge_delay(const CoordinatedShard& shard);
   [[nodiscard]] Duration get_retry_delay(const CoordinatedShard& shard);
@@ -80,7 +83,7 @@ class WriteCoordinator {
   HostContext& context_;
   CoordinatedShards& shards_;
   RequestTable<Write> writes_;
-  LatencyEstimate receipt_latency_;
+  RecentLatency receipt_latency_;
   LatencyEstimate write_latency_;
   LatencyEstimate uncapped_write_latency_;
 };

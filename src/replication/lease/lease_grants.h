@@ -6,7 +6,7 @@
 
 #include "base/ids.h"
 #include "replication/lease/lease_timeouts.h"
-#include "replication/vector.h"
+#include "replication/messages.h"
 
 namespace tidemark::replication {
 
@@ -19,9 +19,12 @@ class LeaseGrants {
     if (!expiry_times_) expiry_times_.emplace().fill(now + add_drift_allowance(kMaxLeaseDuration));
   }
 
-  void record_grant(RegionIndex holder_region, MonotonicTime now, Duration duration) {
+  void record_grant(RegionIndex holder_region, MonotonicTime now, Duration duration,
+                    const std::optional<WitnessSet>& witnesses = std::nullopt) {
     start_granting(now);
     MonotonicTime& expiry_time = (*expiry_times_)[holder_region];
+    if (std::exchange(witnesses_[holder_region], witnesses) != witnesses)
+      other_expiry_times_[holder_region] = expiry_time;
     expiry_time = std::max(expiry_time, now + add_drift_allowance(duration));
   }
 
@@ -35,6 +38,13 @@ class LeaseGrants {
     return std::max(Duration{}, (*expiry_times_)[holder_region] - now);
   }
 
+  // Returns nullopt unless a revocation at witnesses can shorten that time.
+  [[nodiscard]] std::optional<WitnessReport> report_witnesses(RegionIndex holder_region, MonotonicTime now) const {
+    const Duration remaining = std::max(Duration{}, other_expiry_times_[holder_region] - now);
+    if (!witnesses_[holder_region] || remaining >= get_remaining_time(holder_region, now)) return std::nullopt;
+    return WitnessReport{*witnesses_[holder_region], ceil_to_micros(remaining)};
+  }
+
   // What a holder must have applied under each further grant, whichever region wrote it. The first call starts with
   // `logged`, which covers the floors that were published to an earlier boot or to a predecessor.
   Vector& get_published(const Vector& logged) { return published_ ? *published_ : published_.emplace(logged); }
@@ -43,6 +53,9 @@ class LeaseGrants {
   std::optional<Vector> published_;
   MonotonicTime resumption_time_;
   std::optional<std::array<MonotonicTime, kReplicaCount>> expiry_times_;
+  // By region: what the latest grant has named, and the end of the grants that named anything else.
+  std::array<std::optional<WitnessSet>, kReplicaCount> witnesses_;
+  std::array<MonotonicTime, kReplicaCount> other_expiry_times_{};
 };
 
 }  // namespace tidemark::replication

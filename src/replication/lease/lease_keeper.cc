@@ -48,14 +48,17 @@ void LeaseKeeper::renew_leases() {
   const bool is_busy = now < context_.last_append_time + kMaxLeaseDuration &&
                        context_.append_interval.get_average() < kBusyWriteInterval;
   if (is_busy) renewal_timer_.start_timer(kBusyRenewalInterval);
+  const std::optional<WitnessSet> witnesses = witness_client_.name_witnesses(now);
   const RequestId request_id = context_.allocate_request_id();
   for (ReplicaState* replica : context_.replicas) {
     if (replica == nullptr || !replica->lifecycle.is_active()) continue;
-    renew_lease(*replica, request_id, now, is_busy ? kBusyRenewalInterval : context_.options.status_interval);
+    renew_lease(*replica, request_id, now, is_busy ? kBusyRenewalInterval : context_.options.status_interval,
+                witnesses);
   }
 }
 
-void LeaseKeeper::renew_lease(ReplicaState& replica, RequestId request_id, MonotonicTime now, Duration interval) {
+void LeaseKeeper::renew_lease(ReplicaState& replica, RequestId request_id, MonotonicTime now, Duration interval,
+                              const std::optional<WitnessSet>& witnesses) {
   const auto [first, second] = get_other_regions(context_.region);
   std::array peer_ids{replica.peers.get_holder(first).node_id, replica.peers.get_holder(second).node_id};
   const std::array round_trips{context_.get_link_status(peer_ids[0]).round_trip,
@@ -72,7 +75,8 @@ void LeaseKeeper::renew_lease(ReplicaState& replica, RequestId request_id, Monot
       std::min(interval + round_trip + kRenewalMargin, kMaxLeaseDuration));
   replica.read_lease.start_renewal(request_id, replica.peers.get_epoch(), replica.streams.get_logged(), now, duration);
   release_time_ = std::max(release_time_, now + duration + round_trip / 2);
-  const ProbeRequestMessage probe{request_id, LeaseRequest{context_.region, static_cast<uint32_t>(duration.count())}};
+  const ProbeRequestMessage probe{request_id, LeaseRequest{context_.region, static_cast<uint32_t>(duration.count())},
+                                  witnesses};
   for (const NodeId peer_id : std::span(peer_ids).first(peer_count)) {
     context_.send_message(peer_id, replica.shard_id, MessageType::kProbeRequest, probe);
   }
@@ -87,8 +91,7 @@ void LeaseKeeper::handle_probe(NodeId sender_id, ShardId shard_id, const ProbeRe
                                std::optional<PartitionHash> partition) {
   ReplicaState* replica = context_.replicas[to_underlying(shard_id)];
   if (replica == nullptr) return;
-  const bool is_refused =
-      !replica->lifecycle.is_active() || (probe.lease && !grant_lease(sender_id, *replica, *probe.lease));
+  const bool is_refused = !replica->lifecycle.is_active() || (probe.lease && !grant_lease(sender_id, *replica, probe));
   ProbeReplyMessage reply{
       probe.request_id, context_.region, is_refused, replica->peers.get_epoch(),
       partition ? replica->streams.find_logged_for_partition(*partition) : replica->streams.get_logged()};
@@ -96,7 +99,8 @@ void LeaseKeeper::handle_probe(NodeId sender_id, ShardId shard_id, const ProbeRe
   context_.send_message(sender_id, shard_id, MessageType::kProbeReply, reply);
 }
 
-bool LeaseKeeper::grant_lease(NodeId sender_id, ReplicaState& replica, const LeaseRequest& request) {
+bool LeaseKeeper::grant_lease(NodeId sender_id, ReplicaState& replica, const ProbeRequestMessage& probe) {
+  const LeaseRequest& request = *probe.lease;
   const MonotonicTime now = context_.scheduler.get_time();
   const Duration duration = std::chrono::milliseconds(request.duration_millis);
   const auto revocation = revocation_deadlines_.find(sender_id);
@@ -105,7 +109,7 @@ bool LeaseKeeper::grant_lease(NodeId sender_id, ReplicaState& replica, const Lea
       (revocation != revocation_deadlines_.end() && now < revocation->second)) {
     return false;
   }
-  replica.lease_grants.record_grant(request.holder_region, now, duration);
+  replica.lease_grants.record_grant(request.holder_region, now, duration, probe.witnesses);
   return true;
 }
 

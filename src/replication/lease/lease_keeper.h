@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/timer.h"
+#include "replication/lease/witness_client.h"
 #include "replication/replica/replica_state.h"
 
 namespace tidemark::replication {
@@ -27,15 +28,19 @@ class LeaseKeeper {
                     std::optional<PartitionHash> partition = std::nullopt);
   void handle_revocation(ShardId shard_id, const LeaseRevocationMessage& revocation);
 
+  WitnessClient& get_witness_client() { return witness_client_; }
+
   // Whether a peer may still report a lease of this loop's replicas.
   [[nodiscard]] bool holds_lease() const { return context_.scheduler.get_time() < release_time_; }
 
  private:
-  bool grant_lease(NodeId sender_id, ReplicaState& replica, const LeaseRequest& request);
+  bool grant_lease(NodeId sender_id, ReplicaState& replica, const ProbeRequestMessage& probe);
   void renew_leases();
-  void renew_lease(ReplicaState& replica, RequestId request_id, MonotonicTime now, Duration interval);
+  void renew_lease(ReplicaState& replica, RequestId request_id, MonotonicTime now, Duration interval,
+                   const std::optional<WitnessSet>& witnesses);
 
   HostContext& context_;
+  WitnessClient witness_client_{context_, [this] { renew_leases(); }};
   Timer renewal_timer_;
   MonotonicTime release_time_;
   // The holder nodes that coordinators have bypassed, and until when they get no lease.

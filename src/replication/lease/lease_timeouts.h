@@ -29,10 +29,23 @@ inline constexpr Duration kRevocationDuration = std::chrono::seconds(1);
 // A coordinator repeats the revocation for a shard at most this often.
 inline constexpr Duration kRevocationInterval = std::chrono::milliseconds(250);
 
+// The duration of a witness's grant, which a write's round trip hides. Part of the protocol.
+inline constexpr Duration kGrantDuration = std::chrono::milliseconds(50);
+// How long a durable write waits for a home replica that has not failed, before it revokes the grants.
+inline constexpr Duration kGrantRevocationDelay = std::chrono::milliseconds(20);
+// A holder asks each witness at least this often while it renews, so that the witness keeps its token.
+inline constexpr Duration kTokenRefreshInterval = std::chrono::seconds(10);
+inline constexpr Duration kTokenRetention = 3 * kTokenRefreshInterval;
+
 static_assert(kBusyRenewalInterval < Options{}.status_interval);
 static_assert(Options{}.status_interval + 2 * kRenewalMargin < kMaxLeaseDuration, "a round trip must fit into a lease");
 static_assert(kMaxLeaseDuration * 3 / 2 < Options{}.request_timeout, "a write must be able to outlast a lease");
 static_assert(kRevocationInterval < kRevocationDuration);
+
+// For the remaining time of a lease in a message.
+constexpr uint32_t ceil_to_micros(Duration duration) {
+  return static_cast<uint32_t>(std::chrono::ceil<std::chrono::microseconds>(duration).count());
+}
 
 // Converts a duration on the holder's clock into one that is at least as long on any other node's.
 constexpr Duration add_drift_allowance(Duration duration) { return duration + duration / 256; }

@@ -17,12 +17,15 @@ class LeaseWait {
     if (!reply.lease) return;
     if (reply.lease->sender_region == home_region) {
       if (reply.state == WriteState::kCommitted) skip_wait();
-    } else if (reply.state == WriteState::kLogged) {
-      receipts_[get_peer_index(reply.lease->sender_region, home_region)] = {
-          reply.sequence, make_report(*reply.lease, reply.epoch, now)};
-    } else {
-      record_report(*reply.lease, reply.epoch, home_region, now);
+      return;
     }
+    Report report = make_report(*reply.lease, reply.epoch, now);
+    if (reply.witness_report && !witnesses_) witnesses_ = reply.witness_report->witnesses;
+    if (reply.witness_report && witnesses_ == reply.witness_report->witnesses)
+      report.unwitnessed_expiry_time = get_expiry_time(reply.witness_report->remaining_micros, now);
+    const size_t index = get_peer_index(reply.lease->sender_region, home_region);
+    if (reply.state != WriteState::kLogged) return add_report(index, report);
+    receipts_[index] = {reply.sequence, report};
   }
 
   // A seal may void the entry of a receipt, which its sender's later grants then lack. So its report counts only once
@@ -38,6 +41,24 @@ class LeaseWait {
     add_report(get_peer_index(lease.sender_region, home_region), make_report(lease, epoch, now));
   }
 
+  // Whether begin_revocation can shorten the wait.
+  [[nodiscard]] bool can_revoke_grants() const {
+    return witnesses_ && !is_revoking_ && !is_skipped_ && has_both_reports();
+  }
+  // Call only once the write is durable, and send the revocations afterwards.
+  const WitnessSet& begin_revocation() {
+    is_revoking_ = true;
+    return *witnesses_;
+  }
+  void record_revocation(const GrantRevocationReplyMessage& reply, MonotonicTime now) {
+    for (size_t index = 0; is_revoking_ && index < grant_expiry_times_.size(); ++index) {
+      if (witnesses_->tokens[index] == reply.token)
+        grant_expiry_times_[index] = get_expiry_time(reply.remaining_micros, now);
+    }
+  }
+  // MonotonicTime::max() until both witnesses have answered.
+  [[nodiscard]] MonotonicTime get_grant_end_time() const { return std::ranges::max(grant_expiry_times_); }
+
   void skip_wait() { is_skipped_ = true; }
   // True if the home replica has applied the write, or need not.
   [[nodiscard]] bool is_skipped() const { return is_skipped_; }
@@ -46,15 +67,18 @@ class LeaseWait {
   [[nodiscard]] MonotonicTime get_end_time(MonotonicTime durable_time, Duration max_wait = kMaxLeaseDuration) const {
     if (is_skipped_) return durable_time;
     const MonotonicTime latest_time = durable_time + add_drift_allowance(max_wait);
-    // A replica that was replaced without knowing it cannot speak for its successor.
-    if (!reports_[0] || !reports_[1] || reports_[0]->epoch != reports_[1]->epoch) return latest_time;
-    return std::min(latest_time, std::max(reports_[0]->expiry_time, reports_[1]->expiry_time));
+    if (!has_both_reports()) return latest_time;
+    const auto get_lease_end = [this](const Report& report) {
+      return std::min(report.expiry_time, std::max(report.unwitnessed_expiry_time, get_grant_end_time()));
+    };
+    return std::min(latest_time, std::max(get_lease_end(*reports_[0]), get_lease_end(*reports_[1])));
   }
 
  private:
   struct Report {
     uint64_t epoch = 0;
     MonotonicTime expiry_time;
+    MonotonicTime unwitnessed_expiry_time = expiry_time;  // Of the leases that do not name witnesses_.
   };
   struct Receipt {
     Sequence sequence = 0;
@@ -66,7 +90,16 @@ class LeaseWait {
   }
 
   static Report make_report(const LeaseReport& lease, uint64_t epoch, MonotonicTime now) {
-    return {epoch, now + add_drift_allowance(std::chrono::microseconds(lease.remaining_micros))};
+    return {epoch, get_expiry_time(lease.remaining_micros, now)};
+  }
+
+  static MonotonicTime get_expiry_time(uint32_t remaining_micros, MonotonicTime now) {
+    return now + add_drift_allowance(std::chrono::microseconds(remaining_micros));
+  }
+
+  // A replica that was replaced without knowing it cannot speak for its successor.
+  [[nodiscard]] bool has_both_reports() const {
+    return reports_[0] && reports_[1] && reports_[0]->epoch == reports_[1]->epoch;
   }
 
   void add_report(size_t index, const Report& report) {
@@ -77,6 +110,9 @@ class LeaseWait {
   // Of the two remote replicas.
   std::array<std::optional<Report>, 2> reports_;
   std::array<std::optional<Receipt>, 2> receipts_;
+  std::optional<WitnessSet> witnesses_;  // The first that a peer has reported.
+  std::array<MonotonicTime, 2> grant_expiry_times_{MonotonicTime::max(), MonotonicTime::max()};
+  bool is_revoking_ = false;
   bool is_skipped_ = false;
 };
 

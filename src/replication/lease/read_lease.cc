@@ -58,6 +58,13 @@ void ReadLease::discard_voided_grants(MonotonicTime now, absl::FunctionRef<bool(
   }
 }
 
+void ReadLease::discard_leases(RequestId request_id) {
+  expiry_time_ = {};
+  for (Renewal& renewal : renewals_) {
+    if (renewal.request_id <= request_id) renewal.expiry_time = {};
+  }
+}
+
 bool ReadLease::is_valid(MonotonicTime now, const Vector& applied) {
   if (now < expiry_time_) return true;
   for (const Renewal& renewal : renewals_) {

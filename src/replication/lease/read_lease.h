@@ -25,6 +25,9 @@ class ReadLease {
   // Discards the grants that name a voided entry, since the write of that entry may have another one that they lack.
   void discard_voided_grants(MonotonicTime now, absl::FunctionRef<bool(const Vector&)> has_skipped);
 
+  // Ends the leases of the renewals up to `request_id`. They still count for covers_time.
+  void discard_leases(RequestId request_id);
+
   [[nodiscard]] bool is_valid(MonotonicTime now, const Vector& applied);
   // Call after is_valid has failed. `applied_for_region` skips the entries of other regions' coordinators. That is
   // permitted above the grants' published vectors, and within kMaxForeignWriteLag of a renewal that skipped none.

@@ -17,7 +17,7 @@ constexpr Duration kProbeTimeout = std::chrono::milliseconds(300);
 
 }  // namespace
 
-void ReadServer::handle_read(NodeId sender_id, ReadRequestMessage read) {
+void ReadServer::handle_read(NodeId sender_id, ReadRequestMessage read, std::optional<MonotonicTime> arrival_time) {
   Reader reader{sender_id, read.request_id, hash_read_partition(read.request)};
   // An empty read selects the replica for further calls, which this node may no longer answer.
   if (!state_.lifecycle.is_active() || (context_.is_draining && read.request.empty()))
@@ -35,7 +35,13 @@ void ReadServer::handle_read(NodeId sender_id, ReadRequestMessage read) {
     read.probed.assign(2, state_.streams.get_logged());
   }
   const std::optional<Duration> due_delay = state_.streams.apply_due_entries();
-  if (!check_lease(reader, read)) return send_reply(reader, Outcome::kUnavailable);
+  if (read.mode == ReadMode::kLeased) {
+    const MonotonicTime time = arrival_time ? *arrival_time : context_.scheduler.get_time();
+    if (!check_lease(time)) return send_reply(reader, Outcome::kUnavailable);
+    if (!context_.witness_client->check_grant(time)) return await_grant(reader, read, time);
+  } else if (reader.partition) {
+    context_.lease_demand.record_other_read();
+  }
   if (check_readiness(reader, read)) return serve_read(reader, read.request, sender_id == context_.node_id);
   const MonotonicTime now = context_.scheduler.get_time();
   if (context_.waiting_read_bytes > context_.options.max_waiting_read_bytes ||
@@ -58,18 +64,29 @@ void ReadServer::check_again_after(Duration delay) {
   due_timer_.set_deadline(std::min(due_timer_.get_deadline(), context_.scheduler.get_time() + delay));
 }
 
-bool ReadServer::check_lease(const Reader& reader, const ReadRequestMessage& read) {
-  if (read.mode != ReadMode::kLeased) {
-    if (reader.partition) context_.lease_demand.record_other_read();
-    return true;
-  }
-  const MonotonicTime now = context_.scheduler.get_time();
-  context_.lease_demand.record_regional_read(now);
-  state_.read_lease.discard_voided_grants(now,
+bool ReadServer::check_lease(MonotonicTime arrival_time) {
+  context_.lease_demand.record_regional_read(arrival_time);
+  state_.read_lease.discard_voided_grants(arrival_time,
                                           [&](const Vector& target) { return state_.streams.has_skipped(target); });
   const Vector applied = state_.streams.get_applied();
-  return state_.read_lease.is_valid(now, applied) ||
-         state_.read_lease.is_valid_for_region(now, applied, state_.streams.find_applied_for_region());
+  return state_.read_lease.is_valid(arrival_time, applied) ||
+         state_.read_lease.is_valid_for_region(arrival_time, applied, state_.streams.find_applied_for_region());
+}
+
+void ReadServer::await_grant(const Reader& reader, const ReadRequestMessage& read, MonotonicTime arrival_time) {
+  if (context_.waiting_read_bytes > context_.options.max_waiting_read_bytes)
+    return send_reply(reader, Outcome::kUnavailable);
+  const size_t size_bytes = sizeof(WaitingRead) + read.request.size();
+  context_.waiting_read_bytes += size_bytes;
+  auto retry = state_.lifetime.guard_callback(
+      [this, sender_id = reader.node_id, copy = read, request = std::string(read.request), arrival_time]() mutable {
+        copy.request = request;
+        handle_read(sender_id, copy, arrival_time);
+      });
+  context_.witness_client->await_grant([&context = context_, size_bytes, retry = std::move(retry)]() mutable {
+    context.waiting_read_bytes -= size_bytes;
+    retry();
+  });
 }
 
 void ReadServer::serve_waiting_reads() {

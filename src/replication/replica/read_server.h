@@ -15,7 +15,8 @@ class ReadServer {
   explicit ReadServer(ReplicaState& state)
       : state_(state), context_(state.context), due_timer_(context_.scheduler, [this] { serve_waiting_reads(); }) {}
 
-  void handle_read(NodeId sender_id, ReadRequestMessage read);
+  // `arrival_time` is set if the read has waited for a grant.
+  void handle_read(NodeId sender_id, ReadRequestMessage read, std::optional<MonotonicTime> arrival_time = std::nullopt);
 
   // Serves the waiting reads that have become ready, and drops those whose coordinator has given up.
   void serve_waiting_reads();
@@ -37,7 +38,8 @@ class ReadServer {
     std::string request;
   };
 
-  [[nodiscard]] bool check_lease(const Reader& reader, const ReadRequestMessage& read);
+  [[nodiscard]] bool check_lease(MonotonicTime arrival_time);
+  void await_grant(const Reader& reader, const ReadRequestMessage& read, MonotonicTime arrival_time);
   void probe_peers(MonotonicTime floor_time, MonotonicTime now);
   void check_again_after(Duration delay);
   // Also updates reader.probe.

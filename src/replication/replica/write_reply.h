@@ -12,12 +12,12 @@ inline void send_write_reply(ReplicaState& replica, const Requester& requester, 
   if (requester.region == context.region) {
     reply.lease = {context.region};
   } else if (requester.region && *requester.region < kReplicaCount) {
-    const Duration remaining = replica.lease_grants.get_remaining_time(*requester.region, context.scheduler.get_time());
-    reply.lease = {context.region,
-                   static_cast<uint32_t>(std::chrono::ceil<std::chrono::microseconds>(remaining).count())};
+    const MonotonicTime now = context.scheduler.get_time();
+    reply.lease = {context.region, ceil_to_micros(replica.lease_grants.get_remaining_time(*requester.region, now))};
+    if (!reply.barriers) reply.witness_report = replica.lease_grants.report_witnesses(*requester.region, now);
   }
   if (reply.lease && !reply.barriers) reply.ballot_micros = replica.streams.get_ballot_micros();
-  if (reply.state == WriteState::kLogged && replica.seals.get_terms() != Vector{}) {
+  if (reply.witness_report || (reply.state == WriteState::kLogged && replica.seals.get_terms() != Vector{})) {
     if (!reply.lease) return;  // The terms cannot be encoded.
     reply.ballot_micros = reply.ballot_micros.value_or(0);
     reply.barriers.emplace();

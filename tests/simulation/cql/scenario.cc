@@ -68,6 +68,7 @@ std::array<Duration, 3> draw_round_trips(Simulator& simulator) {
 ClusterOptions draw_options(Simulator& simulator) {
   ClusterOptions options{.node_count = simulator.draw_chance(0.5) ? kReplicaCount : 4 + simulator.draw_index(3),
                          .shard_count = simulator.draw_chance(0.002) ? kShardCount : kUsedShardCount};
+  options.has_witnesses = true;
   options.node.has_database = false;
   options.node.log.max_delay = simulator.draw_duration(100us, simulator.draw_chance(0.2) ? 10ms : 2ms);
   options.node.store.max_read_delay = simulator.draw_chance(0.5) ? 5ms : 0ms;
