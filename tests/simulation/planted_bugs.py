@@ -776,9 +776,10 @@ PLANTED_BUGS = [
     PlantedBug(
         "writing late parts with a newer version",
         "src/batch/batch_writer.cc",
-        "    shard_client_.write_mutation(part.shard_id, {std::move(mutation),",
-        "    stamp_mutation(mutation, assign_version_().value_or(version));\n"
-        "    shard_client_.write_mutation(part.shard_id, {std::move(mutation),",
+        "    send_part(shard_client_, version, part,",
+        "    Part newer = part;\n"
+        "    stamp_mutation(newer.mutation, assign_version_().value_or(version));\n"
+        "    send_part(shard_client_, version, newer,",
         "batch",
     ),
     PlantedBug(

@@ -115,7 +115,7 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
 
   TIDEMARK_ASSIGN_OR_RETURN(round.end_micros, source_.read_clock());
   for (const auto& [keyspace_id, series] : open_series_)
-    round.end_micros = std::max<ClockMicros>(round.end_micros, series.fetched_micros());
+    round.end_micros = std::max<ClockMicros>({round.end_micros, series.fetched_micros(), series.tagged_micros()});
   round.end_micros += kClockErrorMicros;
   source_.wait_until(round.end_micros);
   TIDEMARK_RETURN_IF_ERROR(request_closure(source_, round.end_micros, options_.thread_count));
@@ -226,7 +226,9 @@ absl::StatusOr<Series> Archiver::create_series(const KeyspaceDescriptor& keyspac
     return series;
   }
   TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros enforced_micros, source_.enforce_history(keyspace));
-  series.set_fetched_micros(enforced_micros + kBarrierMicros);
+  series.set_tagged_micros(enforced_micros + kBarrierMicros);
+  // The notices of the tables that this round has listed follow this time.
+  series.set_fetched_micros(now_micros - kClockErrorMicros);
   return series;
 }
 

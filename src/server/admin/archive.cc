@@ -16,7 +16,7 @@ namespace {
 
 constexpr size_t kReplyBytes = size_t{2} << 20;
 // After this time, the command should try another replica.
-constexpr ClockMicros kMaxClosureLagMicros = 25'000'000;
+constexpr ClockMicros kMaxClosureLagMicros = 40'000'000;
 
 }  // namespace
 

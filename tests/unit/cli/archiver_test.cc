@@ -78,6 +78,7 @@ class FakeCluster final : public ArchiveSource {
   void wait_until(ClockMicros time_micros) override { now_micros = std::max(now_micros, time_micros); }
   absl::StatusOr<backup::Schema> read_schema() override { return schema; }
   absl::StatusOr<ClockMicros> enforce_history(const catalog::KeyspaceDescriptor& /*keyspace*/) override {
+    if (after_enforcement) after_enforcement();
     return now_micros;
   }
 
@@ -106,6 +107,7 @@ class FakeCluster final : public ArchiveSource {
   ClockMicros now_micros = 1'900'000'000 * kSecond;
   backup::Schema schema;
   std::function<absl::Status(const backup::ArchiveReadRequest&)> before_read;
+  std::function<void()> after_enforcement;
 
  private:
   test::TaskQueue queue_;
@@ -270,6 +272,20 @@ TEST_F(ArchiverTest, UnfinishedDropEndsTheTable) {
     EXPECT_EQ(restore_keys(live_micros).value(), Keys({"a"}));
     EXPECT_EQ(get_refusal(live_micros + 1), "no table");
   }
+}
+
+// K787.
+TEST_F(ArchiverTest, DropJustAfterTheStartOfASeriesEndsTheTable) {
+  cluster_.change_retention(600);
+  cluster_.after_enforcement = [&] {
+    cluster_.schema.mutable_tables(0)->set_state(catalog::OBJECT_STATE_DROPPING);
+    cluster_.schema.mutable_tables(0)->mutable_next_generation_start()->set_clock_micros(cluster_.now_micros);
+    cluster_.finish_drop();
+  };
+  EXPECT_EQ(run_rounds(3).pending_keyspace_count, 0);
+  const ClockMicros time_micros = cluster_.now_micros;
+  run_rounds(1);
+  EXPECT_EQ(get_refusal(time_micros), "no table");
 }
 
 TEST_F(ArchiverTest, PruningKeepsEveryTimeOfTheRequestedPeriod) {
