@@ -48,3 +48,9 @@ and every fenced store needs a notice. The archiver runs against a store in virt
 
 The simulation's first find was at the merge with `USING TIMESTAMP`: its marker and the history's tag each expected to be a mutation's first operation, so
 such writes had no history (10 of 39 seeds). One function now parses that prefix.
+
+A tester then found [K784](bug-K784-restore-lacks-fenced-batch-part.md), [K785](bug-K785-restore-lacks-superseded-batch-part.md) and
+[K787](bug-K787-restore-has-dropped-table.md). The first two share a wrong assumption: that every write which takes effect is logged.
+
+One case of that kind is suspected from reading, and was not reproduced. A logged batch races a `TRUNCATE`, so that one part belongs to the table's next generation. Its
+coordinator fails, and a second removal precedes its recovery. The part then stays under the old generation, and a restore to a time between the two removals lacks it.
