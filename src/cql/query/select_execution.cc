@@ -97,6 +97,8 @@ class SelectExecution final : public Execution {
   // Reads and consumes sources until the page ends.
   Coroutine<absl::StatusOr<Progress>> fill_page() {
     size_t read_count = estimates_shard_count() ? 1 : kFirstParallelReadCount;
+    if (probes_each_round() && !sources_.is_scan())
+      read_count = std::max<size_t>(read_count, builder_->get_read_row_limit());
     if (state_.parallel_read_count != 0) read_count = state_.parallel_read_count;
     while (true) {
       TIDEMARK_CO_RETURN_IF_ERROR(start_reads(read_count));
@@ -265,6 +267,11 @@ class SelectExecution final : public Execution {
 
   [[nodiscard]] bool needs_version() const override { return is_serial(); }
 
+  // A round of reads then costs a round trip between regions, whereas reading a source again does not.
+  [[nodiscard]] bool probes_each_round() const {
+    return get_read_level() == replication::ReadLevel::kStrong && !is_serial() && !get_select().schema->is_virtual;
+  }
+
   absl::Status check_resume_position() {
     if (request_.resume_position.empty()) return absl::OkStatus();
     const ResumePosition position = *decode_resume_position(request_.resume_position);
@@ -294,8 +301,9 @@ class SelectExecution final : public Execution {
       for (const CellRange& range : *request_.cell_ranges) request_bytes += range.start.size() + range.end.size();
     }
     const bool are_keys_absent = !sources_.is_scan() && !is_serial() && consumed_row_count_ == 0 && !results_.empty();
-    count = std::min({count, are_keys_absent ? kMaxAbsentKeyReadCount : kMaxParallelReadCount,
-                      sources_.get_count() - source_index_, 1 + kReadBudgetBytes / request_bytes});
+    const size_t max_count = probes_each_round() ? kShardCount : kMaxParallelReadCount;
+    count = std::min({count, are_keys_absent ? kMaxAbsentKeyReadCount : max_count, sources_.get_count() - source_index_,
+                      1 + kReadBudgetBytes / request_bytes});
     if (consumed_count_ == results_.size()) {
       results_.resize(count);
       consumed_count_ = 0;

@@ -76,5 +76,21 @@ TEST_F(LargeReadTest, LargeResultWaitsForMemoryWhileSmallOnesProceed) {
   EXPECT_EQ(memory.get_budget(MemoryUse::kResults).reserved_bytes, 0);
 }
 
+TEST_F(LargeReadTest, StrongReadOfManySourcesNeedsFewRounds) {
+  read_delay = std::chrono::milliseconds(60);
+  const auto count_rounds = [this](const std::string& text, size_t expected_row_count) {
+    const MonotonicTime start_time = get_time();
+    EXPECT_EQ(execute_text(text, {.consistency = Consistency::kQuorum}).value().rows.size(), expected_row_count);
+    return (get_time() - start_time) / read_delay;
+  };
+  EXPECT_EQ(count_rounds("SELECT k FROM t", 0), 2);
+  std::string keys;
+  for (int key = 0; key < 100; ++key) {
+    set_element(key, 0, 0, "value");
+    keys += (key == 0 ? "" : ", ") + std::to_string(key);
+  }
+  EXPECT_EQ(count_rounds("SELECT k FROM t WHERE k IN (" + keys + ")", 100), 1);
+}
+
 }  // namespace
 }  // namespace tidemark::cql
