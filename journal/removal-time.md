@@ -58,3 +58,18 @@ conditional writes. A `TRUNCATE` already did. Medians of three, in ms, with thre
 | Always search, with R fixed at 200 ms | One path fewer, but every removal on one machine would take 550 ms instead of about 70. |
 | Let a drop remove whatever precedes its answer | Linearizable, but a client that has given up on a stalled `DROP` would lose later writes. |
 | Write the floor first, beside the decision of the block | Not built. The writes would stop after one round trip, within the 200 ms, so a healthy statement would need neither the pause, the wait for conditional writes nor the search. A writer that meets a floor above every decided revision must then decide that revision itself. Release 0.5 does not, so it needs format 5. This is the way to a removal in under 1 s. |
+
+## Skipping the wait for conditional writes
+
+The wait of 550 ms was the largest part of a removal. It exists because a conditional write's commit has no guards, and its coordinator checks them again only after 500 ms.
+
+In format 5 the statement asks all replicas which tables their proposers are deciding writes for, and waits only if one is its own, or a replica does not answer.
+A write that a proposer has answered is committed, so the search finds it. One that is submitted later meets the floor. One whose first proposer failed or moved is
+in neither group, so its coordinator now always checks the guards again. The question costs 768 calls and the round trip to the farthest region.
+
+| `make bench-operations`, median of 3 in ms, one run on 3 loaded cores | Before | After |
+| --- | --- | --- |
+| `TRUNCATE` | 1,619 | 1,217 |
+| `DROP TABLE` | 1,506 | 996 |
+
+The target of 500 ms is missed: three Paxos decisions and two broadcasts remain, in sequence. Halving the 500 ms instead would have gained 275 ms, and cost every contended conditional write a round trip.

@@ -221,7 +221,8 @@ class LoopCatalog final : public CatalogHost, public Catalog {
        }}};
   FenceCollector fence_collector_{environment_};
   PaxosService paxos_service_{context_.registers, resumer_};
-  SubscriptionService subscription_service_{environment_.scheduler, environment_.transport, *node_cache_};
+  SubscriptionService subscription_service_{environment_.scheduler, environment_.transport, *node_cache_,
+                                            environment_.list_pending_tables};
 };
 
 }  // namespace

@@ -56,6 +56,8 @@ struct Environment {
   Options options;
   // Reads the version clock; returns nullopt while it is not synchronized.
   std::function<std::optional<ClockMicros>()> read_clock = [] { return std::nullopt; };
+  // As serial::Proposer::list_pending_tables. May be null.
+  std::function<std::vector<uint64_t>()> list_pending_tables;
 };
 
 }  // namespace tidemark::catalog

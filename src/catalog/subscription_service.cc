@@ -11,6 +11,13 @@ namespace {
 
 constexpr size_t kMaxRetainedEventCount = 2048;  // Per shard.
 
+std::string encode_tables(const std::optional<std::vector<uint64_t>>& table_ids) {
+  WrittenTables tables;
+  tables.set_is_known(table_ids.has_value());
+  if (table_ids) tables.mutable_table_ids()->Add(table_ids->begin(), table_ids->end());
+  return tables.SerializeAsString();
+}
+
 }  // namespace
 
 void SubscriptionService::handle_call(replication::LocalReplica& replica, NodeId caller_id, std::string_view payload,
@@ -24,14 +31,10 @@ void SubscriptionService::handle_call(replication::LocalReplica& replica, NodeId
     replica.request_closed_timestamp();
     return reply({});
   }
-  if (request.has_written_after_micros()) {
-    WrittenTables tables;
-    if (const auto table_ids = replica.list_tables_written_after(request.written_after_micros())) {
-      tables.set_is_known(true);
-      tables.mutable_table_ids()->Add(table_ids->begin(), table_ids->end());
-    }
-    return reply(tables.SerializeAsString());
-  }
+  if (request.has_written_after_micros())
+    return reply(encode_tables(replica.list_tables_written_after(request.written_after_micros())));
+  if (request.has_lists_pending_tables())
+    return reply(encode_tables(list_pending_tables_ ? std::optional(list_pending_tables_()) : std::nullopt));
   if (!request.has_notify()) return;
 
   const Notification& notification = request.notify();

@@ -19,8 +19,12 @@ namespace tidemark::catalog {
 // events, so a watcher misses none when a replica restarts or moves, or a message is lost.
 class SubscriptionService : public replication::ShardService {
  public:
-  SubscriptionService(Scheduler& scheduler, Transport& transport, NodeCache& cache)
-      : scheduler_(scheduler), transport_(transport), cache_(cache) {}
+  SubscriptionService(Scheduler& scheduler, Transport& transport, NodeCache& cache,
+                      std::function<std::vector<uint64_t>()> list_pending_tables)
+      : scheduler_(scheduler),
+        transport_(transport),
+        cache_(cache),
+        list_pending_tables_(std::move(list_pending_tables)) {}
 
   void handle_call(replication::LocalReplica& replica, NodeId caller_id, std::string_view payload,
                    Callback<std::string> reply) override;
@@ -44,6 +48,7 @@ class SubscriptionService : public replication::ShardService {
   Scheduler& scheduler_;
   Transport& transport_;
   NodeCache& cache_;
+  const std::function<std::vector<uint64_t>()> list_pending_tables_;
   std::map<Topic, std::map<Subscriber, MonotonicTime>> lease_ends_;
   std::map<ShardId, std::deque<std::pair<MonotonicTime, Notification>>> recent_events_;  // With their arrival times.
   Timer expiry_timer_{scheduler_, [this] { remove_expired_entries(); }};

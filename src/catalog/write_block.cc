@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "catalog/paxos/paxos_timeouts.h"
@@ -73,6 +74,51 @@ void rule_out_writes(replication::ShardClient& shard_client, const StatementPoin
   });
 }
 
+// Fails unless all replicas of every shard answer, and none is deciding a conditional write to one of the stores.
+void rule_out_pending_writes(replication::ShardClient& shard_client, const std::vector<StoreName>& store_names,
+                             StatusCallback on_done) {
+  struct Survey {
+    std::string request;
+    std::set<uint64_t> table_ids;
+    std::map<ShardId, uint64_t> epochs;  // A replica that does not know of its successor has an older one.
+  };
+  CatalogRequest request;
+  request.set_lists_pending_tables(true);
+  const auto survey = std::make_shared<Survey>(Survey{request.SerializeAsString()});
+  for (const StoreName& store_name : store_names) survey->table_ids.insert(store_name.table_id);
+  const auto ask_replica = [&shard_client, survey](size_t index, StatusCallback on_answered) {
+    const auto shard_id = static_cast<ShardId>(index / kReplicaCount);
+    shard_client.call_replica(
+        shard_id,
+        {static_cast<RegionIndex>(index % kReplicaCount), replication::ServiceId::kCatalog, survey->request,
+         replication::kMaxUnguardedTime},
+        [survey, shard_id,
+         on_answered = std::move(on_answered)](const absl::StatusOr<replication::CallReply>& reply) mutable {
+          WrittenTables tables;
+          const bool is_idle =
+              reply.ok() && tables.ParseFromString(reply->payload) && tables.is_known() &&
+              survey->epochs.try_emplace(shard_id, reply->epoch).first->second == reply->epoch &&
+              std::ranges::none_of(tables.table_ids(), [&](uint64_t id) { return survey->table_ids.contains(id); });
+          on_answered(is_idle ? absl::OkStatus() : absl::UnavailableError("a conditional write may be pending"));
+        });
+  };
+  run_steps(kShardCount * kReplicaCount, kShardCount * kReplicaCount, ask_replica, std::move(on_done));
+}
+
+// A conditional write may have passed its guards just before the floor. From `drain_time` on, it checks them again
+// before its acknowledgement. In format 5, so does one that its first proposer has not answered.
+void drain_conditional_writes(const Environment& environment, const std::vector<StoreName>& store_names,
+                              MonotonicTime drain_time, Task on_drained) {
+  StatusCallback finish_draining = [&scheduler = environment.scheduler, drain_time,
+                                    on_drained = std::move(on_drained)](const absl::Status& status) mutable {
+    const Duration delay = status.ok() ? Duration::zero() : drain_time - scheduler.get_time();
+    scheduler.schedule_task(std::max(delay, Duration::zero()), std::move(on_drained));
+  };
+  if (!environment.format_gate.is_active(format::kFormat5))
+    return finish_draining(absl::UnimplementedError("format 4"));
+  rule_out_pending_writes(environment.shard_client, store_names, std::move(finish_draining));
+}
+
 // The writes have stopped, so the search misses none that is acknowledged.
 void choose_removal_time(const Environment& environment, const StatementPointer& statement,
                          const StoreLister& list_stores, ResultCallback<ClockMicros> on_done) {
@@ -88,14 +134,14 @@ void choose_removal_time(const Environment& environment, const StatementPointer&
   StatusCallback report_result = [max_micros, on_done = std::move(on_done)](const absl::Status& status) mutable {
     status.ok() ? on_done(max_micros) : on_done(status);
   };
-  // A conditional write may have passed its guards just before the floor. The margin allows for clock drift.
+  // The margin allows for clock drift.
   const MonotonicTime drain_time = environment.scheduler.get_time() + replication::kMaxUnguardedTime * 11 / 10;
   list_stores([=, &environment,
                report_result = std::move(report_result)](absl::StatusOr<std::vector<StoreName>> store_names) mutable {
     if (!store_names.ok() || store_names->empty()) return report_result(store_names.status());
-    environment.scheduler.schedule_task(
-        std::max(drain_time - environment.scheduler.get_time(), Duration::zero()),
-        [=, &environment, store_names = *std::move(store_names), report_result = std::move(report_result)]() mutable {
+    drain_conditional_writes(
+        environment, *store_names, drain_time,
+        [=, &environment, store_names = *store_names, report_result = std::move(report_result)]() mutable {
           rule_out_writes(environment.shard_client, statement, store_names, max_micros, std::move(report_result));
         });
   });

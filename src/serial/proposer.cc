@@ -4,6 +4,7 @@
 
 #include "base/backoff.h"
 #include "base/check.h"
+#include "model/mutation.h"
 #include "serial/operation_order.h"
 #include "serial/serial_client.h"
 
@@ -38,6 +39,8 @@ ClockMicros find_first_write_start(const std::list<PendingOperation>& queue) {
 void Proposer::submit_operation(ShardId shard_id, const std::string& instance_key, ClockMicros closed_micros,
                                 NodeId caller_id, Operation operation, Callback<std::string> reply) {
   PendingOperation pending{std::move(operation), std::move(reply), caller_id == environment_.node_id};
+  if (const auto header = read_mutation_header(pending.operation.mutation()))
+    ++pending_counts_[header->store_name.table_id];
   const size_t size_bytes = estimate_memory_bytes(pending.operation);
   ByteBudget& budget = size_bytes > kMaxSmallOperationBytes ? large_operation_budget_ : small_operation_budget_;
   if (budget.is_exhausted()) return answer_operation(pending, OperationResult::OVERLOADED);
@@ -50,6 +53,12 @@ void Proposer::submit_operation(ShardId shard_id, const std::string& instance_ke
   if (instance.is_running && !pending.operation.mutation().empty()) read_arrival_rows(shard_id, pending);
   instance.queue.push_back(std::move(pending));
   if (!std::exchange(instance.is_running, true)) environment_.scheduler.defer_task([this, key] { start_round(key); });
+}
+
+std::vector<uint64_t> Proposer::list_pending_tables() const {
+  std::vector<uint64_t> table_ids;
+  for (const auto& [table_id, count] : pending_counts_) table_ids.push_back(table_id);
+  return table_ids;
 }
 
 void Proposer::settle_instance(ShardId shard_id, const std::string& instance_key) {
@@ -145,7 +154,7 @@ void Proposer::await_rival_commit(const Key& key, ClockMicros rival_micros, Mono
       });
 }
 
-bool Proposer::try_redirect_operation(Instance& instance, PendingOperation& pending) const {
+bool Proposer::try_redirect_operation(Instance& instance, PendingOperation& pending) {
   if (!instance.is_contended || pending.operation.leader_region() == environment_.region) return false;
   instance.has_redirected = true;
   answer_operation(pending, OperationResult::CONTENDED);
@@ -168,6 +177,9 @@ void Proposer::schedule_contention_end(const Key& key) {
 }
 
 void Proposer::answer_operation(PendingOperation& pending, OperationResult::Code code) {
+  const std::optional<MutationHeader> header = read_mutation_header(pending.operation.mutation());
+  if (header && --pending_counts_.at(header->store_name.table_id) == 0)
+    pending_counts_.erase(header->store_name.table_id);
   OperationResult result = std::move(pending.result).value_or(OperationResult());
   result.set_code(code);
   result.set_is_proposed(pending.is_proposed);

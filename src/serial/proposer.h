@@ -22,6 +22,9 @@ class Proposer {
   void submit_operation(ShardId shard_id, const std::string& instance_key, ClockMicros closed_micros, NodeId caller_id,
                         Operation operation, Callback<std::string> reply);
 
+  // The ids of the tables with a write that has been submitted and not answered.
+  [[nodiscard]] std::vector<uint64_t> list_pending_tables() const;
+
   void set_max_round_trip(Duration round_trip) { max_round_trip_ = round_trip; }
 
   // Runs a round, which commits or supersedes every accepted decision, unless one is running.
@@ -45,15 +48,16 @@ class Proposer {
   void finish_round(const Key& key, RoundOutput output);
   void await_rival_commit(const Key& key, ClockMicros rival_micros, MonotonicTime deadline);
   // Sends the operation to its leader region if the partition is contended.
-  bool try_redirect_operation(Instance& instance, PendingOperation& pending) const;
+  bool try_redirect_operation(Instance& instance, PendingOperation& pending);
   void mark_contended(const Key& key);
   void schedule_contention_end(const Key& key);
-  static void answer_operation(PendingOperation& pending, OperationResult::Code code);
+  void answer_operation(PendingOperation& pending, OperationResult::Code code);
 
   const Environment& environment_;
   const ReservationTable& reservations_;
   Duration max_round_trip_{};
-  std::map<Key, Instance> instances_;  // Those that are running or contended.
+  std::map<Key, Instance> instances_;          // Those that are running or contended.
+  std::map<uint64_t, size_t> pending_counts_;  // Of the unanswered writes, by table id.
   ByteBudget small_operation_budget_{environment_.budget_bytes};
   ByteBudget large_operation_budget_{environment_.budget_bytes};
   ByteBudget arrival_row_budget_{environment_.budget_bytes};

@@ -111,6 +111,7 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
 
   void handle_result(RegionIndex region, OperationResult result) {
     ++call_id_;
+    has_lost_result_ = may_take_effect_;
     may_take_effect_ |= result.is_proposed() && !request_.operation().mutation().empty();
     if (result.has_refutation()) refutation_ = std::move(*result.mutable_refutation());
     switch (result.code()) {
@@ -219,10 +220,11 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
         });
   }
 
-  // The commit has no guards. If it was slow, a delayed TRUNCATE or DROP may have missed it and will remove it.
+  // The commit has no guards. If it was slow, or followed its proposer's answer, a delayed TRUNCATE or DROP may have
+  // missed it and will remove it.
   void report_applied(const Version& version) {
     SerialResult result{.outcome = Outcome::kSuccess, .is_applied = true, .version = version};
-    if (guard_read_.revision_guards.empty() || get_age() <= replication::kMaxUnguardedTime)
+    if (guard_read_.revision_guards.empty() || (get_age() <= replication::kMaxUnguardedTime && !has_lost_result_))
       return on_done_(std::move(result));
     client_.shard_client.read_rows(shard_id_, replication::ReadLevel::kStrong, encode_read_request(guard_read_),
                                    [self = shared_from_this(), result](const replication::ReadResult& read) {
@@ -240,6 +242,7 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
   std::bitset<kReplicaCount> failed_regions_;  // Never all during a call.
   uint64_t call_id_ = 0;                       // Of the awaited call to a proposer.
   bool may_take_effect_ = false;
+  bool has_lost_result_ = false;  // A call before the last one may have proposed the operation.
   std::optional<PendingWrites::iterator> pending_position_;
   std::optional<OperationResult> refutation_;  // See OperationResult::refutation.
 };

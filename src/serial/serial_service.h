@@ -33,6 +33,7 @@ class SerialService final : public replication::ShardService, public replication
                           Callback<ClockMicros> on_done) override;
 
   [[nodiscard]] const replication::BarrierSource& get_barrier_source() const { return tables_.barriers; }
+  [[nodiscard]] std::vector<uint64_t> list_pending_tables() const { return proposer_.list_pending_tables(); }
 
  private:
   void start_prepare(replication::LocalReplica& replica, const Request& request, Callback<std::string> reply);

@@ -9,7 +9,8 @@
 namespace tidemark::server {
 namespace {
 
-std::unique_ptr<catalog::CatalogHost> create_catalog_host(const StatementEnvironment& environment) {
+std::unique_ptr<catalog::CatalogHost> create_catalog_host(const StatementEnvironment& environment,
+                                                          std::function<std::vector<uint64_t>()> list_pending_tables) {
   return catalog::CatalogHost::create_host(
       {.node_id = environment.node_id,
        .region = environment.region,
@@ -21,7 +22,8 @@ std::unique_ptr<catalog::CatalogHost> create_catalog_host(const StatementEnviron
        .compile_table = cql::compile_table,
        .validate_types = cql::validate_types,
        .options = environment.catalog_options,
-       .read_clock = [&clock = environment.clock] { return clock.read_clock(); }},
+       .read_clock = [&clock = environment.clock] { return clock.read_clock(); },
+       .list_pending_tables = std::move(list_pending_tables)},
       environment.catalog_cache);
 }
 
@@ -33,7 +35,7 @@ std::pair<StoreName, ClockMicros> read_generation(const catalog::CachedTable& ta
 }  // namespace
 
 StatementServices::StatementServices(const StatementEnvironment& environment)
-    : catalog_host(create_catalog_host(environment)),
+    : catalog_host(create_catalog_host(environment, [this] { return serial_service.list_pending_tables(); })),
       quota_service(environment.region, environment.scheduler, environment.shard_client, environment.format_gate),
       successor_finder({environment.scheduler, environment.shard_client}, catalog_host->get_catalog(), read_generation),
       database({.scheduler = environment.scheduler,

@@ -2,6 +2,7 @@
 #include "serial/instance_rows.h"
 #include "serial/serial.pb.h"
 #include "serial/serial_client.h"
+#include "serial/serial_service.h"
 #include "simulation/serial_cluster.h"
 
 namespace tidemark::simulation {
@@ -157,6 +158,20 @@ TEST_P(SerialFailoverTest, OldDecisionDoesNotBlockThePartitionAfterTwoFailures) 
   get_node(1).start_node();
   run_plain_writes(10s);
   EXPECT_TRUE(write_conditionally(2));
+}
+
+TEST_P(SerialFailoverTest, ProposerListsATableUntilItsWritesAreAnswered) {
+  const auto service = std::static_pointer_cast<serial::SerialService>(get_node(1).get_boot()->attachments.back());
+  int answer_count = 0;
+  for (const uint32_t node_id : {1, 4}) {
+    start_conditional_write(node_id, [&answer_count](const serial::SerialResult&) { ++answer_count; });
+    simulator_.run_for(50ms);
+  }
+  for (const int expected_count : {1, 2}) {
+    EXPECT_EQ(service->list_pending_tables(), std::vector{kStore.table_id});
+    ASSERT_TRUE(simulator_.run_until([&] { return answer_count == expected_count; }, 2s));
+  }
+  EXPECT_TRUE(service->list_pending_tables().empty());
 }
 
 }  // namespace

@@ -25,7 +25,8 @@ class CatalogTest : public testing::Test {
  protected:
   using Result = absl::StatusOr<bool>;
 
-  explicit CatalogTest(const Options& options = {}) : cluster_(1, options) {}
+  explicit CatalogTest(const Options& options = {}, format::FormatVersion format = format::kOldestActiveFormat)
+      : cluster_(1, options, nullptr, format) {}
 
   void SetUp() override { ASSERT_THAT(create_keyspace(3, "shop"), Yields(true)); }
 

@@ -236,5 +236,47 @@ TEST_F(DelayedChangeTest, ConcurrentTruncationsAllSucceed) {
   for (const Result* result : results) EXPECT_THAT(await_change(*result), Yields(true));
 }
 
+class DrainTest : public CatalogTest {
+ protected:
+  DrainTest() : CatalogTest({}, format::kFormat5) {}
+
+  void SetUp() override {
+    CatalogTest::SetUp();
+    ASSERT_THAT(create_table(3, "t"), Yields(true));
+  }
+
+  // The truncation is too slow to skip its search.
+  bool does_truncation_wait_for_conditional_writes() {
+    get_cluster().set_clock(start_ += 10s);
+    set_statement(std::make_shared<FakeStatement>(start_ - 1s, /*initial_age=*/1s));
+    const StoreName store = get_store_name(read_table("t").value());
+    const MonotonicTime start_time = get_cluster().get_time();
+    const Result& result = start_change(3, &Catalog::truncate_table, make_reference("t"));
+    get_cluster().run_until([&] { return get_cluster().get_read_count() >= search_read_count_; });
+    const Duration duration = get_cluster().get_time() - start_time;
+    EXPECT_THAT(await_change(result), Yields(true));
+    EXPECT_EQ(get_cluster().count_fenced_shards(store), kShardCount);
+    search_read_count_ = get_cluster().get_read_count() + kShardCount;
+    return duration > replication::kMaxUnguardedTime;
+  }
+
+ private:
+  Duration start_{};
+  size_t search_read_count_ = kShardCount;  // The search begins with a read of each shard.
+};
+
+TEST_F(DrainTest, SearchWaitsOnlyForConditionalWritesToItsTable) {
+  const uint64_t table_id = read_table("t").value().table_id();
+  get_cluster().get_faults().pending_table_ids = {table_id + 1};
+  EXPECT_FALSE(does_truncation_wait_for_conditional_writes());
+  get_cluster().get_faults().pending_table_ids = {table_id};
+  EXPECT_TRUE(does_truncation_wait_for_conditional_writes());
+}
+
+TEST_F(DrainTest, SearchWaitsIfAReplicaIsDown) {
+  get_cluster().stop_node(2);
+  EXPECT_TRUE(does_truncation_wait_for_conditional_writes());
+}
+
 }  // namespace
 }  // namespace tidemark::catalog

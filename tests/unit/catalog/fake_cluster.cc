@@ -77,7 +77,8 @@ class FakeCluster::Node final : public Scheduler,
     host_ = CatalogHost::create_host(
         {static_cast<NodeId>(index_ + 1), static_cast<RegionIndex>(index_ % kReplicaCount), ShardId{}, *this, *this,
          *this, cluster_.format_gate_, cluster_.compile_table_ ? cluster_.compile_table_ : copy_descriptor,
-         validate_types, cluster_.options_, [this] { return cluster_.read_clock_(); }},
+         validate_types, cluster_.options_, [this] { return cluster_.read_clock_(); },
+         [this] { return index_ == 2 ? cluster_.faults_.pending_table_ids : std::vector<uint64_t>(); }},
         create_node_cache(cluster_.options_));
     if (index_ >= kReplicaCount) return;
     std::vector<ShardId> shard_ids;

@@ -20,6 +20,7 @@ struct Faults {
   Duration max_jitter{};
   bool drops_notifications = false;
   std::optional<ShardId> unavailable_shard;  // Refuses writes.
+  std::vector<uint64_t> pending_table_ids;   // Node 2 is deciding conditional writes to these.
   // Returns whether to drop a Paxos request for the replica in a region.
   std::function<bool(RegionIndex, const PaxosRequest&)> drops_request;
 };

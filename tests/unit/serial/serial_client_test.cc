@@ -28,7 +28,8 @@ struct SlowShardClient final : replication::ShardClient {
   }
   void call_replica(ShardId /*shard_id*/, replication::CallRequest /*request*/,
                     Callback<absl::StatusOr<replication::CallReply>> on_done) override {
-    scheduler.schedule_task(replication::kMaxUnguardedTime * 11 / 10, [on_done = std::move(on_done)]() mutable {
+    if (std::exchange(loses_result, false)) return on_done(absl::DeadlineExceededError("no reply"));
+    scheduler.schedule_task(call_delay, [on_done = std::move(on_done)]() mutable {
       OperationResult result;
       result.set_code(OperationResult::APPLIED);
       result.set_version(encode_version({.clock_micros = 1000}));
@@ -38,12 +39,13 @@ struct SlowShardClient final : replication::ShardClient {
 
   test::TaskQueue scheduler;
   std::string guard_read;
+  Duration call_delay{};
+  bool loses_result = false;  // Of the next call.
 };
 
-TEST(SerialClientTest, SlowWriteIsNotAcknowledgedAfterAWriteBlock) {
+Outcome run_write(SlowShardClient& client) {
   std::string guards;
   append_revision_guard(guards, kStore, {kStore.table_id, 1});
-  SlowShardClient client;
   client.guard_read = encode_read_request(make_guard_read(kStore, guards));
   MutationBuilder builder(kStore, "key");
   builder.begin_row("");
@@ -55,7 +57,20 @@ TEST(SerialClientTest, SlowWriteIsNotAcknowledgedAfterAWriteBlock) {
        .mutation = builder.finish_mutation()},
       {}, [&](SerialResult value) { result = std::move(value); });
   client.scheduler.run_until([&] { return result.has_value(); });
-  EXPECT_EQ(result.value().outcome, Outcome::kTimeout);
+  return result.value().outcome;
+}
+
+TEST(SerialClientTest, SlowWriteIsNotAcknowledgedAfterAWriteBlock) {
+  SlowShardClient client;
+  EXPECT_EQ(run_write(client), Outcome::kSuccess);
+  client.call_delay = replication::kMaxUnguardedTime * 11 / 10;
+  EXPECT_EQ(run_write(client), Outcome::kTimeout);
+}
+
+TEST(SerialClientTest, WriteOfASecondProposerIsNotAcknowledgedAfterAWriteBlock) {
+  SlowShardClient client;
+  client.loses_result = true;
+  EXPECT_EQ(run_write(client), Outcome::kTimeout);
 }
 
 }  // namespace
