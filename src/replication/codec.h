@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <array>
 #include <limits>
 #include <optional>
@@ -25,20 +26,57 @@ namespace tidemark::replication {
 template <typename Element>
 using List = absl::InlinedVector<Element, 3>;
 
-template <typename Value>
-void encode_value(std::string& output, const Value& value) {
-  if constexpr (std::is_integral_v<Value> || std::is_enum_v<Value>) {
-    append_varint(output, static_cast<uint64_t>(value));
-  } else if constexpr (std::is_same_v<Value, std::string_view>) {
-    append_sized(output, value);
-  } else if constexpr (requires { value.has_value(); }) {
-    if (value) encode_value(output, *value);
-  } else if constexpr (requires { value.tie_fields(); }) {
-    std::apply([&output](const auto&... fields) { (encode_value(output, fields), ...); }, value.tie_fields());
-  } else {
-    if constexpr (requires { value.capacity(); }) append_varint(output, value.size());
-    for (const auto& element : value) encode_value(output, element);
+// Gathers fields on the stack, because each append to a string costs more than encoding a field.
+class FieldWriter {
+ public:
+  explicit FieldWriter(std::string& output) : output_(output) {}  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  FieldWriter(const FieldWriter&) = delete;
+  FieldWriter& operator=(const FieldWriter&) = delete;
+
+  // Each takes and returns the end of the gathered bytes, which thus stays in a register.
+  char* get_start() { return buffer_.data(); }
+
+  template <typename Value>
+  [[gnu::always_inline]] char* write_value(char* end, const Value& value) {
+    if constexpr (std::is_integral_v<Value> || std::is_enum_v<Value>) {
+      if (end > buffer_.data() + buffer_.size() - kMaxVarintBytes) [[unlikely]]
+        end = flush_bytes(end);
+      return store_varint(end, static_cast<uint64_t>(value));
+    } else if constexpr (std::is_same_v<Value, std::string_view>) {
+      end = write_value(end, value.size());
+      if (value.size() <= static_cast<size_t>(buffer_.data() + buffer_.size() - end))
+        return std::copy(value.begin(), value.end(), end);
+      end = flush_bytes(end);
+      output_.append(value);
+      return end;
+    } else if constexpr (requires { value.has_value(); }) {
+      return value ? write_value(end, *value) : end;
+    } else if constexpr (requires { value.tie_fields(); }) {
+      std::apply([&](const auto&... fields) { ((end = write_value(end, fields)), ...); }, value.tie_fields());
+      return end;
+    } else {
+      if constexpr (requires { value.capacity(); }) end = write_value(end, value.size());
+      for (const auto& element : value) end = write_value(end, element);
+      return end;
+    }
   }
+
+  char* flush_bytes(const char* end) {
+    output_.append(buffer_.data(), end - buffer_.data());
+    return get_start();
+  }
+
+ private:
+  std::string& output_;
+  std::array<char, 512> buffer_;
+};
+
+template <typename... Values>
+void encode_value(std::string& output, const Values&... values) {
+  FieldWriter writer(output);
+  char* end = writer.get_start();
+  ((end = writer.write_value(end, values)), ...);
+  writer.flush_bytes(end);
 }
 
 template <typename Value>
@@ -62,14 +100,20 @@ void decode_value(ByteReader& reader, Value& value) {
   }
 }
 
+// Flattened, so that the reader stays in registers.
+template <typename Value>
+[[gnu::flatten]] bool decode_fields(std::string_view input, Value& value) {
+  ByteReader reader(input);
+  decode_value(reader, value);
+  return reader.is_ok();
+}
+
 // Decodes a struct with TIDEMARK_FIELDS or a protobuf message. Views in `value` point into `input`. Bytes after the
 // last field are ignored.
 template <typename Value>
 [[nodiscard]] bool decode_body(std::string_view input, Value& value) {
   if constexpr (requires { value.tie_fields(); }) {
-    ByteReader reader(input);
-    decode_value(reader, value);
-    return reader.is_ok();
+    return decode_fields(input, value);
   } else {
     return value.ParseFromArray(input.data(), static_cast<int>(input.size()));
   }

@@ -1,6 +1,7 @@
 #include "replication/replica/log_writer.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/check.h"
@@ -13,6 +14,9 @@ constexpr size_t kMaxBatchBytes = size_t{512} << 10;
 // For a record's header and the disk marks, which must not make a large batch move.
 constexpr size_t kSpareBytes = 128;
 
+size_t get_field_size(uint64_t number) { return (std::bit_width(number | 1) + 6) / 7; }
+size_t get_field_size(std::string_view bytes) { return get_field_size(bytes.size()) + bytes.size(); }
+
 }  // namespace
 
 Entry decode_logged_entry(std::string_view body, LogPosition position) {
@@ -22,38 +26,36 @@ Entry decode_logged_entry(std::string_view body, LogPosition position) {
 }
 
 void LogWriter::append_record(const ShardRecord& record, Completion on_durable, Duration max_delay) {
-  append_pieces(record, {}, std::move(on_durable), max_delay);
+  reserve_bytes(record.body.size());
+  encode_value(open_batch_.data, record);
+  if (EntryId entry_id; is_entry_record(record.type) && decode_body(record.body, entry_id))
+    encode_value(open_batch_.index, IndexedEntry{record.shard_id, entry_id});
+  finish_record(std::move(on_durable), max_delay);
 }
 
 void LogWriter::append_record(RecordType type, ShardId shard_id, const Entry& entry, Completion on_durable,
                               Duration max_delay) {
-  Entry header = entry;
-  header.mutation = {};
-  body_buffer_.clear();
-  encode_body(body_buffer_, header);
-  body_buffer_.pop_back();  // The size of the mutation, which is the last field.
-  append_varint(body_buffer_, entry.mutation.size());
-  append_pieces({type, shard_id, body_buffer_}, entry.mutation, std::move(on_durable), max_delay);
+  const size_t body_bytes = std::apply([](const auto&... fields) { return (get_field_size(fields) + ...); },
+                                       entry.tie_fields());
+  reserve_bytes(body_bytes);
+  encode_value(open_batch_.data, type, shard_id, body_bytes, entry);
+  encode_value(open_batch_.index, IndexedEntry{shard_id, {entry.stream, entry.sequence}});
+  finish_record(std::move(on_durable), max_delay);
 }
 
-void LogWriter::append_pieces(const ShardRecord& record, std::string_view body_suffix, Completion on_durable,
-                              Duration max_delay) {
+void LogWriter::reserve_bytes(size_t body_bytes) {
+  std::string& data = open_batch_.data;
+  if (const size_t size_bytes = data.size() + body_bytes + kSpareBytes; size_bytes > data.capacity())
+    data.reserve(size_bytes);
+}
+
+void LogWriter::finish_record(Completion on_durable, Duration max_delay) {
   open_batch_.max_delay = std::min(open_batch_.max_delay, max_delay);
   if (!std::exchange(is_submission_deferred_, true)) {
     scheduler_.defer_task([this] {
       is_submission_deferred_ = false;
       submit_batch();
     });
-  }
-  std::string& data = open_batch_.data;
-  const size_t body_bytes = record.body.size() + body_suffix.size();
-  data.reserve(data.size() + body_bytes + kSpareBytes);
-  encode_value(data, record.type);
-  encode_value(data, record.shard_id);
-  append_varint(data, body_bytes);
-  data.append(record.body).append(body_suffix);
-  if (EntryId entry_id; is_entry_record(record.type) && decode_body(record.body, entry_id)) {
-    encode_value(open_batch_.index, IndexedEntry{record.shard_id, entry_id});
   }
   open_batch_.completions.push_back(std::move(on_durable));
   if (open_batch_.data.size() >= kMaxBatchBytes && !is_atomic_) submit_batch();

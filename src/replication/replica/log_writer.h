@@ -132,8 +132,8 @@ class LogWriter {
     bool is_logged = true;
   };
 
-  void append_pieces(const ShardRecord& record, std::string_view body_suffix, Completion on_durable,
-                     Duration max_delay);
+  void reserve_bytes(size_t body_bytes);
+  void finish_record(Completion on_durable, Duration max_delay);
   void submit_batch();
   void complete_batch(LogPosition position, std::string_view data);
 
