@@ -15,12 +15,13 @@ class HeldEntries {
   };
 
   // Does nothing if the entry is held already.
-  void add_entry(const Entry& entry, ClockMicros version_micros) {
-    if (entry.sequence > get_last_sequence()) {
-      elements_.push_back({OwnedEntry(entry), version_micros});
-    } else if (!contains_entry(entry.sequence)) {
-      elements_.insert(std::ranges::lower_bound(elements_, entry.sequence, {}, &Element::get_sequence),
-                       {OwnedEntry(entry), version_micros});
+  void add_entry(OwnedEntry entry, ClockMicros version_micros) {
+    const Sequence sequence = entry.get_sequence();
+    if (sequence > get_last_sequence()) {
+      elements_.push_back({std::move(entry), version_micros});
+    } else if (!contains_entry(sequence)) {
+      elements_.insert(std::ranges::lower_bound(elements_, sequence, {}, &Element::get_sequence),
+                       {std::move(entry), version_micros});
     }
   }
   void remove_first() { elements_.pop_front(); }

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <deque>
 #include <optional>
+#include <vector>
 
 #include "model/mutation_extensions.h"
 #include "replication/messages.h"
@@ -24,17 +24,20 @@ class RecentEntries {
     }
   };
 
-  void add_entry(const Entry& entry, std::optional<RegionIndex> coordinator_region) {
+  // `partition` is that of the entry's mutation, if it has one.
+  void add_entry(const Entry& entry, PartitionHash partition, std::optional<RegionIndex> coordinator_region) {
     if (entry.span > 1 || entry.get_previous() != get_end()) {
       summaries_.clear();
       start_ = entry.span > 1 ? entry.sequence : entry.get_previous();
       if (entry.span > 1) return;
     }
-    const std::optional<MutationHeader> header = read_mutation_header(entry.mutation);
     // Any region can acknowledge a conditional write, whose commit has an attachment.
-    if (header && !read_mutation_extensions(entry.mutation).attachment.empty()) coordinator_region.reset();
-    summaries_.push_back({header ? hash_written_partition(*header) : kAnyPartition, coordinator_region, !header});
-    for (; summaries_.size() > kMaxCount; ++start_) summaries_.pop_front();
+    if (!read_mutation_extensions(entry.mutation).attachment.empty()) coordinator_region.reset();
+    if (summaries_.size() == kMaxCount) {
+      summaries_.erase(summaries_.begin(), summaries_.begin() + kEvictedCount);
+      start_ += kEvictedCount;
+    }
+    summaries_.push_back({partition, coordinator_region, entry.mutation.empty()});
   }
 
   // Returns the highest sequence such that no entry after `sequence` and up to it can be relevant.
@@ -54,10 +57,11 @@ class RecentEntries {
   [[nodiscard]] Sequence get_end() const { return start_ + summaries_.size(); }
 
  private:
+  static constexpr size_t kEvictedCount = 256;
   static constexpr size_t kMaxCount = 1024;
 
   Sequence start_ = 0;  // The sequence before the first summary.
-  std::deque<Summary> summaries_;
+  std::vector<Summary> summaries_;
 };
 
 }  // namespace tidemark::replication

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "model/logical_counter.h"
 
 namespace tidemark::replication {
@@ -14,31 +15,39 @@ constexpr size_t kMinWriteCount = 128;
 constexpr size_t kMaxWriteCount = 1024;
 constexpr ClockMicros kRetentionMicros = 2'500'000;
 
+// Writes are evicted in groups, since the oldest ones have left the processor's cache.
+constexpr size_t kEvictedWriteCount = 32;
+
 // Omits the parts of the version that depend on the coordinator or on the arrival.
 uint64_t compute_digest(const MutationHeader& header, std::string_view mutation) {
   return absl::HashOf(header.version.clock_micros, header.version.logical_counter & (kDeleteRank | kHalfMicrosecond),
-                      mutation.substr(kVersionBytes));
+                      compute_checksum(mutation.substr(kVersionBytes)));
 }
 
 }  // namespace
 
-void RecentWrites::add_entry(const Entry& entry) {
+void RecentWrites::add_entry(const Entry& entry, const std::optional<MutationHeader>& header,
+                             PartitionHash partition) {
+  if (has_added_entry(entry)) return;
   SequenceRange& added = added_sequences_[entry.stream];
-  if (added.contains_successor(entry.sequence - 1)) return;
   if (entry.sequence > added.through)
     added = {entry.sequence == added.through + 1 ? added.after : entry.sequence - 1, entry.sequence};
-  const std::optional<MutationHeader> header = read_mutation_header(entry.mutation);
   if (!header || is_system_store(header->store_name)) return;
   const ClockMicros version_micros = header->version.clock_micros;
-  const ClockMicros max_micros = std::max(version_micros, writes_.empty() ? 0 : writes_.back().max_version_micros);
+  max_version_micros_ = std::max(max_version_micros_, version_micros);
   const MutationSummary summary = summarize_mutation(entry.mutation);
-  writes_.push_back({version_micros, max_micros, compute_digest(*header, entry.mutation),
-                     entry.stream == own_stream_ ? entry.sequence : 0, hash_written_partition(*header), summary.cells,
+  if (++added_count_ % kEvictedWriteCount == 0) evict_writes();
+  writes_.push_back({version_micros, max_version_micros_, compute_digest(*header, entry.mutation),
+                     entry.stream == own_stream_ ? entry.sequence : 0, partition, summary.cells,
                      summary.has_other_versions});
-  while (writes_.size() > kMaxWriteCount ||
-         (writes_.size() > kMinWriteCount && writes_.front().version_micros + kRetentionMicros < max_micros)) {
-    add_untracked_versions(writes_.front().version_micros);
-    writes_.pop_front();
+}
+
+void RecentWrites::evict_writes() {
+  while (writes_.size() >= kMinWriteCount + kEvictedWriteCount) {
+    const ClockMicros evicted_micros = writes_[kEvictedWriteCount - 1].max_version_micros;
+    if (writes_.size() < kMaxWriteCount && evicted_micros + kRetentionMicros >= max_version_micros_) return;
+    add_untracked_versions(evicted_micros);
+    writes_.erase(writes_.begin(), writes_.begin() + kEvictedWriteCount);
   }
 }
 

@@ -22,8 +22,11 @@ class RecentWrites {
  public:
   explicit RecentWrites(RegionIndex own_stream) : own_stream_(own_stream) {}
 
-  // May be called several times for one entry.
-  void add_entry(const Entry& entry);
+  // May be called several times for one entry. `partition` is the hash of `header`, which an empty entry lacks.
+  void add_entry(const Entry& entry, const std::optional<MutationHeader>& header, PartitionHash partition);
+  [[nodiscard]] bool has_added_entry(const Entry& entry) const {
+    return added_sequences_[entry.stream].contains_successor(entry.sequence - 1);
+  }
   // The replica may hold versions up to `max_micros` that add_entry has not seen.
   void add_untracked_versions(ClockMicros max_micros) { untracked_micros_ = std::max(untracked_micros_, max_micros); }
 
@@ -48,7 +51,11 @@ class RecentWrites {
     bool has_other_versions = false;
   };
 
+  void evict_writes();
+
   const RegionIndex own_stream_;
+  uint32_t added_count_ = 0;
+  ClockMicros max_version_micros_ = 0;
   std::deque<Write> writes_;
   std::array<SequenceRange, kReplicaCount> added_sequences_{};  // The latest consecutive ones of each stream.
   ClockMicros untracked_micros_ = 0;                            // Also covers the writes that have been evicted.

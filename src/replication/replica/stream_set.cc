@@ -32,8 +32,7 @@ ApplyResult StreamSet::apply_entry(const Entry& entry) {
   ApplyResult result = ApplyResult::kApplied;
   if (!entry.mutation.empty()) {
     result = environment_.store.apply_mutation(shard_id_, entry.mutation);
-    record_version(entry.mutation);
-    recent_writes_.add_entry(entry);
+    record_version(entry);
     request_closed_timestamp();
   }
   stream.add_entry(entry);
@@ -41,14 +40,23 @@ ApplyResult StreamSet::apply_entry(const Entry& entry) {
   return result;
 }
 
-void StreamSet::record_version(std::string_view mutation) {
-  const std::optional<MutationHeader> header = read_mutation_header(mutation);
-  if (header && header->store_name == kIntentStore) lower_closable_micros(header->version.clock_micros);
+void StreamSet::record_arrival(const Entry& entry, std::optional<RegionIndex> coordinator_region) {
+  const std::optional<MutationHeader> header = read_mutation_header(entry.mutation);
+  const PartitionHash partition = header ? hash_written_partition(*header) : kAnyPartition;
+  recent_entries_[entry.stream].add_entry(entry, partition, coordinator_region);
+  recent_writes_.add_entry(entry, header, partition);
+}
+
+void StreamSet::record_version(const Entry& entry) {
+  const std::optional<MutationHeader> header = read_mutation_header(entry.mutation);
+  if (!header) return;
+  if (!recent_writes_.has_added_entry(entry)) recent_writes_.add_entry(entry, header, hash_written_partition(*header));
+  if (header->store_name == kIntentStore) lower_closable_micros(header->version.clock_micros);
   const ClockMicros version_micros = get_row_version_micros(header);
   if (version_micros == 0) return;
-  const PartitionHash partition = hash_written_partition(*header);
   latest_versions_.add_version(header->store_name.table_id, version_micros);
-  if (!has_clock_passed(version_micros)) future_versions_.add_version(partition, version_micros, clock_micros_);
+  if (!has_clock_passed(version_micros))
+    future_versions_.add_version(hash_written_partition(*header), version_micros, clock_micros_);
 }
 
 void StreamSet::lower_closable_micros(ClockMicros max_micros) {
@@ -105,15 +113,16 @@ ApplyResult StreamSet::apply_live_entry(const Entry& entry) {
   return apply_entry(entry);
 }
 
-ApplyResult StreamSet::hold_entry(const Entry& entry) {
+ApplyResult StreamSet::hold_entry(const Entry& entry, OwnedEntry* owner) {
   const ClockMicros version_micros = get_row_version_micros(read_mutation_header(entry.mutation));
   if (version_micros == 0 && !entry.mutation.empty()) return apply_live_entry(entry);
   HeldEntries& held = held_entries_[entry.stream];
   if (!apply_due_entries(held) && get_hold_duration(version_micros) == Duration{}) return apply_entry(entry);
-  held.add_entry(entry, version_micros);
+  const ApplyResult result = check_fence(entry);
+  held.add_entry(owner != nullptr ? std::move(*owner) : OwnedEntry(entry), version_micros);
   may_have_unapplied_entries_ = true;
   report_progress();
-  return check_fence(entry);
+  return result;
 }
 
 std::optional<Duration> StreamSet::apply_due_entries() {

@@ -34,7 +34,8 @@ class StreamSet {
   ApplyResult apply_live_entry(const Entry& entry);
   // As apply_entry, but holds the entry back while its version is slightly ahead of the clock, as it is on arrival from
   // another region. Reads of its partition would otherwise have to wait. Only apply_due_entries ends that.
-  ApplyResult hold_entry(const Entry& entry);
+  // `owner`, if not null, has the entry's mutation and may be moved from.
+  ApplyResult hold_entry(const Entry& entry, OwnedEntry* owner = nullptr);
   // Returns the time until the next held entry is due, if there is one.
   std::optional<Duration> apply_due_entries();
   // The entry `sequence` of this replica's own stream is durable, and may be pending.
@@ -74,10 +75,7 @@ class StreamSet {
   [[nodiscard]] bool is_fetching_own_entries() const { return is_fetching_own_entries_ || is_log_damaged_; }
 
   // Call for each live entry, before it is logged.
-  void record_arrival(const Entry& entry, std::optional<RegionIndex> coordinator_region) {
-    recent_entries_[entry.stream].add_entry(entry, coordinator_region);
-    recent_writes_.add_entry(entry);
-  }
+  void record_arrival(const Entry& entry, std::optional<RegionIndex> coordinator_region);
 
   // Raises the vectors, closed timestamps, jumps and fork counts to those in `state`.
   void merge_state(const proto::ShardState& state);
@@ -191,7 +189,7 @@ class StreamSet {
   void record_jump(RegionIndex stream, SequenceRange range);
   [[nodiscard]] ApplyResult check_fence(const Entry& entry) const;
   [[nodiscard]] bool has_clock_passed(ClockMicros version_micros);
-  void record_version(std::string_view mutation);
+  void record_version(const Entry& entry);
   void bound_untracked_versions();
   std::optional<Duration> apply_due_entries(HeldEntries& held_entries);
   [[nodiscard]] Duration get_hold_duration(ClockMicros version_micros);

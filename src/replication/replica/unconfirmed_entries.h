@@ -33,14 +33,14 @@ class UnconfirmedEntries {
   }
 
   // Another replica holds the entry `sequence`. Removes it and its predecessors in the run, and passes them to
-  // `consume`.
+  // `consume`, which may move from them.
   template <typename Consumer>
   void confirm_entries(Sequence sequence, Consumer consume) {
     confirmed_through_ = std::max(confirmed_through_, sequence);
     if (elements_.empty()) return;
     const auto first = find_first_from(sequence - std::min(sequence, kRunDistance - 1));
     auto last = first;
-    for (; last != elements_.end() && last->get_sequence() <= sequence; ++last) consume(last->get_entry());
+    for (; last != elements_.end() && last->get_sequence() <= sequence; ++last) consume(*last);
     elements_.erase(first, last);
   }
 

@@ -1,5 +1,6 @@
 #include "storage/engine/row_cache.h"
 
+#include "base/checksum.h"
 #include "model/record.h"
 #include "storage/engine/prefetch.h"
 #include "storage/rows/record_key.h"
@@ -18,7 +19,7 @@ constexpr size_t kEntryOverheadBytes = 192;
 
 constexpr size_t kMaxPrefetchBytes = 1024;
 
-size_t hash_key(std::string_view key) { return absl::Hash<std::string_view>()(key); }
+size_t hash_key(std::string_view key) { return compute_checksum(key); }
 
 }  // namespace
 

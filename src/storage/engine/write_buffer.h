@@ -8,6 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/checksum.h"
+
 namespace tidemark::storage {
 
 // Coalesces the recent writes of one shard, so that RocksDB receives each row once, in a sorted run. Writes use a hash
@@ -45,7 +47,7 @@ class WriteBuffer {
 
   using Iterator = absl::btree_set<Entry>::const_iterator;
 
-  static size_t hash_key(std::string_view key) { return absl::Hash<std::string_view>()(key); }
+  static size_t hash_key(std::string_view key) { return compute_checksum(key); }
 
   // `hash` is hash_key(key), and `record` is well-formed. Returns by how much get_size_bytes has grown.
   size_t merge_record(size_t hash, std::string_view key, std::string_view record);
