@@ -19,8 +19,20 @@ constexpr ClockMicros kMicrosPerSecond = 1'000'000;
 // A thread keeps its decoding buffers between mutations unless one mutation exceeded this size.
 constexpr size_t kMaxRetainedBytes = size_t{64} * 1024;
 
-MutationHeader read_header(ByteReader& reader) {
-  return {.version = read_version(reader), .store_name = read_store_name(reader), .partition_key = reader.read_sized()};
+void read_header(ByteReader& reader, MutationHeader& header) {
+  header.version.clock_micros = reader.read_fixed<ClockMicros>();
+  header.version.logical_counter = reader.read_fixed<uint32_t>();
+  header.version.writer_id = reader.read_fixed<uint64_t>();
+  header.store_name.table_id = read_big_endian<uint64_t>(reader);
+  header.store_name.generation = read_big_endian<uint32_t>(reader);
+  header.store_name.format = reader.read_fixed<StoreFormat>();
+  header.partition_key = reader.read_sized();
+}
+
+[[gnu::flatten]] MutationHeader read_header(ByteReader& reader) {
+  MutationHeader header;
+  read_header(reader, header);
+  return header;
 }
 
 struct DecodingBuffers {
@@ -277,10 +289,12 @@ bool decode_mutation(std::string_view mutation, const RecordConsumer* consume_re
 
 }  // namespace
 
-std::optional<MutationHeader> read_mutation_header(std::string_view mutation) {
+// Flattened and filled in place. Copying the fields just after storing them would defeat store forwarding.
+[[gnu::flatten]] std::optional<MutationHeader> read_mutation_header(std::string_view mutation) {
+  std::optional<MutationHeader> header(std::in_place);
   ByteReader reader(mutation);
-  const MutationHeader header = read_header(reader);
-  if (!reader.is_ok()) return std::nullopt;
+  read_header(reader, *header);
+  if (!reader.is_ok()) header.reset();
   return header;
 }
 

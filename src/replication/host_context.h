@@ -21,6 +21,7 @@
 
 namespace tidemark::replication {
 
+class Replica;
 class ReplicaState;
 class WitnessClient;
 
@@ -116,6 +117,7 @@ struct HostContext : Environment {
   LazyOutbox lazy_outbox{scheduler, relay_transport};
   std::string message_buffer;
   std::array<ReplicaState*, kShardCount> replicas{};  // Null unless this loop owns the shard.
+  std::array<Replica*, kShardCount> replica_owners{};  // Of each element of `replicas`.
   std::array<ShardService*, kServiceCount> services{};
   // Passes a successful read to this loop's coordinator without copying its rows into a message.
   absl::AnyInvocable<void(const ReadReplyMessage&, std::string rows)> deliver_local_rows;

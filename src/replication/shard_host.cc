@@ -39,6 +39,10 @@ class LoopShardHost final : public ShardHost {
                                                     [this] { repair_scheduler_.request_planning(); });
       update_assignment(shard_id, assignment);
     }
+    context_.log_writer.prefetch_entry = [this](ShardId shard_id, RegionIndex stream) {
+      const Replica& replica = *context_.replica_owners[to_underlying(shard_id)];
+      stream == context_.region ? replica.prefetch_origin(stream) : replica.prefetch_follower(stream);
+    };
   }
 
   void update_assignment(ShardId shard_id, const ShardAssignment& assignment) override {
@@ -227,8 +231,11 @@ class LoopShardHost final : public ShardHost {
         return decode_and_handle<BacklogReplyMessage>(
             body, [&](auto& reply) { repair_scheduler_.handle_reply(sender_id, reply); });
       default:
-        if (const auto& slot = slots_[to_underlying(shard_id)])
-          slot->get_replica().handle_message(sender_id, type, body);
+        Replica* const replica = context_.replica_owners[to_underlying(shard_id)];
+        if (replica == nullptr) return;
+        if (type == MessageType::kWriteRequest || type == MessageType::kAcknowledgement)
+          replica->prefetch_origin(context_.region);
+        replica->handle_message(sender_id, type, body);
     }
   }
 

@@ -27,8 +27,8 @@ class EntryArchive {
   }
 
  private:
-  LogIndex log_index_;
   std::shared_ptr<Backlog> backlog_;
+  LogIndex log_index_;
 };
 
 }  // namespace tidemark::replication

@@ -31,7 +31,7 @@ void Follower::handle_confirmation(Sequence sequence) {
 
 bool Follower::check_append(const AppendMessage& append) {
   const Entry& entry = append.entry;
-  if (!state_.lifecycle.is_replicating() || !entry.is_valid() || entry.stream != origin_region_ ||
+  if (!entry.is_valid() || !state_.lifecycle.is_replicating() || entry.stream != origin_region_ ||
       !state_.accept_header(append.header)) {
     return false;
   }

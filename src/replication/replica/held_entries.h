@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
 
+#include "base/prefetch.h"
 #include "base/vector_queue.h"
 #include "replication/replica/owned_entry.h"
 
@@ -23,6 +25,11 @@ class HeldEntries {
       elements_.insert(std::ranges::lower_bound(elements_, sequence, {}, &Element::get_sequence),
                        {std::move(entry), version_micros});
     }
+  }
+  // Prefetches the start of the first two mutations.
+  void prefetch_mutations() const {
+    for (const Element& element : std::span(elements_.begin(), std::min<size_t>(elements_.size(), 2)))
+      prefetch_bytes(element.get_entry().mutation.data(), 3 * kCacheLineBytes);
   }
   void remove_first() { elements_.pop_front(); }
 

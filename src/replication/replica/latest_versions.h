@@ -23,6 +23,8 @@ class LatestVersions {
     max_table_count_ = kMinTableCount + 2 * versions_.size();
   }
 
+  void prefetch_table(uint64_t table_id) const { versions_.prefetch(table_id); }
+
   // Any table may hold versions up to `max_micros` that add_version has not seen.
   void add_untracked_versions(ClockMicros max_micros) { untracked_micros_ = std::max(untracked_micros_, max_micros); }
 

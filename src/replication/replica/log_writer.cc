@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace tidemark::replication {
 namespace {
@@ -90,10 +91,16 @@ void LogWriter::complete_batch(LogPosition position, std::string_view data) {
   disk_evidence_.record_position(position + 1);
   Batch& batch = submitted_batches_.front();
   ByteReader reader(data);
+  ShardRecord next;
+  decode_value(reader, next);
   for (Completion& completion : batch.completions) {
-    ShardRecord record;
-    decode_value(reader, record);
-    completion(position, record.body);
+    const std::string_view body = next.body;
+    if (&completion != &batch.completions.back()) {
+      decode_value(reader, next);
+      prefetch_bytes(reader.get_remaining().data(), 4 * kCacheLineBytes);
+      if (is_entry_record(next.type)) prefetch_entry(next.shard_id, static_cast<RegionIndex>(next.body.front()));
+    }
+    completion(position, body);
   }
   std::vector<Task> final_tasks = std::move(batch.final_tasks);
   submitted_batches_.pop_front();

@@ -4,6 +4,7 @@
 #include <bitset>
 #include <optional>
 
+#include "base/prefetch.h"
 #include "base/scheduler.h"
 #include "replication/holder.h"
 #include "replication/replica/stream_seals.h"
@@ -76,6 +77,11 @@ class PeerSet {
 
   void load_state(const proto::ShardState& state);
   void store_state(proto::ShardState& state) const;
+
+  // Prefetches what a message to or from the holder of `region` uses.
+  void prefetch_peer(RegionIndex region) const {
+    prefetch_objects(own_holder_, holders_[region], peers_[region].is_verified, peers_[region].applied);
+  }
 
   [[nodiscard]] const Peer& operator[](RegionIndex region) const { return peers_[region]; }
   [[nodiscard]] const Holder& get_own_holder() const { return own_holder_; }

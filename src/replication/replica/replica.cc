@@ -20,6 +20,7 @@ Replica::Replica(HostContext& context, ShardId shard_id, const ShardAssignment& 
       request_transfers_(std::move(request_transfers)),
       on_removed_(std::move(on_removed)) {
   context.replicas[to_underlying(shard_id)] = &state_;
+  context.replica_owners[to_underlying(shard_id)] = this;
   snapshot_receiver_.on_capacity = request_transfers_;
   snapshot_receiver_.on_complete = [this](RegionIndex source, const CompletedSnapshot& snapshot) {
     phase_controller_.handle_snapshot(source, snapshot);
@@ -148,12 +149,15 @@ void Replica::handle_message(NodeId sender_id, MessageType type, std::string_vie
     case MessageType::kEarlyAppend:
       return decode_and_handle<EarlyAppendMessage>(body, [&](const EarlyAppendMessage& early) {
         const RegionIndex region = early.append.header.region;
-        if (region < kReplicaCount) followers_[region].handle_early_append(early);
+        if (region >= kReplicaCount) return;
+        prefetch_follower(region);
+        followers_[region].handle_early_append(early);
       });
     case MessageType::kConfirmation:
       return decode_and_handle<ConfirmationMessage>(body, [&](const ConfirmationMessage& confirmation) {
-        if (confirmation.stream < kReplicaCount)
-          followers_[confirmation.stream].handle_confirmation(confirmation.through);
+        if (confirmation.stream >= kReplicaCount) return;
+        prefetch_follower(confirmation.stream);
+        followers_[confirmation.stream].handle_confirmation(confirmation.through);
       });
     case MessageType::kOffer:
       return decode_and_handle<OfferMessage>(body, [&](auto& offer) { tail_recovery_.handle_offer(sender_id, offer); });
@@ -181,6 +185,18 @@ void Replica::handle_message(NodeId sender_id, MessageType type, std::string_vie
     default:
       return;
   }
+}
+
+void Replica::prefetch_origin(RegionIndex own_region) const {
+  prefetch_objects(origin_, state_.shard_id, state_.lifetime, state_.seals[own_region].term);
+  state_.streams.prefetch_stream(own_region);
+  for (const RegionIndex region : get_other_regions(own_region)) state_.peers.prefetch_peer(region);
+}
+
+void Replica::prefetch_follower(RegionIndex stream) const {
+  prefetch_objects(followers_[stream], state_.shard_id, state_.lifetime, state_.seals[stream].term);
+  state_.streams.prefetch_stream(stream);
+  state_.peers.prefetch_peer(stream);
 }
 
 // Runs after most writes. The phase of an active replica changes only with a status or its assignment.

@@ -69,6 +69,9 @@ class ReplicaState {
   HostContext& context;
   const ShardId shard_id;
   const ShardAssignment& assignment;
+  // Guards the timers and store callbacks of all parts of the replica. Log completions need no guard, because a removal
+  // waits for them.
+  Lifetime lifetime;
   Lifecycle lifecycle;
   StreamSet streams;
   StreamSeals seals;
@@ -81,9 +84,6 @@ class ReplicaState {
   SnapshotReaders snapshot_readers;
   ReadLease read_lease;
   LeaseGrants lease_grants;
-  // Guards the timers and store callbacks of all parts of the replica. Log completions need no guard, because a removal
-  // waits for them.
-  Lifetime lifetime;
 
  private:
   bool needs_checkpoint_ = false;

@@ -31,8 +31,10 @@ ApplyResult StreamSet::apply_entry(const Entry& entry) {
   if (const auto& backlog = archives_[entry.stream].get_backlog()) backlog->add_new_entry(entry);
   ApplyResult result = ApplyResult::kApplied;
   if (!entry.mutation.empty()) {
+    const std::optional<MutationHeader> header = read_mutation_header(entry.mutation);
+    if (header) latest_versions_.prefetch_table(header->store_name.table_id);
     result = environment_.store.apply_mutation(shard_id_, entry.mutation);
-    record_version(entry);
+    record_version(entry, header);
     request_closed_timestamp();
   }
   stream.add_entry(entry);
@@ -43,12 +45,11 @@ ApplyResult StreamSet::apply_entry(const Entry& entry) {
 void StreamSet::record_arrival(const Entry& entry, std::optional<RegionIndex> coordinator_region) {
   const std::optional<MutationHeader> header = read_mutation_header(entry.mutation);
   const PartitionHash partition = header ? hash_written_partition(*header) : kAnyPartition;
-  recent_entries_[entry.stream].add_entry(entry, partition, coordinator_region);
   recent_writes_.add_entry(entry, header, partition);
+  recent_entries_[entry.stream].add_entry(entry, partition, coordinator_region);
 }
 
-void StreamSet::record_version(const Entry& entry) {
-  const std::optional<MutationHeader> header = read_mutation_header(entry.mutation);
+void StreamSet::record_version(const Entry& entry, const std::optional<MutationHeader>& header) {
   if (!header) return;
   if (!recent_writes_.has_added_entry(entry)) recent_writes_.add_entry(entry, header, hash_written_partition(*header));
   if (header->store_name == kIntentStore) lower_closable_micros(header->version.clock_micros);
@@ -144,6 +145,7 @@ std::optional<Duration> StreamSet::apply_due_entries(HeldEntries& held_entries) 
   for (; !held_entries.is_empty(); held_entries.remove_first()) {
     const Duration delay = get_hold_duration(held_entries.get_first().version_micros);
     if (delay > Duration{}) return delay;
+    held_entries.prefetch_mutations();
     apply_entry(held_entries.get_first().get_entry());
   }
   return std::nullopt;

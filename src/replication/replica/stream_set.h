@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/lifetime.h"
+#include "base/prefetch.h"
 #include "replication/control.pb.h"
 #include "replication/environment.h"
 #include "replication/repair/entry_archive.h"
@@ -24,6 +25,13 @@ class StreamSet {
   // `on_progress` runs once at the end of each loop iteration in which the applied vector may have grown.
   StreamSet(Environment& environment, ShardId shard_id, Task on_progress)
       : environment_(environment), shard_id_(shard_id), on_progress_(std::move(on_progress)) {}
+
+  // Prefetches what the steps of an entry of `stream` use.
+  void prefetch_stream(RegionIndex stream) const {
+    prefetch_bytes(this, reinterpret_cast<const char*>(&recent_writes_ + 1) - reinterpret_cast<const char*>(this));
+    prefetch_objects(streams_[stream], held_entries_[stream], unconfirmed_entries_[stream], recent_entries_[stream]);
+    prefetch_bytes(&archives_[stream], kCacheLineBytes + 1);
+  }
 
   // Records where the log holds `entry`.
   void index_entry(const Entry& entry, LogPosition position);
@@ -189,49 +197,51 @@ class StreamSet {
   void record_jump(RegionIndex stream, SequenceRange range);
   [[nodiscard]] ApplyResult check_fence(const Entry& entry) const;
   [[nodiscard]] bool has_clock_passed(ClockMicros version_micros);
-  void record_version(const Entry& entry);
+  void record_version(const Entry& entry, const std::optional<MutationHeader>& header);
   void bound_untracked_versions();
   std::optional<Duration> apply_due_entries(HeldEntries& held_entries);
   [[nodiscard]] Duration get_hold_duration(ClockMicros version_micros);
   void settle_unconfirmed_entries(RegionIndex stream);
   void report_progress();
 
+  // What most entries use comes first; see prefetch_stream.
   Environment& environment_;
   const ShardId shard_id_;
   bool may_have_unapplied_entries_ = false;  // Saves each read a look at six queues.
-  std::array<Stream, kReplicaCount> streams_;
-  std::array<EntryArchive, kReplicaCount> archives_;
-  std::array<HeldEntries, kReplicaCount> held_entries_;
-  std::array<UnconfirmedEntries, kReplicaCount> unconfirmed_entries_;
-  std::array<RecentEntries, kReplicaCount> recent_entries_;
-  Vector tail_fences_{};
-  Vector durable_tail_fences_{};
-  Sequence closed_tail_fence_ = 0;
   bool is_fetching_own_entries_ = false;
-  FutureVersions future_versions_;
-  LatestVersions latest_versions_;
-  RecentWrites recent_writes_{environment_.region};
   bool has_untracked_rows_ = true;  // From a restart or a snapshot, and not yet bounded in latest_versions_.
-  ClockMicros clock_micros_ = 0;    // The latest reading, which saves another for any version up to it.
-  ClockMicros ballot_micros_ = 0;
-  ClockMicros barrier_micros_ = 0;
-  ClockMicros inherited_barrier_micros_ = 0;
-  Vector fork_counts_{};
-  Sequence own_logged_sequence_ = 0;
-  Vector flushed_applied_{};
-  ClockMicros flushed_closed_micros_ = 0;
-  ClockMicros closable_micros_ = 0;
-  ClockMicros search_limit_micros_ = 0;
-  Vector overdue_{};
-  std::optional<MonotonicTime> lag_start_;
-  Vector past_commits_{};
   bool is_origin_ = false;
   bool is_log_damaged_ = false;
   bool needs_closed_timestamp_ = true;
   bool has_changed_ = false;
   bool is_progress_deferred_ = false;
-  Task on_progress_;
   Lifetime lifetime_;
+  ClockMicros clock_micros_ = 0;  // The latest reading, which saves another for any version up to it.
+  ClockMicros ballot_micros_ = 0;
+  ClockMicros barrier_micros_ = 0;
+  Sequence own_logged_sequence_ = 0;
+  Sequence closed_tail_fence_ = 0;
+  Vector tail_fences_{};
+  Vector overdue_{};
+  std::optional<MonotonicTime> lag_start_;
+  LatestVersions latest_versions_;
+  FutureVersions future_versions_;
+  RecentWrites recent_writes_{environment_.region};
+
+  std::array<Stream, kReplicaCount> streams_;
+  std::array<HeldEntries, kReplicaCount> held_entries_;
+  std::array<UnconfirmedEntries, kReplicaCount> unconfirmed_entries_;
+  std::array<RecentEntries, kReplicaCount> recent_entries_;
+  std::array<EntryArchive, kReplicaCount> archives_;
+  Vector durable_tail_fences_{};
+  ClockMicros inherited_barrier_micros_ = 0;
+  Vector fork_counts_{};
+  Vector flushed_applied_{};
+  ClockMicros flushed_closed_micros_ = 0;
+  ClockMicros closable_micros_ = 0;
+  ClockMicros search_limit_micros_ = 0;
+  Vector past_commits_{};
+  Task on_progress_;
 };
 
 }  // namespace tidemark::replication

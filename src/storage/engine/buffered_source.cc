@@ -1,10 +1,10 @@
 #include "storage/engine/buffered_source.h"
 
+#include "base/prefetch.h"
 #include "base/status_macros.h"
 #include "model/record.h"
 #include "storage/engine/engine_file_system.h"
 #include "storage/engine/large_read_scope.h"
-#include "storage/engine/prefetch.h"
 #include "storage/rows/fragment_key.h"
 
 namespace tidemark::storage {

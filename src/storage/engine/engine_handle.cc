@@ -49,6 +49,7 @@ EngineHandle::EngineHandle(Engine& engine, BootState state, Scheduler& scheduler
 }
 
 ApplyResult EngineHandle::apply_mutation(ShardId shard_id, std::string_view mutation) {
+  pipeline_.prefetch_shard(shard_id);
   const ApplyResult result = MergingStore::apply_mutation(shard_id, mutation);
   pipeline_.enforce_budget(shard_id);
   return result;

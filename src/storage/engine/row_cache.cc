@@ -1,8 +1,8 @@
 #include "storage/engine/row_cache.h"
 
 #include "base/checksum.h"
+#include "base/prefetch.h"
 #include "model/record.h"
-#include "storage/engine/prefetch.h"
 #include "storage/rows/record_key.h"
 
 namespace tidemark::storage {

@@ -5,9 +5,9 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "model/big_endian.h"
 #include "model/record.h"
-#include "storage/engine/prefetch.h"
 #include "storage/spill_heap.h"
 
 namespace tidemark::storage {

@@ -63,14 +63,20 @@ WritePipeline::~WritePipeline() {
 
 void WritePipeline::merge_record(ShardId shard_id, std::string_view key, std::string_view record) {
   Shard& shard = shards_[to_underlying(shard_id)];
-  if (!std::exchange(shard.is_last_buffer_open, true)) shard.buffers.push_back(std::make_shared<WriteBuffer>());
-  open_bytes_ += merge_queue_.add_merge(*shard.buffers.back(), key, record);
+  if (shard.open_buffer == nullptr)
+    shard.open_buffer = shard.buffers.emplace_back(std::make_shared<WriteBuffer>()).get();
+  ++shard.max_row_count;
+  open_bytes_ += merge_queue_.add_merge(*shard.open_buffer, key, record);
 }
 
 void WritePipeline::enforce_budget(ShardId shard_id) {
-  const Shard& shard = shards_[to_underlying(shard_id)];
-  if (shard.is_last_buffer_open && (shard.needs_seal || shard.buffers.back()->get_row_count() >= kMaxBufferRowCount)) {
-    seal_shard(shard_id);
+  Shard& shard = shards_[to_underlying(shard_id)];
+  if (shard.open_buffer != nullptr) {
+    if (shard.max_row_count >= kMaxBufferRowCount) {
+      run_queued_merges();
+      shard.max_row_count = shard.open_buffer->get_row_count();
+    }
+    if (shard.needs_seal || shard.max_row_count >= kMaxBufferRowCount) seal_shard(shard_id);
   }
   while (open_bytes_ > engine_.get_budget().write_buffer_bytes) seal_next_shard();
   const size_t step_bytes = 2 * engine_.get_budget().write_buffer_bytes / kShardCount + 1;
@@ -88,10 +94,11 @@ void WritePipeline::put_checkpoint(ShardId shard_id, std::string_view checkpoint
 
 void WritePipeline::seal_shard(ShardId shard_id) {
   Shard& shard = shards_[to_underlying(shard_id)];
-  if (!shard.is_last_buffer_open && !shard.checkpoint) return;
+  if (shard.open_buffer == nullptr && !shard.checkpoint) return;
   run_queued_merges();
   // `shard.buffers` owns the buffer until the batch is stored.
-  const WriteBuffer* buffer = std::exchange(shard.is_last_buffer_open, false) ? shard.buffers.back().get() : nullptr;
+  const WriteBuffer* buffer = std::exchange(shard.open_buffer, nullptr);
+  shard.max_row_count = 0;
   Task release_buffer;
   if (buffer != nullptr) {
     open_bytes_ -= buffer->get_size_bytes();
@@ -118,7 +125,7 @@ WriteBufferList WritePipeline::share_buffers(ShardId shard_id, const KeyRange& r
   const Shard& shard = shards_[to_underlying(shard_id)];
   WriteBufferList buffers = get_buffers(shard_id);
   for (const auto& buffer : buffers) buffer->update_order();
-  if (!shard.is_last_buffer_open) return buffers;
+  if (shard.open_buffer == nullptr) return buffers;
   if (buffers.back()->find_lower_bound(range.start) == buffers.back()->find_lower_bound(range.end)) {
     buffers.pop_back();
     return buffers;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/worker_pool.h"
+#include "base/prefetch.h"
 #include "storage/engine/buffered_source.h"
 #include "storage/engine/engine.h"
 #include "storage/engine/loop_channel.h"
@@ -30,6 +31,7 @@ class WritePipeline {
   ~WritePipeline();
 
   void merge_record(ShardId shard_id, std::string_view key, std::string_view record);
+  void prefetch_shard(ShardId shard_id) const { prefetch_bytes(&shards_[to_underlying(shard_id)], 1); }
 
   // Seals buffers until the rest fit their budget. Called after each mutation of a shard, so that a batch holds whole
   // ones.
@@ -92,10 +94,11 @@ class WritePipeline {
   }
 
  private:
-  struct Shard {
-    WriteBufferList buffers;  // Oldest first.
-    bool is_last_buffer_open = false;
+  struct alignas(kCacheLineBytes) Shard {
+    WriteBuffer* open_buffer = nullptr;  // Null, or the last of `buffers`.
+    uint32_t max_row_count = 0;          // An upper bound on its rows, which saves a cache miss.
     bool needs_seal = false;
+    WriteBufferList buffers;  // Oldest first.
     std::map<size_t, Task> follow_ups;      // Of the open buffer, by the hash of a key.
     std::optional<std::string> checkpoint;  // Goes into the next batch.
     std::vector<KeyRange> pending_removals;
