@@ -21,9 +21,7 @@ constexpr size_t kPrefetchedRowBytes = 4 * kCacheLineBytes;
 
 template <typename RecordList>
 void append_operands(const WriteBuffer::Row& row, RecordList& records) {
-  for (const WriteBuffer::Operand* operand = &row.operand; operand != nullptr; operand = operand->larger) {
-    records.push_back(operand->get_record());
-  }
+  row.visit_records([&](std::string_view record) { records.push_back(record); });
 }
 
 // Iterates over the rows of several buffers in a key range, in scan order.

@@ -26,7 +26,7 @@ class BufferedSource final : public RecordSource {
   absl::Status scan_records(const KeyRange& range, ScanDirection direction, RecordVisitor visit_record) override;
 
  private:
-  using RecordList = absl::InlinedVector<std::string_view, 4>;
+  using RecordList = absl::InlinedVector<std::string_view, 8>;
 
   // Merges `records`, using `storage` if there are several, and charges the work.
   absl::StatusOr<std::string_view> merge_and_charge(std::string_view key, const RecordList& records,

@@ -27,8 +27,8 @@ size_t MergeQueue::run_merges() {
   std::array<const WriteBuffer::Row*, kMaxMergeCount> rows;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   for (size_t index = 0; index < merges.size(); ++index)
     rows[index] = merges[index].buffer->prefetch_row(merges[index].hash);
-  for (const WriteBuffer::Row* row : std::span(rows.data(), merges.size())) {
-    if (row != nullptr) WriteBuffer::prefetch_record(*row);
+  for (size_t index = 0; index < merges.size(); ++index) {
+    if (rows[index] != nullptr) WriteBuffer::prefetch_record(*rows[index], merges[index].record.size());
   }
   size_t growth_bytes = 0;
   for (const Merge& merge : merges) growth_bytes += merge.buffer->merge_record(merge.hash, merge.key, merge.record);

@@ -48,11 +48,10 @@ void SplitScheduler::sample_write(ShardId shard_id, std::string_view key, std::s
 bool SplitScheduler::is_buffered_record_large(ShardId shard_id, std::string_view key, size_t write_bytes) {
   double fill_ratio = 0;
   size_t buffered_bytes = 0;
-  for (const WriteBuffer::Operand* operand = &pipeline_.get_buffers(shard_id).back()->find_row(key)->operand;
-       operand != nullptr; operand = operand->larger) {
-    fill_ratio += measure_record(operand->get_record()).get_fill_ratio(limits_);
-    buffered_bytes += operand->size_bytes;
-  }
+  pipeline_.get_buffers(shard_id).back()->find_row(key)->visit_records([&](std::string_view record) {
+    fill_ratio += measure_record(record).get_fill_ratio(limits_);
+    buffered_bytes += record.size();
+  });
   const bool is_growing = buffered_bytes > write_bytes + write_bytes / 2;
   return fill_ratio > (is_growing ? kCheckedFillRatio / 2 : 1);
 }

@@ -1,5 +1,7 @@
 #include "storage/engine/write_buffer.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>
@@ -22,6 +24,24 @@ constexpr size_t kSmallOperandBytes = 2048;
 
 bool absorbs_record(const WriteBuffer::Operand& operand, size_t record_bytes) {
   return operand.size_bytes <= std::max(kSmallOperandBytes, 2 * record_bytes);
+}
+
+// Each appended record is one more input of every read that misses the row cache.
+constexpr size_t kMaxAppendedCount = 4;
+constexpr size_t kMaxAppendedRecordBytes = 127;  // Its size takes one byte.
+
+bool can_append_record(const WriteBuffer::Row& row, size_t record_bytes) {
+  return record_bytes <= kMaxAppendedRecordBytes && row.appended_count < kMaxAppendedCount &&
+         row.operand.size_bytes <= kSmallOperandBytes &&
+         row.operand.size_bytes + row.appended_bytes + record_bytes < row.operand.capacity_bytes;
+}
+
+// Merges row.operand, its appended records and `record`, which may be empty.
+void merge_row(const WriteBuffer::Row& row, std::string_view record, std::string& result) {
+  absl::InlinedVector<std::string_view, kMaxAppendedCount + 2> records;
+  row.visit_latest_records([&](std::string_view input) { records.push_back(input); });
+  if (!record.empty()) records.push_back(record);
+  TIDEMARK_CHECK(merge_records(records, result), "one of {} records is malformed", records.size());
 }
 
 // A mutation of many small rows expands to ten times its size. The blocks of its buffer are large enough to spill.
@@ -76,8 +96,17 @@ const WriteBuffer::Row* WriteBuffer::prefetch_row(size_t hash) const {
   return slot->row;
 }
 
-void WriteBuffer::prefetch_record(const Row& row) {
-  prefetch_bytes(row.operand.data, std::min<size_t>(row.operand.size_bytes, kSmallOperandBytes));
+void WriteBuffer::prefetch_record(const Row& row, size_t record_bytes) {
+  const size_t used_bytes = row.operand.size_bytes + row.appended_bytes;
+  if (can_append_record(row, record_bytes))
+    return prefetch_bytes(row.operand.data + used_bytes, record_bytes + kCacheLineBytes);
+  prefetch_bytes(row.operand.data, std::min(used_bytes, kSmallOperandBytes));
+}
+
+std::string_view WriteBuffer::merge_latest_records(const Row& row, std::string& storage) {
+  if (row.appended_count == 0) return row.operand.get_record();
+  merge_row(row, {}, storage);
+  return storage;
 }
 
 size_t WriteBuffer::merge_record(size_t hash, std::string_view key, std::string_view record) {
@@ -89,7 +118,7 @@ size_t WriteBuffer::merge_record(size_t hash, std::string_view key, std::string_
 void WriteBuffer::insert_record(size_t hash, std::string_view key, std::string_view record) {
   Row probe{.key = key};
   const auto [slot, is_new] = slots_.insert(Slot{hash, &probe});
-  if (!is_new) return merge_operand(slot->row->operand, record);
+  if (!is_new) return merge_operand(*slot->row, record);
   char* const storage = allocate_bytes(sizeof(Row) + key.size());
   slot->row = new (storage) Row{.key = {storage + sizeof(Row), key.size()}};
   std::copy(key.begin(), key.end(), storage + sizeof(Row));
@@ -97,25 +126,38 @@ void WriteBuffer::insert_record(size_t hash, std::string_view key, std::string_v
   entries_.emplace_back(*slot->row);
 }
 
-void WriteBuffer::merge_operand(Operand& operand, std::string_view record) {
+void WriteBuffer::merge_operand(Row& row, std::string_view record) {
+  Operand& operand = row.operand;
+  if (can_append_record(row, record.size())) {
+    char* const end = operand.data + operand.size_bytes + row.appended_bytes;
+    row.appended_bytes += std::copy(record.begin(), record.end(), store_varint(end, record.size())) - end;
+    ++row.appended_count;
+    return;
+  }
+  // An operand with appended records is small, and so absorbs every record.
   if (!absorbs_record(operand, record.size())) {
     operand = {.larger = new (allocate_bytes(sizeof(Operand))) Operand(operand)};
     return assign_record(operand, record, record.size());
   }
-  if (record.size() > kMaxBlockBytes && overwrites_record(record, operand.get_record())) {
+  if (record.size() > kMaxBlockBytes && row.appended_count == 0 && overwrites_record(record, operand.get_record())) {
     return assign_record(operand, record, record.size() + kSmallOperandBytes);
   }
   thread_local std::string small_result;
   std::string large_result;
   std::string& result = operand.size_bytes + record.size() <= kMaxBlockBytes ? small_result : large_result;
-  TIDEMARK_CHECK(merge_records(std::array{operand.get_record(), record}, result), "malformed record of {} bytes",
-                 record.size());
+  merge_row(row, record, result);
+  row.appended_bytes = row.appended_count = 0;
   if (operand.larger != nullptr && absorbs_record(*operand.larger, result.size())) {
     const std::string merged = result;
     operand = *operand.larger;
-    return merge_operand(operand, merged);
+    return merge_operand(row, merged);
   }
-  assign_record(operand, result, result.size() + std::min(result.size() / 2, kSmallOperandBytes));
+  // A record that is much larger than its writes has had several, and gets room for more.
+  const bool expects_appends = record.size() <= std::min(kMaxAppendedRecordBytes, result.size() / 3);
+  const size_t append_bytes = expects_appends ? kMaxAppendedCount * (record.size() + 1) : 0;
+  if (result.size() + append_bytes / 2 > operand.capacity_bytes) operand.capacity_bytes = 0;
+  assign_record(operand, result,
+                result.size() + std::max(append_bytes, std::min(result.size() / 2, kSmallOperandBytes)));
 }
 
 // Allocates `capacity_bytes` if `record` does not fit.

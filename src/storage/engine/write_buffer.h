@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/checksum.h"
 
 namespace tidemark::storage {
@@ -28,8 +29,26 @@ class WriteBuffer {
   };
 
   struct Row {
+    // Calls `visit_record` for `operand` and each record that is appended to it.
+    template <typename Visitor>
+    void visit_latest_records(Visitor visit_record) const {
+      visit_record(operand.get_record());
+      for (ByteReader reader({operand.data + operand.size_bytes, appended_bytes}); !reader.is_at_end();)
+        visit_record(reader.read_sized());
+    }
+    // Also visits the larger operands.
+    template <typename Visitor>
+    void visit_records(Visitor visit_record) const {
+      visit_latest_records(visit_record);
+      for (const Operand* larger = operand.larger; larger != nullptr; larger = larger->larger)
+        visit_record(larger->get_record());
+    }
+
     std::string_view key;
     Operand operand;
+    // Small records wait in the operand's spare capacity, because merging several costs little more than merging one.
+    uint32_t appended_bytes = 0;
+    uint32_t appended_count = 0;
   };
 
   // The 16 key bytes after the shard id decide most comparisons without a memory access.
@@ -57,7 +76,10 @@ class WriteBuffer {
   void prefetch_slot(size_t hash) const;
   // Returns a row whose key has `hash`, or null.
   [[nodiscard]] const Row* prefetch_row(size_t hash) const;
-  static void prefetch_record(const Row& row);
+  static void prefetch_record(const Row& row, size_t record_bytes);
+
+  // Returns row.operand with its appended records merged in. The result may point into `storage`.
+  [[nodiscard]] static std::string_view merge_latest_records(const Row& row, std::string& storage);
 
   // Returns null if `key` is absent.
   [[nodiscard]] const Row* find_row(std::string_view key) const;
@@ -95,7 +117,7 @@ class WriteBuffer {
   void insert_record(size_t hash, std::string_view key, std::string_view record);
   char* allocate_bytes(size_t size_bytes);
   void assign_record(Operand& operand, std::string_view record, size_t capacity_bytes);
-  void merge_operand(Operand& operand, std::string_view record);
+  void merge_operand(Row& row, std::string_view record);
 
   absl::flat_hash_set<Slot, SlotHash> slots_;
   std::vector<Entry> entries_;                   // In insertion order.

@@ -24,13 +24,15 @@ constexpr Duration kSharedFlushDelay = std::chrono::milliseconds(100);
 void append_buffer(const WriteBuffer& buffer, rocksdb::WriteBatch& batch) {
   batch = rocksdb::WriteBatch(buffer.get_size_bytes());
   const std::vector<WriteBuffer::Entry> entries = buffer.list_entries();
+  std::string merged_record;
   for (size_t index = 0; index < entries.size(); ++index) {
     // The rows were written by another core, in another order. A small row and its record are adjacent.
     const auto* next_row = reinterpret_cast<const char*>(entries[std::min(index + 8, entries.size() - 1)].row);
     for (size_t offset = 0; offset < 256; offset += 64) __builtin_prefetch(next_row + offset);
-    const WriteBuffer::Entry& entry = entries[index];
-    for (const WriteBuffer::Operand* operand = &entry.row->operand; operand != nullptr; operand = operand->larger) {
-      batch.Merge(entry.row->key, operand->get_record());
+    const WriteBuffer::Row& row = *entries[index].row;
+    batch.Merge(row.key, WriteBuffer::merge_latest_records(row, merged_record));
+    for (const WriteBuffer::Operand* operand = row.operand.larger; operand != nullptr; operand = operand->larger) {
+      batch.Merge(row.key, operand->get_record());
     }
   }
 }
