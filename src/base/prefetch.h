@@ -18,7 +18,8 @@ inline constexpr size_t kCacheLineBytes = 64;
 // Lets the cache misses on `objects` overlap, which their uses would take one after the other.
 template <typename... Objects>
 [[gnu::always_inline]] inline void prefetch_objects(const Objects&... objects) {
-  ((prefetch_bytes(&objects, sizeof(objects)), prefetch_bytes(reinterpret_cast<const char*>(&objects + 1) - 1, 1)), ...);
+  ((prefetch_bytes(&objects, sizeof(objects)), prefetch_bytes(reinterpret_cast<const char*>(&objects + 1) - 1, 1)),
+   ...);
 }
 
 }  // namespace tidemark

@@ -116,7 +116,7 @@ struct HostContext : Environment {
   RelayTransport relay_transport{*this};
   LazyOutbox lazy_outbox{scheduler, relay_transport};
   std::string message_buffer;
-  std::array<ReplicaState*, kShardCount> replicas{};  // Null unless this loop owns the shard.
+  std::array<ReplicaState*, kShardCount> replicas{};   // Null unless this loop owns the shard.
   std::array<Replica*, kShardCount> replica_owners{};  // Of each element of `replicas`.
   std::array<ShardService*, kServiceCount> services{};
   // Passes a successful read to this loop's coordinator without copying its rows into a message.

@@ -36,8 +36,8 @@ void LogWriter::append_record(const ShardRecord& record, Completion on_durable, 
 
 void LogWriter::append_record(RecordType type, ShardId shard_id, const Entry& entry, Completion on_durable,
                               Duration max_delay) {
-  const size_t body_bytes = std::apply([](const auto&... fields) { return (get_field_size(fields) + ...); },
-                                       entry.tie_fields());
+  const size_t body_bytes =
+      std::apply([](const auto&... fields) { return (get_field_size(fields) + ...); }, entry.tie_fields());
   reserve_bytes(body_bytes);
   encode_value(open_batch_.data, type, shard_id, body_bytes, entry);
   encode_value(open_batch_.index, IndexedEntry{shard_id, {entry.stream, entry.sequence}});

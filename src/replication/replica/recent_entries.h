@@ -37,7 +37,7 @@ class RecentEntries {
       summaries_.erase(summaries_.begin(), summaries_.begin() + kEvictedCount);
       start_ += kEvictedCount;
     }
-    summaries_.emplace_back(partition, coordinator_region, entry.mutation.empty());
+    summaries_.push_back({partition, coordinator_region, entry.mutation.empty()});
   }
 
   // Returns the highest sequence such that no entry after `sequence` and up to it can be relevant.

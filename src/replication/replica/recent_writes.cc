@@ -26,8 +26,7 @@ uint64_t compute_digest(const MutationHeader& header, std::string_view mutation)
 
 }  // namespace
 
-void RecentWrites::add_entry(const Entry& entry, const std::optional<MutationHeader>& header,
-                             PartitionHash partition) {
+void RecentWrites::add_entry(const Entry& entry, const std::optional<MutationHeader>& header, PartitionHash partition) {
   if (has_added_entry(entry)) return;
   SequenceRange& added = added_sequences_[entry.stream];
   if (entry.sequence > added.through)

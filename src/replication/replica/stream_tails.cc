@@ -13,7 +13,8 @@ ApplyResult StreamSet::add_unconfirmed_entry(const Entry& entry) {
 }
 
 void StreamSet::confirm_entries(RegionIndex stream, Sequence sequence) {
-  unconfirmed_entries_[stream].confirm_entries(sequence, [this](OwnedEntry& entry) { hold_entry(entry.get_entry(), &entry); });
+  unconfirmed_entries_[stream].confirm_entries(sequence,
+                                               [this](OwnedEntry& entry) { hold_entry(entry.get_entry(), &entry); });
 }
 
 void StreamSet::confirm_entries(const Vector& vector) {

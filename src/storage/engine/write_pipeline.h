@@ -7,8 +7,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/worker_pool.h"
 #include "base/prefetch.h"
+#include "base/worker_pool.h"
 #include "storage/engine/buffered_source.h"
 #include "storage/engine/engine.h"
 #include "storage/engine/loop_channel.h"
@@ -98,7 +98,7 @@ class WritePipeline {
     WriteBuffer* open_buffer = nullptr;  // Null, or the last of `buffers`.
     uint32_t max_row_count = 0;          // An upper bound on its rows, which saves a cache miss.
     bool needs_seal = false;
-    WriteBufferList buffers;  // Oldest first.
+    WriteBufferList buffers;                // Oldest first.
     std::map<size_t, Task> follow_ups;      // Of the open buffer, by the hash of a key.
     std::optional<std::string> checkpoint;  // Goes into the next batch.
     std::vector<KeyRange> pending_removals;
