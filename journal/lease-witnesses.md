@@ -42,4 +42,19 @@ The worst of 400 writes in `RegionalFailoverTest`, in ms of virtual time with 5%
 The 105 ms are those of the oldest write that the home replica held: its last grant outlasts the crash by up to 50 ms.
 When both witnesses crash, the worst read takes 120 ms, and the later ones stay in the region.
 
+On real processes, `bench/faults.py --rate 1200 --cores-per-node 1 --fault-seconds 4` ran nine nodes on three cores of a machine with a load average of 76 to 129.
+These are east's p99 in ms, of three alternating runs of `742ef93` and of a build with both changes. No request failed or was stale.
+
+| Requests | Before | After | Target |
+| --- | --- | --- | --- |
+| Writes in the first second of a kill | 345, 344, 348 | 102, 109, 126 | 88 |
+| Later writes | 89, 102, 93 | 87, 101, 86 | 88 |
+| Reads while the node is dead | 192, 178, 184 | 189, 188, 173 | 88 |
+| Writes without a fault | 93, 70, 82 | 103, 71, 69 | 63 |
+| Reads without a fault | 5, 6, 7 | 10, 5, 4 | 2 |
+
+That machine was too noisy to show the cost of the grants, which is two messages per 35 ms and reading loop. In an earlier series, the first second of a pause
+took 422, 355 and 342 ms before, and 221 and 188 after. The first second of a kill still misses its target, presumably by the writes that the dead coordinator held and that
+the driver sends again.
+
 Three planted bugs are caught: a revocation that reports no remaining time, a holder that ignores a new count, and a read without a grant.
