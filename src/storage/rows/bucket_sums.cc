@@ -42,14 +42,13 @@ absl::Status scan_sums(RecordSource& source, const FragmentKeys& keys, Visitor v
 
 }  // namespace
 
-absl::Status add_to_bucket_sum(RecordEditor& editor, const FragmentKeys& keys, const Cell& increment) {
+absl::Status add_to_bucket_sum(RecordEditor& editor, const FragmentKeys& keys, const Cell& increment,
+                               std::string_view earlier_attempt) {
   const std::string bucket_key = make_first_increment_key(get_bucket_start(increment.version));
   const std::string key =
       keys.make_cell_key(FragmentKind::kBucketSum,
                          {.attribute_id = increment.attribute_id, .is_element = true, .element_key = bucket_key});
   TIDEMARK_ASSIGN_OR_RETURN(const std::string_view stored_sum, editor.get_record(key));
-  TIDEMARK_ASSIGN_OR_RETURN(const std::string_view earlier_attempt,
-                            editor.get_record(keys.make_cell_key(FragmentKind::kCell, increment)));
   std::string sum;
   RecordWriter writer(sum, kCompactStoreFormat, Version{}, 0);
   TotalWriter totals(writer);

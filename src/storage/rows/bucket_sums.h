@@ -16,8 +16,10 @@
 // that of all its fragments.
 namespace tidemark::storage {
 
-// Must precede each write of `increment` to its fragment, in the same batch.
-absl::Status add_to_bucket_sum(RecordEditor& editor, const FragmentKeys& keys, const Cell& increment);
+// Must precede each write of `increment` to its fragment, in the same batch. `earlier_attempt` is the fragment that
+// the write replaces, or is empty.
+absl::Status add_to_bucket_sum(RecordEditor& editor, const FragmentKeys& keys, const Cell& increment,
+                               std::string_view earlier_attempt);
 
 // Must follow a fold up to `horizon`, and precede the purge of the row's tombstones.
 absl::Status remove_folded_sums(RecordEditor& editor, const FragmentKeys& keys, ClockMicros horizon);

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/status_macros.h"
+#include "storage/rows/counter_rows.h"
 #include "storage/rows/fragment_key.h"
 
 namespace tidemark::storage {
@@ -104,7 +105,8 @@ class CellScanner {
 
   // An element may arrive after its tombstone has moved to a fragment. Also true after an error.
   bool has_tombstone_fragment(const Cell& cell) {
-    if (!fragment_keys_ || !cell.is_element || cell.is_tombstone) return false;
+    // No statement deletes a single increment.
+    if (!fragment_keys_ || !cell.is_element || cell.is_tombstone || is_counter_key(key_)) return false;
     const std::string key = fragment_keys_->make_cell_key(FragmentKind::kTombstone, cell);
     const absl::StatusOr<std::string_view> fragment = source_.get_record(key);
     status_.Update(fragment.status());

@@ -102,6 +102,16 @@ class FragmentCollector {
 
 }  // namespace
 
+std::vector<CellRange> list_unfolded_ranges(std::string_view record, const CellRange& range) {
+  std::vector<CellRange> parts;
+  for (CellRange& part : list_unsummed_ranges(record)) {
+    part.start = std::max(part.start, range.start);
+    if (part.end.empty() || (!range.end.empty() && range.end < part.end)) part.end = range.end;
+    if (part.end.empty() || part.start < part.end) parts.push_back(std::move(part));
+  }
+  return parts;
+}
+
 absl::StatusOr<size_t> sum_counter_row(RecordSource& source, StoredRow row, std::string& output) {
   std::string split_record;
   std::vector<BucketSum> sums;

@@ -20,6 +20,9 @@ inline bool is_counter_key(std::string_view key) {
 // the replica has folded. Returns about the stored size of the summed cells.
 absl::StatusOr<size_t> sum_counter_row(RecordSource& source, StoredRow row, std::string& output);
 
+// Returns the parts of `range` in which the counter row `record` can have cells that no total covers.
+std::vector<CellRange> list_unfolded_ranges(std::string_view record, const CellRange& range);
+
 // Folds the increments up to `horizon` of the row at `key`, and removes its deleted ones, until `budget` is exhausted.
 // Returns whether it has finished. `is_resumed` is set if an earlier step has not. The source of `editor` must hold all
 // writes with versions up to `horizon`.

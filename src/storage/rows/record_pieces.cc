@@ -37,8 +37,13 @@ class PieceScanner {
   absl::StatusOr<std::string> scan_positions(const CellRange& positions) {
     if (const std::optional<CellRange> range = select_kind(positions, FragmentKind::kCell)) {
       begin_piece();  // For the row tombstone, also if no cell follows.
-      if (is_counter_key(row_.key)) repeat_total(range->start);
-      TIDEMARK_RETURN_IF_ERROR(scan_cells(source_, row_, {&*range, 1}, [this](const Cell& cell) {
+      std::span<const CellRange> ranges(&*range, 1);
+      std::vector<CellRange> unfolded_ranges;
+      if (is_counter_key(row_.key)) {
+        repeat_total(range->start);
+        ranges = unfolded_ranges = list_unfolded_ranges(row_.record, *range);
+      }
+      TIDEMARK_RETURN_IF_ERROR(scan_cells(source_, row_, ranges, [this](const Cell& cell) {
         if (is_full()) append_cell_position(next_position_ = static_cast<char>(FragmentKind::kCell), cell);
         return next_position_.empty() && append_cell(cell);
       }));

@@ -126,11 +126,12 @@ class RecordSplitter {
     editor_.replace_record(key, std::move(fragment));
   }
 
-  // Whether `cell` wins over the fragment of `kind` with its position, or there is none.
-  absl::StatusOr<bool> wins_over_fragment(FragmentKind kind, const Cell& cell) {
-    if (!is_split_record(record_)) return true;
+  // Whether `cell` wins over the fragment of `kind` with its position, or there is none. Sets `fragment` to that one.
+  absl::StatusOr<bool> wins_over_fragment(FragmentKind kind, const Cell& cell, std::string_view& fragment) {
+    fragment = {};
+    if (!is_split_record(record_) || (kind == FragmentKind::kTombstone && is_counter_key(key_))) return true;
     const std::string key = keys_.make_cell_key(kind, cell);
-    TIDEMARK_ASSIGN_OR_RETURN(const std::string_view fragment, editor_.get_record(key));
+    TIDEMARK_ASSIGN_OR_RETURN(fragment, editor_.get_record(key));
     if (fragment.empty()) return true;
     const std::optional<Cell> stored_cell = decode_cell_fragment(key, fragment);
     if (!stored_cell) return make_malformed_record_error(key);
@@ -138,7 +139,9 @@ class RecordSplitter {
   }
 
   absl::Status move_cell(const Cell& cell) {
-    TIDEMARK_ASSIGN_OR_RETURN(const bool wins_over_tombstone, wins_over_fragment(FragmentKind::kTombstone, cell));
+    std::string_view fragment;
+    TIDEMARK_ASSIGN_OR_RETURN(const bool wins_over_tombstone,
+                              wins_over_fragment(FragmentKind::kTombstone, cell, fragment));
     if (!wins_over_tombstone) return absl::OkStatus();
     if (cell.is_tombstone) {
       store_fragment(keys_.make_cell_key(FragmentKind::kTombstone, cell), encode_cell_fragment(cell));
@@ -149,9 +152,9 @@ class RecordSplitter {
       is_owner_changed_ |= cell.version > bound;
       bound = std::max(bound, cell.version);
     }
-    TIDEMARK_ASSIGN_OR_RETURN(const bool wins_over_cell, wins_over_fragment(FragmentKind::kCell, cell));
+    TIDEMARK_ASSIGN_OR_RETURN(const bool wins_over_cell, wins_over_fragment(FragmentKind::kCell, cell, fragment));
     if (!wins_over_cell) return absl::OkStatus();
-    if (is_counter_key(key_)) TIDEMARK_RETURN_IF_ERROR(add_to_bucket_sum(editor_, keys_, cell));
+    if (is_counter_key(key_)) TIDEMARK_RETURN_IF_ERROR(add_to_bucket_sum(editor_, keys_, cell, fragment));
     store_fragment(keys_.make_cell_key(FragmentKind::kCell, cell), encode_cell_fragment(cell));
     return absl::OkStatus();
   }
