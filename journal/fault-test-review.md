@@ -88,6 +88,23 @@ A model that wrote none of these changes found them, and another restored them. 
 | `test_batch_recovery*.py` | The three recoveries under load ran only in format 4. | **Restored**: a second case finalizes the upgrade as soon as the partition ends. The earliest batches may still be recovered in format 4. |
 | `test_late_batch_intents.py` (K41) | It ran only in format 4. Its set-up had to partition node 0 within 0.5 s of the intents, and ten attempts missed that in 1 of 12 runs on overloaded cores. | The set-up has no race: node 0 logs the intents as release 0.5, inside the partition, and then restarts as 0.6. A new case requires atomicity after a seal in format 5. |
 
+### A fourth review, from `742ef93` to `d501a55b`
+
+The reviewer is a model that read every change of an existing test file, except its own (counters and explicit timestamps) and the added generators of the
+`cql` simulation. This includes the third review's restorations. Only the first row was run.
+
+| Check | Verdict |
+| --- | --- |
+| `RegionalFailoverTest`: a pause after jitter | Weaker: its tighter bound applies only once the witnesses' suspension has ended, and the earlier pause was untested. **Restored** as a second test with the former bound. |
+| `promises.cc`: `cluster_clock_lag` (K660) | Weaker for a call without a timestamp. The added tolerance has no limit, and comes from the clocks under test, so a cluster time that wrongly lags excuses itself. Not restored: a lag after a power loss is legitimate. |
+| `Call::is_sent_before` | Weaker for decreasing timestamps on one connection, as documented. It replaces a wider restriction of the workload. |
+| The burst on one row | The cluster test accepts more errors. Its successor in virtual time is stricter than the old test, and the final value is still checked. |
+| `test_late_batch_intents.py` | As strict for the recovery. The intents now come from release 0.5, and the new case passes if no batch is visible. |
+| `WriteConflictTest` | As strict: each changed input is kept with its new, exact expectation, which is a refusal (K700). |
+| `LeaseWaitTest`, `EventQueueOverflowRevealsNoRevokedKeyspace`, `LateBatchTest`, `test_planted_format_bugs.py` | As strict. The last now ignores a log that only quotes the refusal. |
+| The other restorations; `data_check.cc`, `error_check.cc`, `order_search.cc`; the crash of a home replica | Stricter |
+| `planted_bugs.py` | 144 bugs instead of 129, and none was removed. |
+
 ### Tolerances of new checks
 
 These loosen no earlier test, but accept more than the documents promise.
