@@ -219,6 +219,16 @@ TEST_F(RegionalFailoverTest, CrashOfHomeDelaysWritesByOneGrant) {
   EXPECT_LT(later.read, kMaxProbedLatency);
 }
 
+// The jitter has suspended the witnesses.
+TEST_F(RegionalFailoverTest, PauseOfHomeSoonAfterJitterDelaysWritesByLessThanLongestLease) {
+  cluster_.network.set_jitter(NodeId{1}, 50ms);
+  run_load(4, 7);
+  cluster_.network.set_jitter(NodeId{1}, {});
+  run_load(1, 1);
+  get_node(1).set_paused(true);
+  EXPECT_LT(run_load(4, 7).write, replication::kMaxLeaseDuration);
+}
+
 TEST_F(RegionalFailoverTest, PauseOfHomeAfterJitterCostsOnlyTheFartherRoundTrip) {
   cluster_.network.set_jitter(NodeId{1}, 50ms);
   run_load(4, 7);
