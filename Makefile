@@ -100,7 +100,7 @@ package: build
 
 # Runs bench/NAME.py. ARGUMENTS=--help lists its options.
 BENCHMARKS := bench-archive bench-backup bench-compare bench-memory bench-latency bench-failure bench-faults bench-emulator bench-onboarding bench-tables bench-fairness
-BENCHMARKS += bench-conditional bench-link-resets bench-catch-up bench-rebuild bench-replace bench-slow-replica
+BENCHMARKS += bench-conditional bench-indexes bench-link-resets bench-catch-up bench-rebuild bench-replace bench-slow-replica
 BENCHMARKS += bench-cost bench-growth bench-idle bench-capacity bench-large-node bench-write-amplification bench-costly-statements
 BENCHMARKS += bench-large-rows bench-logins bench-operations bench-overload bench-overload-recovery bench-roll bench-saltmere bench-time-servers
 .PHONY: $(BENCHMARKS)

@@ -466,3 +466,4 @@ An open bug is also among the [known issues](../docs/known-issues.md), and an im
 | [K785](bug-K785-restore-lacks-superseded-batch-part.md) | A restore lacks the part of a late batch that was overwritten | fixed | `LateBatchTest.SupersededPartIsOmittedOnlyWithoutHistory` |
 | [K763](bug-K763-late-append-beside-explicit-timestamp.md) | A late append precedes an acknowledged one if either has an explicit timestamp | fixed | `tests/regression/lists/test_late_addition_with_timestamp.py` |
 | [K787](bug-K787-restore-has-dropped-table.md) | A restore has a table that was dropped just after its series began | fixed | `ArchiverTest.DropJustAfterTheStartOfASeriesEndsTheTable` |
+| [K786](bug-K786-index-entry-amplification.md) | One write makes hundreds of megabytes of index entries | fixed | `SecondaryIndexTest.RowWithALongKeyMakesItsShardScan` |

@@ -21,7 +21,7 @@ namespace {
 bool is_unfinished_operation(const RegisterKey& key, const RegisterRecord& record) {
   if (has_kind(key.name, DescriptorKind::kTable)) {
     const TableDescriptor table = parse_descriptor<TableDescriptor>(record).value_or(TableDescriptor());
-    return is_unfinished_table(table) || get_block_id(table) != 0;
+    return is_unfinished_table(table) || get_block_id(table) != 0 || table.has_unpublished_indexes();
   }
   if (!has_kind(key.name, DescriptorKind::kKeyspace)) return false;
   const KeyspaceDescriptor keyspace = parse_descriptor<KeyspaceDescriptor>(record).value_or(KeyspaceDescriptor());
@@ -43,6 +43,8 @@ void finish_operation(Context& context, const RegisterKey& key, const RegisterRe
   if (has_kind(key.name, DescriptorKind::kTable)) {
     const TableDescriptor table = *parse_descriptor<TableDescriptor>(record);
     if (get_block_id(table) != 0) return cancel_abandoned_block(context, key, table, std::move(on_finished));
+    if (!is_unfinished_table(table))
+      return finish_index_change(context, table, record.revision(), std::move(on_finished));
     return finish_table_operation(context, table, std::move(on_finished));
   }
   const KeyspaceDescriptor keyspace = *parse_descriptor<KeyspaceDescriptor>(record);

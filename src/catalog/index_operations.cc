@@ -1,10 +1,13 @@
 #include "catalog/index_operations.h"
 
 #include <fmt/format.h>
+#include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
 
 #include "catalog/keyspace_operations.h"
+#include "catalog/shard_broadcast.h"
+#include "model/secondary_index.h"
 #include "model/token.h"
 
 namespace tidemark::catalog {
@@ -35,7 +38,54 @@ absl::Status check_index_new(const TableDescriptor& table, const IndexDescriptor
   return absl::OkStatus();
 }
 
+std::vector<std::string> list_definitions(const TableDescriptor& table) {
+  std::vector<std::string> definitions;
+  for (const IndexDescriptor& index : table.indexes()) {
+    if (!index.definition().empty()) definitions.push_back(index.definition());
+  }
+  return definitions;
+}
+
+void publish_definitions(Context& context, const TableDescriptor& table, uint64_t revision, StatusCallback on_done) {
+  write_to_all_shards(context.environment,
+                      make_definitions_mutation(table.table_id(), revision, list_definitions(table)),
+                      std::move(on_done));
+}
+
+// No statement waits for the definitions: a shard without them scans. The catalog's replicas finish the change.
+void change_indexes(Context& context, const TableReference& reference, DescriptorEditor<TableDescriptor> editor,
+                    const Ordering& ordering, ChangeCallback on_done) {
+  update_descriptor<TableDescriptor>(
+      context, make_table_key(reference), std::move(editor),
+      [&context, on_done = std::move(on_done)](const absl::StatusOr<Updated<TableDescriptor>>& result) mutable {
+        if (!result.ok()) return on_done(result.status());
+        if (result->is_changed && is_visible(result->descriptor))
+          publish_definitions(context, result->descriptor, result->revision, [](const absl::Status& /*status*/) {});
+        on_done(result->is_changed);
+      },
+      ordering);
+}
+
+Edit make_index_edit(TableDescriptor& table) {
+  table.set_has_unpublished_indexes(true);
+  return make_alteration_edit(table, /*changes_mutations=*/false);
+}
+
 }  // namespace
+
+void finish_index_change(Context& context, const TableDescriptor& table, uint64_t revision, StatusCallback on_done) {
+  const auto clear_flag = [table](TableDescriptor& current, const RegisterRecord& /*parent*/) {
+    if (!google::protobuf::util::MessageDifferencer::Equals(current, table)) return Edit{};
+    current.clear_has_unpublished_indexes();
+    return make_silent_edit();
+  };
+  publish_definitions(context, table, revision,
+                      [&context, key = make_table_key({table.keyspace_name(), 0, table.name()}), clear_flag,
+                       on_done = std::move(on_done)](const absl::Status& status) mutable {
+                        if (!status.ok()) return on_done(status);
+                        change_descriptor<TableDescriptor>(context, key, clear_flag, discard_value(std::move(on_done)));
+                      });
+}
 
 absl::Status check_indexes_available(const Environment& environment) {
   if (environment.format_gate.is_active(format::kFormat5)) return absl::OkStatus();
@@ -46,8 +96,8 @@ void create_index(Context& context, const TableReference& reference, uint64_t ta
                   Conditional conditional, const StatementPointer& statement, ChangeCallback on_done) {
   if (absl::Status status = check_indexes_available(context.environment); !status.ok()) return on_done(status);
   const Ordering ordering = make_ordering(statement, ChangeKind::kAddition, index.name());
-  change_descriptor<TableDescriptor>(
-      context, make_table_key(reference),
+  change_indexes(
+      context, reference,
       [reference, table_id, index = std::move(index), conditional, ordering](
           TableDescriptor& table, const RegisterRecord& parent) -> absl::StatusOr<Edit> {
         TIDEMARK_ASSIGN_OR_RETURN(const KeyspaceDescriptor keyspace, resolve_reference(reference, table, parent));
@@ -65,9 +115,9 @@ void create_index(Context& context, const TableReference& reference, uint64_t ta
         }
         *table.add_indexes() = index;
         std::ranges::sort(*table.mutable_indexes(), {}, &IndexDescriptor::name);
-        return make_alteration_edit(table, /*changes_mutations=*/false);
+        return make_index_edit(table);
       },
-      std::move(on_done), ordering);
+      ordering, std::move(on_done));
 }
 
 void begin_index_drop(Context& context, const std::string& keyspace_name, uint64_t keyspace_id,
@@ -100,17 +150,17 @@ void begin_index_drop(Context& context, const std::string& keyspace_name, uint64
 
 void drop_index(Context& context, const TableReference& reference, const std::string& index_name,
                 const StatementPointer& statement, ChangeCallback on_done) {
-  change_descriptor<TableDescriptor>(
-      context, make_table_key(reference),
+  change_indexes(
+      context, reference,
       [reference, index_name](TableDescriptor& table, const RegisterRecord& parent) -> absl::StatusOr<Edit> {
         TIDEMARK_RETURN_IF_ERROR(resolve_reference(reference, table, parent).status());
         const auto index = std::ranges::find(table.indexes(), index_name, &IndexDescriptor::name);
         if (index == table.indexes().end())
           return absl::NotFoundError(fmt::format("Index '{}.{}' doesn't exist", table.keyspace_name(), index_name));
         table.mutable_indexes()->erase(index);
-        return make_alteration_edit(table, /*changes_mutations=*/false);
+        return make_index_edit(table);
       },
-      std::move(on_done), make_ordering(statement, ChangeKind::kRemoval, index_name));
+      make_ordering(statement, ChangeKind::kRemoval, index_name), std::move(on_done));
 }
 
 }  // namespace tidemark::catalog

@@ -16,4 +16,7 @@ void begin_index_drop(Context& context, const std::string& keyspace_name, uint64
 void drop_index(Context& context, const TableReference& reference, const std::string& index_name,
                 const StatementPointer& statement, ChangeCallback on_done);
 
+// Writes the definitions of `table`, which has `revision`, to all shards, and then clears has_unpublished_indexes.
+void finish_index_change(Context& context, const TableDescriptor& table, uint64_t revision, StatusCallback on_done);
+
 }  // namespace tidemark::catalog

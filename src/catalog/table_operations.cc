@@ -173,6 +173,7 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
                     kMaxFormat4NameBytes));
   }
   if (!table.indexes().empty()) TIDEMARK_RETURN_IF_ERROR(check_indexes_available(context.environment));
+  table.set_has_unpublished_indexes(!table.indexes().empty());
   table.set_table_id(generate_object_id(context));
   table.set_keyspace_id(keyspace.keyspace_id());
   table.set_keyspace_revision(parent.revision());
@@ -478,6 +479,7 @@ void finish_table_operation(Context& context, const TableDescriptor& table, Stat
     current.clear_attributes();
     current.clear_options();
     current.clear_indexes();
+    current.clear_has_unpublished_indexes();
     current.clear_write_block();
     Edit edit = make_table_edit(EventMessage::CHANGE_DROPPED, current);
     edit.is_awaited = is_awaited;

@@ -22,6 +22,8 @@ constexpr uint64_t kReadsNewestPrefix = 0x01;     // A flag of the extension.
 constexpr uint64_t kHasPackedCollections = 0x02;  // Likewise.
 constexpr uint64_t kOpensSnapshot = 0x04;
 constexpr uint64_t kHasSnapshotId = 0x08;
+constexpr uint64_t kHasIndexLookups = 0x10;
+constexpr uint64_t kReadsIndexState = 0x20;
 
 constexpr size_t kInitialCapacityBytes = 127;
 
@@ -74,15 +76,23 @@ void append_extension(std::string& output, const ReadRequest& request) {
   std::string extension(1, kCarrierTag);
   append_sized(extension, "");  // The revision guards before format 3.
   append_cell_ranges(extension, request.list_ranges);
-  const uint64_t flags = (request.reads_newest_prefix ? kReadsNewestPrefix : 0) |
-                         (request.packed_collections.empty() ? 0 : kHasPackedCollections) |
-                         (request.opens_snapshot ? kOpensSnapshot : 0) |
-                         (request.snapshot_id != 0 ? kHasSnapshotId : 0);
+  const uint64_t flags =
+      (request.reads_newest_prefix ? kReadsNewestPrefix : 0) |
+      (request.packed_collections.empty() ? 0 : kHasPackedCollections) | (request.opens_snapshot ? kOpensSnapshot : 0) |
+      (request.snapshot_id != 0 ? kHasSnapshotId : 0) | (request.index_lookups.empty() ? 0 : kHasIndexLookups) |
+      (request.reads_index_state ? kReadsIndexState : 0);
   if (flags != 0) append_varint(extension, flags);
   if (!request.packed_collections.empty()) append_varint(extension, request.packed_collections.size());
   for (const PackedCollection& collection : request.packed_collections)
     append_varint(extension, uint64_t{collection.attribute_id} * 2 + (collection.omits_keys ? 1 : 0));
   if (request.snapshot_id != 0) append_fixed(extension, request.snapshot_id);
+  if (!request.index_lookups.empty()) append_varint(extension, request.index_lookups.size());
+  for (const IndexLookup& lookup : request.index_lookups) {
+    append_fixed(extension, lookup.index_id);
+    append_varint(extension, lookup.is_single_term ? 1 : 0);
+    append_sized(extension, lookup.start_term);
+    append_sized(extension, lookup.end_term);
+  }
   append_sized(output, extension);
   append_sized(output, kExtensionEnd);
 }
@@ -102,6 +112,12 @@ bool read_extension(std::string_view extension, ReadRequest& request) {
   }
   request.opens_snapshot = (flags & kOpensSnapshot) != 0;
   if ((flags & kHasSnapshotId) != 0) request.snapshot_id = reader.read_fixed<uint64_t>();
+  for (uint64_t count = (flags & kHasIndexLookups) != 0 ? reader.read_varint() : 0; count > 0 && reader.is_ok();
+       --count) {
+    request.index_lookups.push_back({reader.read_fixed<uint64_t>(), reader.read_varint() != 0,
+                                     std::string(reader.read_sized()), std::string(reader.read_sized())});
+  }
+  request.reads_index_state = !request.index_lookups.empty() && (flags & kReadsIndexState) != 0;
   return reader.is_ok();
 }
 
@@ -112,7 +128,8 @@ void append_ranges(std::string& output, const ReadRequest& request) {
   const bool has_selection = request.row_cost_limit != 0 || request.cell_ranges || starts_with_carrier(kSelectionEnd);
   const bool has_extension = !request.list_ranges.empty() || request.reads_newest_prefix ||
                              !request.packed_collections.empty() || request.opens_snapshot ||
-                             request.snapshot_id != 0 || starts_with_carrier(kExtensionEnd);
+                             request.snapshot_id != 0 || !request.index_lookups.empty() ||
+                             starts_with_carrier(kExtensionEnd);
   const size_t carrier_count = (has_selection ? 1 : 0) + (has_extension ? 1 : 0);
   const bool needs_unbounded_range = carrier_count > 0 && request.ranges.empty();
   append_varint(output, request.ranges.size() + carrier_count + (needs_unbounded_range ? 1 : 0));

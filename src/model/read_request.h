@@ -37,6 +37,16 @@ struct PackedCollection {
   bool operator==(const PackedCollection&) const = default;
 };
 
+// The terms of one index (model/secondary_index.h) in [start_term, end_term), or only `start_term`.
+struct IndexLookup {
+  uint64_t index_id = 0;
+  bool is_single_term = false;
+  std::string start_term;
+  std::string end_term;  // Empty: no upper bound.
+
+  bool operator==(const IndexLookup&) const = default;
+};
+
 // Selects one page of live rows from one store in one shard. model/read_result.h decodes the answer.
 struct ReadRequest {
   StoreName store_name;
@@ -73,6 +83,11 @@ struct ReadRequest {
   bool reads_newest_prefix = false;
 
   std::vector<PackedCollection> packed_collections;  // Ascending.
+
+  // Format 5: the result may omit each row that has no term of one of these. Excludes `returns_static_only_rows`.
+  std::vector<IndexLookup> index_lookups;
+  // Instead of the selection, the result has one empty row if the replica has built the index of the first lookup.
+  bool reads_index_state = false;
 
   // If the cells read of one row and its static row cost more, the result is kOversizedResult. Zero stands for
   // kMaxRowCostBytes, and makes the read fail instead.

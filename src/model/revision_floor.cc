@@ -33,11 +33,19 @@ std::string make_floor_mutation(const ObjectRevision& floor) {
   return mutation;
 }
 
+uint64_t read_floor_revision(std::string_view record) {
+  RecordReader reader(record);
+  for (Cell cell; reader.read_cell(cell);) {
+    if (cell.attribute_id == kRowMarkerId) return cell.version.clock_micros;
+  }
+  return 0;
+}
+
 void RevisionFloors::add_record(std::string_view partition_key, std::string_view record) {
-  Cell marker;
-  if (!RecordReader(record).read_cell(marker)) return;
+  const uint64_t floor_revision = read_floor_revision(record);
+  if (floor_revision == 0) return;
   uint64_t& revision = revisions_[ByteReader(partition_key).read_fixed<uint64_t>()];
-  revision = std::max(revision, marker.version.clock_micros);
+  revision = std::max(revision, floor_revision);
 }
 
 bool RevisionFloors::is_any_stale(const StoreName& store_name, std::string_view guards) const {

@@ -30,6 +30,9 @@ std::string convert_revision_guards(std::string_view guards, const StoreName& so
 // Returns the stamped mutation of kFloorStore that raises the object's floor in the shard to which it is written.
 std::string make_floor_mutation(const ObjectRevision& floor);
 
+// Returns zero if the record of kFloorStore holds no floor.
+uint64_t read_floor_revision(std::string_view record);
+
 // The floors that one event loop knows. A floor states that its revision is published, so it holds for every shard.
 class RevisionFloors {
  public:

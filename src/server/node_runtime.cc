@@ -6,6 +6,7 @@
 #include "base/loop_assignment.h"
 #include "base/status_macros.h"
 #include "cluster/racks.h"
+#include "cql/query/index_terms.h"
 #include "lifecycle/renewed_disk_id.h"
 #include "net/socket.h"
 #include "server/cluster_view.h"
@@ -88,6 +89,8 @@ absl::Status NodeRuntime::open_data_directory(const StartupPlan& plan) {
   options.log.min_commit_interval = config_.log_commit_interval;
   options.log.writer_thread = make_thread_options(config_, config_.loop_count);
   options.row_store.max_read_queue_delay = std::chrono::seconds(1);
+  options.row_store.indexes.compile_index = cql::compile_index;
+  options.row_store.indexes.max_write_entry_bytes = memory_plan_.row_store_bytes / 16;
   options.row_store.loop_count = config_.loop_count;
   options.row_store.on_failure = [this](const absl::Status& failure) { stop_signal_.report_failure(failure); };
   std::vector<lifecycle::LoopBinding> bindings;

@@ -9,7 +9,7 @@ namespace tidemark::storage {
 namespace {
 
 absl::Status load_boot_state(Engine& engine, BootState& state) {
-  state = {.checkpoints = engine.get_checkpoints()};
+  state = {.checkpoints = engine.get_checkpoints(), .indexes = std::make_shared<StoredIndexes>()};
   const std::shared_ptr<const KeyRangeSet> damaged_ranges = engine.get_damage_registry().get_ranges();
   EngineSource source(engine, nullptr);
   source.bypass_cache();
@@ -22,6 +22,7 @@ absl::Status load_boot_state(Engine& engine, BootState& state) {
     }
     TIDEMARK_RETURN_IF_ERROR(state.fences.load_shard(source, shard_id));
     TIDEMARK_RETURN_IF_ERROR(load_revision_floors(source, shard_id, state.floors));
+    TIDEMARK_RETURN_IF_ERROR(load_stored_indexes(source, shard_id, *state.indexes));
   }
   return absl::OkStatus();
 }

@@ -11,6 +11,7 @@
 
 #include "base/scheduler.h"
 #include "format/format_gate.h"
+#include "storage/indexes/index_options.h"
 #include "storage/rows/split_policy.h"
 #include "storage/salvage/salvage_options.h"
 #include "storage/store_handle.h"
@@ -46,6 +47,7 @@ struct RowStoreOptions {
   std::optional<SplitLimits> split_limits;  // Absent: derived from the memory budget.
 
   SalvageOptions salvage;
+  IndexOptions indexes;
 
   // Selects the encoding of new records and of those that compactions rewrite. Must outlive the store.
   const format::FormatGate* format_gate = &format::kOldestFormatGate;

@@ -19,6 +19,7 @@ from differential.statement_generator import USER_TYPE, StatementGenerator
 from differential.timestamp_generator import TimestampGenerator
 from support.cassandra_cluster import open_cassandra
 from support.cql_samples import LIST_STATEMENTS
+from support.indexes import wait_until_built
 
 SEEDS = range(*map(int, os.environ.get("TIDEMARK_DIFFERENTIAL_SEEDS", "0:30").split(":")))
 STATEMENT_COUNT = 400
@@ -98,6 +99,7 @@ def test_indexed_results_equal_those_of_filtering(sessions: tuple[Session, Sessi
         if statement_index == STATEMENT_COUNT // 4:
             for text in index_statements:
                 tidemark.execute(text)
+            wait_until_built(tidemark, "ks")
         statement = generator.draw_statement()
         if not statement.startswith("SELECT"):
             assert run_statement(tidemark, statement, None) == run_statement(cassandra, statement, None), statement

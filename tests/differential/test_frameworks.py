@@ -1,4 +1,4 @@
-"""Stock frameworks that need size estimates, conditional writes or USING TIMESTAMP. Maven downloads those for Java."""
+"""Stock frameworks that need size estimates, conditions, indexes or USING TIMESTAMP. Maven downloads those for Java."""
 
 import os
 import shutil
@@ -57,6 +57,10 @@ def test_spring_data_version_loses_no_increment(session: Session, run_java: Call
     session.execute("CREATE TABLE accounts (id int PRIMARY KEY, balance int, version bigint)")
     run_java("spring")
     assert tuple(session.execute("SELECT balance, version FROM accounts").one()) == (200, 200)
+
+
+def test_spring_data_finds_rows_by_indexed_properties(run_java: Callable[[str], bytes]) -> None:
+    assert run_java("spring_indexes").split()[-3:] == [b"1", b"4", b"10"]
 
 
 class Booking(Model):

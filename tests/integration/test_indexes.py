@@ -7,6 +7,7 @@ from cassandra.protocol import SyntaxException
 from cassandra.query import SimpleStatement
 
 from support.cluster import REPLICATION, LocalCluster
+from support.indexes import wait_until_built
 from support.releases import finalize_upgrade, start_unfinalized_cluster
 from support.rows import read_rows
 from support.tenants import create_tenant
@@ -41,6 +42,7 @@ def test_indexed_conditions_need_no_filtering(session: Session, keyspace: str) -
     create_table(session)
     for text in INDEXES:
         session.execute(text)
+    wait_until_built(session, keyspace)
     for condition, expected in {
         "\"Code\" = 'c1'": [1, 4],
         "n = 2.5": [2],
@@ -61,6 +63,27 @@ def test_indexed_conditions_need_no_filtering(session: Session, keyspace: str) -
     for condition in ("plain = 1", "n = 1 AND plain = 1", "n IN (1, 2)", "f CONTAINS 1", "k = 1 AND n = 1"):
         with pytest.raises(InvalidRequest, match="ALLOW FILTERING"):
             session.execute(f"SELECT c FROM t WHERE {condition}")
+
+
+def test_truncated_terms_and_scaled_keys_are_found(session: Session, keyspace: str) -> None:
+    session.execute("CREATE TABLE t (k int, c decimal, v text, m map<decimal, text>, PRIMARY KEY (k, c))")
+    for target in ("v", "m", "KEYS(m)", "ENTRIES(m)", "c"):
+        session.execute(f"CREATE INDEX ON t ({target})")
+    wait_until_built(session, keyspace)
+    text = f"SELECT index_name, built_shard_count FROM system.index_builds WHERE keyspace_name = '{keyspace}'"
+    assert read_rows(session, text)[:2] == [("t_c_idx", None), ("t_m_idx", 256)]
+    values = sorted(["", "b", *("a" * size + end for size in (197, 198, 199, 200, 70_000) for end in ("", "\0", "b"))])
+    insert = session.prepare("INSERT INTO t (k, c, v, m) VALUES (?, 1.50, ?, {2.50: ?})")
+    for key, value in enumerate(values):
+        session.execute(insert, (key, value, value))
+    for condition in ("v = ?", "v < ?", "v <= ?", "v > ?", "v >= ?", "m CONTAINS ?", "m[2.5] = ?"):
+        select = session.prepare(f"SELECT k FROM t WHERE {condition}")
+        select.fetch_size = 3
+        for key, value in enumerate(values):
+            expected = [*range(key)] * ("<" in condition) + [key] * (" < " not in condition and " > " not in condition)
+            expected += [*range(key + 1, len(values))] * (">" in condition)
+            assert sorted(row.k for row in session.execute(select, (value,))) == expected, (condition, key)
+    assert read_rows(session, "SELECT count(*) FROM t WHERE m CONTAINS KEY 2.500") == [(len(values),)]
 
 
 def test_definitions_are_listed_and_described(session: Session, keyspace: str) -> None:

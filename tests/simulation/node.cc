@@ -1,6 +1,7 @@
 #include "simulation/node.h"
 
 #include "base/status_macros.h"
+#include "cql/query/index_terms.h"
 #include "support/cluster_records.h"
 
 namespace tidemark::simulation {
@@ -13,6 +14,7 @@ Node::Node(Simulator& simulator, Network& network, NodeId node_id, NodeOptions o
       offline_process_(simulator),
       disk_{.assignments = std::move(assignments), .record = test::make_record(kReplicaCount)} {
   options_.store.format_gate = &format_gate;
+  options_.store.indexes.compile_index = cql::compile_index;
   erase_disk();
   disk_.is_founding_disk = true;
 }

@@ -51,8 +51,52 @@ class PlantedBug:
 
 
 HISTORY_SCENARIO = "cql --with history,truncate,conditions --without format4"
+INDEX_SCENARIO = "cql --with indexes,lists --without format4"
+INDEX_TESTS = ScriptedTests("SecondaryIndexTest.*", "tests/unit/storage_test")
 
 PLANTED_BUGS = [
+    PlantedBug(
+        "a write without its index entries",
+        "src/storage/indexes/index_set.cc",
+        "storage_.merge_index_entry(shard_id, entry_key);",
+        "",
+        INDEX_SCENARIO,
+    ),
+    PlantedBug(
+        "a backfill that ends after its first step",
+        "src/storage/indexes/shard_index.cc",
+        "is_finished = range.start.empty();",
+        "is_finished = true;",
+        INDEX_SCENARIO,
+    ),
+    PlantedBug(
+        "a sweep that removes the entries of live cells",
+        "src/storage/indexes/shard_index.cc",
+        "if (is_stale) changes.push_back",
+        "changes.push_back",
+        INDEX_SCENARIO,
+    ),
+    PlantedBug(
+        "staging the rows of an indexed table",
+        "src/storage/rows/merging_store.cc",
+        " || indexes_->has_indexes(shard_id, store_name)",
+        "",
+        INDEX_TESTS,
+    ),
+    PlantedBug(
+        "keeping an index after damage",
+        "src/storage/rows/merging_store.cc",
+        "indexes_->handle_repaired_shard(shard_id);",
+        ";",
+        INDEX_TESTS,
+    ),
+    PlantedBug(
+        "using an index in a snapshot that precedes it",
+        "src/storage/indexes/index_reader.cc",
+        "if (!is_built) continue;",
+        "",
+        INDEX_TESTS,
+    ),
     PlantedBug(
         "keeping no history of a conditional write",
         "src/model/mutation_extensions.cc",

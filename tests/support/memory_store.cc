@@ -61,7 +61,9 @@ class CopiedShard final : public PinnedShard {
 }  // namespace
 
 MemoryStore::MemoryStore(Scheduler& scheduler, MemoryStoreOptions options)
-    : MergingStore(/*purge_interval_micros=*/1, *options.format_gate), scheduler_(scheduler), options_(options) {}
+    : MergingStore(/*purge_interval_micros=*/1, *options.format_gate), scheduler_(scheduler), options_(options) {
+  open_indexes(options_.indexes, nullptr);
+}
 
 void MemoryStore::simulate_crash() {
   boot_token_ = std::make_shared<bool>();
@@ -82,12 +84,15 @@ void MemoryStore::simulate_crash() {
   records_ = durable_records_;
   MapSource source(records_);
   RevisionFloors floors;
+  const auto indexes = std::make_shared<StoredIndexes>();
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     const auto shard_id = static_cast<ShardId>(shard);
     boot_checkpoints_[shard] = *source.get_record(make_store_prefix(shard_id, kCheckpointStore));
     TIDEMARK_CHECK(load_revision_floors(source, shard_id, floors).ok(), "shard {} has a malformed floor", shard);
+    TIDEMARK_CHECK(load_stored_indexes(source, shard_id, *indexes).ok(), "shard {} has a malformed index", shard);
   }
   set_floors(std::move(floors));
+  open_indexes(options_.indexes, indexes);
 }
 
 std::unique_ptr<MemoryStore> MemoryStore::clone_after_crash(Scheduler& scheduler, bool is_flushing) const {
@@ -171,6 +176,28 @@ auto MemoryStore::read_shard(ShardId shard_id, PermittedDamage permitted_damage,
   return result;
 }
 
+absl::StatusOr<std::string> MemoryStore::read_source_page(RecordSource& source, ShardId shard_id,
+                                                          const ReadRequest& request) {
+  if (request.reads_index_state) return read_index_state(shard_id, request);
+  ResolvedLookups lookups = resolve_lookups(shard_id, request);
+  if (lookups.empty()) return read_page(source, shard_id, request);
+  absl::StatusOr<std::string> result = read_indexed_page(source, shard_id, request, lookups);
+  get_indexes().finish_lookups(std::move(lookups));
+  return result;
+}
+
+void MemoryStore::remove_index_keys(ShardId shard_id, const KeyRange& range) {
+  commit_write({.shard_id = shard_id, .kind = WriteKind::kRemove, .removed_range = range});
+}
+
+void MemoryStore::run_index_step(ShardId shard_id, IndexStep step, Callback<bool> on_done) {
+  MapSource source(records_, damage_.ranges);
+  absl::StatusOr<std::vector<RecordReplacement>> changes = step(source);
+  const bool has_succeeded = changes.ok();
+  if (has_succeeded) commit_write({.shard_id = shard_id, .kind = WriteKind::kReplace, .changes = *std::move(changes)});
+  answer_later(options_.index_step_delay, std::move(on_done), has_succeeded);
+}
+
 absl::StatusOr<std::string> MemoryStore::read_snapshot_page(ShardId shard_id, const ReadRequest& request) {
   const uint64_t id = request.opens_snapshot ? scheduler_.generate_random() | 1 : request.snapshot_id;
   if (request.opens_snapshot) {
@@ -180,7 +207,7 @@ absl::StatusOr<std::string> MemoryStore::read_snapshot_page(ShardId shard_id, co
   const auto snapshot = read_snapshots_.find(id);
   if (snapshot == read_snapshots_.end()) return make_lost_snapshot_error();
   MapSource source(snapshot->second, damage_.ranges);
-  absl::StatusOr<std::string> result = read_page(source, shard_id, request);
+  absl::StatusOr<std::string> result = read_source_page(source, shard_id, request);
   if (result.ok() && !attach_snapshot_id(*result, id)) read_snapshots_.erase(snapshot);
   return result;
 }
@@ -194,7 +221,7 @@ void MemoryStore::read_rows(ShardId shard_id, std::string_view request, Callback
   if (may_lack_fences(shard_id)) return on_done(make_damaged_range_error(get_shard_range(shard_id).start));
   absl::StatusOr<std::string> result = read_shard(shard_id, PermittedDamage::kNone, [&](RecordSource& source) {
     return decoded->opens_snapshot || decoded->snapshot_id != 0 ? read_snapshot_page(shard_id, *decoded)
-                                                                : read_page(source, shard_id, *decoded);
+                                                                : read_source_page(source, shard_id, *decoded);
   });
   if (options_.max_read_delay == Duration{} || scheduler_.generate_random() % 2 == 0) return on_done(std::move(result));
   const Duration delay(scheduler_.generate_random() % options_.max_read_delay.count());
@@ -274,6 +301,7 @@ void MemoryStore::wait_for_flush(FlushUrgency urgency, Task on_flushed) {
 }
 
 void MemoryStore::set_purge_horizon(ShardId shard_id, ClockMicros horizon) {
+  get_indexes().poll_shard(shard_id);
   if (is_shard_damaged(shard_id)) return;
   MapSource source(records_);
   for (PurgePass pass(shard_id, 0, horizon, get_purge_interval_micros()); !pass.is_finished();) {
@@ -300,12 +328,14 @@ void MemoryStore::list_stores(ShardId shard_id, Callback<absl::StatusOr<std::vec
 void MemoryStore::reclaim_store(ShardId shard_id, const StoreName& store_name) {
   commit_write(
       {.shard_id = shard_id, .kind = WriteKind::kRemove, .removed_range = get_store_range(shard_id, store_name)});
+  get_indexes().handle_reclaimed_store(shard_id, store_name);
 }
 
 void MemoryStore::clear_shard(ShardId shard_id) {
   commit_write({.shard_id = shard_id, .kind = WriteKind::kRemove, .removed_range = get_shard_range(shard_id)});
   boot_checkpoints_[to_underlying(shard_id)].clear();
   cancel_replacement(shard_id);
+  get_indexes().handle_cleared_shard(shard_id);
 }
 
 void MemoryStore::pin_shard(ShardId /*shard_id*/, Callback<std::unique_ptr<PinnedShard>> on_done) {
@@ -356,6 +386,7 @@ void MemoryStore::remove_records(ShardId shard_id, const KeyRange& range) {
 
 void MemoryStore::finish_repair(std::vector<KeyRange> ranges, uint64_t addition_count, Task on_done) {
   read_snapshots_.clear();
+  rebuild_indexes(ranges);
   wait_for_flush(
       FlushUrgency::kImmediate, [=, this, ranges = std::move(ranges), on_done = std::move(on_done)]() mutable {
         if (damage_.ranges && addition_count == damage_.addition_count) {

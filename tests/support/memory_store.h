@@ -37,6 +37,10 @@ struct MemoryStoreOptions {
 
   // Apply from format 3 on. So small that tests split most records with elements or range tombstones.
   SplitLimits split_limits = kTinySplitLimits;
+
+  // So small that tests resume passes, and sweep often.
+  IndexOptions indexes{.step_bytes = 100, .min_sweep_change_count = 8};
+  Duration index_step_delay = std::chrono::milliseconds(2);
 };
 
 // A deterministic, in-memory StoreHandle for one loop. It shares the production code for merging, reading, snapshots,
@@ -116,6 +120,8 @@ class MemoryStore final : public MergingStore, private ChunkStaging {
   template <typename Read>
   auto read_shard(ShardId shard_id, PermittedDamage permitted_damage, Read read);
 
+  absl::StatusOr<std::string> read_source_page(RecordSource& source, ShardId shard_id, const ReadRequest& request);
+
   // Opens the snapshot if `request` asks for that.
   absl::StatusOr<std::string> read_snapshot_page(ShardId shard_id, const ReadRequest& request);
 
@@ -136,6 +142,11 @@ class MemoryStore final : public MergingStore, private ChunkStaging {
                                    std::string_view /*key*/) override {}
   void handle_fence(ShardId /*shard_id*/, const StoreName& /*store_name*/) override {}
   void handle_purge_index_entry(ShardId /*shard_id*/, ClockMicros /*index_time*/) override {}
+
+  void remove_index_keys(ShardId shard_id, const KeyRange& range) override;
+  void run_index_step(ShardId shard_id, IndexStep step, Callback<bool> on_done) override;
+  void schedule_index_task(Duration delay, Task task) override { run_later(delay, std::move(task)); }
+  [[nodiscard]] MonotonicTime get_time() const override { return scheduler_.get_time(); }
 
   Scheduler& scheduler_;
   MemoryStoreOptions options_;

@@ -3,6 +3,7 @@
 #include "base/status_macros.h"
 #include "cql/error.h"
 #include "cql/query/execution.h"
+#include "cql/query/index_selection.h"
 #include "cql/query/outcome_error.h"
 #include "cql/query/page_builder.h"
 #include "cql/query/select_sources.h"
@@ -99,6 +100,7 @@ class SelectExecution final : public Execution {
     size_t read_count = estimates_shard_count() ? 1 : kFirstParallelReadCount;
     if (probes_each_round() && !sources_.is_scan())
       read_count = std::max<size_t>(read_count, builder_->get_read_row_limit());
+    if (probes_each_round() && looks_up_all_shards()) read_count = kShardCount;
     if (state_.parallel_read_count != 0) read_count = state_.parallel_read_count;
     while (true) {
       TIDEMARK_CO_RETURN_IF_ERROR(start_reads(read_count));
@@ -115,7 +117,8 @@ class SelectExecution final : public Execution {
         read_count = 1;
       } else if (progress == Progress::kNextSource) {
         if (source_index_ == sources_.get_count()) co_return Progress::kSourcesExhausted;
-        read_count = estimates_shard_count() ? estimate_shard_count() : results_.size() * 8;
+        read_count =
+            estimates_shard_count() ? estimate_shard_count() : results_.size() * (looks_up_all_shards() ? 32 : 8);
         if (try_end_early()) co_return Progress::kPageFull;
       } else {
         co_return progress;
@@ -254,10 +257,15 @@ class SelectExecution final : public Execution {
                 .now_micros = evaluator_->now_micros};
     sources_ = SelectSources(select, *evaluator_, request_);
     source_index_ = first_source_index_ = state_.source_index;
+    // A proposer adds undecided writes to the rows of a serial read, and so needs them all.
+    if (!select.schema->secondary_indexes.empty() && !is_serial() && evaluator_->get_status().ok())
+      request_.index_lookups = evaluate_index_lookups(select.restrictions, *select.schema, *evaluator_);
     page_start_token_ = source_index_ == 0 ? request_.first_token : 0;
     TIDEMARK_RETURN_IF_ERROR(evaluator_->get_status());
     return check_resume_position();
   }
+
+  [[nodiscard]] bool looks_up_all_shards() const { return sources_.is_scan() && !request_.index_lookups.empty(); }
 
   // A scan is a strong read.
   [[nodiscard]] bool is_serial() const {
@@ -301,7 +309,7 @@ class SelectExecution final : public Execution {
       for (const CellRange& range : *request_.cell_ranges) request_bytes += range.start.size() + range.end.size();
     }
     const bool are_keys_absent = !sources_.is_scan() && !is_serial() && consumed_row_count_ == 0 && !results_.empty();
-    const size_t max_count = probes_each_round() ? kShardCount : kMaxParallelReadCount;
+    const size_t max_count = probes_each_round() || looks_up_all_shards() ? kShardCount : kMaxParallelReadCount;
     count = std::min({count, are_keys_absent ? kMaxAbsentKeyReadCount : max_count, sources_.get_count() - source_index_,
                       1 + kReadBudgetBytes / request_bytes});
     if (consumed_count_ == results_.size()) {
@@ -331,7 +339,9 @@ class SelectExecution final : public Execution {
         return work_.schedule_step(reads_.make_callback([this, offset, count] { send_reads(offset, count); }));
       }
       // The request's own unit pays for one read by key.
-      work_.charge_cost(sources_.is_scan() ? kRangeReadCost : sources_.get_count() > 1 ? 1 : 0);
+      work_.charge_cost(sources_.is_scan() && !looks_up_all_shards() ? kRangeReadCost
+                        : sources_.get_count() > 1                   ? 1
+                                                                     : 0);
       if (!sources_.is_scan()) request_.partition_key = sources_.get_partition_key(source_index_ + offset);
       read_source(source_index_ + offset, results_[consumed_count_ + offset]);
       request_.resume_position.clear();

@@ -10,6 +10,7 @@
 #include "catalog/recovery_ids.h"
 #include "cql/error.h"
 #include "cql/query/type_resolver.h"
+#include "model/secondary_index.h"
 
 namespace tidemark::cql {
 namespace {
@@ -46,19 +47,6 @@ size_t measure_unshared_type(const Type& type) {
   size_t size_bytes = sizeof(Type);
   for (const TypePtr& parameter : type.parameters) size_bytes += sizeof(TypePtr) + measure_unshared_type(*parameter);
   return size_bytes;
-}
-
-TermSource get_term_source(const catalog::IndexDescriptor& index) {
-  switch (index.target()) {
-    case catalog::INDEX_TARGET_KEYS:
-      return TermSource::kMapKeys;
-    case catalog::INDEX_TARGET_VALUES:
-      return TermSource::kElements;
-    case catalog::INDEX_TARGET_ENTRIES:
-      return TermSource::kMapEntries;
-    default:
-      return TermSource::kValue;
-  }
 }
 
 // Derives the counts and indexes from schema.columns.
@@ -131,6 +119,7 @@ absl::StatusOr<std::shared_ptr<const TableSchema>> TableSchema::create_schema(
     if (column == schema.columns.end()) continue;
     schema.secondary_indexes.push_back(
         {.column_index = static_cast<uint16_t>(column - schema.columns.begin()), .source = get_term_source(index)});
+    if (!index.definition().empty()) schema.secondary_indexes.back().index_id = compute_index_id(index.definition());
   }
   return index_columns(std::move(schema));
 }
@@ -155,6 +144,19 @@ const Column* TableSchema::find_derived_attribute(uint32_t attribute_id) const {
       [&](uint16_t index) { return columns[index].attribute_id < attribute_id; });
   return found != indexes_by_attribute_id.end() && columns[*found].attribute_id == attribute_id ? &columns[*found]
                                                                                                 : nullptr;
+}
+
+TermSource get_term_source(const catalog::IndexDescriptor& index) {
+  switch (index.target()) {
+    case catalog::INDEX_TARGET_KEYS:
+      return TermSource::kMapKeys;
+    case catalog::INDEX_TARGET_VALUES:
+      return TermSource::kElements;
+    case catalog::INDEX_TARGET_ENTRIES:
+      return TermSource::kMapEntries;
+    default:
+      return TermSource::kValue;
+  }
 }
 
 absl::StatusOr<TypePtr> find_user_type(const catalog::KeyspaceDescriptor& keyspace, std::string_view name) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,6 +15,7 @@
 #include "model/store_name.h"
 
 namespace tidemark::catalog {
+class IndexDescriptor;
 class KeyspaceDescriptor;
 class TableDescriptor;
 }  // namespace tidemark::catalog
@@ -42,6 +44,7 @@ enum class TermSource : uint8_t { kValue, kMapKeys, kElements, kMapEntries };
 struct SecondaryIndex {
   uint16_t column_index = 0;
   TermSource source{};
+  std::optional<uint64_t> index_id;  // Absent if it has no entries.
 };
 
 // Replaces the row marker, which has no value, in a table with clustering scales.
@@ -90,6 +93,8 @@ struct TableSchema {
   [[nodiscard]] bool has_counters() const { return is_counter_store(store_name); }
   [[nodiscard]] size_t get_key_count() const { return partition_key_count + clustering_count; }
 };
+
+TermSource get_term_source(const catalog::IndexDescriptor& index);
 
 // Returns the frozen user type `name` of `keyspace`, or NotFound.
 absl::StatusOr<TypePtr> find_user_type(const catalog::KeyspaceDescriptor& keyspace, std::string_view name);

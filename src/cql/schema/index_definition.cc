@@ -7,7 +7,7 @@
 #include "base/status_macros.h"
 #include "catalog/counter_tables.h"
 #include "cql/error.h"
-#include "cql/query/table_schema.h"
+#include "cql/query/index_terms.h"
 
 namespace tidemark::cql {
 namespace {
@@ -92,6 +92,9 @@ absl::StatusOr<catalog::IndexDescriptor> build_index(const CreateIndex& statemen
   index.set_target(statement.target == INDEX_TARGET_SIMPLE && type->is_collection() ? INDEX_TARGET_VALUES
                                                                                     : statement.target);
   TIDEMARK_RETURN_IF_ERROR(check_target(index.target(), *type, column_name));
+  TIDEMARK_ASSIGN_OR_RETURN(const auto schema, TableSchema::create_schema(keyspace, table));
+  if (const Column* column = schema->find_column(column_name))
+    index.set_definition(make_index_definition(*schema, *column, get_term_source(index)));
   index.set_class_name(statement.class_name);
   index.mutable_options()->insert(options.begin(), options.end());
   return index;

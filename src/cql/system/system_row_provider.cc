@@ -9,6 +9,7 @@
 #include "cql/schema/catalog_reader.h"
 #include "cql/schema/index_definition.h"
 #include "cql/schema/options.h"
+#include "cql/system/index_progress.h"
 #include "cql/system/size_estimator.h"
 #include "cql/system/system_tables.h"
 #include "cql/system/topology_rows.h"
@@ -139,7 +140,7 @@ RowAppender find_row_appender(std::string_view table_name) {
 }  // namespace
 
 bool lists_catalog(std::string_view table_name) {
-  return find_row_appender(table_name) != nullptr || table_name.ends_with("_estimates");
+  return find_row_appender(table_name) != nullptr || table_name.ends_with("_estimates") || table_name == "index_builds";
 }
 
 void SystemRowProvider::read_virtual_rows(const VirtualRead& read, Callback<absl::StatusOr<VirtualRows>> on_done) {
@@ -166,6 +167,8 @@ void SystemRowProvider::read_virtual_rows(const VirtualRead& read, Callback<absl
                   [append_rows, topology = topology_, &database = database_, &work = work_, table = read.table,
                    on_done = std::move(on_done)](const absl::StatusOr<SchemaPage>& page) mutable {
                     if (!page.ok()) return on_done(convert_catalog_error(page.status()));
+                    if (table->name == "index_builds")
+                      return start_coroutine(read_index_progress(database, work, *page), std::move(on_done));
                     if (append_rows == nullptr) {
                       return read_estimate_rows(database, work, *page, table->name == "table_estimates",
                                                 std::move(on_done));

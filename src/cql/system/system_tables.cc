@@ -28,6 +28,8 @@ std::vector<std::string> list_definitions() {
   const std::string signature_columns = "argument_types frozen<list<text>>, return_type text";
   return {
       "system.\"IndexInfo\" (table_name text, index_name text, value blob, PRIMARY KEY (table_name, index_name))",
+      "system.index_builds (keyspace_name text, table_name text, index_name text, built_shard_count int, "
+      "shard_count int, PRIMARY KEY (keyspace_name, table_name, index_name))",
       fmt::format("system.local (key text PRIMARY KEY, {}, bootstrapped text, cluster_name text, cql_version text, "
                   "native_protocol_version text, partitioner text, broadcast_address inet, listen_address inet, "
                   "rpc_address inet, broadcast_port int, listen_port int, rpc_port int)",

@@ -12,6 +12,7 @@
 #include "cluster/record_shard.h"
 #include "model/history.h"
 #include "model/mutation.h"
+#include "model/revision_floor.h"
 #include "server/admin/loop_call.h"
 #include "storage/rows/record_pieces.h"
 #include "storage/rows/snapshot_chunk.h"
@@ -39,7 +40,7 @@ void add_record(CopyCatalog& catalog, const storage::RecordKey& key, std::string
     definition.set_serialized_copy(std::string(cell.value));
   } else if (key.store_name == kFloorStore) {
     uint64_t& revision = (*catalog.mutable_floors())[ByteReader(key.partition_key).read_fixed<uint64_t>()];
-    revision = std::max(revision, cell.version.clock_micros);
+    revision = std::max(revision, read_floor_revision(record));
   }
   const bool is_published = key.store_name == kDescriptorStore;
   // The cells of an acceptor's promises are empty.

@@ -46,6 +46,7 @@ EngineHandle::EngineHandle(Engine& engine, BootState state, Scheduler& scheduler
       split_scheduler_(engine, pipeline_, purge_scheduler_, channel_),
       chunk_ingester_(engine, pipeline_, channel_) {
   set_floors(std::move(state_.floors));
+  open_indexes(engine.get_options().indexes, std::move(state_.indexes));
 }
 
 ApplyResult EngineHandle::apply_mutation(ShardId shard_id, std::string_view mutation) {
@@ -145,8 +146,11 @@ std::optional<absl::StatusOr<std::string>> EngineHandle::read_on_loop(ShardId sh
     cached_source.emplace(source, scope, row_cache_, shard_id, request,
                           state_.tombstone_filter.may_have_tombstones(shard_id, request.store_name));
   }
+  RecordSource& rows = cached_source ? static_cast<RecordSource&>(*cached_source) : skipping_source;
+  ResolvedLookups lookups = cached_source ? ResolvedLookups() : resolve_lookups(shard_id, request);
   absl::StatusOr<std::string> result =
-      read_page(cached_source ? static_cast<RecordSource&>(*cached_source) : skipping_source, shard_id, request);
+      lookups.empty() ? read_page(rows, shard_id, request) : read_indexed_page(rows, shard_id, request, lookups);
+  if (!lookups.empty()) get_indexes().finish_lookups(std::move(lookups));
   split_scheduler_.request_splits(shard_id, source.get_keys());
   // The worker also reproduces and reports real errors.
   if (!result.ok() || scope.has_refused_read()) return std::nullopt;
@@ -161,6 +165,7 @@ void EngineHandle::read_rows(ShardId shard_id, std::string_view request,
     return on_done(make_fenced_error(decoded->store_name));
   }
   if (may_lack_fences(shard_id)) return on_done(make_damaged_range_error(get_shard_range(shard_id).start));
+  if (decoded->reads_index_state) return on_done(read_index_state(shard_id, *decoded));
   if (decoded->opens_snapshot) return open_snapshot(shard_id, *std::move(decoded), std::move(on_done));
   if (decoded->snapshot_id != 0) return read_snapshot_page(shard_id, *std::move(decoded), std::move(on_done));
   if (auto result = read_on_loop(shard_id, *decoded)) return on_done(*std::move(result));
@@ -212,19 +217,29 @@ void EngineHandle::read_snapshot_page(ShardId shard_id, ReadRequest request,
 
 void EngineHandle::read_page_on_worker(ShardId shard_id, ReadRequest request, std::vector<KeyRange> dead_ranges,
                                        ReadSnapshots::Slot snapshot, Callback<absl::StatusOr<WorkerPage>> on_done) {
-  WorkerPool& threads = request.partition_key ? read_threads_ : scan_threads_;
+  ResolvedLookups lookups = resolve_lookups(shard_id, request);
+  if (!lookups.empty()) {
+    on_done = [this, on_done = std::move(on_done)](absl::StatusOr<WorkerPage> page) mutable {
+      if (page.ok()) get_indexes().finish_lookups(std::move(page->lookups));
+      on_done(std::move(page));
+    };
+  }
+  WorkerPool& threads = request.partition_key || !lookups.empty() ? read_threads_ : scan_threads_;
   const KeyRange range = get_request_range(shard_id, request);
   const Duration max_delay =
       is_system_store(request.store_name) ? Duration::max() : engine_.get_options().max_read_queue_delay;
   read_on_worker<absl::StatusOr<WorkerPage>>(
       threads, shard_id, range,
       [shard_id, request = std::move(request), dead_ranges = std::move(dead_ranges), max_delay,
-       queue_time = std::chrono::steady_clock::now()](RecordSource& source) -> absl::StatusOr<WorkerPage> {
+       lookups = std::move(lookups),
+       queue_time = std::chrono::steady_clock::now()](RecordSource& source) mutable -> absl::StatusOr<WorkerPage> {
         if (std::chrono::steady_clock::now() - queue_time > max_delay) {
           return absl::ResourceExhaustedError("the read waited longer than max_read_queue_delay");
         }
         SkippingSource skipping_source(source, dead_ranges);
-        return read_tracked_page(skipping_source, shard_id, request);
+        if (lookups.empty()) return read_tracked_page(skipping_source, shard_id, request);
+        TIDEMARK_ASSIGN_OR_RETURN(std::string rows, read_indexed_page(skipping_source, shard_id, request, lookups));
+        return WorkerPage{.rows = std::move(rows), .lookups = std::move(lookups)};
       },
       std::move(on_done), PermittedDamage::kNone, std::move(snapshot));
 }
@@ -321,6 +336,22 @@ void EngineHandle::reclaim_store(ShardId shard_id, const StoreName& store_name) 
     read_snapshots_.remove_shard_snapshots(shard_id);
   }
   pipeline_.remove_range(shard_id, get_store_range(shard_id, store_name));
+  get_indexes().handle_reclaimed_store(shard_id, store_name);
+}
+
+void EngineHandle::run_index_step(ShardId shard_id, IndexStep step, Callback<bool> on_done) {
+  const auto has_succeeded = std::make_shared<bool>();
+  pipeline_.seal_shard(shard_id);
+  pipeline_.submit_batch(
+      [&engine = engine_, has_succeeded, step = std::move(step)](rocksdb::WriteBatch& batch) mutable {
+        EngineSource source(engine, nullptr);
+        source.bypass_cache();
+        const absl::StatusOr<std::vector<RecordReplacement>> changes = step(source);
+        *has_succeeded = changes.ok();
+        if (changes.ok()) append_replacements(*changes, batch);
+        return absl::OkStatus();
+      },
+      [has_succeeded, on_done = std::move(on_done)]() mutable { on_done(*has_succeeded); });
 }
 
 void EngineHandle::clear_shard(ShardId shard_id) {
@@ -328,6 +359,7 @@ void EngineHandle::clear_shard(ShardId shard_id) {
   row_cache_.invalidate_shard(shard_id);
   read_snapshots_.remove_shard_snapshots(shard_id);
   purge_scheduler_.reset_shard(shard_id);
+  get_indexes().handle_cleared_shard(shard_id);
   state_.tombstone_filter.clear_shard(shard_id);
   state_.checkpoints[to_underlying(shard_id)].clear();
   latest_checkpoints_[to_underlying(shard_id)].clear();

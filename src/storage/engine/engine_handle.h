@@ -26,6 +26,7 @@ struct BootState {
   FenceSet fences;
   RevisionFloors floors;
   TombstoneFilter tombstone_filter;
+  std::shared_ptr<StoredIndexes> indexes;
 };
 
 // One loop's handle on the Engine. A read first runs on the loop, within a work limit and without waiting for the disk;
@@ -50,6 +51,7 @@ class EngineHandle final : public MergingStore {
   }
   void set_purge_horizon(ShardId shard_id, ClockMicros horizon) override {
     if (!is_shard_damaged(shard_id)) purge_scheduler_.set_horizon(shard_id, horizon);
+    get_indexes().poll_shard(shard_id);
   }
   [[nodiscard]] bool is_overloaded() const override { return pipeline_.is_overloaded(); }
   [[nodiscard]] bool is_congested() const override { return pipeline_.is_congested(); }
@@ -72,6 +74,7 @@ class EngineHandle final : public MergingStore {
   struct WorkerPage {
     std::string rows;
     std::vector<DeadRange> dead_ranges;
+    ResolvedLookups lookups;
   };
   void read_page_on_worker(ShardId shard_id, ReadRequest request, std::vector<KeyRange> dead_ranges,
                            ReadSnapshots::Slot snapshot, Callback<absl::StatusOr<WorkerPage>> on_done);
@@ -100,6 +103,11 @@ class EngineHandle final : public MergingStore {
   void handle_partition_tombstones(ShardId shard_id, const StoreName& store_name, std::string_view key) override;
   void handle_fence(ShardId shard_id, const StoreName& store_name) override;
   void handle_purge_index_entry(ShardId shard_id, ClockMicros index_time) override;
+
+  void remove_index_keys(ShardId shard_id, const KeyRange& range) override { pipeline_.remove_range(shard_id, range); }
+  void run_index_step(ShardId shard_id, IndexStep step, Callback<bool> on_done) override;
+  void schedule_index_task(Duration delay, Task task) override { channel_.schedule_task(delay, std::move(task)); }
+  [[nodiscard]] MonotonicTime get_time() const override { return channel_.get_time(); }
 
   Engine& engine_;
   BootState state_;  // The fences and the filter are kept up to date.

@@ -71,6 +71,7 @@ void EngineHandle::remove_records(ShardId shard_id, const KeyRange& range) {
 
 // Lost entries of the purge index are not restored. Their tombstones remain until their rows are next purged.
 void EngineHandle::finish_repair(std::vector<KeyRange> ranges, uint64_t addition_count, Task on_done) {
+  rebuild_indexes(ranges);
   for (const KeyRange& range : ranges) {
     const auto shard_id = static_cast<ShardId>(range.start.front());
     if (range.start >= get_local_range(shard_id).end) continue;

@@ -6,6 +6,7 @@
 #include "base/status_macros.h"
 #include "model/mutation.h"
 #include "model/mutation_extensions.h"
+#include "model/read_result.h"
 #include "model/write_mark.h"
 #include "storage/rows/purge_index.h"
 #include "storage/rows/snapshot_chunk.h"
@@ -18,6 +19,7 @@ ApplyResult MergingStore::apply_mutation(ShardId shard_id, std::string_view muta
                  to_underlying(shard_id), mutation.size());
   if (is_store_fenced(shard_id, header.store_name)) return ApplyResult::kFenced;
 
+  indexes_->begin_write();
   key_.clear();
   append_partition_prefix(key_, shard_id, header.store_name, header.partition_key);
   const size_t prefix_bytes = key_.size();
@@ -56,6 +58,7 @@ void MergingStore::import_chunk(ShardId shard_id, std::string data, Callback<abs
 
 absl::Status MergingStore::merge_chunk(ShardId shard_id, std::string_view chunk_data) {
   TIDEMARK_ASSIGN_OR_RETURN(const std::vector<ChunkRecord> records, decode_chunk(shard_id, chunk_data));
+  indexes_->begin_write();
   for (const ChunkRecord& record : records) import_record(shard_id, record);
   return absl::OkStatus();
 }
@@ -71,7 +74,7 @@ void MergingStore::import_record(ShardId shard_id, const ChunkRecord& imported) 
 void MergingStore::stage_chunk(ShardId shard_id, ImportId import_id, std::string data, Callback<absl::Status> on_done) {
   const absl::StatusOr<ChunkStores> stores = list_chunk_stores(data);
   // Fences take effect at once, and the records under them are omitted.
-  if (!stores.ok() || stores->has_system_records || is_any_fenced(shard_id, stores->written_stores)) {
+  if (!stores.ok() || stores->has_system_records || !can_stage_stores(shard_id, stores->written_stores)) {
     return import_chunk(shard_id, std::move(data), std::move(on_done));
   }
   // Staged keys ascend strictly. The pieces of a large record take the path of writes, which also splits it again.
@@ -97,16 +100,20 @@ void MergingStore::stage_chunk(ShardId shard_id, ImportId import_id, std::string
 
 void MergingStore::commit_chunks(ShardId shard_id, ImportId import_id, Callback<absl::Status> on_done) {
   if (!staged_chunks_.contains(import_id)) return on_done(absl::OkStatus());
-  get_staging().seal_import(
-      import_id, [this, shard_id, import_id, on_done = std::move(on_done)](const absl::Status& status) mutable {
-        if (!status.ok()) return on_done(status);
-        // Nothing would reclaim the records. A store that is fenced later is reclaimed after the merge.
-        if (is_any_fenced(shard_id, staged_chunks_.at(import_id).store_names)) {
-          return on_done(absl::AbortedError("a store of the staged chunks has been fenced"));
-        }
-        staged_chunks_.erase(import_id);
-        get_staging().merge_import(import_id, std::move(on_done));
-      });
+  get_staging().seal_import(import_id, [this, shard_id, import_id,
+                                        on_done = std::move(on_done)](const absl::Status& status) mutable {
+    if (!status.ok()) return on_done(status);
+    // A store that is fenced later is reclaimed after the merge, and one that is indexed later is backfilled.
+    if (!can_stage_stores(shard_id, staged_chunks_.at(import_id).store_names)) {
+      return on_done(absl::AbortedError("a store of the staged chunks has been fenced or indexed"));
+    }
+    staged_chunks_.erase(import_id);
+    const auto ingestion = ingesting_shards_.insert(shard_id);
+    get_staging().merge_import(import_id, [this, ingestion, on_done = std::move(on_done)](absl::Status result) mutable {
+      ingesting_shards_.erase(ingestion);
+      on_done(std::move(result));
+    });
+  });
 }
 
 void MergingStore::discard_chunks(ImportId import_id) {
@@ -152,13 +159,27 @@ bool MergingStore::remove_replaced_records(ShardId shard_id, const KeyRange& ran
   return true;
 }
 
-bool MergingStore::is_any_fenced(ShardId shard_id, const std::vector<StoreName>& store_names) {
-  return std::any_of(store_names.begin(), store_names.end(),
-                     [&](const StoreName& store_name) { return is_store_fenced(shard_id, store_name); });
+bool MergingStore::can_stage_stores(ShardId shard_id, const std::vector<StoreName>& store_names) {
+  return std::ranges::none_of(store_names, [&](const StoreName& store_name) {
+    return is_store_fenced(shard_id, store_name) || indexes_->has_indexes(shard_id, store_name);
+  });
+}
+
+void MergingStore::rebuild_indexes(const std::vector<KeyRange>& repaired_ranges) {
+  std::set<ShardId> shard_ids;
+  for (const KeyRange& range : repaired_ranges) shard_ids.insert(static_cast<ShardId>(range.start.front()));
+  for (const ShardId shard_id : shard_ids) indexes_->handle_repaired_shard(shard_id);
+}
+
+std::string MergingStore::read_index_state(ShardId shard_id, const ReadRequest& request) {
+  ReadResultWriter writer;
+  if (!resolve_lookups(shard_id, request).empty()) writer.append_row({}, /*starts_partition=*/true);
+  return writer.finish_result({});
 }
 
 void MergingStore::merge_indexed_record(ShardId shard_id, const StoreName& store_name, RecordKind kind,
                                         std::string_view key, std::string_view record) {
+  indexes_->add_record(shard_id, store_name, kind, key, record);
   merge_record(shard_id, key, record);
   if (const auto capture = captures_.find(shard_id); capture != captures_.end())
     capture->second.add_record(key, record);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -8,6 +9,7 @@
 #include "model/record_filter.h"
 #include "model/revision_floor.h"
 #include "model/row_key.h"
+#include "storage/indexes/index_set.h"
 #include "storage/rows/chunk_staging.h"
 #include "storage/rows/range_replacement.h"
 #include "storage/store_handle.h"
@@ -16,9 +18,9 @@ namespace tidemark::storage {
 
 struct ChunkRecord;
 
-// The part of a StoreHandle that turns mutations and snapshot chunks into keyed records and purge index entries, and
+// The part of a StoreHandle that turns mutations and snapshot chunks into keyed records and index entries, and
 // enforces fences and revision floors. A subclass stores the records.
-class MergingStore : public StoreHandle, protected DamageRepair {
+class MergingStore : public StoreHandle, protected DamageRepair, private IndexStorage {
  public:
   // Ends the process if `mutation` is malformed, since skipping it would lose a logged write.
   ApplyResult apply_mutation(ShardId shard_id, std::string_view mutation) override;
@@ -41,6 +43,21 @@ class MergingStore : public StoreHandle, protected DamageRepair {
 
   // `floors` are those that the stored records hold at start-up.
   void set_floors(RevisionFloors floors) { floors_ = std::move(floors); }
+
+  // Must precede the first write. A subclass also tells the set of the changes that do not pass through this class.
+  void open_indexes(const IndexOptions& options, std::shared_ptr<StoredIndexes> stored) {
+    indexes_ = std::make_unique<IndexSet>(static_cast<IndexStorage&>(*this), options, std::move(stored));
+  }
+  IndexSet& get_indexes() { return *indexes_; }
+  void rebuild_indexes(const std::vector<KeyRange>& repaired_ranges);
+
+  // Returns nothing while the shard is damaged, since a scan may not reach the damage.
+  ResolvedLookups resolve_lookups(ShardId shard_id, const ReadRequest& request) {
+    if (request.index_lookups.empty() || is_shard_damaged(shard_id)) return {};
+    return indexes_->resolve_lookups(shard_id, request);
+  }
+  // Answers a request with reads_index_state.
+  std::string read_index_state(ShardId shard_id, const ReadRequest& request);
 
   // Whether the store has a drop fence, or one of `revision_guards` is below a floor.
   [[nodiscard]] bool is_request_fenced(ShardId shard_id, const StoreName& store_name, std::string_view revision_guards);
@@ -84,11 +101,19 @@ class MergingStore : public StoreHandle, protected DamageRepair {
                             std::string_view record);
   void index_record(ShardId shard_id, const StoreName& store_name, RecordKind kind, std::string_view key,
                     ClockMicros index_time);
-  [[nodiscard]] bool is_any_fenced(ShardId shard_id, const std::vector<StoreName>& store_names);
+  // Staged records would remain in a fenced store, and would lack their entries in an indexed one.
+  [[nodiscard]] bool can_stage_stores(ShardId shard_id, const std::vector<StoreName>& store_names);
+
+  void merge_index_entry(ShardId shard_id, std::string_view key) override { merge_record(shard_id, key, {}); }
+  [[nodiscard]] bool can_run_index_step(ShardId shard_id) const override {
+    return !is_congested() && !is_shard_damaged(shard_id) && !ingesting_shards_.contains(shard_id);
+  }
 
   ClockMicros purge_interval_micros_;
   const format::FormatGate& format_gate_;
   RevisionFloors floors_;
+  std::unique_ptr<IndexSet> indexes_;
+  std::multiset<ShardId> ingesting_shards_;  // A backfill could miss the records that are being merged.
   std::map<ShardId, MergeCapture> captures_;
   std::string key_;                                 // Reused by apply_mutation.
   std::map<ImportId, StagedImport> staged_chunks_;  // Of the imports that get_staging holds.
