@@ -8,6 +8,9 @@ namespace tidemark::simulation::application {
 
 using namespace std::chrono_literals;
 
+// Without faults, timestamps lead the cluster time only while the version lead falls, by at most this much.
+constexpr Duration kMaxLeadDecrease = 120ms;
+
 bool is_in_used_shard(std::string_view partition_key) {
   return to_underlying(get_partition_shard(partition_key)) < kUsedShardCount;
 }
@@ -74,6 +77,7 @@ void Workload::start_call(Client& client, const std::shared_ptr<Connection>& con
     on_done();
     --activity_count;
   });
+  if (!features.contains(Feature::kFaults)) call.cluster_clock_lag = std::min(call.cluster_clock_lag, kMaxLeadDecrease);
 }
 
 void Workload::run_later(Duration delay, std::function<void()> task) {
