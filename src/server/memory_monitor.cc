@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
+#include <ctime>
 #include <system_error>
 
 #include "storage/process_memory.h"
@@ -25,6 +26,13 @@ constexpr Duration kWarningInterval = 1min;
 // Each partly used huge page is wholly resident, which a smaller limit cannot afford.
 constexpr size_t kMinHugePageLimitBytes = size_t{1} << 30;
 
+// Returning a free page splits its huge page, so a node does that only near its limit, or when it has been idle: it
+// has used less than this much CPU time in an interval. See journal/write-cost.md.
+constexpr Duration kIdleInterval = 10s;
+constexpr Duration kMaxIdleCpuTime = 1s;
+
+Duration read_cpu_time() { return std::chrono::microseconds(std::clock() / (CLOCKS_PER_SEC / 1'000'000)); }
+
 }  // namespace
 
 MemoryMonitor::MemoryMonitor(size_t limit_bytes, const std::string& spill_directory,
@@ -33,14 +41,27 @@ MemoryMonitor::MemoryMonitor(size_t limit_bytes, const std::string& spill_direct
       on_scarcity_(std::move(on_scarcity)),
       spill_heap_(storage::SpillHeap::install_heap(limit_bytes, spill_directory)),
       thread_("memory-monitor", kMaxCheckInterval, [] {}) {
-  if (limit_bytes < kMinHugePageLimitBytes) ::prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  if (limit_bytes < kMinHugePageLimitBytes) {
+    ::prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  } else {
+    storage::retain_free_pages();
+  }
   thread_.post_task([this] {
     while (thread_.sleep_for(check_memory())) {
     }
   });
 }
 
+void MemoryMonitor::release_pages_if_idle() {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  if (limit_bytes_ < kMinHugePageLimitBytes || now < next_idle_check_time_) return;
+  next_idle_check_time_ = now + kIdleInterval;
+  const Duration cpu_time = read_cpu_time();
+  if (cpu_time - std::exchange(checked_cpu_time_, cpu_time) < kMaxIdleCpuTime) storage::release_free_pages();
+}
+
 Duration MemoryMonitor::check_memory() {
+  release_pages_if_idle();
   const size_t purge_bytes = limit_bytes_ / 100 * kPurgePercent;
   const size_t spilled_bytes = spill_heap_.get_region().get_allocated_bytes();
   size_t resident_bytes = storage::read_resident_bytes();

@@ -19,6 +19,7 @@ class MemoryMonitor {
  private:
   // Returns the delay until the next check.
   Duration check_memory();
+  void release_pages_if_idle();
   void report_scarcity(size_t resident_bytes, size_t spilled_bytes);
 
   const size_t limit_bytes_;
@@ -26,6 +27,8 @@ class MemoryMonitor {
   storage::SpillHeap& spill_heap_;
   bool is_scarce_ = false;
   MonotonicTime next_warning_time_;
+  MonotonicTime next_idle_check_time_;
+  Duration checked_cpu_time_{};
   storage::BackgroundThread thread_;
 };
 
