@@ -1,18 +1,19 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <functional>
 #include <queue>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/scheduler.h"
 #include "replication/messages.h"
 
 namespace tidemark::replication {
 
 // The open requests of one coordinator, each with one timer. Most requests finish before their timer, so all share one
-// scheduler timer. `Request` has a member `MonotonicTime timer_time`. References are valid until the next insertion.
+// scheduler timer. `Request` has a member `MonotonicTime timer_time`.
 template <typename Request>
 class RequestTable {
  public:
@@ -26,7 +27,9 @@ class RequestTable {
   // Returns null if the request has finished.
   Request* find_request(RequestId id) {
     const auto found = requests_.find(id);
-    return found == requests_.end() ? nullptr : &found->second;
+    if (found == requests_.end()) return nullptr;
+    prefetch_objects(found->second);
+    return &found->second;
   }
 
   void erase_request(RequestId id) {
@@ -72,7 +75,8 @@ class RequestTable {
 
   Scheduler& scheduler_;
   Callback<RequestId, Request&> on_timer_;
-  absl::flat_hash_map<RequestId, Request> requests_;
+  // A new node reuses the memory of the last finished request, which is still cached.
+  absl::node_hash_map<RequestId, Request> requests_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   MonotonicTime wakeup_time_ = MonotonicTime::max();
 };
