@@ -7,10 +7,10 @@ from dataclasses import dataclass
 from bench.saltmere.phases import Phase, StartTimes, get_duration_seconds, list_phases, list_region_indexes
 from bench.write_configs import REGIONS
 
-# The batches are those of `tidemark upgrade roll` at its defaults.
-MAX_REGION_PERCENT = 34
+# As in `tidemark upgrade roll`, a batch must hold at most one time server. They move between a region's lowest ids.
+BATCHES_PER_REGION = 6
 RESTART_INTERVAL_SECONDS = 0.25
-BATCH_PAUSE_SECONDS = 10
+BATCH_PAUSE_SECONDS = 8
 
 
 @dataclass(frozen=True)
@@ -20,13 +20,16 @@ class Restart:
     is_old_release: bool
 
 
+def list_batches(indexes: range) -> list[range]:
+    return [indexes[offset::BATCHES_PER_REGION] for offset in range(min(len(indexes), BATCHES_PER_REGION))]
+
+
 class Timetable:
     def __init__(self, arguments: argparse.Namespace, node_count: int) -> None:
         self.start_times: StartTimes = {}
         self.restarts: list[Restart] = []
         self._pause_seconds: float = BATCH_PAUSE_SECONDS * arguments.time_scale
-        regions = [list_region_indexes(region, node_count) for region in REGIONS]
-        self._batch_size = max(1, len(regions[0]) * MAX_REGION_PERCENT // 100)
+        regions = [list_batches(list_region_indexes(region, node_count)) for region in REGIONS]
         first_half = [regions[0], regions[1][: len(regions[1]) // 2]]
         rolls = {Phase.HALF_UPGRADE: first_half, Phase.ROLLBACK: first_half, Phase.UPGRADE: regions}
         start_time: int = arguments.start_time
@@ -37,11 +40,11 @@ class Timetable:
             else:
                 start_time += get_duration_seconds(phase, arguments)
 
-    def _add_roll(self, unix_time: float, regions: list[range], is_old_release: bool) -> float:
+    def _add_roll(self, unix_time: float, regions: list[list[range]], is_old_release: bool) -> float:
         """Returns its end. No machine waits for another, so a region gets a second pause before the next one stops."""
-        for indexes in regions:
-            for offset in range(0, len(indexes), self._batch_size):
-                for node_index in indexes[offset : offset + self._batch_size]:
+        for batches in regions:
+            for batch in batches:
+                for node_index in batch:
                     self.restarts.append(Restart(unix_time, node_index, is_old_release))
                     unix_time += RESTART_INTERVAL_SECONDS
                 unix_time += self._pause_seconds

@@ -50,9 +50,9 @@ def test_timetable_restarts_one_region_at_a_time_and_ends_on_the_new_release() -
         restarts = [restart for restart in timetable.restarts if restart.unix_time < timetable.start_times[phase]]
         return sum(not is_old for is_old in {r.node_index: r.is_old_release for r in restarts}.values())
 
-    assert [count_new_nodes(phase) for phase in (Phase.ROLLBACK, Phase.UPGRADE, Phase.FINALIZATION)] == [150, 0, 300]
+    assert [count_new_nodes(phase) for phase in (Phase.ROLLBACK, Phase.UPGRADE, Phase.FINALIZATION)] == [151, 0, 300]
     for earlier, later in pairwise(timetable.restarts):
-        assert later.unix_time - earlier.unix_time > 20 or (later.node_index - earlier.node_index) % 3 == 0
+        assert later.unix_time - earlier.unix_time > 16 or (later.node_index - earlier.node_index) % 3 == 0
 
 
 def write_run(

@@ -67,7 +67,11 @@ absl::StatusOr<std::vector<NodeStatus>> plan_batch(const server::ClusterStatus& 
   });
   const size_t max_count =
       std::clamp<size_t>(serving_count * limits.max_region_percent / 100, 1, limits.max_node_count);
-  int64_t dispensable_count = count_dispensable_time_servers(status);
+  // Without two of a region's three time servers, the other regions need the farthest ones, which slows their writes.
+  const int64_t region_server_count = absl::c_count_if(
+      status.nodes(), [&](const NodeStatus& node) { return node.region() == first->region() && serves_time(node); });
+  int64_t dispensable_count = std::min(count_dispensable_time_servers(status),
+                                       std::max<int64_t>(1, region_server_count * limits.max_region_percent / 100));
   // The nodes of one region share no shard.
   for (const NodeStatus& node : pending_nodes) {
     if (batch.size() == max_count || node.region() != first->region() || !can_stop(node)) continue;

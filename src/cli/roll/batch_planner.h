@@ -16,7 +16,7 @@ std::vector<server::NodeStatus> list_pending_nodes(const server::ClusterStatus& 
 
 struct BatchLimits {
   size_t max_node_count = SIZE_MAX;
-  // Of a region's nodes, whose clients move to the others. One node is always allowed.
+  // Of a region's nodes, whose clients move to the others, and of its time servers. One node is always allowed.
   uint32_t max_region_percent = 0;
   // The release that is rolled back may be the cause of failed requests, and of isolated nodes.
   bool is_rollback = false;

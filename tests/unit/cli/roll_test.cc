@@ -38,7 +38,7 @@ std::vector<uint32_t> plan_node_ids(const server::ClusterStatus& status, uint32_
 }
 
 TEST(BatchPlannerTest, TakesShareOfOneRegionAndAtLeastOneNode) {
-  EXPECT_THAT(plan_node_ids(make_status(36), 34), ElementsAre(1, 4, 7, 10));
+  EXPECT_THAT(plan_node_ids(make_status(36), 34), ElementsAre(1, 10, 13, 16));  // K803.
   EXPECT_THAT(plan_node_ids(make_status(3), 34), ElementsAre(1));
   EXPECT_THAT(plan_batch(make_status(3), "old", {}).value(), IsEmpty());
 }
