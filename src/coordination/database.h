@@ -52,6 +52,9 @@ class Database {
   // Whether it has USING TIMESTAMP.
   [[nodiscard]] virtual bool has_explicit_timestamps() const { return false; }
 
+  // As SearchQueue::is_shedding.
+  [[nodiscard]] virtual bool is_shedding_late_writes() const { return false; }
+
   // As serial::reserve_cells.
   virtual void reserve_cells(serial::ReservationRequest request, Callback<serial::ReservationResult> on_done) = 0;
 

@@ -43,6 +43,8 @@ class LateWriteGate {
   void confirm_write(clock::AssignedVersion assigned, ClockMicros max_visible_micros, const SharedParts& parts,
                      Callback<bool> on_done);
 
+  [[nodiscard]] bool is_shedding() const { return queue_.is_shedding(); }
+
  private:
   Coroutine<Admission> check_parts(clock::AssignedVersion assigned, std::vector<batch::Part> parts,
                                    Duration queue_timeout, bool is_redundant);

@@ -36,6 +36,7 @@ class NodeDatabase final : public Database {
   [[nodiscard]] bool has_explicit_timestamps() const override {
     return environment_.format_gate.is_active(format::kFormat5);
   }
+  [[nodiscard]] bool is_shedding_late_writes() const override { return late_write_gate_.is_shedding(); }
   void reserve_cells(serial::ReservationRequest request, Callback<serial::ReservationResult> on_done) override {
     guarded_client_.reserve_cells(std::move(request), std::move(on_done));
   }

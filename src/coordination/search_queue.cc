@@ -60,6 +60,7 @@ void SearchQueue::start_searches() {
     next.on_ready(true);
   }
   is_starting_ = false;
+  is_shedding_ &= has_waiting_search();
 }
 
 void SearchQueue::handle_tick() {
@@ -90,6 +91,7 @@ void SearchQueue::shed_expired_searches(MonotonicTime now) {
   take_expired(redundant_queue_);
   for (auto& [table_id, queue] : table_queues_) take_expired(queue);
   std::erase_if(table_queues_, [](const auto& table) { return table.second.empty(); });
+  is_shedding_ |= !callbacks.empty();
   for (Callback<bool>& on_shed : callbacks) on_shed(false);
 }
 

@@ -30,6 +30,9 @@ class SearchQueue {
   // Call it once for each search that has started.
   void finish_search(const Search& search);
 
+  // Whether a search has passed its deadline, and others have been waiting ever since.
+  [[nodiscard]] bool is_shedding() const { return is_shedding_; }
+
  private:
   struct WaitingSearch {
     Search search;
@@ -52,6 +55,7 @@ class SearchQueue {
   size_t limit_ = kInitialLimit;
   size_t running_count_ = 0;  // Of parts.
   size_t running_redundant_count_ = 0;
+  bool is_shedding_ = false;
   bool is_starting_ = false;  // Keeps searches that end inside their call from recursing.
   MonotonicTime tick_time_;   // When the timer is or was due.
   // Since the last adjustment.

@@ -251,6 +251,20 @@ TEST_F(SearchQueueTest, BacklogOfRetriesEndsSoonAfterTheirArrival) {
   EXPECT_EQ(count_outcomes(outcomes, Outcome::kSuccess) + count_outcomes(outcomes, Outcome::kOverloaded), kWriteCount);
 }
 
+// K804.
+TEST_F(SearchQueueTest, IsSheddingFromFirstExpiredSearchUntilQueueIsEmpty) {
+  starve_cpu(cluster_, NodeId{4}, 50ms);
+  send_late_writes(kWriteCount);
+  old_call_.start.is_retry = true;
+  send_late_writes(kWriteCount, {.table_id = kStore.table_id + 1});
+  simulator_.run_for(500ms);
+  EXPECT_FALSE(get_database(4).is_shedding_late_writes());
+  simulator_.run_for(1500ms);
+  EXPECT_TRUE(get_database(4).is_shedding_late_writes());
+  simulator_.run_for(6s);
+  EXPECT_FALSE(get_database(4).is_shedding_late_writes());
+}
+
 TEST_F(SearchQueueTest, LateWritesOfOneTableDoNotDisplaceThoseOfAnother) {
   starve_cpu(cluster_, NodeId{4}, 50ms);
   send_late_writes(kWriteCount);

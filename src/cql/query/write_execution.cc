@@ -126,6 +126,9 @@ class WriteExecution final : public Execution {
     evaluation_.reset();
     TIDEMARK_CO_RETURN_IF_ERROR(co_await prepare_mutations());
     if (needs_reservation()) [[unlikely]] {
+      // The reservations of late writes that are shed afterwards would sustain the overload.
+      if (!assigned_.is_certain() && reserved_stores_.empty() && context_.database.is_shedding_late_writes())
+        co_return make_outcome_error(consistency_, Outcome::kOverloaded);
       // Lists are read after the version lead, in which the timely writes with lower versions replicate or reserve.
       if (!list_rows_.empty()) co_await sleep_until_age(std::min<Duration>(get_version_lead(), kReplicationWait));
       TIDEMARK_CO_RETURN_IF_ERROR(co_await reserve_cells());

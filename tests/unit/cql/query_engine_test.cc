@@ -78,6 +78,21 @@ TEST_F(QueryEngineTest, RefusesRequestsWhileClockIsUnsynchronized) {
   EXPECT_THAT(read_all_rows("SELECT v FROM t WHERE k = 1"), ElementsAre("\"a\""));
 }
 
+// K804.
+TEST_F(QueryEngineTest, RefusesLateWriteBeforeItsReservationWhileSearchesAreShed) {
+  is_request_late = true;
+  request_age = 300ms;
+  ASSERT_TRUE(execute_text("DELETE FROM t WHERE k = 2").ok());
+  ASSERT_EQ(reservation_count, 1);
+  is_shedding = true;
+  write_count = 0;
+  EXPECT_THAT(execute_text("DELETE FROM t WHERE k = 2"), FailsWith(ErrorCode::kOverloaded));
+  EXPECT_EQ(reservation_count, 1);
+  EXPECT_EQ(write_count, 0);
+  is_request_late = false;
+  EXPECT_TRUE(execute_text("DELETE FROM t WHERE k = 2").ok());
+}
+
 // K801.
 TEST_F(QueryEngineTest, WaitsOneSecondForClockWithFewAttempts) {
   is_clock_synchronized = false;

@@ -65,7 +65,9 @@ class QueryHarness : public Scheduler,
   void write_batch(const clock::AssignedVersion& assigned, std::vector<batch::Part> parts,
                    Callback<replication::WriteResult> on_done) override;
   [[nodiscard]] bool has_explicit_timestamps() const override { return true; }
+  [[nodiscard]] bool is_shedding_late_writes() const override { return is_shedding; }
   void reserve_cells(serial::ReservationRequest /*request*/, Callback<serial::ReservationResult> on_done) override {
+    ++reservation_count;
     on_done({});
   }
   void run_serial_request(const serial::RequestTimes& /*times*/, serial::SerialRequest /*request*/,
@@ -127,6 +129,8 @@ class QueryHarness : public Scheduler,
   // While set, writes have no effect, and their callbacks are kept.
   bool holds_writes = false;
   std::vector<Callback<replication::WriteResult>> held_writes;
+  bool is_shedding = false;
+  size_t reservation_count = 0;
   size_t task_count = 0;
   size_t write_count = 0;
   size_t read_count = 0;
