@@ -467,3 +467,6 @@ An open bug is also among the [known issues](../docs/known-issues.md), and an im
 | [K763](bug-K763-late-append-beside-explicit-timestamp.md) | A late append precedes an acknowledged one if either has an explicit timestamp | fixed | `tests/regression/lists/test_late_addition_with_timestamp.py` |
 | [K787](bug-K787-restore-has-dropped-table.md) | A restore has a table that was dropped just after its series began | fixed | `ArchiverTest.DropJustAfterTheStartOfASeriesEndsTheTable` |
 | [K786](bug-K786-index-entry-amplification.md) | One write makes hundreds of megabytes of index entries | fixed | `SecondaryIndexTest.RowWithALongKeyMakesItsShardScan` |
+| [K803](bug-K803-roll-stops-all-time-servers-of-region.md) | `upgrade roll` restarts all time servers of a region together | fixed | `BatchPlannerTest.TakesShareOfOneRegionAndAtLeastOneNode` |
+| [K804](bug-K804-shed-writes-reserve-cells.md) | Before finalization, late writes that are shed sustain an overload | fixed | `QueryEngineTest.RefusesLateWriteBeforeItsReservationWhileSearchesAreShed` |
+| [K805](bug-K805-all-nodes-dial-time-servers.md) | All nodes of a large cluster dial the time servers when one fails | fixed | `ClockTest.ChangeOfTimeServersMakesFewNodesPollThem` |

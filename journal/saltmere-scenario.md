@@ -6,6 +6,9 @@ On one machine, 30 nodes finish the scenario at 3,000 writes/s. That machine can
 its emulator has no real handshakes, packets or power loss. **Does the scenario hold on 300 nodes at the full rate?** A rehearsal on 30 machines of
 two cores comes first, at the same load per node or more.
 
+The first 300 machines had two cores, which the tunnel saturated in every fault. The question for the second try: **does the scenario hold with the fixes
+K803 to K805, on machines of four cores?**
+
 # The large-cluster scenario on release 0.4
 
 **Release 0.5 leaves out `bench.saltmere` and the `tidemark stop` that it needs.** The runs used a build between 0.4 and 0.5.

@@ -45,6 +45,10 @@ class Synchronizer final : public ClockSynchronizer {
       candidate_ids_[region] = spread_over_racks(record, list_members(record, region, cluster::Member::ACTIVE));
     }
     is_small_cluster_ = record.members_size() <= kMaxSmallClusterSize;
+    may_coordinate_ =
+        absl::c_count_if(record.members(), [this](const cluster::Member& member) {
+          return member.state() == cluster::Member::ACTIVE && NodeId{member.node_id()} < environment_.node_id;
+        }) < kMaxSmallClusterSize;
     durable_epoch_ = record.time_servers().epoch();
     adopt_servers(record.time_servers());
     durable_schedule_revision_ = record.timestamp_schedule().revision();
@@ -296,13 +300,14 @@ class Synchronizer final : public ClockSynchronizer {
       }
       return now < direct_poll_end_time_;
     }
-    if (now < next_fallback_poll_time_ || (!are_servers_changing && !relay_selector_.have_relays_failed()))
-      return false;
+    const bool tracks_change = are_servers_changing && may_coordinate_;
+    if (now < next_fallback_poll_time_ || (!tracks_change && !relay_selector_.have_relays_failed())) return false;
     next_fallback_poll_time_ = now + kFallbackPollInterval;
     return true;
   }
 
   void add_relayed_reply(NodeId relay_id, const ClockReply& reply, MonotonicTime now) {
+    relay_selector_.record_reply(relay_id);
     // A stop of this node's hardware clock makes its own bounds too low, so lower ones come from a stop of the relay's.
     if (relayed_samples_.is_below_bounds(reply, now)) return;
     relayed_samples_.add_reply(reply, now);
@@ -456,6 +461,8 @@ class Synchronizer final : public ClockSynchronizer {
   bool is_proposal_stored_ = false;  // See EpochEvidence.
   bool has_default_lead_ = false;
   bool is_small_cluster_ = false;
+  // The rebalance coordinator, which is the first live member, completes a change if no time server does.
+  bool may_coordinate_ = false;
   MonotonicTime direct_poll_end_time_;
   MonotonicTime next_fallback_poll_time_;
   ClockFile file_{environment_};

@@ -12,6 +12,7 @@ constexpr size_t kRootFanOut = 4;
 constexpr size_t kFanOut = 8;
 // One for the parent, and one for each other time server of the region.
 constexpr size_t kMaxFailedPollCount = 3;
+constexpr size_t kMaxFailedPollCountWithParent = 15;
 
 }  // namespace
 
@@ -45,6 +46,7 @@ void RelaySelector::update_tree(const cluster::ClusterRecord& record, NodeId nod
 }
 
 std::vector<NodeId> RelaySelector::start_poll(bool lacks_direct_bounds) {
+  ++poll_count_since_parent_reply_;
   const bool has_parent_failed = poll_count_since_parent_bounds_++ > 0;
   if (poll_count_since_bounds_++ > 1) ++backup_index_;
   if (!parent_id_) return lacks_direct_bounds ? backup_ids_ : std::vector<NodeId>{};
@@ -52,11 +54,18 @@ std::vector<NodeId> RelaySelector::start_poll(bool lacks_direct_bounds) {
   return {*parent_id_, backup_ids_[backup_index_ % backup_ids_.size()]};
 }
 
+void RelaySelector::record_reply(NodeId relay_id) {
+  if (relay_id == parent_id_) poll_count_since_parent_reply_ = 0;
+}
+
 void RelaySelector::record_bounds(NodeId relay_id) {
   poll_count_since_bounds_ = 0;
   if (relay_id == parent_id_) poll_count_since_parent_bounds_ = 0;
 }
 
-bool RelaySelector::have_relays_failed() const { return poll_count_since_bounds_ > kMaxFailedPollCount; }
+bool RelaySelector::have_relays_failed() const {
+  const bool does_parent_answer = poll_count_since_parent_reply_ <= kMaxFailedPollCount;
+  return poll_count_since_bounds_ > (does_parent_answer ? kMaxFailedPollCountWithParent : kMaxFailedPollCount);
+}
 
 }  // namespace tidemark::clock

@@ -421,6 +421,20 @@ TEST(ClockTest, WritingNodesRelayBoundsAtConstantCost) {
   EXPECT_LT(max_message_counts[1], max_message_counts[0] * 3 / 2);
 }
 
+// K805.
+TEST(ClockTest, ChangeOfTimeServersMakesFewNodesPollThem) {
+  ClockCluster cluster(1, {.node_count = 150, .has_wan_delay = true});
+  cluster.start_stopped_nodes();
+  cluster.run_writes(5s, 1s);
+  const uint64_t first_epoch = cluster.get_time_servers().epoch();
+  size_t& sent_count = cluster.machines[149].sent_message_count;
+  const size_t initial_count = sent_count;
+  cluster.toggle_membership(0);
+  cluster.run_writes(20s, 100ms);
+  ASSERT_EQ(cluster.get_time_servers().epoch(), first_epoch + 3);
+  EXPECT_LE(sent_count - initial_count, 110);  // Five polls of its parent per second.
+}
+
 TEST(ClockTest, RelayFailuresInterruptNoWrite) {
   // An inner relay, a root, two roots, and all time servers of the region.
   for (const std::vector<size_t>& indexes : {std::vector<size_t>{9}, {0}, {0, 3, 9}, {0, 3, 6}}) {
@@ -629,6 +643,22 @@ TEST(ClockTest, CandidatesArePolledUntilLiveOnesAreFound) {
   }
   cluster.run_writes(2400ms, 1s);
   EXPECT_EQ(cluster.get_synchronizer(1).get_status().failed_server_ids, paused_ids);
+}
+
+// K805.
+TEST(RelaySelectorTest, FallbackWaitsLongerWhileParentAnswers) {
+  const auto count_polls_until_fallback = [](bool does_parent_answer) {
+    RelaySelector selector;
+    selector.update_tree(test::make_record(150), NodeId{148});
+    int poll_count = 0;
+    for (; !selector.have_relays_failed() && poll_count < 100; ++poll_count) {
+      const NodeId parent_id = selector.start_poll(/*lacks_direct_bounds=*/true).front();
+      if (does_parent_answer) selector.record_reply(parent_id);
+    }
+    return poll_count;
+  };
+  EXPECT_EQ(count_polls_until_fallback(false), 4);
+  EXPECT_EQ(count_polls_until_fallback(true), 16);
 }
 
 TEST(RelaySelectorTest, RelaysAreSpreadOverRacks) {
