@@ -96,7 +96,7 @@ The reviewer is a model that read every change of an existing test file, except 
 | Check | Verdict |
 | --- | --- |
 | `RegionalFailoverTest`: a pause after jitter | Weaker: its tighter bound applies only once the witnesses' suspension has ended, and the earlier pause was untested. **Restored** as a second test with the former bound. |
-| `promises.cc`: `cluster_clock_lag` (K660) | Weaker for a call without a timestamp. The added tolerance has no limit, and comes from the clocks under test, so a cluster time that wrongly lags excuses itself. Not restored: a lag after a power loss is legitimate. |
+| `promises.cc`: `cluster_clock_lag` (K660) | Weaker for a call without a timestamp. The added tolerance has no limit, and comes from the clocks under test, so a cluster time that wrongly lags excuses itself. Narrowed afterwards: without faults it is at most 120 ms, the largest fall of the version lead. A lag after a power loss is legitimate. |
 | `Call::is_sent_before` | Weaker for decreasing timestamps on one connection, as documented. It replaces a wider restriction of the workload. |
 | The burst on one row | The cluster test accepts more errors. Its successor in virtual time is stricter than the old test, and the final value is still checked. |
 | `test_late_batch_intents.py` | As strict for the recovery. The intents now come from release 0.5, and the new case passes if no batch is visible. |
