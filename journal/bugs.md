@@ -470,3 +470,4 @@ An open bug is also among the [known issues](../docs/known-issues.md), and an im
 | [K803](bug-K803-roll-stops-all-time-servers-of-region.md) | `upgrade roll` restarts all time servers of a region together | fixed | `BatchPlannerTest.TakesShareOfOneRegionAndAtLeastOneNode` |
 | [K804](bug-K804-shed-writes-reserve-cells.md) | Before finalization, late writes that are shed sustain an overload | fixed | `QueryEngineTest.RefusesLateWriteBeforeItsReservationWhileSearchesAreShed` |
 | [K805](bug-K805-all-nodes-dial-time-servers.md) | All nodes of a large cluster dial the time servers when one fails | fixed | `ClockTest.ChangeOfTimeServersMakesFewNodesPollThem` |
+| [K788](bug-K788-many-indexes.md) | Thousands of indexes exceed the memory limit, and are built slowly | fixed | `SecondaryIndexTest.IndexBeyondTheLimitIsScanned` |

@@ -91,6 +91,8 @@ absl::Status NodeRuntime::open_data_directory(const StartupPlan& plan) {
   options.row_store.max_read_queue_delay = std::chrono::seconds(1);
   options.row_store.indexes.compile_index = cql::compile_index;
   options.row_store.indexes.max_write_entry_bytes = memory_plan_.row_store_bytes / 16;
+  options.row_store.indexes.max_index_count =
+      memory_plan_.row_store_bytes / 4 / storage::kShardIndexBytes / config_.loop_count;
   options.row_store.loop_count = config_.loop_count;
   options.row_store.on_failure = [this](const absl::Status& failure) { stop_signal_.report_failure(failure); };
   std::vector<lifecycle::LoopBinding> bindings;

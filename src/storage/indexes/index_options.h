@@ -4,6 +4,9 @@
 
 namespace tidemark::storage {
 
+// About the memory of one index in one shard while it awaits its backfill, with that of its table.
+inline constexpr size_t kShardIndexBytes = 200;
+
 struct IndexOptions {
   IndexCompiler compile_index = nullptr;  // Null removes the indexes of every shard that is written.
   size_t step_bytes = size_t{64} << 10;
@@ -11,6 +14,8 @@ struct IndexOptions {
   uint64_t min_sweep_change_count = 4096;
   // The memory for the entries of one mutation or chunk. An index whose entries exceed it is built again.
   size_t max_write_entry_bytes = size_t{16} << 20;
+  // Of one loop, counted once for each shard. Further indexes get no entries.
+  size_t max_index_count = SIZE_MAX;
 };
 
 }  // namespace tidemark::storage

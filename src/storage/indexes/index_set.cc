@@ -9,6 +9,7 @@ using Kind = IndexPass::Kind;
 
 // Removes the entries of expired rows and deleted partitions from a table that is no longer written.
 constexpr Duration kSweepInterval = std::chrono::hours(24);
+constexpr size_t kMaxStartCount = 128;
 constexpr int kPauseFactor = 3;
 constexpr Duration kMaxPause = std::chrono::seconds(1);
 constexpr size_t kEntryOverheadBytes = 128;  // In a write buffer.
@@ -74,7 +75,7 @@ void IndexSet::add_entries(IndexState& state, RecordKind kind, std::string_view 
   state.change_count += std::max<uint64_t>(entry_count, 1);
   if (!state.is_built || state.change_count < std::max(state.entry_count, options_.min_sweep_change_count)) return;
   state.change_count = 0;
-  add_pass(state.index, Kind::kSweep);
+  add_pass(state.index, Kind::kSampledSweep);
 }
 
 // The marker cannot be removed within a mutation, which must be stored in one batch.
@@ -95,7 +96,7 @@ std::vector<IndexSet::IndexState*> IndexSet::apply_definitions(ShardId shard_id,
   Cell cell;
   const bool has_definitions = reader.read_cell(cell) && cell.attribute_id == kIndexDefinitionsId;
   if (!has_definitions) cell = {.version = reader.get_delete_version()};
-  if (!has_definitions && !tables.contains(table_id)) return {};
+  if ((!has_definitions || index_count_ >= options_.max_index_count) && !tables.contains(table_id)) return {};
   Table& table = tables[table_id];
   if (cell.version <= table.version) return {};
   is_unindexed_.reset(to_underlying(shard_id));
@@ -106,7 +107,7 @@ std::vector<IndexSet::IndexState*> IndexSet::apply_definitions(ShardId shard_id,
     const std::string_view definition = value.read_sized();
     definitions.emplace(compute_index_id(definition), definition);
   }
-  std::erase_if(table.indexes, [&](const IndexState& state) {
+  index_count_ -= std::erase_if(table.indexes, [&](const IndexState& state) {
     const bool is_dropped = definitions.erase(state.index.index_id) == 0;
     if (is_dropped) remove_index_keys(state.index);
     return is_dropped;
@@ -114,9 +115,11 @@ std::vector<IndexSet::IndexState*> IndexSet::apply_definitions(ShardId shard_id,
   std::vector<IndexState*> added;
   table.indexes.reserve(table.indexes.size() + definitions.size());
   for (const auto& [index_id, definition] : definitions) {
+    if (index_count_ + added.size() >= options_.max_index_count) break;
     if (std::shared_ptr<const TermEncoder> encoder = compile_definition(definition))
       added.push_back(&table.indexes.emplace_back(IndexState{{shard_id, table_id, index_id, std::move(encoder)}}));
   }
+  index_count_ += added.size();
   if (!has_definitions) tables.erase(table_id);  // The table was dropped.
   return added;
 }
@@ -181,6 +184,7 @@ void IndexSet::handle_reclaimed_store(ShardId shard_id, const StoreName& store_n
 
 void IndexSet::handle_cleared_shard(ShardId shard_id) {
   if (stored_ != nullptr) (*stored_)[to_underlying(shard_id)] = {};
+  for (const auto& [table_id, table] : shards_[to_underlying(shard_id)].tables) index_count_ -= table.indexes.size();
   shards_[to_underlying(shard_id)] = {};
   is_unindexed_.reset(to_underlying(shard_id));
   std::erase_if(passes_, [shard_id](const auto& entry) { return std::get<ShardId>(entry.first) == shard_id; });
@@ -196,7 +200,7 @@ void IndexSet::handle_repaired_shard(ShardId shard_id) {
 }
 
 void IndexSet::cancel_passes(const ShardIndex& index) {
-  for (const Kind kind : {Kind::kBackfill, Kind::kSweep, Kind::kPartialSweep})
+  for (const Kind kind : {Kind::kBackfill, Kind::kPartialSweep, Kind::kSampledSweep, Kind::kSweep})
     passes_.erase({index.table_id, kind, index.shard_id, index.index_id});
 }
 
@@ -213,7 +217,7 @@ void IndexSet::rebuild_index(IndexState& state) {
 
 void IndexSet::add_pass(const ShardIndex& index, Kind kind, KeyRange partial_range) {
   std::shared_ptr<IndexPass>& pass = passes_[{index.table_id, kind, index.shard_id, index.index_id}];
-  if (pass == nullptr)
+  if (pass == nullptr && kind == Kind::kPartialSweep)
     pass = std::make_shared<IndexPass>(IndexPass::create_pass(index, kind, std::move(partial_range)));
   schedule_step({});
 }
@@ -232,18 +236,30 @@ void IndexSet::run_step() {
   if (next == passes_.end()) next = std::find_if(passes_.begin(), passes_.end(), can_run);
   is_step_pending_ = next != passes_.end();
   if (!is_step_pending_) return;
-  const auto [key, pass] = *next;
-  last_table_id_ = pass->index.table_id;
+  last_table_id_ = std::get<0>(next->first);
+  round_ = {.start_time = storage_.get_time()};
+  if (next->second != nullptr) return submit_step(next->first, next->second, options_.step_bytes);
+  // Most tables are small in any one shard, so many passes start together, each with a short step.
+  for (; next != passes_.end() && next->second == nullptr && round_.step_count < kMaxStartCount && can_run(*next);
+       ++next) {
+    const auto [table_id, kind, shard_id, index_id] = next->first;
+    const ShardIndex& index = find_index(shard_id, table_id, index_id)->index;
+    next->second = std::make_shared<IndexPass>(IndexPass::create_pass(index, kind));
+    submit_step(next->first, next->second, 1 + options_.step_bytes / kMaxStartCount);
+  }
+}
+
+void IndexSet::submit_step(const PassKey& key, const std::shared_ptr<IndexPass>& pass, size_t max_bytes) {
+  ++round_.step_count;
   storage_.run_index_step(
-      pass->index.shard_id,
-      [pass = pass, max_bytes = options_.step_bytes](RecordSource& source) {
-        return pass->run_step(source, max_bytes);
-      },
-      [this, key = key, pass = pass, start_time = storage_.get_time()](bool has_succeeded) {
+      pass->index.shard_id, [pass, max_bytes](RecordSource& source) { return pass->run_step(source, max_bytes); },
+      [this, key, pass](bool has_succeeded) {
         if (has_succeeded) finish_step(key, pass);
+        round_.has_failed |= !has_succeeded;
+        if (--round_.step_count > 0) return;
         is_step_pending_ = false;
-        schedule_step(has_succeeded ? std::min(kPauseFactor * (storage_.get_time() - start_time), kMaxPause)
-                                    : kMaxPause);
+        const Duration pause = kPauseFactor * (storage_.get_time() - round_.start_time);
+        schedule_step(round_.has_failed ? kMaxPause : std::min(pause, kMaxPause));
       });
 }
 

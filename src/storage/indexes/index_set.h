@@ -31,7 +31,7 @@ class IndexStorage {
 };
 
 // Keeps the secondary indexes of one loop's shards (docs/indexes.md). Each replica derives the entries from the records
-// that it merges, whatever their origin. One pass runs at a time, for at most a quarter of the time, and tables take
+// that it merges, whatever their origin. Passes run for at most a quarter of the time, and tables take
 // turns.
 class IndexSet {
  public:
@@ -82,6 +82,12 @@ class IndexSet {
     absl::flat_hash_map<uint64_t, Table> tables;
     MonotonicTime sweep_time;  // Of the next sweep of all its indexes.
   };
+  // The steps that run together.
+  struct Round {
+    MonotonicTime start_time;
+    size_t step_count = 0;  // Of those that have not finished.
+    bool has_failed = false;
+  };
   using PassKey = std::tuple<uint64_t, IndexPass::Kind, ShardId, IndexId>;  // Starts with the table id.
 
   Shard& load_shard(ShardId shard_id);
@@ -100,6 +106,7 @@ class IndexSet {
   void add_pass(const ShardIndex& index, IndexPass::Kind kind, KeyRange partial_range = {});
   void schedule_step(Duration delay);
   void run_step();
+  void submit_step(const PassKey& key, const std::shared_ptr<IndexPass>& pass, size_t max_bytes);
   void finish_step(const PassKey& key, const std::shared_ptr<IndexPass>& pass);
 
   IndexStorage& storage_;
@@ -108,10 +115,12 @@ class IndexSet {
   std::bitset<kShardCount> is_unindexed_;  // The shard is loaded, and no table has had definitions.
   std::array<Shard, kShardCount> shards_;
   absl::flat_hash_map<IndexId, std::weak_ptr<const TermEncoder>> encoders_;
-  std::map<PassKey, std::shared_ptr<IndexPass>> passes_;
+  std::map<PassKey, std::shared_ptr<IndexPass>> passes_;  // Null until the first step.
+  Round round_;
   uint64_t last_table_id_ = 0;  // Of the last step.
   bool is_step_pending_ = false;
   size_t write_entry_bytes_ = 0;
+  size_t index_count_ = 0;  // Over all shards.
 };
 
 }  // namespace tidemark::storage

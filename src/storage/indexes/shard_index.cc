@@ -13,6 +13,9 @@ namespace {
 
 // The lookup of a row takes about as long as a backfill does for this size.
 constexpr size_t kRowLookupBytes = 256;
+// After this many consecutive entries that it has kept, a sampled sweep examines only one in each interval.
+constexpr uint64_t kMinSkippedRunCount = 8;
+constexpr uint64_t kSampleInterval = 64;
 
 const Counter kBackfilledEntries("index_backfilled_entries_total", "Index entries that were added for existing rows");
 const Counter kRemovedEntries("index_stale_entries_removed_total", "Index entries that were removed as stale");
@@ -39,29 +42,33 @@ absl::StatusOr<std::string> add_entries(IndexPass& pass, RecordSource& source, s
 
 absl::StatusOr<std::string> remove_stale_entries(IndexPass& pass, RecordSource& source, size_t max_bytes,
                                                  Changes& changes) {
-  std::vector<std::string> keys;
   size_t size_bytes = 0;
+  std::string record;
+  const auto examine_entry = [&](std::string_view key) -> absl::Status {
+    const bool is_skipped = pass.kind == IndexPass::Kind::kSampledSweep && pass.kept_run_count >= kMinSkippedRunCount &&
+                            pass.kept_run_count % kSampleInterval != 0;
+    bool is_stale = false;
+    if (!is_skipped) {
+      const std::optional<EntryKey> entry = parse_entry_key(key);
+      if (!entry) return make_malformed_record_error(key);
+      TIDEMARK_ASSIGN_OR_RETURN(record, source.get_record(entry->row_key));
+      TIDEMARK_ASSIGN_OR_RETURN(is_stale, pass.index.is_entry_stale(source, *entry, record));
+    }
+    size_bytes += is_skipped ? key.size() / 4 : kRowLookupBytes + key.size() + record.size() / 16;
+    if (is_stale) changes.push_back({.key = std::string(key)});
+    pass.kept_run_count = is_stale ? 0 : pass.kept_run_count + 1;
+    pass.entry_count += is_stale ? 0 : 1;
+    return absl::OkStatus();
+  };
+  absl::Status status;
+  std::string cursor;
   TIDEMARK_RETURN_IF_ERROR(
       source.scan_records(pass.range, ScanDirection::kAscending, [&](std::string_view key, std::string_view /*value*/) {
-        size_bytes += kRowLookupBytes + keys.emplace_back(key).size();
-        return size_bytes < max_bytes;
+        status = examine_entry(key);
+        if (size_bytes >= max_bytes) cursor = get_next_key(key);
+        return status.ok() && cursor.empty();
       }));
-  std::string cursor = size_bytes < max_bytes ? "" : get_next_key(keys.back());
-  std::string record;
-  size_bytes = 0;
-  for (std::string& key : keys) {
-    if (size_bytes >= 16 * max_bytes) {
-      cursor = std::move(key);
-      break;
-    }
-    const std::optional<EntryKey> entry = parse_entry_key(key);
-    if (!entry) return make_malformed_record_error(key);
-    TIDEMARK_ASSIGN_OR_RETURN(record, source.get_record(entry->row_key));
-    size_bytes += record.size();
-    TIDEMARK_ASSIGN_OR_RETURN(const bool is_stale, pass.index.is_entry_stale(source, *entry, record));
-    if (is_stale) changes.push_back({.key = std::move(key)});
-    pass.entry_count += is_stale ? 0 : 1;
-  }
+  TIDEMARK_RETURN_IF_ERROR(status);
   kRemovedEntries.add_count(changes.size());
   return cursor;
 }
@@ -113,7 +120,7 @@ absl::StatusOr<bool> ShardIndex::is_entry_stale(RecordSource& source, const Entr
 }
 
 IndexPass IndexPass::create_pass(const ShardIndex& index, Kind kind, KeyRange partial_range) {
-  if (kind == Kind::kSweep) return {index, kind, index.get_entry_range()};
+  if (kind >= Kind::kSampledSweep) return {index, kind, index.get_entry_range()};
   if (kind == Kind::kPartialSweep) return {index, kind, std::move(partial_range)};
   std::string table_prefix(1, static_cast<char>(index.shard_id));
   append_big_endian(table_prefix, index.table_id);

@@ -41,7 +41,8 @@ struct IndexPass {
   enum class Kind : uint8_t {
     kBackfill,      // Adds the entries of the table's rows, and then the marker.
     kPartialSweep,  // Removes the stale entries in `range`.
-    kSweep,         // Removes all stale entries, and updates the marker.
+    kSampledSweep,  // Removes them where they are frequent, and updates the marker.
+    kSweep,         // Removes them all, and updates the marker.
   };
 
   static IndexPass create_pass(const ShardIndex& index, Kind kind, KeyRange partial_range = {});
@@ -55,6 +56,7 @@ struct IndexPass {
   bool is_finished = false;
   bool has_omitted_entries = false;  // A backfill then finishes without the marker.
   uint64_t entry_count = 0;          // Of those added or kept.
+  uint64_t kept_run_count = 0;       // Since the last stale entry.
 };
 
 // Returns the number of entries that the pass which stored the marker has found.

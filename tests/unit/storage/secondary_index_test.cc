@@ -241,6 +241,33 @@ TEST_F(SecondaryIndexTest, EntriesOfALargeWriteAreAddedInTheBackground) {
     EXPECT_THAT(read_pages(*store, request).value(), ElementsAre(testing::StartsWith("large/c")));
 }
 
+// K788
+TEST_F(SecondaryIndexTest, IndexesOfEmptyTablesAreBuiltTogether) {
+  constexpr uint64_t kTableCount = 50;
+  const std::array definitions{make_definition(kValueId)};
+  MemoryStore store(loop_,
+                    {.format_gate = &gate_, .indexes = options_.indexes, .index_step_delay = std::chrono::hours(1)});
+  for (uint64_t index = 0; index < kTableCount; ++index)
+    store.apply_mutation(kTestShard, make_definitions_mutation(kTestStore.table_id + index, 1, definitions));
+  loop_.run_until([&] { return store.get_record_count() > kTableCount; });
+  EXPECT_EQ(store.get_record_count(), 2 * kTableCount);  // The definitions and the markers.
+}
+
+// K788
+TEST_F(SecondaryIndexTest, IndexBeyondTheLimitIsScanned) {
+  options_.indexes.max_index_count = 1;
+  ASSERT_EQ(reopen_store(), absl::OkStatus());
+  define_indexes({kCollectionId});
+  define_indexes({kCollectionId, kValueId});
+  apply_mutation(make_write("p", "a"));
+  wait_until_built(kCollectionId);
+  EXPECT_FALSE(is_built(*store_, kValueId));
+  EXPECT_THAT(look_up(*store_, 'a'), ElementsAre("p/c 1=a"));
+  define_indexes({kValueId});
+  wait_until_built(kValueId);
+  EXPECT_THAT(look_up(*store_, 'a'), ElementsAre("p/c 1=a"));
+}
+
 class SecondaryIndexModelTest : public SecondaryIndexTest, public testing::WithParamInterface<int> {
  protected:
   uint64_t draw_below(uint64_t limit) { return random_() % limit; }
