@@ -41,15 +41,26 @@ Folding trails by 40 to 70 s, so a counter with 10,000 increments per second has
 | Visit every fragment | 71 to 91 ms, with about 250,000 unfolded. A hundred reads per second would take nine cores. |
 | Fold at the replica's closed timestamp | Not built: about a third of that. |
 | One fragment for many increments | Not built: every scan and removal of fragments would change. |
-| **A local sum of every 66 ms** | See below |
+| **A local sum of every 66 ms** | 5 to 6 ms at the median |
 
 The sums are derived data of one replica, and a missing one means a scan. A sum is used only if no tombstone or total reaches into its bucket, so the many
 places that remove covered fragments need not maintain it. Only the fold must, before it purges the tombstone; a planted bug shows that.
 
 ## Measurements
 
-One run on a machine with a load average near 190: three nodes and the load generator on three cores, with the reference WAN. One counter took 9,993
-increments per second for 70 s without a failure, at a median of 66 ms in east and west and 85 ms in europe.
+Three nodes and the load generator shared three cores with other work, at load averages of 45 to 330, on the reference WAN. Each row has three runs at 10,000
+requests per second on one counter. The last two rows alternated; the first of their pairs ran 20 minutes before the others.
+
+| Workload of `loadgen` | Build | Failed requests | Median |
+| --- | --- | --- | --- |
+| `increment:hottest`, 70 s | With sums | None | 66 ms in east and west, 85 ms in europe |
+| `counter:hottest` (1% reads), 60 s | Without sums | 38 to 45% | Most reads failed |
+| The same, 120 s | With sums | 12 to 16% | Reads: 8 to 30 ms |
+| The same, 120 s | With sums and fewer lookups | 0 to 2% | Reads: 5 to 6 ms |
+
+No run had a wrong sum. The remaining failures were mostly `Overloaded`. A fold removes 30 s of increments at once, which takes about 2 s of CPU. On one
+core per node the splits then lag, and each read visits the increments that await them. The last row's build no longer looks up a tombstone for each of
+those, and its conflict searches skip the deleted keys below a total. Folding in smaller, more frequent steps was not tried.
 
 ## Checks
 
