@@ -88,10 +88,10 @@ A model that wrote none of these changes found them, and another restored them. 
 | `test_batch_recovery*.py` | The three recoveries under load ran only in format 4. | **Restored**: a second case finalizes the upgrade as soon as the partition ends. The earliest batches may still be recovered in format 4. |
 | `test_late_batch_intents.py` (K41) | It ran only in format 4. Its set-up had to partition node 0 within 0.5 s of the intents, and ten attempts missed that in 1 of 12 runs on overloaded cores. | The set-up has no race: node 0 logs the intents as release 0.5, inside the partition, and then restarts as 0.6. A new case requires atomicity after a seal in format 5. |
 
-### A fourth review, from `742ef93` to `d501a55b`
+### A fourth review, from `742ef93` to `0d26520c`
 
 The reviewer is a model that read every change of an existing test file, except its own (counters and explicit timestamps) and the added generators of the
-`cql` simulation. This includes the third review's restorations. Only the first row was run.
+`cql` simulation. This includes the third review's restorations. After `d501a55b` it skipped test cases that were only added. Only the first row was run.
 
 | Check | Verdict |
 | --- | --- |
@@ -103,7 +103,8 @@ The reviewer is a model that read every change of an existing test file, except 
 | `WriteConflictTest` | As strict: each changed input is kept with its new, exact expectation, which is a refusal (K700). |
 | `LeaseWaitTest`, `EventQueueOverflowRevealsNoRevokedKeyspace`, `LateBatchTest`, `test_planted_format_bugs.py` | As strict. The last now ignores a log that only quotes the refusal. |
 | The other restorations; `data_check.cc`, `error_check.cc`, `order_search.cc`; the crash of a home replica | Stricter |
-| `planted_bugs.py` | 144 bugs instead of 129, and none was removed. |
+| `test_saltmere_scenario.py`, `roll_test.cc` (K803) | The expectations follow the new batches. The minimum gap between regions is 16 s instead of 20 s, still twice the timetable's pause. |
+| `planted_bugs.py` | None was removed. |
 
 ### Tolerances of new checks
 
