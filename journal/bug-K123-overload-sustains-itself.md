@@ -6,7 +6,7 @@
 
 ## Symptom
 
-See [saltmere-scenario.md](saltmere-scenario.md) (P1.6).
+See [saltmere-scenario-0.4.md](saltmere-scenario-0.4.md) (P1.6).
 
 ## Cause
 

@@ -14,5 +14,5 @@ An acceptor served its oldest connections first, whose diallers had already time
 
 ## Fix
 
-It serves the newest first, and skips closed ones. [saltmere-scenario.md](saltmere-scenario.md#handshake-livelock) has the
+It serves the newest first, and skips closed ones. [saltmere-scenario-0.4.md](saltmere-scenario-0.4.md#handshake-livelock) has the
 failed attempt and the figures, which are from one machine only.

@@ -49,7 +49,7 @@ then go unanswered by members that have started, and those are still named. Real
 
 ## Handshakes of a restarted node
 
-[Serving the newest connections first](saltmere-scenario.md#handshake-livelock) left a limit. The acceptor ran on the first event loop, began 16 handshakes per
+[Serving the newest connections first](saltmere-scenario-0.4.md#handshake-livelock) left a limit. The acceptor ran on the first event loop, began 16 handshakes per
 iteration, and needed several iterations for each. Requests through the connections that it had accepted lengthened those iterations, until none
 finished within the dialler's 3 s. That also held for the clock's connections, and for those of the other loops.
 

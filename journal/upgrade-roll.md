@@ -13,7 +13,7 @@ The first version counted every error response, and stopped healthy rolls at 10-
 `Unprepared` responses, after which drivers prepare again. They are now left out.
 
 One bad node among a hundred moves its region's rate by 1%, so the batch is also compared by itself. Comparing each of its nodes
-stopped a healthy rollback twice in 15 nodes on [separate machines](saltmere-scenario.md). A resumed
+stopped a healthy rollback twice in 15 nodes on [separate machines](saltmere-scenario-0.4.md). A resumed
 roll takes its baseline from the nodes that are still pending; otherwise it would accept the regression that stopped it.
 
 ## Coverage of the upgrade tests
