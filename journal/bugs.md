@@ -471,3 +471,5 @@ An open bug is also among the [known issues](../docs/known-issues.md), and an im
 | [K804](bug-K804-shed-writes-reserve-cells.md) | Before finalization, late writes that are shed sustain an overload | fixed | `QueryEngineTest.RefusesLateWriteBeforeItsReservationWhileSearchesAreShed` |
 | [K805](bug-K805-all-nodes-dial-time-servers.md) | All nodes of a large cluster dial the time servers when one fails | fixed | `ClockTest.ChangeOfTimeServersMakesFewNodesPollThem` |
 | [K788](bug-K788-many-indexes.md) | Thousands of indexes exceed the memory limit, and are built slowly | fixed | `SecondaryIndexTest.IndexBeyondTheLimitIsScanned` |
+| [K806](bug-K806-survivors-of-power-loss-saturate.md) | The surviving replicas of nodes that lose power saturate | open | None; `bench/saltmere` on separate machines |
+| [K807](bug-K807-writes-fail-during-roll.md) | A few writes fail during a roll under load | open | None; `bench/saltmere` |
