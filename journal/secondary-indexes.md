@@ -44,9 +44,27 @@ therefore have one implementation, and a page can continue on a replica that sca
 | Read before each write | Rejected: writes never read the disk |
 | Only sweep after as many changes as entries | Constant work per write, but a popular value, such as the `pending` of a queue, collects as many stale entries as the table has rows |
 | Only when a look-up meets them | Those of unique values would stay forever |
-| Both, and a daily sweep (chosen) | |
+| Both, and a daily sweep | The sweeps of a table that only grows found nothing, at one row lookup for each entry |
+| The same, but the sweep after many changes examines one entry in 64 until it finds a stale one (chosen) | See below |
 
-What I missed: an entry repeats its row's key, so the entries of one write were unbounded ([K786](bug-K786-index-entry-amplification.md)).
+What I missed: an entry repeats its row's key, so the entries of one write were unbounded ([K786](bug-K786-index-entry-amplification.md)), and
+so was the state of many indexes ([K788](bug-K788-many-indexes.md)).
+
+## Measurements
+
+`bench/indexes.py`, 10 million rows, 9 nodes on 12 cores of a machine whose load average was 45 to 130 on 32 cores. The loads are single runs, and
+were not alternated. [The manual](../docs/indexes.md#cost) has the last two clusters.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Entries, one look-up | A scan of 11 to 17 s | 4 to 15 ms at the median, and 6 to 12 ms of CPU |
+| Sampled sweeps, loading with the index | 514 CPU s, and 2 to 4 cores for the two minutes that the run continued | 396 CPU s, and about 60 s more within 10 s. Without an index: 259 to 288 |
+
+The target was a local p99 below 20 ms. Five of the last six runs met it at `LOCAL_ONE`. In the three clusters before them, with a load average above 100,
+none of nine did (22 to 729 ms), and reads by key had a p99 of 4 to 49 ms. No run had a quiet machine, and none had 300 nodes.
+
+In a profile of look-ups and the idle work beside them, 38% of the time is RocksDB's iterator, one for each shard, and 23% is system calls. A prefix Bloom filter on the
+term could spare the 255 seeks that find nothing. I did not try it.
 
 ## Checks
 
