@@ -22,7 +22,7 @@ Processors differ by up to a factor of two. Before the runs on 300, the wall clo
 
 One machine cannot offer 300 nodes the full rate, and its emulator has no real handshakes, packets or power loss. So: **does the scenario hold on 300 nodes at
 the full rate?** The first 300 machines had two cores, which the tunnel saturated in every fault. The question for the second try: **does it hold with the
-fixes K803 to K805, on four cores?**
+fixes K803 to K805, on four cores?** A last small cluster asks **how the peak grows from 3 to 30 such machines**.
 
 ## All runs
 
