@@ -98,14 +98,18 @@ times as much as in the steady phases of the earlier runs. Two clients were stil
 
 ## Peak
 
-Uniform updates in a closed loop, from 12 clients with 16 tenants each, for 10 s. The clients may have been the limit, and the nodes' CPU time was not recorded.
+Uniform updates in a closed loop, from 12 clients with 16 tenants each, for 10 s and without retries. Each node had two event loops. The nodes' CPU time was not
+recorded, and only one concurrency was tried per size. On 300 machines the clients may have been the limit.
 
-| Machines | In flight | Successful writes/s | Failed |
-| --- | --- | --- | --- |
-| 300 of 2 cores | 393,000 | 1,850,000 | 0.1% |
-| 300 of 4 cores | 786,000 | 2,240,000 | 0.8% |
+| Machines | In flight | Successful writes/s | Of linear, from the previous size | Failed |
+| --- | --- | --- | --- | --- |
+| 3 of 4 cores | 25,000 | 160,000 | | 6 writes |
+| 30 of 4 cores | 197,000 | 874,000 | 55% | 0.5% |
+| 300 of 4 cores | 786,000 | 2,240,000 | 26% | 0.8% |
+| 300 of 2 cores, with the binary of the second run | 393,000 | 1,850,000 | | 0.1% |
 
-Both are below the 3,360,000 of release 0.4, which had other machines and a partly open loop. **3 and 30 machines were not measured.**
+**The peak grows far less than linearly**, and on 300 machines it is below the 3,360,000 of release 0.4, which had other machines and a partly open loop. Neither was
+profiled. On 30 machines east completed half as much as the other regions.
 
 ## Open
 
