@@ -1138,7 +1138,9 @@ def find_violation(bug: PlantedBug, build_directory: Path) -> str | None:
         executable_path = build_mutant(bug, build_directory, Path(output_directory), "tests/simulation/simulate")
         options = f"--scenario {bug.scenario} --first-seed 1 --seed-count {MAX_SEED_COUNT} --max-failures 1"
         result = subprocess.run([executable_path, *options.split()], capture_output=True, text=True, check=False)
-    if not result.stdout.startswith("violation") and "check failed" not in result.stderr:
+    # A Violation that is thrown inside a coroutine aborts the process.
+    has_aborted = "check failed" in result.stderr or "simulation::Violation" in result.stderr
+    if not result.stdout.startswith("violation") and not has_aborted:
         return None
     lines = (result.stdout + result.stderr).splitlines()
     return " ".join([lines[0], *[line.strip() for line in lines if "replay:" in line][:1]])
