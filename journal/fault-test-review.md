@@ -219,3 +219,7 @@ without a count of runs rests on reading the change. The load average was 70 to 
 | Other edits of `tests/regression` and `tests/unit` from 0.4 to `8a677e9` | | Not reviewed. |
 | Other commits after `36b1e2d` | | Not reviewed. |
 | The other 78 planted bugs of the simulation, and the 5 of the server | | Not run. Their patterns match the source. |
+
+The reviewer's own changes for counters and `USING TIMESTAMP` were read by another: they only add rules for those features, and lengthen two periods without purging
+by the 10 s that purging now trails. The roll's batch for K803 has the same size as before. `planted_bugs.py` now also counts a `Violation` that aborts the simulation
+from inside a coroutine; six bugs had been reported as not caught for that reason.

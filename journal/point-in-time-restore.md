@@ -54,3 +54,9 @@ A tester then found [K784](bug-K784-restore-lacks-fenced-batch-part.md), [K785](
 
 One case of that kind is suspected from reading, and was not reproduced. A logged batch races a `TRUNCATE`, so that one part belongs to the table's next generation. Its
 coordinator fails, and a second removal precedes its recovery. The part then stays under the old generation, and a restore to a time between the two removals lacks it.
+
+## Cost
+
+[Performance](../docs/performance.md#release-06-against-05) has the figures. The restore misses its target sevenfold, and has not been profiled. With and without a history, the write p99 over
+all regions was 101 to 125 ms and 88 to 108 ms, so "no added latency" is not shown. One run on three nodes of a loaded machine, at 10,000 updates per second, cost 55% more CPU.
+Of three more runs of an earlier commit, two gave the same picture, and one ended with a single refused late write.
