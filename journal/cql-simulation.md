@@ -103,3 +103,22 @@ Three rare reports are documented behavior that the model lacks. They are left, 
 | A conditional write fails 3.5 s after a logged batch of its partition has timed out | The batch's reservation lasts for 10 to 30 s |
 | In format 4, one client's writes through two nodes are misordered by 2 ms | Each node measures its own constant |
 | An equal call loses to a write without a timestamp that precedes it on its connection | It counts as an attempt of the earlier call |
+
+## Fresh seeds on `6ce7a9e4`
+
+| Scenario | First seed | Seeds | Reports |
+| --- | --- | --- | --- |
+| `cql` | 820000000 | 10,000 | 5 |
+| `cql --with counters,indexes,faults,retries,pipelining` | 821000000 | 1,200 | 1, and one seed did not finish |
+| `serial` | 820000000 | 900 | 0 |
+| `replication`, `seal`, `batch` and `driver` | 820000000 | 800 each | 0 |
+
+| Seed | Report | Cause |
+| --- | --- | --- |
+| 820000476 | In format 4, a client's unanswered `DELETE` wins over its `UPDATE` of 42 ms later through another node | Probably the documented constant per node: the nodes answered after 110 and 50 ms. The versions were not printed. |
+| 820002825 | After power losses, one node refuses a correct client as 3.5 s ahead with `Invalid`; the others answer `Unavailable` | The product. The cluster time resumed 3.5 s behind, and `date_timestamp` recognizes that by the node's own wall clock, which had been stepped. It lasts until the next epoch. The 5 s case above has the same symptom. |
+| 820006442 | In format 4, after power losses beside a stepped wall clock, a correct client still gets `Unavailable` as 43 ms ahead, 120 s after the faults | The product; it resembles K421. Not diagnosed. |
+| 821000556 | `USING TIMESTAMP` with a value 52 ms in the past is refused as in the future | The model. The cluster time was 168 ms behind after power losses, and values are documented to be on the cluster time. |
+| 820008326 | Two partitions are undecided | The search. The seed passes with a limit of 20 million steps. |
+| 820002416 | Two counter partitions with nine overlapping or consecutive truncations are undecided | The search, which did not end in 10 minutes with that limit. Read by hand, both histories are permitted. |
+| 821001039 | The workload ends, but the check does not within 7 minutes | One stack sample was in `list_views`. The history remains unchecked. |
