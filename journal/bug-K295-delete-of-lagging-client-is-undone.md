@@ -60,3 +60,11 @@ bound it by 8 s, and a write that was acknowledged before the other arrived neve
 The schedule under Symptom, in which a cut-off replica has logged the insert, could be removed by itself: each late write would wait for
 all three replicas, or for a seal of the silent one's stream. That would delay every speculative attempt, and an application would
 gain no guarantee, since it cannot tell where its insert was delayed.
+
+## In the black-box fault test
+
+`test_histories_keep_every_promise` met this case once by chance. An attempt that had been delayed by 3.45 s arrived within a millisecond of a write whose client's clock was behind. Both
+succeeded, and the delayed one won. The history did not record that clock's error; the client's next visible write, 0.2 s later, shows 3.64 s.
+
+The checker still had a δ of 1.2 s for all clients. It now records each write's lag, and uses that as δ only against an attempt that is still open when the write starts. That is
+**weaker than before in exactly this case**, which the test above keeps as a strict expected failure.

@@ -59,9 +59,13 @@ func (c *checker) reportViolation(rule Rule, cell string, operations ...*history
 
 // getSettledTime returns the time after which a write that starts wins over write.
 func (c *checker) getSettledTime(write *history.Operation) int64 {
+	return c.getSettledTimeWithDelta(write, maxDelta)
+}
+
+func (c *checker) getSettledTimeWithDelta(write *history.Operation, delta int64) int64 {
 	times := []int64{math.MaxInt64}
 	if len(write.Attempts) > 0 {
-		times = append(times, write.Attempts[len(write.Attempts)-1].StampTime+maxDelta)
+		times = append(times, write.Attempts[len(write.Attempts)-1].StampTime+delta)
 	}
 	if !write.IsResent() {
 		times = append(times, write.GetAcknowledgementTime())
@@ -83,10 +87,25 @@ func (c *checker) mayBeBackdated(write *history.Operation) bool {
 	return write.HasFaultyClock || len(write.Attempts) > 0 && write.Attempts[0].End >= c.wallClockFaultTime
 }
 
+// hasOpenAttempt reports whether an attempt of write may take effect after startTime.
+func hasOpenAttempt(write *history.Operation, startTime int64) bool {
+	for _, attempt := range write.Attempts {
+		if attempt.Outcome != history.Refused && (attempt.Outcome != history.Succeeded || attempt.End >= startTime) {
+			return true
+		}
+	}
+	return false
+}
+
 // isOlder reports whether second certainly wins over first.
 func (c *checker) isOlder(first, second *history.Operation) bool {
 	firstTime := c.writeTimes[first]
-	return c.getSettledTime(first) < second.Start || firstTime != 0 && firstTime < c.writeTimes[second]
+	delta := maxDelta
+	// K295: against an attempt that is still on its way, δ is the difference of the two clients' clocks.
+	if hasOpenAttempt(first, second.Start) && second.ClockLag > delta {
+		delta = second.ClockLag
+	}
+	return c.getSettledTimeWithDelta(first, delta) < second.Start || firstTime != 0 && firstTime < c.writeTimes[second]
 }
 
 func setsCell(write *history.Operation, cell string) bool {

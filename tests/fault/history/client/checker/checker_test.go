@@ -131,3 +131,24 @@ func TestCheckHistory(t *testing.T) {
 		})
 	}
 }
+
+func TestClockLagExcusesOnlyOpenAttemptWithLaterTimestamp(t *testing.T) {
+	const startTime = 3 * maxDelta
+	for _, test := range []struct {
+		name             string
+		attemptEnd, lag  int64
+		expectsLaterWins bool
+	}{
+		{"correct clock", startTime + 1, 0, true},
+		{"lag below the delay", startTime + 1, startTime - 1, true},
+		{"lag above the delay", startTime + 1, startTime + 1, false},
+		{"finished attempts", startTime - 1, startTime + 1, true},
+	} {
+		delayed := &operation{Outcome: history.Unknown, Attempts: []*history.Attempt{
+			{Outcome: history.Succeeded, End: test.attemptEnd}, {Outcome: history.Refused}}}
+		later := &operation{Start: startTime, HasFaultyClock: true, ClockLag: test.lag}
+		if actual := (&checker{}).isOlder(delayed, later); actual != test.expectsLaterWins {
+			t.Errorf("%s: isOlder returned %v", test.name, actual)
+		}
+	}
+}

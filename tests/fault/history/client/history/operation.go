@@ -68,6 +68,8 @@ type Operation struct {
 	Attempts []*Attempt `json:"attempts,omitempty"`
 	// HasFaultyClock marks a write whose client's clock steps.
 	HasFaultyClock bool `json:"has_faulty_clock,omitempty"`
+	// ClockLag is how far that clock was behind, in nanoseconds.
+	ClockLag int64 `json:"clock_lag,omitempty"`
 
 	// Sets lists the cells in which a write stores its ID, and Deletes the prefixes of the cells that it deletes.
 	Sets    []string `json:"sets,omitempty"`

@@ -71,7 +71,11 @@ func (r *Recorder) startDrivers(target *node) {
 		builder := r.buildWrite(r.choosePartition())
 		builder.operation.HasFaultyClock = true
 		r.recordRequest(target.faultyClockClient, request{builder.operation, func(session *gocql.Session) error {
-			return builder.executeWrite(session, time.Now().Add(time.Duration(clockError.Load())+requestError).UnixMicro())
+			errorNanos := clockError.Load()
+			if errorNanos < 0 {
+				builder.operation.ClockLag = -errorNanos
+			}
+			return builder.executeWrite(session, time.Now().Add(time.Duration(errorNanos)+requestError).UnixMicro())
 		}})
 	})
 }
