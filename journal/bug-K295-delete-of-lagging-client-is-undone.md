@@ -64,7 +64,8 @@ gain no guarantee, since it cannot tell where its insert was delayed.
 ## In the black-box fault test
 
 `test_histories_keep_every_promise` met this case once by chance. An attempt that had been delayed by 3.45 s arrived within a millisecond of a write whose client's clock was behind. Both
-succeeded, and the delayed one won. The history did not record that clock's error; the client's next visible write, 0.2 s later, shows 3.64 s.
+succeeded, and the delayed one won. The history did not record that clock's error; the client's visible writes before and after show 3.64 s.
 
 The checker still had a δ of 1.2 s for all clients. It now records each write's lag, and uses that as δ only against an attempt that is still open when the write starts. That is
 **weaker than before in exactly this case**, which the test above keeps as a strict expected failure.
+A reviewer found the first version too broad. It now exempts no timestamp that was already acknowledged or read, and no lag above 8 s.

@@ -35,6 +35,9 @@ const (
 // maxDelta is δ of P9 with the greatest clock uncertainty at which replicas accept a version.
 const maxDelta = int64(1200 * time.Millisecond)
 
+// maxClockLag is the greatest δ between two clients.
+const maxClockLag = int64(8 * time.Second)
+
 // Violation names the operations that contradict each other.
 type Violation struct {
 	Rule       Rule                 `json:"rule"`
@@ -87,14 +90,23 @@ func (c *checker) mayBeBackdated(write *history.Operation) bool {
 	return write.HasFaultyClock || len(write.Attempts) > 0 && write.Attempts[0].End >= c.wallClockFaultTime
 }
 
-// hasOpenAttempt reports whether an attempt of write may take effect after startTime.
-func hasOpenAttempt(write *history.Operation, startTime int64) bool {
+// hasOpenAttempt reports whether a timestamp of write may first take effect after startTime.
+func (c *checker) hasOpenAttempt(write *history.Operation, startTime int64) bool {
+	isOpenByStampTime := map[int64]bool{}
 	for _, attempt := range write.Attempts {
-		if attempt.Outcome != history.Refused && (attempt.Outcome != history.Succeeded || attempt.End >= startTime) {
-			return true
+		if attempt.Outcome != history.Refused {
+			isOpenByStampTime[attempt.StampTime] = true
 		}
 	}
-	return false
+	if readTime, wasRead := c.readTimes[write]; wasRead && readTime < startTime && len(isOpenByStampTime) == 1 {
+		return false
+	}
+	for _, attempt := range write.Attempts {
+		if attempt.Outcome == history.Succeeded && attempt.End < startTime {
+			delete(isOpenByStampTime, attempt.StampTime)
+		}
+	}
+	return len(isOpenByStampTime) > 0
 }
 
 // isOlder reports whether second certainly wins over first.
@@ -102,7 +114,7 @@ func (c *checker) isOlder(first, second *history.Operation) bool {
 	firstTime := c.writeTimes[first]
 	delta := maxDelta
 	// K295: against an attempt that is still on its way, δ is the difference of the two clients' clocks.
-	if hasOpenAttempt(first, second.Start) && second.ClockLag > delta {
+	if second.ClockLag > delta && second.ClockLag <= maxClockLag && c.hasOpenAttempt(first, second.Start) {
 		delta = second.ClockLag
 	}
 	return c.getSettledTimeWithDelta(first, delta) < second.Start || firstTime != 0 && firstTime < c.writeTimes[second]

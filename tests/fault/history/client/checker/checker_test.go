@@ -134,20 +134,32 @@ func TestCheckHistory(t *testing.T) {
 
 func TestClockLagExcusesOnlyOpenAttemptWithLaterTimestamp(t *testing.T) {
 	const startTime = 3 * maxDelta
+	open := &history.Attempt{Outcome: history.Unknown}
+	refused := &history.Attempt{Outcome: history.Refused}
+	finished := &history.Attempt{Outcome: history.Succeeded, End: startTime - 1}
+	restamped := &history.Attempt{Outcome: history.Unknown, StampTime: 1}
 	for _, test := range []struct {
-		name             string
-		attemptEnd, lag  int64
-		expectsLaterWins bool
+		name                      string
+		attempts                  []*history.Attempt
+		lag                       int64
+		wasRead, expectsLaterWins bool
 	}{
-		{"correct clock", startTime + 1, 0, true},
-		{"lag below the delay", startTime + 1, startTime - 1, true},
-		{"lag above the delay", startTime + 1, startTime + 1, false},
-		{"finished attempts", startTime - 1, startTime + 1, true},
+		{"correct clock", []*history.Attempt{open, refused}, 0, false, true},
+		{"lag below the delay", []*history.Attempt{open, refused}, startTime - 1, false, true},
+		{"lag above the delay", []*history.Attempt{open, refused}, startTime + 1, false, false},
+		{"lag above the limit", []*history.Attempt{open, refused}, maxClockLag + 1, false, true},
+		{"finished attempts", []*history.Attempt{finished, refused}, startTime + 1, false, true},
+		{"open repetition of a finished attempt", []*history.Attempt{finished, open}, startTime + 1, false, true},
+		{"open attempt with another timestamp", []*history.Attempt{finished, restamped}, startTime + 1, false, false},
+		{"open attempts that a read has returned", []*history.Attempt{open, open}, startTime + 1, true, true},
 	} {
-		delayed := &operation{Outcome: history.Unknown, Attempts: []*history.Attempt{
-			{Outcome: history.Succeeded, End: test.attemptEnd}, {Outcome: history.Refused}}}
+		delayed := &operation{Outcome: history.Unknown, Attempts: test.attempts}
 		later := &operation{Start: startTime, HasFaultyClock: true, ClockLag: test.lag}
-		if actual := (&checker{}).isOlder(delayed, later); actual != test.expectsLaterWins {
+		c := &checker{readTimes: map[*operation]int64{}}
+		if test.wasRead {
+			c.readTimes[delayed] = startTime - 1
+		}
+		if actual := c.isOlder(delayed, later); actual != test.expectsLaterWins {
 			t.Errorf("%s: isOlder returned %v", test.name, actual)
 		}
 	}
