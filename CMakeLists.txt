@@ -7,6 +7,7 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 
 include(cmake/compiler.cmake)
+include(cmake/profile.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
 

@@ -3,14 +3,16 @@
 JOBS ?= $(shell nproc)
 # Every pytest worker runs a cluster of several processes, which mostly wait.
 PYTEST_WORKERS ?= $(shell echo $$(( (3 * $(JOBS) + 1) / 4 )))
+# `use` optimizes with the committed profile. An empty value builds faster.
+PROFILE ?= use
 PYTHON := build/venv/bin/python
 
 .NOTPARALLEL:
 .PHONY: build loadgen driver-clients run packages python-environment test unit-test cluster-test differential-test lint test-asan test-tsan
-.PHONY: history-client fault-tools fault-test fault-test-planted-bugs write-pairs-test audit audit-rolling-restart
-.PHONY: release-binary previous-releases package clean
+.PHONY: history-client fault-tools fault-test fault-test-planted-bugs archive-test write-pairs-test audit audit-rolling-restart
+.PHONY: configure profile release-binary previous-releases package clean
 
-build: packages build/release/build.ninja
+build: packages configure
 	ninja -C build/release -j $(JOBS) tidemark
 
 loadgen: packages
@@ -32,8 +34,14 @@ driver-clients: packages
 packages:
 	@scripts/install_packages.sh
 
-build/release/build.ninja:
-	cmake -G Ninja -B build/release
+configure:
+	@test -f build/release/build.ninja && grep -qx 'TIDEMARK_PROFILE:STRING=$(PROFILE)' build/release/CMakeCache.txt \
+	  || cmake -G Ninja -B build/release -DTIDEMARK_PROFILE=$(PROFILE)
+
+profile: packages loadgen python-environment
+	cmake -G Ninja -B build/instrumented -DTIDEMARK_PROFILE=generate
+	ninja -C build/instrumented -j $(JOBS) tidemark
+	TIDEMARK_BINARY=$(CURDIR)/build/instrumented/tidemark PYTHONPATH=tests $(PYTHON) -m bench.profile.train
 
 python-environment: build/venv/requirements.txt
 
@@ -45,14 +53,19 @@ build/venv/requirements.txt: scripts/requirements.txt
 
 test: unit-test cluster-test
 
-unit-test: packages build/release/build.ninja
+unit-test: packages configure
 	ninja -C build/release -j $(JOBS)
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure
 	/usr/bin/python3 tests/simulation/planted_bugs.py build/release
 	cd bench/loadgen && go test ./...
 	cd tests/fault/history/client && go test ./...
 
-cluster-test: fault-tools loadgen driver-clients previous-releases python-environment
+# An S3 server for the tests. Maven is installed with the driver clients.
+build/s3proxy/s3proxy-jar-with-dependencies.jar: | driver-clients
+	mvn --quiet --batch-mode dependency:copy -Dartifact=org.gaul:s3proxy:3.0.0:jar:jar-with-dependencies \
+	  -Dmdep.stripVersion -DoutputDirectory=$(@D)
+
+cluster-test: fault-tools loadgen driver-clients previous-releases python-environment build/s3proxy/s3proxy-jar-with-dependencies.jar
 	scripts/install_packages.sh chromium chromium-sandbox
 	scripts/run_cluster_tests.sh $(PYTEST_WORKERS) $(PYTEST_ARGUMENTS)
 
@@ -62,6 +75,9 @@ fault-test: fault-tools
 
 fault-test-planted-bugs: fault-tools loadgen
 	PYTHONPATH=tests $(PYTHON) -m fault.history.planted_bugs $(ARGUMENTS)
+
+archive-test: build python-environment
+	PYTHONPATH=tests $(PYTHON) -m fault.archive_trial $(ARGUMENTS)
 
 write-pairs-test: fault-tools driver-clients
 	PYTHONPATH=tests $(PYTHON) -m fault.write_pairs $(ARGUMENTS)
@@ -77,7 +93,7 @@ audit-rolling-restart: build driver-clients python-environment
 differential-test: build python-environment
 	$(PYTHON) -m pytest tests/differential $(PYTEST_ARGUMENTS)
 
-lint: packages build/release/build.ninja
+lint: packages configure
 	ninja -C build/release -j $(JOBS)
 	scripts/lint.sh
 

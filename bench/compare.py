@@ -45,12 +45,14 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--records", type=int, default=300_000 if len(CORES) >= 8 else 100_000, help="of 400 bytes")
     parser.add_argument("--tenants", type=int, default=4, help="keyspaces")
     parser.add_argument("--connections", type=int, default=4, help="per node")
-    parser.add_argument("--concurrency", type=int, default=4096, help="requests in flight")
+    parser.add_argument("--concurrency", type=int, help="requests in flight; by default 8,192 per core of a node")
     parser.add_argument("--warmup", type=int, default=15, help="seconds per workload")
     parser.add_argument("--cassandra-warmup", type=int, default=60, help="the same, long enough for the JIT compiler")
     parser.add_argument("--cassandra-config", type=json.loads, default={}, help="cassandra.yaml overrides, as JSON")
     parser.add_argument("--duration", type=int, default=20, help="measured seconds per workload")
     arguments = parser.parse_args()
+    # A Tidemark write waits for the version lead, so saturation needs that many.
+    arguments.concurrency = arguments.concurrency or 8192 * arguments.cores_per_node
     arguments.workloads = ALL_WORKLOADS if arguments.workloads == ["all"] else arguments.workloads
     arguments.systems = [*(["baseline"] if arguments.baseline_binary else []), *arguments.systems]
     return arguments

@@ -24,4 +24,8 @@ function(tidemark_add_module name)
   target_include_directories(tidemark_${name} PUBLIC ${CMAKE_SOURCE_DIR}/src)
   target_include_directories(tidemark_${name} SYSTEM PUBLIC ${generated_directory})
   target_link_libraries(tidemark_${name} PUBLIC ${ARGN})
+  # No request runs through these modules, whose compilation is slow.
+  if(NOT name MATCHES "^(cli|backup)$")
+    tidemark_apply_profile(tidemark_${name})
+  endif()
 endfunction()

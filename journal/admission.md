@@ -104,6 +104,8 @@ part can deadlock. The bytes of running and queued requests are still counted by
 
 ## What remains
 
+[overload-amplifiers.md](overload-amplifiers.md) has the later steps.
+
 - With speculation, three nodes offered three times a shard's capacity completed 59% of it (`bench/overload.py --shards 1 --speculation 200ms`), with the
   client saturating its one core. The target is 90%.
 - `cql/scheduling` grew from 1,480 to 1,700 lines.

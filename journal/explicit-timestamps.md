@@ -43,12 +43,13 @@ edits are refused.
 
 ### What the cells no longer show
 
-[K782](bug-K782-delayed-removal-misses-explicit-timestamp.md): a delayed `TRUNCATE` looked for later writes in the cells' versions.
-[K763](bug-K763-late-append-beside-explicit-timestamp.md): so did a late append.
+[K782](bugs/K782-delayed-removal-misses-explicit-timestamp.md): a delayed `TRUNCATE` looked for later writes in the cells' versions.
+[K763](bugs/K763-late-append-beside-explicit-timestamp.md): so did a late append.
 
 ### A descriptor can go back
 
-[K783](bug-K783-recovery-restores-backfill-mode.md): the lease assumes that the mode never returns, which a lossy recovery broke.
+[K783](bugs/K783-recovery-restores-backfill-mode.md): the lease assumes that the mode never returns, which a lossy recovery broke.
+[K931](bugs/K931-recovery-continues-in-wrong-store-format.md): a recovery also assumed that a `TRUNCATE` keeps the format in the store's name.
 
 ## Checks
 

@@ -1,6 +1,6 @@
 # Failover in format 5
 
-**[The witnesses and the expiring hedge delay](lease-witnesses.md) are built. The other designs of this entry are not**, and no commit or branch has
+**[The witnesses, the expiring hedge delay](lease-witnesses.md) and [other regional probes](regional-probes.md) are built. The designs of this entry are not**, and no commit or branch has
 their prototype. [failure-latency.md](failure-latency.md) has the gains of their predecessors.
 
 ## Problem

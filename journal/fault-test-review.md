@@ -65,7 +65,7 @@ a `WriteTimeout` with an effect, all as documented. So it probably depended on t
 | 21 | `test_visible_writes.py`: 9 of 12 rounds could show no row | **Tightened.** A round is repeated only if its update has failed, at most twice in all. Lags of 0.06 to 1 s and stalls of up to 2.5 s did not reproduce the missed round, so its cause is unknown. |
 | 22 | `test_planted_format_bugs.py`: any refusal of a format passed | **Restored.** The mutant of row 17 must fail on its key. The other must be refused for format 5, by a node of 0.5. |
 | 23 | `test_golden_data.py`: the unauthorized `TRUNCATE` had no timestamp | **Restored.** The client's clock has the nodes' offset. |
-| 24 | `test_clock_offsets.py`: 25 s of refusals | **Tightened** to the step plus 9 s. The documented delay is the step plus 7 s, and two measurements took 17.1 s after a step of 10 s. The former 2.4 s needed calibration. The measurement found [K570](bug-K570-old-conditional-write-seems-undecided.md). |
+| 24 | `test_clock_offsets.py`: 25 s of refusals | **Tightened** to the step plus 9 s. The documented delay is the step plus 7 s, and two measurements took 17.1 s after a step of 10 s. The former 2.4 s needed calibration. The measurement found [K570](bugs/K570-old-conditional-write-seems-undecided.md). |
 | 25 | `test_late_statements.py`: the delete moved to another table | **As strict** for the behavior since K281. A new test requires the refusal of the original case without effect, and the successful search must pass an earlier delete in its table. |
 | | `kExpiryTolerance` | Without faults, a TTL may end the longest round trip plus 10 ms early, and 150 ms more than that late. With faults it stays 450 ms. |
 | | `error_check.cc` | A lag excuses a failure only from 20 ms, which is 40 ms with the connection's delay. `Invalid` for a timestamp needs a clock that is ahead, a `SERIAL` read that is 7 s old, or K421. **Any fault still excuses a transient failure.** |
@@ -173,10 +173,10 @@ without a count of runs rests on reading the change. The load average was 70 to 
 | `shard_view_test.cc` | The recorder continues after `take_recording` | As strict: the fix of K194 changed that behavior, and the expectation is exact. |
 | The first reviewer's restorations (`4f95c37`) | See below | Stricter. The golden data test permits one logged error, that of the time jump, and only in its added case. |
 | The other modified tests and support files | Added cases and checks; removed marks; extracted functions | As strict or stricter. |
-| Marks of open bugs | | No fixed or refuted bug has one. Each other bug has an expected failure, except the remainder of [K28](bug-K28-unread-responses.md). |
+| Marks of open bugs | | No fixed or refuted bug has one. Each other bug has an expected failure, except the remainder of [K28](bugs/K28-unread-responses.md). |
 | **From release 0.4 to `8a677e9`** | | |
 | `test_log_damage.py`: no intact copy (`24ba137`) | Damages the last entry instead of a middle one, and no longer reads the lost row | Weaker. **Restored** beside the new test; 4 of 4 runs pass. |
-| `damage` scenario: unindexed gaps | Runs `recover` | Weaker: 4 of 500 seeds fail without it. **Open bug [K245](bug-K245-consecutive-log-damage.md)**, with a separate expected failure. |
+| `damage` scenario: unindexed gaps | Runs `recover` | Weaker: 4 of 500 seeds fail without it. **Open bug [K245](bugs/K245-consecutive-log-damage.md)**, with a separate expected failure. |
 | `test_golden_data.py` | Sets the clocks to the date of the data | Weaker: no start long after the last write. **Restored**, with the documented confirmation. Also wrong: its restart dropped the offset, so it failed once an archive was a day old. **Corrected**; 3 of 3 runs pass. |
 | `FaultInjector::corrupt_log` | Truncates to a random size instead of zero | Weaker: almost no empty files. **Restored** for half of the truncations. |
 | `row_store_fault_test.cc` (`cf724de`) | Only table files get the failed sync | As strict for its two tests, but no sync of the `MANIFEST` failed any more. **Added** that, for a flush and for a change of options; 25 of 25 runs pass. |
@@ -202,7 +202,7 @@ without a count of runs rests on reading the change. The load average was 70 to 
 | `write_pairs`, `assert_disks_kept`, the `serial` and `catalog` scenarios, and the other modified tests | Added checks, cases and releases; renames | As strict or stricter. |
 | `planted_bugs.py` (both) | Added bugs; ten adapted to changed code | Stricter: none was removed. The ten and that of the ledger were run, and each was caught. |
 | `key_ledger.cc` | Reads the logs, and requires acknowledged keys | Stricter: exact keys replace an allowance for pending entries. |
-| `driver_scenario.cc` | Any failure is excused if the client's clock lags by 50 ms to 1 min | Weaker for that, stricter in order and clock faults. **Tightened**: each write needs its own excuse, and one without a conflict may fail only for its age. The rest is K37 and K184. Of seeds 1 to 2,000, only 1490 fails, in the unchanged check of order; it fits [K295](bug-K295-delete-of-lagging-client-is-undone.md). So do 2 of 256 seeds without faults when lags of up to 9 s are forced. |
+| `driver_scenario.cc` | Any failure is excused if the client's clock lags by 50 ms to 1 min | Weaker for that, stricter in order and clock faults. **Tightened**: each write needs its own excuse, and one without a conflict may fail only for its age. The rest is K37 and K184. Of seeds 1 to 2,000, only 1490 fails, in the unchanged check of order; it fits [K295](bugs/K295-delete-of-lagging-client-is-undone.md). So do 2 of 256 seeds without faults when lags of up to 9 s are forced. |
 | **Before release 0.4** | | |
 | `audit/checks`: `Invalid` | Such a write could be visible beside a `TRUNCATE` or `DROP` | **Restored**; 5 of 5 audit runs pass. Unlogged batches that overlap a truncation are still exempt from the check of versions. |
 | `damage` scenario: slow repair | 120 s, and no convergence first | **Restored** to convergence in 30 s and repair in 60 s; 4,000 seeds pass. |
@@ -223,3 +223,9 @@ without a count of runs rests on reading the change. The load average was 70 to 
 The reviewer's own changes for counters and `USING TIMESTAMP` were read by another: they only add rules for those features, and lengthen two periods without purging
 by the 10 s that purging now trails. The roll's batch for K803 has the same size as before. `planted_bugs.py` now also counts a `Violation` that aborts the simulation
 from inside a coroutine; six bugs had been reported as not caught for that reason.
+
+## Rows that the log restores
+
+`test_row_without_an_intact_copy_is_refused_until_the_operator_accepts_its_loss` failed once, because its damaged row survived `repair --accept-loss`. The test had flushed
+within 0.5 s of its last write, so the flushed checkpoint could precede that row, and the restart replayed it from the log. In a directed run the last row survived, with its
+right value, in one of three trials without a delay, and in none of three after 1.5 s. `write_table_files` now waits that long. No assertion changed.

@@ -59,4 +59,4 @@ That costs the rollback. An operator who needs 0.5 can roll all nodes back befor
 - Since the fix of K390, a node that returns after a recovery without loss keeps its unconfirmed entries, and 0.4% of the `replication` seeds no longer converged.
   Exempting old disks changed none of them: the node was intact, and its state equals that of K390. The simulated operator now discards such a copy.
 - A member that merely knows of lost moves was expected to be frozen. It adopts the recovered holders, so its merge is right.
-- The failure that led to [K400](bug-K400-recovered-image-distrusts-itself.md) looked like a use after free of a removed replica.
+- The failure that led to [K400](bugs/K400-recovered-image-distrusts-itself.md) looked like a use after free of a removed replica.

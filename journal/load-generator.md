@@ -32,7 +32,7 @@ read in europe may legitimately miss a row that west acknowledged 70 ms ago. Suc
 `tests/integration/test_load_generator.py` deletes and overwrites data behind the generator's back and expects each to
 be reported.
 
-The same holds for a part of a row ([K450](bug-K450-load-generator-rejects-lagging-row.md)).
+The same holds for a part of a row ([K450](bugs/K450-load-generator-rejects-lagging-row.md)).
 
 ## Checks and report in release 0.4
 

@@ -56,12 +56,12 @@ Both were expected to fail at times, for two reasons that the roll does not caus
 K133 needs only a stall and a hot cell. With three nodes of 0.5, no restart, and 30 pauses of a node for 250 ms, the load generator had 1 of 2,961 writes
 refused, and 0 of 2,971 without timestamps (one run each). It now sends none in these tests, and any refusal fails them.
 
-[K271](bug-K271-unanswered-append-in-roll.md) remains between two nodes of 0.5. The stock driver therefore sends its timestamps only during the rollback,
+[K271](bugs/K271-unanswered-append-in-roll.md) remains between two nodes of 0.5. The stock driver therefore sends its timestamps only during the rollback,
 in which both releases coordinate too. Exempting timeouts by host was rejected: if the waiting coordinator is the next to stop, the error changes.
 
 ## Found on the way
 
-Moving the scripted tests to format 4 exposed [K390](bug-K390-recovery-deletes-unconfirmed-entry.md). It also showed that `drops_appends_from` had dropped no early
+Moving the scripted tests to format 4 exposed [K390](bugs/K390-recovery-deletes-unconfirmed-entry.md). It also showed that `drops_appends_from` had dropped no early
 appends, and that no compressed snapshot reply was fuzzed by its own type.
 
 ## Cost

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A fault of 5 s could overload a busy cluster for good ([K123](bug-K123-overload-sustains-itself.md)). `make bench-overload-recovery` repeats
+A fault of 5 s could overload a busy cluster for good ([K123](bugs/K123-overload-sustains-itself.md)). `make bench-overload-recovery` repeats
 that with 30 nodes on five cores, and prints the nodes' counters per offered write. The fault affects a tenth of east, with its time servers.
 
 **All figures come from a shared machine**, with a load average of 100 to 300 on 32 cores, and are single runs unless stated. Its capacity varied
@@ -114,6 +114,8 @@ The higher p99 before the fault suggests that the lower write window, or the lim
 | 90 nodes on five or seven cores, 4,000 to 9,000 writes/s | **No result:** all four runs were overloaded before the fault. |
 
 ## What remains
+
+[overload-amplifiers.md](overload-amplifiers.md) has the later steps.
 
 - Writes fail during the fault. A retry whose cells have been written again is refused by design, and on a busy node it may get no search at all.
 - While the check of a late first attempt is under way, its repeats find nothing to join, and are logged too. In a deep overload that gave 1.5 entries per write.

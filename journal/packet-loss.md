@@ -104,7 +104,7 @@ The sender keeps a budget of writes, where a write is the output of one loop ite
 that it needs. The budget starts at 2,000, or at 0 on a control connection. Each missing datagram, and each TCP retransmission that the receiver does not
 report as a duplicate, adds 2,000, up to 20,000. A receiver counts datagrams that its own full buffer dropped as received.
 One feedback adds at most two losses. Until the first loss, and after 100 datagrams, a write that follows a pause of 8 ms takes 15 empty
-datagrams with it, which [ends the initial budget sooner](wake-ups.md). From release 0.6, that needs [20 writes per second](bug-K802-empty-datagrams-on-rare-links.md).
+datagrams with it, which [ends the initial budget sooner](wake-ups.md). From release 0.6, that needs [20 writes per second](bugs/K802-empty-datagrams-on-rare-links.md).
 
 | Budget | Path of a write |
 | --- | --- |

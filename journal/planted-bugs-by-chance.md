@@ -25,3 +25,13 @@ shows the restore too. The scenario now has that step, and catches the bug in 6 
 
 The eight other bugs that were first caught after seed 100 ran on fresh seeds until six had failed. The rarest, "closing past a
 pending intent", took 1,878 seeds, so 5,000 miss it with a probability of about 1e-7.
+
+## Planted bugs that count as caught without cause
+
+`planted_bugs.py` does not replay a failing seed on the unchanged code. Of the 99 seeds that it reported for release 0.6, three fail there too, so it does not show that these bugs are caught:
+
+| Planted bug | Seed | The unchanged code |
+| --- | --- | --- |
+| Superseding a late write by a conditional write that missed it | 225 | [K1003](bugs/K1003-ttl-ends-early-after-clock-restart.md) |
+| Passing a silent origin without a seal | 635 | Refuses a correct client as 3 s ahead, a known issue |
+| Joining an earlier attempt although its cells were written again | 27 | Refuses a pipelined list edit for its index before the preceding edit is acknowledged, and a read then lacks that edit. This is probably a gap of the model. |

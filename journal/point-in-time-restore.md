@@ -49,14 +49,34 @@ and every fenced store needs a notice. The archiver runs against a store in virt
 The simulation's first find was at the merge with `USING TIMESTAMP`: its marker and the history's tag each expected to be a mutation's first operation, so
 such writes had no history (10 of 39 seeds). One function now parses that prefix.
 
-A tester then found [K784](bug-K784-restore-lacks-fenced-batch-part.md), [K785](bug-K785-restore-lacks-superseded-batch-part.md) and
-[K787](bug-K787-restore-has-dropped-table.md). The first two share a wrong assumption: that every write which takes effect is logged.
+A tester then found [K784](bugs/K784-restore-lacks-fenced-batch-part.md), [K785](bugs/K785-restore-lacks-superseded-batch-part.md) and
+[K787](bugs/K787-restore-has-dropped-table.md). The first two share a wrong assumption: that every write which takes effect is logged.
 
-One case of that kind is suspected from reading, and was not reproduced. A logged batch races a `TRUNCATE`, so that one part belongs to the table's next generation. Its
-coordinator fails, and a second removal precedes its recovery. The part then stays under the old generation, and a restore to a time between the two removals lacks it.
+So does [K930](bugs/K930-restore-tears-batch-between-truncations.md), which was found by reading.
+[K950](bugs/K950-restore-lacks-undecided-generation.md) is a third wrong order within a round.
 
 ## Cost
 
-[Performance](../docs/performance.md#release-06-against-05) has the figures. The restore misses its target sevenfold, and has not been profiled. With and without a history, the write p99 over
+[Performance](../docs/performance.md#point-in-time-restore) has the figures. The restore misses its target, for the reasons below. With and without a history, the write p99 over
 all regions was 101 to 125 ms and 88 to 108 ms, so "no added latency" is not shown. One run on three nodes of a loaded machine, at 10,000 updates per second, cost 55% more CPU.
 Of three more runs of an earlier commit, two gave the same picture, and one ended with a single refused late write.
+
+## Restore speed
+
+The target of 500,000 rows/s allows 2 µs of elapsed time per row. These single runs restored 500,000 rows of 240 bytes into nine nodes on the reference WAN. The
+32 cores had a load average of 180, so only the CPU times are reliable.
+
+| Stage | CPU per row | Limit |
+| --- | --- | --- |
+| Replay into the scratch store, merge, write and verify the files | 10.6 µs in the command: 55% in its own threads, 15% in the store's loop, 10% in its writer, 20% in flushes and compactions. No function has over 5% | The loop and the reading of segments take turns, so the replay alone exceeds the budget |
+| Write the rows | 38 to 54 µs on all nodes together | 16 shards × 512 writes in flight ÷ 62 ms = 132,000 rows/s. The target needs 19 to 27 cores |
+
+The stages run one after the other, because no row may be written before every object has been checked.
+
+| Change | Result |
+| --- | --- |
+| **16 shards in flight for each node of a region** | The limit of the writes becomes 396,000 rows/s on nine nodes. With 64 instead of 16 shards, the whole restore took 13.2 instead of 15.0 s |
+| Eight readers and four loops in the scratch store | 7.5 and 8.0 s against 8.2 and 8.0 s, with twice the memory. Dropped; an idle machine might show a gain |
+
+The target needs segments that are sorted by shard, so that each shard is merged in memory and written while others are read, and entries that hold several partitions.
+Neither was built.

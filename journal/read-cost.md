@@ -57,7 +57,7 @@ In one profile of each, 0.6 scanned table files while 0.5 still had its rows in 
 With three shards (`-shards 3`), eight loops served 0.8 to 1.5 times as many reads as three, in six pairs. The nodes got only about two cores, so that says nothing
 about the target of 2. The shard's loop does about a third of a read, which would permit about 2.7.
 
-The next step is the profile-guided build, the only experiment above the noise that is not yet used. After it, the remainder is the coroutine frames and the
+[The profile-guided build](profile-guided-build.md) and [the object cache](object-cache.md) followed. After them, the remainder is the coroutine frames and the
 3.7 KB of a `SelectExecution`, which a point read mostly does not need.
 
 ## Not built

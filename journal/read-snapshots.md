@@ -3,7 +3,7 @@
 ## Problem
 
 A read stops after 4 MiB, 10,000 dead rows, or 5,000 rows that are filtered or aggregated, which bounds its memory and its time on a
-worker. The coordinator joined the reads of one partition, and so tore batches ([K385](bug-K385-torn-partition-read.md)).
+worker. The coordinator joined the reads of one partition, and so tore batches ([K385](bugs/K385-torn-partition-read.md)).
 
 ## Options
 

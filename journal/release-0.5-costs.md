@@ -22,7 +22,7 @@ make bench-compare ARGUMENTS="--systems tidemark --workloads update --repeats 1 
 | Updates per second | 532,326, 308,201, 360,566 | 81,322, 80,501, 80,648 |
 | Updates per CPU second | 51,284, 35,081, 39,272 | 12,561, 14,361, 14,213 |
 
-The write latency is the version lead of [K1](bug-K1-short-delay-undoes-delete.md) plus the clock's uncertainty. The throughput is
+The write latency is the version lead of [K1](bugs/K1-short-delay-undoes-delete.md) plus the clock's uncertainty. The throughput is
 that of 4,096 requests that each wait 50 ms, so the nodes were not saturated, and the last row does not compare peaks.
 
 **The read p99 was not expected, and is not traced.** Probably a read of a hot key waits for a committed write whose version the

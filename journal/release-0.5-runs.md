@@ -18,10 +18,10 @@ These ran on `4139d54`, before the fixes of K272 and later bugs, with fresh seed
 
 | Run | Result |
 | --- | --- |
-| 2,000 seeds of each of the ten simulation scenarios | One violation, now fixed: [K300](bug-K300-damaged-snapshot-source.md). |
+| 2,000 seeds of each of the ten simulation scenarios | One violation, now fixed: [K300](bugs/K300-damaged-snapshot-source.md). |
 | `make fault-test FAULTS=400` | No failure in 4.4 million requests. The slowest convergence took 3.0 s. |
 | `make audit`, eight trials | No failure in 200 faults and 299,000 recorded requests. |
-| `make test-asan` | Four of 29 programs failed, for three causes: [K307](bug-K307-read-of-released-record.md), the order of destruction in a test harness, and a round of a conditional write that leaked at a simulated crash. |
+| `make test-asan` | Four of 29 programs failed, for three causes: [K307](bugs/K307-read-of-released-record.md), the order of destruction in a test harness, and a round of a conditional write that leaked at a simulated crash. |
 | `make test-tsan` | It did not compile, because of a warning in Boost.Asio that is now disabled. |
 | The 144 original reproductions of K1 to K120 | 133 held. Five showed a bug: K9 (twice), K11, K24 and K102. That of K102 has held since the fix of K232. |
 

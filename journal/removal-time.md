@@ -72,4 +72,4 @@ in neither group, so its coordinator now always checks the guards again. The que
 | `TRUNCATE` | 1,619 | 1,217 |
 | `DROP TABLE` | 1,506 | 996 |
 
-The target of 500 ms is missed: three Paxos decisions and two broadcasts remain, in sequence. Halving the 500 ms instead would have gained 275 ms, and cost every contended conditional write a round trip.
+[Later changes](schema-round-trips.md) overlap these steps. Here the target of 500 ms was missed: three Paxos decisions and two broadcasts remain, in sequence. Halving the 500 ms instead would have gained 275 ms, and cost every contended conditional write a round trip.

@@ -6,8 +6,8 @@ A connection's requests must take effect as sent (P9.4), although drivers multip
 plain writes. Everything else was ordered by two classes that grew one case per bug, over a dozen in all. They had three gaps:
 
 - `SchemaSequencer` learned of a request only when it started. One that waited in a tenant's queue was overtaken.
-- Nothing ordered `USE`, and the keyspace was read again after every yield ([K379](bug-K379-use-splits-batch.md)).
-- Plain writes did not wait for conditional ones ([K186](bug-K186-pipelined-conditional-writes-reordered.md)).
+- Nothing ordered `USE`, and the keyspace was read again after every yield ([K379](bugs/K379-use-splits-batch.md)).
+- Plain writes did not wait for conditional ones ([K186](bugs/K186-pipelined-conditional-writes-reordered.md)).
 
 `tests/regression/pipelining/test_random_pipelines.py` compares pipelines of two to six writes to two rows with a sequential model.
 Of 400 pipelines, half of them on the reference WAN, 30 had a wrong answer or a wrong final row before the change. After it, 0 of 1,184 had.
@@ -35,7 +35,7 @@ was committed but got `WriteTimeout`. The reservation of cells, which every writ
 had an unknown outcome or a wrong answer. It compares columns instead of cells, and 101 of them had a refusal instead of 45.
 
 The simulation then found two reorderings below the sequencer, where it trusts the proposer to keep the order of submitted writes:
-[K411](bug-K411-fenced-conditional-write-overtaken.md) and [K412](bug-K412-refuted-write-evaluated-again.md).
+[K411](bugs/K411-fenced-conditional-write-overtaken.md) and [K412](bugs/K412-refuted-write-evaluated-again.md).
 
 ## Cost
 
@@ -54,8 +54,8 @@ The updates reached 39,000 to 40,000 per second in all six runs, which is the nu
 
 ## What no rule of waiting solves
 
-In [K178](bug-K178-list-edits-time-out.md), [K296](bug-K296-conditional-writes-beside-static-list.md) and
-[K325](bug-K325-refuted-list-edits-run-in-turn.md), each statement really depends on the previous one, and they arrive faster than one per round
+In [K178](bugs/K178-list-edits-time-out.md), [K296](bugs/K296-conditional-writes-beside-static-list.md) and
+[K325](bugs/K325-refuted-list-edits-run-in-turn.md), each statement really depends on the previous one, and they arrive faster than one per round
 trip. They are refused without effect, so no answer is wrong. To succeed, they must be evaluated together: list edits by the proposer, or
 against the coordinator's result of the previous edit.
 

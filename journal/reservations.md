@@ -38,7 +38,7 @@ A round never waits inside its ballot. The first design did, and could deadlock 
 
 Conflicts are judged by **footprints**: ranges of rows with masks of columns. Each decision stores its own, so no later write can hide
 it, and the check reads no user data. Whole partitions were too coarse: K260 and K296 run both kinds of write continuously on other rows and columns.
-What a condition only tests was left out at first, which [K460](bug-K460-conditional-removal-misses-held-batch.md) showed to be wrong.
+What a condition only tests was left out at first, which [K460](bugs/K460-conditional-removal-misses-held-batch.md) showed to be wrong.
 
 The proposer also consults its own acceptor just before it decides. Safety does not need that, but a reservation that lost the race by a
 few milliseconds then delays the conditional write instead of being refused.

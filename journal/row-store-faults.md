@@ -7,7 +7,7 @@ RocksDB stops all writes after ENOSPC, and its `Resume` has been reported to suc
 second. Its file system repeats a write, file creation or rename every 100 ms while it returns ENOSPC. Appends are
 turned into positioned writes, so repeating a partial one is harmless. A failed sync is never repeated.
 
-A compaction that waited kept its partial output, so it now [fails instead](bug-K25-compaction-fills-disk.md).
+A compaction that waited kept its partial output, so it now [fails instead](bugs/K25-compaction-fills-disk.md).
 
 ## Truncated MANIFEST
 

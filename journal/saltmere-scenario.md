@@ -1,7 +1,7 @@
 # The large-cluster scenario on release 0.6
 
-**The scenario has run to its end on 300 machines at the full rate, with no wrong answer. It missed the target of no failed write: 46,212 failed outside the
-cut-off region, which is 0.1%.** Most did in the power loss. That was the third run on 300 machines, and the first with four cores each.
+**The scenario has run to its end on 300 machines at the full rate, with no wrong answer. It missed the target of no failed write: in the latest run 10,627 failed
+outside the cut-off region, which is 0.02%.** [Where the time goes](where-time-goes.md) has the last two runs, and this page the earlier ones.
 [docs/benchmarks.md](../docs/benchmarks.md#the-scenario) describes the command, and [an earlier entry](saltmere-scenario-0.4.md) the runs of release 0.4.
 Every figure is from one run.
 
@@ -32,13 +32,16 @@ No run had a wrong answer. "Complete" includes reading all records back, `verify
 | --- | --- | --- | --- | --- |
 | 30 local, on 10 shared cores | 3,000 | Complete. The roll stopped once for latency, and was repeated. | 25 | 0 / 3 / 1 |
 | 300 local, 10 shared cores | 1,000 | **Failed** in the set-up: 300 nodes of 0.5 prepared statements at once, and their handshakes timed out. | | |
-| The same | 1,000 | **Failed:** 0.5 lost its clock before any restart. The roll then hit [K800](bug-K800-roll-restarts-isolated-nodes.md). | | |
+| The same | 1,000 | **Failed:** 0.5 lost its clock before any restart. The roll then hit [K800](bugs/K800-roll-restarts-isolated-nodes.md). | | |
 | The same | 300 | **Failed:** the third batch of the roll ended in a lasting loss of the clock, at 0.03 cores per node. | | |
 | 300 local, 32 shared cores | 1,000 | Complete, with 400 tenants and 50 new ones | 24 | 1 / 5 / 12 |
-| 30 machines, 2 cores | 12,000 | Complete. It showed [K801](bug-K801-cut-off-region-polls.md) and [K802](bug-K802-empty-datagrams-on-rare-links.md). | 66, all in the rolls | 2 / 7 / 9 |
+| 30 machines, 2 cores | 12,000 | Complete. It showed [K801](bugs/K801-cut-off-region-polls.md) and [K802](bugs/K802-empty-datagrams-on-rare-links.md). | 66, all in the rolls | 2 / 7 / 9 |
 | 300 machines, 2 cores | 60,000 | [**Collapsed** in the upgrade](#first-run-a-collapse-in-the-upgrade) | 6.4 million, 22% | |
 | The same, without the upgrade | 60,000 | [**Onboarding failed**](#second-run-faults-on-two-cores) | 646,000, 4% | over 40 / over 40 / 39 |
 | 300 machines, 4 cores | 60,000 | [Complete](#third-run-complete) | 46,212, 0.1% | 20 / 5 / 45 |
+| 30 machines, 4 cores, without the upgrade | 12,000 | Complete, with 400 tenants and phases of half the length | 0 | Not evaluated |
+| 300 machines, 4 cores, without the upgrade | 60,000 | [Complete](where-time-goes.md#first-table) | 14,282, 0.1% | 8 / 5 / 8 |
+| 300 machines, 4 cores | 60,000 | [Complete](where-time-goes.md#second-table) | 10,627, 0.02% | 6 / 4 / 38 |
 
 The three failed local runs had 100 or 400 tenants, and the emulator had a raised priority in the last two on 300 local nodes. In the complete local runs most failures
 were retries that were [refused as late](../docs/write-order.md#late-writes), or whose first attempt timed out on a silent node. The monitor of 300 local nodes missed about half
@@ -47,10 +50,10 @@ of its samples. "Converged" is the last second of the phase in which any node di
 ## First run: a collapse in the upgrade
 
 With K800 to K802, and 24 million records. Release 0.5 served the load with a median of 130 to 142 ms, on 0.7 of two cores. The first batch stopped east's three time servers
-([K803](bug-K803-roll-stops-all-time-servers-of-region.md)). Within two seconds all machines were saturated, at 13,000 packets/s instead of 2,000.
+([K803](bugs/K803-roll-stops-all-time-servers-of-region.md)). Within two seconds all machines were saturated, at 13,000 packets/s instead of 2,000.
 
 We expected that to end once all nodes ran 0.6. **It got worse**: 43% of the writes failed, against 11% during the rollback
-([K804](bug-K804-shed-writes-reserve-cells.md)). Finalization failed five times, so the load was stopped before the faults. All records were read back,
+([K804](bugs/K804-shed-writes-reserve-cells.md)). Finalization failed five times, so the load was stopped before the faults. All records were read back,
 finalization then took 9 s, and `verify` agreed.
 
 ## Second run: faults on two cores
@@ -59,8 +62,8 @@ The same machines and binary, with a new cluster in format 5 and 6 million recor
 
 | Phase | Failed writes outside the cut-off region | Finding |
 | --- | --- | --- |
-| Power loss | 357,000 | Most nodes of all regions had no clock for 6 s ([K805](bug-K805-all-nodes-dial-time-servers.md)). |
-| Restart, erased disk | 97,000 and 29,000 | About 15 machines with low ids stayed saturated for over 80 s ([K806](bug-K806-survivors-of-power-loss-saturate.md)). |
+| Power loss | 357,000 | Most nodes of all regions had no clock for 6 s ([K805](bugs/K805-all-nodes-dial-time-servers.md)). |
+| Restart, erased disk | 97,000 and 29,000 | About 15 machines with low ids stayed saturated for over 80 s ([K806](bugs/K806-survivors-of-power-loss-saturate.md)). |
 | Cut-off, heal | 4,700 and 159,000 | At the heal, 245 nodes lost their clocks, while connections per node rose from 570 to 900. |
 
 An onboarding tenant gave up after a minute of timeouts. The check of the new tables then found a table missing, as it must after an incomplete onboarding. It was
@@ -109,12 +112,19 @@ recorded, and only one concurrency was tried per size. On 300 machines the clien
 | 300 of 2 cores, with the binary of the second run | 393,000 | 1,850,000 | | 0.1% |
 
 **The peak grows far less than linearly**, and on 300 machines it is below the 3,360,000 of release 0.4, which had other machines and a partly open loop. Neither was
-profiled. On 30 machines east completed half as much as the other regions.
+profiled. On 30 machines east completed half as much as the other regions. [An open loop](where-time-goes.md#the-peak) later reached 4,420,000.
 
 ## Open
 
-- [K806](bug-K806-survivors-of-power-loss-saturate.md): the surviving replicas of the nodes that lost power saturate.
-- [K807](bug-K807-writes-fail-during-roll.md): a few writes fail during a roll.
+- [K832](bugs/K832-slow-replica-fails-writes-in-partition.md): writes fail on starved machines while a region is cut off, and after the heal.
+- [K807](bugs/K807-writes-fail-during-roll.md): a few writes fail during a roll.
 - Whether the upgrade holds on two cores with the fixes, and whether K804 ends a collapse. The third run had none.
-- At a heal, gossip still makes each node connect to every node of the other side.
 - The data was 5 to 10 GB per region, so the rebuild of the erased disk says nothing about a full node.
+
+## Questions for the next runs
+
+One machine gives 300 nodes a tenth of a core each, so it cannot show **where the time goes at the full rate**, what the busiest nodes do in a power loss, or
+what limits the peak. 30 machines rehearse the sampling and give the peak's profile at that size. 300 machines then give [the table](where-time-goes.md).
+
+That run led to the fixes of K806, K830 and K831, which the simulation checks only one by one. A second run on 300 machines asks: **do writes still fail in the power loss
+and the heal, and why do they fail in the rolls?**

@@ -47,8 +47,8 @@ therefore have one implementation, and a page can continue on a replica that sca
 | Both, and a daily sweep | The sweeps of a table that only grows found nothing, at one row lookup for each entry |
 | The same, but the sweep after many changes examines one entry in 64 until it finds a stale one (chosen) | See below |
 
-What I missed: an entry repeats its row's key, so the entries of one write were unbounded ([K786](bug-K786-index-entry-amplification.md)), and
-so was the state of many indexes ([K788](bug-K788-many-indexes.md)).
+What I missed: an entry repeats its row's key, so the entries of one write were unbounded ([K786](bugs/K786-index-entry-amplification.md)), and
+so was the state of many indexes ([K788](bugs/K788-many-indexes.md)).
 
 ## Measurements
 

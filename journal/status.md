@@ -15,4 +15,4 @@ off, and only rising during a catch-up.
 | A handover, in which one region has no voter | "Degraded" flapped through every rebalance. Ignoring it would hide a stuck move. | Healthy for up to 15 s, but no stop is permitted. |
 | A hung node's page | A script needs a weaker content security policy. | A CSS animation covers the summary after 15 s. |
 
-The history lives in each node's memory, so the charts lose the share of a node that restarts. Prometheus keeps it.
+[Diagnosis](diagnosis.md) later replaced the CSS animation and the history.

@@ -34,7 +34,7 @@ leases use the real bounds. A wrong floor therefore matters only if a client's c
 | Relayed clocks | A relay passes its credit on with its bounds | |
 | Backups | The cut uses the credited bound, since it too follows a lower bound | The real bound, which would record half of all writes as late |
 | Changing the lead | A timestamp epoch, so nothing changes beside release 0.5 | |
-| A new cluster | It starts with the default lead | An epoch after 7 s, as after a finalization. With slow writes of the cluster record, the undecided proposal failed 48 writes ([K630](bug-K630-undecided-epoch-refuses-writes.md)). |
+| A new cluster | It starts with the default lead | An epoch after 7 s, as after a finalization. With slow writes of the cluster record, the undecided proposal failed 48 writes ([K630](bugs/K630-undecided-epoch-refuses-writes.md)). |
 
 ## Results
 

@@ -86,7 +86,7 @@ It now counts the outage by the machine's uptime.
 
 | Check | Result |
 | --- | --- |
-| The `driver` simulation, now with one rule for every clock: a higher timestamp wins. It steps all wall clocks and stops hardware clocks. | No misordered pair in 2,000 seeds, after the fix of [K420](bug-K420-superseded-write-after-clock-stop.md), which it found |
+| The `driver` simulation, now with one rule for every clock: a higher timestamp wins. It steps all wall clocks and stops hardware clocks. | No misordered pair in 2,000 seeds, after the fix of [K420](bugs/K420-superseded-write-after-clock-stop.md), which it found |
 | `ClockTest.VersionsFollowTimestampsUnderRandomFaults`: up to 24 nodes, with steps, restarts and nodes that miss the record | One of 700 seeds reported a pair 49 s apart across a step back of 63 s. That is the assumption above, and the checker's period was 7 s too long. |
 | A client 20, 100 and 300 ms ahead sends 300 pairs of an insert and a delete through different nodes | No row remained, against 249 at 100 ms before. |
 | Node.js with `Date.now() * 1000` beside a node that pauses | 0 of 238, against 4 of 240 |
@@ -101,7 +101,7 @@ that hardware clocks do not stop.
 ## What it does not give
 
 δ between two clients is the difference of their clocks. The plan bounded it by 1 s, but that holds only for a clock that is ahead. One that is 7 s behind
-is accepted as late, so the bound is 8 s ([K295](bug-K295-delete-of-lagging-client-is-undone.md)).
+is accepted as late, so the bound is 8 s ([K295](bugs/K295-delete-of-lagging-client-is-undone.md)).
 
 While the cluster time slews toward the wall clocks, the offset trails by up to 10 ms, and an epoch begins every 87 s. A shorter lead needs a smaller
 threshold, or epochs with a slope.

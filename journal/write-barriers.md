@@ -2,7 +2,7 @@
 
 ## Problem
 
-[K441](bug-K441-delayed-write-below-conditional-write.md): a plain write that its origin had logged, but not yet sent, took effect below a
+[K441](bugs/K441-delayed-write-below-conditional-write.md): a plain write that its origin had logged, but not yet sent, took effect below a
 conditional write or a list edit that had missed it. A second read 50 ms after the ballot and a check after each slow write only kept such a write
 from being acknowledged. The check also used one ballot per shard, so conditional writes in any table slowed plain ones.
 
@@ -17,7 +17,7 @@ stream is sealed by the other two.
 | What does a barrier cover? | The footprints of its operations | The partition. A refused write waits for the decision, by which time the next round has a higher barrier, so any stream of conditional writes would starve delayed writes of other rows (K260, K296). |
 | How does a write pass the barrier of a round that decided nothing? | It reserves its cells, checks the decisions up to that ballot, and is resent with it. An origin leaves the operations on reserved cells out of later barriers, and reports those cells. | Refusing it: the rounds of an operation that waits for a reserved cell would refuse the writes of its other cells. |
 | What survives a restart or move? | One logged maximum per shard, below which the origin refuses all writes. The coordinator then tries the other two. | A bound from the clock. It needs no log record, but refuses about 200 ms of writes after every start and move, also in clusters without conditional writes. |
-| When does a ballot raise it? | One round trip before the clock passes the ballot | With the prepare, which refuses more writes of slightly delayed clients. At the ballot, which was built first: it ends a round trip later, when conditions read more higher writes ([K600](bug-K600-condition-skips-earlier-batch.md)). |
+| When does a ballot raise it? | One round trip before the clock passes the ballot | With the prepare, which refuses more writes of slightly delayed clients. At the ballot, which was built first: it ends a round trip later, when conditions read more higher writes ([K600](bugs/K600-condition-skips-earlier-batch.md)). |
 | Logged batches | Their intents are refused like writes. The reader scans the shard's live intents. | Reservations alone, which are in memory. |
 
 The scan can miss a batch: its part follows one origin's position, and the removal of its intent precedes the scan. Each removal therefore stamps a
@@ -32,7 +32,7 @@ A late plain write no longer reserves. The reservation was 12 messages in the pa
 ## Checks
 
 The `cql` simulation's model now requires each conditional write and list edit to see all earlier writes, acknowledged or not. That found
-[K510](bug-K510-index-error-after-later-delete.md), and two errors of the model. It counted the assignment of a list as undoing the removal of an element, and it
+[K510](bugs/K510-index-error-after-later-delete.md), and two errors of the model. It counted the assignment of a list as undoing the removal of an element, and it
 required an edit to see a superseded late write, which is never logged.
 
 The longer rounds also exposed a livelock in `SerialStallTest`, with 3 of 440 writes applied. An operation that expired at its coordinator had no verdict, so

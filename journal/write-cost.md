@@ -67,6 +67,8 @@ clusters overloaded their four cores, so these runs say nothing about latency.
 
 ## What remains
 
+[The object cache](object-cache.md) and [a profile-guided build](profile-guided-build.md) followed, and the first entry bounds the other untried options.
+
 | Workload | Largest costs | Untried |
 | --- | --- | --- |
 | Update | CQL and coordination take 8.4 µs, against 5.8 in 0.5: a request's frames are cold after its commit wait. | One allocation per request; one stream per pair of loops; profile-guided optimization |

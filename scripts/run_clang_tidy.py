@@ -6,6 +6,7 @@ A file's input is its preprocessed text, comments included, plus .clang-tidy and
 import hashlib
 import json
 import os
+import re
 import shlex
 import subprocess
 import sys
@@ -14,25 +15,29 @@ from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = ROOT_DIRECTORY / "build/release"
+PROFILE_OPTION = re.compile("-[-f]profile-|-flto|-ffat-lto-objects")
 CACHE_DIRECTORY = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "tidemark-clang-tidy"
 
 
-def compute_input_digest(compile_command: str, configuration: bytes) -> str:
+def split_command(compile_command: str) -> list[str]:
+    """Returns the compiler and its options, without the files and without those of the profile, which clang lacks."""
     arguments = shlex.split(compile_command)
-    output_index = arguments.index("-o")
-    del arguments[output_index : output_index + 2]
+    return [argument for argument in arguments[: arguments.index("-o")] if not PROFILE_OPTION.match(argument)]
+
+
+def compute_input_digest(arguments: list[str], configuration: bytes) -> str:
     preprocessed = subprocess.run([*arguments, "-E", "-P", "-C"], cwd=BUILD_DIRECTORY, capture_output=True)
     return hashlib.sha256(configuration + preprocessed.stdout + preprocessed.stderr).hexdigest()
 
 
 def check_file(path: Path, compile_command: str, configuration: bytes) -> bool:
     """Returns whether `path` has no findings, and prints those that it has."""
-    marker_path = CACHE_DIRECTORY / compute_input_digest(compile_command, configuration)
+    arguments = split_command(compile_command)
+    marker_path = CACHE_DIRECTORY / compute_input_digest([*arguments, str(path)], configuration)
     if marker_path.exists():
         return True
     # Skipping the bodies of unused templates, which are nearly all in libraries, saves a third of the time.
-    extra_arguments = ["--extra-arg=-fdelayed-template-parsing"]
-    command = ["clang-tidy", "--quiet", *extra_arguments, "-p", str(BUILD_DIRECTORY), str(path)]
+    command = ["clang-tidy", "--quiet", str(path), "--", *arguments[1:], "-fdelayed-template-parsing"]
     result = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if result.returncode != 0:
         print(result.stdout, flush=True)

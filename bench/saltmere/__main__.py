@@ -101,9 +101,9 @@ def run_scenario(arguments: argparse.Namespace) -> None:
                 print(f"{time.strftime('%X')} {phase}", flush=True)
                 begin_phase(phase, cluster, operator, arguments)
                 sleep_until(start_times[phase] + get_duration_seconds(phase, arguments) - 0.5)
-        save_start_times(start_times, arguments.output_directory)
-        load.finish_load()
-        operator.check_cluster()
+            save_start_times(start_times, arguments.output_directory)
+            load.finish_load()
+            operator.check_cluster()
 
 
 def main() -> None:

@@ -102,7 +102,13 @@ class Operator:
 
     def _record_step(self, name: str, start_time: float, has_succeeded: bool, output: str) -> None:
         seconds = round(time.time() - start_time, 1)
-        step = {"name": name, "seconds": seconds, "has_succeeded": has_succeeded, "output": output}
+        step = {
+            "name": name,
+            "start_time": start_time,
+            "seconds": seconds,
+            "has_succeeded": has_succeeded,
+            "output": output,
+        }
         with (self._arguments.output_directory / STEPS_FILE_NAME).open("a") as file:
             print(json.dumps(step), file=file)
 
@@ -120,6 +126,10 @@ class Operator:
             if self._run_step(name, command, expected_error):
                 return
             time.sleep(2)
+
+    def found_cluster(self) -> None:
+        if not self._run_step("init", self._endpoint.make_admin_command(self._arguments.old_binary, "init")):
+            raise RuntimeError(f"`tidemark init` failed; see {STEPS_FILE_NAME}")
 
     def _make_tenant_command(self, stage: str, concurrency: int) -> list[str]:
         tenant_count = self._arguments.new_tenants

@@ -96,8 +96,7 @@ def run_node(arguments: argparse.Namespace, endpoints: list[Endpoint], timetable
                 process.stop_process()
                 shutil.rmtree(config_path.parent / read_config(config_path)["data_directory"])
                 process.start_process(arguments.binary)
-            sleep_until(start_times[Phase.END])
-        signal.pause()
+            signal.pause()
 
 
 def wait_until_listening(addresses: list[tuple[str, int]]) -> None:
@@ -123,7 +122,7 @@ def run_client(arguments: argparse.Namespace, endpoints: list[Endpoint], timetab
         if index == 0:
             save_start_times(timetable.start_times, arguments.output_directory)
             wait_until_listening([(node.host, node.cql_port + 2) for node in endpoints])
-            subprocess.run(endpoint.make_admin_command(arguments.old_binary, "init"), check=True)
+            operator.found_cluster()
         wait_until_listening([(node.host, node.cql_port) for node in region_endpoints])
         load = Load(stack, arguments, endpoint, [REGIONS[index % len(REGIONS)]], index, arguments.clients)
         load.wait_until_measuring()

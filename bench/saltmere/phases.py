@@ -73,6 +73,11 @@ def sleep_until(unix_time: float) -> None:
     time.sleep(max(0, unix_time - time.time()))
 
 
+def parse_start_time(text: str) -> tuple[Phase, int]:
+    name, _, unix_second = text.partition("=")
+    return Phase(name), int(unix_second)
+
+
 def save_start_times(start_times: StartTimes, output_directory: Path) -> None:
     (output_directory / PHASES_FILE_NAME).write_text(json.dumps(start_times, indent=2) + "\n")
 

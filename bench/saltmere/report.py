@@ -21,7 +21,7 @@ from bench.cluster_report import (
 )
 from bench.machine import print_figures
 from bench.saltmere.clients import STEPS_FILE_NAME
-from bench.saltmere.phases import CUT_OFF_REGION, PHASES_FILE_NAME, Phase, StartTimes
+from bench.saltmere.phases import CUT_OFF_REGION, PHASES_FILE_NAME, Phase, StartTimes, parse_start_time
 from bench.write_configs import REGIONS
 
 MAX_CONVERGENCE_SECONDS = 30
@@ -124,11 +124,6 @@ def report_run(directory: Path, actual_start_times: StartTimes) -> int:
     if not errors:
         print("No answer was wrong, all data was read back, and the replicas are equal.")
     return 1 if errors else 2 if misses else 0
-
-
-def parse_start_time(text: str) -> tuple[Phase, int]:
-    name, _, unix_second = text.partition("=")
-    return Phase(name), int(unix_second)
 
 
 def main() -> None:

@@ -1,15 +1,18 @@
-// Routes the executable's large allocations through SpillHeap, and all others to jemalloc. Tests and sanitizer builds
-// do not link this file.
+// Routes the executable's large allocations through SpillHeap, small ones through the thread's ObjectCache, and all
+// others to jemalloc. Tests and sanitizer builds do not link this file.
 
 #include <jemalloc/jemalloc.h>
 
 #include <cstdlib>
 #include <new>
 
+#include "base/check.h"
+#include "base/object_cache.h"
 #include "storage/spill_heap.h"
 
 namespace {
 
+using tidemark::thread_object_cache;
 using tidemark::storage::SpillHeap;
 
 [[gnu::noinline]] void* allocate_large_buffer(size_t size_bytes) {
@@ -18,10 +21,20 @@ using tidemark::storage::SpillHeap;
   return buffer != nullptr ? buffer : mallocx(size_bytes, 0);
 }
 
+// A jemalloc with other size classes would make the cache return objects that are too small.
+[[gnu::constructor]] void check_size_classes() {
+  using tidemark::ObjectCache;
+  for (size_t size_bytes = 1; size_bytes <= ObjectCache::kMaxObjectBytes; ++size_bytes) {
+    TIDEMARK_CHECK(nallocx(size_bytes, 0) == ObjectCache::round_up_size(size_bytes),
+                   "jemalloc allocates {} bytes for size_bytes={}", nallocx(size_bytes, 0), size_bytes);
+  }
+}
+
 }  // namespace
 
 // NOLINTBEGIN(cppcoreguidelines-no-malloc,readability-inconsistent-declaration-parameter-name): the allocator itself.
 void* operator new(size_t size_bytes) {
+  if (void* object = thread_object_cache.take_object(size_bytes)) return object;
   void* buffer = size_bytes < SpillHeap::kMinBufferBytes ? malloc(size_bytes) : allocate_large_buffer(size_bytes);
   if (buffer == nullptr) throw std::bad_alloc();
   return buffer;
@@ -32,6 +45,7 @@ void operator delete(void* buffer) noexcept {
 }
 
 void operator delete(void* buffer, size_t size_bytes) noexcept {
+  if (buffer != nullptr && thread_object_cache.try_add_object(buffer, size_bytes)) return;
   const bool is_small = buffer != nullptr && size_bytes > 0 && size_bytes < SpillHeap::kMinBufferBytes;
   is_small ? sdallocx(buffer, size_bytes, 0) : operator delete(buffer);
 }

@@ -13,14 +13,15 @@
 //   co_return co_await write_rows(result.rows);
 #pragma once
 
+#include <array>
 #include <coroutine>
 #include <exception>
+#include <memory>
 #include <optional>
 #include <type_traits>
 #include <utility>
 
 #include "base/check.h"
-#include "base/frame_pool.h"
 #include "base/scheduler.h"
 #include "base/status_macros.h"
 
@@ -30,8 +31,11 @@ namespace internal {
 // Frames call each other's resume(), because symmetric transfer is a tail call only in optimized builds. The depth of
 // the stack is therefore that of the chain, however many coroutines finish without suspending.
 struct Promise {
-  static void* operator new(size_t size_bytes) { return allocate_frame(size_bytes); }
-  static void operator delete(void* frame, size_t size_bytes) { release_frame(frame, size_bytes); }
+  // Otherwise g++ 12 frees a frame without its size, which bypasses the ObjectCache.
+  static void* operator new(size_t size_bytes) { return ::operator new(size_bytes); }
+  static void operator delete(void* frame, size_t size_bytes) {
+    std::allocator<char>().deallocate(static_cast<char*>(frame), size_bytes);
+  }
 
   static std::suspend_always initial_suspend() noexcept { return {}; }
   static std::suspend_always final_suspend() noexcept { return {}; }
@@ -139,7 +143,7 @@ class CallbackGroup {
   template <typename Handler>
   [[nodiscard]] auto make_callback(Handler handler) {
     return [member = Member(*this), handler = std::move(handler)](auto&&... arguments) mutable {
-      member.prefetch_waiter();
+      member.prefetch_chain();
       handler(std::forward<decltype(arguments)>(arguments)...);
       member.finish_operation();
     };
@@ -149,14 +153,14 @@ class CallbackGroup {
     [[nodiscard]] bool await_ready() const noexcept { return group->pending_count_ == 0 && !group->is_abandoned_; }
     template <typename Waiter>
     void await_suspend(std::coroutine_handle<Waiter> waiter) const {
-      group->waiter_ = &waiter.promise();
-      if (group->pending_count_ == 0) group->waiter_->root->is_abandoned = true;
+      group->set_waiter(waiter.promise());
     }
     void await_resume() const noexcept {}
 
     CallbackGroup* group;
   };
   [[nodiscard]] Awaiter wait_for_all() { return {this}; }
+  [[nodiscard]] bool has_waiter() const { return waiter_ != nullptr; }
 
  private:
   class Member {
@@ -166,8 +170,8 @@ class CallbackGroup {
     ~Member() {
       if (group_ != nullptr) group_->remove_member(/*is_called=*/false);
     }
-    void prefetch_waiter() const {
-      if (group_->waiter_ != nullptr) prefetch_frame(group_->waiter_);
+    void prefetch_chain() const {
+      if (group_->waiter_ != nullptr) group_->prefetch_chain();
     }
     void finish_operation() { std::exchange(group_, nullptr)->remove_member(/*is_called=*/true); }
 
@@ -179,11 +183,16 @@ class CallbackGroup {
     is_abandoned_ |= !is_called;
     if (--pending_count_ == 0 && waiter_ != nullptr) release_waiter();
   }
+  void set_waiter(internal::Promise& waiter);
+  // With thousands of requests in flight, the frames have left the processor's cache during their wait.
+  void prefetch_chain() const;
   void release_waiter();
 
   internal::Promise* waiter_ = nullptr;
-  size_t pending_count_ = 0;
+  uint32_t pending_count_ = 0;
   bool is_abandoned_ = false;
+  // The nearest ancestors of waiter_, up to the first null. Following their links would miss the cache in series.
+  std::array<const internal::Promise*, 4> ancestors_;  // NOLINT(cppcoreguidelines-pro-type-member-init)
 };
 
 namespace internal {

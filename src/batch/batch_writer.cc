@@ -66,12 +66,13 @@ StoreName get_store_name(const Part& part) {
   return read_mutation_header(part.mutation).value_or(MutationHeader{}).store_name;
 }
 
-std::string replace_store_name(std::string_view mutation, const StoreName& store_name) {
-  std::string result(mutation.substr(0, kVersionBytes));
-  append_store_name(result, store_name);
-  result.append(mutation.substr(kVersionBytes + kStoreNameBytes));
-  return result;
+std::set<StoreName> list_stores(const std::vector<Part>& parts) {
+  std::set<StoreName> store_names;
+  for (const Part& part : parts) store_names.insert(get_store_name(part));
+  return store_names;
 }
+
+bool has_history(const Part& part) { return read_mutation_extensions(part.mutation).history_tag.has_value(); }
 
 void send_intents(replication::ShardClient& shard_client, const Version& version, std::vector<Part> parts,
                   std::string_view revision_guards, Callback<const ResultSet&> on_done) {
@@ -206,17 +207,11 @@ void BatchWriter::commit_stale_batch(const Version& version, std::vector<Part> p
 // The parts carry their guards at first, so that no batch is acknowledged after a write block has stopped its table.
 void BatchWriter::commit_batch(const Version& version, std::vector<Part> parts, Callback<WriteResult> on_done) {
   const bool has_guards = std::ranges::any_of(parts, [](const Part& part) { return !part.revision_guards.empty(); });
-  const auto fenced_stores = std::make_shared<std::set<StoreName>>();
   const auto write_part = [&](const Part& part, Callback<WriteResult> on_written) {
-    send_part(shard_client_, version, part,
-              [fenced_stores, store_name = get_store_name(part),
-               on_written = std::move(on_written)](const WriteResult& result) mutable {
-                if (result.outcome == Outcome::kFenced) fenced_stores->insert(store_name);
-                on_written(result);
-              });
+    send_part(shard_client_, version, part, std::move(on_written));
   };
   const auto sent_parts = std::make_shared<std::vector<Part>>(std::move(parts));
-  auto finish_batch = [this, version, sent_parts, fenced_stores, has_guards,
+  auto finish_batch = [this, version, sent_parts, has_guards,
                        on_done = std::move(on_done)](const ResultSet& writes) mutable {
     const WriteResult combined = writes.get_combined();
     const bool is_finished = combined.outcome == Outcome::kSuccess || combined.outcome == Outcome::kFenced;
@@ -227,42 +222,55 @@ void BatchWriter::commit_batch(const Version& version, std::vector<Part> parts, 
     const WriteResult result = writes.has_any(Outcome::kSuccess)
                                    ? WriteResult{Outcome::kSuccess, Effect::kCommitted, combined.replica_clock_micros}
                                    : WriteResult{Outcome::kFenced, Effect::kUnknown};
-    auto report_result = [this, version, sent_parts, result,
-                          on_done = std::move(on_done)](const ResultSet& redirections) mutable {
-      if (redirections.has_any(Outcome::kTimeout)) return on_done({Outcome::kTimeout, Effect::kCommitted});
-      remove_intents(version, list_shards(*sent_parts));
-      on_done(result);
+    auto report_result = [this, version, sent_parts, on_done = std::move(on_done)](const WriteResult& final) mutable {
+      if (final.outcome != Outcome::kTimeout) remove_intents(version, list_shards(*sent_parts));
+      on_done(final);
     };
     // Parts without guards pass a write block, so a TRUNCATE that has missed them may yet fence any store.
-    std::set<StoreName> stores;
-    for (const Part& part : *sent_parts) stores.insert(get_store_name(part));
+    const bool may_follow_truncation = !has_guards && find_successor_ && list_stores(*sent_parts).size() > 1;
     // If all parts are erased together, the caller may repeat the batch with another version.
-    if (has_guards || !find_successor_ || stores.size() < 2 || stores == *fenced_stores) return report_result({});
-    send_requests(stores, std::bind_front(&BatchWriter::redirect_parts, this, version, sent_parts),
-                  std::move(report_result));
+    const bool is_erased = result.outcome == Outcome::kFenced && std::ranges::none_of(*sent_parts, has_history);
+    if (!may_follow_truncation || is_erased) return report_result(result);
+    start_coroutine(redirect_parts(version, sent_parts, result), std::move(report_result));
   };
   send_requests(*sent_parts, write_part, std::move(finish_batch));
 }
 
 // A stalled truncation can fence a store after a later batch has committed. That batch's parts belong to the table's
-// next generation. Yields kSuccess or kTimeout.
-void BatchWriter::redirect_parts(const Version& version, const std::shared_ptr<const std::vector<Part>>& parts,
-                                 const StoreName& store_name, Callback<WriteResult> on_done) {
-  auto write_parts = [this, version, parts, store_name,
-                      on_done = std::move(on_done)](const absl::StatusOr<std::optional<StoreName>>& successor) mutable {
-    if (!successor.ok()) return on_done({Outcome::kTimeout});
-    if (!successor->has_value()) return on_done({Outcome::kSuccess});
-    const auto write_part = [&](const Part& part, Callback<WriteResult> on_written) {
-      if (get_store_name(part) != store_name) return on_written({Outcome::kSuccess});
-      shard_client_.write_mutation(part.shard_id,
-                                   {replace_store_name(part.mutation, **successor), version.clock_micros, true},
-                                   std::move(on_written));
+// next generation. If that has ended too, only a restore needs them.
+Coroutine<WriteResult> BatchWriter::redirect_parts(Version version, std::shared_ptr<const std::vector<Part>> parts,
+                                                   WriteResult result) {
+  const std::set<StoreName> stores = list_stores(*parts);
+  std::map<StoreName, StoreName> successors;
+  bool has_failed = false;
+  CallbackGroup requests;
+  for (const StoreName& store_name : stores) {
+    const auto add_successor = [&](const absl::StatusOr<std::optional<StoreName>>& successor) {
+      has_failed |= !successor.ok();
+      if (successor.ok() && *successor) successors[store_name] = **successor;
     };
-    send_requests(*parts, write_part, [on_done = std::move(on_done)](const ResultSet& writes) mutable {
-      on_done({writes.get_combined().outcome == Outcome::kSuccess ? Outcome::kSuccess : Outcome::kTimeout});
-    });
-  };
-  find_successor_(store_name, version, std::move(write_parts));
+    find_successor_(store_name, version, requests.make_callback(add_successor));
+  }
+  co_await requests.wait_for_all();
+  if (has_failed) co_return WriteResult{Outcome::kTimeout, Effect::kCommitted};
+  if (result.outcome == Outcome::kFenced && !successors.empty()) {
+    // No restore shows a part whose version follows the end of its generation.
+    if (successors.size() == stores.size()) co_return result;
+    result = {Outcome::kSuccess, Effect::kCommitted};
+  }
+  const auto record_result = [&](const WriteResult& write) { has_failed |= write.outcome != Outcome::kSuccess; };
+  for (const Part& part : *parts) {
+    const auto successor = successors.find(get_store_name(part));
+    std::optional<std::string> mutation = successor != successors.end()
+                                              ? replace_store_name(part.mutation, successor->second)
+                                              : make_history_mutation(part.mutation, HistoryKind::kMovablePart);
+    if (!mutation) continue;
+    shard_client_.write_mutation(part.shard_id, {*std::move(mutation), version.clock_micros, true},
+                                 requests.make_callback(record_result));
+  }
+  co_await requests.wait_for_all();
+  if (has_failed) co_return WriteResult{Outcome::kTimeout, Effect::kCommitted};
+  co_return result;
 }
 
 void BatchWriter::recover_batch(const Version& version, std::vector<Part> parts, Callback<WriteResult> on_done) {

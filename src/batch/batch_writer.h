@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/coroutine.h"
 #include "batch/intent.h"
 
 namespace tidemark::batch {
@@ -49,8 +50,9 @@ class BatchWriter {
       const Version& version, const std::vector<ShardId>& shard_ids, Task on_done = [] {});
 
  private:
-  void redirect_parts(const Version& version, const std::shared_ptr<const std::vector<Part>>& parts,
-                      const StoreName& fenced_store, Callback<replication::WriteResult> on_done);
+  // Returns the result of the batch, given the `result` of writing its parts.
+  Coroutine<replication::WriteResult> redirect_parts(Version version, std::shared_ptr<const std::vector<Part>> parts,
+                                                     replication::WriteResult result);
   void resolve_stale_batch(const Version& version, std::vector<Part> parts, Callback<replication::WriteResult> on_done);
   void finish_stale_batch(const Version& version, std::vector<Part> parts, Callback<replication::WriteResult> on_done);
   void commit_stale_batch(const Version& version, std::vector<Part> parts, Callback<replication::WriteResult> on_done);

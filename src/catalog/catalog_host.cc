@@ -222,7 +222,7 @@ class LoopCatalog final : public CatalogHost, public Catalog {
          finish_operation(context_, key, record, std::move(on_done));
        }}};
   FenceCollector fence_collector_{environment_};
-  PaxosService paxos_service_{context_.registers, resumer_};
+  PaxosService paxos_service_{context_.registers, environment_.region, resumer_};
   SubscriptionService subscription_service_{environment_.scheduler, environment_.transport, *node_cache_,
                                             environment_.list_pending_tables};
 };

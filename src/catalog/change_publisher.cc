@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "catalog/definition_copies.h"
+#include "catalog/floor_survey.h"
 #include "catalog/shard_broadcast.h"
 #include "catalog/timeouts.h"
 #include "model/token.h"
@@ -86,6 +87,40 @@ void notify_all_replicas(const Environment& environment, const CatalogRequest& r
   delivery->start_delivery(std::move(on_done));
 }
 
+struct FloorProgress {
+  MonotonicTime broadcast_end_time;
+  bool is_confirmed = false;  // By all replicas, which have also got the notification.
+};
+
+void raise_floor(const Environment& environment, const Notification& notification, const Enforcement& enforcement,
+                 const std::shared_ptr<FloorProgress>& progress, StatusCallback on_done) {
+  const ObjectRevision floor{enforcement.object_id, notification.revision()};
+  std::vector<std::string> mutations{make_floor_mutation(floor)};
+  if (!enforcement.definition_copy.empty())
+    mutations.push_back(make_copy_mutation(enforcement.definition_copy, floor.revision));
+  const auto start_step = [&environment, notification, floor, mutations, progress](size_t index,
+                                                                                   StatusCallback on_step) {
+    if (index == mutations.size()) {
+      return survey_floor(environment, notification, floor,
+                          [progress, on_step = std::move(on_step)](const PendingTableIds& table_ids) mutable {
+                            progress->is_confirmed = table_ids.has_value();
+                            on_step(absl::OkStatus());
+                          });
+    }
+    write_to_all_shards(environment, mutations[index],
+                        [&environment, progress, on_step = std::move(on_step)](const absl::Status& status) mutable {
+                          progress->broadcast_end_time = environment.scheduler.get_time();
+                          on_step(status);
+                        });
+  };
+  const bool needs_drain = enforcement.changes_mutations && !environment.format_gate.is_active(format::kFormat5);
+  environment.scheduler.schedule_task(
+      needs_drain ? kWriteDrainDelay : Duration::zero(),
+      [count = mutations.size() + 1, start_step, on_done = std::move(on_done)]() mutable {
+        run_steps(count, count, start_step, std::move(on_done));
+      });
+}
+
 }  // namespace
 
 void ChangePublisher::notify_subscribers(const Notification& notification) {
@@ -107,38 +142,30 @@ void ChangePublisher::publish_change(const Notification& notification, const Enf
   *request.mutable_notify() = notification;
   request.mutable_notify()->clear_event();
   const MonotonicTime end_time = environment_.scheduler.get_time() + enforcement.min_duration;
-  auto notify_replicas = [this, end_time, floor, has_floor, request,
+  const auto progress = std::make_shared<FloorProgress>();
+  auto notify_replicas = [this, end_time, floor, has_floor, request, progress,
                           on_done = std::move(on_done)](const absl::Status& status) mutable {
-    // The third replica of a shard may not have received the floor yet.
-    if (has_floor && status.ok()) request.mutable_notify()->set_floor_object_id(floor.object_id);
     // A replica that does not confirm may log writes with an older revision until its floor lease ends.
     const MonotonicTime lease_end_time =
-        environment_.scheduler.get_time() + (has_floor && status.ok() ? kFloorLeaseWait : Duration::zero());
-    notify_all_replicas(
-        environment_, request,
-        [this, end_time, lease_end_time, floor, status, on_done = std::move(on_done)](bool is_confirmed) mutable {
-          const MonotonicTime return_time = is_confirmed ? end_time : std::max(end_time, lease_end_time);
-          environment_.scheduler.schedule_task(
-              std::max(return_time - environment_.scheduler.get_time(), Duration::zero()),
-              [this, floor, status, on_done = std::move(on_done)]() mutable {
-                if (enforced_floors_.size() == kMaxRememberedFloorCount) enforced_floors_.clear();
-                if (status.ok() && floor.object_id != 0) enforced_floors_.insert(floor);
-                on_done(status);
-              });
-        });
+        has_floor && status.ok() ? progress->broadcast_end_time + kFloorLeaseWait : end_time;
+    auto finish_change = [this, end_time, lease_end_time, floor, status,
+                          on_done = std::move(on_done)](bool is_confirmed) mutable {
+      const MonotonicTime return_time = is_confirmed ? end_time : std::max(end_time, lease_end_time);
+      environment_.scheduler.schedule_task(std::max(return_time - environment_.scheduler.get_time(), Duration::zero()),
+                                           [this, floor, status, on_done = std::move(on_done)]() mutable {
+                                             if (enforced_floors_.size() == kMaxRememberedFloorCount)
+                                               enforced_floors_.clear();
+                                             if (status.ok() && floor.object_id != 0) enforced_floors_.insert(floor);
+                                             on_done(status);
+                                           });
+    };
+    if (progress->is_confirmed) return finish_change(/*is_confirmed=*/true);
+    // The third replica of a shard may not have received the floor yet.
+    if (has_floor && status.ok()) request.mutable_notify()->set_floor_object_id(floor.object_id);
+    notify_all_replicas(environment_, request, std::move(finish_change));
   };
   if (!has_floor) return notify_replicas(absl::OkStatus());
-  std::vector<std::string> mutations{make_floor_mutation(floor)};
-  if (!enforcement.definition_copy.empty())
-    mutations.push_back(make_copy_mutation(enforcement.definition_copy, floor.revision));
-  const auto write_mutation = [this, mutations](size_t index, StatusCallback on_written) {
-    write_to_all_shards(environment_, mutations[index], std::move(on_written));
-  };
-  environment_.scheduler.schedule_task(
-      enforcement.changes_mutations ? kWriteDrainDelay : Duration::zero(),
-      [count = mutations.size(), write_mutation, notify_replicas = std::move(notify_replicas)]() mutable {
-        run_steps(count, count, write_mutation, std::move(notify_replicas));
-      });
+  raise_floor(environment_, notification, enforcement, progress, std::move(notify_replicas));
 }
 
 }  // namespace tidemark::catalog

@@ -50,13 +50,14 @@ uint64_t generate_object_id(Context& context) {
   return context.environment.scheduler.generate_random() | kFirstUserTableId;
 }
 
-void update_record(Context& context, RegisterKey key, RecordEditor editor, UpdateCallback on_done) {
+void update_record(Context& context, RegisterKey key, RecordEditor editor, UpdateCallback on_done,
+                   FirstBallot first_ballot) {
   if (!is_valid_key(key)) {
     return on_done(absl::InvalidArgumentError(fmt::format("a name must have 1 to {} bytes", kMaxNameBytes)));
   }
   const auto last_edit = std::make_shared<Edit>();
   const auto proposed_edit = std::make_shared<Edit>();
-  RegisterUpdate update{.key = key};
+  RegisterUpdate update{.key = key, .first_ballot = std::move(first_ballot), .region = context.environment.region};
   if (has_kind(key.name, DescriptorKind::kTable)) update.parent_name = to_underlying(DescriptorKind::kKeyspace);
   update.updater = [editor = std::move(editor), last_edit, proposed_edit](
                        const RegisterRecord& current,

@@ -63,6 +63,7 @@ struct Updated {
   bool is_changed = false;
   uint64_t revision = 0;
   Descriptor descriptor;  // At least as recent as the change.
+  FirstBallot first_ballot;
 };
 
 // `parent` is the keyspace's record for a table, and empty otherwise. Like a RegisterUpdater, it may run several times.
@@ -74,12 +75,14 @@ using RecordEditor = std::function<absl::StatusOr<Edit>(const RegisterRecord& cu
                                                         RegisterChange& change)>;
 
 // Updates the register, then this node's cache, then announces the change.
-void update_record(Context& context, RegisterKey key, RecordEditor editor, UpdateCallback on_done);
+void update_record(Context& context, RegisterKey key, RecordEditor editor, UpdateCallback on_done,
+                   FirstBallot first_ballot = {});
 
 // As update_record, on the parsed descriptor, whose unknown fields are preserved.
 template <typename Descriptor>
 void update_descriptor(Context& context, RegisterKey key, DescriptorEditor<Descriptor> editor,
-                       ResultCallback<Updated<Descriptor>> on_done, const Ordering& ordering = {}) {
+                       ResultCallback<Updated<Descriptor>> on_done, const Ordering& ordering = {},
+                       FirstBallot first_ballot = {}) {
   auto edit_record = [&context, ordering, editor = std::move(editor)](const RegisterRecord& current,
                                                                       const RegisterRecord& parent,
                                                                       RegisterChange& change) -> absl::StatusOr<Edit> {
@@ -106,13 +109,16 @@ void update_descriptor(Context& context, RegisterKey key, DescriptorEditor<Descr
     }
     return edit;
   };
-  update_record(context, std::move(key), std::move(edit_record),
-                [on_done = std::move(on_done)](const absl::StatusOr<UpdateResult>& result) mutable {
-                  if (!result.ok()) return on_done(result.status());
-                  absl::StatusOr<Descriptor> descriptor = parse_descriptor<Descriptor>(result->record);
-                  if (!descriptor.ok()) return on_done(descriptor.status());
-                  on_done(Updated<Descriptor>{result->is_changed, result->record.revision(), *std::move(descriptor)});
-                });
+  update_record(
+      context, std::move(key), std::move(edit_record),
+      [on_done = std::move(on_done)](const absl::StatusOr<UpdateResult>& result) mutable {
+        if (!result.ok()) return on_done(result.status());
+        absl::StatusOr<Descriptor> descriptor = parse_descriptor<Descriptor>(result->record);
+        if (!descriptor.ok()) return on_done(descriptor.status());
+        on_done(Updated<Descriptor>{result->is_changed, result->record.revision(), *std::move(descriptor),
+                                    result->first_ballot});
+      },
+      std::move(first_ballot));
 }
 
 // As update_descriptor, for a statement that consists of this one update.

@@ -104,7 +104,7 @@ void copy_pending_field(const Environment& environment, const KeyspaceDescriptor
 
 // Adds the pending field of `keyspace` if `verdict` is OK, and discards it otherwise.
 void decide_pending_field(Context& context, const KeyspaceDescriptor& keyspace, const absl::Status& verdict,
-                          ChangeCallback on_done) {
+                          ChangeCallback on_done, FirstBallot first_ballot = {}) {
   const PendingField& pending = keyspace.pending_field();
   update_descriptor<KeyspaceDescriptor>(
       context, make_descriptor_key(DescriptorKind::kKeyspace, keyspace.name()),
@@ -117,7 +117,8 @@ void decide_pending_field(Context& context, const KeyspaceDescriptor& keyspace, 
         if (!result.ok()) return on_done(result.status());
         const bool is_added = is_field_added(result->descriptor, pending);
         is_added || verdict.ok() ? on_done(is_added) : on_done(verdict);
-      });
+      },
+      {}, std::move(first_ballot));
 }
 
 struct Addition {
@@ -160,7 +161,8 @@ void run_addition(Context& context, const Addition& addition, ChangeCallback on_
           if (!is_added.ok() && !is_refused) return report_completion(true, std::move(on_done))(is_added.status());
           if (is_own && (is_refused || *is_added)) return on_done(is_added);
           run_addition(context, addition, std::move(on_done));
-        });
+        },
+        result->first_ballot);
   };
   update_descriptor<KeyspaceDescriptor>(
       context, make_descriptor_key(DescriptorKind::kKeyspace, addition.keyspace_name),
@@ -183,7 +185,7 @@ void add_type_field(Context& context, const std::string& keyspace_name, uint64_t
 }
 
 void finish_field_addition(Context& context, const KeyspaceDescriptor& keyspace, uint64_t revision,
-                           ChangeCallback on_done) {
+                           ChangeCallback on_done, const FirstBallot& first_ballot) {
   TIDEMARK_CHECK(keyspace.has_pending_field(), "keyspace {} has no pending field at revision={}", keyspace.name(),
                  revision);
   const auto table_status = std::make_shared<absl::Status>();
@@ -193,14 +195,16 @@ void finish_field_addition(Context& context, const KeyspaceDescriptor& keyspace,
        definition = std::make_shared<const KeyspaceDescriptor>(keyspace)](const std::vector<TableDescriptor>& tables) {
         if (table_status->ok()) *table_status = validate_against_tables(context.environment, *definition, tables);
       },
-      [&context, keyspace, revision, table_status, on_done = std::move(on_done)](const absl::Status& status) mutable {
+      [&context, keyspace, revision, table_status, first_ballot,
+       on_done = std::move(on_done)](const absl::Status& status) mutable {
         if (!status.ok()) return on_done(status);
         if (!table_status->ok()) return decide_pending_field(context, keyspace, *table_status, std::move(on_done));
-        copy_pending_field(context.environment, keyspace, revision,
-                           [&context, keyspace, on_done = std::move(on_done)](const absl::Status& copy_status) mutable {
-                             if (!copy_status.ok()) return on_done(copy_status);
-                             decide_pending_field(context, keyspace, absl::OkStatus(), std::move(on_done));
-                           });
+        copy_pending_field(
+            context.environment, keyspace, revision,
+            [&context, keyspace, first_ballot, on_done = std::move(on_done)](const absl::Status& copy_status) mutable {
+              if (!copy_status.ok()) return on_done(copy_status);
+              decide_pending_field(context, keyspace, absl::OkStatus(), std::move(on_done), first_ballot);
+            });
       });
 }
 

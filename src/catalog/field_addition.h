@@ -17,6 +17,6 @@ void add_type_field(Context& context, const std::string& keyspace_name, uint64_t
 // Adds or discards the pending field of the published `revision` of `keyspace`, and yields whether the type has it.
 // Fails with InvalidArgument if it would invalidate a table. Idempotent, and safe however late it runs.
 void finish_field_addition(Context& context, const KeyspaceDescriptor& keyspace, uint64_t revision,
-                           ChangeCallback on_done);
+                           ChangeCallback on_done, const FirstBallot& first_ballot = {});
 
 }  // namespace tidemark::catalog

@@ -21,15 +21,17 @@ Edit make_keyspace_edit(EventMessage::Change change, const KeyspaceDescriptor& k
   return make_event_edit(change, EventMessage::TARGET_KEYSPACE, keyspace.keyspace_id());
 }
 
-absl::Status check_history_format(const Context& context, const KeyspaceOptions& options) {
-  if (options.history_retention_seconds() == 0 || context.environment.format_gate.is_active(format::kFormat5))
-    return absl::OkStatus();
-  return absl::InvalidArgumentError("history_retention_seconds needs format 5; run 'tidemark upgrade finalize' first");
+absl::Status check_option_format(const Context& context, const KeyspaceOptions& options) {
+  const char* name = options.history_retention_seconds() != 0 ? "history_retention_seconds"
+                     : options.max_stored_bytes() != 0        ? "max_stored_bytes"
+                                                              : nullptr;
+  if (name == nullptr || context.environment.format_gate.is_active(format::kFormat5)) return absl::OkStatus();
+  return absl::InvalidArgumentError(std::string(name) + " needs format 5; run 'tidemark upgrade finalize' first");
 }
 
 // Always writes a new revision, so that no proposal from before the keyspace's drop can still take effect.
 void drop_proposed_table(Context& context, const RegisterKey& key, uint64_t keyspace_id, ClockMicros removal_micros,
-                         StatusCallback on_done) {
+                         bool is_announced, StatusCallback on_done) {
   update_descriptor<TableDescriptor>(
       context, key,
       [&context, keyspace_id, removal_micros](TableDescriptor& table, const RegisterRecord& /*parent*/) {
@@ -37,26 +39,28 @@ void drop_proposed_table(Context& context, const RegisterKey& key, uint64_t keys
           begin_removal(context.environment, OBJECT_STATE_DROPPING, removal_micros, table);
         return make_silent_edit();
       },
-      [&context, on_done = std::move(on_done)](const absl::StatusOr<Updated<TableDescriptor>>& result) mutable {
-        result.ok() ? finish_table_operation(context, result->descriptor, std::move(on_done))
-                    : on_done(result.status());
+      [=, &context, on_done = std::move(on_done)](const absl::StatusOr<Updated<TableDescriptor>>& result) mutable {
+        if (!result.ok()) return on_done(result.status());
+        finish_table_operation(context, result->descriptor, std::move(on_done),
+                               is_announced && result->descriptor.keyspace_id() == keyspace_id);
       });
 }
 
 // Drops every table that was ever proposed in `keyspace`, whose `revision` is published.
-void drop_tables(Context& context, const KeyspaceDescriptor& keyspace, uint64_t revision, StatusCallback on_done) {
+void drop_tables(Context& context, const KeyspaceDescriptor& keyspace, uint64_t revision, bool is_announced,
+                 StatusCallback on_done) {
   context.registers.list_children(
       make_keyspace_key(keyspace.name()), revision,
       [&context, keyspace_name = keyspace.name(), keyspace_id = keyspace.keyspace_id(),
-       removal_micros = keyspace.removal_micros(),
+       removal_micros = keyspace.removal_micros(), is_announced,
        on_done = std::move(on_done)](const absl::StatusOr<ProposedRevisions>& proposals) mutable {
         if (!proposals.ok()) return on_done(proposals.status());
         std::vector<RegisterKey> keys;
         for (const auto& [name, proposed_revision] : *proposals) {
           if (has_kind(name, DescriptorKind::kTable)) keys.push_back({keyspace_name, name});
         }
-        const auto drop_table = [&context, keys, keyspace_id, removal_micros](size_t index, StatusCallback on_dropped) {
-          drop_proposed_table(context, keys[index], keyspace_id, removal_micros, std::move(on_dropped));
+        const auto drop_table = [=, &context](size_t index, StatusCallback on_dropped) {
+          drop_proposed_table(context, keys[index], keyspace_id, removal_micros, is_announced, std::move(on_dropped));
         };
         run_steps(keys.size(), kMaxConcurrentTables, drop_table, std::move(on_done));
       });
@@ -84,7 +88,7 @@ void run_creation(Context& context, const KeyspaceCreation& creation, ChangeCall
         if (is_visible(current))
           return skip_or_fail(creation.conditional, make_already_exists_error(key), kCreationRecordingInterval);
         if (current.state() != OBJECT_STATE_ABSENT || creation.needs_reservation(current)) return Edit{};
-        TIDEMARK_RETURN_IF_ERROR(check_history_format(context, creation.definition->options()));
+        TIDEMARK_RETURN_IF_ERROR(check_option_format(context, creation.definition->options()));
         current = *creation.definition;
         // The history lacks the rows that a restore writes.
         if (get_restore_mark(current.options()).phase != RestorePhase::kNone)
@@ -124,6 +128,7 @@ struct KeyspaceDrop {
   Conditional conditional{};
   StatementPointer statement;
   std::optional<EnforcedBlock> block;
+  FirstBallot first_ballot;
 };
 
 // The listing fails if a table has a statement that started after `statement`.
@@ -172,21 +177,32 @@ void run_drop(Context& context, const KeyspaceDrop& drop, ChangeCallback on_done
         if (!*needs_block) {
           absl::StatusOr<bool> outcome = result->is_changed;
           if (!result->is_changed && drop.conditional == Conditional::kNo) outcome = make_not_found_error(drop.key);
+          // No node can use the tables any more, so the statement need not wait for their drops.
+          if (drop.block && drop.block->announced_revision == result->revision &&
+              result->descriptor.state() == OBJECT_STATE_DROPPING) {
+            announce_drop(context, drop.key, result->revision,
+                          make_keyspace_edit(EventMessage::CHANGE_DROPPED, result->descriptor));
+            finish_keyspace_drop(
+                context, result->descriptor, result->revision, [](const absl::Status& /*status*/) {},
+                /*is_announced=*/true);
+            return on_done(std::move(outcome));
+          }
           return finish_keyspace_drop(context, result->descriptor, result->revision,
                                       report_completion(std::move(outcome), std::move(on_done)));
         }
         const KeyspaceDescriptor& keyspace = result->descriptor;
         if (get_block_id(keyspace) == 0) return run_drop(context, drop, std::move(on_done));
-        enforce_write_block(
-            context, keyspace.keyspace_id(), {keyspace.keyspace_id(), result->revision}, get_block_id(keyspace),
-            drop.statement, make_store_lister(context, *result, drop.statement),
-            [&context, drop = drop, on_done = std::move(on_done)](const absl::StatusOr<EnforcedBlock>& block) mutable {
-              if (!block.ok()) return on_done(block.status());
-              drop.block = *block;
-              run_drop(context, drop, std::move(on_done));
-            });
+        enforce_write_block(context, drop.key, keyspace.keyspace_id(), {keyspace.keyspace_id(), result->revision},
+                            get_block_id(keyspace), drop.statement, make_store_lister(context, *result, drop.statement),
+                            [&context, drop = drop, first_ballot = result->first_ballot,
+                             on_done = std::move(on_done)](const absl::StatusOr<EnforcedBlock>& block) mutable {
+                              if (!block.ok()) return on_done(block.status());
+                              drop.block = *block;
+                              drop.first_ballot = first_ballot;
+                              run_drop(context, drop, std::move(on_done));
+                            });
       },
-      {drop.statement, ChangeKind::kRemoval, drop.block ? kRemovalTolerance : kStatementTolerance});
+      {drop.statement, ChangeKind::kRemoval, drop.block ? kRemovalTolerance : kStatementTolerance}, drop.first_ballot);
 }
 
 }  // namespace
@@ -213,7 +229,7 @@ void alter_keyspace(Context& context, const std::string& keyspace_name, uint64_t
     KeyspaceOptions& options = *keyspace.mutable_options();
     const uint32_t previous_seconds = options.history_retention_seconds();
     TIDEMARK_RETURN_IF_ERROR(editor(options));
-    TIDEMARK_RETURN_IF_ERROR(check_history_format(context, options));
+    TIDEMARK_RETURN_IF_ERROR(check_option_format(context, options));
     if (options.history_retention_seconds() != previous_seconds)
       options.set_history_change_count(options.history_change_count() + 1);
     Edit edit = make_keyspace_edit(EventMessage::CHANGE_UPDATED, keyspace);
@@ -251,19 +267,20 @@ void list_settled_tables(Context& context, const KeyspaceDescriptor& keyspace, u
 }
 
 void finish_keyspace_drop(Context& context, const KeyspaceDescriptor& keyspace, uint64_t revision,
-                          StatusCallback on_done) {
+                          StatusCallback on_done, bool is_announced) {
   if (keyspace.state() != OBJECT_STATE_DROPPING) return on_done(absl::OkStatus());
   const uint64_t keyspace_id = keyspace.keyspace_id();
-  auto free_name = [keyspace_id](KeyspaceDescriptor& current, const RegisterRecord& /*parent*/) {
+  auto free_name = [keyspace_id, is_announced](KeyspaceDescriptor& current, const RegisterRecord& /*parent*/) {
     if (current.state() != OBJECT_STATE_DROPPING || current.keyspace_id() != keyspace_id) return Edit{};
     current.set_state(OBJECT_STATE_ABSENT);
     current.clear_options();
     current.clear_removal_micros();
     current.clear_user_types();
     current.clear_pending_field();
+    if (is_announced) return Edit{.is_changed = true, .notification = Notification(), .is_awaited = false};
     return make_keyspace_edit(EventMessage::CHANGE_DROPPED, current);
   };
-  drop_tables(context, keyspace, revision,
+  drop_tables(context, keyspace, revision, is_announced,
               [&context, key = make_keyspace_key(keyspace.name()), free_name,
                on_done = std::move(on_done)](const absl::Status& status) mutable {
                 if (!status.ok()) return on_done(status);

@@ -17,9 +17,9 @@ void drop_keyspace(Context& context, const std::string& keyspace_name, uint64_t 
                    const StatementPointer& statement, ChangeCallback on_done);
 
 // If the published descriptor `keyspace` is dropping: drops its tables, also those that are being created, then frees
-// the name. Idempotent, and safe however late it runs.
+// the name. Idempotent, and safe however late it runs. See finish_table_operation for `is_announced`.
 void finish_keyspace_drop(Context& context, const KeyspaceDescriptor& keyspace, uint64_t revision,
-                          StatusCallback on_done);
+                          StatusCallback on_done, bool is_announced = false);
 
 // Returns the editor that applies `editor` to the visible keyspace with `keyspace_id`, and is NotFound for any other.
 DescriptorEditor<KeyspaceDescriptor> require_keyspace(const std::string& keyspace_name, uint64_t keyspace_id,

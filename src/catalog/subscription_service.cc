@@ -4,12 +4,22 @@
 #include <set>
 
 #include "catalog/timeouts.h"
-#include "model/revision_floor.h"
+#include "model/read_request.h"
+#include "model/read_result.h"
 
 namespace tidemark::catalog {
 namespace {
 
 constexpr size_t kMaxRetainedEventCount = 2048;  // Per shard.
+constexpr Duration kFloorPollInterval = std::chrono::milliseconds(2);
+
+std::string make_floor_read(uint64_t object_id) {
+  std::string partition_key;
+  append_fixed(partition_key, object_id);
+  ReadRequest request{.store_name = kFloorStore, .partition_key = partition_key, .ranges = {make_row_range("")}};
+  request.keeps_row_markers = true;
+  return encode_read_request(request);
+}
 
 std::string encode_tables(const std::optional<std::vector<uint64_t>>& table_ids) {
   WrittenTables tables;
@@ -33,19 +43,55 @@ void SubscriptionService::handle_call(replication::LocalReplica& replica, NodeId
   }
   if (request.has_written_after_micros())
     return reply(encode_tables(replica.list_tables_written_after(request.written_after_micros())));
-  if (request.has_lists_pending_tables())
-    return reply(encode_tables(list_pending_tables_ ? std::optional(list_pending_tables_()) : std::nullopt));
+  if (request.has_survey()) {
+    const FloorSurvey& survey = request.survey();
+    const ObjectRevision floor{survey.object_id(), survey.revision()};
+    std::deque<FloorWaiter>& waiters = floor_waiters_[floor];
+    waiters.push_back(
+        {&replica, survey.notification(), scheduler_.get_time() + kFloorArrivalTimeout, std::move(reply)});
+    if (waiters.size() == 1) check_floor(floor);
+    return;
+  }
   if (!request.has_notify()) return;
 
   const Notification& notification = request.notify();
+  handle_notification(replica.get_shard_id(), notification);
+  if (notification.floor_object_id() == 0) return reply({});
+  replica.write_local(make_floor_mutation({notification.floor_object_id(), notification.revision()}),
+                      [reply = std::move(reply)]() mutable { reply({}); });
+}
+
+void SubscriptionService::handle_notification(ShardId shard_id, const Notification& notification) {
   if (!notification.is_creation()) {
     cache_.invalidate_descriptor(make_cache_key({notification.partition(), notification.name()}),
                                  notification.revision());
   }
-  forward_notification(replica.get_shard_id(), notification);
-  if (notification.floor_object_id() == 0) return reply({});
-  replica.write_local(make_floor_mutation({notification.floor_object_id(), notification.revision()}),
-                      [reply = std::move(reply)]() mutable { reply({}); });
+  forward_notification(shard_id, notification);
+}
+
+// It must not write the floor itself: the replicas would differ for good if the broadcast failed. The survey needs all
+// shards, so only the oldest waiter polls.
+void SubscriptionService::check_floor(const ObjectRevision& floor) {
+  floor_waiters_.at(floor).front().replica->read_local(
+      make_floor_read(floor.object_id), [this, floor](const absl::StatusOr<std::string>& rows) {
+        ResultRow row;
+        const bool has_floor =
+            rows.ok() && ReadResultReader(*rows).read_row(row) && read_floor_revision(row.cells) >= floor.revision;
+        std::deque<FloorWaiter>& waiters = floor_waiters_.at(floor);
+        if (!has_floor && scheduler_.get_time() < waiters.front().deadline)
+          return scheduler_.schedule_task(kFloorPollInterval, [this, floor] { check_floor(floor); });
+        // An earlier invalidation could precede the descriptor, and end the local reads of a region that is then cut
+        // off.
+        if (has_floor) handle_notification(waiters.front().replica->get_shard_id(), waiters.front().notification);
+        Callback<std::string> reply = std::move(waiters.front().reply);
+        waiters.pop_front();
+        if (waiters.empty()) {
+          floor_waiters_.erase(floor);
+        } else {
+          scheduler_.defer_task([this, floor] { check_floor(floor); });
+        }
+        reply(encode_tables(has_floor && list_pending_tables_ ? std::optional(list_pending_tables_()) : std::nullopt));
+      });
 }
 
 std::string SubscriptionService::add_subscription(ShardId shard_id, NodeId caller_id,

@@ -10,6 +10,7 @@
 #include "base/transport.h"
 #include "catalog/node_cache.h"
 #include "catalog/notifications.pb.h"
+#include "model/revision_floor.h"
 #include "replication/shard_client.h"
 
 namespace tidemark::catalog {
@@ -40,8 +41,17 @@ class SubscriptionService : public replication::ShardService {
     auto operator<=>(const Subscriber&) const = default;
   };
 
+  struct FloorWaiter {
+    replication::LocalReplica* replica = nullptr;
+    Notification notification;
+    MonotonicTime deadline;
+    Callback<std::string> reply;
+  };
+
   // Returns the serialized SubscriptionReply.
   std::string add_subscription(ShardId shard_id, NodeId caller_id, const Subscription& subscription);
+  void handle_notification(ShardId shard_id, const Notification& notification);
+  void check_floor(const ObjectRevision& floor);
   void forward_notification(ShardId shard_id, Notification notification);
   void remove_expired_entries();
 
@@ -51,6 +61,7 @@ class SubscriptionService : public replication::ShardService {
   const std::function<std::vector<uint64_t>()> list_pending_tables_;
   std::map<Topic, std::map<Subscriber, MonotonicTime>> lease_ends_;
   std::map<ShardId, std::deque<std::pair<MonotonicTime, Notification>>> recent_events_;  // With their arrival times.
+  std::map<ObjectRevision, std::deque<FloorWaiter>> floor_waiters_;                      // None is empty.
   Timer expiry_timer_{scheduler_, [this] { remove_expired_entries(); }};
 };
 

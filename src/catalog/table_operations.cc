@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "catalog/backfill_mode.h"
+#include "catalog/change_feed.h"
 #include "catalog/counter_tables.h"
 #include "catalog/definition_copies.h"
 #include "catalog/index_operations.h"
@@ -149,12 +150,15 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
     copy_value_encodings(definition, table);
     // A backup has neither tombstones nor write times.
     if (table.options().keeps_tombstones()) table.mutable_options()->clear_keeps_tombstones();
+    // The feed would lack the restored rows.
+    if (table.options().has_change_feed()) table.mutable_options()->clear_change_feed();
   } else {
     TIDEMARK_RETURN_IF_ERROR(validate_attributes(context.environment, keyspace, table, 0));
     table.set_unmaps_addresses(true);
     table.set_has_cassandra_conversions(has_format_5);
   }
   TIDEMARK_RETURN_IF_ERROR(check_counter_table(table, is_counter_table(table)));
+  TIDEMARK_RETURN_IF_ERROR(update_change_feed(context.environment, /*previous_ttl_seconds=*/0, table));
   if (is_counter_table(table) && !has_format_5)
     return absl::FailedPreconditionError("counter columns need format 5; run 'tidemark upgrade finalize' first");
   if (table.options().keeps_tombstones() && !has_format_5) {
@@ -203,9 +207,13 @@ struct Removal {
   StatementPointer statement;
   std::optional<EnforcedBlock> block;
   StoreName blocked_store;
+  FirstBallot
+      first_ballot;  // After its own block. A removal adds no use of a type, and a keyspace's drop overtakes it.
   // As of the editor's last run: the statement's result, and what it must do before it can be decided.
   absl::StatusOr<bool> outcome = false;
   bool needs_block = false;
+  // The last step copies the keyspace's types into its history, so a DROP TYPE must not follow before that.
+  bool needs_types_in_history = false;
   ClockMicros awaited_micros = 0;
   StoreName proposed_block_store;  // Of the last block that any run of the editor proposed.
 };
@@ -251,6 +259,9 @@ absl::StatusOr<Edit> edit_removed_table(Context& context, Removal& removal, Tabl
   removal.outcome = true;
   removal.needs_block = false;
   removal.awaited_micros = 0;
+  const auto keyspace = parse_descriptor<KeyspaceDescriptor>(parent).value_or(KeyspaceDescriptor());
+  removal.needs_types_in_history =
+      keyspace.options().history_retention_seconds() != 0 && !keyspace.user_types().empty();
   if (status.ok()) return advance_removal(context, removal, table, parent.revision());
   if (const auto removal_micros = find_keyspace_removal(table, parent);
       removal_micros && removal.state == OBJECT_STATE_DROPPING) {
@@ -293,13 +304,27 @@ void run_fenced_operation(Context& context, const std::shared_ptr<Removal>& remo
               get_store_name(table) == std::exchange(removal->proposed_block_store, {})) {
             return run_fenced_operation(context, removal, std::move(on_done));
           }
+          // No node can use the old store any more, so the statement need not wait for a drop's fence.
+          const bool is_announced = removal->block && removal->block->announced_revision == result->revision &&
+                                    table.state() == removal->state &&
+                                    !(table.state() == OBJECT_STATE_DROPPING && removal->needs_types_in_history);
+          if (is_announced && table.state() == OBJECT_STATE_DROPPING) {
+            announce_drop(context, make_table_key(table), result->revision,
+                          make_table_edit(EventMessage::CHANGE_DROPPED, table));
+            finish_table_operation(
+                context, table, [](const absl::Status& /*status*/) {}, is_announced);
+            return on_done(removal->outcome);
+          }
           // A concurrent drop is finished too, so that "does not exist" implies that no write is acknowledged any more.
-          return finish_table_operation(context, table, report_completion(removal->outcome, std::move(on_done)));
+          return finish_table_operation(context, table, report_completion(removal->outcome, std::move(on_done)),
+                                        is_announced);
         }
         if (get_block_id(table) == 0) return run_fenced_operation(context, removal, std::move(on_done));
         const StoreName store_name = get_store_name(table);
+        removal->first_ballot = result->first_ballot;
         enforce_write_block(
-            context, table.keyspace_id(), {table.table_id(), result->revision}, get_block_id(table), removal->statement,
+            context, make_table_key(table), table.keyspace_id(), {table.table_id(), result->revision},
+            get_block_id(table), removal->statement,
             [store_name](ResultCallback<std::vector<StoreName>> on_listed) { on_listed(std::vector{store_name}); },
             [&context, removal, store_name,
              on_done = std::move(on_done)](const absl::StatusOr<EnforcedBlock>& block) mutable {
@@ -309,7 +334,7 @@ void run_fenced_operation(Context& context, const std::shared_ptr<Removal>& remo
               run_fenced_operation(context, removal, std::move(on_done));
             });
       },
-      ordering);
+      ordering, removal->first_ballot);
 }
 
 void remove_table(Context& context, Removal removal, ChangeCallback on_done) {
@@ -396,6 +421,8 @@ void add_attributes(Context& context, const TableReference& reference, std::vect
         if (table.attributes_size() == previous_count) return Edit{.enforcement = {table.table_id()}};
         TIDEMARK_RETURN_IF_ERROR(validate_attributes(context.environment, keyspace, table, previous_count));
         TIDEMARK_RETURN_IF_ERROR(check_counter_table(table, is_counter_store(get_store_name(table))));
+        TIDEMARK_RETURN_IF_ERROR(
+            update_change_feed(context.environment, table.options().change_feed().ttl_seconds(), table));
         for (int index = previous_count; index < table.attributes_size(); ++index) {
           table.mutable_attributes(index)->set_attribute_id(derive_attribute_id(table, table.attributes(index)));
         }
@@ -416,12 +443,14 @@ void alter_table(Context& context, const TableReference& reference, Editor<Table
   const auto needs_release = std::make_shared<bool>(false);
   update_descriptor<TableDescriptor>(
       context, make_table_key(reference),
-      [reference, needs_release, editor = std::move(editor)](TableDescriptor& table,
-                                                             const RegisterRecord& parent) -> absl::StatusOr<Edit> {
+      [&context, reference, needs_release, editor = std::move(editor)](
+          TableDescriptor& table, const RegisterRecord& parent) -> absl::StatusOr<Edit> {
         TIDEMARK_RETURN_IF_ERROR(resolve_reference(reference, table, parent).status());
         const uint32_t previous_ttl_seconds = table.options().default_ttl_seconds();
+        const uint32_t previous_feed_seconds = table.options().change_feed().ttl_seconds();
         TIDEMARK_ASSIGN_OR_RETURN(*needs_release, edit_table_options(table, editor));
         TIDEMARK_RETURN_IF_ERROR(check_counter_table(table, is_counter_store(get_store_name(table))));
+        TIDEMARK_RETURN_IF_ERROR(update_change_feed(context.environment, previous_feed_seconds, table));
         return make_alteration_edit(table, table.options().default_ttl_seconds() != previous_ttl_seconds);
       },
       [&context, needs_release, on_done = std::move(on_done)](const UpdatedTable& result) mutable {
@@ -460,20 +489,21 @@ void finish_truncation(const Environment& environment, TableDescriptor& table) {
   if (table.has_generation_start()) table.mutable_generation_start()->set_is_truncation(true);
 }
 
-void finish_table_operation(Context& context, const TableDescriptor& table, StatusCallback on_done) {
+void finish_table_operation(Context& context, const TableDescriptor& table, StatusCallback on_done, bool is_announced) {
   if (!is_unfinished_table(table)) return on_done(absl::OkStatus());
   // A drop may have overtaken a truncation of the fenced store; the fence serves either.
-  auto edit_fenced_table = [&context, store_name = get_store_name(table)](TableDescriptor& current,
-                                                                          const RegisterRecord& parent) {
+  auto edit_fenced_table = [&context, is_announced, state = table.state(), store_name = get_store_name(table)](
+                               TableDescriptor& current, const RegisterRecord& parent) {
     // The drop of a keyspace invalidates all of its tables at once.
-    const bool is_awaited = parse_keyspace(parent, current.keyspace_name(), current.keyspace_id()).ok();
+    const bool is_awaited =
+        !is_announced && parse_keyspace(parent, current.keyspace_name(), current.keyspace_id()).ok();
     if (!is_unfinished_table(current) || get_store_name(current) != store_name) {
       // The node that finished the operation may not have notified the caches yet.
       return Edit{.notification = Notification(), .is_awaited = is_awaited};
     }
     if (current.state() == OBJECT_STATE_TRUNCATING) {
       finish_truncation(context.environment, current);
-      return Edit{.is_changed = true, .notification = Notification()};
+      return Edit{.is_changed = true, .notification = Notification(), .is_awaited = !is_announced};
     }
     current.set_state(OBJECT_STATE_ABSENT);
     current.clear_attributes();
@@ -482,6 +512,7 @@ void finish_table_operation(Context& context, const TableDescriptor& table, Stat
     current.clear_has_unpublished_indexes();
     current.clear_write_block();
     Edit edit = make_table_edit(EventMessage::CHANGE_DROPPED, current);
+    if (is_announced && state == OBJECT_STATE_DROPPING) edit.notification->clear_event();
     edit.is_awaited = is_awaited;
     return edit;
   };

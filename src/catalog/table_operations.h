@@ -43,7 +43,9 @@ void begin_removal(const Environment& environment, ObjectState state, ClockMicro
 void finish_truncation(const Environment& environment, TableDescriptor& table);
 
 // If the published descriptor `table` is dropping or truncating: fences its store, then frees the name or starts the
-// next generation. Idempotent, and safe however late it runs.
-void finish_table_operation(Context& context, const TableDescriptor& table, StatusCallback on_done);
+// next generation. Idempotent, and safe however late it runs. `is_announced` means that `table` has an
+// EnforcedBlock::announced_revision, and that the event of a drop has been sent.
+void finish_table_operation(Context& context, const TableDescriptor& table, StatusCallback on_done,
+                            bool is_announced = false);
 
 }  // namespace tidemark::catalog

@@ -13,7 +13,11 @@ inline constexpr Duration kBroadcastTimeout = std::chrono::seconds(5);
 inline constexpr Duration kNotifyTimeout = std::chrono::seconds(1);
 // Between the attempts of all three.
 inline constexpr Duration kPropagationRetryDelay = std::chrono::milliseconds(200);
-// Lets the writes that were planned before a change commit before its floor would refuse them.
+// How long a survey waits for a replica, and that for the floor.
+inline constexpr Duration kSurveyTimeout = std::chrono::milliseconds(500);
+inline constexpr Duration kFloorArrivalTimeout = std::chrono::milliseconds(300);
+// Lets the writes that were planned before a change commit before its floor would refuse them. Release 0.5 cannot
+// repeat them, so this applies in format 4.
 inline constexpr Duration kWriteDrainDelay = std::chrono::milliseconds(250);
 // A strong read of a role stays current for this long, because a statement that restricts a role lasts longer.
 inline constexpr Duration kRoleLease = std::chrono::milliseconds(450);
@@ -39,6 +43,7 @@ inline constexpr Duration kWatchLease = 2 * kWatchRenewalInterval;
 inline constexpr Duration kEventRetention = std::chrono::minutes(5);
 
 static_assert(kRoleLease < kMinRoleRestrictionTime, "the difference allows for clock drift");
+static_assert(kFloorArrivalTimeout < kSurveyTimeout);
 static_assert(kPropagationRetryDelay < kBroadcastTimeout);
 static_assert(kWatchRenewalInterval + 3 * kNotifyTimeout < kWatchLease, "a renewal may try all three replicas");
 static_assert(kWatchLease < kEventRetention);

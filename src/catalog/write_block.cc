@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
 #include <set>
 
+#include "catalog/floor_survey.h"
 #include "catalog/paxos/paxos_timeouts.h"
 
 namespace tidemark::catalog {
@@ -74,77 +74,56 @@ void rule_out_writes(replication::ShardClient& shard_client, const StatementPoin
   });
 }
 
-// Fails unless all replicas of every shard answer, and none is deciding a conditional write to one of the stores.
-void rule_out_pending_writes(replication::ShardClient& shard_client, const std::vector<StoreName>& store_names,
-                             StatusCallback on_done) {
-  struct Survey {
-    std::string request;
-    std::set<uint64_t> table_ids;
-    std::map<ShardId, uint64_t> epochs;  // A replica that does not know of its successor has an older one.
-  };
-  CatalogRequest request;
-  request.set_lists_pending_tables(true);
-  const auto survey = std::make_shared<Survey>(Survey{request.SerializeAsString()});
-  for (const StoreName& store_name : store_names) survey->table_ids.insert(store_name.table_id);
-  const auto ask_replica = [&shard_client, survey](size_t index, StatusCallback on_answered) {
-    const auto shard_id = static_cast<ShardId>(index / kReplicaCount);
-    shard_client.call_replica(
-        shard_id,
-        {static_cast<RegionIndex>(index % kReplicaCount), replication::ServiceId::kCatalog, survey->request,
-         replication::kMaxUnguardedTime},
-        [survey, shard_id,
-         on_answered = std::move(on_answered)](const absl::StatusOr<replication::CallReply>& reply) mutable {
-          WrittenTables tables;
-          const bool is_idle =
-              reply.ok() && tables.ParseFromString(reply->payload) && tables.is_known() &&
-              survey->epochs.try_emplace(shard_id, reply->epoch).first->second == reply->epoch &&
-              std::ranges::none_of(tables.table_ids(), [&](uint64_t id) { return survey->table_ids.contains(id); });
-          on_answered(is_idle ? absl::OkStatus() : absl::UnavailableError("a conditional write may be pending"));
-        });
-  };
-  run_steps(kShardCount * kReplicaCount, kShardCount * kReplicaCount, ask_replica, std::move(on_done));
+// What a statement knows once its floor is in every shard, and the survey of it has ended.
+struct StoppedWrites {
+  MonotonicTime time;  // When the floor was in every shard.
+  ClockMicros removal_micros = 0;
+  std::vector<StoreName> store_names;  // Those that may hold a write above removal_micros.
+  PendingTableIds pending_table_ids;
+};
+
+// A conditional write may have passed its guards just before the floor. It checks them again before its acknowledgement
+// once it is slow, or unless its first proposer has answered it from that replica's own rows.
+MonotonicTime find_drain_time(const StoppedWrites& stopped) {
+  const auto is_pending = [&](const StoreName& name) { return stopped.pending_table_ids->contains(name.table_id); };
+  if (stopped.pending_table_ids && std::ranges::none_of(stopped.store_names, is_pending)) return stopped.time;
+  return stopped.time + replication::kMaxUnguardedTime * 11 / 10;  // The margin allows for clock drift.
 }
 
-// A conditional write may have passed its guards just before the floor. From `drain_time` on, it checks them again
-// before its acknowledgement. In format 5, so does one that its first proposer has not answered.
-void drain_conditional_writes(const Environment& environment, const std::vector<StoreName>& store_names,
-                              MonotonicTime drain_time, Task on_drained) {
-  StatusCallback finish_draining = [&scheduler = environment.scheduler, drain_time,
-                                    on_drained = std::move(on_drained)](const absl::Status& status) mutable {
-    const Duration delay = status.ok() ? Duration::zero() : drain_time - scheduler.get_time();
-    scheduler.schedule_task(std::max(delay, Duration::zero()), std::move(on_drained));
-  };
-  if (!environment.format_gate.is_active(format::kFormat5))
-    return finish_draining(absl::UnimplementedError("format 4"));
-  rule_out_pending_writes(environment.shard_client, store_names, std::move(finish_draining));
-}
-
-// The writes have stopped, so the search misses none that is acknowledged.
+// Call as soon as the floor is in every shard.
 void choose_removal_time(const Environment& environment, const StatementPointer& statement,
-                         const StoreLister& list_stores, ResultCallback<ClockMicros> on_done) {
-  if (statement == nullptr) return on_done(environment.read_clock().value_or(0));
+                         const std::shared_ptr<StoppedWrites>& stopped, const StoreLister& list_stores,
+                         StatusCallback on_done) {
+  stopped->time = environment.scheduler.get_time();
+  if (statement == nullptr) {
+    stopped->removal_micros = environment.read_clock().value_or(0);
+    return on_done(absl::OkStatus());
+  }
   if (statement->get_age() > kUpdateTimeout) return on_done(absl::DeadlineExceededError("it timed out"));
   const std::optional<ClockMicros> start_micros = statement->find_start_micros();
   if (!start_micros) return on_done(make_clock_error());
-  const ClockMicros max_micros = statement->compute_max_concurrent_micros(*start_micros, kStatementTolerance);
+  stopped->removal_micros = statement->compute_max_concurrent_micros(*start_micros, kStatementTolerance);
   if (const auto present_micros = statement->find_present_version_micros();
-      present_micros && *present_micros <= max_micros) {
-    return on_done(std::max(*start_micros, *present_micros));
+      present_micros && *present_micros <= stopped->removal_micros) {
+    stopped->removal_micros = std::max(*start_micros, *present_micros);
+    return on_done(absl::OkStatus());
   }
-  StatusCallback report_result = [max_micros, on_done = std::move(on_done)](const absl::Status& status) mutable {
-    status.ok() ? on_done(max_micros) : on_done(status);
-  };
-  // The margin allows for clock drift.
-  const MonotonicTime drain_time = environment.scheduler.get_time() + replication::kMaxUnguardedTime * 11 / 10;
-  list_stores([=, &environment,
-               report_result = std::move(report_result)](absl::StatusOr<std::vector<StoreName>> store_names) mutable {
-    if (!store_names.ok() || store_names->empty()) return report_result(store_names.status());
-    drain_conditional_writes(
-        environment, *store_names, drain_time,
-        [=, &environment, store_names = *store_names, report_result = std::move(report_result)]() mutable {
-          rule_out_writes(environment.shard_client, statement, store_names, max_micros, std::move(report_result));
-        });
+  list_stores([stopped, on_done = std::move(on_done)](absl::StatusOr<std::vector<StoreName>> store_names) mutable {
+    if (store_names.ok()) stopped->store_names = std::move(*store_names);
+    on_done(store_names.status());
   });
+}
+
+// The writes have stopped, so the search misses none that is acknowledged.
+void check_removal_time(const Environment& environment, const StatementPointer& statement,
+                        const std::shared_ptr<StoppedWrites>& stopped, StatusCallback on_done) {
+  if (stopped->store_names.empty()) return on_done(absl::OkStatus());
+  const Duration delay = std::max(find_drain_time(*stopped) - environment.scheduler.get_time(), Duration::zero());
+  environment.scheduler.schedule_task(delay,
+                                      [&environment, statement, stopped, on_done = std::move(on_done)]() mutable {
+                                        rule_out_writes(environment.shard_client, statement, stopped->store_names,
+                                                        stopped->removal_micros, std::move(on_done));
+                                      });
 }
 
 void poll_cluster_time(const Environment& environment, ClockMicros time_micros, MonotonicTime deadline,
@@ -174,22 +153,54 @@ void wait_for_removal_time(const Environment& environment, ClockMicros removal_m
                     });
 }
 
-void enforce_write_block(Context& context, uint64_t keyspace_id, const ObjectRevision& floor, uint64_t block_id,
-                         StatementPointer statement, StoreLister list_stores, ResultCallback<EnforcedBlock> on_done) {
+void announce_drop(Context& context, const RegisterKey& key, uint64_t revision, const Edit& edit) {
+  Notification notification = edit.notification.value();
+  notification.set_partition(key.partition);
+  notification.set_name(key.name);
+  notification.set_revision(revision);
+  context.publisher.notify_subscribers(notification);
+}
+
+void enforce_write_block(Context& context, const RegisterKey& key, uint64_t keyspace_id, const ObjectRevision& floor,
+                         uint64_t block_id, const StatementPointer& statement, const StoreLister& list_stores,
+                         ResultCallback<EnforcedBlock> on_done) {
   const Environment& environment = context.environment;
-  ResultCallback<ClockMicros> report_result = [&environment, block_id, on_done = std::move(on_done)](
-                                                  const absl::StatusOr<ClockMicros>& removal_micros) mutable {
-    if (!removal_micros.ok()) return on_done(make_cancellation_error(removal_micros.status()));
-    wait_for_removal_time(environment, *removal_micros,
-                          [block = EnforcedBlock{block_id, *removal_micros}, on_done = std::move(on_done)](
-                              const absl::Status& status) mutable { status.ok() ? on_done(block) : on_done(status); });
+  const auto stopped = std::make_shared<StoppedWrites>();
+  StatusCallback report_result = [&environment, block_id, floor, stopped,
+                                  on_done = std::move(on_done)](const absl::Status& status) mutable {
+    if (!status.ok()) return on_done(make_cancellation_error(status));
+    const EnforcedBlock block{block_id, stopped->removal_micros, stopped->pending_table_ids ? floor.revision + 1 : 0};
+    wait_for_removal_time(environment, stopped->removal_micros,
+                          [block, on_done = std::move(on_done)](const absl::Status& wait_status) mutable {
+                            wait_status.ok() ? on_done(block) : on_done(wait_status);
+                          });
   };
-  context.fence_queue.write_fence(keyspace_id, make_floor_mutation(floor),
-                                  [&environment, statement = std::move(statement), list_stores = std::move(list_stores),
-                                   report_result = std::move(report_result)](const absl::Status& status) mutable {
-                                    if (!status.ok()) return report_result(status);
-                                    choose_removal_time(environment, statement, list_stores, std::move(report_result));
-                                  });
+  Notification notification;
+  notification.set_partition(key.partition);
+  notification.set_name(key.name);
+  // No cache keeps a blocked table. One would keep a blocked keyspace, unless it knew of the next revision.
+  notification.set_revision(floor.revision + (floor.object_id == keyspace_id ? 1 : 0));
+  const auto start_step = [=, &context](size_t index, StatusCallback on_step) {
+    if (index == 1) {
+      return survey_floor(context.environment, notification, floor,
+                          [stopped, on_step = std::move(on_step)](PendingTableIds table_ids) mutable {
+                            stopped->pending_table_ids = std::move(table_ids);
+                            on_step(absl::OkStatus());
+                          });
+    }
+    context.fence_queue.write_fence(keyspace_id, make_floor_mutation(floor),
+                                    [=, &context, on_step = std::move(on_step)](const absl::Status& status) mutable {
+                                      if (!status.ok()) return on_step(status);
+                                      choose_removal_time(context.environment, statement, stopped, list_stores,
+                                                          std::move(on_step));
+                                    });
+  };
+  run_steps(
+      2, 2, start_step,
+      [&environment, statement, stopped, report_result = std::move(report_result)](const absl::Status& status) mutable {
+        status.ok() ? check_removal_time(environment, statement, stopped, std::move(report_result))
+                    : report_result(status);
+      });
 }
 
 }  // namespace tidemark::catalog

@@ -51,13 +51,19 @@ void wait_for_removal_time(const Environment& environment, ClockMicros removal_m
 struct EnforcedBlock {
   uint64_t block_id = 0;
   ClockMicros removal_micros = 0;  // It has passed. Zero without a statement and a clock.
+  // The one after the block's, if no replica's node caches or accepts an earlier one any more. Otherwise zero.
+  uint64_t announced_revision = 0;
 };
 
 using StoreLister = std::function<void(ResultCallback<std::vector<StoreName>>)>;
 
-// Writes `floor`, a revision with the block `block_id`, to every shard. Fails with DeadlineExceeded if that fails, or
-// if the stores may hold a write that started more than kStatementTolerance after `statement`.
-void enforce_write_block(Context& context, uint64_t keyspace_id, const ObjectRevision& floor, uint64_t block_id,
-                         StatementPointer statement, StoreLister list_stores, ResultCallback<EnforcedBlock> on_done);
+// Reports that `revision` of `key`, an EnforcedBlock::announced_revision, has hidden the object. `edit` has the event.
+void announce_drop(Context& context, const RegisterKey& key, uint64_t revision, const Edit& edit);
+
+// Writes `floor`, a revision of `key` with the block `block_id`, to every shard. Fails with DeadlineExceeded if that
+// fails, or if the stores may hold a write that started more than kStatementTolerance after `statement`.
+void enforce_write_block(Context& context, const RegisterKey& key, uint64_t keyspace_id, const ObjectRevision& floor,
+                         uint64_t block_id, const StatementPointer& statement, const StoreLister& list_stores,
+                         ResultCallback<EnforcedBlock> on_done);
 
 }  // namespace tidemark::catalog

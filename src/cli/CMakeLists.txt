@@ -1,4 +1,4 @@
-tidemark_add_module(cli tidemark_server)
+tidemark_add_module(cli tidemark_server CURL::libcurl)
 
 # `tidemark local` preloads this library into its nodes, which may be other binaries, so it uses no sanitizer.
 add_library(slow_disk MODULE slow_disk/main.cc)
@@ -20,4 +20,11 @@ set_target_properties(tidemark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINAR
 if(NOT TIDEMARK_SANITIZER)
   target_sources(tidemark PRIVATE ../allocator/operators.cc)
   target_link_libraries(tidemark PRIVATE jemalloc)
+endif()
+if(TIDEMARK_PROFILE STREQUAL "use")
+  # By default, the code behind the last 1% of the profile's counts would be optimized for size.
+  target_link_options(tidemark PRIVATE -flto=auto --param=hot-bb-count-ws-permille=1000 ${inlining_warning_options})
+elseif(TIDEMARK_PROFILE STREQUAL "generate")
+  target_sources(tidemark PRIVATE ${CMAKE_SOURCE_DIR}/bench/profile/write_counters_on_exit.cc)
+  target_link_options(tidemark PRIVATE LINKER:--wrap=_Exit)
 endif()

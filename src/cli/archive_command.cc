@@ -25,7 +25,8 @@ void print_progress(const ArchiveProgress& progress, ClockMicros now_micros, uin
   backup::ArchiveReport report;
   report.set_keyspace_count(static_cast<double>(progress.keyspace_count));
   report.set_pending_keyspace_count(static_cast<double>(progress.pending_keyspace_count));
-  report.set_archived_time(backup::format_time(progress.archived_micros));
+  report.set_archived_time(
+      backup::format_time(backup::convert_to_wall_time(progress.wall_offsets, progress.archived_micros)));
   report.set_lag_seconds(static_cast<double>(now_micros - std::min(now_micros, progress.archived_micros)) / 1e6);
   report.set_written_bytes(static_cast<double>(written_bytes));
   if (prints_json) {
@@ -80,6 +81,7 @@ absl::Status check_keyspace(ArchiveSource& source, const std::string& name) {
 
 absl::Status run_archive(Options options) {
   ::umask(S_IRWXG | S_IRWXO);  // The files hold the tenants' data.
+  TIDEMARK_RETURN_IF_ERROR(open_directory(options.transfer));
   const TransferOptions& transfer = options.transfer;
   options.archiver.keyspace_name = transfer.keyspace_name;
   options.archiver.thread_count = transfer.concurrency;
@@ -111,7 +113,7 @@ void add_archive_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "archive", "Copy the keyspaces that have history_retention_seconds, and then their history, until stopped");
   add_transfer_options(command, options->transfer);
-  command.get_option("--dir")->description("The directory of the archive");
+  command.get_option("--dir")->description("The directory of the archive, or s3://BUCKET/PREFIX");
   command.add_flag("--once", options->runs_once, "Return when every write before the start is archived");
   command
       .add_option("--base-interval-seconds", options->archiver.base_interval_seconds,

@@ -28,13 +28,14 @@ struct Options {
   std::set<std::string> table_names;  // Empty: all.
   std::string time_text;              // Empty for a backup.
   std::string scratch_directory;
+  bool has_concurrency = false;  // --concurrency was given.
   bool verifies_only = false;
   bool returns_withdrawn_access = false;
 };
 
 // Returns an empty string for a name that CREATE KEYSPACE accepts.
 std::string describe_name_error(const std::string& name) {
-  if (cql::is_reserved_keyspace(name)) return "the name is reserved for a system keyspace";
+  if (cql::is_system_keyspace(name)) return "the name is reserved for a system keyspace";
   return std::string(cql::validate_object_name("Keyspace", name).message());
 }
 
@@ -80,7 +81,7 @@ std::string make_restore_id(const Options& options, const backup::Manifest& mani
 
 // Sets the size in `report` to that of the selected blocks.
 absl::Status verify_files(const Options& options, const backup::Manifest& manifest, backup::Report& report) {
-  const std::string& directory = options.transfer.directory;
+  const backup::Directory& directory = options.transfer.directory;
   const backup::TableSelection tables = list_selected_tables(options, manifest);
   const auto ignore_block = [](const backup::RowBlock& /*block*/) { return absl::OkStatus(); };
   std::atomic<uint64_t> total_bytes = 0;
@@ -143,8 +144,15 @@ absl::StatusOr<uint64_t> write_rows(ClusterClient& client, const Options& option
     TIDEMARK_RETURN_IF_ERROR(backup::read_shard_file(options.transfer.directory, file, tables, add_block).status());
     return combiner.flush_blocks();
   };
+  // A shard has a fixed number of writes in flight, so the rate is proportional to this count. The default gives each
+  // node the load that it has in a cluster of three.
+  constexpr size_t kMaxDefaultConcurrency = 128;
+  const size_t region_node_count = std::max<size_t>(client.list_live_addresses().size() / kReplicaCount, 1);
+  const size_t concurrency = options.has_concurrency
+                                 ? options.transfer.concurrency
+                                 : std::min(options.transfer.concurrency * region_node_count, kMaxDefaultConcurrency);
   TIDEMARK_RETURN_IF_ERROR(
-      run_parallel_steps("Writing rows", manifest.files_size(), options.transfer.concurrency, write_file, &row_count));
+      run_parallel_steps("Writing rows", manifest.files_size(), concurrency, write_file, &row_count));
   return row_count.load();
 }
 
@@ -209,10 +217,11 @@ absl::Status restore_archive(Options options) {
   return status;
 }
 
-absl::Status run_restore(const Options& options) {
+absl::Status run_restore(Options options) {
+  TIDEMARK_RETURN_IF_ERROR(open_directory(options.transfer));
   if (!options.time_text.empty()) return restore_archive(options);
-  if (backup::ArchiveStore::is_archive(options.transfer.directory))
-    return absl::InvalidArgumentError("the directory is an archive, so --keyspace and --at are required");
+  TIDEMARK_ASSIGN_OR_RETURN(const bool is_archive, backup::ArchiveStore::is_archive(options.transfer.directory));
+  if (is_archive) return absl::InvalidArgumentError("the directory is an archive, so --keyspace and --at are required");
   if (options.verifies_only && !(options.transfer.keyspace_name.empty() && options.table_names.empty()))
     return absl::InvalidArgumentError("--verify-only excludes --keyspace and --table, except for an archive");
   return restore_backup(options);
@@ -239,7 +248,10 @@ void add_restore_command(CLI::App& app) {
       .add_option("--scratch-directory", options->scratch_directory,
                   "Where --at merges the rows; by default, the directory for temporary files")
       ->needs("--at");
-  set_command_action(command, [options] { return run_restore(*options); });
+  set_command_action(command, [options, &command] {
+    options->has_concurrency = command.count("--concurrency") > 0;
+    return run_restore(*options);
+  });
 }
 
 }  // namespace tidemark::cli

@@ -30,6 +30,7 @@ std::vector<std::string> format_node(const NodeStatus& node) {
           fmt::format("{}/{}", node.voting_replica_count(), node.replica_count()),
           server::format_lag(node.lag_millis()),
           node.has_traffic() ? fmt::format("{:.0f}", node.traffic().requests_per_second()) : "-",
+          node.has_sync_millis() ? fmt::format("{:.1f} ms", node.sync_millis()) : "-",
           node.has_clock_uncertainty_micros() ? fmt::format("{:.1f} ms", node.clock_uncertainty_micros() / 1e3) : "-",
           node.detail()};
 }
@@ -37,8 +38,8 @@ std::vector<std::string> format_node(const NodeStatus& node) {
 void print_status(const ClusterStatus& status) {
   fmt::print("Cluster {:?}: active format {}, record revision {}\n\n", status.cluster_name(), status.active_format(),
              status.record_revision());
-  std::vector<std::vector<std::string>> rows = {
-      {"REGION", "RACK", "NODE", "STATE", "CQL ADDRESS", "RELEASE", "VOTING", "LAG", "REQUESTS/S", "UNCERTAINTY", ""}};
+  std::vector<std::vector<std::string>> rows = {{"REGION", "RACK", "NODE", "STATE", "CQL ADDRESS", "RELEASE", "VOTING",
+                                                 "LAG", "REQUESTS/S", "SYNC", "UNCERTAINTY", ""}};
   for (const std::string& region : status.regions()) {
     for (const NodeStatus& node : status.nodes()) {
       if (node.region() == region) rows.push_back(format_node(node));

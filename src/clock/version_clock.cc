@@ -24,6 +24,9 @@ constexpr Duration kMaxSampleWait = std::chrono::milliseconds(700);
 constexpr int64_t kMinSuspicionWidthMicros = 5000;
 constexpr Duration kTimePerWidthMicrosecond = std::chrono::milliseconds(1);
 constexpr Duration kSuspectRecheckInterval = std::chrono::milliseconds(50);
+// How long a committed write waits after the bounds have expired. A node whose relays have all failed first has to
+// connect to the time servers of other regions.
+constexpr Duration kNewBoundsTimeout = std::chrono::seconds(1);
 
 // The least by which a time server's clock advances during `elapsed` of hardware time.
 int64_t get_min_advance_micros(Duration elapsed) {
@@ -302,12 +305,14 @@ std::optional<Duration> VersionAssigner::get_acknowledgement_delay(AssignedVersi
                            !clock_.is_upper_bound_confirmed(assigned.assignment_time, max_micros);
   if (awaits_poll && now - assigned.assignment_time > kMaxWriteAge) return std::nullopt;
   assigned.is_suspect = assigned.awaits_new_samples || awaits_poll;
-  if (assigned.is_suspect) return now < bounds.expiry_time ? std::optional(kSuspectRecheckInterval) : std::nullopt;
-  if (earliest > version_micros) return Duration::zero();
-  Duration delay = std::chrono::microseconds(version_micros - earliest + 2);
-  delay += 2 * delay / kRateErrorDivisor;
-  if (now + delay >= bounds.expiry_time) return std::nullopt;
-  return delay;
+  if (!assigned.is_suspect) {
+    if (earliest > version_micros) return Duration::zero();
+    Duration delay = std::chrono::microseconds(version_micros - earliest + 2);
+    delay += 2 * delay / kRateErrorDivisor;
+    if (now + delay < bounds.expiry_time) return delay;
+    assigned.is_suspect = true;
+  }
+  return now < bounds.expiry_time + kNewBoundsTimeout ? std::optional(kSuspectRecheckInterval) : std::nullopt;
 }
 
 }  // namespace tidemark::clock

@@ -1,5 +1,7 @@
 #include "cluster/membership.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 #include <array>
 
@@ -18,6 +20,8 @@ constexpr std::array<int, 3> kNeighborDistances = {1, 8, 47};
 // is disputed at once, and each probe needs a new TLS connection.
 constexpr size_t kMaxDisputedDownCount = 12;
 constexpr size_t kMaxDisputedLiveCount = 6;
+// A partition can take this long to detect.
+constexpr int kMinRoundCountBeforePartition = 45;
 constexpr size_t kMaxWitnessesPerRegion = 3;
 // After more unanswered probes, a witness's report is outdated.
 constexpr int kMaxWitnessProbeCount = 3;
@@ -174,6 +178,7 @@ void Membership::run_round() {
       continue;
     }
     suspicion.is_down = suspicion.unanswered_probe_count >= kProbeCountUntilDown;
+    suspicion.down_round = round_count_;
     has_changed |= suspicion.is_down;
     target_ids.insert(node_id);
   }
@@ -191,6 +196,7 @@ void Membership::send_gossip(NodeId node_id, bool is_reply, bool includes_record
   gossip.set_cluster_id(record_.cluster_id());
   gossip.set_record_revision(adopted_revision_);
   gossip.set_is_reply(is_reply);
+  gossip.set_round_count(round_count_);
   if (includes_record) *gossip.mutable_record() = record_;
   for (const auto& [silent_id, suspicion] : suspicions_) {
     if (suspicion.is_silent() && !may_be_starting(silent_id)) gossip.add_silent_node_ids(to_underlying(silent_id));
@@ -205,6 +211,7 @@ void Membership::handle_message(NodeId sender_id, std::string_view message) {
   if (gossip.has_start_notice()) return spread_start_notice(gossip.start_notice());
 
   const bool was_down = !is_live(sender_id);
+  if (was_down) adopt_view_of_region(sender_id, gossip);
   suspicions_.erase(sender_id);
   known_ids_.insert(sender_id);
   compare_silent_members(sender_id, gossip);
@@ -212,6 +219,28 @@ void Membership::handle_message(NodeId sender_id, std::string_view message) {
   const bool is_sender_behind = gossip.record_revision() < record_.revision();
   if (!gossip.is_reply() || is_sender_behind) send_gossip(sender_id, /*is_reply=*/true, is_sender_behind);
   if (was_down) environment_.on_change();
+}
+
+// Probing each member of a region that was cut off would connect all pairs of nodes while they catch up.
+void Membership::adopt_view_of_region(NodeId sender_id, const GossipMessage& gossip) {
+  const Member* sender = find_member(record_, sender_id);
+  const Member* own_member = find_member(record_, environment_.node_id);
+  if (sender == nullptr || own_member == nullptr || sender->region() == own_member->region()) return;
+  // A sender that has restarted knows nothing of the members that are still down.
+  const int64_t down_round_count = round_count_ - suspicions_.at(sender_id).down_round;
+  if (gossip.round_count() <= down_round_count + kMinRoundCountBeforePartition) return;
+  std::vector<NodeId> node_ids;
+  for (const Member& member : record_.members()) {
+    if (member.region() == sender->region() && !is_live(NodeId{member.node_id()}))
+      node_ids.emplace_back(NodeId{member.node_id()});
+  }
+  if (node_ids.size() <= kMaxDisputedDownCount) return;
+  const auto is_silent = [&gossip](NodeId node_id) {
+    return absl::c_linear_search(gossip.silent_node_ids(), to_underlying(node_id));
+  };
+  for (const NodeId node_id : node_ids) {
+    if (!is_silent(node_id)) suspicions_.erase(node_id);
+  }
 }
 
 void Membership::compare_silent_members(NodeId sender_id, const GossipMessage& gossip) {

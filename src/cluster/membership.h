@@ -38,7 +38,8 @@ struct MembershipEnvironment {
 
 // Spreads the cluster record and the members' liveness. Each second, a node probes at most three fixed neighbors. The
 // messages name the members that the sender finds silent, and a receiver that disagrees probes those itself, so a
-// member is down only by this node's own observation. Liveness is advisory: it informs drivers, and no quorum.
+// member is down only by this node's own observation. After a partition, one member of a region can show that the
+// others are live. Liveness is advisory: it informs drivers, and no quorum.
 //
 // Performs no I/O except through the environment. Not thread-safe, and must outlive the scheduler's last task.
 class Membership {
@@ -80,6 +81,7 @@ class Membership {
   struct Suspicion {
     int unanswered_probe_count = 0;
     bool is_down = false;
+    int64_t down_round = 0;  // In which is_down was set.
     Duration confirmed_downtime{};
 
     // The first probe may still be in flight.
@@ -96,6 +98,7 @@ class Membership {
   void spread_start_notice(const StartNotice& notice);
   void send_start_notices();
   [[nodiscard]] bool may_be_starting(NodeId node_id) const;
+  void adopt_view_of_region(NodeId sender_id, const GossipMessage& gossip);
   void compare_silent_members(NodeId sender_id, const GossipMessage& gossip);
 
   MembershipEnvironment environment_;

@@ -253,9 +253,12 @@ void search_conflicts(replication::ShardClient& shard_client,
             });
 }
 
-void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part part, Callback<bool> on_done) {
+void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part part, replication::ReadLevel level,
+                         Callback<bool> on_done) {
   const auto detector = std::make_shared<ConflictDetector>(part.mutation);
-  run_search(shard_client, make_partition_search(part, detector),
+  SearchRequest search = make_partition_search(part, detector);
+  search.read_level = level;
+  run_search(shard_client, std::move(search),
              [detector, on_done = std::move(on_done)](const absl::Status& status) mutable {
                on_done(status.ok() && !detector->has_conflict());
              });

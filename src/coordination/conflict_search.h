@@ -35,7 +35,8 @@ void find_later_version(replication::ShardClient& shard_client, ShardId shard_id
                         Callback<absl::StatusOr<ClockMicros>> on_done);
 
 // As the functions of Database.
-void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part part, Callback<bool> on_done);
+void rule_out_overwrites(replication::ShardClient& shard_client, batch::Part part, replication::ReadLevel level,
+                         Callback<bool> on_done);
 void rule_out_store_writes(replication::ShardClient& shard_client, const StoreName& store_name,
                            ClockMicros start_micros, Callback<bool> on_done);
 

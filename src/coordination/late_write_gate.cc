@@ -44,9 +44,9 @@ void LateWriteGate::admit_write(const clock::AssignedVersion& assigned, std::vec
 }
 
 void LateWriteGate::confirm_write(clock::AssignedVersion assigned, ClockMicros max_visible_micros,
-                                  const SharedParts& parts, Callback<bool> on_done) {
+                                  std::vector<batch::Part> parts, Callback<bool> on_done) {
   assigned.max_visible_micros = max_visible_micros;
-  start_coroutine(check_parts(assigned, *parts, kEvidenceTimeout, /*is_redundant=*/false),
+  start_coroutine(check_parts(assigned, std::move(parts), kEvidenceTimeout, /*is_redundant=*/false),
                   [on_done = std::move(on_done)](const Admission& admission) mutable {
                     on_done(admission.outcome == Outcome::kSuccess);
                   });

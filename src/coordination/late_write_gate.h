@@ -26,7 +26,6 @@ class LateWriteGate {
     replication::Outcome outcome{};
     std::vector<batch::Part> parts;  // On success: those that no later write has superseded.
   };
-  using SharedParts = std::shared_ptr<std::vector<batch::Part>>;
 
   LateWriteGate(Scheduler& scheduler, replication::ShardClient& shard_client)
       : scheduler_(scheduler), shard_client_(shard_client) {}
@@ -40,7 +39,7 @@ class LateWriteGate {
                    bool is_redundant, Callback<Admission> on_done);
 
   // Reports whether the committed `parts` conflict with no write up to `max_visible_micros`.
-  void confirm_write(clock::AssignedVersion assigned, ClockMicros max_visible_micros, const SharedParts& parts,
+  void confirm_write(clock::AssignedVersion assigned, ClockMicros max_visible_micros, std::vector<batch::Part> parts,
                      Callback<bool> on_done);
 
   [[nodiscard]] bool is_shedding() const { return queue_.is_shedding(); }

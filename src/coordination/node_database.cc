@@ -1,7 +1,9 @@
 #include "coordination/node_database.h"
 
+#include "base/callback_prefetch.h"
 #include "base/counter.h"
 #include "clock/timeouts.h"
+#include "coordination/closed_read.h"
 #include "coordination/conflict_search.h"
 #include "model/token.h"
 #include "replication/environment.h"
@@ -33,7 +35,12 @@ const Counter kLateWrites("late_writes_total", "Mutations and batches that neede
 const Counter kJoinedWrites("joined_writes_total", "Repeated attempts that shared the entry of an earlier one.");
 const Counter kUncontestedWrites("uncontested_late_writes_total",
                                  "Late writes that two replicas cleared without a search.");
+const Counter kPrematureRetries("premature_retries_total",
+                                "Retries that were refused because the usual write took as long as their delay.");
 const Counter kPollWaits("clock_poll_waits_total", "Intervals for which a committed write waited for a clock poll.");
+const Counter kClockWaitMicros("clock_wait_microseconds_total",
+                               "How long committed writes waited for the clock, estimated from a sample.");
+constexpr uint64_t kClockWaitSamplePeriod = 31;
 
 // Returns the upper bound at the assignment that a later poll confirms, if it exceeds what the version lead covers.
 std::optional<ClockMicros> find_raised_upper_bound(const clock::VersionClock& version_clock,
@@ -95,12 +102,13 @@ Coroutine<> NodeDatabase::run_write(AssignedVersion assigned, std::vector<batch:
   // Only a ranked version is the same in all attempts.
   if (!assigned.is_certain() && !is_batch && assigned.is_ranked) [[unlikely]] {
     result = co_await join_earlier_attempt(assigned, parts.front());
+    if (result.outcome == Outcome::kOverloaded) co_return on_done({Outcome::kOverloaded, Effect::kNone});
     if (result.outcome == Outcome::kSuccess) {
       // Its order does not rest on this node's upper bound, so no replica's clock has to confirm that.
-      co_return start_coroutine(acknowledge_write(assigned, 0, /*copy=*/nullptr, std::move(on_done)));
+      co_return start_coroutine(acknowledge_write(assigned, 0, PartsCopy(), std::move(on_done)));
     }
   }
-  LateWriteGate::SharedParts copy = copy_parts(parts);
+  PartsCopy copy = copy_parts(parts);
   if (!assigned.is_certain() && result.late_check != LateCheck::kUncontested) [[unlikely]] {
     const Outcome outcome = co_await admit_late_parts(assigned, parts, result.late_check == LateCheck::kRedundant);
     if (outcome != Outcome::kSuccess) co_return on_done({outcome, Effect::kNone});
@@ -112,6 +120,7 @@ Coroutine<> NodeDatabase::run_write(AssignedVersion assigned, std::vector<batch:
     guarded_client_.write_mutation(part.shard_id, {std::move(part.mutation), assigned.version.clock_micros},
                                    std::move(on_written));
   });
+  prefetch_callback(on_done);
   if (result.outcome != Outcome::kSuccess) co_return on_done(std::move(result));
   // A late write that later ones have superseded reaches no replica, whose clock would reveal a stop of this node's.
   assigned.is_suspect |= result.replica_clock_micros == 0 && !assigned.is_certain();
@@ -123,13 +132,16 @@ Coroutine<WriteResult> NodeDatabase::join_earlier_attempt(const AssignedVersion&
     guarded_client_.write_mutation(part.shard_id,
                                    {.mutation = part.mutation,
                                     .version_micros = assigned.version.clock_micros,
-                                    .max_visible_micros = assigned.max_visible_micros},
+                                    .max_visible_micros = assigned.max_visible_micros,
+                                    .is_retry = assigned.start.is_retry},
                                    std::move(on_done));
   });
   if (result.outcome == Outcome::kSuccess) {
     kJoinedWrites.add_count();
   } else if (result.late_check == LateCheck::kUncontested) {
     kUncontestedWrites.add_count();
+  } else if (result.outcome == Outcome::kOverloaded) {
+    kPrematureRetries.add_count();
   }
   co_return result;
 }
@@ -148,32 +160,32 @@ Coroutine<Outcome> NodeDatabase::admit_late_parts(const AssignedVersion& assigne
                                                                                        : admission.outcome;
 }
 
-LateWriteGate::SharedParts NodeDatabase::copy_parts(const std::vector<batch::Part>& parts) {
-  using Parts = std::vector<batch::Part>;
+NodeDatabase::PartsCopy NodeDatabase::copy_parts(const std::vector<batch::Part>& parts) {
   size_t size_bytes = 0;
   for (const batch::Part& part : parts) size_bytes += sizeof(part) + part.mutation.size();
-  if (size_bytes <= kMaxUncountedCopyBytes) return std::make_shared<Parts>(parts);
-  if (*copied_bytes_ + size_bytes > kMaxCopiedBytes) return nullptr;
+  if (size_bytes <= kMaxUncountedCopyBytes) return {{parts.begin(), parts.end()}};
+  if (*copied_bytes_ + size_bytes > kMaxCopiedBytes) return {};
   *copied_bytes_ += size_bytes;
-  return {std::make_unique<Parts>(parts).release(), [copied_bytes = copied_bytes_, size_bytes](Parts* copy) {
-            *copied_bytes -= size_bytes;
-            std::default_delete<Parts>()(copy);
-          }};
+  return {{parts.begin(), parts.end()},
+          {nullptr, [copied_bytes = copied_bytes_, size_bytes](void*) { *copied_bytes -= size_bytes; }}};
 }
 
-Coroutine<> NodeDatabase::acknowledge_write(AssignedVersion assigned, ClockMicros replica_clock_micros,
-                                            LateWriteGate::SharedParts copy, Callback<WriteResult> on_done) {
+Coroutine<> NodeDatabase::acknowledge_write(AssignedVersion assigned, ClockMicros replica_clock_micros, PartsCopy copy,
+                                            Callback<WriteResult> on_done) {
   while (true) {
     const std::optional<Duration> delay =
         environment_.version_assigner.get_acknowledgement_delay(assigned, std::exchange(replica_clock_micros, 0));
     if (!delay) co_return on_done({Outcome::kTimeout, Effect::kCommitted});
     if (!assigned.is_suspect) {
       if (*delay <= Duration::zero()) co_return on_done({Outcome::kSuccess});
+      if (assigned.arrival_micros % kClockWaitSamplePeriod == 0)
+        kClockWaitMicros.add_count(kClockWaitSamplePeriod * to_micros(*delay));
       environment_.scheduler.schedule_task(*delay,
                                            [on_done = std::move(on_done)]() mutable { on_done({Outcome::kSuccess}); });
       co_return;
     }
-    const auto polled_micros = copy != nullptr ? find_raised_upper_bound(environment_.clock, assigned) : std::nullopt;
+    const auto polled_micros =
+        !copy.parts.empty() ? find_raised_upper_bound(environment_.clock, assigned) : std::nullopt;
     if (!polled_micros) {
       kPollWaits.add_count();
       co_await sleep_for(environment_.scheduler, *delay);
@@ -181,12 +193,14 @@ Coroutine<> NodeDatabase::acknowledge_write(AssignedVersion assigned, ClockMicro
     }
     // A slower link and a stop of the hardware clock give the same polls, so the write is checked as a late one.
     const ClockMicros max_visible_micros = *polled_micros + to_micros(clock::kMaxSynchronizationError);
-    const bool is_confirmed = co_await await_callback<bool>(
-        [&](auto on_done) { late_write_gate_.confirm_write(assigned, max_visible_micros, copy, std::move(on_done)); });
+    const bool is_confirmed = co_await await_callback<bool>([&](auto on_done) {
+      late_write_gate_.confirm_write(assigned, max_visible_micros, {copy.parts.begin(), copy.parts.end()},
+                                     std::move(on_done));
+    });
     if (is_confirmed && get_age(assigned) <= clock::kMaxWriteAge) {
       assigned.arrival_micros = max_visible_micros;
     } else {
-      copy.reset();  // A faster poll may still confirm the old bound.
+      copy = PartsCopy();  // A faster poll may still confirm the old bound.
     }
   }
 }
@@ -196,7 +210,7 @@ void NodeDatabase::discard_write(AssignedVersion assigned, Callback<WriteResult>
   if (is_too_old(assigned) || !assigned.is_certain()) return on_done({Outcome::kTimeout, Effect::kNone});
   // No replica's clock vouches for the version.
   assigned.is_suspect = true;
-  start_coroutine(acknowledge_write(assigned, 0, /*copy=*/nullptr, std::move(on_done)));
+  start_coroutine(acknowledge_write(assigned, 0, PartsCopy(), std::move(on_done)));
 }
 
 void NodeDatabase::run_serial_request(const serial::RequestTimes& times, serial::SerialRequest request,
@@ -215,8 +229,22 @@ Coroutine<serial::SerialResult> NodeDatabase::decide_request(serial::RequestTime
   const ShardId shard_id = get_partition_shard(request.read_request.partition_key.value_or(""));
   const serial::SerialClient client{environment_.region, environment_.scheduler, environment_.shard_client,
                                     &pending_conditional_writes_};
-  serial::SerialResult result = co_await await_callback<serial::SerialResult>(
-      [&](auto on_done) { client.run_request(shard_id, std::move(request), times, std::move(on_done)); });
+  serial::SerialResult result;
+  if (request.needs_idle_partition) {
+    const MonotonicTime start_time = environment_.scheduler.get_time();
+    result = co_await await_callback<serial::SerialResult>(
+        [&](auto on_done) { client.run_request(shard_id, request, times, std::move(on_done)); });
+    if (result.is_busy) {
+      // A write that the first attempt has preempted needs time too.
+      const Duration age = std::min(environment_.scheduler.get_time() - start_time, serial::kSettlementDelay / 2);
+      co_await sleep_for(environment_.scheduler, serial::kSettlementDelay - age);
+      times.start_micros += to_micros(environment_.scheduler.get_time() - start_time);
+    }
+  }
+  if (!std::exchange(request.needs_idle_partition, false) || result.is_busy) {
+    result = co_await await_callback<serial::SerialResult>(
+        [&](auto on_done) { client.run_request(shard_id, std::move(request), times, std::move(on_done)); });
+  }
   // The result is reported once the cluster time has passed its version.
   const MonotonicTime deadline = get_hardware_time() + kVersionWaitTimeout;
   while (result.version != Version{}) {
@@ -231,13 +259,20 @@ Coroutine<serial::SerialResult> NodeDatabase::decide_request(serial::RequestTime
   co_return result;
 }
 
-void NodeDatabase::rule_out_overwrites(batch::Part part, Callback<bool> on_done) {
-  coordination::rule_out_overwrites(environment_.shard_client, std::move(part), std::move(on_done));
+void NodeDatabase::rule_out_overwrites(batch::Part part, replication::ReadLevel level, Callback<bool> on_done) {
+  coordination::rule_out_overwrites(environment_.shard_client, std::move(part), level, std::move(on_done));
 }
 
 void NodeDatabase::rule_out_store_writes(const StoreName& store_name, ClockMicros start_micros,
                                          Callback<bool> on_done) {
   coordination::rule_out_store_writes(environment_.shard_client, store_name, start_micros, std::move(on_done));
+}
+
+void NodeDatabase::read_closed_rows(ShardId shard_id, ClockMicros min_closed_micros, std::string request,
+                                    Callback<ClosedReadResult> on_done) {
+  start_coroutine(coordination::read_closed_rows(environment_.scheduler, environment_.shard_client, environment_.region,
+                                                 shard_id, min_closed_micros, std::move(request)),
+                  std::move(on_done));
 }
 
 void NodeDatabase::read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "clock/version_clock.h"
 #include "coordination/database.h"
 #include "coordination/late_write_gate.h"
@@ -42,10 +44,12 @@ class NodeDatabase final : public Database {
   }
   void run_serial_request(const serial::RequestTimes& times, serial::SerialRequest request,
                           Callback<serial::SerialResult> on_done) override;
-  void rule_out_overwrites(batch::Part part, Callback<bool> on_done) override;
+  void rule_out_overwrites(batch::Part part, replication::ReadLevel level, Callback<bool> on_done) override;
   void rule_out_store_writes(const StoreName& store_name, ClockMicros start_micros, Callback<bool> on_done) override;
   void read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
                  Callback<replication::ReadResult> on_done) override;
+  void read_closed_rows(ShardId shard_id, ClockMicros min_closed_micros, std::string request,
+                        Callback<ClosedReadResult> on_done) override;
   void discard_write(clock::AssignedVersion assigned, Callback<replication::WriteResult> on_done) override;
   [[nodiscard]] MonotonicTime get_hardware_time() const override { return environment_.clock.get_hardware_time(); }
   [[nodiscard]] clock::ClockReference read_clock_reference() const override;
@@ -55,6 +59,12 @@ class NodeDatabase final : public Database {
   batch::BatchWriter& get_batch_writer() { return batch_writer_; }
 
  private:
+  // A single part is inline, because each further object would miss the cache after the write's wait.
+  struct PartsCopy {
+    absl::InlinedVector<batch::Part, 1> parts;
+    std::shared_ptr<void> byte_count_owner;  // Deducts a large copy from copied_bytes_.
+  };
+
   std::optional<Version> assign_removal_version();
   [[nodiscard]] Duration get_age(const clock::AssignedVersion& assigned) const {
     return get_hardware_time() - assigned.start.time;
@@ -71,12 +81,12 @@ class NodeDatabase final : public Database {
   // Succeeds once the order of late `parts` is certain, and removes those that later writes have superseded.
   Coroutine<replication::Outcome> admit_late_parts(const clock::AssignedVersion& assigned,
                                                    std::vector<batch::Part>& parts, bool is_redundant);
-  // Returns null if the copies of large writes would exceed their limit.
-  LateWriteGate::SharedParts copy_parts(const std::vector<batch::Part>& parts);
-  // Waits until a committed write may be acknowledged. `copy` is null, or holds its parts in case its order needs a
+  // Returns no parts if the copies of large writes would exceed their limit.
+  PartsCopy copy_parts(const std::vector<batch::Part>& parts);
+  // Waits until a committed write may be acknowledged. `copy` is empty, or holds its parts in case its order needs a
   // confirmation.
-  Coroutine<> acknowledge_write(clock::AssignedVersion assigned, ClockMicros replica_clock_micros,
-                                LateWriteGate::SharedParts copy, Callback<replication::WriteResult> on_done);
+  Coroutine<> acknowledge_write(clock::AssignedVersion assigned, ClockMicros replica_clock_micros, PartsCopy copy,
+                                Callback<replication::WriteResult> on_done);
   Coroutine<serial::SerialResult> decide_request(serial::RequestTimes times, serial::SerialRequest request);
 
   DatabaseEnvironment environment_;

@@ -18,6 +18,10 @@
 #include "storage/log/log_options.h"
 #include "storage/row_store.h"
 
+namespace tidemark::storage {
+struct SyncStatistics;
+}
+
 namespace tidemark::lifecycle {
 
 // How a data directory reaches one event loop.
@@ -59,6 +63,8 @@ class DataDirectory {
   // For metrics and scans. Mutations must go through get_replica_store.
   virtual storage::RowStore& get_row_store() = 0;
 
+  [[nodiscard]] virtual storage::SyncStatistics get_sync_statistics() const = 0;
+
   [[nodiscard]] virtual const format::FormatGate& get_format_gate() const = 0;
   [[nodiscard]] virtual format::Manifest get_manifest() const = 0;
 
@@ -93,6 +99,10 @@ class DataDirectory {
 
   // Durably marks the log, journal and row store as lost, so that the next open_directory sets them aside. Blocks.
   virtual absl::Status mark_lost(const std::string& reason) = 0;
+
+  // As in storage::ThreadedLog.
+  virtual void retire_log_segments() = 0;
+  [[nodiscard]] virtual absl::StatusOr<bool> has_retired_log_files() const = 0;
 
   // Whether anything has been set aside. Blocks.
   [[nodiscard]] virtual absl::StatusOr<bool> has_lost_data() const = 0;

@@ -40,6 +40,13 @@ void add_attachment(std::string& mutation, std::string_view attachment) {
   insert_first_operation(mutation, MutationOperation::kAttachment, attachment);
 }
 
+std::string replace_store_name(std::string_view mutation, const StoreName& store_name) {
+  std::string result(mutation.substr(0, kVersionBytes));
+  append_store_name(result, store_name);
+  result.append(mutation.substr(kVersionBytes + kStoreNameBytes));
+  return result;
+}
+
 void append_mutation(std::string& mutation, std::string_view other) {
   mutation.push_back(static_cast<char>(MutationOperation::kSetVersion));
   mutation.append(other.substr(0, kVersionBytes)).append(get_operations(other));
@@ -71,6 +78,11 @@ MutationExtensions read_mutation_extensions(std::string_view mutation) {
   }
   if (operation == MutationOperation::kKeepHistory) {
     extensions.history_tag = {reader.read_fixed<uint64_t>(), static_cast<uint32_t>(reader.read_varint())};
+    extensions.tagged_operations = reader.get_remaining();
+    operation = reader.read_fixed<MutationOperation>();
+  }
+  if (operation == MutationOperation::kKeepFeed) {
+    extensions.feed_retention_seconds = static_cast<uint32_t>(reader.read_varint());
     extensions.tagged_operations = reader.get_remaining();
   }
   return extensions;

@@ -19,6 +19,8 @@ std::string make_guarded_header(std::string_view mutation, std::string_view guar
 // `attachment` is a stamped mutation of a system store, which replicas apply atomically with `mutation`.
 void add_attachment(std::string& mutation, std::string_view attachment);
 
+std::string replace_store_name(std::string_view mutation, const StoreName& store_name);
+
 // Appends the changes of the stamped mutation `other`, which keep its version. Both have the same store and partition.
 void append_mutation(std::string& mutation, std::string_view other);
 
@@ -33,7 +35,8 @@ struct MutationExtensions {
   std::string_view attachment;
   bool has_explicit_timestamps = false;
   std::optional<HistoryTag> history_tag;
-  std::string_view tagged_operations;  // Those that follow the tag.
+  uint32_t feed_retention_seconds = 0;  // Zero without the tag of a change feed.
+  std::string_view tagged_operations;   // Those that follow the tags.
 };
 
 // Takes constant time.

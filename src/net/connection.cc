@@ -79,7 +79,8 @@ void Connection::handle_events(uint32_t events) {
 void Connection::read_input() {
   const std::span<char> buffer = loop_->get_read_buffer();
   const size_t limit_bytes = std::min(buffer.size(), handler_->get_input_limit());
-  const ssize_t size_bytes = receive_clock_ ? receive_clock_->receive_bytes(buffer.first(limit_bytes))
+  ReceiveClock::Portions portions;
+  const ssize_t size_bytes = receive_clock_ ? receive_clock_->receive_bytes(buffer.first(limit_bytes), portions)
                                             : ::recv(socket_.get_value(), buffer.data(), limit_bytes, 0);
   if (size_bytes < 0) {
     if (errno != EAGAIN && errno != EINTR) close_connection(absl::ErrnoToStatus(errno, "cannot receive"));
@@ -95,7 +96,11 @@ void Connection::read_input() {
     stale_input_deadline_ = std::max(stale_input_deadline_, loop_->get_iteration_time() + grace);
     if (loop_->is_stalled()) stalled_input_deadline_ = stale_input_deadline_;
   }
-  deliver_input({buffer.data(), static_cast<size_t>(size_bytes)});
+  if (!receive_clock_) return deliver_input({buffer.data(), static_cast<size_t>(size_bytes)});
+  for (const ReceiveClock::Portion& portion : portions) {
+    receive_time_ = portion.receive_time;
+    if (close_reason_.ok()) deliver_input(portion.bytes);
+  }
 }
 
 void Connection::deliver_input(std::string_view bytes) {

@@ -79,9 +79,7 @@ class Connection final : private EventHandler, private Flushable {
 
   void enable_receive_times() { receive_clock_.emplace(socket_.get_value()); }
   // A time by which the bytes passed to handle_input had reached this machine.
-  [[nodiscard]] MonotonicTime get_receive_time() const {
-    return receive_clock_ ? receive_clock_->get_receive_time() : loop_->get_time();
-  }
+  [[nodiscard]] MonotonicTime get_receive_time() const { return receive_clock_ ? receive_time_ : loop_->get_time(); }
 
   // Output that was taken from the handler but is not in the kernel yet.
   [[nodiscard]] size_t get_unsent_bytes() const { return output_.size() - sent_bytes_; }
@@ -115,6 +113,7 @@ class Connection final : private EventHandler, private Flushable {
   MonotonicTime stale_input_deadline_;
   MonotonicTime stalled_input_deadline_;
   MonotonicTime pause_time_;
+  MonotonicTime receive_time_;
   uint32_t registered_events_ = 0;
   bool is_flush_requested_ = false;
   bool is_reading_paused_ = false;

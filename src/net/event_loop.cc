@@ -12,7 +12,9 @@
 #include <future>
 #include <optional>
 
+#include "base/callback_prefetch.h"
 #include "base/check.h"
+#include "base/object_cache.h"
 
 namespace tidemark::net {
 namespace {
@@ -74,6 +76,7 @@ void EventLoop::start_thread(const std::string& thread_name, const ThreadOptions
     ::pthread_setname_np(::pthread_self(), name.c_str());
     apply_thread_options(options);
     running_loop = this;
+    const ObjectCache::Storage object_storage(thread_object_cache);
     const std::lock_guard lock(iteration_mutex_);
     while (!is_stopping_) run_iteration();
   });
@@ -258,6 +261,7 @@ void EventLoop::run_posted_tasks() {
   }
   for (Task& task : running_tasks_) {
     allow_preemption();
+    if (&task != &running_tasks_.back()) prefetch_callback(*(&task + 1));
     task();
   }
   running_tasks_.clear();

@@ -14,6 +14,9 @@ constexpr Duration kExhaustionPause = std::chrono::milliseconds(500);
 
 }  // namespace
 
+const Counter kRefusedConnectionCounter("refused_connections_total",
+                                        "Connections that were not accepted, for lack of file descriptors or memory.");
+
 Listener::Listener(EventLoop& loop, FileDescriptor socket, Callback<FileDescriptor> on_accept, size_t batch_size)
     : loop_(loop),
       socket_(std::move(socket)),
@@ -38,6 +41,7 @@ void Listener::handle_events(uint32_t /*events*/) {
 
 // The connection stays in the backlog, so a level-triggered loop would spin.
 void Listener::pause_accepting(int error_number) {
+  kRefusedConnectionCounter.add_count();
   spdlog::warn("cannot accept a connection: error={:?}", std::generic_category().message(error_number));
   loop_.modify_descriptor(socket_.get_value(), 0, *this);
   resume_timer_.start_timer(kExhaustionPause);

@@ -1,10 +1,14 @@
 #pragma once
 
+#include "base/counter.h"
 #include "base/timer.h"
 #include "net/event_loop.h"
 #include "net/file_descriptor.h"
 
 namespace tidemark::net {
+
+// Also counts the connections that their listener's owner closes for a limit.
+extern const Counter kRefusedConnectionCounter;
 
 // Accepts the connections of a listening socket on one event loop. Destroying it closes the socket.
 class Listener final : private EventHandler {

@@ -1,5 +1,7 @@
 #include "net/timer_queue.h"
 
+#include "base/callback_prefetch.h"
+
 namespace tidemark::net {
 
 void TimerQueue::add_timer(MonotonicTime deadline, Task task) {
@@ -18,6 +20,13 @@ void TimerQueue::run_due_timers(MonotonicTime now, absl::FunctionRef<void()> bef
   while (!heap_.empty() && heap_.top().deadline <= now && heap_.top().sequence < sequence_limit) {
     const size_t task_index = heap_.top().task_index;
     heap_.pop();
+    if (!heap_.empty()) {
+      // The task after the next is one of the root's two children.
+      const Timer* const next = &heap_.top();
+      for (size_t index = 1; index < std::min<size_t>(heap_.size(), 3); ++index)
+        prefetch_objects(tasks_[next[index].task_index]);
+      prefetch_callback(tasks_[next->task_index]);
+    }
     Task task = std::move(tasks_[task_index]);
     free_task_indexes_.push_back(task_index);
     before_task();

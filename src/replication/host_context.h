@@ -18,6 +18,7 @@
 #include "replication/replica/log_writer.h"
 #include "replication/replica/table_allowance.h"
 #include "replication/retry_budget.h"
+#include "replication/retry_gate.h"
 
 namespace tidemark::replication {
 
@@ -129,6 +130,8 @@ struct HostContext : Environment {
   absl::node_hash_map<NodeId, DeliveryProgress> delivery_progress;  // By peer.
   absl::node_hash_map<NodeId, OverloadPeriod> overload_periods;     // By source.
   RetryBudget retry_budget;
+  RetryGate retry_gate;
+  absl::node_hash_map<NodeId, MonotonicTime> retry_refusal_times;  // By home replica.
   LeaseDemand lease_demand;
   WitnessClient* witness_client = nullptr;
   // The store holds every revision floor that two replicas of each shard had applied at this cluster time.

@@ -46,6 +46,8 @@ enum class MessageType : uint8_t {
   kGrantReply = 51,
   kGrantRevocation = 52,
   kGrantRevocationReply = 53,
+  kOpenWritesQuery = 54,
+  kOpenWritesReply = 55,
 };
 
 using RequestId = uint64_t;
@@ -114,8 +116,9 @@ struct WriteRequestMessage {
 // See WriteRequest::max_visible_micros. It is answered with a WriteReplyMessage.
 struct LateWriteCheckMessage {
   ClockMicros max_visible_micros = 0;
+  bool is_retry = false;
   WriteRequestMessage write;
-  TIDEMARK_FIELDS(max_visible_micros, write)
+  TIDEMARK_FIELDS(max_visible_micros, is_retry, write)
 };
 
 enum class WriteState : uint8_t {
@@ -241,6 +244,41 @@ enum class ReadMode : uint8_t {
   kReportsLeases = 4,    // Since release 0.6, for an empty request. Release 0.5 treats it as kPlain.
 };
 
+// Since format 5. Asks a remote replica which of its entries a regional read in `region` must reflect; see
+// journal/regional-probes.md. The reply omits the region's hedged writes that arrived less than `min_age_micros` ago.
+struct RegionalProbe {
+  RegionIndex region = 0;
+  uint32_t min_age_micros = 0;
+  TIDEMARK_FIELDS(region, min_age_micros)
+};
+
+// The writes of one shard and coordinator with ids in [first_id, last_id].
+struct RequestRange {
+  NodeId coordinator_id{};
+  RequestId first_id = 1;
+  RequestId last_id = 0;
+  TIDEMARK_FIELDS(coordinator_id, first_id, last_id)
+};
+
+struct RegionalReport {
+  Vector required{};
+  List<RequestRange> omitted_requests;  // The reader must show that none had finished when it started.
+  TIDEMARK_FIELDS(required, omitted_requests)
+};
+
+// Asks a coordinator of the reader's region which hedged writes were unfinished `age_micros` ago.
+struct OpenWritesQueryMessage {
+  RequestId request_id = 0;
+  uint32_t age_micros = 0;
+  TIDEMARK_FIELDS(request_id, age_micros)
+};
+
+struct OpenWritesReplyMessage {
+  RequestId request_id = 0;
+  RequestRange open_requests;
+  TIDEMARK_FIELDS(request_id, open_requests)
+};
+
 // Served once the replica has applied `floor` and, unless `probed` is empty, two of its vectors.
 struct ReadRequestMessage {
   RequestId request_id = 0;
@@ -252,12 +290,16 @@ struct ReadRequestMessage {
   // Since format 3. The floor may lack entries that were committed this long ago, so the replica must hold all of
   // those.
   std::optional<uint32_t> floor_age_millis;
-  TIDEMARK_FIELDS(request_id, floor, probed, request, mode, committed, floor_age_millis)
+  // With kSelfProbed. The replica answers it at once with a probe reply, and then waits only for what that requires.
+  std::optional<RegionalProbe> regional;
+  TIDEMARK_FIELDS(request_id, floor, probed, request, mode, committed, floor_age_millis, regional)
 };
 
 struct SelfProbe {
   uint64_t epoch = 0;
-  Vector covered{};  // The rows reflect every entry up to here. Covers the logged vector at the read's arrival.
+  // The rows reflect every entry up to here. Covers the logged vector at the read's arrival. After a RegionalProbe,
+  // they reflect only the entries that its region may have acknowledged.
+  Vector covered{};
   TIDEMARK_FIELDS(epoch, covered)
 };
 
@@ -270,7 +312,9 @@ struct ReadReplyMessage {
   std::optional<SelfProbe> probe;
   // For kReportsLeases, by holder region: the remaining time of the sender's grants.
   std::optional<std::array<uint32_t, kReplicaCount>> lease_micros;
-  TIDEMARK_FIELDS(request_id, region, outcome, visible, rows, probe, lease_micros)
+  // After a RegionalProbe: the rows reflect every entry up to here. `visible` is only an upper bound.
+  std::optional<Vector> applied;
+  TIDEMARK_FIELDS(request_id, region, outcome, visible, rows, probe, lease_micros, applied)
 };
 
 struct LeaseRequest {
@@ -312,7 +356,8 @@ struct GrantRevocationReplyMessage {
 struct PartitionProbeMessage {
   RequestId request_id = 0;
   PartitionHash partition = 0;
-  TIDEMARK_FIELDS(request_id, partition)
+  std::optional<RegionalProbe> regional;
+  TIDEMARK_FIELDS(request_id, partition, regional)
 };
 
 struct ProbeReplyMessage {
@@ -321,8 +366,10 @@ struct ProbeReplyMessage {
   bool is_refused = false;
   uint64_t epoch = 0;
   Vector logged{};
-  std::optional<Vector> published;  // Since release 0.6, with a lease. See LeaseGrants::get_published.
-  TIDEMARK_FIELDS(request_id, region, is_refused, epoch, logged, published)
+  // Since release 0.6, with a lease or `regional`. See LeaseGrants::get_published.
+  std::optional<Vector> published;
+  std::optional<RegionalReport> regional;
+  TIDEMARK_FIELDS(request_id, region, is_refused, epoch, logged, published, regional)
 };
 
 // Asks a replica to grant no lease to the holder in that region for kRevocationDuration. It only affects latency.

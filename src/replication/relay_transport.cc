@@ -14,6 +14,9 @@ constexpr Duration kSilenceMargin = std::chrono::milliseconds(20);
 constexpr Duration kNeighborTimeout = std::chrono::milliseconds(600);
 constexpr Duration kRelayExpiry = 3 * Options{}.status_interval;
 constexpr size_t kMinBacklogBytes = size_t{256} << 10;
+// With this many neighbors, the requests that a lost WAN link delays are a small share of the region's.
+constexpr size_t kMinLargeRegionNeighborCount = 16;
+constexpr Duration kLargeRegionRepeatDelay = Options{}.request_timeout / 2;
 
 const Counter kRelayedMessages("relayed_messages_total", "Messages forwarded for a neighbor without WAN links");
 
@@ -27,6 +30,10 @@ bool is_request(MessageType type) {
 
 RelayTransport::RelayTransport(const Environment& environment)
     : environment_(environment), silence_timer_(environment.scheduler, [this] { select_neighbor(); }) {}
+
+Duration RelayTransport::get_min_repeat_delay() const {
+  return neighbor_ids_.size() >= kMinLargeRegionNeighborCount ? kLargeRegionRepeatDelay : Duration{};
+}
 
 void RelayTransport::add_nodes(const Placement& placement) {
   for (const RegionIndex region : get_other_regions(environment_.region))

@@ -27,6 +27,10 @@ class RelayTransport final : public Transport {
   // Of the link to `region` whose status was read last, or zero.
   [[nodiscard]] Duration get_region_round_trip(RegionIndex region) const { return round_trips_[region]; }
 
+  // The shortest wait before a coordinator sends a request to the same replica again. In a large region, hundreds of
+  // loops bypass a failed node, each with too few requests to exhaust its RetryBudget, and all at the same replicas.
+  [[nodiscard]] Duration get_min_repeat_delay() const;
+
   // The nodes of the assignments are the candidates for relaying, and for being reached through a relay.
   void add_nodes(const Placement& placement);
 

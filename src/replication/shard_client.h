@@ -30,6 +30,7 @@ struct WriteRequest {
   // WriteResult::late_check, which considers the versions up to this one. Requires format 5.
   ClockMicros max_visible_micros = 0;
   std::string checked_barriers;  // The concatenated WriteResult::barriers that do not conflict with the mutation.
+  bool is_retry = false;         // Of a check. It ends with kOverloaded if the home replica's RetryGate refuses it.
 
   [[nodiscard]] bool is_check() const { return max_visible_micros != 0; }
 };
@@ -55,8 +56,16 @@ struct ReadResult {
 };
 
 // Selects the ShardService on the replica. The values are part of the wire format.
-enum class ServiceId : uint8_t { kPaxos = 0, kCatalog = 1, kScrub = 2, kBatch = 3, kSerial = 4, kQuota = 5 };
-inline constexpr size_t kServiceCount = 6;
+enum class ServiceId : uint8_t {
+  kPaxos = 0,
+  kCatalog = 1,
+  kScrub = 2,
+  kBatch = 3,
+  kSerial = 4,
+  kQuota = 5,
+  kClosedRead = 6
+};
+inline constexpr size_t kServiceCount = 7;
 
 struct CallRequest {
   RegionIndex replica = 0;

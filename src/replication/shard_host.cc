@@ -192,8 +192,15 @@ class LoopShardHost final : public ShardHost {
             body, [&](auto& probe) { lease_keeper_.handle_probe(sender_id, shard_id, probe); });
       case MessageType::kPartitionProbe:
         return decode_and_handle<PartitionProbeMessage>(body, [&](auto& probe) {
-          lease_keeper_.handle_probe(sender_id, shard_id, {probe.request_id}, probe.partition);
+          if (ReplicaState* replica = context_.replicas[to_underlying(shard_id)])
+            answer_partition_probe(*replica, sender_id, probe);
         });
+      case MessageType::kOpenWritesQuery:
+        return decode_and_handle<OpenWritesQueryMessage>(
+            body, [&](auto& query) { write_coordinator_.report_open_writes(sender_id, shard_id, query); });
+      case MessageType::kOpenWritesReply:
+        return decode_and_handle<OpenWritesReplyMessage>(
+            body, [&](auto& reply) { read_coordinator_.handle_open_writes(reply); });
       case MessageType::kLeaseRevocation:
         return decode_and_handle<LeaseRevocationMessage>(
             body, [&](auto& revocation) { lease_keeper_.handle_revocation(shard_id, revocation); });

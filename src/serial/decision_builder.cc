@@ -58,6 +58,21 @@ std::optional<OperationResult> DecisionBuilder::run_operation(const Operation& o
                             : make_result(OperationResult::NOT_APPLIED, ballot_, view.rows);
 }
 
+bool DecisionBuilder::refutes_own_condition(const Operation& operation) const {
+  const View& view = views_.at(operation.read_request());
+  std::string mutation = operation.mutation();
+  stamp_mutation(mutation, ballot_);
+  const std::optional<std::string> rows = overlay_mutation(view.request, view.rows, mutation);
+  return rows && !evaluate_condition_(operation.condition(), *rows);
+}
+
+std::optional<std::string> DecisionBuilder::find_refuting_rows(const Operation& operation) {
+  View& view = views_.at(operation.read_request());
+  if (mutations_.empty() || work_bytes_ > kMaxWorkBytes || !update_view(view)) return std::nullopt;
+  work_bytes_ += view.rows.size() + operation.condition().size();
+  return evaluate_condition_(operation.condition(), view.rows) ? std::nullopt : std::optional(view.rows);
+}
+
 std::optional<OperationResult> DecisionBuilder::refute_operation(const Operation& operation, const std::string& rows) {
   if (evaluate_condition_(operation.condition(), rows)) return std::nullopt;
   record_refusal(operation);

@@ -33,6 +33,12 @@ class DecisionBuilder {
   // it would be applied and `may_apply` is false. A result is valid only once the decision is committed.
   std::optional<OperationResult> run_operation(const Operation& operation, bool may_apply);
 
+  // Whether the condition would be false after the operation, as the first of the decision. Requires has_rows.
+  [[nodiscard]] bool refutes_own_condition(const Operation& operation) const;
+
+  // Returns the rows after all mutations so far, if they refute the operation's condition too. Requires has_rows.
+  std::optional<std::string> find_refuting_rows(const Operation& operation);
+
   // Records that the operation is not applied if its condition is false for `rows`, which are the result of a strong
   // read during the operation. Returns nullopt otherwise.
   std::optional<OperationResult> refute_operation(const Operation& operation, const std::string& rows);

@@ -7,6 +7,7 @@
 #include "model/mutation.h"
 #include "serial/operation_order.h"
 #include "serial/serial_client.h"
+#include "serial/timeouts.h"
 
 namespace tidemark::serial {
 namespace {
@@ -16,6 +17,9 @@ constexpr Duration kContentionPeriod = std::chrono::seconds(5);
 constexpr Backoff kPreemptionBackoff{std::chrono::milliseconds(4), std::chrono::milliseconds(256)};
 constexpr Duration kRivalTimeout = std::chrono::milliseconds(1200);
 constexpr Duration kRivalPollInterval = std::chrono::milliseconds(5);
+// A remote client's retry takes two round trips, one of which raises its node's read floor, and this margin.
+constexpr Duration kTurnMargin = std::chrono::milliseconds(30);
+constexpr Duration kMaxTurnDelay = std::chrono::milliseconds(310);
 
 constexpr size_t kMaxRoundOperationCount = 128;
 constexpr size_t kMaxRoundBytes = size_t{1} << 20;
@@ -46,9 +50,13 @@ void Proposer::submit_operation(ShardId shard_id, const std::string& instance_ke
   if (budget.is_exhausted()) return answer_operation(pending, OperationResult::OVERLOADED);
   pending.charge = budget.charge_bytes(size_bytes);
 
+  if (pending.operation.needs_idle_partition() && !is_idle(shard_id, instance_key))
+    return answer_operation(pending, OperationResult::BUSY);
   const Key key{shard_id, instance_key};
   Instance& instance = instances_[key];
   if (try_redirect_operation(instance, pending)) return;
+  // The leader keeps the instance, and with it the turns, between the rounds of a contended partition.
+  if (environment_.region == 0 && pending.operation.coordinator_region() != 0) mark_contended(key);
   instance.closed_micros = std::max(instance.closed_micros, closed_micros);
   if (instance.is_running && !pending.operation.mutation().empty()) read_arrival_rows(shard_id, pending);
   instance.queue.push_back(std::move(pending));
@@ -59,6 +67,15 @@ std::vector<uint64_t> Proposer::list_pending_tables() const {
   std::vector<uint64_t> table_ids;
   for (const auto& [table_id, count] : pending_counts_) table_ids.push_back(table_id);
   return table_ids;
+}
+
+bool Proposer::is_idle(ShardId shard_id, const std::string& instance_key) const {
+  const Key key{shard_id, instance_key};
+  if (unsettled_keys_.contains(key)) return false;
+  const auto found = instances_.find(key);
+  if (found == instances_.end()) return true;
+  const Instance& instance = found->second;
+  return !instance.is_contended && !instance.has_running_write && find_first_write_start(instance.queue) == UINT64_MAX;
 }
 
 void Proposer::settle_instance(ShardId shard_id, const std::string& instance_key) {
@@ -91,6 +108,7 @@ void Proposer::start_round(const Key& key) {
   Instance& instance = instances_.at(key);
   TIDEMARK_CHECK(instance.is_running, "shard {}: a round starts on an idle instance", to_underlying(key.first));
   RoundInput input{key.first, key.second, instance.closed_micros, instance.promised_micros, max_round_trip_};
+  input.favored_region = std::exchange(instance.favored_region, std::nullopt);
   instance.queue.sort([](const PendingOperation& left, const PendingOperation& right) {
     return get_start_version(left.operation) < get_start_version(right.operation);
   });
@@ -99,6 +117,7 @@ void Proposer::start_round(const Key& key) {
        instance.queue.pop_front()) {
     PendingOperation& pending = instance.queue.front();
     size_bytes += pending.operation.mutation().size();
+    instance.has_running_write |= !pending.operation.mutation().empty();
     input.operations.push_back(std::move(pending));
   }
   if (!input.operations.empty()) {
@@ -113,9 +132,13 @@ void Proposer::start_round(const Key& key) {
 void Proposer::finish_round(const Key& key, RoundOutput output) {
   Instance& instance = instances_.at(key);
   instance.promised_micros = std::max(instance.promised_micros, output.promised_micros);
+  instance.has_running_write = false;
+  if (output.result == PhaseResult::kSuccess)
+    instance.favored_region = instance.turns.record_round(output.operations, environment_.scheduler.get_time());
   const auto first_waiting = instance.queue.begin();
   for (PendingOperation& pending : output.operations) {
     if (pending.result) {
+      if (pending.result->is_superseded()) mark_unsettled(key);
       answer_operation(pending, pending.result->code());
     } else if (output.result == PhaseResult::kFenced) {
       answer_operation(pending, OperationResult::FENCED);
@@ -129,7 +152,9 @@ void Proposer::finish_round(const Key& key, RoundOutput output) {
 
   if (output.result != PhaseResult::kPreempted) {
     instance.preemption_count = 0;
-    return environment_.scheduler.schedule_task({}, [this, key] { start_round(key); });
+    const Duration delay =
+        instance.favored_region ? std::min(2 * max_round_trip_ + kTurnMargin, kMaxTurnDelay) : Duration{};
+    return environment_.scheduler.schedule_task(delay, [this, key] { start_round(key); });
   }
   mark_contended(key);
   instance.queue.remove_if([&](PendingOperation& pending) { return try_redirect_operation(instance, pending); });
@@ -176,6 +201,11 @@ void Proposer::schedule_contention_end(const Key& key) {
   });
 }
 
+void Proposer::mark_unsettled(const Key& key) {
+  if (!unsettled_keys_.insert(key).second) return;
+  environment_.scheduler.schedule_task(kSettlementPeriod, [this, key] { unsettled_keys_.erase(key); });
+}
+
 void Proposer::answer_operation(PendingOperation& pending, OperationResult::Code code) {
   const std::optional<MutationHeader> header = read_mutation_header(pending.operation.mutation());
   if (header && --pending_counts_.at(header->store_name.table_id) == 0)
@@ -184,6 +214,7 @@ void Proposer::answer_operation(PendingOperation& pending, OperationResult::Code
   result.set_code(code);
   result.set_is_proposed(pending.is_proposed);
   result.set_is_local(pending.is_local);
+  result.set_has_remote_rows(pending.has_remote_rows);
   if (pending.refutation) *result.mutable_refutation() = *std::move(pending.refutation);
   pending.reply(result.SerializeAsString());
 }

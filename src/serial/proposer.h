@@ -2,9 +2,11 @@
 
 #include <list>
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 
+#include "serial/region_turns.h"
 #include "serial/round.h"
 
 namespace tidemark::serial {
@@ -25,6 +27,9 @@ class Proposer {
   // The ids of the tables with a write that has been submitted and not answered.
   [[nodiscard]] std::vector<uint64_t> list_pending_tables() const;
 
+  // See AcceptorReply::is_idle.
+  [[nodiscard]] bool is_idle(ShardId shard_id, const std::string& instance_key) const;
+
   void set_max_round_trip(Duration round_trip) { max_round_trip_ = round_trip; }
 
   // Runs a round, which commits or supersedes every accepted decision, unless one is running.
@@ -41,6 +46,9 @@ class Proposer {
     uint32_t preemption_count = 0;  // Of consecutive rounds.
     bool is_contended = false;
     bool has_redirected = false;  // In the current period of contention.
+    bool has_running_write = false;
+    RegionTurns turns;
+    std::optional<RegionIndex> favored_region;  // Of the next round.
   };
 
   void read_arrival_rows(ShardId shard_id, PendingOperation& pending);
@@ -51,12 +59,14 @@ class Proposer {
   bool try_redirect_operation(Instance& instance, PendingOperation& pending);
   void mark_contended(const Key& key);
   void schedule_contention_end(const Key& key);
+  void mark_unsettled(const Key& key);
   void answer_operation(PendingOperation& pending, OperationResult::Code code);
 
   const Environment& environment_;
   const ReservationTable& reservations_;
   Duration max_round_trip_{};
   std::map<Key, Instance> instances_;          // Those that are running or contended.
+  std::set<Key> unsettled_keys_;               // See kSettlementPeriod.
   std::map<uint64_t, size_t> pending_counts_;  // Of the unanswered writes, by table id.
   ByteBudget small_operation_budget_{environment_.budget_bytes};
   ByteBudget large_operation_budget_{environment_.budget_bytes};

@@ -171,6 +171,7 @@ class ReservationCall : public std::enable_shared_from_this<ReservationCall> {
 
   void wait_for_lower_writes(const std::shared_ptr<ShardCall>& call, const RaisedBarrier& raised) {
     const Barrier& barrier = call->request.barrier();
+    has_sealed_stream_ |= raised.start_micros == 0;
     pass_barrier(client_, call->shard_id, barrier, raised,
                  [this, call, &barrier, raised](const absl::StatusOr<CellsByPartition>& batch_cells) {
                    const auto is_unfinished = [&batch_cells](const Barrier::Partition& partition) {
@@ -204,7 +205,8 @@ class ReservationCall : public std::enable_shared_from_this<ReservationCall> {
     auto release_cells = [shards = std::move(shards_)](bool has_effect) {
       for (const std::shared_ptr<ShardReservation>& shard : shards) shard->release_cells(has_effect);
     };
-    if (status.ok()) return on_done_({Outcome::kSuccess, std::move(release_cells)});
+    const bool has_raised_floor = request_.raises_barrier && !has_sealed_stream_ && promises_.empty();
+    if (status.ok()) return on_done_({Outcome::kSuccess, std::move(release_cells), has_raised_floor});
     release_cells(false);
     on_done_({get_outcome(status)});
   }
@@ -216,6 +218,7 @@ class ReservationCall : public std::enable_shared_from_this<ReservationCall> {
   Callback<ReservationResult> on_done_;
   std::vector<std::shared_ptr<ShardReservation>> shards_;
   std::map<size_t, ClockMicros> promises_;  // By index in request_.partitions.
+  bool has_sealed_stream_ = false;          // Its position may be older than the call.
 };
 
 }  // namespace

@@ -23,6 +23,9 @@ struct ReservationResult {
   // On success: call it with true once the write is committed, or with false once it can never take effect. Otherwise
   // the reservation ends when the shard's closed timestamps have passed `version`, or after kReservationLifetime.
   Callback<bool> release_cells = [](bool /*has_effect*/) {};
+  // On success: this node's read floor covers all that the three origins had accepted for the partitions with a
+  // read_footprint, so a local read of those sees as much as a strong one that started with the reservation.
+  bool has_raised_floor = false;
 };
 
 // After success and until the release, no conditional write that the plain write could miss, or be missed by, changes

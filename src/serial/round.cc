@@ -32,6 +32,8 @@ constexpr size_t kMaxConcurrentSearchCount = 4;
 // Higher writes wait for the ballot meanwhile, and preempt it after 600 ms.
 constexpr Duration kLowerWriteTimeout = std::chrono::milliseconds(550);
 constexpr Duration kLowerWritePollInterval = std::chrono::milliseconds(10);
+// A later answer would save a read nothing.
+constexpr Duration kIdleQueryTimeout = kSettlementDelay;
 
 std::optional<OperationResult::Code> find_read_error(const Operation& operation, const ReadRequest& request,
                                                      const ReadResult& result) {
@@ -104,7 +106,13 @@ class Round : public std::enable_shared_from_this<Round> {
                          [self = shared_from_this()](PhaseResult result) { self->join_first_phase(result); });
     if (!on_done_) return;
     if (barrier_partition_) return schedule_barrier();
-    if (partition) schedule_second_read();
+    if (partition) {
+      schedule_second_read();
+    } else if (std::ranges::any_of(input_.operations,
+                                   [](auto& pending) { return pending.operation.needs_idle_partition(); })) {
+      first_phase_.add_operation();
+      environment_.scheduler.schedule_task(get_barrier_delay(), [self = shared_from_this()] { self->ask_if_idle(); });
+    }
     raise_read_floor([self = shared_from_this()](PhaseResult result) { self->join_first_phase(result); });
   }
 
@@ -129,9 +137,34 @@ class Round : public std::enable_shared_from_this<Round> {
 
   // The barrier should end when the clock passes the ballot. An earlier one refuses more writes that are slightly
   // delayed, and after a later one the conditions read more writes above the ballot.
+  [[nodiscard]] Duration get_barrier_delay() const {
+    return std::max(get_time_until_ballot() - input_.max_round_trip, Duration::zero());
+  }
+
   void schedule_barrier() {
-    const Duration delay = std::max(get_time_until_ballot() - input_.max_round_trip, Duration::zero());
-    environment_.scheduler.schedule_task(delay, [self = shared_from_this()] { self->start_barrier(); });
+    environment_.scheduler.schedule_task(get_barrier_delay(), [self = shared_from_this()] { self->start_barrier(); });
+  }
+
+  // By now every timely write that started before the reads has reached the proposer of its region.
+  void ask_if_idle() {
+    if (!on_done_) return;
+    Request request;
+    request.set_instance_key(input_.instance_key);
+    request.set_asks_if_idle(true);
+    const auto ask_proposer = [this, payload = request.SerializeAsString()](size_t region, StatusCallback on_answered) {
+      environment_.shard_client.call_replica(
+          input_.shard_id,
+          {static_cast<RegionIndex>(region), replication::ServiceId::kSerial, payload, kIdleQueryTimeout},
+          [on_answered = std::move(on_answered)](const absl::StatusOr<replication::CallReply>& reply) mutable {
+            AcceptorReply answer;
+            const bool is_idle = reply.ok() && answer.ParseFromString(reply->payload) && answer.is_idle();
+            on_answered(is_idle ? absl::OkStatus() : absl::UnavailableError("a proposer may hold a write"));
+          });
+    };
+    run_steps(kReplicaCount, kReplicaCount, ask_proposer, [self = shared_from_this()](const absl::Status& status) {
+      self->is_partition_idle_ = status.ok();
+      self->join_first_phase(PhaseResult::kSuccess);
+    });
   }
 
   [[nodiscard]] SerialClient get_client() const {
@@ -244,6 +277,8 @@ class Round : public std::enable_shared_from_this<Round> {
     for (; index < input_.operations.size() && read_bytes_ <= kMaxReadBytes; ++index) {
       PendingOperation& pending = input_.operations[index];
       pending.result = builder_->find_applied_result(pending.operation);
+      if (pending.operation.needs_idle_partition() && !is_partition_idle_)
+        pending.result.emplace().set_code(OperationResult::BUSY);
       if (pending.result) continue;
       absl::StatusOr<ReadRequest> request = decode_read_request(pending.operation.read_request());
       if (!request.ok() || ballot_->get_version().clock_micros > pending.operation.max_micros()) {
@@ -263,6 +298,10 @@ class Round : public std::enable_shared_from_this<Round> {
   void handle_rows(size_t index, const ReadRequest& request, ReadResult result) {
     PendingOperation& pending = input_.operations[index];
     read_bytes_ += result.rows.size();
+    if (result.replica_id != environment_.node_id) {
+      // Operations share their reads.
+      for (PendingOperation& other : input_.operations) other.has_remote_rows = true;
+    }
     if (const auto error = find_read_error(pending.operation, request, result)) {
       pending.result.emplace().set_code(*error);
     } else if (result.rows.size() >= kMinRefusedRowBytes && row_budget_.is_exhausted()) {
@@ -531,19 +570,61 @@ class Round : public std::enable_shared_from_this<Round> {
     return cells;
   }
 
+  // Returns the index of the favored region's first write, if it may overtake the earlier ones. They must all have its
+  // condition, and it must refute that, so that none of them can undo it.
+  [[nodiscard]] std::optional<size_t> find_favored_write(ClockMicros first_waiting_micros) const {
+    const Operation* first = nullptr;
+    for (size_t index = 0; input_.favored_region && index < evaluations_.size(); ++index) {
+      const Operation& operation = input_.operations[index].operation;
+      if (operation.mutation().empty() || !is_undecided(index)) continue;
+      if (first == nullptr) first = &operation;
+      if (operation.condition() != first->condition() || operation.read_request() != first->read_request() ||
+          could_supersede(operation, first_waiting_micros)) {
+        break;
+      }
+      if (operation.coordinator_region() != input_.favored_region) continue;
+      return builder_->refutes_own_condition(operation) ? std::optional(index) : std::nullopt;
+    }
+    return std::nullopt;
+  }
+
+  // Whether `operation` could supersede a write with that start which waits for the next round.
+  static bool could_supersede(const Operation& operation, ClockMicros waiting_micros) {
+    const ClockMicros start_micros = get_start_version(operation).clock_micros;
+    return start_micros > std::min(start_micros, waiting_micros) + get_concurrency_micros(operation);
+  }
+
+  // Orders the refuted writes of other regions last, so that their clients retry with the newest values.
+  void update_remote_refutations() {
+    std::set<uint64_t> predecessor_ids;
+    for (const PendingOperation& pending : input_.operations)
+      predecessor_ids.insert(pending.operation.predecessor_ids().begin(), pending.operation.predecessor_ids().end());
+    for (size_t index = 0; index < evaluations_.size(); ++index) {
+      const Operation& operation = input_.operations[index].operation;
+      std::optional<OperationResult>& result = evaluations_[index].result;
+      if (!result || result->code() != OperationResult::NOT_APPLIED || operation.mutation().empty() ||
+          !operation.has_coordinator_region() || operation.coordinator_region() == environment_.region ||
+          predecessor_ids.contains(operation.id())) {
+        continue;
+      }
+      if (std::optional<std::string> rows = builder_->find_refuting_rows(operation)) result->set_rows(*std::move(rows));
+    }
+  }
+
   void propose_decision() {
     const Footprint reserved_cells = find_reserved_cells();
     ClockMicros first_waiting_micros = input_.find_first_queued_start();
+    if (const std::optional<size_t> index = find_favored_write(first_waiting_micros))
+      decide_write(input_.operations[*index], evaluations_[*index], reserved_cells);
     for (size_t index = 0; index < evaluations_.size(); ++index) {
       PendingOperation& pending = input_.operations[index];
       if (pending.operation.mutation().empty() || !is_undecided(index)) continue;
-      const ClockMicros start_micros = get_start_version(pending.operation).clock_micros;
-      // The remaining writes could supersede one that waits for the next round.
-      if (start_micros > std::min(start_micros, first_waiting_micros) + get_concurrency_micros(pending.operation))
-        break;
+      if (could_supersede(pending.operation, first_waiting_micros)) break;
       decide_write(pending, evaluations_[index], reserved_cells);
-      if (is_undecided(index)) first_waiting_micros = std::min(first_waiting_micros, start_micros);
+      if (is_undecided(index))
+        first_waiting_micros = std::min(first_waiting_micros, get_start_version(pending.operation).clock_micros);
     }
+    update_remote_refutations();
     ballot_->run_accept(std::exchange(builder_, nullptr)->build_decision(input_.instance_key, find_decided_tests()),
                         [this, self = shared_from_this()](PhaseResult result) {
                           record_results(result == PhaseResult::kSuccess);
@@ -579,6 +660,7 @@ class Round : public std::enable_shared_from_this<Round> {
   size_t validated_bytes_ = 0;
   FanIn validation_start_;  // Joins the order checks and the second strong read.
   PhaseResult second_read_result_{};
+  bool is_partition_idle_ = false;
   std::optional<replication::PartitionHash> barrier_partition_;  // Set if a barrier replaces both strong reads.
   Footprint unsettled_cells_;  // Those that lower writes may change in spite of the barrier.
   const MonotonicTime start_time_ = environment_.scheduler.get_time();

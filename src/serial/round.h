@@ -28,6 +28,7 @@ struct PendingOperation {
   bool is_proposed = false;           // An acceptor may hold a decision that applies it.
   bool was_blocked = false;           // A round has left it undecided because of reserved cells.
   bool has_read_later_write = false;  // One above the ballot of a round.
+  bool has_remote_rows = false;       // See OperationResult::has_remote_rows.
   std::vector<uint64_t> missing_ids;  // Of the predecessors that its latest round lacked.
   std::optional<OperationResult> result;
   std::optional<OperationResult> refutation;  // See OperationResult::refutation.
@@ -44,6 +45,7 @@ struct RoundInput {
   std::vector<PendingOperation> operations;
   // Returns the earliest start of the writes that wait for the next round, or UINT64_MAX.
   std::function<ClockMicros()> find_first_queued_start;
+  std::optional<RegionIndex> favored_region;  // See RegionTurns.
 };
 
 struct RoundOutput {
@@ -55,8 +57,7 @@ struct RoundOutput {
 
 // Runs one ballot for the operations of one partition:
 // 1. Prepares, while a barrier makes this node's read floor cover every lower write. For reads alone, and in format 4,
-// a
-//    strong read covers the acknowledged ones.
+//    a strong read covers the acknowledged ones. Reads alone may also ask whether the proposers are idle.
 // 2. If an earlier decision is unfinished, commits that one instead of going on.
 // 3. Reads and evaluates the operations locally.
 // 4. Checks the order of those whose conditions hold (serial/operation_order.h), and that they have tested no

@@ -111,7 +111,7 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
 
   void handle_result(RegionIndex region, OperationResult result) {
     ++call_id_;
-    has_lost_result_ = may_take_effect_;
+    needs_guard_check_ = may_take_effect_ || result.has_remote_rows();
     may_take_effect_ |= result.is_proposed() && !request_.operation().mutation().empty();
     if (result.has_refutation()) refutation_ = std::move(*result.mutable_refutation());
     switch (result.code()) {
@@ -125,6 +125,8 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
         return return_operation({Outcome::kFenced});
       case OperationResult::OVERLOADED:
         return refuse_operation({result.is_superseded() ? Outcome::kTimeout : Outcome::kOverloaded});
+      case OperationResult::BUSY:
+        return refuse_operation({.outcome = Outcome::kOverloaded, .is_busy = true});
       case OperationResult::CONTENDED:
         return call_proposer(get_leader_region());
       case OperationResult::ID_RETIRED:
@@ -224,7 +226,7 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
   // missed it and will remove it.
   void report_applied(const Version& version) {
     SerialResult result{.outcome = Outcome::kSuccess, .is_applied = true, .version = version};
-    if (guard_read_.revision_guards.empty() || (get_age() <= replication::kMaxUnguardedTime && !has_lost_result_))
+    if (guard_read_.revision_guards.empty() || (get_age() <= replication::kMaxUnguardedTime && !needs_guard_check_))
       return on_done_(std::move(result));
     client_.shard_client.read_rows(shard_id_, replication::ReadLevel::kStrong, encode_read_request(guard_read_),
                                    [self = shared_from_this(), result](const replication::ReadResult& read) {
@@ -242,7 +244,8 @@ class OperationCall : public std::enable_shared_from_this<OperationCall> {
   std::bitset<kReplicaCount> failed_regions_;  // Never all during a call.
   uint64_t call_id_ = 0;                       // Of the awaited call to a proposer.
   bool may_take_effect_ = false;
-  bool has_lost_result_ = false;  // A call before the last one may have proposed the operation.
+  // The survey of a removal may have missed it: an earlier call may have proposed it, or it has read remote rows.
+  bool needs_guard_check_ = false;
   std::optional<PendingWrites::iterator> pending_position_;
   std::optional<OperationResult> refutation_;  // See OperationResult::refutation.
 };
@@ -270,6 +273,8 @@ void SerialClient::run_request(ShardId shard_id, SerialRequest request, const Re
   if (request.start_version != Version{}) operation.set_start_version(encode_version(request.start_version));
   operation.set_is_in_ramp(times.is_in_ramp);
   operation.set_fence_micros(request.fence_micros);
+  operation.set_needs_idle_partition(request.needs_idle_partition);
+  operation.set_coordinator_region(region);
   operation.set_min_micros(std::max({times.start_micros, times.max_visible_micros, request.fence_micros}));
   operation.set_max_micros(times.start_micros + kOperationLifetime.count());
   std::make_shared<OperationCall>(*this, shard_id, std::move(call),

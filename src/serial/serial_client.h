@@ -21,11 +21,14 @@ struct SerialRequest {
   Version start_version;
   // Of a read: each write that started before this time is applied before the read, or never.
   ClockMicros fence_micros = 0;
+  // Of a read, in format 5: it has not waited for kSettlementDelay, and fails with is_busy if it has to.
+  bool needs_idle_partition = false;
 };
 
 struct SerialResult {
   // After kTimeout the mutation may still take effect. After the other failures it never does.
   replication::Outcome outcome = replication::Outcome::kTimeout;
+  bool is_busy = false;  // With kOverloaded.
 
   // The other members are set on success.
   bool is_applied = false;

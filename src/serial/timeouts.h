@@ -13,8 +13,11 @@ namespace tidemark::serial {
 inline constexpr std::chrono::microseconds kOperationLifetime = std::chrono::milliseconds(1800);
 // An operation may be ordered after a write that started at most this much later. Part of δ of P9.
 inline constexpr std::chrono::microseconds kConcurrencyWindow = std::chrono::milliseconds(50);
-// A SERIAL read aborts the undecided writes that started before it, so it first gives them this long to finish.
+// A SERIAL read aborts the undecided writes that started before it, so it first gives them this long to finish, unless
+// the proposers report none.
 inline constexpr Duration kSettlementDelay = std::chrono::milliseconds(300);
+// After a read has aborted a write that no proposer had yet, the partition's reads take that delay for this long.
+inline constexpr Duration kSettlementPeriod = std::chrono::seconds(5);
 // How long a coordinator tries to learn the result.
 inline constexpr Duration kResultTimeout = std::chrono::milliseconds(2700);
 // How long it waits for one proposer, which may need two rounds beside a silent peer, and how long it retries when all

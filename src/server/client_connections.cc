@@ -4,6 +4,7 @@
 
 #include "base/timer.h"
 #include "net/connection.h"
+#include "net/listener.h"
 #include "net/socket_address.h"
 #include "server/timeouts.h"
 
@@ -136,7 +137,7 @@ ClientConnections::ClientConnections(net::EventLoop& loop, cql::SessionHost& ses
 ClientConnections::~ClientConnections() = default;
 
 void ClientConnections::add_connection(net::FileDescriptor socket) {
-  if (clients_.size() >= max_connection_count_) return;
+  if (is_full()) return net::kRefusedConnectionCounter.add_count();
   const uint64_t client_id = next_client_id_++;
   clients_.emplace(client_id, std::make_unique<Client>(*this, client_id, std::move(socket)));
   if (!stall_timer_.is_running()) stall_timer_.start_timer(kStallCheckInterval);

@@ -29,6 +29,7 @@ class ClientConnections {
   void start_draining();
 
   [[nodiscard]] size_t get_connection_count() const { return clients_.size(); }
+  [[nodiscard]] bool is_full() const { return clients_.size() >= max_connection_count_; }
 
  private:
   class Client;

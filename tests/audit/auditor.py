@@ -14,8 +14,21 @@ from cassandra import ConsistencyLevel
 
 from audit.client import Client, Credentials, Endpoint
 from audit.history import Operation, Outcome, Read
-from audit.workloads import access, backups, conditional, defaults, delays, large_rows, rows, schema
-from audit.workloads.tables import DEFINITION
+from audit.workloads import (
+    access,
+    archives,
+    backups,
+    conditional,
+    counters,
+    defaults,
+    delays,
+    feeds,
+    indexes,
+    large_rows,
+    rows,
+    schema,
+)
+from audit.workloads.tables import COUNTER_DEFINITION, DEFINITION
 from audit.workloads.tenant import Tenant
 from support.cluster import REPLICATION
 from support.waiting import wait_until
@@ -61,9 +74,12 @@ class Auditor:
         self._clients: dict[tuple[str, Credentials], Client] = {}
         self._threads: list[threading.Thread] = []
         self._is_stopping = threading.Event()
+        self._feeds: list[feeds.FeedConsumer] = []
+        self._archives: list[archives.ArchiveWorkload] = []
 
-    def start_workloads(self) -> None:
-        self._create_tenants()
+    def start_workloads(self, has_history: bool = False) -> None:
+        """With `has_history`, the last tenant's keyspace has a history from its creation on."""
+        self._create_tenants(has_history)
         for host in self._endpoints:
             self._start_row_workloads(host)
         for tenant, other in zip(self.tenants, reversed(self.tenants), strict=True):
@@ -77,6 +93,57 @@ class Auditor:
             self._start_thread(partial(grants.read_as_visitor, partial(self._choose_client, self._visitor.credentials)))
         self._start_thread(lambda _: access.change_password(choose_superuser, self._open_client, self._visitor.name))
         self._start_table_workloads(TABLE_WORKLOADS)
+
+    def start_feature_workloads(self) -> None:
+        """Adds indexes, counters, change feeds and USING TIMESTAMP, which need a finalized upgrade."""
+        for tenant in self.tenants:
+            table, options = f"{tenant.name}.backfills", "WITH tombstone_gc = {'mode': 'disabled'}"
+            self._run_onboarding_statements([f"CREATE TABLE IF NOT EXISTS {table} {DEFINITION} {options}"])
+            tenant.backfill_table = table
+            choose_client = partial(self._choose_client, tenant.credentials)
+            table, options = f"{tenant.name}.feeds", "WITH cdc = {'enabled': true}"
+            self._run_onboarding_statements([f"CREATE TABLE IF NOT EXISTS {table} {DEFINITION} {options}"])
+            tenant.feed_table = table
+            self._feeds.append(feeds.FeedConsumer(self.history, choose_client, table))
+            self._start_thread(self._feeds[-1].run_round)
+            self._start_thread(partial(indexes.change_index, choose_client, tenant))
+            for _ in range(2):
+                self._start_thread(partial(indexes.look_up_rows, self.history, choose_client, tenant))
+        # Its clients have correct clocks, which the repeated attempts need.
+        tenant = self.tenants[-1]
+        table = f"{tenant.name}.counters"
+        self._run_onboarding_statements([f"CREATE TABLE IF NOT EXISTS {table} {COUNTER_DEFINITION}"])
+        tenant.counter_table = table
+        workload = counters.CounterWorkload(partial(self._choose_client, tenant.credentials), table)
+        for _ in range(4):
+            self._start_thread(workload.run_operation)
+
+    def start_archives(self, run_admin: backups.RunAdmin, directory: Path) -> None:
+        """Needs a finalized upgrade. Call restore_archives after the workloads have stopped."""
+        for tenant in self.tenants:
+            if not tenant.has_history:
+                self._run_onboarding_statements([f"ALTER KEYSPACE {tenant.name} WITH {archives.HISTORY_OPTION}"])
+            workload = archives.ArchiveWorkload(self.history, run_admin, self._choose_superuser, tenant, directory)
+            self._archives.append(workload)
+            self._start_thread(workload.run_round)
+
+    def start_usage_reports(self, run_admin: backups.RunAdmin) -> None:
+        def run_round(generator: random.Random) -> None:
+            report = backups.record_command(self.history, run_admin, "usage")
+            report.subject = " ".join(tenant.name for tenant in self.tenants)
+            self._is_stopping.wait(generator.uniform(0.2, 5))
+
+        self._start_thread(run_round)
+
+    def restore_archives(self) -> None:
+        with ThreadPoolExecutor(TENANT_COUNT) as executor:
+            generators = [random.Random(self._generator.random()) for _ in self._archives]
+            list(executor.map(archives.ArchiveWorkload.run_final_round, self._archives, generators))
+
+    def finish_feeds(self) -> None:
+        """Follows the last call of read_final_state."""
+        with ThreadPoolExecutor(TENANT_COUNT) as executor:
+            list(executor.map(feeds.FeedConsumer.run_final_round, self._feeds))
 
     def start_backups(self, run_admin: backups.RunAdmin, directory: Path) -> None:
         def run_round(generator: random.Random) -> None:
@@ -129,7 +196,8 @@ class Auditor:
         for client in self._clients.values():
             client.close()
 
-    def _create_tenants(self) -> None:
+    def _create_tenants(self, has_history: bool) -> None:
+        self.tenants[-1].has_history = has_history
         texts = [f"CREATE KEYSPACE IF NOT EXISTS {self._superuser_keyspace} WITH replication = {REPLICATION}"]
         for name, definition in TABLE_DEFINITIONS.items():
             texts.append(f"CREATE TABLE IF NOT EXISTS {self._superuser_keyspace}.{name} {definition}")
@@ -138,9 +206,13 @@ class Auditor:
                 f"CREATE ROLE IF NOT EXISTS {role.name} WITH PASSWORD = '{role.credentials[1]}' AND LOGIN = true"
             )
         for tenant in self.tenants:
-            texts.append(f"CREATE KEYSPACE IF NOT EXISTS {tenant.name} WITH replication = {REPLICATION}")
+            options = f"replication = {REPLICATION}" + (f" AND {archives.HISTORY_OPTION}" if tenant.has_history else "")
+            texts.append(f"CREATE KEYSPACE IF NOT EXISTS {tenant.name} WITH {options}")
             texts.append(f"GRANT ALL ON KEYSPACE {tenant.name} TO {tenant.name}")
             texts += [f"CREATE TABLE IF NOT EXISTS {table} {DEFINITION}" for table in tenant.permanent_tables]
+        self._run_onboarding_statements(texts)
+
+    def _run_onboarding_statements(self, texts: list[str]) -> None:
         for text in texts:
             wait_until(partial(self._run_onboarding_statement, text), f"`{text}` succeeds")
 

@@ -129,11 +129,17 @@ class Client:
         operation.end, operation.region = time.monotonic(), self._region
         if self._has_erratic_clock:
             operation.max_age_error_seconds = MAX_WRITE_AGE_SECONDS
-            if "was not executed: its timestamp" in operation.error:
-                operation.outcome = Outcome.REFUSED
         elif not self._is_settled(operation.start):
             operation.max_age_error_seconds = MAX_WALL_CLOCK_LEAD_SECONDS
             self._count_window(operation)
+        # Unlike a write, a SERIAL read that was delayed beyond the limit gets Invalid.
+        is_delayed_read = (
+            kind == "serial_read"
+            and operation.end - operation.apparent_start > MAX_WRITE_AGE_SECONDS
+            and "s behind the cluster" in operation.error
+        )
+        if (self._has_erratic_clock or is_delayed_read) and "was not executed: its timestamp" in operation.error:
+            operation.outcome = Outcome.REFUSED
         self._history.append(operation)
         if not operation.is_success:
             time.sleep(0.05)
@@ -142,8 +148,10 @@ class Client:
     def override_stamp_time(self, stamp_time: float) -> Iterator[None]:
         """This thread's requests get the timestamp of the monotonic time `stamp_time`."""
         self._stamp_times_by_thread[threading.get_ident()] = stamp_time
-        yield
-        del self._stamp_times_by_thread[threading.get_ident()]
+        try:
+            yield
+        finally:
+            del self._stamp_times_by_thread[threading.get_ident()]
 
     def run_statement(self, kind: str, text: str, **fields: Any) -> Operation:
         """Records one unprepared statement whose result does not matter."""
@@ -155,11 +163,13 @@ class Client:
         """Reads at QUORUM."""
         return self._get_session().execute(SimpleStatement(text, consistency_level=cassandra.ConsistencyLevel.QUORUM))
 
-    def execute_prepared(self, statement: Statement, consistency_level: int, page_size: int = 5000) -> ResultSet:
+    def execute_prepared(
+        self, statement: Statement, consistency_level: int, page_size: int = 5000, request_id: bytes | None = None
+    ) -> ResultSet:
         session = self._get_session()
         bound = self._prepare_statement(session, statement[0]).bind(statement[1])
         bound.consistency_level, bound.fetch_size = consistency_level, page_size
-        return session.execute(bound)
+        return session.execute(bound, custom_payload={"tidemark-request-id": request_id} if request_id else None)
 
     def execute_batch(self, statements: list[Statement], is_logged: bool) -> None:
         session = self._get_session()

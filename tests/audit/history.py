@@ -9,6 +9,8 @@ from typing import Any, NamedTuple
 
 STATIC_ROW = -1
 LAST_ROW = 1 << 30
+# The value of a cell that only one write can store, such as one increment of a counter. No write has this id.
+ONLY_WRITE = 0
 operation_ids = itertools.count(1)
 
 
@@ -28,7 +30,7 @@ class Outcome(Enum):
 
 
 class Cell(NamedTuple):
-    """`element` is a map key, the value of a set or list element, or 0 for a scalar."""
+    """`element` is a map key, the value of a set or list element, a counter's digit index, or 0 for a scalar."""
 
     row: int
     column: str
@@ -84,6 +86,22 @@ class Read:
     # Pairs of a value and its WRITETIME in microseconds.
     write_times: list[tuple[int, int]] = field(default_factory=list)
     page_count: int = 1
+    # A restore as of a time, which dates writes by their timestamps.
+    is_historical: bool = False
+
+
+@dataclass
+class Lookup:
+    """A query for the rows in which `column` has a value, or an element, from `first_value` to `last_value`."""
+
+    column: str
+    first_value: int
+    last_value: int
+    # The result, and the consistency level.
+    rows: Read
+
+    def matches_value(self, cell: Cell, value: int) -> bool:
+        return cell.column == self.column and self.first_value <= value <= self.last_value
 
 
 @dataclass(eq=False)
@@ -109,6 +127,8 @@ class Operation:
     max_age_error_seconds: float = 0
     # The earliest timestamp of its requests.
     stamp_time: float = math.inf
+    # The value of USING TIMESTAMP. It is unique, and lower than the version of any write without the clause.
+    explicit_timestamp: int | None = None
 
     @property
     def is_success(self) -> bool:
@@ -129,12 +149,18 @@ class Operation:
         return self.start - self.max_age_error_seconds
 
     @property
-    def ttl_start(self) -> float:
-        """A TTL counts from the timestamp, which precedes the start if the client's clock is behind."""
+    def stamped_start(self) -> float:
+        """The timestamp precedes the start if the client's clock is behind. A TTL and an archive count from it."""
         return max(self.apparent_start, min(self.start, self.stamp_time))
 
     def is_before(self, other: "Operation") -> bool:
         return self.effect_deadline < other.start
+
+    def loses_to(self, other: "Operation") -> bool:
+        """Whether the write `other` must win in the cells that both change."""
+        if self.explicit_timestamp is None and other.explicit_timestamp is None:
+            return self.is_before(other)
+        return (self.explicit_timestamp or math.inf) < (other.explicit_timestamp or math.inf)
 
     def overlaps(self, other: "Operation") -> bool:
         return not self.is_before(other) and not other.is_before(self)

@@ -6,7 +6,8 @@ from typing import Any
 import pytest
 
 from audit.checks.all_checks import check_history
-from audit.history import Cell, Change, Operation, Outcome, Read, Span
+from audit.history import Cell, Change, Lookup, Operation, Outcome, Read, Span
+from audit.workloads.tables import COUNTER_BASE, decode_column
 
 TABLE = "firm.shipments"
 STATUS, WEIGHT, LEASE = Cell(0, "status"), Cell(0, "weight"), Cell(0, "lease")
@@ -52,6 +53,23 @@ def make_access(kind: str, start: float, **fields: Any) -> Operation:
     return make_operation(kind, start, **{"subject": TABLE, "detail": [], **fields})
 
 
+def make_counter_read(start: float, total: int, host: str = "a") -> Operation:
+    cells = {0: decode_column(0, "parcels", total)}
+    return make_operation("read", start, host, read=Read(TABLE, [0], False, cells=cells))
+
+
+def make_lookup(start: float, write_id: int, values: dict[Cell, int], host: str = "a", **fields: Any) -> Operation:
+    """Looks up the status that the write `write_id` has stored."""
+    rows = make_read(start, values, row_keys=[(0, 0)] if values else [], **fields).read
+    assert rows
+    return make_operation("lookup", start, host, detail=Lookup("status", -write_id, -write_id, rows))
+
+
+def make_usage(start: float, write_count: int) -> Operation:
+    keyspace = {"name": "firm", "read_count": 0, "write_count": write_count}
+    return make_operation("usage", start, subject="firm", detail={"keyspaces": [keyspace]})
+
+
 FIRST, SECOND = make_write(1, 0, STATUS), make_write(2, 1, STATUS)
 UNKNOWN_SECOND = replace(SECOND, outcome=Outcome.UNKNOWN)
 CONCURRENT = [make_write(1, 0, STATUS, WEIGHT), make_write(2, 0, STATUS, WEIGHT)]
@@ -64,6 +82,10 @@ SWAP_1 = make_access("conditional_write", 0, id=-1, detail=None)
 SWAP_2 = make_access("conditional_write", 2, id=-2, detail=-1)
 SERIAL_READ = make_access("serial_read", 1, detail=[-1])
 DEFAULTS = [make_access("set_default", revision, detail=revision) for revision in (1, 2)]
+INCREMENTS = [make_write(index + 1, index, Cell(0, "parcels", index)) for index in range(2)]
+HIGH_BACKFILL, LOW_BACKFILL = replace(FIRST, explicit_timestamp=20), replace(SECOND, explicit_timestamp=10)
+FEED_WINDOW = make_access("feed_window", 2, detail=[(0, 100, -1)])
+LAST_RESTORE = make_operation("last_restore", 1, outcome=Outcome.UNKNOWN)
 NO_CLOCK = replace(SECOND, outcome=Outcome.REFUSED, error="The node's clock is not synchronized with its peers")
 
 # By name: the rule, the shared operations, the violating ones, and valid ones in their position.
@@ -393,6 +415,84 @@ CASES: dict[str, tuple[str, list[Operation], list[Operation], list[Operation]]] 
         [replace(SWAP_2, kind="false_condition")],
         [replace(SWAP_2, kind="false_condition", detail=None)],
     ),
+    "increment counts twice": (
+        "duplicate",
+        INCREMENTS,
+        [make_counter_read(2, 2 + COUNTER_BASE)],
+        [make_counter_read(2, 1 + COUNTER_BASE)],
+    ),
+    "increment is lost": ("P5 local read", INCREMENTS, [make_counter_read(2, 1)], [make_counter_read(2, 1, "b")]),
+    "refused increment counts": (
+        "P1 value without a write",
+        [make_counter_read(2, 1)],
+        [replace(INCREMENTS[0], outcome=Outcome.REFUSED)],
+        [replace(INCREMENTS[0], outcome=Outcome.UNKNOWN)],
+    ),
+    "deleted increment returns": (
+        "P5 local read",
+        [INCREMENTS[0], make_delete(1)],
+        [make_counter_read(2, 1)],
+        [make_counter_read(2, 0)],
+    ),
+    "backfill overwrites a higher timestamp": (
+        "P5 local read",
+        [HIGH_BACKFILL, LOW_BACKFILL],
+        [make_read(2, {STATUS: 2})],
+        [make_read(2, {STATUS: 1})],
+    ),
+    "backfill overwrites an ordinary write": (
+        "P5 local read",
+        [FIRST, LOW_BACKFILL],
+        [make_read(2, {STATUS: 2})],
+        [make_read(2, {STATUS: 1})],
+    ),
+    "backfill undoes a delete": (
+        "P5 local read",
+        [LOW_BACKFILL, make_read(2, {STATUS: 2})],
+        [make_delete(0, explicit_timestamp=20)],
+        [make_delete(1.2, explicit_timestamp=2)],
+    ),
+    "backfill has another write time": (
+        "explicit timestamp",
+        [HIGH_BACKFILL],
+        [make_read(2, {STATUS: 1}, write_times=[(-1, 21)])],
+        [make_read(2, {STATUS: 1}, write_times=[(-1, 20)])],
+    ),
+    "look-up misses a row": ("index result", [FIRST, make_lookup(2, 1, {})], [], [UNKNOWN_SECOND]),
+    "strong look-up misses a row": (
+        "index result",
+        [FIRST],
+        [make_lookup(2, 1, {}, "b", is_strong=True)],
+        [make_lookup(2, 1, {}, "b")],
+    ),
+    "look-up returns the row of a stale entry": (
+        "index result",
+        [FIRST, SECOND],
+        [make_lookup(2, 1, {STATUS: 2})],
+        [make_lookup(2, 2, {STATUS: 2})],
+    ),
+    "restore lacks an earlier write": (
+        "backup",
+        [FIRST, SECOND],
+        [replace(make_read(2, {STATUS: 1}, kind="backup_read", is_strong=True), end=2)],
+        [replace(make_read(1.2, {STATUS: 1}, kind="backup_read", is_strong=True), end=1.2)],
+    ),
+    "restore has a later write": (
+        "P1 value without a write",
+        [SECOND],
+        [replace(make_read(0.9, {STATUS: 2}, kind="backup_read", is_strong=True), end=0.9)],
+        [replace(make_read(1.2, {STATUS: 2}, kind="backup_read", is_strong=True), end=1.2)],
+    ),
+    "restore fails without a fault": (
+        "archive",
+        [LAST_RESTORE],
+        [],
+        [make_operation("note", 0, statement="running `tidemark recover`")],
+    ),
+    "usage falls": ("usage", [FIRST, make_usage(1, 1)], [make_usage(2, 0)], [make_usage(2, 1)]),
+    "write counts twice in the usage": ("usage", [FIRST], [make_usage(1, 2)], [make_usage(1, 1)]),
+    "feed repeats a write": ("change feed", [FIRST, FEED_WINDOW], [replace(FEED_WINDOW, start=3)], []),
+    "feed has a refused write": ("change feed", [FEED_WINDOW], [replace(FIRST, outcome=Outcome.REFUSED)], [FIRST]),
     "owner is refused": ("P8 lost permission", [], [replace(FIRST, outcome=Outcome.UNAUTHORIZED)], [FIRST]),
     "server error": ("unexpected error", [], [replace(FIRST, outcome=Outcome.UNEXPECTED)], [FIRST]),
 }

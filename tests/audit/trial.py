@@ -2,8 +2,10 @@
 
 import random
 import shutil
+import subprocess
 import time
 import traceback
+from collections.abc import Callable
 from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
@@ -17,12 +19,12 @@ from audit.report import CONVERGENCE_SECONDS, Report, check_final_state, save_hi
 from fault.history.accidents import ACCIDENT_KINDS
 from fault.history.faults import SWITCH_RELEASE
 from fault.history.faulty_cluster import FaultyCluster
-from fault.history.trial import FaultSchedule, Trial, start_cluster
+from fault.history.trial import CLOSE_WAN, FaultSchedule, Trial, start_cluster
 from support.cluster import LocalCluster, open_cluster
 from support.load_generator import start_load
 
 
-def inject_faults(trial: Trial, target: FaultyCluster, report: Report) -> None:
+def inject_faults(trial: Trial, target: FaultyCluster, report: Report, on_finalized: Callable[[], None]) -> None:
     """With a previous release, half of the faults strike a mixed cluster, and a quarter one that awaits finalize."""
     phases = [trial]
     if trial.previous_binary:
@@ -37,6 +39,8 @@ def inject_faults(trial: Trial, target: FaultyCluster, report: Report) -> None:
             replace(trial, seed=trial.seed + (1 << 40)),
         ]
     for phase in phases:
+        if phase is phases[-1]:
+            on_finalized()
         FaultSchedule(phase, target, report.fault_counts).inject_faults()
     target.wait_until_recovered()
 
@@ -49,23 +53,36 @@ def record_peak_memory(cluster: LocalCluster, auditor: Auditor, limit_mib: int) 
             auditor.history.append(Operation("memory_sample", "", subject=f"node {node.index}", detail=detail))
 
 
-def audit_cluster(trial: Trial, cluster: LocalCluster, auditor: Auditor, rate: int, report: Report) -> list[Violation]:
-    target = FaultyCluster(cluster, auditor, trial.binaries)
+def audit_cluster(
+    trial: Trial, cluster: LocalCluster, auditor: Auditor, rate: int, has_features: bool, report: Report
+) -> list[Violation]:
+    target = FaultyCluster(cluster, auditor, trial.binaries, trial.wan == CLOSE_WAN)
+
+    def run_admin(*arguments: object) -> subprocess.CompletedProcess[str]:
+        return cluster.run_admin(*arguments, index=random.choice(target.member_indexes))
+
+    def start_features() -> None:
+        if has_features:
+            auditor.start_feature_workloads()
+            auditor.start_archives(run_admin, cluster.directory / "archives")
+            auditor.start_usage_reports(run_admin)
+
     target.wait_until_recovered()
     options = {"rate": rate, "records": rate * 15, "duration": "2h", "request_timeout": "10s", "stage_timeout": "1m"}
     with start_load(cluster, **options) as load:
-        auditor.start_workloads()
-        auditor.start_backups(
-            lambda *arguments: cluster.run_admin(*arguments, index=random.choice(target.member_indexes)),
-            cluster.directory / "backup",
-        )
-        inject_faults(trial, target, report)
+        auditor.start_workloads(has_history=has_features and not trial.previous_binary)
+        auditor.start_backups(run_admin, cluster.directory / "backup")
+        inject_faults(trial, target, report, start_features)
         auditor.stop_workloads()
         load.stop_load()
         record_peak_memory(cluster, auditor, trial.memory_mib)
         stop_time = time.monotonic()
         cluster.verify_replicas(CONVERGENCE_SECONDS, index=target.member_indexes[0])
         violations = check_final_state(auditor, stop_time)
+        if has_features:
+            auditor.restore_archives()
+            auditor.finish_feeds()
+            violations = check_history(auditor.history)
         # The load generator does not follow membership changes, after which it may be unable to read its data back.
         load_report = load.wait_for_report(check=False)
         assert load_report["violation_count"] == 0, load.read_output()
@@ -75,8 +92,11 @@ def audit_cluster(trial: Trial, cluster: LocalCluster, auditor: Auditor, rate: i
     return violations
 
 
-def run_trial(trial: Trial, background_rate: int, output_directory: Path) -> Report:
-    """Leaves the history and the nodes' logs in `output_directory`."""
+def run_trial(trial: Trial, background_rate: int, output_directory: Path, has_features: bool = False) -> Report:
+    """Leaves the history and the nodes' logs in `output_directory`.
+
+    `has_features` adds the workloads that need format 5, and about a minute for their last restores and reads.
+    """
     report = Report()
     output_directory.mkdir(parents=True)
     with open_cluster(output_directory / "cluster") as cluster:
@@ -85,7 +105,7 @@ def run_trial(trial: Trial, background_rate: int, output_directory: Path) -> Rep
         endpoints = [Endpoint(node.cql_host, node.cql_port) for node in cluster.nodes]
         with closing(Auditor(endpoints, cluster.admin_credentials, trial.seed)) as auditor:
             try:
-                violations = audit_cluster(trial, cluster, auditor, background_rate, report)
+                violations = audit_cluster(trial, cluster, auditor, background_rate, has_features, report)
             except (AssertionError, RuntimeError, TimeoutError):
                 report.failures.append(traceback.format_exc())
                 auditor.stop_workloads()

@@ -1,59 +1,20 @@
 """An archive that is written beside faults restores exactly the writes up to any time."""
 
-import itertools
 import json
 import random
 import threading
 import time
-from contextlib import suppress
-from dataclasses import dataclass, field
 from pathlib import Path
 
-from cassandra import DriverException, RequestExecutionException
-from cassandra.cluster import NoHostAvailable, Session
-from cassandra.protocol import ErrorMessage
+import pytest
+from cassandra import InvalidRequest
 
-from support.archives import Tables, create_keyspace, format_time, read_tables, restore_tables
+from fault.archive_trial import Writer
+from support.archives import create_keyspace, format_time, read_tables, restore_tables
 from support.backups import read_refusal, run_transfer, start_admin_command
 from support.cluster import REPLICATION, LocalCluster
 from support.order_table import execute_until_success
 from support.recovery import run_recover
-
-KEY_COUNT = 20
-REQUEST_ERRORS = (DriverException, RequestExecutionException, NoHostAvailable, ErrorMessage)
-
-
-@dataclass
-class Writer:
-    """Each batch adds one number to two tables, and replaces the row of an earlier number in one of them."""
-
-    session: Session
-    start_seconds: list[float] = field(default_factory=list)
-    acknowledgement_seconds: dict[int, float] = field(default_factory=dict)
-    stop_event: threading.Event = field(default_factory=threading.Event)
-
-    def write_batches(self) -> None:
-        # It is prepared before the keyspace has a history.
-        batch = self.session.prepare(
-            "BEGIN BATCH INSERT INTO shop.events (number) VALUES (?) "
-            "UPDATE shop.latest SET number = ? WHERE key = ? APPLY BATCH"
-        )
-        for number in itertools.count():
-            if self.stop_event.wait(0.02):
-                return
-            self.start_seconds.append(time.time())
-            with suppress(*REQUEST_ERRORS):
-                self.session.execute(batch, (number, number, number % KEY_COUNT))
-                self.acknowledgement_seconds[number] = time.time()
-
-    def check_state(self, tables: Tables, seconds: float, final_numbers: set[int]) -> None:
-        numbers = {int(row["number"]) for row in tables["events"]}
-        acknowledged = {number for number, end in self.acknowledgement_seconds.items() if end < seconds}
-        started = {number for number, start in enumerate(self.start_seconds) if start < seconds}
-        assert acknowledged <= numbers <= started & final_numbers
-        assert numbers == {number for number in final_numbers if number <= max(numbers)}
-        latest = {int(row["key"]): int(row["number"]) for row in tables["latest"]}
-        assert latest == {number % KEY_COUNT: number for number in sorted(numbers)}
 
 
 def test_restores_equal_the_model_after_faults(new_cluster: LocalCluster, tmp_path: Path) -> None:
@@ -108,6 +69,9 @@ def test_recovery_ends_the_series(new_cluster: LocalCluster, tmp_path: Path) -> 
     create_keyspace(session, "shop")
     session.execute("CREATE TABLE shop.events (number int PRIMARY KEY)")
     session.execute("INSERT INTO shop.events (number) VALUES (1)")
+    session.execute(f"CREATE KEYSPACE feeds WITH replication = {REPLICATION}")
+    session.execute("CREATE TABLE feeds.items (k int PRIMARY KEY) WITH cdc = {'enabled': true}")
+    session.execute("CREATE TABLE feeds.later (k int PRIMARY KEY)")
     earlier_seconds = time.time()
     run_transfer(cluster, "archive", directory, "--once")
     gap_seconds = time.time()
@@ -128,3 +92,13 @@ def test_recovery_ends_the_series(new_cluster: LocalCluster, tmp_path: Path) -> 
         assert len(restore_tables(cluster, session, directory, "shop", seconds)["events"]) == row_count
     error = read_refusal(cluster, "restore", directory, "--keyspace", "shop", "--at", format_time(gap_seconds))
     assert "is outside the archive" in error and "`tidemark recover` has changed the cluster" in error
+    with pytest.raises(InvalidRequest, match="the cluster was recovered"):
+        session.execute("SELECT * FROM feeds.items_scylla_cdc_log")
+    for value in ("false", "true"):
+        session.execute(f"ALTER TABLE feeds.items WITH cdc = {{'enabled': {value}}}")
+    assert not list(session.execute("SELECT * FROM feeds.items_scylla_cdc_log"))
+    # K980: the recovery cannot know that it has lost no ALTER TABLE.
+    session.execute("ALTER TABLE feeds.later WITH cdc = {'enabled': true}")
+    window = f'"cdc$time" > minTimeuuid({int(gap_seconds * 1000)})'
+    with pytest.raises(InvalidRequest, match="cdc was disabled"):
+        session.execute(f"SELECT * FROM feeds.later_scylla_cdc_log WHERE {window} ALLOW FILTERING")

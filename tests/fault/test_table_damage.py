@@ -1,6 +1,7 @@
 """I/O errors and bad blocks in table files cost no disk and no row, also on all three replicas at once."""
 
 import json
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -24,6 +25,8 @@ from support.waiting import wait_until
 
 # Several blocks for each shard, because background scans keep the first one in the block cache.
 ROW_COUNT = 1500
+# Three checkpoint intervals. A restart replays the rows after the last flushed checkpoint, which would repair them.
+CHECKPOINT_DELAY_SECONDS = 1.5
 
 
 def write_table_files(cluster: LocalCluster) -> tuple[RowWriter, list[int]]:
@@ -32,6 +35,7 @@ def write_table_files(cluster: LocalCluster) -> tuple[RowWriter, list[int]]:
     writer = RowWriter(session, value_bytes=VALUE_BYTES)
     writer.write_rows_concurrently(session, ROW_COUNT)
     cluster.verify_replicas()
+    time.sleep(CHECKPOINT_DELAY_SECONDS)
     for node in cluster.nodes:
         cluster.run_admin("compact", index=node.index)
     directory = cluster.nodes[0].data_directory

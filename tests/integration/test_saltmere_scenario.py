@@ -12,7 +12,9 @@ from typing import Any
 
 import pytest
 
+from bench.cluster_report import read_samples
 from bench.saltmere.phases import Phase, save_start_times
+from bench.saltmere.profile import measure_recovery, sum_counts
 from bench.saltmere.report import REQUIRED_STEPS, report_run
 from bench.saltmere.timetable import Timetable
 from bench.write_configs import REGIONS
@@ -41,6 +43,8 @@ def test_local_run_is_complete_and_correct(tmp_path: Path) -> None:
     outputs = {step["name"]: step["output"] for step in steps}
     assert "the command for node 4 exited" in outputs[Phase.HALF_UPGRADE]
     assert "3 of 6 nodes need release" in outputs[Phase.ROLLBACK]
+    counts = sum_counts(read_samples(output_directory / "node6.jsonl.gz"))
+    assert counts["peer_messages_total/in/1/31"] > 0 and counts["peer_messages_total/out/3/0"] > 0
 
 
 def test_timetable_restarts_one_region_at_a_time_and_ends_on_the_new_release() -> None:
@@ -53,6 +57,20 @@ def test_timetable_restarts_one_region_at_a_time_and_ends_on_the_new_release() -
     assert [count_new_nodes(phase) for phase in (Phase.ROLLBACK, Phase.UPGRADE, Phase.FINALIZATION)] == [151, 0, 300]
     for earlier, later in pairwise(timetable.restarts):
         assert later.unix_time - earlier.unix_time > 16 or (later.node_index - earlier.node_index) % 3 == 0
+
+
+def test_node_finishes_a_phase_after_its_last_second_of_lag_or_failures() -> None:
+    def make_samples(lag_seconds: int, failure_count: int) -> list[dict[str, Any]]:
+        counts = {"request_duration_seconds_count/read": 200, "request_failures_total": failure_count}
+        return [
+            {"unix_second": 100 + s, "state": "serving", "lag_millis": 5000 * (s <= lag_seconds)}
+            | ({"counts": counts} if s == 7 else {})
+            for s in range(20)
+        ]
+
+    stage = measure_recovery("heal", 100, 120, {1: make_samples(0, 2), 2: make_samples(4, 0), 3: make_samples(4, 3)})
+    assert stage.finish_seconds == {1: 0, 2: 4, 3: 7}
+    assert (stage.get_quantile(0.5), stage.get_quantile(1)) == (4, 7)
 
 
 def write_run(

@@ -36,6 +36,16 @@ bool has_attribute(const TableDescriptor& table, const std::string& name) {
                      [&](const catalog::Attribute& attribute) { return attribute.name() == name; });
 }
 
+// Returns the revision guards of a request that is planned with `cached`.
+std::string make_guards(const catalog::CachedTable& cached) {
+  const auto& table = *static_cast<const TableDescriptor*>(cached.compiled_schema.get());
+  const StoreName store_name = catalog::get_store_name(table);
+  std::string guards;
+  append_revision_guard(guards, store_name, {table.table_id(), cached.revision});
+  append_revision_guard(guards, store_name, {table.keyspace_id(), cached.keyspace->revision});
+  return guards;
+}
+
 }  // namespace
 
 CatalogWorkload::CatalogWorkload(Cluster& cluster) : cluster_(cluster), simulator_(cluster.simulator) {
@@ -120,7 +130,7 @@ void CatalogWorkload::use_cached_table(const Reference& reference) {
               node.get_boot().process.get_time() >= (*cached)->expiry_time.load())
             return;
           require_refused_write(
-              node, store_name, {},
+              node, store_name, dropped_stores_.at(store_name) ? std::string() : make_guards(**cached),
               fmt::format("P3: a write with the cached, dropped store {}", format_store_name(store_name)));
         });
   });
@@ -224,26 +234,36 @@ void CatalogWorkload::require_attribute(const Reference& reference, uint64_t tab
 }
 
 void CatalogWorkload::retire_store(const Reference& reference) {
-  load_table(reference, Freshness::kStrong, [this, reference](const Table& before) {
-    if (!before) return;
-    const auto check_fence = [this, store_name = catalog::get_store_name(*before),
-                              start_time = simulator_.get_time()](bool) {
-      dropped_stores_.insert(store_name);
-      if (simulator_.get_time() < start_time + max_staleness_) require_fenced(store_name);
+  const auto remove_table = [this, reference](const absl::StatusOr<catalog::TablePointer>& cached) {
+    if (!cached.ok()) return;
+    const auto& table = *static_cast<const TableDescriptor*>((*cached)->compiled_schema.get());
+    history_.record_table((*cached)->revision, table);
+    // A drop may return before its fence, so until then only the floor refuses the write.
+    const auto make_check = [this, store_name = catalog::get_store_name(table), guards = make_guards(**cached),
+                             start_time = simulator_.get_time()](bool has_fence) {
+      return [=, this](bool) {
+        dropped_stores_[store_name] |= has_fence;
+        if (simulator_.get_time() < start_time + max_staleness_) require_fenced(store_name, has_fence ? "" : guards);
+      };
     };
     run_on_random_node([&](CatalogNode& node) {
       catalog::Catalog& catalog = node.get_catalog();
       const size_t choice = simulator_.draw_index(5);
-      if (choice < 2) return catalog.truncate_table(reference, expect_result("truncate", check_fence));
-      if (choice < 4) return catalog.drop_table(reference, Conditional::kYes, expect_result("drop table", check_fence));
-      catalog.drop_keyspace(reference.keyspace_name, 0, Conditional::kYes, expect_result("drop keyspace", check_fence));
+      if (choice < 2) return catalog.truncate_table(reference, expect_result("truncate", make_check(true)));
+      if (choice < 4)
+        return catalog.drop_table(reference, Conditional::kYes, expect_result("drop table", make_check(false)));
+      catalog.drop_keyspace(reference.keyspace_name, 0, Conditional::kYes,
+                            expect_result("drop keyspace", make_check(false)));
     });
+  };
+  run_on_random_node([&](CatalogNode& node) {
+    node.get_catalog().load_table(reference.keyspace_name, reference.table_name, Freshness::kStrong, remove_table);
   });
 }
 
-void CatalogWorkload::require_fenced(const StoreName& store_name) {
+void CatalogWorkload::require_fenced(const StoreName& store_name, std::string_view revision_guards) {
   run_on_random_node([&](CatalogNode& node) {
-    require_refused_write(node, store_name, {},
+    require_refused_write(node, store_name, revision_guards,
                           fmt::format("P3: a write to the dropped store {}", format_store_name(store_name)));
   });
 }

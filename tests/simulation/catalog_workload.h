@@ -46,7 +46,7 @@ class CatalogWorkload {
   void require_attribute(const Reference& reference, uint64_t table_id, const std::string& name);
   // Runs a DROP TABLE, TRUNCATE or DROP KEYSPACE, then requires that the table's former store refuses writes.
   void retire_store(const Reference& reference);
-  void require_fenced(const StoreName& store_name);
+  void require_fenced(const StoreName& store_name, std::string_view revision_guards);
   void require_refused_write(CatalogNode& node, const StoreName& store_name, std::string_view revision_guards,
                              const std::string& description);
 
@@ -59,7 +59,8 @@ class CatalogWorkload {
   const Duration max_staleness_ =
       simulator_.draw_chance(0.5) ? std::chrono::seconds(3) : catalog::Options().max_staleness;
   CatalogHistory history_;
-  std::set<StoreName> dropped_stores_;  // By an acknowledged statement.
+  // By an acknowledged statement. True if that was a TRUNCATE, which returns only after its fence.
+  std::map<StoreName, bool> dropped_stores_;
   std::map<NodeId, std::weak_ptr<CatalogNode>> catalog_nodes_;
   bool is_running_ = false;
   size_t attribute_count_ = 0;

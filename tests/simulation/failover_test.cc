@@ -101,10 +101,31 @@ class RegionalFailoverTest : public FailoverTest {
   void hide_writes_from_home(uint32_t writer_id) {
     set_isolated(1, true);
     cut_link(1, writer_id);
-    cluster_.network.edit_message = [](const Route& route, std::string& message) {
-      if (route.protocol == Protocol::kReplication && message.starts_with(static_cast<char>(MessageType::kRelay)))
-        message.clear();
+    drop_relayed_messages();
+  }
+
+  void drop_relayed_messages(const std::function<bool(NodeId, MessageType)>& is_also_dropped = nullptr) {
+    cluster_.network.edit_message = [is_also_dropped](const Route& route, std::string& message) {
+      if (route.protocol != Protocol::kReplication || message.empty()) return;
+      const auto type = static_cast<MessageType>(message.front());
+      if (type == MessageType::kRelay || (is_also_dropped && is_also_dropped(route.node_id, type))) message.clear();
     };
+  }
+
+  // Node 4 reads a write of west from the home replica and publishes it. West's replica never learns of its commit.
+  void expect_published_write_after_crash_of_home() {
+    ASSERT_EQ(write_value(4, "key", "old").outcome, Outcome::kSuccess);
+    simulator_.run_for(200ms);
+    drop_relayed_messages([](NodeId recipient_id, MessageType type) {
+      return type == MessageType::kWriteRequest && recipient_id != NodeId{2};
+    });
+    for (const uint32_t node_id : {1, 3}) cluster_.network.set_blocked(NodeId{node_id}, NodeId{2}, true);
+    start_write(2, "key", "new", [](const Answer&) {});
+    simulator_.run_for(200ms);
+    ASSERT_EQ(read_value(4, "key", ReadLevel::kLocal).value, "new");
+    ASSERT_EQ(read_value(4, "", ReadLevel::kPublishing).outcome, Outcome::kSuccess);
+    get_node(1).crash_node(false);
+    EXPECT_NE(read_value(7, "key", ReadLevel::kRegional).value, "old");
   }
 
   // Writes once through node 4, and reads through node 1 every millisecond, of which only the successes count.
@@ -174,13 +195,58 @@ TEST_F(RegionalFailoverTest, HomeWithCurrentGrantServesNoStaleRead) {
   }
 }
 
+TEST_F(RegionalFailoverTest, RemoteReplicaWithDistantPeerServesNoStaleRead) {
+  get_node(1).crash_node(false);
+  cluster_.network.set_round_trips({60ms, 80ms, 400ms});
+  for (const uint32_t reader_id : {4, 7}) run_load(4, reader_id);
+}
+
+TEST_F(RegionalFailoverTest, RemoteReplicaWithUnconfirmedCopyServesNoStaleRead) {
+  get_node(1).crash_node(false);
+  run_load(4, 7);
+  drop_relayed_messages([](NodeId /*recipient_id*/, MessageType type) { return type == MessageType::kConfirmation; });
+  ASSERT_EQ(write_value(4, "key", "new").outcome, Outcome::kSuccess);
+  simulator_.run_for(15ms);
+  EXPECT_EQ(read_value(7, "key", ReadLevel::kRegional).value, "new");
+}
+
+TEST_F(RegionalFailoverTest, RemoteReplicaThatOmitsAcknowledgedWritesServesNoStaleRead) {
+  get_node(1).crash_node(false);
+  cluster_.network.set_round_trips({60ms, 80ms, 400ms});
+  int edit_count = 0;
+  const auto raise_min_age = [&edit_count](auto body, std::string& message) {
+    const std::string original = message;
+    if (!replication::decode_body(std::string_view(original).substr(1), body) || !body.regional) return;
+    body.regional->min_age_micros = 450'000;
+    message.resize(1);
+    replication::encode_body(message, body);
+    ++edit_count;
+  };
+  cluster_.network.edit_message = [&](const Route& route, std::string& message) {
+    if (route.protocol != Protocol::kReplication) return;
+    const auto type = static_cast<MessageType>(message.front());
+    if (type == MessageType::kReadRequest) raise_min_age(replication::ReadRequestMessage{}, message);
+    if (type == MessageType::kPartitionProbe) raise_min_age(replication::PartitionProbeMessage{}, message);
+  };
+  for (const uint32_t reader_id : {4, 7}) run_load(4, reader_id);
+  cluster_.network.edit_message = nullptr;
+  EXPECT_GT(edit_count, 1000);
+}
+
+TEST_F(RegionalFailoverTest, RemoteReplicaWhosePeerHasPublishedWriteServesNoStaleRead) {
+  expect_published_write_after_crash_of_home();
+}
+
+TEST_F(RegionalFailoverTest, RemoteReplicaWhosePeerLacksPublishedWriteServesNoStaleRead) {
+  for (const uint32_t node_id : {1, 2}) cut_link(node_id, 3);
+  expect_published_write_after_crash_of_home();
+}
+
 // The bounds of the following tests include the network's jitter.
 constexpr Duration kMaxNearLatency = 66ms;
 constexpr Duration kMaxFarLatency = 88ms;
 constexpr Duration kMaxLocalLatency = 2ms;
 constexpr Duration kMaxBusyLease = replication::kBusyRenewalInterval + 80ms + replication::kRenewalMargin;
-// The pending writes of the key travel between the two remote replicas and back.
-constexpr Duration kMaxProbedLatency = 220ms;
 
 // The oldest write that the home replica holds at its failure waits for the last grant.
 constexpr Duration kMaxHeldWriteLatency = kMaxNearLatency + replication::kGrantDuration;
@@ -216,7 +282,36 @@ TEST_F(RegionalFailoverTest, CrashOfHomeDelaysWritesByOneGrant) {
   EXPECT_LT(first.write, kMaxHeldWriteLatency);
   const WorstLatencies later = run_load(4, 7);
   EXPECT_LT(later.write, kMaxFarLatency);
-  EXPECT_LT(later.read, kMaxProbedLatency);
+  EXPECT_LT(later.read, kMaxFarLatency);
+}
+
+TEST_F(RegionalFailoverTest, ReadWithoutHomeWaitsForNoWriteOfOtherRegions) {
+  get_node(1).crash_node(false);
+  run_load(4, 7);
+  for (int index = 0; index < 200; ++index) {
+    simulator_.schedule_event(index * 10ms,
+                              [this, index] { start_write(2 + index % 2, "key", "1000000", [](const Answer&) {}); });
+  }
+  EXPECT_LT(run_load(4, 7).read, kMaxFarLatency);
+}
+
+TEST_F(RegionalFailoverTest, FirstReadOfBootWithoutHomeTakesOneRoundTrip) {
+  get_node(7).crash_node(false);
+  get_node(7).start_node();
+  simulator_.run_for(5s);
+  get_node(1).crash_node(false);
+  simulator_.run_for(1s);
+  EXPECT_LT(read_value(7, "key", ReadLevel::kRegional).latency, kMaxFarLatency);
+}
+
+TEST_F(RegionalFailoverTest, FirstReadOfBootSucceedsAlthoughNoTwoReplicasAreConnected) {
+  drop_relayed_messages();
+  get_node(1).crash_node(false);
+  cut_link(2, 3);
+  get_node(7).crash_node(false);
+  get_node(7).start_node();
+  simulator_.run_for(3s);
+  EXPECT_EQ(read_value(7, "key", ReadLevel::kLocal).value, std::to_string(written_value_));
 }
 
 // The jitter has suspended the witnesses.

@@ -144,7 +144,8 @@ void Node::start_database() {
                                         .shard_client = *boot.host,
                                         .clock = boot.clock,
                                         .version_assigner = {boot.clock, node_id_, boot.log->get_boot_id(), 0},
-                                        .format_gate = format_gate});
+                                        .format_gate = format_gate,
+                                        .region = get_region(node_id_)});
   boot.intent_resolver = std::make_unique<batch::IntentResolver>(
       get_region(node_id_), boot.process, *boot.host, boot.lifecycle->get_store(), boot.database->get_batch_writer());
   boot.host->register_service(replication::ServiceId::kBatch, *boot.intent_resolver);

@@ -35,6 +35,7 @@ BARRIER_SCENARIO = "cql --with conditions,lists,list_edits,faults --without form
 COUNTER_SCENARIO = "cql --with counters,retries,equal_calls --without format4"
 TIMESTAMP_SCENARIO = "cql --with explicit_timestamps,clock_errors --without format4,counters,faults"
 WITNESSES = ScriptedTests("RegionalFailoverTest.*ServesNoStaleRead")
+ROUND_TRIPS = ScriptedTests("RoundTripTest.*", "tests/unit/catalog_test")
 ABSENCE = ScriptedTests("*Absent*")
 TRANSPORT = ScriptedTests("*.DeliversAtMostOnce*", "tests/unit/net_test")
 
@@ -51,10 +52,53 @@ class PlantedBug:
 
 
 HISTORY_SCENARIO = "cql --with history,truncate,conditions --without format4"
+FEED_SCENARIO = "cql --with feed,conditions,faults"
 INDEX_SCENARIO = "cql --with indexes,lists --without format4"
 INDEX_TESTS = ScriptedTests("SecondaryIndexTest.*", "tests/unit/storage_test")
 
 PLANTED_BUGS = [
+    PlantedBug(
+        "a remote read without the query of an omitted write's coordinator",
+        "src/replication/coordinator/write_coordinator.cc",
+        "finished_id + 1",
+        "0",
+        WITNESSES,
+    ),
+    PlantedBug(
+        "a remote read that trusts the visible vector (K871)",
+        "src/replication/coordinator/read_coordinator.cc",
+        "(rows.covered, rows.applied)",
+        "(rows.covered, rows.visible)",
+        "membership",
+    ),
+    PlantedBug(
+        "a remote read that counts an unapplied copy",
+        "src/replication/replica/stream_relevance.cc",
+        "streams_[other].has_entry(copies[other])",
+        "true",
+        WITNESSES,
+    ),
+    PlantedBug(
+        "a remote read without the published vector",
+        "src/replication/lease/lease_keeper.cc",
+        "replica.lease_grants.get_published(streams.get_logged())",
+        "Vector{}",
+        WITNESSES,
+    ),
+    PlantedBug(
+        "a remote read without old writes of other regions",
+        "src/replication/coordinator/read_coordinator.cc",
+        "message.regional ? kMaxForeignWriteLag :",
+        "message.regional ? 2 * kMaxForeignWriteLag :",
+        WITNESSES,
+    ),
+    PlantedBug(
+        "a remote read after a publication at the home replica alone",
+        "src/replication/lease/floor_publisher.cc",
+        "|| is_covered_with_home(publication)",
+        "|| publication.covering_regions[context_.region]",
+        WITNESSES,
+    ),
     PlantedBug(
         "a write without its index entries",
         "src/storage/indexes/index_set.cc",
@@ -103,6 +147,20 @@ PLANTED_BUGS = [
         "if (operation == MutationOperation::kKeepHistory)",
         "if (operation == MutationOperation::kKeepHistory && extensions.attachment.empty())",
         HISTORY_SCENARIO,
+    ),
+    PlantedBug(
+        "reading a window of a feed before it is closed",
+        "src/coordination/closed_read.cc",
+        "closed_micros < min_closed_micros",
+        "false",
+        FEED_SCENARIO,
+    ),
+    PlantedBug(
+        "keeping conditional writes out of the feed",
+        "src/model/history.cc",
+        "return split_mutation(mutation, add_to_feed);",
+        "return;",
+        FEED_SCENARIO,
     ),
     PlantedBug(
         "removing a generation without a notice",
@@ -519,8 +577,8 @@ PLANTED_BUGS = [
     PlantedBug(
         "accepting unvalidated rows",
         "src/replication/coordinator/read_coordinator.cc",
-        " && read->probes->is_covered_by(read->unvalidated->covered)",
-        "",
+        "if (is_valid) accept_rows(id, read, std::move(rows.result), rows.visible);\n  return is_valid;",
+        "accept_rows(id, read, std::move(rows.result), rows.visible);\n  return true;",
     ),
     PlantedBug(
         "skipping fsync",
@@ -706,11 +764,74 @@ PLANTED_BUGS = [
         ScriptedTests("RecoveryTest.PeerFencesWriteOfOriginThatMissedTheFence"),
     ),
     PlantedBug(
+        "a SERIAL read that ignores the other proposers' writes",
+        "src/serial/round.cc",
+        "self->is_partition_idle_ = status.ok();",
+        "self->is_partition_idle_ = true;",
+        ScriptedTests("SerialContentionTest.*"),
+    ),
+    PlantedBug(
+        "a favored write that an earlier one undoes",
+        "src/serial/round.cc",
+        "builder_->refutes_own_condition(operation) ?",
+        "true ?",
+        ScriptedTests("SerialContentionTest.*"),
+    ),
+    PlantedBug(
+        "a list edit that reads locally without a barrier",
+        "src/serial/reservation_client.cc",
+        "request_.raises_barrier && !has_sealed_stream_ && promises_.empty()",
+        "true",
+        "cql --with lists,list_edits,format4",
+    ),
+    PlantedBug(
         "a proposer that ignores accepted values",
         "src/catalog/paxos/proposer.cc",
         "highest.accepted_ballot().revision() == ballot_.revision()",
         "false",
         "catalog",
+    ),
+    PlantedBug(
+        "overlapped steps: a second vote that publishes after a higher promise",
+        "src/catalog/paxos/paxos_service.cc",
+        "is_vote(request.accept(), vote)",
+        "true",
+        "catalog",
+    ),
+    PlantedBug(
+        "overlapped steps: a second vote that publishes in another epoch",
+        "src/catalog/paxos/paxos_service.cc",
+        "vote->epoch != first_vote_epoch",
+        "false",
+        ROUND_TRIPS,
+    ),
+    PlantedBug(
+        "overlapped steps: a survey that does not wait for the floor",
+        "src/catalog/subscription_service.cc",
+        "has_floor && list_pending_tables_",
+        "list_pending_tables_",
+        ROUND_TRIPS,
+    ),
+    PlantedBug(
+        "overlapped steps: a drop that returns early after a failed survey",
+        "src/catalog/write_block.cc",
+        "stopped->pending_table_ids ? floor.revision + 1 : 0",
+        "floor.revision + 1",
+        ROUND_TRIPS,
+    ),
+    PlantedBug(
+        "overlapped steps: a first ballot for every proposal",
+        "src/catalog/paxos/register_update.cc",
+        "update_.first_ballot.try_use(proposed_revision_)",
+        "!uses_first_ballot_ && proposal.parent_name().empty()",
+        "catalog",
+    ),
+    PlantedBug(
+        "overlapped steps: a cached write block",
+        "src/catalog/write_block.cc",
+        "floor.object_id == keyspace_id ? 1 : 0",
+        "0",
+        ROUND_TRIPS,
     ),
     PlantedBug(
         "a proposer that ignores its keyspace's drop",
@@ -1025,8 +1146,8 @@ PLANTED_BUGS = [
     PlantedBug(
         "a generation that starts after the answer to its TRUNCATE (K339)",
         "src/catalog/write_block.cc",
-        "EnforcedBlock{block_id, *removal_micros}",
-        "EnforcedBlock{block_id, *removal_micros + 150'000}",
+        "block{block_id, stopped->removal_micros,",
+        "block{block_id, stopped->removal_micros + 150'000,",
         "cql --with truncate --without conditions,list_edits",
     ),
     PlantedBug(
@@ -1109,12 +1230,14 @@ def build_mutant(bug: PlantedBug, build_directory: Path, output_directory: Path,
 
     commands = json.loads((build_directory / "compile_commands.json").read_text())
     compile_command = shlex.split(next(entry["command"] for entry in commands if entry["file"] == str(source_path)))
-    compile_command[compile_command.index("-o") :] = ["-w", "-o", str(object_path), "-c", str(mutated_path)]
+    compile_command[compile_command.index("-o") :] = ["-w", "-fno-lto", "-o", str(object_path), "-c", str(mutated_path)]
     subprocess.run(compile_command, cwd=build_directory, check=True)
 
     ninja_command = ["ninja", "-t", "commands", "-s", target]
     link_line = subprocess.run(ninja_command, cwd=build_directory, check=True, capture_output=True, text=True).stdout
     link_command = [word for word in shlex.split(link_line) if word not in (":", "&&")]
+    # The objects also hold machine code, and optimizing the whole program again would occupy all cores.
+    link_command.append("-fno-lto")
     output_index = link_command.index("-o")
     link_command[output_index : output_index + 2] = [str(object_path), "-o", str(executable_path)]
     subprocess.run(link_command, cwd=build_directory, check=True)

@@ -87,12 +87,12 @@ TEST_P(RegionalReadTest, SeesPublishedFloorOfNeighbor) {
   EXPECT_NE(read_value(1, "key", ReadLevel::kRegional).value, "old");
 }
 
-TEST_P(RegionalReadTest, FloorIsPublishedInRegionOrInOneRoundTripWithoutHomeReplica) {
+TEST_P(RegionalReadTest, FloorIsPublishedInOneRoundTrip) {
   ASSERT_EQ(write_value(4, "key", "value").outcome, Outcome::kSuccess);
-  EXPECT_LT(read_value(4, "", ReadLevel::kPublishing).latency, 5ms);
+  EXPECT_LT(read_value(4, "", ReadLevel::kPublishing).latency, 66ms);
   get_node(1).crash_node(false);
   simulator_.run_for(3s);
-  EXPECT_LT(read_value(4, "", ReadLevel::kPublishing).latency, 140ms);
+  EXPECT_LT(read_value(4, "", ReadLevel::kPublishing).latency, 88ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, RegionalReadTest,

@@ -1,4 +1,5 @@
 // K123. A speculative attempt that costs more than the first one lets an overload sustain itself.
+#include "replication/retry_budget.h"
 #include "simulation/counter_increase.h"
 #include "simulation/driver_scenario.h"
 #include "simulation/scripted_cluster.h"
@@ -280,6 +281,65 @@ TEST_F(SearchQueueTest, RepeatedAttemptsOfAnOverwrittenWriteGetFewSearches) {
   for (size_t index = 0; index < kWriteCount; ++index) send_attempt(4, call);
   simulator_.run_for(10s);
   EXPECT_LT(searches_.get_count(), kWriteCount / 4);
+}
+
+class RetryGateTest : public RepeatedAttemptTest {
+ protected:
+  static constexpr size_t kCallCount = 900;
+
+  // Sends first attempts to the home replica, which commit after `commit_delay`, and returns their retries.
+  std::vector<Call> run_first_attempts(Duration commit_delay) {
+    std::vector<Call> calls;
+    for (const uint32_t node_id : {2, 3}) get_node(node_id).set_paused(true);
+    for (size_t index = 0; index < kCallCount; ++index) {
+      send_attempt(1, calls.emplace_back(make_update("value", 0, fmt::format("row-{}", index))));
+      calls.back().start.is_retry = true;
+      simulator_.run_for(10us);
+    }
+    simulator_.run_for(commit_delay);
+    for (const uint32_t node_id : {2, 3}) get_node(node_id).set_paused(false);
+    simulator_.run_for(std::max<Duration>(300ms - commit_delay, 100ms));
+    return calls;
+  }
+
+  std::map<Outcome, size_t> run_retries(const std::vector<Call>& calls) {
+    std::vector<PendingOutcome> outcomes;
+    for (const Call& call : calls) outcomes.push_back(send_attempt(4, call));
+    simulator_.run_until([&] { return std::ranges::all_of(outcomes, &std::optional<Outcome>::has_value); }, 5s);
+    std::map<Outcome, size_t> counts;
+    for (const PendingOutcome& outcome : outcomes) ++counts[outcome->value()];
+    return counts;
+  }
+};
+
+TEST_F(RetryGateTest, AllRetriesPassWhileWritesAreFast) {
+  EXPECT_EQ(run_retries(run_first_attempts(0ms))[Outcome::kSuccess], kCallCount);
+}
+
+TEST_F(RetryGateTest, OnlyABudgetOfRetriesPassesWhileTheUsualWriteTakesAsLong) {
+  const std::vector<Call> calls = run_first_attempts(400ms);
+  const uint64_t initial_count = count_logged_entries();
+  std::map<Outcome, size_t> counts = run_retries(calls);
+  EXPECT_NEAR(counts[Outcome::kSuccess], replication::RetryBudget::kMaxRetryCount, 2);
+  EXPECT_EQ(counts[Outcome::kSuccess] + counts[Outcome::kOverloaded], kCallCount);
+  EXPECT_EQ(count_logged_entries(), initial_count);
+  EXPECT_EQ(late_writes_.get_count(), 0U);
+
+  // The coordinator refuses the next ones without a message.
+  const PendingOutcome outcome = send_attempt(4, calls.back());
+  EXPECT_EQ(*outcome, Outcome::kOverloaded);
+
+  simulator_.run_for(1s);
+  EXPECT_EQ(run_attempt(4, calls.back()), Outcome::kSuccess);
+}
+
+TEST_F(RetryGateTest, LateFirstAttemptPassesWhileRetriesAreRefused) {
+  const std::vector<Call> calls = run_first_attempts(400ms);
+  ASSERT_GT(run_retries(calls)[Outcome::kOverloaded], 0U);
+  Call call = make_update("value", 0, "other-row");
+  call.start = calls.back().start;
+  call.start.is_retry = false;
+  EXPECT_EQ(run_attempt(4, call), Outcome::kSuccess);
 }
 
 }  // namespace

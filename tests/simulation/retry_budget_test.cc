@@ -1,6 +1,7 @@
 // K123. Hedges and resends must not multiply the work of a cluster that is only slow.
 #include "replication/retry_budget.h"
 
+#include "replication/messages.h"
 #include "simulation/counter_increase.h"
 #include "simulation/scripted_cluster.h"
 #include "simulation/slow_faults.h"
@@ -84,6 +85,48 @@ TEST_F(RetryBudgetTest, ReadInCutOffRegionIsRefusedAfterFewAttempts) {
   EXPECT_EQ(answer.outcome, replication::Outcome::kUnavailable);
   EXPECT_GE(answer.latency, 600ms);
   EXPECT_LE(hedged_reads.get_count(), 12);
+}
+
+class LargeRegionTest : public ScriptedCluster {
+ protected:
+  LargeRegionTest() : ScriptedCluster({}, /*node_count=*/72, /*shard_count=*/64, /*has_fixed_placement=*/false) {}
+};
+
+// K806.
+TEST_F(LargeRegionTest, SlowSurvivorGetsFewRepeatedRequests) {
+  constexpr size_t kRequestCount = 100;
+  const replication::Placement placement = cluster_.assignments.at(kShardId).placement;
+  get_node(to_underlying(placement[0])).set_paused(true);
+  const auto send_requests = [&] {
+    size_t success_count = 0;
+    const auto count_success = [&success_count](const Answer& answer) {
+      success_count += answer.outcome == replication::Outcome::kSuccess ? 1 : 0;
+    };
+    for (uint32_t index = 0; index < kRequestCount; ++index) {
+      const uint32_t node_id = (to_underlying(placement[0]) + 2 + 3 * (index % 20)) % 72 + 1;
+      start_write(node_id, fmt::format("key-{}", index), "value", count_success);
+      start_read(node_id, "other key", replication::ReadLevel::kRegional, count_success);
+      simulator_.run_for(10ms);
+    }
+    simulator_.run_for(2s);
+    return success_count;
+  };
+  send_requests();
+  starve_cpu(cluster_, placement[1], 200ms);
+  const CounterIncrease hedged_writes("hedged_writes_total");
+  EXPECT_EQ(send_requests(), 2 * kRequestCount);
+  EXPECT_LE(hedged_writes.get_count(), 2 * kRequestCount);
+  starve_cpu(cluster_, placement[1], 500ms);
+  size_t read_message_count = 0;
+  cluster_.network.edit_message = [&](const Route& route, std::string& message) {
+    using replication::MessageType;
+    if (route.protocol != Protocol::kReplication || route.node_id != placement[1]) return;
+    const auto type = static_cast<MessageType>(message.front());
+    read_message_count += type == MessageType::kReadRequest || type == MessageType::kPartitionProbe ? 1 : 0;
+  };
+  send_requests();
+  cluster_.network.edit_message = nullptr;
+  EXPECT_EQ(read_message_count, kRequestCount);
 }
 
 }  // namespace

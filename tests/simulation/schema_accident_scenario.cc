@@ -73,6 +73,8 @@ class SchemaAccidentScenario {
     run_statement([&](auto on_done) { get_catalog().create_role(role, Conditional::kYes, std::move(on_done)); });
     run_statements();
     check_convergence(cluster_);
+    // The last step of a drop follows its answer, and is then a lost change too.
+    const bool may_lose_drop = drop_time_ && simulator_.get_time() < *drop_time_ + seconds(2);
     survivor.crash_node(/*loses_power=*/false);
     // The other two purge only beside a running third replica.
     std::optional<Disk> image;
@@ -121,7 +123,7 @@ class SchemaAccidentScenario {
     }
     check_convergence(cluster_);
     check_digests(cluster_);
-    if (!is_merged && lost_changes.statement_count == 0 && !has_damage_ && !image && !is_given_up)
+    if (!is_merged && lost_changes.statement_count == 0 && !may_lose_drop && !has_damage_ && !image && !is_given_up)
       throw Violation("the merge is refused without a cause");
     simulator_.record_event(is_merged ? "the returning copies are merged" : "the returning copies are discarded");
     if (describe_catalog() != later_catalog) throw Violation("the returning node has changed the catalog");
@@ -190,6 +192,7 @@ class SchemaAccidentScenario {
         get_catalog().drop_keyspace(kKeyspace, 0, Conditional::kNo, std::move(on_done), start_statement());
       });
     }
+    if (choice >= 17) drop_time_ = simulator_.get_time();
   }
 
   void create_table(const std::string& name) {
@@ -424,6 +427,7 @@ class SchemaAccidentScenario {
   uint64_t unique_number_ = 0;
   std::map<std::string, ShardId> shard_ids_;  // By key.
   std::set<std::string> deleted_keys_;
+  std::optional<Duration> drop_time_;  // Of the latest answer to a drop.
   bool has_damage_ = false;
 };
 

@@ -25,10 +25,11 @@ class ScriptedCluster : public testing::Test {
   };
 
   explicit ScriptedCluster(const NodeOptions& node_options = {.log = {.max_delay = std::chrono::microseconds(200)}},
-                           size_t node_count = 6, size_t shard_count = 1)
-      : cluster_(
-            simulator_,
-            {.node_count = node_count, .shard_count = shard_count, .has_fixed_placement = true, .node = node_options}) {
+                           size_t node_count = 6, size_t shard_count = 1, bool has_fixed_placement = true)
+      : cluster_(simulator_, {.node_count = node_count,
+                              .shard_count = shard_count,
+                              .has_fixed_placement = has_fixed_placement,
+                              .node = node_options}) {
     for (const auto& node : cluster_.nodes)
       node->on_old_disk = node->on_lost_disk = [this](const std::string&) { ++lost_disk_count_; };
   }

@@ -297,6 +297,8 @@ class SerialWorkload {
     call.is_fence = modulus == 0 && simulator_.draw_chance(0.5);
     serial::SerialRequest request{.read_request = partition.read_request,
                                   .fence_micros = call.is_fence ? now_micros : 0};
+    request.needs_idle_partition =
+        call.is_fence && request_count_ % 2 == 0 && node.format_gate.is_active(format::kFormat5);
     if (modulus != 0) {
       append_varint(call.condition, modulus);
       append_varint(call.condition, partition.known_length);

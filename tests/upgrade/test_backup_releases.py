@@ -3,7 +3,7 @@
 import json
 from pathlib import Path
 
-from support.cluster import BINARY, REPLICATION, LocalCluster, run_tidemark
+from support.cluster import BINARY, REPLICATION, LocalCluster, open_cluster, run_tidemark
 from support.releases import get_old_binary, replace_binary
 from support.rows import read_rows
 
@@ -30,3 +30,20 @@ def test_backup_and_restore_across_releases(new_cluster: LocalCluster, tmp_path:
     cluster.wait_until_serving()
     assert copy_keyspace("old_command", get_old_binary(), BINARY) == []
     assert copy_keyspace("mixed_nodes", BINARY, get_old_binary()) == []
+
+
+def test_previous_release_takes_no_schema_of_format_5(new_cluster: LocalCluster, tmp_path: Path) -> None:
+    """K975."""
+    with open_cluster(tmp_path / "source") as source:
+        source.start()
+        session = source.connect_node(0)
+        session.execute(f"CREATE KEYSPACE shop WITH replication = {REPLICATION}")
+        session.execute("CREATE TABLE shop.totals (k int PRIMARY KEY, total counter)")
+        source.run_admin("backup", "--dir", tmp_path / "backup")
+    new_cluster.start(binary=get_old_binary())
+    options = ["--admin", new_cluster.nodes[0].admin_url, "--dir", tmp_path / "backup"]
+    for binary, message in [(BINARY, "table totals was created in format 5"), (get_old_binary(), "format version 3")]:
+        result = run_tidemark("restore", *options, binary=binary, check=False)
+        assert result.returncode != 0 and message in result.stderr
+    query = "SELECT keyspace_name FROM system_schema.keyspaces WHERE keyspace_name = 'shop'"
+    assert not list(new_cluster.connect_node(0).execute(query))

@@ -20,6 +20,7 @@ type createReport struct {
 	Seconds        float64       `json:"seconds"`
 	CreateTable    stats.Summary `json:"create_table"` // Retries included.
 	FirstInsert    stats.Summary `json:"first_insert"`
+	Tenant         stats.Summary `json:"tenant"` // From the start until a tenant had all its tables.
 	FailureCount   int           `json:"failure_count"`
 	FailureExample string        `json:"failure_example"`
 }
@@ -33,11 +34,14 @@ type sharedHistogram struct {
 func (h *sharedHistogram) timeStatement(client *regionClient, text string) error {
 	start := time.Now()
 	_, err := client.runStatement(text)
-	latency := time.Since(start)
+	h.recordLatency(time.Since(start))
+	return err
+}
+
+func (h *sharedHistogram) recordLatency(latency time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.histogram.RecordLatency(latency)
-	return err
 }
 
 // createTenant sends each CREATE through all racers at once. Each proposes its own extra column, then inserts its row.
@@ -72,16 +76,17 @@ func createTenants(o *options) (any, error) {
 		return nil, err
 	}
 	waitForLine("begin")
-	var creates, inserts sharedHistogram
+	var creates, inserts, tenants sharedHistogram
 	start := time.Now()
 	err = driver.RunInParallel(o.concurrency, func(worker int) (err error) {
 		for tenant := worker; tenant < o.tenantCount && err == nil; tenant += o.concurrency {
 			err = createTenant(o, tenant, clients[worker*o.racerCount:][:o.racerCount], &creates, &inserts)
+			tenants.recordLatency(time.Since(start))
 		}
 		return err
 	})
 	report := createReport{Seconds: time.Since(start).Seconds(), CreateTable: creates.histogram.ComputeSummary(),
-		FirstInsert: inserts.histogram.ComputeSummary()}
+		FirstInsert: inserts.histogram.ComputeSummary(), Tenant: tenants.histogram.ComputeSummary()}
 	for _, client := range clients {
 		if client.failureCount > 0 {
 			report.FailureCount, report.FailureExample = report.FailureCount+client.failureCount, client.lastFailure

@@ -2,6 +2,7 @@
 
 #include "catalog/paxos/acceptor.h"
 #include "catalog/paxos/proposer.h"
+#include "catalog/paxos/quorum_call.h"
 #include "catalog/paxos/register_rows.h"
 
 namespace tidemark::catalog {
@@ -16,6 +17,7 @@ void PaxosService::handle_call(replication::LocalReplica& replica, NodeId /*call
       resumer_.follow_register(key, request.prepare().ballot().revision());
       return handle_prepare(replica, key, request.prepare(), std::move(reply));
     case PaxosRequest::kAccept:
+      if (request.accept().has_first_vote_epoch()) return cast_second_vote(std::move(request), std::move(reply));
       resumer_.follow_register(key, request.accept().ballot().revision());
       return handle_accept(replica, key, request.accept(), std::move(reply));
     case PaxosRequest::kListChildren:
@@ -27,6 +29,30 @@ void PaxosService::handle_call(replication::LocalReplica& replica, NodeId /*call
     case PaxosRequest::OPERATION_NOT_SET:
       return;
   }
+}
+
+// Calls this region's acceptor, because only a call reports the epoch of a vote.
+void PaxosService::cast_second_vote(PaxosRequest request, Callback<std::string> reply) {
+  const uint64_t first_vote_epoch = request.accept().first_vote_epoch();
+  request.mutable_accept()->clear_first_vote_epoch();
+  auto handle_vote = [this, request, first_vote_epoch,
+                      reply = std::move(reply)](const absl::StatusOr<replication::CallReply>& vote) mutable {
+    AcceptorReply state;
+    RegisterRecord record;
+    if (!vote.ok() || vote->epoch != first_vote_epoch || !state.ParseFromString(vote->payload) ||
+        !record.ParseFromString(request.accept().record())) {
+      return reply({});
+    }
+    state.set_is_publishing(is_vote(request.accept(), vote));
+    if (state.is_publishing()) {
+      const RegisterKey key{request.partition(), request.name()};
+      client_.get_shard_client().write_mutation(get_register_shard(key),
+                                                {.mutation = make_publish_mutation(key, record)},
+                                                [](const replication::WriteResult& /*result*/) {});
+    }
+    reply(state.SerializeAsString());
+  };
+  call_acceptor(client_, region_, request, std::move(handle_vote));
 }
 
 void PaxosService::handle_propose(replication::LocalReplica& replica, const RegisterKey& key, ProposeRequest request,
@@ -50,13 +76,16 @@ void PaxosService::handle_propose(replication::LocalReplica& replica, const Regi
 
 void PaxosService::start_proposal(replication::LocalReplica& replica, const Instance& instance,
                                   ProposeRequest request) {
+  const auto [first, second] = replication::get_other_regions(region_);
+  ProposerRegions regions{region_, first, second};
+  if (replica.get_round_trip(second) < replica.get_round_trip(first)) std::swap(regions.nearest, regions.farthest);
   if (!request.has_max_counted_records()) {
-    return run_proposal(client_, instance.first, std::move(request), nullptr,
+    return run_proposal(client_, regions, instance.first, std::move(request), nullptr,
                         [this, instance](const ProposeReply& reply) { finish_proposal(instance, reply); });
   }
   const uint32_t max_count = request.max_counted_records();
   counter_.reserve_name(replica, instance.first, max_count,
-                        [this, &replica, instance, max_count,
+                        [this, &replica, regions, instance, max_count,
                          request = std::move(request)](const absl::StatusOr<bool>& is_reserved) mutable {
                           if (!is_reserved.value_or(false)) {
                             ProposeReply refusal;
@@ -70,7 +99,7 @@ void PaxosService::start_proposal(replication::LocalReplica& replica, const Inst
                             validator_.validate_name(replica, parent_key, name, max_count, count_ballot,
                                                      std::move(on_done));
                           };
-                          run_proposal(client_, instance.first, std::move(request), std::move(validate_record),
+                          run_proposal(client_, regions, instance.first, std::move(request), std::move(validate_record),
                                        [this, instance](const ProposeReply& reply) {
                                          counter_.release_name(instance.first);
                                          finish_proposal(instance, reply);

@@ -17,8 +17,9 @@ namespace tidemark::catalog {
 class PaxosService : public replication::ShardService {
  public:
   // `resumer` must outlive the service.
-  PaxosService(const RegisterClient& client, UpdateResumer& resumer)
+  PaxosService(const RegisterClient& client, RegionIndex region, UpdateResumer& resumer)
       : client_(client),
+        region_(region),
         resumer_(resumer),
         counter_(client.get_scheduler()),
         validator_(client, [this](const RegisterKey& key, uint64_t revision) {
@@ -31,12 +32,14 @@ class PaxosService : public replication::ShardService {
  private:
   using Instance = std::pair<RegisterKey, uint64_t>;  // A key and a revision.
 
+  void cast_second_vote(PaxosRequest request, Callback<std::string> reply);
   void handle_propose(replication::LocalReplica& replica, const RegisterKey& key, ProposeRequest request,
                       Callback<std::string> reply);
   void start_proposal(replication::LocalReplica& replica, const Instance& instance, ProposeRequest request);
   void finish_proposal(const Instance& instance, const ProposeReply& reply);
 
   RegisterClient client_;
+  const RegionIndex region_;
   UpdateResumer& resumer_;
   RecordCounter counter_;
   CountValidator validator_;

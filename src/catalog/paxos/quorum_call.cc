@@ -38,15 +38,22 @@ PaxosRequest make_paxos_request(const RegisterKey& key) {
   return request;
 }
 
+QuorumCollector collect_quorum(Callback<absl::StatusOr<Quorum<std::string>>> on_done) {
+  return [call = std::make_shared<QuorumCall>(QuorumCall{.on_done = std::move(on_done)})](
+             absl::StatusOr<replication::CallReply> reply) { call->handle_reply(std::move(reply)); };
+}
+
+void call_acceptor(const RegisterClient& client, RegionIndex region, const PaxosRequest& request,
+                   Callback<absl::StatusOr<replication::CallReply>> on_done) {
+  client.get_shard_client().call_replica(
+      get_partition_shard(request.partition()),
+      {region, replication::ServiceId::kPaxos, request.SerializeAsString(), kAcceptorTimeout}, std::move(on_done));
+}
+
 void call_quorum_raw(const RegisterClient& client, const PaxosRequest& request,
                      Callback<absl::StatusOr<Quorum<std::string>>> on_done) {
-  const auto call = std::make_shared<QuorumCall>(QuorumCall{.on_done = std::move(on_done)});
-  const std::string payload = request.SerializeAsString();
-  for (RegionIndex replica = 0; replica < kReplicaCount; ++replica) {
-    client.get_shard_client().call_replica(
-        get_partition_shard(request.partition()), {replica, replication::ServiceId::kPaxos, payload, kAcceptorTimeout},
-        [call](absl::StatusOr<replication::CallReply> reply) { call->handle_reply(std::move(reply)); });
-  }
+  const QuorumCollector collect_reply = collect_quorum(std::move(on_done));
+  for (RegionIndex region = 0; region < kReplicaCount; ++region) call_acceptor(client, region, request, collect_reply);
 }
 
 Duration choose_backoff(Scheduler& scheduler, uint32_t attempt_count) {

@@ -70,28 +70,32 @@ void settle_proposals(const RegisterClient& client, const std::string& partition
   run_steps(open_proposals.size(), kMaxConcurrentSettlements, settle_proposal, std::move(on_done));
 }
 
-// Strongly reads the pages of the parent's partition from `cursor` on. Visits the records that have reached their
-// revision in `proposals`, and finally settles the other proposals.
-void read_partition(const RegisterClient& client, const RegisterKey& parent_key, std::string cursor,
-                    ProposedRevisions proposals, RecordsVisitor visit_records, StatusCallback on_done) {
+void read_page(const RegisterClient& client, const RegisterKey& parent_key, std::string cursor, PageCallback on_done) {
   client.list_registers(
       {.shard_id = get_register_shard(parent_key), .partition = parent_key.partition, .cursor = std::move(cursor)},
-      replication::ReadLevel::kStrong,
-      [client, parent_key, proposals = std::move(proposals), visit_records = std::move(visit_records),
-       on_done = std::move(on_done)](absl::StatusOr<RegisterPage> page) mutable {
-        if (!page.ok()) return on_done(page.status());
-        RegisterRecords records;
-        for (RegisterRow& row : page->rows) {
-          if (proposals[row.key.name] > row.record.revision()) continue;
-          proposals.erase(row.key.name);
-          records[row.key.name] = std::move(row.record);
-        }
-        if (absl::Status status = visit_records(records); !status.ok()) return on_done(std::move(status));
-        if (page->next_cursor.empty())
-          return settle_proposals(client, parent_key.partition, proposals, visit_records, std::move(on_done));
-        read_partition(client, parent_key, std::move(page->next_cursor), std::move(proposals), std::move(visit_records),
-                       std::move(on_done));
-      });
+      replication::ReadLevel::kStrong, std::move(on_done));
+}
+
+// Visits the records of `page` and of the following pages that have reached their revision in `proposals`, and finally
+// settles the other proposals.
+void visit_pages(const RegisterClient& client, const RegisterKey& parent_key, absl::StatusOr<RegisterPage> page,
+                 ProposedRevisions proposals, RecordsVisitor visit_records, StatusCallback on_done) {
+  if (!page.ok()) return on_done(page.status());
+  RegisterRecords records;
+  for (RegisterRow& row : page->rows) {
+    if (proposals[row.key.name] > row.record.revision()) continue;
+    proposals.erase(row.key.name);
+    records[row.key.name] = std::move(row.record);
+  }
+  if (absl::Status status = visit_records(records); !status.ok()) return on_done(std::move(status));
+  if (page->next_cursor.empty())
+    return settle_proposals(client, parent_key.partition, proposals, visit_records, std::move(on_done));
+  read_page(client, parent_key, std::move(page->next_cursor),
+            [client, parent_key, proposals = std::move(proposals), visit_records = std::move(visit_records),
+             on_done = std::move(on_done)](absl::StatusOr<RegisterPage> next_page) mutable {
+              visit_pages(client, parent_key, std::move(next_page), std::move(proposals), std::move(visit_records),
+                          std::move(on_done));
+            });
 }
 
 }  // namespace
@@ -137,13 +141,29 @@ void RegisterClient::list_children(const RegisterKey& parent_key, uint64_t paren
 
 void RegisterClient::settle_children(const RegisterKey& parent_key, uint64_t parent_revision,
                                      RecordsVisitor visit_records, StatusCallback on_done) const {
-  list_children(parent_key, parent_revision,
-                [client = *this, parent_key, visit_records = std::move(visit_records),
-                 on_done = std::move(on_done)](absl::StatusOr<ProposedRevisions> proposals) mutable {
-                  if (!proposals.ok()) return on_done(proposals.status());
-                  read_partition(client, parent_key, {}, *std::move(proposals), std::move(visit_records),
-                                 std::move(on_done));
-                });
+  // The first page need not follow the listing: a record that it lacks, or shows below its listed revision, is settled.
+  struct FirstRound {
+    absl::StatusOr<ProposedRevisions> proposals;
+    absl::StatusOr<RegisterPage> page;
+  };
+  const auto round = std::make_shared<FirstRound>();
+  const auto start_step = [client = *this, parent_key, parent_revision, round](size_t index, StatusCallback on_step) {
+    const auto store_result = [&](auto& target) {
+      return [round, &target, on_step = std::move(on_step)](auto result) mutable {
+        target = std::move(result);
+        on_step(target.status());
+      };
+    };
+    index == 0 ? client.list_children(parent_key, parent_revision, store_result(round->proposals))
+               : read_page(client, parent_key, {}, store_result(round->page));
+  };
+  run_steps(2, 2, start_step,
+            [client = *this, parent_key, round, visit_records = std::move(visit_records),
+             on_done = std::move(on_done)](const absl::Status& status) mutable {
+              if (!status.ok()) return on_done(status);
+              visit_pages(client, parent_key, std::move(round->page), *std::move(round->proposals),
+                          std::move(visit_records), std::move(on_done));
+            });
 }
 
 void RegisterClient::list_proposals(const RegisterKey& parent_key, uint64_t count_ballot,

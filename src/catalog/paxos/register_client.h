@@ -4,8 +4,10 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/scheduler.h"
@@ -30,16 +32,35 @@ struct RegisterChange {
 using RegisterUpdater = std::function<absl::StatusOr<std::optional<RegisterChange>>(const RegisterRecord& current,
                                                                                     const RegisterRecord& parent)>;
 
+// The right to propose one value for the revision after `revision` without a prepare. Only the update that wrote
+// `revision` gets it. That saves a round trip, and any region can propose without preempting another.
+class FirstBallot {
+ public:
+  FirstBallot() = default;
+  explicit FirstBallot(uint64_t revision) : revision_(std::make_shared<uint64_t>(revision)) {}
+
+  // Returns true at most once for all copies.
+  [[nodiscard]] bool try_use(uint64_t proposed_revision) const {
+    return revision_ != nullptr && proposed_revision > 1 && std::exchange(*revision_, 0) + 1 == proposed_revision;
+  }
+
+ private:
+  std::shared_ptr<uint64_t> revision_;
+};
+
 struct RegisterUpdate {
   RegisterKey key;
   // Optional: another register of the partition, on which the change depends (see list_children).
   std::string parent_name;
   RegisterUpdater updater;
+  FirstBallot first_ballot;  // Only for a change that stays valid whatever happens to the parent.
+  RegionIndex region = 0;    // Whose replica proposes with first_ballot.
 };
 
 struct UpdateResult {
   bool is_changed = false;
   RegisterRecord record;  // At least as recent as the change.
+  FirstBallot first_ballot;
 };
 
 struct RegisterRow {
@@ -90,7 +111,7 @@ class RegisterClient {
   // Reads one page of registers.
   void list_registers(const RegisterScan& scan, replication::ReadLevel level, PageCallback on_done) const;
 
-  // Applies the updater atomically and at most once. Without contention it takes three round trips between the two
+  // Applies the updater atomically and at most once. Without contention it takes two round trips between the two
   // nearest replicas, plus one from the caller to the replica in region 0.
   void update_register(RegisterUpdate update, UpdateCallback on_done) const;
 

@@ -91,7 +91,7 @@ class UpdateOperation : public std::enable_shared_from_this<UpdateOperation> {
         return fail_update(absl::DeadlineExceededError("too many later changes followed"));
       }
       if (record_.update_ids(record_.update_ids_size() - 1 - static_cast<int>(age)) == update_id_) {
-        return finish_update(UpdateResult{true, record_});
+        return finish_update(UpdateResult{true, record_, FirstBallot(proposed_revision_)});
       }
       proposed_revision_ = 0;
     }
@@ -154,8 +154,10 @@ class UpdateOperation : public std::enable_shared_from_this<UpdateOperation> {
     proposed_parent_revision_ = parent_.revision();
     PaxosRequest request = make_paxos_request(update_.key);
     *request.mutable_propose() = proposal;
+    uses_first_ballot_ = update_.first_ballot.try_use(proposed_revision_);
+    request.mutable_propose()->set_uses_first_ballot(uses_first_ballot_);
     // All nodes try the replicas in the same order, so their proposals meet at one of them.
-    const auto replica = static_cast<RegionIndex>(failure_count_ % kReplicaCount);
+    const auto replica = uses_first_ballot_ ? update_.region : static_cast<RegionIndex>(failure_count_ % kReplicaCount);
     const Duration timeout = kProposeTimeoutStep * (1 + failure_count_ / 2);
     client_.get_shard_client().call_replica(
         get_register_shard(update_.key),
@@ -186,7 +188,7 @@ class UpdateOperation : public std::enable_shared_from_this<UpdateOperation> {
         }
         return resume_update();
       default:
-        return retry_proposal();
+        return uses_first_ballot_ ? resume_update() : retry_proposal();
     }
   }
 
@@ -232,6 +234,7 @@ class UpdateOperation : public std::enable_shared_from_this<UpdateOperation> {
   bool is_current_ = false;         // record_ and parent_ include a strong read that began after the update did.
   bool is_busy_ = false;            // A step is under way that calls resume_update().
   uint64_t proposed_revision_ = 0;  // Nonzero while a proposal of this update may be decided.
+  bool uses_first_ballot_ = false;  // The latest proposal does.
   uint32_t failure_count_ = 0;
   uint64_t proposed_parent_revision_ = 0;  // From which the latest proposal was derived.
   // A revision that a quorum has promised, and the highest revision of the parent that the quorum then reported.

@@ -8,9 +8,12 @@
 #include "backup/archive_store.h"
 #include "backup/backup_files.h"
 #include "backup/shard_view.h"
+#include "backup/wall_offsets.h"
+#include "catalog/descriptor_records.h"
 #include "cli/backup/parallel_steps.h"
 #include "cli/backup/schema_reader.h"
 #include "model/mutation.h"
+#include "model/mutation_extensions.h"
 #include "server/admin/loop_call.h"
 #include "storage/file_system.h"
 #include "storage/row_store.h"
@@ -105,7 +108,8 @@ const backup::BaseCopy* find_base_copy(const Series& series, ClockMicros time_mi
   return found == copies.rend() || time_micros > series.end_micros() ? nullptr : &*found;
 }
 
-absl::StatusOr<Series> select_series(const backup::ArchiveStore& archive, const ReplayOptions& options) {
+// Converts options.time_micros to the cluster time of the result.
+absl::StatusOr<Series> select_series(const backup::ArchiveStore& archive, ReplayOptions& options) {
   TIDEMARK_ASSIGN_OR_RETURN(std::vector<Series> all_series, archive.list_series(options.keyspace_name));
   std::erase_if(all_series,
                 [](const Series& series) { return find_base_copy(series, series.end_micros()) == nullptr; });
@@ -114,14 +118,28 @@ absl::StatusOr<Series> select_series(const backup::ArchiveStore& archive, const 
   }
   std::ranges::sort(all_series, {},
                     [](const Series& series) { return std::pair(series.recovery_sum(), series.end_micros()); });
+  bool is_offset_unknown = false;
   // Intervals overlap only if a recovery has set the cluster time back.
   for (auto series = all_series.rbegin(); series != all_series.rend(); ++series) {
-    if (find_base_copy(*series, options.time_micros) != nullptr) return std::move(*series);
+    const std::optional<ClockMicros> time_micros =
+        backup::convert_to_cluster_time(series->wall_offsets(), options.time_micros);
+    is_offset_unknown |= !time_micros;
+    if (!time_micros || find_base_copy(*series, *time_micros) == nullptr) continue;
+    options.time_micros = *time_micros;
+    return std::move(*series);
+  }
+  if (is_offset_unknown) {
+    return absl::OutOfRangeError(
+        fmt::format("the wall clocks changed around {} while no archiver ran; select an earlier or later time",
+                    backup::format_time(options.time_micros)));
   }
   std::vector<std::string> intervals;
   for (const Series& series : all_series) {
-    intervals.push_back(fmt::format("from {} to {}{}", backup::format_time(series.base_copies(0).end_micros()),
-                                    backup::format_time(series.end_micros()),
+    const auto format_wall_time = [&](ClockMicros micros) {
+      return backup::format_time(backup::convert_to_wall_time(series.wall_offsets(), micros));
+    };
+    intervals.push_back(fmt::format("from {} to {}{}", format_wall_time(series.base_copies(0).end_micros()),
+                                    format_wall_time(series.end_micros()),
                                     series.end_reason().empty() ? "" : " (then " + series.end_reason() + ")"));
   }
   return absl::OutOfRangeError(fmt::format("{} is outside the archive, which holds keyspace {} {}",
@@ -132,12 +150,13 @@ absl::StatusOr<Series> select_series(const backup::ArchiveStore& archive, const 
 class Replay {
  public:
   Replay(const ReplayOptions& options, const backup::ArchiveStore& archive, const Series& series,
-         backup::StoreSelection stores)
+         const backup::Schema& schema)
       : options_(options),
         archive_(archive),
         series_(series),
         base_(*find_base_copy(series, options.time_micros)),
-        stores_(std::move(stores)) {}
+        schema_(schema),
+        stores_(select_stores(schema)) {}
 
   absl::Status write_rows(const std::string& directory, backup::Manifest& manifest) {
     TIDEMARK_RETURN_IF_ERROR(scratch_.open_store(directory + "/store"));
@@ -176,10 +195,11 @@ class Replay {
 
   absl::Status replay_segment(uint64_t index) {
     if (complete_micros_ >= options_.time_micros) return absl::OkStatus();
-    TIDEMARK_ASSIGN_OR_RETURN(const auto segment, archive_.read_object(get_segment_name(series_, index)));
+    TIDEMARK_ASSIGN_OR_RETURN(auto segment, archive_.read_object(get_segment_name(series_, index)));
     complete_micros_ = segment.complete_micros();
     std::vector<const backup::ArchiveObject::Item*> items;
-    for (const backup::ArchiveObject::Item& item : segment.items()) {
+    for (backup::ArchiveObject::Item& item : *segment.mutable_items()) {
+      if (item.is_movable_part()) move_part(*item.mutable_data());
       const std::optional<MutationHeader> header = read_mutation_header(item.data());
       if (!header || !is_well_formed_mutation(item.data()))
         return absl::DataLossError(fmt::format("{} has a mutation that this release cannot read", segment.name()));
@@ -192,6 +212,16 @@ class Replay {
       }
     }
     return scratch_.apply_mutations(items);
+  }
+
+  // Assigns `mutation` to the restored generation of its table, unless that began after its version.
+  void move_part(std::string& mutation) const {
+    const MutationHeader header = read_mutation_header(mutation).value_or(MutationHeader{});
+    for (const catalog::TableDescriptor& table : schema_.tables()) {
+      if (table.table_id() == header.store_name.table_id && table.generation() > header.store_name.generation &&
+          header.version.clock_micros > catalog::find_generation_start(table).value_or(UINT64_MAX))
+        mutation = replace_store_name(mutation, catalog::get_store_name(table));
+    }
   }
 
   // A cell of USING TIMESTAMP can lie below a tombstone that precedes the history and that the base copy lacks. The
@@ -218,6 +248,7 @@ class Replay {
   const backup::ArchiveStore& archive_;
   const Series& series_;
   const backup::BaseCopy& base_;
+  const backup::Schema& schema_;
   const backup::StoreSelection stores_;
   ScratchStore scratch_;
   ClockMicros complete_micros_ = 0;
@@ -225,8 +256,9 @@ class Replay {
 
 }  // namespace
 
-absl::Status replay_archive(const ReplayOptions& options, const std::string& output_directory) {
+absl::Status replay_archive(ReplayOptions options, const std::string& output_directory) {
   const backup::ArchiveStore archive(options.archive_directory);
+  TIDEMARK_RETURN_IF_ERROR(archive.read_label().status());
   TIDEMARK_ASSIGN_OR_RETURN(const Series series, select_series(archive, options));
   backup::Manifest manifest;
   TIDEMARK_ASSIGN_OR_RETURN(*manifest.mutable_schema(),
@@ -235,8 +267,7 @@ absl::Status replay_archive(const ReplayOptions& options, const std::string& out
   manifest.set_backup_id(series.series_id() ^ options.time_micros);
   manifest.set_start_time_micros(options.time_micros);
   manifest.set_keyspace_name(options.keyspace_name);
-  TIDEMARK_RETURN_IF_ERROR(
-      Replay(options, archive, series, select_stores(manifest.schema())).write_rows(output_directory, manifest));
+  TIDEMARK_RETURN_IF_ERROR(Replay(options, archive, series, manifest.schema()).write_rows(output_directory, manifest));
   TIDEMARK_RETURN_IF_ERROR(storage::get_posix_file_system().remove_entry(output_directory + "/store"));
   return backup::write_manifest(output_directory, manifest);
 }

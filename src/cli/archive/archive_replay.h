@@ -6,12 +6,13 @@
 #include <set>
 #include <string>
 
+#include "backup/volume.h"
 #include "base/ids.h"
 
 namespace tidemark::cli {
 
 struct ReplayOptions {
-  std::string archive_directory;
+  backup::Directory archive_directory;
   std::string keyspace_name;
   std::set<std::string> table_names;  // Empty: all.
   ClockMicros time_micros = 0;
@@ -20,6 +21,6 @@ struct ReplayOptions {
 
 // Writes the backup into the empty `output_directory`. Fails with a message that names the archived intervals if the
 // time is in none, and with DataLoss if an object is missing or damaged. Blocks.
-absl::Status replay_archive(const ReplayOptions& options, const std::string& output_directory);
+absl::Status replay_archive(ReplayOptions options, const std::string& output_directory);
 
 }  // namespace tidemark::cli

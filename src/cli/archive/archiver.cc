@@ -71,10 +71,22 @@ std::string find_gap(const Round& round, const Series& series) {
   return "";
 }
 
+// A TRUNCATE or CREATE that is decided during a round can be dated before its start. The next round knows the
+// generation.
+ClockMicros find_described_end(const Round& round, const FetchedHistory& history, const Series& series) {
+  std::map<StoreName, ClockMicros> unknown_stores = history.first_write_micros;
+  for (const backup::TableGeneration& generation : series.generations())
+    unknown_stores.erase(catalog::get_store_name(generation.table()));
+  ClockMicros end_micros = round.start_micros;
+  for (const auto& [store_name, first_micros] : unknown_stores) end_micros = std::min(end_micros, first_micros - 1);
+  return end_micros;
+}
+
 void extend_series(const Round& round, Series& series) {
   const FetchedHistory& history = round.fetched.histories.at(series.keyspace().keyspace_id());
   series.set_recovery_sum(round.fetched.recovery_sum);
   series.set_segment_count(history.segment_count);
+  record_wall_offsets(round.fetched.wall_offsets, series);
   series.set_fetched_micros(round.end_micros);
   const backup::Schema* schema = find_schema(round.schemas, series);
   const backup::Schema* later_schema = find_schema(round.later_schemas, series);
@@ -96,7 +108,7 @@ void extend_series(const Round& round, Series& series) {
   } else if (later_schema != nullptr && schema->keyspaces(0).state() == catalog::OBJECT_STATE_LIVE) {
     // A late write up to the start may have been planned until the closure, so only the later read vouches for its tag.
     *series.mutable_keyspace() = schema->keyspaces(0);
-    series.set_end_micros(round.start_micros);
+    series.set_end_micros(find_described_end(round, history, series));
   }
 }
 
@@ -132,7 +144,9 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
     if (!series.end_reason().empty()) {
       progress.gaps.push_back(
           fmt::format("the archive of keyspace {} has a gap after {}, because {}", series.keyspace().name(),
-                      backup::format_time(std::min(series.fetched_micros(), round.start_micros)), series.end_reason()));
+                      backup::format_time(backup::convert_to_wall_time(
+                          series.wall_offsets(), std::min(series.fetched_micros(), round.start_micros))),
+                      series.end_reason()));
     } else {
       extend_series(round, series);
     }
@@ -156,6 +170,7 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
   TIDEMARK_RETURN_IF_ERROR(
       run_parallel_steps("Writing heads", changed_series.size(), options_.thread_count,
                          [&](size_t index) { return store_series(*changed_series[index], round.start_micros); }));
+  progress.wall_offsets = round.fetched.wall_offsets;
   progress.has_due_base_copy = !listed_stores_.empty();
   std::erase_if(open_series_, [this](const auto& entry) {
     if (!entry.second.end_reason().empty()) ended_series_.push_back(entry.second);
@@ -165,11 +180,26 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
 }
 
 absl::Status Archiver::load_series() {
-  TIDEMARK_ASSIGN_OR_RETURN(std::vector<Series> all_series, store_.list_series(options_.keyspace_name));
-  for (Series& series : all_series) {
-    TIDEMARK_RETURN_IF_ERROR(store_.remove_unused_objects(series));
-    const uint64_t keyspace_id = series.keyspace().keyspace_id();
-    (series.end_reason().empty() ? open_series_[keyspace_id] : ended_series_.emplace_back()) = std::move(series);
+  std::vector<std::string> names{options_.keyspace_name};
+  if (options_.keyspace_name.empty()) {
+    TIDEMARK_ASSIGN_OR_RETURN(names, store_.list_keyspace_names());
+  }
+  std::vector<std::vector<Series>> keyspaces(names.size());
+  const auto load_keyspace = [&](size_t index) -> absl::Status {
+    TIDEMARK_ASSIGN_OR_RETURN(keyspaces[index], store_.list_series(names[index]));
+    for (const Series& series : keyspaces[index]) {
+      // In an object store, this makes a delayed write of an earlier archiver fail, which would count other objects.
+      if (series.end_reason().empty()) TIDEMARK_RETURN_IF_ERROR(store_.write_series(series));
+      TIDEMARK_RETURN_IF_ERROR(store_.remove_unused_objects(series));
+    }
+    return absl::OkStatus();
+  };
+  TIDEMARK_RETURN_IF_ERROR(run_parallel_steps("Reading heads", names.size(), options_.thread_count, load_keyspace));
+  for (std::vector<Series>& all_series : keyspaces) {
+    for (Series& series : all_series) {
+      const uint64_t keyspace_id = series.keyspace().keyspace_id();
+      (series.end_reason().empty() ? open_series_[keyspace_id] : ended_series_.emplace_back()) = std::move(series);
+    }
   }
   return absl::OkStatus();
 }

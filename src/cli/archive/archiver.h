@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "backup/wall_offsets.h"
 #include "cli/archive/base_copier.h"
 #include "cli/archive/history_fetcher.h"
 
@@ -21,6 +22,7 @@ struct ArchiveProgress {
   size_t keyspace_count = 0;
   size_t pending_keyspace_count = 0;  // No time of their current series can be restored yet.
   ClockMicros archived_micros = 0;    // Up to which all others can be.
+  backup::WallOffsets wall_offsets;
   bool has_due_base_copy = false;
   std::vector<std::string> gaps;  // That this round has found.
 };

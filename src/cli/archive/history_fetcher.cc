@@ -6,6 +6,7 @@
 #include "cli/archive/record_scan.h"
 #include "cli/backup/parallel_steps.h"
 #include "model/history.h"
+#include "model/mutation.h"
 #include "storage/rows/snapshot_chunk.h"
 
 namespace tidemark::cli {
@@ -66,9 +67,11 @@ class HistoryFetcher {
 
   absl::Status fetch_shard(ShardId shard_id) {
     uint64_t recovery_number = 0;
+    backup::WallOffsets wall_offsets;
     for (RecordScan scan = make_history_scan(shard_id, start_micros_, end_micros_); !scan.is_finished();) {
       TIDEMARK_ASSIGN_OR_RETURN(const backup::ArchiveReadReply reply, scan.read_chunks(source_));
       recovery_number = std::max(recovery_number, reply.recovery_number());
+      wall_offsets = reply.wall_offsets();
       for (const std::string& chunk : reply.chunks()) {
         TIDEMARK_ASSIGN_OR_RETURN(const auto records, storage::decode_chunk(shard_id, chunk));
         for (const storage::ChunkRecord& record : records) TIDEMARK_RETURN_IF_ERROR(add_record(shard_id, record));
@@ -76,7 +79,15 @@ class HistoryFetcher {
     }
     const MutexLock lock(mutex_);
     result_.recovery_sum += recovery_number;
+    if (!wall_offsets.empty()) result_.wall_offsets = std::move(wall_offsets);
     return absl::OkStatus();
+  }
+
+  void record_write(uint64_t keyspace_id, const StoreName& store_name, ClockMicros version_micros) {
+    const MutexLock lock(mutex_);
+    auto& first_write_micros = result_.histories.at(keyspace_id).first_write_micros;
+    ClockMicros& first_micros = first_write_micros.try_emplace(store_name, version_micros).first->second;
+    first_micros = std::min(first_micros, version_micros);
   }
 
   absl::Status add_record(ShardId shard_id, const storage::ChunkRecord& record) {
@@ -87,8 +98,12 @@ class HistoryFetcher {
     const auto target = targets_.find(entry->keyspace_id);
     if (target == targets_.end() || record.parsed_key.clustering_key < target->second.start_key)
       return absl::OkStatus();
-    if (entry->kind == HistoryKind::kMutation)
-      return target->second.writer->add_item(shard_id, std::string(entry->payload), segment_bytes_);
+    if (entry->kind != HistoryKind::kRemovalNotice) {
+      const bool is_movable_part = entry->kind == HistoryKind::kMovablePart;
+      const MutationHeader header = read_mutation_header(entry->payload).value_or(MutationHeader{});
+      record_write(entry->keyspace_id, is_movable_part ? StoreName{} : header.store_name, header.version.clock_micros);
+      return target->second.writer->add_item(shard_id, std::string(entry->payload), segment_bytes_, is_movable_part);
+    }
     const MutexLock lock(mutex_);
     const bool is_parsed =
         result_.histories.at(entry->keyspace_id).notices.emplace_back().ParseFromString(std::string(entry->payload));

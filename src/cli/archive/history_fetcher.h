@@ -4,20 +4,25 @@
 #include <map>
 
 #include "backup/archive_store.h"
+#include "backup/wall_offsets.h"
 #include "catalog/removal_notice.pb.h"
 #include "cli/archive/archive_source.h"
+#include "model/store_name.h"
 
 namespace tidemark::cli {
 
 struct FetchedHistory {
   uint64_t segment_count = 0;  // Including the earlier segments.
   std::vector<catalog::RemovalNotice> notices;
+  // The lowest clock reading of each store's mutations. Movable parts, whose store is open, count for StoreName{}.
+  std::map<StoreName, ClockMicros> first_write_micros;
 };
 
 struct FetchResult {
   std::map<uint64_t, FetchedHistory> histories;  // By keyspace id.
   uint64_t recovery_sum = 0;
-  ClockMicros clock_micros = 0;  // After the last read.
+  backup::WallOffsets wall_offsets;  // As of a read that followed the closure.
+  ClockMicros clock_micros = 0;      // After the last read.
 };
 
 // Makes the closed timestamps of all shards pass the present, which is at least `end_micros`.

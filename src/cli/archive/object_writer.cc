@@ -4,12 +4,13 @@
 
 namespace tidemark::cli {
 
-absl::Status ObjectWriter::add_item(ShardId shard_id, std::string data, size_t max_object_bytes) {
+absl::Status ObjectWriter::add_item(ShardId shard_id, std::string data, size_t max_object_bytes, bool is_movable_part) {
   MutexLock lock(mutex_);
   size_bytes_ += data.size();
   backup::ArchiveObject::Item& item = *object_.add_items();
   item.set_shard(to_underlying(shard_id));
   item.set_data(std::move(data));
+  item.set_is_movable_part(is_movable_part);
   if (size_bytes_ < max_object_bytes) return absl::OkStatus();
   const backup::ArchiveObject object = take_object(complete_micros_);
   lock.unlock();

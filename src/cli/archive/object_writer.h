@@ -16,7 +16,7 @@ class ObjectWriter {
       : store_(store), get_name_(std::move(get_name)), complete_micros_(complete_micros), next_index_(first_index) {}
 
   // Writes an object once it has reached `max_object_bytes`.
-  absl::Status add_item(ShardId shard_id, std::string data, size_t max_object_bytes);
+  absl::Status add_item(ShardId shard_id, std::string data, size_t max_object_bytes, bool is_movable_part = false);
 
   // Writes the remaining items, and returns the index of the next object.
   absl::StatusOr<uint64_t> flush_items(ClockMicros complete_micros);

@@ -88,6 +88,7 @@ class ConditionalExecution final : public Execution {
     if (attempt.is_refuted || !evaluator.get_status().ok()) co_return co_await report_failure();
 
     declare_accesses(attempt);
+    TIDEMARK_CO_RETURN_IF_ERROR(check_declared_accesses(*schema));
     const size_t size_bytes = attempt.condition_set.size() + attempt.mutation.size();
     if (!work_.try_reserve_state(size_bytes)) co_return co_await handle_failure(Outcome::kOverloaded);
     if (std::ranges::any_of(list_rows_, [](const auto& row) { return !row.second; })) co_return co_await read_lists();
@@ -160,6 +161,25 @@ class ConditionalExecution final : public Execution {
     work_.sample_partition(attempt.schema, attempt.partition_key);
   }
 
+  // The sequencer keeps the first accesses. If they are others in a new table of the same name, a later write of the
+  // connection may have overtaken this one (K870).
+  absl::Status check_declared_accesses(const TableSchema& table) {
+    if (declared_table_id_ == 0) {
+      declared_table_id_ = table.store_name.table_id;
+      declared_accesses_ = accesses_;
+    }
+    const auto get_cells = [](const ListAccess& access) {
+      return std::tie(access.partition, access.row, access.column_mask);
+    };
+    if (table.store_name.table_id == declared_table_id_ ||
+        std::ranges::equal(accesses_, declared_accesses_, {}, get_cells, get_cells)) {
+      return absl::OkStatus();
+    }
+    return make_write_timeout_error(
+        Consistency::kSerial, "CAS",
+        "The conditional write was not executed: its table was created again with other columns; execute it again");
+  }
+
   // A failure that rests on rows_ is reported only after a serial read. Those of refuted edits run concurrently, and an
   // earlier edit that its read does not refute is proposed.
   ResultCoroutine report_failure() {
@@ -190,8 +210,9 @@ class ConditionalExecution final : public Execution {
     if (has_timely_list_read_) co_return true;
     batch::Part part{get_partition_shard(attempt.partition_key), attempt.mutation};
     stamp_mutation(part.mutation, start_version_);
-    co_return co_await await_callback<bool>(
-        [&](auto on_done) { context_.database.rule_out_overwrites(std::move(part), std::move(on_done)); });
+    co_return co_await await_callback<bool>([&](auto on_done) {
+      context_.database.rule_out_overwrites(std::move(part), replication::ReadLevel::kStrong, std::move(on_done));
+    });
   }
 
   [[nodiscard]] Duration get_age() const { return context_.database.get_hardware_time() - start_time_; }
@@ -331,6 +352,8 @@ class ConditionalExecution final : public Execution {
   Version start_version_;
   MonotonicTime start_time_;
   ListRows list_rows_;
+  uint64_t declared_table_id_ = 0;
+  ListAccesses declared_accesses_;
   ListAccesses accesses_;
   std::unique_ptr<Attempt> attempt_;
   bool skips_first_rows_ = false;

@@ -1,6 +1,7 @@
 #include "cql/query/mutation_set.h"
 
 #include "cql/error.h"
+#include "cql/feed/log_table.h"
 #include "cql/query/limits.h"
 #include "cql/types/json.h"
 #include "model/explicit_timestamp.h"
@@ -29,9 +30,8 @@ size_t estimate_work_bytes(const EvaluatedOperation& evaluated) {
   return Evaluator::kWorkBytesPerValue + (is_copied ? value_bytes / Evaluator::kCopiedBytesPerWorkByte : value_bytes);
 }
 
-int64_t hash_partition(const PartitionWrite& partition) {
-  return compute_token(partition.key) ^ static_cast<int64_t>(partition.store_name.table_id);
-}
+// Without the table id, which changes if the table is created again while the request waits (K870).
+int64_t hash_partition(const PartitionWrite& partition) { return compute_token(partition.key); }
 
 std::optional<int64_t> hash_row(std::optional<std::string_view> clustering_key) {
   return clustering_key ? std::optional(compute_token(*clustering_key)) : std::nullopt;
@@ -236,6 +236,8 @@ std::optional<ClockMicros> MutationSet::evaluate_timestamp(const WritePlan& plan
   if (!versions_) return refuse_value(make_invalid_error("Cannot provide custom timestamp for conditional BATCH"));
   const Value value = evaluator_.evaluate_expression(*plan.timestamp);  // NOLINT(bugprone-unchecked-optional-access)
   if (value.is_unset()) return std::nullopt;
+  // A consumer applies the changes in the order of their requests.
+  if (table.change_feed) return refuse_value(make_unsupported_error("USING TIMESTAMP on a table with cdc"));
   if (value.bytes.size() != sizeof(int64_t)) return refuse_value(make_invalid_error("Invalid null value of timestamp"));
   const auto timestamp_micros = decode_number<int64_t>(value.bytes);
   const auto version_micros = static_cast<int64_t>(versions_->assigned.clock_micros);
@@ -269,6 +271,7 @@ PartitionWrite& MutationSet::find_partition(const TableSchema& schema, std::stri
   }
   MutationBuilder builder(store_name, key);
   if (schema.history_retention_seconds != 0) builder.keep_history(schema.keyspace_id, schema.history_retention_seconds);
+  if (schema.change_feed) builder.keep_feed(schema.change_feed->get_retention_seconds());
   return partitions_.emplace_back(PartitionWrite{store_name, std::move(key), std::move(builder), versions_});
 }
 

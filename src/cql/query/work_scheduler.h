@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/status/statusor.h>
+#include <absl/types/span.h>
 
 #include <cstdint>
 #include <set>
@@ -15,13 +16,18 @@
 
 namespace tidemark::cql {
 
+struct StatementPlan;
 struct TableSchema;
+struct Value;
 
 // Decides when and where the work of one request runs, so that a costly request cannot occupy its event loop. Called
 // on that loop. A cost unit is about the work of one small write.
 class WorkScheduler {
  public:
   virtual ~WorkScheduler() = default;
+
+  // Prefetches what answering the request reads.
+  virtual void prefetch_state() const {}
 
   // Debits the request's tenant for work that the sizes of the request and of its response do not show.
   virtual void charge_cost(int64_t cost) = 0;
@@ -51,6 +57,13 @@ class WorkScheduler {
 
   // For statistics: the first partition that a statement reads or writes.
   virtual void sample_partition(const TableSchema& /*table*/, std::string_view /*partition_key*/) {}
+  // For statistics: the first statement of an execution that has ended, and one value for each of its markers.
+  virtual void describe_execution(const StatementPlan& /*plan*/, absl::Span<const Value> /*values*/,
+                                  bool /*has_failed*/) {}
+
+  // Adds an event to the request's trace. Requires is_traced.
+  virtual void trace_event(std::string_view /*activity*/) {}
+  bool is_traced = false;
 
   // Whether the request has waited for worker threads for so long that its client may have given up.
   [[nodiscard]] virtual bool is_expired() const = 0;

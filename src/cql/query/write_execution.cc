@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/prefetch.h"
 #include "cql/error.h"
 #include "cql/query/counter_rules.h"
 #include "cql/query/execution.h"
@@ -322,7 +323,9 @@ class WriteExecution final : public Execution {
       if (!reserved_stores_.contains(partition.store_name))
         request.partitions.push_back(find_used_cells(partition, assigned_.version));
     }
+    list_read_level_ = replication::ReadLevel::kStrong;
     if (request.partitions.empty()) co_return absl::OkStatus();
+    const bool is_first_reservation = reserved_stores_.empty();
     for (const serial::PartitionCells& cells : request.partitions) reserved_stores_.insert(cells.store_name);
     serial::ReservationResult result = co_await await_callback<serial::ReservationResult>(
         [&](auto on_done) { context_.database.reserve_cells(std::move(request), std::move(on_done)); });
@@ -332,6 +335,7 @@ class WriteExecution final : public Execution {
           "earlier write of its lists is unfinished. An earlier attempt may have taken effect; execute it again");
     }
     if (result.outcome != Outcome::kSuccess) co_return make_outcome_error(consistency_, result.outcome);
+    if (is_first_reservation && result.has_raised_floor) list_read_level_ = replication::ReadLevel::kLocal;
     reservation_releases_.push_back(std::move(result.release_cells));
     co_return absl::OkStatus();
   }
@@ -362,6 +366,7 @@ class WriteExecution final : public Execution {
         co_return describe_timeout(Effect::kNone);
       if (!is_first_read || std::ranges::none_of(get_partitions(), &PartitionWrite::removes_updated_element)) break;
       co_await sleep_until_age(kReplicationWait);
+      list_read_level_ = replication::ReadLevel::kStrong;
       list_bytes_ = 0;
     }
     const ClockMicros concurrent_micros = assigned_.is_certain() ? get_version_lead().count() : 0;
@@ -385,7 +390,7 @@ class WriteExecution final : public Execution {
         row->second = row->first.clustering_key ? stored.cells : stored.static_cells;
         if (result.outcome != Outcome::kSuccess) outcome = result.outcome;
       };
-      context_.database.read_rows(get_partition_shard(row->first.partition_key), replication::ReadLevel::kStrong,
+      context_.database.read_rows(get_partition_shard(row->first.partition_key), list_read_level_,
                                   make_list_read(row->first, list_cells), operations_.make_callback(store_row));
     }
     co_await operations_.wait_for_all();
@@ -409,7 +414,7 @@ class WriteExecution final : public Execution {
     for (PartitionWrite& partition : get_partitions()) {
       if (!partition.index_probe) continue;
       context_.database.rule_out_overwrites(
-          finish_part(partition, *partition.index_probe, max_concurrent_version),
+          finish_part(partition, *partition.index_probe, max_concurrent_version), list_read_level_,
           operations_.make_callback([&](bool is_unchanged) { are_unchanged &= is_unchanged; }));
     }
     co_await operations_.wait_for_all();
@@ -522,14 +527,24 @@ class WriteExecution final : public Execution {
 
   // `store_name` is set for a single mutation.
   Callback<WriteResult> make_result_callback(std::optional<StoreName> store_name) {
-    return operations_.make_callback([this, store_name](const WriteResult& result) {
-      result_ = combine_results(result_.value_or(result), result);
-      if (result.effect != Effect::kNone) effect_ = Effect::kUnknown;
-      is_batch_committed_ |= has_intents_ && result.outcome == Outcome::kFenced && result.effect == Effect::kCommitted;
-      if (!store_name || is_single_partition_) return;
-      if (result.outcome == Outcome::kFenced) fenced_stores_.insert(*store_name);
-      if (result.outcome == Outcome::kSuccess) written_stores_.insert(*store_name);
+    if (!store_name || is_single_partition_)  // Small enough for the callback's inline storage.
+      return operations_.make_callback([this](const WriteResult& result) { record_result(result); });
+    return operations_.make_callback([this, store_name = *store_name](const WriteResult& result) {
+      record_result(result);
+      if (result.outcome == Outcome::kFenced) fenced_stores_.insert(store_name);
+      if (result.outcome == Outcome::kSuccess) written_stores_.insert(store_name);
     });
+  }
+
+  void record_result(const WriteResult& result) {
+    prefetch_objects(*this);
+    work_.prefetch_state();
+    result_ = combine_results(result_.value_or(result), result);
+    if (result.effect != Effect::kNone) effect_ = Effect::kUnknown;
+    const bool commits_batch =
+        has_intents_ && result.outcome == Outcome::kFenced && result.effect == Effect::kCommitted;
+    is_batch_settled_ = commits_batch && !is_batch_committed_;
+    is_batch_committed_ |= commits_batch;
   }
 
   absl::StatusOr<QueryResult> finish_attempt() {
@@ -568,7 +583,7 @@ class WriteExecution final : public Execution {
 
   // An error that lets a driver retry would be wrong once a part has been written.
   absl::Status finish_failure(absl::Status error) override {
-    if (effect_ == Effect::kNone) release_cells();
+    if (effect_ == Effect::kNone || is_batch_settled_) release_cells();
     if (effect_ == Effect::kNone || has_timed_out_) return error;
     // `error` describes only the repetition.
     return make_timeout_error("The write may have taken effect in part: " +
@@ -602,6 +617,7 @@ class WriteExecution final : public Execution {
   absl::InlinedVector<WriteInputs, 1> inputs_;  // In the order of visit_writes.
   ListRows list_rows_;
   size_t list_bytes_ = 0;
+  replication::ReadLevel list_read_level_ = replication::ReadLevel::kStrong;
   bool has_waited_ = false;  // For an earlier request of the connection.
   std::set<StoreName> reserved_stores_;
   std::vector<Callback<bool>> reservation_releases_;
@@ -609,6 +625,7 @@ class WriteExecution final : public Execution {
   // The results of all attempts so far.
   Effect effect_ = Effect::kNone;
   bool is_batch_committed_ = false;  // A fenced one was a logged batch, and has taken effect.
+  bool is_batch_settled_ = false;    // All its parts are written, and nothing was sent since.
   bool has_timed_out_ = false;
   std::set<StoreName> written_stores_;
   std::map<std::pair<std::string, std::string>, StoreName> written_tables_;  // By keyspace and name; set at a fence.

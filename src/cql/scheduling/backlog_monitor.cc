@@ -1,6 +1,7 @@
 #include "cql/scheduling/backlog_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "cql/scheduling/scheduled_request.h"
 
@@ -10,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 using Seconds = std::chrono::duration<double>;
 
-constexpr Duration kSampleInterval = 100ms;
+constexpr Duration kSampleInterval = BacklogMonitor::kSampleInterval;
 // The rates of two consecutive periods are compared, each of this many intervals.
 constexpr size_t kPeriodLength = 5;
 // No tenant sheds load at a lower age, so a closed loop has this long to reach its concurrency.
@@ -20,20 +21,26 @@ constexpr size_t kMaxSampleCount = (kMaxRequestAge + 2 * kMinSheddingAge) / kSam
 constexpr double kRateTolerance = 1.125;
 constexpr Duration kForecastInterval = 1s;
 
-constexpr Duration kRefusalTimeout = 1s;
+// By this fraction the limit of the lanes changes at most while the queue turns over once.
+constexpr double kLaneLengthGain = 0.25;
+constexpr double kMaxLaneLength = 8192;
+
 // A client that repeats refused requests at once looks like an open loop, so shedding also ends by itself.
 constexpr Duration kMaxSheddingDuration = 30s;
 
 }  // namespace
 
 void BacklogMonitor::record_arrival(MonotonicTime send_time) {
-  while (complete_count_ < samples_.size() && samples_[complete_count_].time <= send_time)
-    samples_[complete_count_++].sent_count = arrival_count_;
   ++arrival_count_;
+  min_send_time_ = std::min(min_send_time_, send_time);
+  if (samples_.empty() || send_time >= samples_.back().time) {
+    ++unsampled_count_;
+  } else {
+    ++std::ranges::upper_bound(samples_, send_time, {}, &Sample::time)->sent_count;
+  }
 }
 
-void BacklogMonitor::update_state(Duration oldest_age, MonotonicTime now) {
-  if (!samples_.empty() && now - samples_.back().time < kSampleInterval) return;
+void BacklogMonitor::add_sample(Duration oldest_age, MonotonicTime now) {
   if (!samples_.empty() && now - samples_.back().time > kPeriodLength * kSampleInterval) {
     samples_.clear();
     complete_count_ = 0;
@@ -41,15 +48,20 @@ void BacklogMonitor::update_state(Duration oldest_age, MonotonicTime now) {
     samples_.erase(samples_.begin());
     complete_count_ -= complete_count_ > 0 ? 1 : 0;
   }
-  samples_.push_back({now, answer_count_});
+  // The connections are read in turn, each up to a different time.
+  if (const MonotonicTime send_time = std::exchange(min_send_time_, MonotonicTime::max()); send_time <= now) {
+    while (complete_count_ < samples_.size() && samples_[complete_count_].time <= send_time) ++complete_count_;
+  }
+  samples_.push_back({now, answer_count_, std::exchange(unsampled_count_, 0)});
   if (oldest_age < kMinSheddingAge || samples_.size() <= 2 * kPeriodLength || is_shedding(now)) return;
   if (oldest_age + kSampleInterval < kMaxRequestAge && !will_exceed_age_limit(now)) return;
   shedding_end_time_ = now + kMaxSheddingDuration;
   refusal_time_ = now;
 }
 
-bool BacklogMonitor::is_shedding(MonotonicTime now) const {
-  return now < shedding_end_time_ && now < refusal_time_ + kRefusalTimeout;
+void BacklogMonitor::record_delay(Duration delay, size_t lane_count) {
+  const double step = kLaneLengthGain / static_cast<double>(lane_count);
+  max_lane_length_ = std::clamp(max_lane_length_ + (delay < kTargetDelay ? step : -step), 1.0, kMaxLaneLength);
 }
 
 // Whether the requests in flight have increased in both periods without slowing down, and so fast that one which is
@@ -61,12 +73,17 @@ bool BacklogMonitor::will_exceed_age_limit(MonotonicTime now) const {
     double sent = 0;
     double answered = 0;
   };
-  const auto compute_rates = [this](size_t end_index) {
+  const auto count_sent = [this](size_t start_index, size_t end_index) {
+    uint64_t count = 0;
+    for (size_t index = start_index; index < end_index; ++index) count += samples_[index].sent_count;
+    return count;
+  };
+  const auto compute_rates = [&](size_t end_index) {
     const Sample& start = samples_[end_index - kPeriodLength];
     const Sample& end = samples_[end_index];
     const double seconds = Seconds(end.time - start.time).count();
     // One request more than was answered is no growth.
-    return Rates{static_cast<double>(end.sent_count - start.sent_count) / seconds,
+    return Rates{static_cast<double>(count_sent(end_index - kPeriodLength + 1, end_index + 1)) / seconds,
                  static_cast<double>(end.answer_count - start.answer_count + 1) / seconds};
   };
   const auto exceeds = [](double left, double right) { return left > right * kRateTolerance; };
@@ -78,7 +95,8 @@ bool BacklogMonitor::will_exceed_age_limit(MonotonicTime now) const {
     return false;
   }
   const Sample& last = samples_[complete_count_ - 1];
-  const double pending_count = static_cast<double>(last.sent_count) - static_cast<double>(last.answer_count) +
+  const uint64_t sent_count = arrival_count_ - unsampled_count_ - count_sent(complete_count_, samples_.size());
+  const double pending_count = static_cast<double>(sent_count) - static_cast<double>(last.answer_count) +
                                growth_rate * Seconds(now + kForecastInterval - last.time).count();
   return pending_count > std::max(earlier.answered, later.answered) * Seconds(kMaxRequestAge).count();
 }

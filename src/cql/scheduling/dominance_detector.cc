@@ -66,7 +66,8 @@ void DominanceDetector::select_candidate(const std::vector<std::shared_ptr<Tenan
   const auto has_smaller_backlog = [](const auto& left, const auto& right) {
     return left->queued_bytes < right->queued_bytes;
   };
-  candidate_ = *std::max_element(waiting_tenants.begin(), waiting_tenants.end(), has_smaller_backlog);
+  const auto& candidate = *std::max_element(waiting_tenants.begin(), waiting_tenants.end(), has_smaller_backlog);
+  if (std::exchange(candidate_, candidate) != candidate) latency_gap_.reset_own_writes();
   pacer_.reset();
   backlog_time_ = measured_time_ = {};
   total_cost_ = candidate_cost_ = 0;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "cql/scheduling/latency_gap.h"
 #include "cql/scheduling/overload_pacer.h"
 #include "cql/scheduling/tenant.h"
 
@@ -29,6 +30,13 @@ class DominanceDetector {
   void record_waiting(const Tenant& tenant, Duration duration) {
     if (&tenant == candidate_.get()) candidate_waiting_time_ += duration;
   }
+  // For a small plain write.
+  void record_write_latency(const Tenant& tenant, Duration latency, MonotonicTime now) {
+    if (&tenant == candidate_.get()) return latency_gap_.record_own_write(latency, now);
+    latency_gap_.record_other_write(latency, now);
+  }
+  // See LatencyGap::get_pressure. It concerns the paced tenant.
+  [[nodiscard]] double get_replica_pressure(MonotonicTime now) const { return latency_gap_.get_pressure(now); }
 
   // Called at each round. `waiting_tenants` is not empty.
   void update_window(const std::vector<std::shared_ptr<Tenant>>& waiting_tenants, MonotonicTime now,
@@ -50,6 +58,7 @@ class DominanceDetector {
   std::shared_ptr<Tenant> dominant_tenant_;
   std::shared_ptr<Tenant> candidate_;  // The tenant that the window measures.
   std::optional<OverloadPacer> pacer_;
+  LatencyGap latency_gap_;  // Of the candidate.
   MonotonicTime window_start_time_;
   MonotonicTime last_backlog_time_;
   Duration blocked_time_{};            // At window_start_time_.

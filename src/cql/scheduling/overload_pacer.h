@@ -10,7 +10,8 @@ namespace tidemark::cql {
 //
 // A saturated loop works in batches of several milliseconds, and another tenant's request waits behind one at each of
 // its steps. The pacer adjusts the rate until the loops spend little time in long iterations, which leaves the node
-// partly idle. Rates are in cost units per second. journal/fair-scheduling.md has the measurements.
+// partly idle, and until its writes find no queue at their replicas. Rates are in cost units per second.
+// journal/fair-scheduling.md has the measurements.
 class OverloadPacer {
  public:
   // The tenant keeps at least its unpaced rate divided by this, whatever else delays the loops.
@@ -21,8 +22,9 @@ class OverloadPacer {
   // `blocked_time` is NodeLoad::blocked_time.
   OverloadPacer(double min_rate, MonotonicTime now, Duration blocked_time);
 
-  // Adjusts the rate, and returns the credit that has accrued since the previous call.
-  int64_t take_credit(MonotonicTime now, Duration blocked_time);
+  // Adjusts the rate, and returns the credit that has accrued since the previous call. The rate falls while
+  // `replica_pressure` exceeds 1.
+  int64_t take_credit(MonotonicTime now, Duration blocked_time, double replica_pressure);
 
  private:
   double min_rate_;

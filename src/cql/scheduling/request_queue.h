@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "base/prefetch.h"
 #include "cql/scheduling/scheduled_request.h"
 
 namespace tidemark::cql {
@@ -17,10 +18,9 @@ class RequestQueue {
 
   [[nodiscard]] size_t get_lane_count() const { return turns_.size(); }
 
-  // Returns null if the lane is empty.
-  [[nodiscard]] const ScheduledRequest* find_oldest_request(const void* connection_id, bool is_late) const {
+  [[nodiscard]] size_t get_lane_length(const void* connection_id, bool is_late) const {
     const auto entry = lanes_.find({connection_id, is_late});
-    return entry != lanes_.end() ? entry->second->front().get() : nullptr;
+    return entry != lanes_.end() ? entry->second->size() : 0;
   }
 
   ScheduledRequest& push_request(ScheduledPointer request) {
@@ -38,6 +38,7 @@ class RequestQueue {
     } else {
       skip_lane();
     }
+    if (!empty()) prefetch_request(turns_.front());
     return request;
   }
 
@@ -45,6 +46,13 @@ class RequestQueue {
 
  private:
   using Requests = std::list<ScheduledPointer>;
+
+  // A queued request has usually left the processor's cache.
+  static void prefetch_request(const Requests& lane) {
+    constexpr size_t kRequestBytes = 768;
+    prefetch_bytes(lane.front().get(), kRequestBytes);
+    if (lane.size() > 1) prefetch_objects(*std::next(lane.begin()));
+  }
 
   std::list<Requests> turns_;  // None is empty.
   absl::flat_hash_map<std::pair<const void*, bool>, Requests*> lanes_;

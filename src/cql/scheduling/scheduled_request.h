@@ -57,6 +57,7 @@ class ScheduledRequest {
   StatementProfile* profile = nullptr;  // Null until the statement is known.
   bool may_be_write = true;
   bool is_late = false;           // As a write, it needs a search for conflicts.
+  bool is_retry = false;          // It is late, and its connection has sent much younger requests.
   bool has_several_steps = true;  // It is a batch, a conditional write or a schema change, or is not parsed yet.
 
   // Set by the TenantScheduler.

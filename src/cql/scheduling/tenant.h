@@ -81,9 +81,7 @@ struct Tenant {
   uint64_t write_position = 0;  // Advances by the bytes of each write that AdmissionControl paces.
   ResponseEstimate unprepared_response;
   TenantCounters counters;
-  // Since the previous TrafficSample.
-  uint64_t recent_request_count = 0;
-  uint64_t recent_failure_count = 0;
+  TenantActivity recent_activity;  // Since the previous TrafficSample.
 };
 
 // Returns `defaults`, overridden by the quotas that `role` sets.

@@ -29,6 +29,8 @@ constexpr int64_t kQuantum = 64;
 // What all tenants together may start in one iteration of the loop, on arrival and again in its round. Otherwise many
 // tenants would start requests faster than the loop finishes them.
 constexpr int64_t kIterationBudget = 4 * kQuantum;
+// The waiting tenants share that budget, so that each is served in every round, but no turn is shorter than this.
+constexpr int64_t kMinTurnCost = 4;
 // Rounds pause while a loop is this far behind. Of eight busy loops, one nearly always exceeds the lag that pauses a
 // dominant tenant, which would hold all tenants to one quantum per kMaxRoundInterval; see journal/peak.md.
 constexpr Duration kMaxNodeLag = 2ms;
@@ -125,12 +127,13 @@ const std::shared_ptr<Tenant>& TenantScheduler::find_keyspace_tenant(std::string
   return entry != tenants_.end() ? entry->second : get_tenant(kSystemTenantName);
 }
 
-bool TenantScheduler::shed_request(Tenant& tenant, const void* connection_id) {
-  const ScheduledRequest* oldest = tenant.queue.find_oldest_request(connection_id, /*is_late=*/false);
-  if (oldest == nullptr) return false;
-  const MonotonicTime now = scheduler_.get_time();
-  if (!tenant.backlog.is_shedding(now) || now - oldest->arrival_time < BacklogMonitor::kTargetDelay) return false;
-  tenant.backlog.record_refusal(now);
+bool TenantScheduler::shed_request(Tenant& tenant, const void* connection_id, bool is_late) {
+  if (!tenant.backlog.is_shedding(round_time_) || tenant.queue.empty()) return false;
+  // If a round cannot serve all tenants, even one request in each lane may wait too long, so a tenant's lanes share it.
+  const size_t min_length = std::ssize(waiting_tenants_) > kIterationBudget / kMinTurnCost ? 1 : 0;
+  const size_t lane_length = tenant.queue.get_lane_length(connection_id, /*is_late=*/false);
+  if (!is_late && !tenant.backlog.is_lane_full(std::max(lane_length, min_length))) return false;
+  tenant.backlog.record_refusal(round_time_);
   return true;
 }
 
@@ -152,15 +155,13 @@ void TenantScheduler::submit_request(ScheduledPointer request) {
     if (count > 0 && !is_paced(tenant)) add_quanta(tenant, count, now);
     if (immediate_start_count_ < kIterationBudget && admit_request(*request, now)) {
       if (immediate_start_count_++ == 0) scheduler_.defer_task([this] { immediate_start_count_ = 0; });
-      tenant.backlog.record_arrival(MonotonicTime::min());
+      tenant.backlog.record_arrival(now);
       return start_request(std::move(request));
     }
   }
   request->send_time = request->estimate_send_time();
   if (!admission_.may_grow_queue(*request)) return request->send_refusal();
-  // A connection without a backlog is read at once, and so shows nothing of what waits in the sockets of the others.
-  const bool has_backlog = tenant.queue.find_oldest_request(request->connection_id, request->is_late) != nullptr;
-  tenant.backlog.record_arrival(has_backlog ? request->send_time : MonotonicTime::min());
+  tenant.backlog.record_arrival(request->send_time);
   add_waiting_tenant(request->tenant, now);
   request->retain_body();
   tenant.queued_bytes += request->get_size_bytes();
@@ -200,14 +201,21 @@ void TenantScheduler::start_computation(const std::shared_ptr<Tenant>& tenant) {
 void TenantScheduler::add_waiting_tenant(const std::shared_ptr<Tenant>& tenant, MonotonicTime now) {
   if (tenant->waiting_time) return;
   tenant->waiting_time = now;
-  if (waiting_tenants_.empty()) schedule_round(0ns);
+  if (waiting_tenants_.empty()) {
+    round_time_ = now;
+    schedule_round(0ns);
+  }
   waiting_tenants_.push_back(tenant);
 }
 
-void TenantScheduler::finish_request(const ScheduledRequest& request, size_t response_bytes) {
+void TenantScheduler::finish_request(const ScheduledRequest& request, size_t response_bytes, MonotonicTime now) {
   request.tenant->running_weight -= request.weight;
   request.tenant->backlog.record_answer();
-  if (request.is_late) finish_late_write(*request.tenant, scheduler_.get_time() - request.start_time);
+  if (request.is_late) {
+    finish_late_write(*request.tenant, now - request.start_time);
+  } else if (request.may_be_write && !request.has_several_steps && !request.is_large) {
+    dominance_detector_.record_write_latency(*request.tenant, now - request.start_time, now);
+  }
   const int64_t response_cost = get_size_cost(response_bytes);
   if (response_cost == request.prepaid_cost) return;
   charge_cost(*request.tenant, response_cost - request.prepaid_cost);
@@ -250,10 +258,10 @@ void TenantScheduler::start_request(ScheduledPointer request) {
 }
 
 // New requests go first, but one step runs in any round that begins with credit, so neither kind starves the other.
-void TenantScheduler::serve_tenant(Tenant& tenant, MonotonicTime now) {
+void TenantScheduler::serve_tenant(Tenant& tenant, int64_t end_cost, MonotonicTime now) {
   bool has_credit = tenant.credit > 0;
   const size_t step_count = tenant.steps.size();
-  serve_queue(tenant, now);
+  serve_queue(tenant, end_cost, now);
   for (size_t index = 0; index < step_count && has_credit; ++index) {
     Task step = std::move(tenant.steps.front());
     tenant.steps.pop_front();
@@ -263,17 +271,19 @@ void TenantScheduler::serve_tenant(Tenant& tenant, MonotonicTime now) {
   }
 }
 
-void TenantScheduler::serve_queue(Tenant& tenant, MonotonicTime now) {
-  if (tenant.queue.empty()) return;
-  tenant.backlog.update_state(now - tenant.queue.get_next_request().send_time, now);
+void TenantScheduler::serve_queue(Tenant& tenant, int64_t end_cost, MonotonicTime now) {
   const bool is_shedding = tenant.backlog.is_shedding(now);
   const Duration max_delay = is_shedding    ? BacklogMonitor::kMaxSheddingDelay
                              : is_draining_ ? kMaxQueueDelay
                                             : kMaxRequestAge;
   size_t skip_count = 0;
-  for (size_t refusal_count = 0; !tenant.queue.empty() && refusal_count < kMaxRoundRefusalCount;) {
+  for (size_t refusal_count = 0;
+       !tenant.queue.empty() && refusal_count < kMaxRoundRefusalCount && total_cost_ < end_cost;) {
     const ScheduledRequest& next = tenant.queue.get_next_request();
-    const bool is_expired = now - next.send_time > kMaxRequestAge || now - next.arrival_time > max_delay;
+    const Duration delay = now - next.arrival_time;
+    // The replicas soon forget the attempt that a retry could join, and it would then need a search.
+    const bool is_expired = now - next.send_time > kMaxRequestAge || delay > max_delay ||
+                            (next.is_late && next.is_retry && delay > kMaxQueueDelay);
     if (!is_expired && !admit_request(next, now)) {
       // Another lane may have room. A whole rotation restores the order.
       if (!has_turn(tenant) || has_room(admission_, next, now)) return;
@@ -282,6 +292,7 @@ void TenantScheduler::serve_queue(Tenant& tenant, MonotonicTime now) {
       continue;
     }
     skip_count = 0;
+    if (is_shedding) tenant.backlog.record_delay(delay, tenant.queue.get_lane_count());
     tenant.queued_bytes -= next.get_size_bytes();
     ScheduledPointer request = tenant.queue.pop_request();
     request->handle_dequeue();
@@ -301,9 +312,10 @@ void TenantScheduler::schedule_round(Duration delay) {
 }
 
 void TenantScheduler::run_round() {
-  const MonotonicTime now = scheduler_.get_time();
+  const MonotonicTime now = round_time_ = scheduler_.get_time();
   const NodeLoad load = get_node_load_();
   const int64_t max_total_cost = total_cost_ + kIterationBudget;
+  const int64_t turn_cost = std::max<int64_t>(kIterationBudget / std::ssize(waiting_tenants_), kMinTurnCost);
   bool needs_credit = false;
   size_t served_count = 0;
   // By index, because a request that starts may add a tenant.
@@ -324,10 +336,13 @@ void TenantScheduler::run_round() {
       add_quanta(tenant, 1, now);
     } else if (is_due) {
       const int64_t max_credit = is_lagging ? kQuantum : kPacedQuantum;
-      tenant.credit = std::min(tenant.credit + pacer->take_credit(now, load.blocked_time), max_credit);
+      const int64_t credit = pacer->take_credit(now, load.blocked_time, dominance_detector_.get_replica_pressure(now));
+      tenant.credit = std::min(tenant.credit + credit, max_credit);
       tenant.refill_time = now;
     }
-    serve_tenant(tenant, now);
+    const int64_t end_cost = total_cost_ + turn_cost;
+    serve_tenant(tenant, end_cost, now);
+    needs_credit |= total_cost_ >= end_cost && tenant.credit > 0;
     needs_credit |=
         pacer == nullptr && !is_lagging && (!tenant.steps.empty() || (!tenant.queue.empty() && tenant.credit <= 0));
   }
@@ -341,8 +356,12 @@ void TenantScheduler::run_round() {
     return !tenant->waiting_time;
   });
   if (waiting_tenants_.empty()) return;
-  is_any_tenant_shedding_ =
-      std::ranges::any_of(waiting_tenants_, [now](const auto& tenant) { return tenant->backlog.is_shedding(now); });
+  is_any_tenant_shedding_ = false;
+  for (const std::shared_ptr<Tenant>& tenant : waiting_tenants_) {
+    if (!tenant->queue.empty() && tenant->backlog.needs_sample(now))
+      tenant->backlog.add_sample(now - tenant->queue.get_next_request().send_time, now);
+    is_any_tenant_shedding_ |= tenant->backlog.is_shedding(now);
+  }
   schedule_round(needs_credit ? 0ns : kRoundRetryDelay);
 }
 

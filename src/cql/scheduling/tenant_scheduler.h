@@ -43,7 +43,8 @@ class TenantScheduler {
   // Whether some tenant may be shedding load. If not, shed_request returns false.
   [[nodiscard]] bool may_shed_requests() const { return !waiting_tenants_.empty() && is_any_tenant_shedding_; }
   // Returns true if the caller must refuse the request of `tenant` that has just arrived, instead of submitting it.
-  [[nodiscard]] bool shed_request(Tenant& tenant, const void* connection_id);
+  // One that `is_late` may repeat an attempt that is still running, so it passes only an empty queue.
+  [[nodiscard]] bool shed_request(Tenant& tenant, const void* connection_id, bool is_late);
 
   // From now on no request waits for longer than kMaxQueueDelay, so that all are answered before the node stops.
   void start_draining() { is_draining_ = true; }
@@ -60,7 +61,7 @@ class TenantScheduler {
   void run_on_worker(const std::shared_ptr<Tenant>& tenant, Task computation, Task on_done);
 
   // Called once for each request that was started.
-  void finish_request(const ScheduledRequest& request, size_t response_bytes);
+  void finish_request(const ScheduledRequest& request, size_t response_bytes, MonotonicTime now);
 
   [[nodiscard]] bool is_dominant(const Tenant& tenant) const { return dominance_detector_.is_dominant(tenant); }
   [[nodiscard]] bool is_paced(const Tenant& tenant) const { return dominance_detector_.is_paced(tenant); }
@@ -73,8 +74,9 @@ class TenantScheduler {
   void start_request(ScheduledPointer request);
   void start_computation(const std::shared_ptr<Tenant>& tenant);
   void add_waiting_tenant(const std::shared_ptr<Tenant>& tenant, MonotonicTime now);
-  void serve_tenant(Tenant& tenant, MonotonicTime now);
-  void serve_queue(Tenant& tenant, MonotonicTime now);
+  // Both start requests until total_cost_ reaches `end_cost`.
+  void serve_tenant(Tenant& tenant, int64_t end_cost, MonotonicTime now);
+  void serve_queue(Tenant& tenant, int64_t end_cost, MonotonicTime now);
   void schedule_round(Duration delay);
   void run_round();
   void remove_idle_tenants();
@@ -94,6 +96,7 @@ class TenantScheduler {
   std::vector<std::shared_ptr<Tenant>> waiting_tenants_;
   DominanceDetector dominance_detector_;
   bool is_any_tenant_shedding_ = false;  // As of the latest round.
+  MonotonicTime round_time_;             // Of the latest round, or of the first wait after it.
   bool is_draining_ = false;
   int64_t total_cost_ = 0;
   size_t immediate_start_count_ =

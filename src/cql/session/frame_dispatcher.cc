@@ -50,7 +50,8 @@ bool shed_statement(ClientState& client, const FrameHeader& header, std::string_
     return false;
   }
   const std::shared_ptr<Tenant> tenant = preview_tenant(client, header.opcode, body);
-  if (!scheduler.shed_request(*tenant, &client)) return false;
+  const bool is_late = client.stamper.is_probably_late(peek_timestamp(header.opcode, body), client.arrival_time);
+  if (!scheduler.shed_request(*tenant, &client, is_late)) return false;
   static const std::string kFrame = [] {
     std::string frame;
     const size_t frame_offset = begin_frame(frame, 0, Opcode::kError, 0);
@@ -128,8 +129,7 @@ absl::Status unwrap_body(const ClientState& client, const FrameHeader& header, s
   if ((header.flags & kCustomPayloadFlag) != 0) {
     TIDEMARK_ASSIGN_OR_RETURN(body, read_custom_payload(body, request_id));
   }
-  return is_statement(header.opcode) && (header.flags & kTracingFlag) != 0 ? make_unsupported_error("Query tracing")
-                                                                           : absl::OkStatus();
+  return absl::OkStatus();
 }
 
 void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std::string_view body,
@@ -155,6 +155,11 @@ void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std:
     case Opcode::kRegister:
       return handle_register(*request);
     default:
+      // Only this thread writes the count.
+      client->request_count.store(client->request_count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+      if ((header.flags & kTracingFlag) != 0) [[unlikely]] {
+        request->start_trace();
+      }
       if (admission == Admission::kAcceptDated)
         admission = request->stamp.has_timestamp() ? Admission::kAccept : Admission::kRefuseLater;
       if (admission == Admission::kAccept) {

@@ -130,6 +130,7 @@ bool RequestStamper::assign_version(RequestStamp& stamp) {
   if (timestamp_micros && is_first_attempt) {
     last_timestamp_micros_ = *timestamp_micros;
     last_version_micros_ = version_micros;
+    last_start_time_ = stamp.start_.time;
   }
   return true;
 }

@@ -66,6 +66,14 @@ class RequestStamper {
   RequestStamper(coordination::Database& database, std::function<ClockMicros()> read_wall_clock)
       : database_(database), read_wall_clock_(std::move(read_wall_clock)) {}
 
+  // Extrapolates from the last accepted timestamp, without reading a clock. The parameters are those of a RequestStamp.
+  [[nodiscard]] bool is_probably_late(std::optional<int64_t> timestamp_micros, MonotonicTime arrival_time) const {
+    using std::chrono::microseconds;
+    return timestamp_micros && last_timestamp_micros_ != 0 &&
+           *timestamp_micros <
+               last_timestamp_micros_ + (arrival_time - last_start_time_ - clock::kMaxTimelyAge) / microseconds(1);
+  }
+
  private:
   friend class RequestStamp;
 
@@ -81,8 +89,9 @@ class RequestStamper {
   uint64_t request_count_ = 0;
   int64_t tied_timestamp_micros_ = 0;  // The latest timestamp, and its requests.
   std::shared_ptr<TieTracker> ties_;
-  int64_t last_timestamp_micros_ = 0;  // These two are of the last first attempt with an accepted timestamp.
+  int64_t last_timestamp_micros_ = 0;  // These three are of the last first attempt with an accepted timestamp.
   ClockMicros last_version_micros_ = 0;
+  MonotonicTime last_start_time_;
   int64_t last_timely_timestamp_micros_ = 0;
   ClockMicros max_version_micros_ = 0;
   std::list<RequestStamp*> waiting_stamps_;  // Those without a verdict or version, in the order of arrival.

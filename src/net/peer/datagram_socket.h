@@ -23,6 +23,8 @@ class DatagramSocket final : private EventHandler {
   uint32_t register_stream(Receiver& receiver);
   void unregister_stream(uint32_t stream_id) { receivers_.erase(stream_id); }
 
+  [[nodiscard]] size_t get_stream_count() const { return receivers_.size(); }
+
   // Any error loses the datagram.
   void send_datagram(const SocketAddress& destination, std::string_view datagram);
 

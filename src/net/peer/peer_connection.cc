@@ -17,6 +17,9 @@ constexpr size_t kMaxHelloBytes = size_t{64} << 10;
 constexpr size_t kMaxPieceFrameBytes = size_t{64} << 10;
 constexpr size_t kOutputSegmentBytes = size_t{128} << 10;
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(3);
+// A loop with more streams is in a large cluster. There a failure makes hundreds of loops open a rarely used stream to
+// one replica, whose packets their datagrams would more than double.
+constexpr size_t kMaxEagerStreamCount = 32;
 
 }  // namespace
 
@@ -40,6 +43,7 @@ void PeerConnection::offer_datagrams(DatagramSocket& socket, const SocketAddress
       [this](uint64_t offset, std::string_view bytes) { send_piece(offset, bytes); });
   // The clock and gossip tolerate a retransmission.
   if (hello.channel() == to_underlying(LinkChannel::kControl)) stream_->get_sender().skip_initial_datagrams();
+  if (socket.get_stream_count() > kMaxEagerStreamCount) stream_->get_sender().defer_initial_datagrams();
   if (peer_hello_ != nullptr) stream_->set_peer_offer(peer_hello_->datagram_offer());
 }
 

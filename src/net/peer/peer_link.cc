@@ -23,6 +23,8 @@ constexpr Backoff kRedialBackoff{.first_delay = 10ms, .max_delay = 400ms};
 const Counter kSentTransferBytes("transfer_sent_bytes_total", "Sent for catch-up, rebuilds and moves.");
 const Counter kReceivedTransferBytes("transfer_received_bytes_total", "Received for catch-up, rebuilds and moves.");
 const Counter kLinkFailures("link_failures_total", "How often a link to another node has gone down.");
+const Counter kDials("peer_dials_total", "Attempts to connect to another node.");
+const Counter kHandshakes("peer_handshakes_total", "Connections to and from other nodes that were established.");
 
 }  // namespace
 
@@ -88,14 +90,14 @@ void PeerLink::handle_tick() {
 
 void PeerLink::dial_peer() {
   if (sending_ != nullptr || dialling_ != nullptr || redial_timer_.is_running()) return;
+  kDials.add_count();
   if (const absl::Status status = open_connection(); !status.ok()) handle_dial_failure(status);
 }
 
 absl::Status PeerLink::open_connection() {
   const PeerIdentity& identity = environment_.directory.get_identity();
-  const std::optional<SocketAddress> address = environment_.directory.find_address(node_id_);
-  if (!address) return absl::NotFoundError("the node's address is unknown");
-  TIDEMARK_ASSIGN_OR_RETURN(FileDescriptor socket, open_connecting_socket(identity.listen_address, *address));
+  TIDEMARK_ASSIGN_OR_RETURN(const SocketAddress address, environment_.directory.find_address(node_id_));
+  TIDEMARK_ASSIGN_OR_RETURN(FileDescriptor socket, open_connecting_socket(identity.listen_address, address));
   auto tls = identity.tls_context != nullptr ? identity.tls_context->create_session(TlsRole::kClient) : nullptr;
   dialling_ = connections_.emplace_back(std::make_unique<PeerConnection>(std::move(socket), std::move(tls))).get();
   dialling_->attach_to_loop(environment_.loop, *this);
@@ -107,10 +109,10 @@ void PeerLink::send_hello(PeerConnection& connection) {
   Hello hello = environment_.directory.make_hello(node_id_);
   hello.set_loop_index(environment_.loop_index);
   hello.set_channel(to_underlying(channel_));
-  const std::optional<SocketAddress> address = environment_.directory.find_address(node_id_);
+  const absl::StatusOr<SocketAddress> address = environment_.directory.find_address(node_id_);
   if (channel_ == LinkChannel::kBulk) {
     connection.prefer_throughput();
-  } else if (address) {
+  } else if (address.ok()) {
     connection.offer_datagrams(environment_.datagram_socket, *address, hello);
   }
   if (channel_ == LinkChannel::kBulk) connection.segment_output();
@@ -148,6 +150,7 @@ void PeerLink::adopt_connection(std::unique_ptr<PeerConnection> connection) {
 // When both nodes dial at once, both prefer the connection of the lower id, so that TCP acknowledgements travel with
 // the replies. The other connection becomes idle and closes.
 void PeerLink::offer_connection(PeerConnection& connection, bool is_dialled_locally) {
+  kHandshakes.add_count();
   const bool is_preferred = is_dialled_locally == (environment_.directory.get_identity().node_id < node_id_);
   if (sending_ != nullptr && !sending_->get_heartbeat().is_silent() && is_sending_preferred_ && !is_preferred) return;
   sending_ = &connection;

@@ -9,6 +9,7 @@
 #include "base/loop_assignment.h"
 #include "base/status_macros.h"
 #include "net/peer/format_barrier.h"
+#include "net/peer/message_counts.h"
 #include "net/peer/peer_acceptor.h"
 #include "net/peer/peer_link.h"
 #include "net/socket.h"
@@ -69,7 +70,11 @@ class PeerNetwork::LoopTransport final : public Transport {
     }
     const LinkChannel channel = select_channel(route);
     LoopTransport& control = *network_.transports_.back();
-    if (channel != LinkChannel::kControl || &control == this) return get_link(route.node_id, channel).send_frame(frame);
+    if (channel != LinkChannel::kControl || &control == this) {
+      if (!get_link(route.node_id, channel).send_frame(frame)) return false;
+      count_message(loop_index_, Direction::kSent, route.protocol, message);
+      return true;
+    }
     get_loop().send_task(control.get_loop(),
                          [&control, route, copy = std::string(message)] { control.send_message(route, copy); });
     return true;
@@ -114,6 +119,7 @@ class PeerNetwork::LoopTransport final : public Transport {
   }
 
   void receive_message(NodeId sender_id, const Frame& frame) {
+    count_message(loop_index_, Direction::kReceived, get_protocol(frame.type), frame.payload);
     if (&get_owner(frame) == this) {
       deliver_message(sender_id, frame);
     } else {

@@ -23,6 +23,7 @@ constexpr Duration kMinLossProbeInterval = 8ms;
 // On average. During a fault, a node of a large cluster uses hundreds of streams a few times per second each.
 constexpr Duration kMaxLossProbeInterval = 50ms;
 constexpr int kIntervalAveragingDivisor = 8;
+constexpr int kDeferralAveragingDivisor = 32;
 constexpr Duration kMaxIntervalSample = 1000ms;
 // One overflow of a queue drops many datagrams, but says little about the later loss rate.
 constexpr uint32_t kMaxLossCountPerFeedback = 2;
@@ -72,7 +73,7 @@ void RedundantSender::write_bytes(std::string_view bytes, bool is_tcp_idle) {
     secure_buffer();
     send_reliably_(secured_offset_, bytes);
     // The first write must not overtake what the connection sent before this stream began.
-    const bool is_repeated = protected_write_count_ > 0 && secured_offset_ > 0 &&
+    const bool is_repeated = protected_write_count_ > 0 && secured_offset_ > 0 && !update_deferral() &&
                              secured_offset_ - sent_offset_ + bytes.size() <= kMaxBurstBytes;
     secured_offset_ += bytes.size();
     if (!is_repeated) {
@@ -87,6 +88,21 @@ void RedundantSender::write_bytes(std::string_view bytes, bool is_tcp_idle) {
   buffer_.append(bytes);
   transmit_new_bytes();
   if (is_tcp_idle && get_end_offset() - sent_offset_ >= kLargeBacklogBytes) copy_buffer_to_tcp();
+}
+
+void RedundantSender::defer_initial_datagrams() {
+  are_datagrams_deferred_ = true;
+  average_write_interval_ = kMaxIntervalSample;
+}
+
+// Call for each write. Returns whether datagrams are still deferred.
+bool RedundantSender::update_deferral() {
+  if (!are_datagrams_deferred_) return false;
+  const MonotonicTime now = scheduler_.get_time();
+  const Duration interval = std::min(now - std::exchange(transmission_time_, now), kMaxIntervalSample);
+  average_write_interval_ += (interval - average_write_interval_) / kDeferralAveragingDivisor;
+  are_datagrams_deferred_ = !has_seen_loss_ && average_write_interval_ > kMinLossProbeInterval;
+  return are_datagrams_deferred_;
 }
 
 void RedundantSender::send_loss_probes() {

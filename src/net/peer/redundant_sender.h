@@ -38,6 +38,9 @@ class RedundantSender {
   // Sends no datagram before TCP has reported a loss.
   void skip_initial_datagrams() { protected_write_count_ = 0; }
 
+  // Sends no datagram before TCP has reported a loss, or the stream has over 125 writes per second.
+  void defer_initial_datagrams();
+
   void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
 
   // Whether the receiver has recently reported new datagrams.
@@ -60,6 +63,7 @@ class RedundantSender {
   [[nodiscard]] std::string_view get_bytes(uint64_t start_offset, uint64_t end_offset) const;
   [[nodiscard]] Duration get_confirmation_lifetime() const;
   [[nodiscard]] bool can_rely_on_datagrams() const;
+  [[nodiscard]] bool update_deferral();
   void send_loss_probes();
   void copy_buffer_to_tcp();
   void secure_buffer();
@@ -78,6 +82,7 @@ class RedundantSender {
   Duration round_trip_{};
   uint64_t protected_write_count_;
   bool has_seen_loss_ = false;
+  bool are_datagrams_deferred_ = false;
 
   std::string buffer_;
   uint64_t buffer_offset_ = 0;

@@ -18,8 +18,17 @@ constexpr Duration kCheckTimeout = std::chrono::seconds(1);
 }  // namespace
 
 void WriteCoordinator::start_check(RequestId id, Write& write) {
+  const NodeId home_id = shards_[to_underlying(write.shard_id)].routes[context_.region];
+  const auto refusal = context_.retry_refusal_times.find(home_id);
+  if (write.request.is_retry && refusal != context_.retry_refusal_times.end() &&
+      write.start_time - refusal->second < RetryGate::kBackoffDuration) {
+    return finish_write(id, write, Outcome::kOverloaded);
+  }
   writes_.set_timer(id, write, write.start_time + kCheckHedgeDelay);
-  if (!send_check(id, write, context_.region)) check_remote_replicas(id, write, 2);
+  const HomeMonitor* home = context_.find_home(home_id);
+  const bool has_home_stopped =
+      home != nullptr && home->has_stopped(write.start_time, uncapped_write_latency_.get_average());
+  if (!send_check(id, write, context_.region) || has_home_stopped) check_remote_replicas(id, write, 2);
 }
 
 bool WriteCoordinator::send_check(RequestId id, Write& write, RegionIndex region) {
@@ -27,7 +36,9 @@ bool WriteCoordinator::send_check(RequestId id, Write& write, RegionIndex region
   const WriteRequest& request = write.request;
   if (region != context_.region && request.mutation.size() > kMaxRemoteCheckBytes) return false;
   const LateWriteCheckMessage message{
-      request.max_visible_micros, {id, 0, ReplyMode::kNone, request.version_micros, request.mutation, context_.region}};
+      request.max_visible_micros,
+      request.is_retry,
+      {id, 0, ReplyMode::kNone, request.version_micros, request.mutation, context_.region}};
   const NodeId replica_id = shards_[to_underlying(write.shard_id)].select_route(context_, region);
   if (!context_.send_message(replica_id, write.shard_id, MessageType::kLateWriteCheck, message)) return false;
   write.open_attempts |= uint64_t{1} << region;
@@ -46,6 +57,11 @@ void WriteCoordinator::handle_check_reply(RequestId id, Write& write, const Writ
   if (reply.state == WriteState::kContested) {
     if (reply.sequence != 0) write.late_check = LateCheck::kRedundant;
     return finish_write(id, write, Outcome::kUnavailable);
+  }
+  if (reply.state == WriteState::kOverloaded) {
+    context_.retry_refusal_times[shards_[to_underlying(write.shard_id)].routes[context_.region]] =
+        context_.scheduler.get_time();
+    return finish_write(id, write, Outcome::kOverloaded);
   }
   if (reply.state != WriteState::kUncontested) return check_remote_replicas(id, write, 2);
   write.receipt_epochs[reply.region] = reply.epoch;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <optional>
 
@@ -36,8 +38,33 @@ class ProbeQuorum {
                                  [&](const Vector& logged) { return covers_vector(covered, logged); }) >= 2;
   }
 
+  // Returns false if that coordinator has been asked already.
+  bool try_start_query(NodeId coordinator_id) { return open_requests_.try_emplace(coordinator_id).second; }
+  void add_open_requests(const RequestRange& range) { open_requests_[range.coordinator_id] = range; }
+
+  // As is_covered_by, for the rows of a read with a RegionalProbe.
+  [[nodiscard]] bool is_covered_for_region(const Vector& covered, const Vector& applied) const {
+    const auto is_covered = [&](const ProbeReplyMessage& reply) {
+      if (!reply.regional || !reply.published) return covers_vector(applied, reply.logged);
+      return covers_vector(covered, reply.regional->required) && covers_vector(applied, *reply.published) &&
+             std::ranges::all_of(reply.regional->omitted_requests, [this](auto& range) { return was_open(range); });
+    };
+    size_t covered_count = 0;
+    for (RegionIndex region = 0; region < kReplicaCount; ++region)
+      covered_count += contains_region(region) && is_covered(*replies_[region]) ? 1 : 0;
+    return covered_count >= 2;
+  }
+
  private:
+  [[nodiscard]] bool was_open(const RequestRange& range) const {
+    const auto open = open_requests_.find(range.coordinator_id);
+    return open != open_requests_.end() && open->second.first_id <= range.first_id &&
+           range.last_id <= open->second.last_id;
+  }
+
   std::array<std::optional<ProbeReplyMessage>, kReplicaCount> replies_;
+  // By coordinator: the writes that it had not finished when the read started. Empty until it has answered.
+  absl::flat_hash_map<NodeId, RequestRange> open_requests_;
 };
 
 }  // namespace tidemark::replication

@@ -56,6 +56,7 @@ void ReadCoordinator::start_read(ShardId shard_id, ReadLevel level, std::string 
   read.was_sent_directly = is_direct;
   raise_vector(read.floor, positions);
   if (level == ReadLevel::kStrong) return start_probing(id, read);
+  read.is_regional = context_.format_gate.is_active(format::kFormat5);
   if (level != ReadLevel::kUnprobed && shard.needs_probe()) {
     const bool is_floor_lost = shard.probe_demand > shard.satisfied_probe_demand;
     if (!shard.receipt_floor.is_empty() && shard.receipt_floor.list_vectors().empty()) return start_probing(id, read);
@@ -82,17 +83,25 @@ std::optional<std::string> ReadCoordinator::read_directly(RequestId id, ShardId 
 
 void ReadCoordinator::start_probing(RequestId id, Read& read) {
   const CoordinatedShard& shard = shards_[to_underlying(read.shard_id)];
-  if (shard.probe_demand > shard.satisfied_probe_demand) {
-    // A reply to the earlier, delegated request does not satisfy a later demand.
-    if (!read.delegates_probe) read.probe_demand = shard.probe_demand;
+  if (shard.probe_demand > shard.satisfied_probe_demand && !read.delegates_probe) {
+    read.probe_demand = shard.probe_demand;
   } else {
     read.partition = find_single_partition(read.request);
   }
+  read.is_regional &= read.partition.has_value();
   read.needs_lease = false;
   read.probes = std::make_unique<ProbeQuorum>();
   read.is_tried = {};
   read.is_open = {};
   try_replicas(id, read, 2);
+}
+
+// A replica that reaches neither peer cannot complete the floor. The new id excludes the replies to partition probes.
+void ReadCoordinator::probe_for_floor(RequestId id, Read& read) {
+  const RequestId new_id = context_.allocate_request_id();
+  Read restarted{read.shard_id, std::move(read.request), std::move(read.on_done), read.floor, read.start_time};
+  reads_.erase_request(id);
+  start_probing(new_id, reads_.insert_request(new_id, std::move(restarted)));
 }
 
 void ReadCoordinator::try_replicas(RequestId id, Read& read, size_t max_count) {
@@ -112,7 +121,7 @@ void ReadCoordinator::try_replicas(RequestId id, Read& read, size_t max_count) {
   };
   try_replica(context_.region);
   if (max_count > 0) {
-    if (read.needs_lease || (read.delegates_probe && !read.probes)) return start_probing(id, read);
+    if (read.needs_lease) return start_probing(id, read);
     for (const RegionIndex region : shard.get_remote_regions(context_)) try_replica(region);
   }
 
@@ -126,6 +135,8 @@ void ReadCoordinator::try_replicas(RequestId id, Read& read, size_t max_count) {
     if (remaining_time <= Duration::zero()) return finish_read(id, read, {Outcome::kUnavailable});
     // The delay doubles, since in a region that is cut off every read uses all its attempts.
     delay = std::max(kRefusalRetryDelay, std::min(age, remaining_time));
+  } else if (read.timeout_count > 0 || std::ranges::count(read.is_tried, false) == 0) {
+    delay = std::max(delay, context_.relay_transport.get_min_repeat_delay());
   }
   read.retry_time = std::min(now + delay, read.start_time + timeout);
   wait_for_replies(id, read, now);
@@ -139,9 +150,10 @@ bool ReadCoordinator::send_request(RequestId id, const Read& read, RegionIndex r
     if (!read.partition) {
       return context_.send_message(replica_id, read.shard_id, MessageType::kProbeRequest, ProbeRequestMessage{id});
     }
+    if (read.is_regional && region != context_.region) message.regional = make_regional_probe(read, may_probe_itself);
     if (!may_probe_itself) {
       return context_.send_message(replica_id, read.shard_id, MessageType::kPartitionProbe,
-                                   PartitionProbeMessage{id, *read.partition});
+                                   PartitionProbeMessage{id, *read.partition, message.regional});
     }
     message.mode = ReadMode::kSelfProbed;
   } else if (read.probes) {
@@ -155,12 +167,47 @@ bool ReadCoordinator::send_request(RequestId id, const Read& read, RegionIndex r
   if (region != context_.region) {
     message.committed = shard.committed;
     kHedgedReads.add_count();
-  } else if (read.delegates_probe && !read.probes) {
-    const Duration age = context_.scheduler.get_time() - shard.probe_demand_time;
-    message.committed = Vector{};
-    message.floor_age_millis = std::min<Duration>(age, std::chrono::days(30)) / std::chrono::milliseconds(1);
+  }
+  if (read.delegates_probe || message.regional) {
+    Duration age = message.regional ? kMaxForeignWriteLag : std::chrono::days(30);
+    if (read.delegates_probe) age = std::min(age, context_.scheduler.get_time() - shard.probe_demand_time);
+    message.committed = message.committed.value_or(Vector{});
+    message.floor_age_millis = age / std::chrono::milliseconds(1);
   }
   return context_.send_message(replica_id, read.shard_id, MessageType::kReadRequest, message);
+}
+
+// A hedged write is acknowledged after the farther round trip. The rows must also cover what the other probe requires,
+// so the nearest replica omits fewer writes. The ages only affect latency.
+RegionalProbe ReadCoordinator::make_regional_probe(const Read& read, bool is_nearest) {
+  const CoordinatedShard& shard = shards_[to_underlying(read.shard_id)];
+  const Duration round_trip = shard.get_round_trip(context_, shard.get_remote_regions(context_)[1]);
+  return {context_.region, ceil_to_micros(round_trip * (is_nearest ? 6 : 7) / 8)};
+}
+
+void ReadCoordinator::query_coordinators(RequestId id, Read& read, const RegionalReport& report) {
+  const auto age_micros = (context_.scheduler.get_time() - read.start_time) / std::chrono::microseconds(1);
+  for (const RequestRange& range : report.omitted_requests) {
+    if (!read.probes->try_start_query(range.coordinator_id)) continue;
+    context_.send_message(range.coordinator_id, read.shard_id, MessageType::kOpenWritesQuery,
+                          OpenWritesQueryMessage{id, static_cast<uint32_t>(age_micros)});
+  }
+}
+
+void ReadCoordinator::handle_open_writes(const OpenWritesReplyMessage& reply) {
+  Read* read = reads_.find_request(reply.request_id);
+  if (read == nullptr || !read->probes) return;
+  read->probes->add_open_requests(reply.open_requests);
+  try_accept_rows(reply.request_id, *read);
+}
+
+bool ReadCoordinator::try_accept_rows(RequestId id, Read& read) {
+  if (!read.unvalidated) return false;
+  UnvalidatedRows& rows = *read.unvalidated;
+  const bool is_valid = read.is_regional ? read.probes->is_covered_for_region(rows.covered, rows.applied)
+                                         : read.probes->is_covered_by(rows.covered);
+  if (is_valid) accept_rows(id, read, std::move(rows.result), rows.visible);
+  return is_valid;
 }
 
 void ReadCoordinator::wait_for_replies(RequestId id, Read& read, MonotonicTime now) {
@@ -171,7 +218,9 @@ void ReadCoordinator::wait_for_replies(RequestId id, Read& read, MonotonicTime n
 // As for writes, hedging early pays only if the home replica is another node, and the others are much further away.
 std::optional<Duration> ReadCoordinator::find_silence_timeout(const Read& read) {
   const CoordinatedShard& shard = shards_[to_underlying(read.shard_id)];
-  if (shard.routes[context_.region] == context_.node_id || read.probes || read.delegates_probe ||
+  // The home replica may have to probe before it can complete a floor that was lost recently.
+  const bool may_probe = read.delegates_probe && read.start_time < shard.probe_demand_time + kMaxForeignWriteLag;
+  if (shard.routes[context_.region] == context_.node_id || read.probes || may_probe ||
       std::ranges::count(read.is_tried, true) > 1) {
     return std::nullopt;
   }
@@ -199,6 +248,7 @@ void ReadCoordinator::handle_timer(RequestId id, Read& read) {
   if (read.timer_time < read.retry_time) return check_home_replica(id, read);
   if (!read.probes && !read.receipt_floor.is_empty()) return start_probing(id, read);
   if (read.is_waiting()) ++read.timeout_count;
+  if (read.delegates_probe && read.timeout_count > 1) return probe_for_floor(id, read);
   if (read.is_probing()) {
     read.is_tried = {};
     return try_replicas(id, read, kReplicaCount);
@@ -223,6 +273,7 @@ void ReadCoordinator::handle_probe_reply(NodeId sender_id, const ProbeReplyMessa
   if (reply.is_refused) shards_[to_underlying(read->shard_id)].avoid_node(sender_id);
   if (reply.is_refused && !read->is_probing()) return;
   if (!reply.is_refused) read->probes->add_reply(reply);
+  if (reply.regional) query_coordinators(reply.request_id, *read, *reply.regional);
   if (read->is_probing()) {
     read->is_open[reply.region] = false;
     if (reply.is_refused && reply.region == context_.region && read->partition) {
@@ -232,10 +283,7 @@ void ReadCoordinator::handle_probe_reply(NodeId sender_id, const ProbeReplyMessa
     if (reply.is_refused || !read->is_waiting()) try_replicas(reply.request_id, *read, 1);
     return;
   }
-  if (!read->probes->contains_region(reply.region)) return;
-  if (read->unvalidated && read->probes->is_covered_by(read->unvalidated->covered)) {
-    return accept_rows(reply.request_id, *read, std::move(read->unvalidated->result), read->unvalidated->visible);
-  }
+  if (!read->probes->contains_region(reply.region) || try_accept_rows(reply.request_id, *read)) return;
   read->is_tried = {};
   read->is_open = {};
   try_replicas(reply.request_id, *read, 1);
@@ -256,8 +304,9 @@ void ReadCoordinator::handle_read_reply(NodeId sender_id, const ReadReplyMessage
   }
   ReadResult result{Outcome::kSuccess, std::move(rows), sender_id, reply.region};
   if (reply.probe) {
-    read->unvalidated =
-        std::make_unique<UnvalidatedRows>(UnvalidatedRows{std::move(result), reply.visible, reply.probe->covered});
+    read->unvalidated = std::make_unique<UnvalidatedRows>(
+        UnvalidatedRows{std::move(result), reply.visible, reply.probe->covered, reply.applied.value_or(Vector{})});
+    if (read->is_regional) return static_cast<void>(try_accept_rows(reply.request_id, *read));
     return handle_probe_reply(sender_id,
                               {reply.request_id, reply.region, false, reply.probe->epoch, reply.probe->covered});
   }

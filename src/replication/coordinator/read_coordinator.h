@@ -12,6 +12,7 @@ namespace tidemark::replication {
 // The coordinator's side of a read. The read must cover the node's floor at the time of the call, and its answer raises
 // the floor. A strong read, one whose floor is incomplete, and a regional one without a lease first probe two replicas.
 // Without the home replica, the nearest one probes itself and reads at once, and the other's probe validates the rows.
+// Below the strong level, both disregard the writes that this region had not acknowledged (journal/regional-probes.md).
 class ReadCoordinator {
  public:
   // Passes a read to this node's replica of the shard, inside the call.
@@ -24,6 +25,7 @@ class ReadCoordinator {
                   const Vector& positions = {});
   void handle_probe_reply(NodeId sender_id, const ProbeReplyMessage& reply);
   void handle_read_reply(NodeId sender_id, const ReadReplyMessage& reply, std::string rows);
+  void handle_open_writes(const OpenWritesReplyMessage& reply);
 
  private:
   // The result of ReadMode::kSelfProbed.
@@ -31,6 +33,7 @@ class ReadCoordinator {
     ReadResult result;
     Vector visible{};
     Vector covered{};
+    Vector applied{};
   };
 
   struct Read {
@@ -42,7 +45,8 @@ class ReadCoordinator {
     MonotonicTime timer_time;
     MonotonicTime retry_time;        // Later than timer_time while the home replica is watched for silence.
     bool needs_lease = false;        // Only the home replica can serve the read, unless it probes.
-    bool delegates_probe = false;    // The same, because the home replica completes the floor.
+    bool delegates_probe = false;    // The replica that serves the read completes the floor.
+    bool is_regional = false;        // Its probes of other regions are RegionalProbes.
     bool was_sent_directly = false;  // The home replica already has the first attempt.
     ReceiptFloor receipt_floor;
     std::unique_ptr<ProbeQuorum> probes;
@@ -61,10 +65,15 @@ class ReadCoordinator {
   // Sends the read to this node's replica. Returns the rows if it has them at once; otherwise its reply follows.
   std::optional<std::string> read_directly(RequestId id, ShardId shard_id, ReadLevel level, std::string_view request);
   void start_probing(RequestId id, Read& read);
+  void probe_for_floor(RequestId id, Read& read);
   // Sends the probe or the read to up to `max_count` replicas that were not tried, nearest first, and sets the timer.
   // A suspected home replica does not count.
   void try_replicas(RequestId id, Read& read, size_t max_count);
   bool send_request(RequestId id, const Read& read, RegionIndex region, bool may_probe_itself);
+  [[nodiscard]] RegionalProbe make_regional_probe(const Read& read, bool is_nearest);
+  void query_coordinators(RequestId id, Read& read, const RegionalReport& report);
+  // Finishes the read if the probes validate read.unvalidated.
+  bool try_accept_rows(RequestId id, Read& read);
   void wait_for_replies(RequestId id, Read& read, MonotonicTime now);
   [[nodiscard]] std::optional<Duration> find_silence_timeout(const Read& read);
   void handle_timer(RequestId id, Read& read);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/callback_prefetch.h"
 #include "base/counter.h"
 #include "model/mutation_extensions.h"
 
@@ -106,6 +107,7 @@ bool WriteCoordinator::send_attempt(RequestId id, Write& write, RegionIndex regi
   write.open_attempts |= uint64_t{1} << write.attempt_count++;
   write.is_local_attempt_open |= is_local;
   if (region != context_.region) {
+    write.is_hedged = true;
     kHedgedWrites.add_count();
   } else if (write.attempt_count > 1) {
     kRepeatedWrites.add_count();
@@ -137,6 +139,8 @@ void WriteCoordinator::wait_for_replies(RequestId id, Write& write) {
       return finish_write(id, write, Outcome::kUnavailable);
     }
     delay = kRefusalRetryDelay;
+  } else if (std::ranges::count(write.is_tried, false) == 0) {
+    delay = std::max(delay, context_.relay_transport.get_min_repeat_delay());
   }
   writes_.set_timer(id, write, std::min(now + delay, write.start_time + timeout));
 }
@@ -175,6 +179,7 @@ void WriteCoordinator::handle_reply(NodeId sender_id, const WriteReplyMessage& r
   if (HomeMonitor* home = context_.find_home(sender_id)) home->record_reply(now);
   Write* write = writes_.find_request(reply.request_id);
   if (write == nullptr || reply.region >= kReplicaCount || reply.attempt >= kMaxAttemptCount) return;
+  prefetch_callback(write->on_done);
   write->replica_clock_micros = std::max(write->replica_clock_micros, reply.clock_micros);
   write->ballot_micros = std::max(write->ballot_micros, reply.ballot_micros.value_or(0));
   if (write->request.is_check() && reply.state != WriteState::kCommitted)
@@ -289,7 +294,7 @@ void WriteCoordinator::acknowledge_durable_write(RequestId id, Write& write) {
   shards_[to_underlying(write.shard_id)].receipt_floor.add_write(write.receipt_sequences,
                                                                  write.quorum_epoch.value_or(0));
   writes_.set_timer(id, write, deadline);
-  std::exchange(write.on_done, nullptr)(
+  take_callback(id, write)(
       {Outcome::kSuccess, Effect::kCommitted, write.replica_clock_micros, std::move(write.contended_mutation)});
 }
 
@@ -334,9 +339,23 @@ void WriteCoordinator::handle_refusal(RequestId id, Write& write, const WriteRep
   wait_for_replies(id, write);
 }
 
+void WriteCoordinator::report_open_writes(NodeId sender_id, ShardId shard_id, const OpenWritesQueryMessage& query) {
+  const Duration age = std::chrono::microseconds(query.age_micros);
+  const MonotonicTime read_time = context_.scheduler.get_time() - subtract_drift_allowance(age);
+  const RequestId finished_id = std::max(boot_id_, finished_hedges_[shard_id].find_max_id(read_time));
+  context_.send_message(
+      sender_id, shard_id, MessageType::kOpenWritesReply,
+      OpenWritesReplyMessage{query.request_id, {context_.node_id, finished_id + 1, context_.next_id}});
+}
+
+Callback<WriteResult> WriteCoordinator::take_callback(RequestId id, Write& write) {
+  if (write.is_hedged && write.on_done) finished_hedges_[write.shard_id].add_write(id, context_.scheduler.get_time());
+  return std::exchange(write.on_done, nullptr);
+}
+
 void WriteCoordinator::finish_write(RequestId id, Write& write, Outcome outcome) {
   CoordinatedShard& shard = shards_[to_underlying(write.shard_id)];
-  Callback<WriteResult> on_done = std::move(write.on_done);
+  Callback<WriteResult> on_done = take_callback(id, write);
   const bool is_committed = outcome == Outcome::kSuccess || (outcome == Outcome::kTimeout && write.durable_time);
   const Effect failure_effect = write.open_attempts == 0 ? Effect::kNone : Effect::kUnknown;
   WriteResult result{outcome, is_committed ? Effect::kCommitted : failure_effect, write.replica_clock_micros,

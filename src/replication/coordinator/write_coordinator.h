@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <optional>
 
 #include "replication/coordinator/coordinated_shard.h"
+#include "replication/coordinator/finished_hedges.h"
 #include "replication/coordinator/request_table.h"
 #include "replication/lease/lease_wait.h"
 
@@ -21,6 +24,7 @@ class WriteCoordinator {
   void start_write(ShardId shard_id, WriteRequest request, Callback<WriteResult> on_done);
   void handle_reply(NodeId sender_id, const WriteReplyMessage& reply);
   void handle_revocation_reply(const GrantRevocationReplyMessage& reply);
+  void report_open_writes(NodeId sender_id, ShardId shard_id, const OpenWritesQueryMessage& query);
 
  private:
   struct Write {
@@ -35,6 +39,7 @@ class WriteCoordinator {
     std::array<bool, kReplicaCount> is_tried{};  // In the current round.
     bool is_local_attempt_open = false;
     bool is_overloaded = false;
+    bool is_hedged = false;  // An attempt was sent to another region.
     LateCheck late_check = LateCheck::kUnknown;
     std::optional<std::string> barriers;  // Of the refusals with WriteState::kBelowBarrier, concatenated.
     int round_count = 0;
@@ -76,6 +81,8 @@ class WriteCoordinator {
   void acknowledge_durable_write(RequestId id, Write& write);
   // Revokes the home replica's grants and leases once that is due. Returns when to call again.
   MonotonicTime shorten_lease_wait(RequestId id, Write& write, MonotonicTime end_time);
+  // Returns the callback for the result, or null if it has been taken.
+  Callback<WriteResult> take_callback(RequestId id, Write& write);
   void finish_write(RequestId id, Write& write, Outcome outcome);
   [[nodiscard]] std::optional<Duration> find_hedge_delay(const CoordinatedShard& shard);
   [[nodiscard]] Duration get_retry_delay(const CoordinatedShard& shard);
@@ -83,6 +90,8 @@ class WriteCoordinator {
   HostContext& context_;
   CoordinatedShards& shards_;
   RequestTable<Write> writes_;
+  const RequestId boot_id_ = context_.allocate_request_id();  // Precedes the ids of this process's writes.
+  absl::flat_hash_map<ShardId, FinishedHedges> finished_hedges_;
   RecentLatency receipt_latency_;
   LatencyEstimate write_latency_;
   LatencyEstimate uncapped_write_latency_;

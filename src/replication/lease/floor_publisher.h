@@ -1,13 +1,16 @@
 #pragma once
 
+#include <bitset>
+
 #include "replication/coordinator/coordinated_shard.h"
 #include "replication/coordinator/request_table.h"
 #include "replication/lease/lease_wait.h"
 
 namespace tidemark::replication {
 
-// Serves ReadLevel::kPublishing. It asks the home replica to cover the node's read floor. If that replica is late, it
-// makes the floor a condition of the other two replicas' later grants, and waits for the end of their earlier ones.
+// Serves ReadLevel::kPublishing. It asks all replicas to cover the node's read floor, which each then requires of its
+// later grants and RegionalProbes. It needs the home replica and one other, or else both others and the end of their
+// earlier grants.
 class FloorPublisher {
  public:
   FloorPublisher(HostContext& context, CoordinatedShards& shards);
@@ -23,12 +26,15 @@ class FloorPublisher {
     Callback<ReadResult> on_done;
     MonotonicTime start_time;
     MonotonicTime timer_time;
-    bool has_asked_peers = false;
+    MonotonicTime send_time;
+    std::bitset<kReplicaCount> covering_regions;
+    std::array<std::optional<uint64_t>, kReplicaCount> epochs;  // Release 0.5 reports none.
     Duration max_wait = kMaxForeignWriteLag;
     LeaseWait lease_wait;
   };
 
-  bool send_request(RequestId id, const Publication& publication, RegionIndex region);
+  void send_requests(RequestId id, Publication& publication);
+  [[nodiscard]] bool is_covered_with_home(const Publication& publication) const;
   void wait_for_leases(RequestId id, Publication& publication);
 
   HostContext& context_;

@@ -8,6 +8,8 @@ namespace {
 
 // After a partition, a replica can vouch for the read floor of each neighbor that started this long before it.
 constexpr Duration kIdleProbeInterval = std::chrono::seconds(2);
+static_assert(kIdleProbeInterval + Options{}.status_interval + 2 * kRenewalMargin < kMaxForeignWriteLag,
+              "an idle replica must be able to serve a RegionalProbe at once");
 
 }  // namespace
 
@@ -20,6 +22,18 @@ void start_peer_probe(ReplicaState& replica) {
     context.send_message(replica.peers.get_holder(region).node_id, replica.shard_id, MessageType::kProbeRequest,
                          ProbeRequestMessage{request_id});
   }
+}
+
+ProbeReplyMessage answer_partition_probe(ReplicaState& replica, NodeId sender_id, const PartitionProbeMessage& probe) {
+  const StreamSet& streams = replica.streams;
+  ProbeReplyMessage reply{probe.request_id, replica.context.region, !replica.lifecycle.is_active(),
+                          replica.peers.get_epoch(), streams.find_logged_for_partition(probe.partition)};
+  if (probe.regional && !reply.is_refused) {
+    reply.published = replica.lease_grants.get_published(streams.get_logged());
+    reply.regional = streams.make_regional_report(probe.partition, *probe.regional);
+  }
+  replica.context.send_message(sender_id, replica.shard_id, MessageType::kProbeReply, reply);
+  return reply;
 }
 
 LeaseKeeper::LeaseKeeper(HostContext& context)
@@ -87,14 +101,12 @@ bool LeaseKeeper::handle_reply(ShardId shard_id, const ProbeReplyMessage& reply)
   return replica != nullptr && replica->read_lease.record_reply(reply);
 }
 
-void LeaseKeeper::handle_probe(NodeId sender_id, ShardId shard_id, const ProbeRequestMessage& probe,
-                               std::optional<PartitionHash> partition) {
+void LeaseKeeper::handle_probe(NodeId sender_id, ShardId shard_id, const ProbeRequestMessage& probe) {
   ReplicaState* replica = context_.replicas[to_underlying(shard_id)];
   if (replica == nullptr) return;
   const bool is_refused = !replica->lifecycle.is_active() || (probe.lease && !grant_lease(sender_id, *replica, probe));
-  ProbeReplyMessage reply{
-      probe.request_id, context_.region, is_refused, replica->peers.get_epoch(),
-      partition ? replica->streams.find_logged_for_partition(*partition) : replica->streams.get_logged()};
+  ProbeReplyMessage reply{probe.request_id, context_.region, is_refused, replica->peers.get_epoch(),
+                          replica->streams.get_logged()};
   if (probe.lease && !is_refused) reply.published = replica->lease_grants.get_published(reply.logged);
   context_.send_message(sender_id, shard_id, MessageType::kProbeReply, reply);
 }

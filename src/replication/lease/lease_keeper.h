@@ -11,6 +11,9 @@ namespace tidemark::replication {
 // Starts a renewal that requests no lease, and serves only ReadLease::covers_time.
 void start_peer_probe(ReplicaState& replica);
 
+// Returns the reply that it has sent.
+ProbeReplyMessage answer_partition_probe(ReplicaState& replica, NodeId sender_id, const PartitionProbeMessage& probe);
+
 // Renews the read leases of one loop's replicas, and grants those of their peers. All renewals of a loop start
 // together, so they cost one packet for each peer node. See journal/read-leases.md.
 class LeaseKeeper {
@@ -24,8 +27,7 @@ class LeaseKeeper {
   bool handle_reply(ShardId shard_id, const ProbeReplyMessage& reply);
 
   // Answers a probe, with or without a lease request.
-  void handle_probe(NodeId sender_id, ShardId shard_id, const ProbeRequestMessage& probe,
-                    std::optional<PartitionHash> partition = std::nullopt);
+  void handle_probe(NodeId sender_id, ShardId shard_id, const ProbeRequestMessage& probe);
   void handle_revocation(ShardId shard_id, const LeaseRevocationMessage& revocation);
 
   WitnessClient& get_witness_client() { return witness_client_; }

@@ -7,8 +7,8 @@ namespace tidemark::replication {
 // No lease is longer. Part of the protocol: a node that cannot know of a lease waits this long.
 inline constexpr Duration kMaxLeaseDuration = std::chrono::seconds(1);
 
-// A holder has applied the writes of other regions that were committed this long ago. Part of the protocol.
-inline constexpr Duration kMaxForeignWriteLag = std::chrono::seconds(2);
+// A regional read reflects the writes of other regions that were committed this long ago. Part of the protocol.
+inline constexpr Duration kMaxForeignWriteLag = std::chrono::seconds(3);
 
 // How long a loop keeps its leases after a regional read, and after a write.
 inline constexpr Duration kReadDemandDuration = std::chrono::hours(1);
@@ -49,5 +49,6 @@ constexpr uint32_t ceil_to_micros(Duration duration) {
 
 // Converts a duration on the holder's clock into one that is at least as long on any other node's.
 constexpr Duration add_drift_allowance(Duration duration) { return duration + duration / 256; }
+constexpr Duration subtract_drift_allowance(Duration duration) { return duration - duration / 256; }
 
 }  // namespace tidemark::replication

@@ -10,7 +10,7 @@ void Follower::handle_append(const AppendMessage& append) {
   if (!check_append(append)) return;
   handle_confirmation(append.entry.get_previous());
   handle_confirmation(append.entry.sequence);
-  if (!accept_entry(append.entry, append.get_coordinator_region())) return;
+  if (!accept_entry(append, append.get_coordinator_region())) return;
   log_entry<RecordType::kEntry>(append, Duration{});
 }
 
@@ -19,7 +19,7 @@ void Follower::handle_early_append(const EarlyAppendMessage& early) {
   if (!check_append(append) || append.entry.span != 1 || early.unconfirmed_span > append.entry.uncommitted_span) return;
   handle_confirmation(append.entry.get_previous() - early.unconfirmed_span);
   if (append.entry.sequence <= state_.streams.get_tail_fences()[origin_region_]) return;
-  if (!accept_entry(append.entry, append.get_coordinator_region().value_or(origin_region_))) return;
+  if (!accept_entry(append, append.get_coordinator_region().value_or(origin_region_))) return;
   log_entry<RecordType::kUnconfirmedEntry>(append, std::chrono::microseconds(early.sync_delay_micros));
 }
 
@@ -39,7 +39,8 @@ bool Follower::check_append(const AppendMessage& append) {
   return append.term.value_or(0) >= state_.seals[origin_region_].term;
 }
 
-bool Follower::accept_entry(const Entry& entry, std::optional<RegionIndex> coordinator_region) {
+bool Follower::accept_entry(const AppendMessage& append, std::optional<RegionIndex> coordinator_region) {
+  const Entry& entry = append.entry;
   if (context_.is_disk_overloaded()) return false;
   // An applied entry is still acknowledged, because the repair of the fences waits until its origin has applied it too.
   if (context_.store.may_lack_fences(state_.shard_id) && !entry.mutation.empty() &&
@@ -57,7 +58,7 @@ bool Follower::accept_entry(const Entry& entry, std::optional<RegionIndex> coord
     return false;
   }
   accepted_through_ = entry.sequence;
-  state_.streams.record_arrival(entry, coordinator_region);
+  state_.streams.record_arrival(entry, {append.requester.node_id, append.requester.request_id, coordinator_region});
   return true;
 }
 

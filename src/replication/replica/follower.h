@@ -23,7 +23,7 @@ class Follower {
 
  private:
   [[nodiscard]] bool check_append(const AppendMessage& append);
-  [[nodiscard]] bool accept_entry(const Entry& entry, std::optional<RegionIndex> coordinator_region);
+  [[nodiscard]] bool accept_entry(const AppendMessage& append, std::optional<RegionIndex> coordinator_region);
   template <RecordType kType>
   void log_entry(const AppendMessage& append, Duration max_sync_delay);
   void handle_durable_entry(RecordType type, LogPosition position, std::string_view body, const Requester& requester);

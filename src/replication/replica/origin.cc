@@ -34,6 +34,10 @@ void Origin::handle_write(NodeId sender_id, const WriteRequestMessage& request, 
     return;
   }
   pending.mutation = request.mutation;
+  if (!is_batch_part && request.version_micros != 0) {
+    pending.version_time = context_.scheduler.get_time() +
+                           std::chrono::microseconds(static_cast<int64_t>(request.version_micros - *now_micros));
+  }
   append_entry(std::move(pending), *now_micros);
   if (request.version_micros != 0) context_.lease_demand.record_write(context_.last_append_time);
 }
@@ -96,7 +100,7 @@ void Origin::log_entry(PendingEntry pending) {
   if (pending.is_awaited) prompt_through_ = pending.sequence;
   const bool may_wait = !pending.is_awaited && sent_count_ == pending_.size() && can_send_early(pending);
   const PendingEntry& queued = pending_.push_back(std::move(pending));
-  state_.streams.record_arrival(make_entry(queued), queued.requester.region);
+  state_.streams.record_arrival(make_entry(queued), queued.requester);
   context_.log_writer.append_record(
       RecordType::kEntry, state_.shard_id, make_entry(queued),
       [this](LogPosition position, std::string_view body) {
@@ -147,6 +151,7 @@ void Origin::commit_entries() {
         context_.commit_latency.add_sample(std::min(latency, kMaxResendTimeout));
       }
       context_.pending_window.record_latency(pending.append_pending_bytes, now - pending.append_time);
+      if (pending.version_time != MonotonicTime{}) context_.retry_gate.record_commit(now - pending.version_time, now);
     }
     remove_pending_bytes(pending.mutation);
     answer_repeated_attempts(pending, is_fenced);

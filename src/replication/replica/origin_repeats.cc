@@ -19,6 +19,11 @@ void Origin::check_late_write(NodeId sender_id, const LateWriteCheckMessage& che
   const auto send_state = [&](WriteState state, Sequence sequence = 0) {
     send_write_reply(state_, requester, {.state = state, .region = context_.region, .sequence = sequence});
   };
+  const std::chrono::microseconds age(check.max_visible_micros - request.version_micros);
+  if (check.is_retry && request.coordinator_region == context_.region &&
+      !context_.retry_gate.try_admit_retry(age, context_.scheduler.get_time())) {
+    return send_state(WriteState::kOverloaded);
+  }
   const RecentWrites* writes = state_.streams.find_recent_writes();
   if (writes == nullptr || !state_.lifecycle.is_active() || state_.streams.is_own_tail_open() ||
       !is_well_formed_mutation(request.mutation) || !writes->covers_version(request.version_micros)) {

@@ -24,6 +24,7 @@ struct PendingEntry {
   bool is_fenced = false;                     // A peer has met a drop fence.
   std::bitset<kReplicaCount> synced_regions;  // The replicas on which it is durable.
   ClockMicros peer_clock_micros = 0;
+  MonotonicTime version_time;  // When the cluster time passes its version. Zero unless a RetryGate measures it.
   MonotonicTime send_time;
   MonotonicTime append_time;
   size_t append_pending_bytes = 0;  // HostContext::pending_bytes at append_time.

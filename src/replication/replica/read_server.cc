@@ -25,7 +25,7 @@ void ReadServer::handle_read(NodeId sender_id, ReadRequestMessage read, std::opt
   if (read.committed) state_.streams.confirm_entries(*read.committed);
   if (read.floor_age_millis) {
     const Duration age = std::chrono::milliseconds(*read.floor_age_millis);
-    reader.floor_time = context_.scheduler.get_time() - (2 * age - add_drift_allowance(age));
+    reader.floor_time = context_.scheduler.get_time() - subtract_drift_allowance(age);
     // Before format 3, release 0.5 adds a single vector, which keeps older releases from serving the request.
     if (read.probed.size() == 1 && read.probed.front() == Vector{}) read.probed.clear();
   }
@@ -34,12 +34,19 @@ void ReadServer::handle_read(NodeId sender_id, ReadRequestMessage read, std::opt
     reader.probe = {state_.peers.get_epoch()};
     read.probed.assign(2, state_.streams.get_logged());
   }
+  if (read.regional) {
+    if (!reader.probe || !reader.partition) return;
+    const ProbeReplyMessage reply =
+        answer_partition_probe(state_, sender_id, {read.request_id, *reader.partition, read.regional});
+    read.probed.assign(2, reply.regional->required);
+    raise_vector(read.floor, *reply.published);
+  }
   const std::optional<Duration> due_delay = state_.streams.apply_due_entries();
   if (read.mode == ReadMode::kLeased) {
     const MonotonicTime time = arrival_time ? *arrival_time : context_.scheduler.get_time();
     if (!check_lease(time)) return send_reply(reader, Outcome::kUnavailable);
     if (!context_.witness_client->check_grant(time)) return await_grant(reader, read, time);
-  } else if (reader.partition) {
+  } else if (reader.partition && !read.regional) {
     context_.lease_demand.record_other_read();
   }
   if (check_readiness(reader, read)) return serve_read(reader, read.request, sender_id == context_.node_id);
@@ -115,8 +122,13 @@ bool ReadServer::check_readiness(Reader& reader, const ReadRequestMessage& read)
   if (reader.floor_time && !state_.read_lease.covers_time(*reader.floor_time, applied)) return false;
   if (read.probed.empty()) return true;
   const bool is_partition_probed = reader.partition && read.mode >= ReadMode::kPartitionProbed;
-  const Vector covered = is_partition_probed ? state_.streams.find_applied_for_partition(*reader.partition) : applied;
+  Vector covered = applied;
+  if (is_partition_probed) {
+    covered = read.regional ? state_.streams.find_applied_for_reader(*reader.partition, read.regional->region)
+                            : state_.streams.find_applied_for_partition(*reader.partition);
+  }
   if (reader.probe) reader.probe->covered = covered;
+  if (read.regional) reader.applied = applied;
   return std::ranges::count_if(read.probed, [&](const Vector& logged) {
            return covers_vector(covered, logged) && !state_.streams.has_skipped(logged);
          }) >= 2;
@@ -178,9 +190,12 @@ void ReadServer::send_lease_report(const Reader& reader) {
 }
 
 void ReadServer::send_reply(const Reader& reader, Outcome outcome, std::string_view rows) {
-  context_.send_message(
-      reader.node_id, state_.shard_id, MessageType::kReadReply,
-      ReadReplyMessage{reader.request_id, context_.region, outcome, state_.streams.get_visible(), rows, reader.probe});
+  ReadReplyMessage reply{reader.request_id, context_.region, outcome, state_.streams.get_visible(), rows, reader.probe};
+  if (reader.applied) {
+    reply.lease_micros.emplace();  // No field can follow an absent one.
+    reply.applied = reader.applied;
+  }
+  context_.send_message(reader.node_id, state_.shard_id, MessageType::kReadReply, reply);
 }
 
 }  // namespace tidemark::replication

@@ -30,6 +30,7 @@ class ReadServer {
     std::optional<SelfProbe> probe;
     std::optional<MonotonicTime> floor_time;  // The replica must hold everything that was committed then.
     bool reports_leases = false;
+    std::optional<Vector> applied;  // See ReadReplyMessage::applied.
   };
   struct WaitingRead {
     Reader reader;
@@ -42,7 +43,7 @@ class ReadServer {
   void await_grant(const Reader& reader, const ReadRequestMessage& read, MonotonicTime arrival_time);
   void probe_peers(MonotonicTime floor_time, MonotonicTime now);
   void check_again_after(Duration delay);
-  // Also updates reader.probe.
+  // Also updates reader.probe and reader.applied.
   [[nodiscard]] bool check_readiness(Reader& reader, const ReadRequestMessage& read) const;
   // With `replies_directly`, the client's callback may run inside this call.
   void serve_read(const Reader& reader, std::string_view request, bool replies_directly);

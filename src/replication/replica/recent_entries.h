@@ -40,17 +40,20 @@ class RecentEntries {
     summaries_.push_back({partition, coordinator_region, entry.mutation.empty()});
   }
 
-  // Returns the highest sequence such that no entry after `sequence` and up to it can be relevant.
+  // Returns the highest sequence such that no entry after `sequence` and up to it can be relevant. `is_relevant` takes
+  // an entry's summary and sequence.
   template <typename Predicate>
   [[nodiscard]] Sequence skip_forward(Sequence sequence, Predicate is_relevant) const {
-    while (sequence >= start_ && sequence < get_end() && !is_relevant(summaries_[sequence - start_])) ++sequence;
+    while (sequence >= start_ && sequence < get_end() && !is_relevant(summaries_[sequence - start_], sequence + 1))
+      ++sequence;
     return sequence;
   }
 
   // Returns the lowest sequence such that no entry after it and up to `sequence` can be relevant.
   template <typename Predicate>
   [[nodiscard]] Sequence skip_backward(Sequence sequence, Predicate is_relevant) const {
-    while (sequence > start_ && sequence <= get_end() && !is_relevant(summaries_[sequence - start_ - 1])) --sequence;
+    while (sequence > start_ && sequence <= get_end() && !is_relevant(summaries_[sequence - start_ - 1], sequence))
+      --sequence;
     return sequence;
   }
 

@@ -12,8 +12,12 @@ namespace {
 
 // Between these counts, a write is kept for longer than drivers wait before they speculate.
 constexpr size_t kMinWriteCount = 128;
-constexpr size_t kMaxWriteCount = 1024;
+constexpr size_t kUsualWriteCount = 1024;
 constexpr ClockMicros kRetentionMicros = 2'500'000;
+// On a busier shard it is kept for longer than a loaded node delays a check, which would otherwise become a search.
+// The memory follows the node's write rate.
+constexpr size_t kMaxWriteCount = 16384;
+constexpr ClockMicros kBusyRetentionMicros = 600'000;
 
 // Writes are evicted in groups, since the oldest ones have left the processor's cache.
 constexpr size_t kEvictedWriteCount = 32;
@@ -35,16 +39,19 @@ void RecentWrites::add_entry(const Entry& entry, const std::optional<MutationHea
   const ClockMicros version_micros = header->version.clock_micros;
   max_version_micros_ = std::max(max_version_micros_, version_micros);
   const MutationSummary summary = summarize_mutation(entry.mutation);
-  if (++added_count_ % kEvictedWriteCount == 0) evict_writes();
+  if (++added_count_ % kEvictedWriteCount == 0) evict_writes(max_version_micros_);
   writes_.push_back({version_micros, max_version_micros_, compute_digest(*header, entry.mutation),
                      entry.stream == own_stream_ ? entry.sequence : 0, partition, summary.cells,
                      summary.has_other_versions});
 }
 
-void RecentWrites::evict_writes() {
+void RecentWrites::evict_writes(ClockMicros now_micros) {
   while (writes_.size() >= kMinWriteCount + kEvictedWriteCount) {
     const ClockMicros evicted_micros = writes_[kEvictedWriteCount - 1].max_version_micros;
-    if (writes_.size() < kMaxWriteCount && evicted_micros + kRetentionMicros >= max_version_micros_) return;
+    const bool is_retained = writes_.size() < kUsualWriteCount
+                                 ? evicted_micros + kRetentionMicros >= max_version_micros_
+                                 : evicted_micros + kBusyRetentionMicros >= now_micros;
+    if (is_retained && writes_.size() < kMaxWriteCount) return;
     add_untracked_versions(evicted_micros);
     writes_.erase(writes_.begin(), writes_.begin() + kEvictedWriteCount);
   }
@@ -55,6 +62,7 @@ ClockMicros RecentWrites::get_max_version_micros(PartitionHash partition) const 
   for (size_t index = writes_.size(); index-- > 0;) {
     const Write& write = writes_[index];
     if (write.max_version_micros <= max_micros) break;
+    if (writes_.size() - index > kUsualWriteCount) return write.max_version_micros;
     if (may_overlap(partition, write.partition)) max_micros = std::max(max_micros, write.version_micros);
   }
   return max_micros;

@@ -30,6 +30,9 @@ class RecentWrites {
   // The replica may hold versions up to `max_micros` that add_entry has not seen.
   void add_untracked_versions(ClockMicros max_micros) { untracked_micros_ = std::max(untracked_micros_, max_micros); }
 
+  // Frees the writes of a shard that is no longer busy. `now_micros` is the cluster time.
+  void evict_writes(ClockMicros now_micros);
+
   // Returns an upper bound on the versions in `partition`.
   [[nodiscard]] ClockMicros get_max_version_micros(PartitionHash partition) const;
 
@@ -50,8 +53,6 @@ class RecentWrites {
     ChangedCells cells;
     bool has_other_versions = false;
   };
-
-  void evict_writes();
 
   const RegionIndex own_stream_;
   uint32_t added_count_ = 0;

@@ -225,6 +225,8 @@ void Replica::handle_tick() {
   state_.streams.apply_due_entries();
   // Records that the clock has passed the applied versions, so that their reads need no reading once it is withheld.
   static_cast<void>(state_.streams.find_future_version(kAnyPartition));
+  state_.streams.forget_hedged_entries();
+  state_.streams.evict_recent_writes();
   state_.streams.mark_overdue(reported_at_last_tick_);
   for (RegionIndex region = 0; region < kReplicaCount; ++region) {
     raise_vector(reported_at_last_tick_, state_.peers[region].applied);

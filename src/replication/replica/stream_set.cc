@@ -42,11 +42,15 @@ ApplyResult StreamSet::apply_entry(const Entry& entry) {
   return result;
 }
 
-void StreamSet::record_arrival(const Entry& entry, std::optional<RegionIndex> coordinator_region) {
+void StreamSet::record_arrival(const Entry& entry, const Requester& requester) {
   const std::optional<MutationHeader> header = read_mutation_header(entry.mutation);
   const PartitionHash partition = header ? hash_written_partition(*header) : kAnyPartition;
   recent_writes_.add_entry(entry, header, partition);
-  recent_entries_[entry.stream].add_entry(entry, partition, coordinator_region);
+  recent_entries_[entry.stream].add_entry(entry, partition, requester.region);
+  if (requester.region.value_or(entry.stream) != entry.stream && requester.node_id != NodeId{}) [[unlikely]] {
+    hedged_entries_.add_entry(
+        entry.stream, {entry.sequence, {requester.node_id, requester.request_id}, environment_.scheduler.get_time()});
+  }
 }
 
 void StreamSet::record_version(const Entry& entry, const std::optional<MutationHeader>& header) {

@@ -10,6 +10,7 @@
 #include "replication/environment.h"
 #include "replication/repair/entry_archive.h"
 #include "replication/replica/future_versions.h"
+#include "replication/replica/hedged_entries.h"
 #include "replication/replica/held_entries.h"
 #include "replication/replica/latest_versions.h"
 #include "replication/replica/recent_entries.h"
@@ -83,7 +84,9 @@ class StreamSet {
   [[nodiscard]] bool is_fetching_own_entries() const { return is_fetching_own_entries_ || is_log_damaged_; }
 
   // Call for each live entry, before it is logged.
-  void record_arrival(const Entry& entry, std::optional<RegionIndex> coordinator_region);
+  void record_arrival(const Entry& entry, const Requester& requester);
+  void forget_hedged_entries() { hedged_entries_.remove_old_entries(environment_.scheduler.get_time()); }
+  void evict_recent_writes() { recent_writes_.evict_writes(environment_.read_clock().value_or(0)); }
 
   // Raises the vectors, closed timestamps, jumps and fork counts to those in `state`.
   void merge_state(const proto::ShardState& state);
@@ -148,6 +151,11 @@ class StreamSet {
   // get_applied, raised past the entries that cannot change `partition`, or that no node of this region coordinated.
   [[nodiscard]] Vector find_applied_for_partition(PartitionHash partition) const;
   [[nodiscard]] Vector find_applied_for_region() const;
+  // For a regional read in another region: get_logged, lowered past the latest entries that it need not reflect, and
+  // get_applied, raised past those that its region cannot have acknowledged or whose write is applied in another
+  // stream.
+  [[nodiscard]] RegionalReport make_regional_report(PartitionHash partition, const RegionalProbe& probe) const;
+  [[nodiscard]] Vector find_applied_for_reader(PartitionHash partition, RegionIndex reader_region) const;
   [[nodiscard]] const Vector& get_flushed_applied() const { return flushed_applied_; }
   // This replica's own element counts the forks that it found; the others count those it has merged from that peer.
   [[nodiscard]] const Vector& get_fork_counts() const { return fork_counts_; }
@@ -202,6 +210,7 @@ class StreamSet {
   std::optional<Duration> apply_due_entries(HeldEntries& held_entries);
   [[nodiscard]] Duration get_hold_duration(ClockMicros version_micros);
   void settle_unconfirmed_entries(RegionIndex stream);
+  [[nodiscard]] bool has_applied_copy(RegionIndex stream, Sequence sequence) const;
   void report_progress();
 
   // What most entries use comes first; see prefetch_stream.
@@ -241,6 +250,7 @@ class StreamSet {
   ClockMicros closable_micros_ = 0;
   ClockMicros search_limit_micros_ = 0;
   Vector past_commits_{};
+  HedgedEntries hedged_entries_;
   Task on_progress_;
 };
 

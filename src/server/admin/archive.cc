@@ -5,6 +5,7 @@
 #include "backup/timeouts.h"
 #include "base/loop_assignment.h"
 #include "base/status_macros.h"
+#include "catalog/notifications.pb.h"
 #include "cluster/scrub/scrub_call.h"
 #include "server/admin/backup.h"
 #include "server/admin/loop_call.h"
@@ -17,6 +18,20 @@ namespace {
 constexpr size_t kReplyBytes = size_t{2} << 20;
 // After this time, the command should try another replica.
 constexpr ClockMicros kMaxClosureLagMicros = 40'000'000;
+constexpr Duration kRequestTimeout = std::chrono::seconds(1);
+
+// An idle shard resumes closing only once each of its replicas has been asked.
+void request_closure(const LoopHandles& handles, ShardId shard_id, ClockMicros closed_micros) {
+  catalog::CatalogRequest request;
+  request.set_required_closed_micros(closed_micros);
+  handles.loop.run_task_and_wait([&] {
+    for (RegionIndex region = 0; region < kReplicaCount; ++region) {
+      handles.router.call_replica(
+          shard_id, {region, replication::ServiceId::kCatalog, request.SerializeAsString(), kRequestTimeout},
+          [](const absl::StatusOr<replication::CallReply>& /*reply*/) {});
+    }
+  });
+}
 
 }  // namespace
 
@@ -44,6 +59,7 @@ absl::StatusOr<backup::ArchiveReadReply> read_closed_records(const NodeHandles& 
                          std::move(on_done));
     });
     if (absl::IsOutOfRange(exported.status())) {
+      request_closure(handles, shard_id, request.min_closed_micros());
       reply.set_is_waiting(true);
       break;
     }
@@ -59,8 +75,17 @@ absl::StatusOr<backup::ArchiveReadReply> read_closed_records(const NodeHandles& 
   }
   TIDEMARK_ASSIGN_OR_RETURN(const ClockMicros now_micros, read_cluster_time(node));
   if (reply.is_waiting() && now_micros > request.min_closed_micros() + kMaxClosureLagMicros)
-    return absl::UnavailableError(fmt::format("the closed timestamp of shard {} does not advance", request.shard()));
+    return absl::UnavailableError(fmt::format(
+        "the closed timestamp of shard {} does not advance. If `tidemark recover` has left out a node, start "
+        "it and recover again, or remove it",
+        request.shard()));
   reply.set_clock_micros(now_micros);
+  const cluster::TimestampSchedule& schedule = record.timestamp_schedule();
+  for (int index = 0; index < schedule.epochs_size() - (schedule.deadline_micros() != 0 ? 1 : 0); ++index) {
+    backup::WallOffset& offset = *reply.add_wall_offsets();
+    offset.set_start_micros(schedule.epochs(index).first_timestamp_micros());
+    offset.set_offset_micros(schedule.epochs(index).wall_offset_micros());
+  }
   return reply;
 }
 

@@ -21,28 +21,6 @@ namespace {
 constexpr int kQuorumSize = 2;
 constexpr size_t kBusiestTenantCount = 8;
 
-void copy_report(const NodeReport& report, bool is_node_isolated, NodeStatus& node) {
-  node.set_state(is_node_isolated ? kIsolatedState : report.unready_reason().empty() ? kServingState : kUnreadyState);
-  node.set_detail(is_node_isolated ? "the other replicas cannot reach it" : report.unready_reason());
-  node.set_release(report.release());
-  node.set_newest_format(report.newest_format());
-  node.set_active_format(report.active_format());
-  node.set_is_rollback_possible(report.is_rollback_possible());
-  if (report.has_clock_uncertainty_micros()) {
-    node.set_clock_uncertainty_micros(report.clock_uncertainty_micros());
-    node.set_wall_clock_offset_seconds(report.wall_clock_offset_seconds());
-  }
-  if (report.has_traffic()) *node.mutable_traffic() = summarize_traffic(report.traffic());
-  if (report.has_certificate_expiry_time()) node.set_certificate_expiry_time(report.certificate_expiry_time());
-  node.set_damaged_range_count(report.damaged_range_count());
-  if (report.has_free_disk_bytes()) node.set_free_disk_bytes(report.free_disk_bytes());
-  node.set_store_bytes(report.store_bytes());
-  node.set_is_log_overloaded(report.is_log_overloaded());
-  node.set_is_log_damaged(report.is_log_damaged());
-  node.set_required_format(report.required_format());
-  node.set_is_time_service_failing(report.is_time_service_failing());
-}
-
 // A spare has copies only if a recovery has lost its addition. They count before they are known to conflict.
 bool has_unmerged_copies(const cluster::Member& member, const NodeReport& report) {
   using replication::ReplicaPhase;
@@ -160,6 +138,26 @@ void add_down_links(const ReportIndex& index, ClusterStatus& status) {
   }
 }
 
+void add_moves(const cluster::ClusterRecord& record, const ReportIndex& index, ClusterStatus& status) {
+  const auto is_live = [&index](NodeId node_id) { return index.find_report(to_underlying(node_id)) != nullptr; };
+  status.set_running_move_count(cluster::count_running_moves(record));
+  status.set_waiting_move_count(cluster::plan_moves(record, is_live).size());
+  // The planner leaves out a node that is down, and continues when it returns.
+  const std::vector<cluster::PlannedMove> full_plan = cluster::plan_moves(record, [](NodeId /*id*/) { return true; });
+  status.set_blocked_move_count(full_plan.size() - std::min<size_t>(full_plan.size(), status.waiting_move_count()));
+  std::set<uint32_t> target_ids;
+  for (const cluster::ShardPlacement& shard : record.shards())
+    target_ids.insert(shard.incoming_ids().begin(), shard.incoming_ids().end());
+  for (const cluster::PlannedMove& move : full_plan) target_ids.insert(to_underlying(move.target_id));
+  // No move starts beside a replica that is down.
+  const bool is_stalled = status.running_move_count() == 0 && status.waiting_move_count() > 0;
+  for (const NodeStatus& node : status.nodes()) {
+    if (node.state() == kDownState &&
+        (target_ids.contains(node.node_id()) || (is_stalled && node.membership() == "active")))
+      status.add_awaited_node_ids(node.node_id());
+  }
+}
+
 // A node that is down reports nothing. Unless it is fenced, it blocks no rollback, which may be what lets it start.
 std::string get_rollback_blocker(const UpgradeStatus& upgrade) {
   std::vector<std::string> blockers;
@@ -193,8 +191,32 @@ std::string get_finalize_blocker(const UpgradeStatus& upgrade, const std::vector
 
 }  // namespace
 
+void copy_report(const NodeReport& report, bool is_node_isolated, NodeStatus& node) {
+  node.set_state(is_node_isolated ? kIsolatedState : report.unready_reason().empty() ? kServingState : kUnreadyState);
+  node.set_detail(is_node_isolated ? "the other replicas cannot reach it" : report.unready_reason());
+  node.set_release(report.release());
+  node.set_newest_format(report.newest_format());
+  node.set_active_format(report.active_format());
+  node.set_is_rollback_possible(report.is_rollback_possible());
+  if (report.has_clock_uncertainty_micros()) {
+    node.set_clock_uncertainty_micros(report.clock_uncertainty_micros());
+    node.set_wall_clock_offset_seconds(report.wall_clock_offset_seconds());
+  }
+  if (report.has_traffic()) *node.mutable_traffic() = summarize_traffic(report.traffic());
+  if (const std::optional<double> millis = compute_sync_millis(report.traffic())) node.set_sync_millis(*millis);
+  node.set_is_refusing_connections(report.traffic().connection_refusal_count() > 0);
+  if (report.has_certificate_expiry_time()) node.set_certificate_expiry_time(report.certificate_expiry_time());
+  node.set_damaged_range_count(report.damaged_range_count());
+  if (report.has_free_disk_bytes()) node.set_free_disk_bytes(report.free_disk_bytes());
+  node.set_store_bytes(report.store_bytes());
+  node.set_is_log_overloaded(report.is_log_overloaded());
+  node.set_is_log_damaged(report.is_log_damaged());
+  node.set_required_format(report.required_format());
+  node.set_is_time_service_failing(report.is_time_service_failing());
+}
+
 ClusterStatus summarize_cluster(const cluster::ClusterRecord& record, NodeId reporting_node_id,
-                                const std::vector<absl::StatusOr<NodeReport>>& reports, uint32_t started_move_count) {
+                                const std::vector<absl::StatusOr<NodeReport>>& reports, uint32_t finished_move_count) {
   ClusterStatus status;
   status.set_cluster_name(record.cluster_name());
   status.set_cluster_id(fmt::format("{:016x}", record.cluster_id()));
@@ -211,10 +233,8 @@ ClusterStatus summarize_cluster(const cluster::ClusterRecord& record, NodeId rep
   status.set_tolerated_failure_count(
       std::min(status.tolerated_failure_count(), count_tolerated_clock_failures(record, index, status)));
 
-  const auto is_live = [&index](NodeId node_id) { return index.find_report(to_underlying(node_id)) != nullptr; };
-  status.set_running_move_count(cluster::count_running_moves(record));
-  status.set_waiting_move_count(cluster::plan_moves(record, is_live).size());
-  status.set_finished_move_count(started_move_count - std::min(started_move_count, status.running_move_count()));
+  add_moves(record, index, status);
+  status.set_finished_move_count(finished_move_count);
 
   check_node_stops(record, index, status);
   diagnose_cluster(status);

@@ -10,11 +10,14 @@
 
 namespace tidemark::server {
 
+// Sets the fields of `node` that follow from its own report.
+void copy_report(const NodeReport& report, bool is_node_isolated, NodeStatus& node);
+
 // `reports` is in the order of record.members(). The replicas of an isolated node do not count as voting.
-// `started_move_count` is that of the current rebalance.
+// `finished_move_count` is that of the current rebalance.
 ClusterStatus summarize_cluster(const cluster::ClusterRecord& record, NodeId reporting_node_id,
                                 const std::vector<absl::StatusOr<NodeReport>>& reports,
-                                uint32_t started_move_count = 0);
+                                uint32_t finished_move_count = 0);
 
 // Says whether the newest format of any node can be activated while `down_node_ids` may be down.
 UpgradeStatus summarize_upgrade(const ClusterStatus& status, const std::vector<uint32_t>& down_node_ids);

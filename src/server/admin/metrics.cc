@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/counter.h"
+#include "net/peer/message_counts.h"
 #include "server/admin/activity.h"
 #include "server/admin/loop_call.h"
 #include "server/admin/node_report.h"
@@ -123,10 +124,22 @@ void add_counters(MetricList& metrics) {
   }
 }
 
+void add_message_metrics(MetricList& metrics) {
+  metrics.begin_family("peer_messages_total", "Exchanged with other nodes, by the numbers of the wire format.",
+                       MetricType::Counter);
+  for (const net::MessageCount& messages : net::list_message_counts()) {
+    metrics.add_sample(messages.count, {{"direction", messages.direction == net::Direction::kSent ? "out" : "in"},
+                                        {"protocol", std::to_string(to_underlying(messages.protocol))},
+                                        {"type", std::to_string(messages.type)}});
+  }
+}
+
 void add_request_metrics(const cql::SessionStatistics& statistics, MetricList& metrics) {
   metrics.add_gauge("client_connections", "Open CQL connections.", statistics.connection_count);
   metrics.add_gauge("prepared_bytes", "The memory of prepared statements.", statistics.prepared_bytes);
-  metrics.begin_family("request_duration_seconds", "From a request's arrival to its response.", MetricType::Histogram);
+  metrics.begin_family("request_duration_seconds",
+                       "From a request's arrival to its response, without waits for a rate quota.",
+                       MetricType::Histogram);
   for (size_t kind = 0; kind < cql::kRequestKindNames.size(); ++kind) {
     metrics.add_histogram(statistics.latencies[kind], {{"kind", cql::kRequestKindNames[kind]}});
   }
@@ -203,6 +216,7 @@ std::string format_metrics(const NodeHandles& node) {
   add_link_metrics(report, copy_record(node), metrics);
   add_transfer_metrics(report, metrics);
   add_counters(metrics);
+  add_message_metrics(metrics);
   const cql::SessionStatistics statistics = collect_session_statistics(node);
   add_request_metrics(statistics, metrics);
   add_tenant_metrics(statistics, metrics);

@@ -22,7 +22,11 @@
 
 namespace tidemark::server {
 
+class ClientConnections;
+class ClusterHistory;
+class NodeHistory;
 class NodeMonitor;
+class RequestLedger;
 
 // The objects of one event loop. They are used on that loop only.
 struct LoopHandles {
@@ -34,6 +38,7 @@ struct LoopHandles {
   cql::SessionHost& session_host;
   catalog::Catalog& catalog;
   coordination::Database& database;
+  const ClientConnections& clients;
 };
 
 // What the admin endpoint may use of a running node. Everything must outlive the AdminServer.
@@ -56,7 +61,11 @@ struct NodeHandles {
   std::shared_ptr<std::map<uint32_t, cluster::Member>> applicants =
       std::make_shared<std::map<uint32_t, cluster::Member>>();
   std::shared_ptr<SnapshotLeases> backup_snapshots = std::make_shared<SnapshotLeases>();
-  std::shared_ptr<const NodeMonitor> monitor;  // Set by the AdminServer.
+  // Set by the AdminServer.
+  std::shared_ptr<const NodeMonitor> monitor;
+  std::shared_ptr<NodeHistory> node_history;
+  std::shared_ptr<ClusterHistory> cluster_history;
+  std::shared_ptr<RequestLedger> request_ledger;
 };
 
 }  // namespace tidemark::server

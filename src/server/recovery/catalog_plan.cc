@@ -8,6 +8,7 @@
 #include "catalog/recovery_ids.h"
 #include "catalog/restore_mark.h"
 #include "cluster/record_shard.h"
+#include "model/feed_entry.h"
 #include "model/mutation.h"
 #include "server/recovery/lost_types.h"
 
@@ -48,6 +49,9 @@ class CatalogPlanner {
         skip_fenced_generations(key, has_keyspace ? keyspace_revision : 0, *table);
         if (has_keyspace) restore_columns(keyspace, record.revision(), *table);
         if (has_lost_change) end_backfill_mode(key, *table);
+        // A lost change may have enabled the feed, so its next enabling follows a gap.
+        if ((has_lost_change || plan_.may_lack_writes()) && table->options().change_feed().start_micros() == 0)
+          table->mutable_options()->mutable_change_feed()->set_start_micros(1);
         if (registers_.contains(make_descriptor_key(DescriptorKind::kKeyspace, key.partition)))
           table->set_keyspace_revision(revision);
         record.set_value(table->SerializeAsString());
@@ -86,6 +90,13 @@ class CatalogPlanner {
     }
   }
 
+  // A consumer may have read lost changes, or have passed the versions of those that a merged copy adds.
+  void invalidate_feeds() {
+    if (catalog_.max_feed_start_micros == 0) return;
+    plan_.add_mutations(make_feed_loss_mutation(catalog_.max_feed_start_micros));
+    notes_.insert("Change feeds may be incomplete. Their reads fail until cdc is disabled and enabled again.");
+  }
+
  private:
   // Returns the table's highest generation that a shard has fenced, or zero.
   [[nodiscard]] uint32_t get_fenced_generation(uint64_t table_id) const {
@@ -102,6 +113,15 @@ class CatalogPlanner {
     if (fenced_generation < table.generation()) return;
     notes_.insert(describe_key(key) + " was truncated or dropped, and keeps only the rows written since.");
     table.set_generation(catalog::compute_next_generation(fenced_generation, keyspace_revision));
+    // A truncation ends the store format of the backfill mode, and that of an earlier release.
+    for (const std::vector<const CopyCatalog*>& copies : catalog_.copies) {
+      for (const CopyCatalog* copy : copies) {
+        for (const backup::Store& store : copy->stores()) {
+          if (store.table_id() == table.table_id() && store.generation() == table.generation())
+            table.set_store_format(get_store_name(store).format);
+        }
+      }
+    }
     table.set_state(catalog::OBJECT_STATE_LIVE);
     table.clear_write_block();
     table.clear_next_generation_start();
@@ -154,6 +174,7 @@ void continue_catalog(const SurvivingCatalog& catalog, const std::vector<const C
     if (static_cast<ShardId>(plan.shard_id()) == cluster::get_record_shard()) planner.continue_cluster_register();
   }
   planner.restore_fences(returning_copies);
+  if (plan.may_lack_writes() || !plan.merged_node_ids().empty()) planner.invalidate_feeds();
 }
 
 }  // namespace tidemark::server

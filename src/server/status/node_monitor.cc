@@ -2,13 +2,16 @@
 
 #include <absl/algorithm/container.h>
 
-#include <atomic>
 #include <map>
 
 #include "cluster/move_planner.h"
+#include "net/listener.h"
+#include "server/client_connections.h"
 #include "server/status/applied_history.h"
+#include "server/status/node_history.h"
 #include "server/status/traffic.h"
 #include "server/status/traffic_timeline.h"
+#include "storage/log/threaded_log.h"
 
 namespace tidemark::server {
 namespace {
@@ -39,24 +42,50 @@ void schedule_samples(Scheduler& scheduler, Task task) {
   });
 }
 
-uint32_t sum_move_counts(const cluster::ClusterRecord& record) {
-  uint32_t sum = 0;
-  for (const cluster::ShardPlacement& shard : record.shards()) sum += absl::c_accumulate(shard.move_counts(), 0U);
-  return sum;
+std::vector<uint32_t> list_placements(const cluster::ClusterRecord& record) {
+  std::vector<uint32_t> node_ids;
+  for (const cluster::ShardPlacement& shard : record.shards())
+    node_ids.insert(node_ids.end(), shard.node_ids().begin(), shard.node_ids().end());
+  return node_ids;
 }
+
+// Returns what has happened to the node's log and listeners since the previous call.
+class ResourceSampler {
+ public:
+  explicit ResourceSampler(const lifecycle::DataDirectory& data_directory) : data_directory_(data_directory) {}
+
+  TrafficCounts take_sample() {
+    const storage::SyncStatistics previous = std::exchange(syncs_, data_directory_.get_sync_statistics());
+    const uint64_t previous_refused_count = std::exchange(refused_count_, net::kRefusedConnectionCounter.get_value());
+    TrafficCounts counts;
+    counts.set_sync_count(syncs_.sync_count - previous.sync_count);
+    counts.set_sync_micros(std::max<int64_t>(0, (syncs_.total_time - previous.total_time) / 1us));
+    counts.set_connection_refusal_count(refused_count_ > previous_refused_count ? 1 : 0);
+    return counts;
+  }
+
+ private:
+  const lifecycle::DataDirectory& data_directory_;
+  storage::SyncStatistics syncs_;
+  uint64_t refused_count_ = 0;
+};
 
 }  // namespace
 
 struct NodeMonitor::MoveBaseline {
   void take_sample(const cluster::ClusterRecord& record, MonotonicTime now) {
-    const size_t running_count = cluster::count_running_moves(record);
-    const uint32_t sum = sum_move_counts(record);
-    if (now > rebalance_end_time) move_count_sum = sum - running_count;
-    if (std::exchange(latest_sum, sum) != sum || running_count > 0) rebalance_end_time = now + kRebalanceEndDelay;
+    const std::vector<uint32_t> previous = std::exchange(latest_placements, list_placements(record));
+    if (now > rebalance_end_time) {
+      const MutexLock lock(mutex);
+      placements = previous.empty() ? latest_placements : previous;
+    }
+    if (cluster::count_running_moves(record) > 0 || (!previous.empty() && previous != latest_placements))
+      rebalance_end_time = now + kRebalanceEndDelay;
   }
 
-  std::atomic<uint32_t> move_count_sum = 0;  // Before the current rebalance.
-  uint32_t latest_sum = 0;
+  Mutex mutex;
+  std::vector<uint32_t> placements ABSL_GUARDED_BY(mutex);  // Before the current rebalance.
+  std::vector<uint32_t> latest_placements;
   MonotonicTime rebalance_end_time;
 };
 
@@ -67,10 +96,13 @@ class NodeMonitor::LoopSampler {
 
   [[nodiscard]] net::EventLoop& get_loop() const { return handles_.loop; }
 
-  void take_sample(TrafficTimeline& timeline) {
+  void take_sample(TrafficTimeline& timeline, NodeHistory& history) {
     const MonotonicTime now = handles_.loop.get_time();
-    const cql::TrafficSample traffic = handles_.session_host.take_traffic_sample();
-    timeline.add_sample(now, traffic.request_count > 0 ? convert_sample(traffic) : TrafficCounts());
+    cql::TrafficSample traffic = handles_.session_host.take_traffic_sample();
+    TrafficCounts counts = traffic.request_count > 0 ? convert_sample(traffic) : TrafficCounts();
+    counts.set_connection_refusal_count(handles_.clients.is_full() ? 1 : 0);
+    timeline.add_sample(now, counts);
+    history.add_sample(now, std::move(counts), std::move(traffic));
     for (const ReplicaStatus& status : handles_.shard_host.get_replica_statuses()) {
       if (status.phase == ReplicaPhase::kActive) sample_replica(status, now);
     }
@@ -151,7 +183,7 @@ class NodeMonitor::LoopSampler {
   std::map<ShardId, ReplicaHistory> replicas_;
 };
 
-NodeMonitor::NodeMonitor(const std::vector<LoopHandles>& loops, const cluster::Membership& membership)
+NodeMonitor::NodeMonitor(const NodeHandles& node)
     : timeline_(std::make_shared<TrafficTimeline>()), move_baseline_(std::make_shared<MoveBaseline>()) {
   const auto start_sampling = [](net::EventLoop& loop, Task task) {
     loop.post_task([&loop, task = std::move(task)]() mutable {
@@ -159,12 +191,20 @@ NodeMonitor::NodeMonitor(const std::vector<LoopHandles>& loops, const cluster::M
       schedule_samples(loop, std::move(task));
     });
   };
-  for (const LoopHandles& handles : loops) {
+  for (const LoopHandles& handles : node.loops) {
     const auto& sampler = samplers_.emplace_back(std::make_shared<LoopSampler>(handles));
-    start_sampling(handles.loop, [sampler, timeline = timeline_] { sampler->take_sample(*timeline); });
+    start_sampling(handles.loop, [sampler, timeline = timeline_, history = node.node_history] {
+      sampler->take_sample(*timeline, *history);
+    });
   }
-  net::EventLoop& loop = loops.front().loop;
-  start_sampling(loop, [&loop, &membership, baseline = move_baseline_] {
+  net::EventLoop& loop = node.loops.front().loop;
+  start_sampling(loop, [&loop, sampler = ResourceSampler(node.data_directory), timeline = timeline_,
+                        history = node.node_history]() mutable {
+    TrafficCounts counts = sampler.take_sample();
+    timeline->add_sample(loop.get_time(), counts);
+    history->add_sample(loop.get_time(), std::move(counts), {});
+  });
+  start_sampling(loop, [&loop, &membership = node.membership, baseline = move_baseline_] {
     baseline->take_sample(membership.get_record(), loop.get_time());
   });
 }
@@ -180,13 +220,11 @@ void NodeMonitor::describe_node(const cluster::ClusterRecord& record, NodeReport
   for (auto& [node_id, link] : links) *report.add_links() = std::move(link);
 }
 
-TrafficHistory NodeMonitor::get_traffic_history() const {
-  return timeline_->get_history(std::chrono::steady_clock::now());
-}
-
-uint32_t NodeMonitor::count_started_moves(const cluster::ClusterRecord& record) const {
-  const uint32_t sum = sum_move_counts(record);
-  return sum - std::min(sum, move_baseline_->move_count_sum.load());
+uint32_t NodeMonitor::count_finished_moves(const cluster::ClusterRecord& record) const {
+  const std::vector<uint32_t> placements = list_placements(record);
+  const MutexLock lock(move_baseline_->mutex);
+  if (placements.size() != move_baseline_->placements.size()) return 0;
+  return absl::c_inner_product(placements, move_baseline_->placements, 0U, std::plus(), std::not_equal_to());
 }
 
 }  // namespace tidemark::server

@@ -28,6 +28,16 @@ std::optional<double> compute_p99_millis(const BucketCounts& counts) {
   return lower_micros / 1e3;
 }
 
+bool has_slow_requests(const BucketCounts& counts) {
+  const auto& bounds = cql::LatencyHistogram::kBoundsMicros;
+  const auto first_slow_index = std::min<ptrdiff_t>(
+      counts.size(),
+      std::ranges::upper_bound(bounds, cql::kSlowRequestThreshold / std::chrono::microseconds(1)) - bounds.begin());
+  const uint64_t slow_count = std::reduce(counts.begin() + first_slow_index, counts.end());
+  return std::cmp_greater_equal(slow_count, kTrafficWindow.count()) &&
+         100 * slow_count > std::reduce(counts.begin(), counts.end());
+}
+
 double compute_rate(uint64_t count) { return static_cast<double>(count) / kTrafficWindow.count(); }
 
 }  // namespace
@@ -53,6 +63,9 @@ void add_traffic(const TrafficCounts& counts, TrafficCounts& sum) {
   for (const auto& [name, count] : counts.failure_counts()) (*sum.mutable_failure_counts())[name] += count;
   add_buckets(counts.read_latency_counts(), *sum.mutable_read_latency_counts());
   add_buckets(counts.write_latency_counts(), *sum.mutable_write_latency_counts());
+  sum.set_sync_count(sum.sync_count() + counts.sync_count());
+  sum.set_sync_micros(sum.sync_micros() + counts.sync_micros());
+  sum.set_connection_refusal_count(sum.connection_refusal_count() + counts.connection_refusal_count());
   for (const auto& [name, tenant] : counts.tenants()) {
     TrafficCounts::Tenant& total = (*sum.mutable_tenants())[name];
     total.set_request_count(total.request_count() + tenant.request_count());
@@ -91,7 +104,14 @@ Traffic summarize_traffic(const TrafficCounts& counts) {
     traffic.set_failure_percent(100 * traffic.failures_per_second() / traffic.requests_per_second());
   if (const auto millis = compute_p99_millis(counts.read_latency_counts())) traffic.set_read_p99_millis(*millis);
   if (const auto millis = compute_p99_millis(counts.write_latency_counts())) traffic.set_write_p99_millis(*millis);
+  traffic.set_has_slow_reads(has_slow_requests(counts.read_latency_counts()));
+  traffic.set_has_slow_writes(has_slow_requests(counts.write_latency_counts()));
   return traffic;
+}
+
+std::optional<double> compute_sync_millis(const TrafficCounts& counts) {
+  if (counts.sync_micros() == 0) return std::nullopt;
+  return static_cast<double>(counts.sync_micros()) / 1e3 / std::max(1.0, static_cast<double>(counts.sync_count()));
 }
 
 bool has_frequent_failures(const Traffic& traffic) {

@@ -16,6 +16,12 @@
 
 namespace tidemark::storage {
 
+// Since the log was opened.
+struct SyncStatistics {
+  uint64_t sync_count = 0;
+  Duration total_time{};  // Includes the elapsed part of a sync in progress.
+};
+
 // Shares a SegmentedLog between event loops. One thread commits the batches of all loops in groups; another serves
 // reads and removes files, so that neither delays a commit. Destroy it after the loops have stopped; batches that are
 // not durable by then are discarded.
@@ -30,6 +36,13 @@ class ThreadedLog {
   ~ThreadedLog();
 
   Log& get_handle(size_t loop_index);
+
+  // Makes the writer call SegmentedLog::retire_segments. Thread-safe.
+  void retire_segments();
+  // Whether that call is pending, or a file from before it remains. Thread-safe. Blocks.
+  [[nodiscard]] absl::StatusOr<bool> has_retired_files() const;
+
+  [[nodiscard]] SyncStatistics get_sync_statistics() const;
 
   // Finishes the group in progress and seals it. No later batch becomes durable. The loops may still be running.
   void stop_writer();
@@ -61,8 +74,12 @@ class ThreadedLog {
   const std::unique_ptr<SegmentedLog> log_;
   std::vector<std::unique_ptr<Handle>> handles_;
   std::atomic<size_t> queued_bytes_ = 0;
-  std::atomic<bool> is_disk_full_ = false;  // The writer's last attempt failed.
+  std::atomic<bool> should_retire_ = false;  // Set under mutex_.
+  std::atomic<bool> is_disk_full_ = false;   // The writer's last attempt failed.
   std::atomic<FreeSpace> free_space_ = FreeSpace::kSufficient;
+  // Written by the writer only. During a sync, its start time is subtracted from the total, which is then negative.
+  std::atomic<Duration> sync_time_{};
+  std::atomic<uint64_t> sync_count_ = 0;
 
   Mutex mutex_;
   DeadlineSignal work_signal_ ABSL_GUARDED_BY(mutex_);

@@ -24,7 +24,9 @@ class ClusterTime:
                 # The parts of an unlogged batch that meet a truncation are written again, with a new version.
                 if write and not (write.kind == "unlogged_batch" and any(map(write.overlaps, truncations[read.table]))):
                     self._times_by_write.setdefault(write, set()).add(write_time)
-        versions = [(write, min(times) / 1e6) for write, times in self._times_by_write.items()]
+        versions = [
+            (write, min(times) / 1e6) for write, times in self._times_by_write.items() if not write.explicit_timestamp
+        ]
         acknowledged = sorted(((write.end, version, write.id) for write, version in versions if write.is_success))
         self._end_times = [end for end, _, _ in acknowledged]
         self._highest_earlier = list(
@@ -45,8 +47,8 @@ class ClusterTime:
 
     def may_be_expired(self, write: Operation, ttl_seconds: int, read: Operation) -> bool:
         """After an outage of the time servers, the cluster time may have advanced more or less than the clients'."""
-        cluster_age = self.get_upper_bound(read.end) - self.get_lower_bound(write.ttl_start)
-        return max(cluster_age, read.end - write.ttl_start) > ttl_seconds - EARLY_EXPIRY_SECONDS
+        cluster_age = self.get_upper_bound(read.end) - self.get_lower_bound(write.stamped_start)
+        return max(cluster_age, read.end - write.stamped_start) > ttl_seconds - EARLY_EXPIRY_SECONDS
 
     def must_be_expired(self, write: Operation, ttl_seconds: int, read: Operation) -> bool:
         cluster_age = self.get_lower_bound(read.start) - self.get_upper_bound(write.effect_deadline)
@@ -56,6 +58,9 @@ class ClusterTime:
         for write, times in self._times_by_write.items():
             if len(times) > 1:
                 yield Violation("P6 one version", f"the write has the write times {times}", [write])
+            elif write.explicit_timestamp:
+                if times != {write.explicit_timestamp}:
+                    yield Violation("explicit timestamp", f"the write has the write time {times}", [write])
             elif min(times) / 1e6 <= self.get_lower_bound(write.apparent_start):
                 version, earlier_id = self._highest_earlier[
                     bisect.bisect_left(self._end_times, write.apparent_start) - 1

@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from graphlib import CycleError, TopologicalSorter
 
 from audit.checks.cluster_time import ClusterTime
-from audit.history import Cell, Change, Operation, Read, Violation
+from audit.history import ONLY_WRITE, Cell, Change, Operation, Read, Violation
 
 # For each host, the first answer that proved some fact.
 Evidence = dict[str, Operation]
@@ -31,8 +31,13 @@ def find_evidence(evidence: Evidence, operation: Operation, is_strong: bool) -> 
     return None
 
 
+def may_reflect(operation: Operation, write: Operation) -> bool:
+    assert operation.read
+    return (write.stamped_start if operation.read.is_historical else write.start) <= operation.end
+
+
 def name_rule(operation: Operation, read: Read) -> str:
-    rules = {"final_scan": "P1/P2 final state", "backup_read": "backup"}
+    rules = {"final_scan": "P1/P2 final state", "backup_read": "backup", "lookup_row": "index row"}
     local_rule = "P5/P10 regional read" if read.is_regional else "P5 local read"
     return rules.get(operation.kind, "P1/P7 strong read" if read.is_strong else local_rule)
 
@@ -77,7 +82,9 @@ class PartitionCheck:
                 yield violation
                 return
         for earlier, later in itertools.permutations(self._changes, 2):
-            if earlier.is_before(later) and (earlier.end < later.apparent_start or self._has_conflict(earlier, later)):
+            if earlier.loses_to(later) and (
+                earlier.explicit_timestamp or earlier.end < later.apparent_start or self._has_conflict(earlier, later)
+            ):
                 self._losers[later].add(earlier)
         try:
             TopologicalSorter(self._losers).prepare()
@@ -105,8 +112,9 @@ class PartitionCheck:
     def _check_read(self, operation: Operation, read: Read) -> Iterator[Violation]:
         shown: dict[Cell, Operation] = {}
         for cell, value in read.cells.get(self._partition, []):
-            write = self._puts.get(cell, {}).get(value)
-            if not write or write.start > operation.end or not read.span.contains_cell(cell):
+            puts = self._puts.get(cell, {})
+            write = next(iter(puts.values()), None) if value == ONLY_WRITE else puts.get(value)
+            if not write or not may_reflect(operation, write) or not read.span.contains_cell(cell):
                 message = f"partition {self._partition} {cell} has the value {value} of a refused or unknown write"
                 yield Violation("P1 value without a write", message, [operation])
             elif cell in shown:
@@ -135,6 +143,10 @@ class PartitionCheck:
         for cell in cells:
             if cell not in shown and (delete := self._find_only_delete(cell, known, operation)):
                 reflected.add(delete)
+        # A restore can hold a backdated write without the delete that has ended its conflict with an earlier one.
+        known, reflected = (
+            {write for write in writes if write.start <= operation.end} for writes in (known, reflected)
+        )
         for rule, writes in [(name_rule(operation, read), known), ("P2 atomicity", known | reflected)]:
             for cell in cells:
                 if problem := self._check_cell(cell, shown.get(cell), writes, operation, is_strong):
@@ -145,7 +157,12 @@ class PartitionCheck:
             add_evidence(self._applied[write], operation)
 
     def _check_list_order(self, operation: Operation, shown: dict[Cell, Operation]) -> Iterator[Violation]:
-        elements = [(cell.row, write) for cell, write in shown.items() if cell.column == "events"]
+        """Elements are in the order of their requests, which is not that of explicit timestamps."""
+        elements = [
+            (cell.row, write)
+            for cell, write in shown.items()
+            if cell.column == "events" and not write.explicit_timestamp
+        ]
         for (row, first), (next_row, second) in itertools.pairwise(elements):
             if row == next_row:
                 self._losers[second].add(first)
@@ -158,7 +175,7 @@ class PartitionCheck:
         return [
             write
             for write in self._deletes[cell] + expired_puts
-            if write.start < operation.end and not any(write.is_before(put) for put in known_puts)
+            if may_reflect(operation, write) and not any(write.loses_to(put) for put in known_puts)
         ]
 
     def _find_only_delete(self, cell: Cell, known: set[Operation], operation: Operation) -> Operation | None:
@@ -180,7 +197,7 @@ class PartitionCheck:
         known_puts = [write for write in self._puts[cell].values() if write in known]
         if shown:
             for write in known_puts + [write for write in self._deletes[cell] if write in known]:
-                if shown.is_before(write):
+                if shown.loses_to(write):
                     return "shows a value that a later write replaced", [shown, write]
                 if write is not shown:
                     self._losers[shown].add(write)

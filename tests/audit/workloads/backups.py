@@ -20,9 +20,11 @@ RunAdmin = Callable[..., subprocess.CompletedProcess[str]]
 
 
 def record_command(history: list[Operation], run_admin: RunAdmin, kind: str, *arguments: object) -> Operation:
+    """The command `usage` has no retries."""
+    arguments += () if kind == "usage" else ("--retry-seconds", 15)
     operation = Operation(kind, "admin")
     try:
-        operation.detail = json.loads(run_admin(kind, *arguments, "--retry-seconds", 15, "--json").stdout)
+        operation.detail = json.loads(run_admin(kind, *arguments, "--json").stdout)
         operation.outcome = Outcome.SUCCESS
     except RuntimeError as error:
         operation.error = str(error)[-400:]
@@ -47,7 +49,7 @@ def copy_tenant(
     history: list[Operation], run_admin: RunAdmin, choose_superuser: ChooseClient, tenant: Tenant, directory: Path
 ) -> None:
     shutil.rmtree(directory, ignore_errors=True)
-    arguments = ("--dir", directory, "--keyspace", tenant.name)
+    arguments, tables = ("--dir", directory, "--keyspace", tenant.name), tenant.permanent_tables
     backup = record_command(history, run_admin, "backup", *arguments)
     if not backup.is_success:
         return
@@ -57,7 +59,7 @@ def copy_tenant(
         record_command(history, run_admin, "restore", *arguments, "--as", keyspace) for _ in range(ATTEMPT_COUNT)
     )
     if any(restore.is_success for restore in restores):
-        for table in tenant.permanent_tables:
+        for table in tables:
             if read := read_restored_table(choose_superuser, table, table.replace(tenant.name, keyspace)):
                 # A backup warns if replicas of an earlier release could not take a snapshot.
                 detail = "" if backup.detail["warnings"] else "snapshot"

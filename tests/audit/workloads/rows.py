@@ -26,10 +26,26 @@ ROW_WRITE_WEIGHTS = {
     "delete_row": 1,
 }
 PARTITION_WRITE_WEIGHTS = {"set_static": 1.5, "delete_range": 0.8, "delete_partition": 0.3}
+FIRST_EXPLICIT_TIMESTAMP = 1_600_000_000_000_000
 
 
 def choose_key(generator: random.Random, weights: dict[str, Any]) -> str:
     return generator.choices(list(weights), list(weights.values()))[0]
+
+
+def make_explicit_timestamp(write_id: int, generator: random.Random) -> int:
+    """A unique even value, so that no write ties with the deletion that precedes an assigned collection."""
+    return FIRST_EXPLICIT_TIMESTAMP + 2 * (((write_id + generator.randrange(5000)) << 24) + write_id)
+
+
+def add_timestamp_clause(statement: Statement, timestamp: int) -> Statement:
+    text, values = statement
+    if text.startswith("INSERT"):
+        return f"{text} USING TIMESTAMP ?", [*values, timestamp]
+    position = text.index(" SET " if text.startswith("UPDATE") else " WHERE ")
+    keyword, value_count = "AND" if "USING" in text else "USING", text.count("?", 0, position)
+    text = f"{text[:position]} {keyword} TIMESTAMP ?{text[position:]}"
+    return text, [*values[:value_count], timestamp, *values[value_count:]]
 
 
 class WriteBuilder:
@@ -122,10 +138,15 @@ def write_rows(client: Client, tenant: Tenant, generator: random.Random) -> None
     }
     kind = choose_key(generator, weights)
     tables = [tenant.choose_table(generator) for _ in range(3 if kind.endswith("logged_batch") else 1)]
+    if is_backfill := tables[0] == tenant.backfill_table and generator.random() < 0.9:
+        tables = tables[:1] * len(tables)
     for table, partition in {(table, tenant.choose_partition(generator, table)) for table in tables}:
         statement_kind = builder.add_partition(table, partition, 3 if kind == "partition_batch" else 1)
     is_single = kind == "single"
     fields = {"id": builder.id, "changes": builder.changes}
+    if is_backfill:
+        fields["explicit_timestamp"] = timestamp = make_explicit_timestamp(builder.id, generator)
+        builder.statements = [add_timestamp_clause(statement, timestamp) for statement in builder.statements]
     with client.record_operation(statement_kind if is_single else kind, **fields):
         if is_single:
             client.execute_prepared(builder.statements[0], generator.choice(WRITE_LEVELS))

@@ -1,15 +1,19 @@
-"""The one table definition that the row workloads use, and the translation of its rows into cells."""
+"""The table definitions of the row and counter workloads, and the translation of their rows into cells."""
 
 import hashlib
 from typing import Any
 
 from cassandra.cluster import ResultSet
 
-from audit.history import STATIC_ROW, Cell, Read
+from audit.history import ONLY_WRITE, STATIC_ROW, Cell, Read
 
 # Every value is the id of the write that stored it.
 DEFINITION = """(shipment int, leg int, owner int STATIC, status int, weight int, lease int, document blob,
     tags set<int>, events list<int>, fees map<int, int>, PRIMARY KEY (shipment, leg))"""
+COUNTER_DEFINITION = "(shipment int, leg int, parcels counter, PRIMARY KEY (shipment, leg))"
+# Each increment adds 1 to another digit of its counter, so the sum shows how often each has counted.
+COUNTER_BASE = 4
+COUNTER_DIGIT_COUNT = 31
 ROW_COUNT = 6
 MAP_KEY_COUNT = 3
 MAX_DOCUMENT_BYTES = 300_000
@@ -37,6 +41,9 @@ def decode_column(row: int, column: str, value: Any) -> list[tuple[Cell, int]]:
             return [(Cell(row, column, key), element) for key, element in value.items()]
         case "document":
             return [(Cell(row, column), decode_document(value))]
+        case "parcels":
+            digits = [value // COUNTER_BASE**index % COUNTER_BASE for index in range(COUNTER_DIGIT_COUNT + 1)]
+            return [(Cell(row, column, index), ONLY_WRITE) for index, digit in enumerate(digits) for _ in range(digit)]
         case "owner":
             return [(Cell(STATIC_ROW, column), value)]
     return [(Cell(row, column), value)]

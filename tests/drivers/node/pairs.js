@@ -48,7 +48,8 @@ async function runWorker() {
   }
 }
 
+// After connections were reset, the driver can keep the process alive beyond client.shutdown().
 client.connect().then(() => {
   console.log('started');
   return Promise.all(Array.from({ length: Number(workerCount) }, runWorker));
-}).finally(() => client.shutdown());
+}).then(() => process.exit(0));

@@ -12,14 +12,14 @@ from pathlib import Path
 
 from fault.history.accidents import ACCIDENT_KINDS
 from fault.history.faults import FAULT_KINDS, SWITCH_RELEASE
-from fault.history.trial import Trial, TrialResult, run_trial
+from fault.history.trial import CLOSE_WAN, Trial, TrialResult, run_trial
 from support.cluster import BINARY, ROOT_DIRECTORY
 
 # Node count, WAN and log cap in MiB. A trial's seed selects one. With the small cap, laggards need a snapshot.
 CLUSTER_PROFILES = [
     (node_count, wan, log_cap_mib)
     for log_cap_mib in (16384, 1)
-    for node_count, wan in [(3, "none"), (6, "reference"), (3, "lossy"), (7, "none"), (3, "reference")]
+    for node_count, wan in [(3, "none"), (6, "reference"), (3, "lossy"), (7, "none"), (3, "reference"), (6, CLOSE_WAN)]
 ]
 
 

@@ -125,7 +125,7 @@ def cut_links(target: FaultyCluster, generator: random.Random, direction: str) -
         peers = peers[: len(peers) // 2]
     target.cluster.partition_nodes(*side, peers=tuple(peers), direction=direction)
     yield f"nodes {side} from {peers}, {direction}"
-    target.cluster.heal_partitions()
+    target.heal_links()
 
 
 def partition_network(target: FaultyCluster, generator: random.Random) -> Fault:
@@ -191,7 +191,7 @@ def wipe_disk_beside_stale_replica(target: FaultyCluster, generator: random.Rand
         cluster.wipe_disk(index)
         # Discards the writes that the partition holds back.
         cluster.reset_links()
-        cluster.heal_partitions()
+        target.heal_links()
     time.sleep(5)
     yield f"node {index}, stale {stale_indexes}, paused {current_indexes}"
     cluster.resume_nodes(*current_indexes)

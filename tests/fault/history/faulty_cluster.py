@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Protocol
 
-from support.cluster import LocalCluster
+from support.cluster import LocalCluster, join_indexes
 from support.faulty_disk import FaultyDisk
 from support.recovery import read_unready_reason, run_recover
 from support.waiting import wait_until
@@ -16,6 +16,8 @@ from support.wall_clock import WallClock
 
 RECOVERY_TIMEOUT_SECONDS = 180
 OPERATOR_DELAY_SECONDS = 30
+# By region index: the delay each way on its WAN links, for round trips of 2, 10 and 12 ms.
+CLOSE_DELAYS_MS = {0: 1, 2: 5}
 
 
 class Clients(Protocol):
@@ -34,7 +36,9 @@ class FaultyCluster:
     Invariant: at most one node, damaged_index, has a disk that may lack acknowledged data.
     """
 
-    def __init__(self, cluster: LocalCluster, clients: Clients, binaries: Sequence[Path]) -> None:
+    def __init__(
+        self, cluster: LocalCluster, clients: Clients, binaries: Sequence[Path], has_close_regions: bool = False
+    ) -> None:
         """`binaries` are the releases that nodes may run, starting with the one that they run now."""
         self.cluster = cluster
         self.clients = clients
@@ -53,6 +57,7 @@ class FaultyCluster:
         self.is_damage_latent = False
         self.disk_copies: dict[int, Path] = {}
         self._accepted_report_counts: dict[int, int] = {}
+        self._has_close_regions = has_close_regions
         self.add_members(*(node.index for node in cluster.nodes))
 
     def add_members(self, *indexes: int) -> None:
@@ -63,6 +68,7 @@ class FaultyCluster:
             self.disks[index] = FaultyDisk(self.cluster, index)
             self.clocks[index] = WallClock(self.cluster.nodes[index])
             self._accepted_report_counts[index] = 0
+        self._delay_links(*indexes)
         self.start_nodes(*indexes)
         for index in indexes:
             self.clients.add_host(self.cluster.nodes[index].cql_host)
@@ -77,6 +83,16 @@ class FaultyCluster:
 
         with ThreadPoolExecutor(len(indexes)) as executor:
             list(executor.map(start_node, indexes))
+
+    def heal_links(self) -> None:
+        """Ends all partitions, and keeps the delays between close regions."""
+        self.cluster.heal_partitions()
+        self._delay_links(*self.member_indexes, *self.leaving_indexes)
+
+    def _delay_links(self, *indexes: int) -> None:
+        for region_index, delay_ms in CLOSE_DELAYS_MS.items() if self._has_close_regions else []:
+            if nodes := join_indexes(tuple(index for index in indexes if index % 3 == region_index)):
+                self.cluster.run_local("degrade", "--nodes", nodes, "--delay", delay_ms, "--wan-only")
 
     def list_idle_nodes(self) -> list[int]:
         return [index for index in self.member_indexes if index not in self.busy_indexes]

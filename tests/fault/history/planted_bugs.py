@@ -18,6 +18,7 @@ from support.cluster import ROOT_DIRECTORY
 
 MAX_TRIAL_COUNT = 4
 FAULTS_PER_TRIAL = 10
+NODE_COUNT = 6
 # Those that the simulation's list lacks.
 SERVER_BUGS = [
     PlantedBug(
@@ -65,7 +66,6 @@ FAULT_NAMES_BY_BUG = {
     "finishing a repair without its chunk": ["damage_blocks"],
     "founding on any disk": ["unmount_volumes"],
     "ignoring the age of parts": ["restore_some_parts", "mount_wrong_part_everywhere"],
-    "trusting an old disk": ["restore_old_disk", "partition_network"],
 }
 # Only the audit checks the promises that these break.
 AUDIT_FAULT_NAMES_BY_BUG = {
@@ -95,12 +95,10 @@ def find_violation(run_checker: Callable[[Trial, Path], str], bug_name: str) -> 
         for kind in FAULT_KINDS + ACCIDENT_KINDS + ADDED_FAULT_KINDS
         if kind.name in ALL_FAULT_NAMES_BY_BUG[bug_name]
     ]
-    # In a larger cluster, a node's neighbors would also detect its old disk.
-    node_count = 3 if bug_name == "trusting an old disk" else 6
     with tempfile.TemporaryDirectory() as name:
         binary = build_mutant(bug, ROOT_DIRECTORY / "build/release", Path(name), "tidemark")
         for seed in range(MAX_TRIAL_COUNT):
-            trial = Trial(seed, FAULTS_PER_TRIAL, node_count, wan="reference", binary=binary, fault_kinds=kinds)
+            trial = Trial(seed, FAULTS_PER_TRIAL, NODE_COUNT, wan="reference", binary=binary, fault_kinds=kinds)
             if failure := run_checker(trial, Path(name) / str(seed)):
                 return f"trial {seed}: {failure}"
     return None

@@ -20,6 +20,8 @@ from support.cluster import BINARY, LocalCluster, open_cluster
 from support.row_writer import SMALL_MEMORY_MIB
 
 CONVERGENCE_SECONDS = 30
+# A value of Trial.wan: regions that are 2 to 12 ms apart.
+CLOSE_WAN = "close"
 
 
 @dataclass(frozen=True)
@@ -110,7 +112,7 @@ class FaultSchedule:
 def start_cluster(cluster: LocalCluster, trial: Trial, auth: bool = False) -> None:
     cluster.start(
         node_count=trial.node_count,
-        wan=trial.wan,
+        wan="none" if trial.wan == CLOSE_WAN else trial.wan,
         auth=auth,
         memory_mib=trial.memory_mib,
         # Without --binary, a new cluster starts in the newest format.
@@ -152,7 +154,7 @@ def run_trial(trial: Trial, output_directory: Path) -> TrialResult:
             if any(kind.inject_fault is mount_foreign_directory for kind in trial.fault_kinds):
                 create_foreign_directories(cluster, trial)
             start_cluster(cluster, trial)
-            target = FaultyCluster(cluster, recorder, trial.binaries)
+            target = FaultyCluster(cluster, recorder, trial.binaries, trial.wan == CLOSE_WAN)
             FaultSchedule(trial, target, result.fault_counts).inject_faults()
             result.convergence_seconds = check_convergence(target, recorder)
         except (AssertionError, RuntimeError, TimeoutError, subprocess.TimeoutExpired):

@@ -55,14 +55,20 @@ def test_floors_and_fences_of_lost_changes_block_nothing(new_cluster: LocalClust
     keyspace = start_cluster_with_keyspace(cluster, auth=True)
     role = find_name(cluster, "role", FAILED_INDEXES)
     key = select_partition_keys(cluster, range(1000), INTACT_INDEXES)[0]
-    for table in ("altered", "truncated", "unchanged"):
-        run_statement(cluster, 1, f"CREATE TABLE IF NOT EXISTS {keyspace}.{table} (id int PRIMARY KEY, value text)")
+    for table in ("altered", "truncated", "unchanged", "released"):
+        options = " WITH tombstone_gc = {'mode': 'disabled'}" if table == "released" else ""
+        definition = f"{keyspace}.{table} (id int PRIMARY KEY, value text){options}"
+        run_statement(cluster, 1, f"CREATE TABLE IF NOT EXISTS {definition}")
         run_statement(cluster, 1, f"INSERT INTO {keyspace}.{table} (id, value) VALUES ({key}, 'x')")
     run_statement(cluster, 1, f"CREATE ROLE IF NOT EXISTS {role} WITH PASSWORD = 'password1' AND LOGIN = true")
     run_statement(cluster, 1, f"GRANT ALL ON KEYSPACE {keyspace} TO {role}")
     stop_lagging_node(cluster)
     run_statement(cluster, 1, f"ALTER TABLE {keyspace}.altered ADD IF NOT EXISTS card_number text")
     run_statement(cluster, 1, f"TRUNCATE {keyspace}.truncated")
+    # K931: the truncation changes the format in the name of the table's store.
+    run_statement(cluster, 1, f"ALTER TABLE {keyspace}.released WITH tombstone_gc = {{'mode': 'timeout'}}")
+    run_statement(cluster, 1, f"TRUNCATE {keyspace}.released")
+    run_statement(cluster, 1, f"INSERT INTO {keyspace}.released (id, value) VALUES ({key}, 'y')")
     run_statement(cluster, 1, f"REVOKE DROP ON KEYSPACE {keyspace} FROM {role}")
     run_statement(cluster, 1, f"UPDATE {keyspace}.altered SET card_number = '4111-1111' WHERE id = {key}")
     run_statement(cluster, 1, f"INSERT INTO {keyspace}.truncated (id, value) VALUES ({key}, 'x')")
@@ -81,6 +87,7 @@ def test_floors_and_fences_of_lost_changes_block_nothing(new_cluster: LocalClust
     check_column("altered", "value", [("x",)])
     check_column("altered", "*", [(key, "x")])
     check_column("truncated", "value", [("x",)])
+    check_column("released", "value", [("y",)])
     check_column("unchanged", "value", [("x",)], (role, "password1"))
     run_statement(cluster, 0, f"ALTER TABLE {keyspace}.altered ADD IF NOT EXISTS comment text")
     run_statement(cluster, 0, f"TRUNCATE {keyspace}.truncated")

@@ -136,7 +136,7 @@ TEST_F(FencedPartTest, EntersTheHistoryBeforeItsIntentIsRemoved) {
   fenced_stores_.erase(kHistoryStore);
   written_stores_.clear();
   EXPECT_EQ(recover_batch(std::optional<StoreName>()), Outcome::kSuccess);
-  EXPECT_EQ(written_stores_, (std::vector{kHistoryStore, kOtherStore}));
+  EXPECT_EQ(written_stores_, (std::vector{kHistoryStore, kOtherStore, kHistoryStore}));
 }
 
 TEST_F(FencedPartTest, IsDiscardedIfEveryStoreIsFenced) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "catalog/type_usage.h"
+#include "model/guard_read.h"
+#include "model/revision_floor.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -228,6 +230,17 @@ size_t FakeCluster::count_fenced_shards(const StoreName& store_name) {
   return count;
 }
 
+bool FakeCluster::is_refused(RegionIndex region, const StoreName& store_name, uint64_t revision) {
+  std::string guards;
+  append_revision_guard(guards, store_name, {store_name.table_id, revision});
+  bool is_refused = false;
+  replica_stores_.at(region)->read_rows(ShardId{}, encode_read_request(make_guard_read(store_name, guards)),
+                                        [&is_refused](const absl::StatusOr<std::string>& rows) {
+                                          is_refused = absl::IsFailedPrecondition(rows.status());
+                                        });
+  return is_refused;
+}
+
 Duration FakeCluster::draw_delay(size_t from_index, size_t to_index) {
   const Duration jitter = simulator_.draw_duration({}, faults_.max_jitter);
   return kOneWayDelays[from_index % kReplicaCount][to_index % kReplicaCount] + 100us + jitter;
@@ -253,7 +266,8 @@ std::optional<Duration> FakeCluster::draw_quorum_delay(size_t node_index) {
 void FakeCluster::commit_mutation(size_t node_index, ShardId shard_id, const std::string& mutation) {
   committed_store_.apply_mutation(shard_id, mutation);
   for (size_t replica = 0; replica < kReplicaCount; ++replica) {
-    const Duration lag = replica == node_index % kReplicaCount ? Duration() : draw_delay(node_index, replica);
+    Duration lag = replica == node_index % kReplicaCount ? Duration() : draw_delay(node_index, replica);
+    if (faults_.lagging_region == replica) lag += 10s;
     schedule_task(
         lag, [this, replica, shard_id, mutation] { replica_stores_[replica]->apply_mutation(shard_id, mutation); });
   }

@@ -19,8 +19,9 @@ struct Faults {
   double duplicate_probability = 0;
   Duration max_jitter{};
   bool drops_notifications = false;
-  std::optional<ShardId> unavailable_shard;  // Refuses writes.
-  std::vector<uint64_t> pending_table_ids;   // Node 2 is deciding conditional writes to these.
+  std::optional<ShardId> unavailable_shard;   // Refuses writes.
+  std::vector<uint64_t> pending_table_ids;    // Node 2 is deciding conditional writes to these.
+  std::optional<RegionIndex> lagging_region;  // Its replica applies each write 10 s late.
   // Returns whether to drop a Paxos request for the replica in a region.
   std::function<bool(RegionIndex, const PaxosRequest&)> drops_request;
 };
@@ -73,6 +74,8 @@ class FakeCluster final : public Scheduler {
   void set_epoch(RegionIndex region, uint64_t epoch) { epochs_.at(region) = epoch; }
 
   [[nodiscard]] size_t count_fenced_shards(const StoreName& store_name);
+  // Whether that replica refuses a write to `store_name` that was planned with `revision` of its table.
+  [[nodiscard]] bool is_refused(RegionIndex region, const StoreName& store_name, uint64_t revision);
   [[nodiscard]] size_t get_read_count() const { return read_count_; }
   [[nodiscard]] size_t get_compile_count() const { return compile_count_; }
   [[nodiscard]] size_t get_notification_count(size_t node_index) const { return notification_counts_.at(node_index); }

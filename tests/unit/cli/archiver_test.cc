@@ -5,8 +5,11 @@
 #include "backup/backup_files.h"
 #include "backup/row_block.h"
 #include "backup/shard_file.h"
+#include "batch/batch_writer.h"
 #include "catalog/descriptor_records.h"
 #include "cli/archive/archive_replay.h"
+#include "cli/s3/object_volume.h"
+#include "memory_object_store.h"
 #include "model/history.h"
 #include "model/mutation.h"
 #include "model/mutation_extensions.h"
@@ -27,7 +30,7 @@ constexpr ClockMicros kSecond = 1'000'000;
 constexpr uint64_t kKeyspaceId = 1000;
 
 // One replica of every shard, in virtual time.
-class FakeCluster final : public ArchiveSource {
+class FakeCluster final : public ArchiveSource, public replication::ShardClient {
  public:
   FakeCluster() {
     catalog::KeyspaceDescriptor& keyspace = *schema.add_keyspaces();
@@ -66,12 +69,63 @@ class FakeCluster final : public ArchiveSource {
 
   // Ends the table's generation as the last step of a DROP TABLE does.
   void finish_drop() {
-    catalog::RemovalNotice notice;
-    *notice.mutable_keyspace() = schema.keyspaces(0);
-    *notice.mutable_table() = schema.tables(0);
-    store_.apply_mutation({}, make_history_mutation({kKeyspaceId, 600}, {++now_micros}, HistoryKind::kRemovalNotice,
-                                                    notice.SerializeAsString()));
+    store_notice(schema.tables(0));
     schema.clear_tables();
+  }
+
+  // Without `removal_micros`, the statement starts now.
+  void truncate_table(int table_index, ClockMicros removal_micros = 0) {
+    catalog::TableDescriptor& table = *schema.mutable_tables(table_index);
+    table.set_state(catalog::OBJECT_STATE_TRUNCATING);
+    table.mutable_next_generation_start()->set_clock_micros(removal_micros != 0 ? removal_micros : ++now_micros);
+    table.mutable_next_generation_start()->set_generation(table.generation() + 1);
+    store_notice(table);
+    fenced_stores_.insert(catalog::get_store_name(table));
+    table.set_state(catalog::OBJECT_STATE_LIVE);
+    table.set_generation(table.generation() + 1);
+    *table.mutable_generation_start() = table.next_generation_start();
+    table.clear_next_generation_start();
+  }
+
+  // Finishes a logged batch whose coordinator has failed. It has one row, named after its table, in each of `planned`.
+  void recover_batch(const backup::Schema& planned, const Version& version) {
+    std::vector<batch::Part> parts;
+    for (const catalog::TableDescriptor& table : planned.tables()) {
+      MutationBuilder builder(catalog::get_store_name(table), table.name());
+      builder.keep_history(kKeyspaceId, 600);
+      builder.begin_row("");
+      builder.set_cell(1, "value");
+      parts.push_back({get_partition_shard(table.name()), builder.finish_mutation()});
+      stamp_mutation(parts.back().mutation, version);
+    }
+    const auto find_successor = [&](const StoreName& store_name, const Version&, batch::SuccessorCallback on_done) {
+      const auto& table = *std::ranges::find(schema.tables(), store_name.table_id, &catalog::TableDescriptor::table_id);
+      const bool follows_truncation =
+          table.generation() > store_name.generation && version.clock_micros > table.generation_start().clock_micros();
+      on_done(follows_truncation ? std::optional(catalog::get_store_name(table)) : std::nullopt);
+    };
+    batch::BatchWriter(
+        *this, [] { return std::nullopt; }, find_successor)
+        .recover_batch(version, std::move(parts), [](const replication::WriteResult& result) {
+          EXPECT_NE(result.outcome, replication::Outcome::kTimeout);
+        });
+  }
+
+  void write_mutation(ShardId shard_id, replication::WriteRequest request,
+                      Callback<replication::WriteResult> on_done) override {
+    if (fenced_stores_.contains(read_mutation_header(request.mutation).value().store_name))
+      return on_done({replication::Outcome::kFenced, replication::Effect::kNone});
+    if (const auto history = make_history_mutation(request.mutation)) store_.apply_mutation(shard_id, *history);
+    store_.apply_mutation(shard_id, request.mutation);
+    on_done({replication::Outcome::kSuccess});
+  }
+  void read_rows(ShardId /*shard_id*/, replication::ReadLevel /*level*/, std::string /*request*/,
+                 Callback<replication::ReadResult> on_done) override {
+    on_done({replication::Outcome::kUnavailable});
+  }
+  void call_replica(ShardId /*shard_id*/, replication::CallRequest /*request*/,
+                    Callback<absl::StatusOr<replication::CallReply>> on_done) override {
+    on_done(replication::make_unsent_call_error());
   }
 
   absl::StatusOr<ClockMicros> read_clock() override { return ++now_micros; }
@@ -87,6 +141,10 @@ class FakeCluster final : public ArchiveSource {
     const auto shard_id = static_cast<ShardId>(request.shard());
     backup::ArchiveReadReply reply;
     reply.set_clock_micros(now_micros);
+    for (const auto& [start_micros, offset_micros] : wall_offsets) {
+      reply.add_wall_offsets()->set_start_micros(static_cast<int64_t>(start_micros));
+      reply.mutable_wall_offsets()->rbegin()->set_offset_micros(offset_micros);
+    }
     reply.set_is_waiting(request.min_closed_micros() + 10 * kSecond > now_micros);
     if (reply.is_waiting()) return reply;
     store_.set_purge_horizon(shard_id, now_micros - 20 * kSecond);
@@ -106,10 +164,20 @@ class FakeCluster final : public ArchiveSource {
 
   ClockMicros now_micros = 1'900'000'000 * kSecond;
   backup::Schema schema;
+  std::map<ClockMicros, int64_t> wall_offsets;  // By their start.
   std::function<absl::Status(const backup::ArchiveReadRequest&)> before_read;
   std::function<void()> after_enforcement;
 
  private:
+  void store_notice(const catalog::TableDescriptor& table) {
+    catalog::RemovalNotice notice;
+    *notice.mutable_keyspace() = schema.keyspaces(0);
+    *notice.mutable_table() = table;
+    store_.apply_mutation({}, make_history_mutation({kKeyspaceId, 600}, {++now_micros}, HistoryKind::kRemovalNotice,
+                                                    notice.SerializeAsString()));
+  }
+
+  std::set<StoreName> fenced_stores_;
   test::TaskQueue queue_;
   storage::MemoryStore store_{queue_};
 };
@@ -125,14 +193,18 @@ class ArchiverTest : public testing::Test {
   void restart_archiver(ArchiverOptions options = {.thread_count = 1}) { archiver_.emplace(cluster_, store_, options); }
 
   absl::StatusOr<Keys> restore_keys(ClockMicros time_micros) {
+    return restore_keys(time_micros, directory_.get_path());
+  }
+
+  static absl::StatusOr<Keys> restore_keys(ClockMicros time_micros, const backup::Directory& archive) {
     const test::TemporaryDirectory output;
-    TIDEMARK_RETURN_IF_ERROR(replay_archive({directory_.get_path(), "shop", {}, time_micros, 1}, output.get_path()));
+    TIDEMARK_RETURN_IF_ERROR(replay_archive({archive, "shop", {}, time_micros, 1}, output.get_path()));
     const backup::Manifest manifest = backup::read_manifest(output.get_path()).value();
     if (manifest.schema().tables().empty()) return absl::NotFoundError("no table");
     Keys keys;
     const auto add_keys = [&](backup::RowBlock block) {
       backup::WriteRequest request;
-      (*request.mutable_targets())[2000] = backup::make_store({2000});
+      for (const uint64_t id : {2000, 2001}) (*request.mutable_targets())[id] = backup::make_store({id});
       *request.mutable_block() = std::move(block);
       const backup::BlockMutations decoded = backup::decode_row_block(request, time_micros).value();
       for (const std::string& mutation : decoded.mutations)
@@ -161,7 +233,7 @@ class ArchiverTest : public testing::Test {
   FakeCluster cluster_;
   test::TemporaryDirectory directory_;
   backup::ArchiveStore store_{directory_.get_path()};
-  net::FileDescriptor lock_ = store_.open_for_writing("cluster").value();
+  std::unique_ptr<backup::VolumeLock> lock_ = store_.open_for_writing("cluster").value();
   std::optional<Archiver> archiver_{std::in_place, cluster_, store_, ArchiverOptions{.thread_count = 1}};
 };
 
@@ -206,6 +278,26 @@ TEST_F(ArchiverTest, FailedRoundIsRepeated) {
   restart_archiver();
   run_rounds(1);
   EXPECT_EQ(restore_keys(time_micros).value(), keys);
+}
+
+TEST_F(ArchiverTest, DelayedHeadOfEarlierArchiverCountsNoObjectOfItsSuccessor) {
+  const auto objects = std::make_shared<MemoryObjectStore>();
+  const backup::Directory directory = create_object_directory(objects, {"s3://b"});
+  backup::ArchiveStore store(directory);
+  ASSERT_TRUE(store.open_for_writing("cluster").ok());
+  archiver_.emplace(cluster_, store, ArchiverOptions{.thread_count = 1});
+  run_rounds(1);
+  const ClockMicros time_micros = write_row("a");
+  objects->delayed_suffix = "head";
+  ASSERT_FALSE(archiver_->run_round().ok());
+
+  archiver_.emplace(cluster_, store, ArchiverOptions{.thread_count = 1});
+  cluster_.before_read = [&, write = objects->delayed_write](const backup::ArchiveReadRequest& /*request*/) {
+    EXPECT_FALSE(write());
+    return absl::OkStatus();
+  };
+  run_rounds(1);
+  EXPECT_EQ(restore_keys(time_micros, directory).value(), Keys({"a"}));
 }
 
 TEST_F(ArchiverTest, SlowBaseCopyBesideWritesAndPurgesIsExact) {
@@ -286,6 +378,69 @@ TEST_F(ArchiverTest, DropJustAfterTheStartOfASeriesEndsTheTable) {
   const ClockMicros time_micros = cluster_.now_micros;
   run_rounds(1);
   EXPECT_EQ(get_refusal(time_micros), "no table");
+}
+
+// K930. The parameter is the index of the table that is truncated after the batch.
+class RacingBatchTest : public ArchiverTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RacingBatchTest, IsRestoredWholeBetweenTwoTruncations) {
+  catalog::TableDescriptor& items = *cluster_.schema.add_tables() = cluster_.schema.tables(0);
+  items.set_name("items");
+  items.set_table_id(2001);
+  const backup::Schema planned = cluster_.schema;
+  cluster_.truncate_table(0);
+  const ClockMicros batch_micros = ++cluster_.now_micros;
+  cluster_.truncate_table(GetParam());
+  cluster_.recover_batch(planned, {batch_micros});
+  const ClockMicros last_micros = cluster_.now_micros;
+  run_rounds(2);
+  EXPECT_THAT(restore_keys(batch_micros - 1).value(), IsEmpty());
+  EXPECT_EQ(restore_keys(batch_micros).value(), Keys({"items", "orders"}));
+  EXPECT_EQ(restore_keys(last_micros).value(), Keys({GetParam() == 0 ? "items" : "orders"}));
+}
+
+INSTANTIATE_TEST_SUITE_P(Tables, RacingBatchTest, testing::Values(0, 1));
+
+// K950. The statement and the batch start before a round, and take effect after it has read the schemas.
+TEST_F(ArchiverTest, EndsBeforeAWriteToAGenerationThatItDoesNotKnow) {
+  catalog::TableDescriptor& items = *cluster_.schema.add_tables() = cluster_.schema.tables(0);
+  items.set_name("items");
+  items.set_table_id(2001);
+  const ClockMicros batch_micros = cluster_.now_micros += 2;
+  bool is_truncated = false;
+  cluster_.before_read = [&](const backup::ArchiveReadRequest& /*request*/) {
+    if (std::exchange(is_truncated, true)) return absl::OkStatus();
+    cluster_.truncate_table(0, batch_micros - 1);
+    cluster_.recover_batch(cluster_.schema, {batch_micros});
+    return absl::OkStatus();
+  };
+  EXPECT_LT(run_rounds(1).archived_micros, batch_micros);
+  EXPECT_THAT(get_refusal(batch_micros), HasSubstr("is outside the archive"));
+  run_rounds(1);
+  EXPECT_EQ(restore_keys(batch_micros).value(), Keys({"items", "orders"}));
+}
+
+// K951.
+TEST_F(ArchiverTest, TimesAreThoseOfTheWallClocks) {
+  constexpr int64_t kStepMicros = 5 * kSecond;
+  cluster_.wall_offsets = {{0, 0}};
+  const ClockMicros first_micros = write_row("a");
+  run_rounds(1);
+  cluster_.wall_offsets[cluster_.now_micros + kStepMicros] = -kStepMicros;
+  const ClockMicros second_micros = write_row("b") + kStepMicros;
+  write_row("c");
+  run_rounds(1);
+  // The cluster has forgotten the epochs between two rounds.
+  const ClockMicros missed_micros = write_row("d") + kStepMicros;
+  cluster_.now_micros += 100 * kSecond;
+  cluster_.wall_offsets = {{cluster_.now_micros - kStepMicros, kStepMicros}};
+  const ClockMicros last_micros = write_row("e") - kStepMicros;
+  write_row("f");
+  run_rounds(1);
+  EXPECT_EQ(restore_keys(first_micros).value(), Keys({"a"}));
+  EXPECT_EQ(restore_keys(second_micros).value(), Keys({"a", "b"}));
+  EXPECT_THAT(get_refusal(missed_micros), HasSubstr("the wall clocks changed"));
+  EXPECT_EQ(restore_keys(last_micros).value(), Keys({"a", "b", "c", "d", "e"}));
 }
 
 TEST_F(ArchiverTest, PruningKeepsEveryTimeOfTheRequestedPeriod) {

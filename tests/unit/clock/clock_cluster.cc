@@ -44,6 +44,8 @@ class ClockCluster::Node final : public Transport {
 
   bool send_message(const Route& route, std::string_view message) override {
     ++cluster_.machines[index].sent_message_count;
+    const bool is_remote = (to_underlying(route.node_id) - 1) % kReplicaCount != index % kReplicaCount;
+    if (is_remote && cluster_.machines[index].loses_remote_polls) return true;
     cluster_.send_task(index, to_underlying(route.node_id) - 1,
                        [sender_id = NodeId(index + 1), bytes = std::string(message)](Node& receiver) {
                          receiver.synchronizer->handle_message(sender_id, bytes);
@@ -278,7 +280,7 @@ void ClockCluster::finish_write(Node& entry, AssignedVersion assigned, ClockMicr
                                 const std::function<void()>& on_acknowledged) {
   if (options_.planted_bug == PlantedBug::kNoReplicaClock) replica_clock = 0;
   std::optional<Duration> delay = entry.assigner.get_acknowledgement_delay(assigned, replica_clock);
-  if (options_.planted_bug == PlantedBug::kNoAcknowledgementDelay) delay = Duration{};
+  if (options_.planted_bug == PlantedBug::kNoAcknowledgementDelay && !assigned.is_suspect) delay = Duration{};
   if (!delay) {
     ++results.timeout_count;
     return;

@@ -41,9 +41,10 @@ class ClockCluster {
     std::string stored_ceiling;
     cluster::ClusterRecord record;
     bool is_isolated = false;
-    Duration incoming_delay{};    // Added to its messages from other regions,
-    Duration outgoing_delay{};    // and to those to them.
-    bool misses_records = false;  // It learns of a timestamp schedule only from the replies to its polls.
+    bool loses_remote_polls = false;  // Those that it sends to other regions.
+    Duration incoming_delay{};        // Added to its messages from other regions,
+    Duration outgoing_delay{};        // and to those to them.
+    bool misses_records = false;      // It learns of a timestamp schedule only from the replies to its polls.
     ClockMicros last_reading = 0;
     size_t sent_message_count = 0;
   };

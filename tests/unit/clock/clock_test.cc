@@ -451,6 +451,20 @@ TEST(ClockTest, RelayFailuresInterruptNoWrite) {
   }
 }
 
+// K830.
+TEST(ClockTest, CommittedWritesOutlastAShortLossOfTheBounds) {
+  ClockCluster cluster(3, {.node_count = 60, .has_wan_delay = true, .max_jitter = 1ms});
+  start_and_settle(cluster);
+  // All time servers and relays of one region fail, and its nodes need 1.6 s to connect to the other regions.
+  for (size_t index = 0; index < 30; index += 3) cluster.stop_node(index);
+  for (const bool is_connecting : {true, false}) {
+    for (size_t index = 30; index < 60; index += 3) cluster.machines[index].loses_remote_polls = is_connecting;
+    cluster.run_writes(is_connecting ? 1600ms : 4000ms);
+  }
+  EXPECT_EQ(cluster.results.order_violation_count, 0);
+  EXPECT_EQ(cluster.results.timeout_count, 0);
+}
+
 TEST(ClockTest, SuspendedRelayDoesNotSetBackItsChildren) {
   constexpr size_t kRelayIndex = 9;
   constexpr size_t kChildIndex = 45;

@@ -173,6 +173,35 @@ TEST(MembershipTest, HealedPartitionCausesFewNewContactsPerSecond) {
   EXPECT_TRUE(cluster.is_liveness_exact());
 }
 
+// K831.
+TEST(MembershipTest, HealedPartitionConnectsFewPairs) {
+  GossipCluster cluster(300);
+  cluster.stop_node(149);
+  cluster.simulator.run_for(60s);
+  cluster.cut_off_last_region();
+  cluster.simulator.run_for(60s);
+  cluster.network.unblock_all();
+  cluster.contacts.clear();
+  for (int step = 0; step < 150; ++step) {
+    cluster.simulator.run_for(100ms);
+    for (const auto& node : cluster.nodes) ASSERT_TRUE(node == nullptr || !node->membership.is_live(NodeId{150}));
+  }
+  EXPECT_TRUE(cluster.is_liveness_exact());
+  EXPECT_LT(cluster.contacts.size(), 10'000);
+}
+
+TEST(MembershipTest, RestartedMemberDoesNotShowItsRegionAsLive) {
+  GossipCluster cluster(150);
+  cluster.simulator.run_for(60s);
+  for (size_t index = 2; index < 150; index += 3) cluster.stop_node(index);
+  ASSERT_TRUE(cluster.wait_for_exact_liveness(90s));
+  cluster.start_node(2);
+  for (int step = 0; step < 300; ++step) {
+    cluster.simulator.run_for(100ms);
+    for (size_t index = 0; index < 150; index += 3) ASSERT_FALSE(cluster.nodes[index]->membership.is_live(NodeId{150}));
+  }
+}
+
 TEST(MembershipTest, ContactsOfColdStartGrowLinearly) {
   for (const uint32_t node_count : {150, 300, 600}) {
     const GossipCluster cluster(node_count, node_count * 50ms);

@@ -123,6 +123,56 @@ TEST_F(AdmissionControlTest, SmallWritesQueueBehindTheNodeForLittleMoreThanTheir
   await_frames(*heavy_);
 }
 
+// The loop itself is idle, as when a driver without token-aware routing writes to a hot shard.
+TEST_F(AdmissionControlTest, TenantThatSaturatesARemoteReplicaIsPacedWhileAnotherWrites) {
+  constexpr Duration kIdleLatency = 60ms;
+  constexpr Duration kServiceTime = 50us;
+  struct Write {
+    MonotonicTime end_time;
+    Callback<replication::WriteResult> on_done;
+  };
+  std::deque<Write> heavy_writes;
+  std::deque<Write> light_writes;
+  MonotonicTime replica_idle_time;
+  std::vector<Duration> queue_delays;  // Of the replica, in each millisecond.
+  size_t completion_count = 0;
+  const auto run_writes = [&](Duration duration, bool has_light_tenant) {
+    queue_delays.clear();
+    completion_count = 0;
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
+      cluster.run_for(1ms);
+      const MonotonicTime now = cluster.get_time();
+      queue_delays.push_back(std::max(replica_idle_time, now) - now);
+      for (auto& on_done : std::exchange(database.held_writes, {})) {
+        replica_idle_time = std::max(replica_idle_time, now) + kServiceTime;
+        heavy_writes.push_back({replica_idle_time + kIdleLatency, std::move(on_done)});
+      }
+      if (has_light_tenant && elapsed % 10ms == 0ms) light_->receive_bytes(encode_inserts("light", 1, 1));
+      for (auto& on_done : std::exchange(database.held_writes, {}))
+        light_writes.push_back({now + kIdleLatency, std::move(on_done)});
+      for (std::deque<Write>* writes : {&heavy_writes, &light_writes}) {
+        for (; !writes->empty() && writes->front().end_time <= now; writes->pop_front())
+          writes->front().on_done({replication::Outcome::kSuccess});
+      }
+      take_frames(*light_);
+      const size_t result_count = count_results(take_frames(*heavy_));
+      completion_count += result_count;
+      heavy_->receive_bytes(encode_inserts("heavy", result_count, 1));
+    }
+    std::ranges::sort(queue_delays);
+  };
+  database.holds_writes = true;
+  heavy_->receive_bytes(encode_inserts("heavy", 5000, 1));
+  run_writes(3s, /*has_light_tenant=*/true);
+  run_writes(5s, /*has_light_tenant=*/true);
+  EXPECT_LE(queue_delays[queue_delays.size() * 99 / 100], kIdleLatency / 10);
+  EXPECT_GE(completion_count, 5s / kServiceTime * 7 / 10);
+
+  run_writes(3s, /*has_light_tenant=*/false);
+  run_writes(1s, /*has_light_tenant=*/false);
+  EXPECT_GE(completion_count, 1s / kServiceTime * 99 / 100);
+}
+
 TEST_F(AdmissionControlTest, SlowLateWritesAreLimitedAndDelayNoTimelyWrite) {
   database.holds_writes = database.is_request_late = true;
   database.advance_time(1s);
@@ -143,6 +193,30 @@ TEST_F(AdmissionControlTest, SlowLateWritesAreLimitedAndDelayNoTimelyWrite) {
   EXPECT_GT(count_next_writes(100ms), 128);
   finish_writes(replication::Outcome::kSuccess);
   EXPECT_EQ(count_results(await_frames(*heavy_)), 2010);
+}
+
+TEST_F(AdmissionControlTest, RetriesWaitInTheQueueForOneSecond) {
+  database.holds_writes = database.is_request_late = database.is_request_retry = true;
+  database.advance_time(1s);
+  heavy_->receive_bytes(encode_inserts("heavy", 200, 1), Admission::kAccept, cluster.get_time() - 100ms);
+  cluster.run_for(900ms);
+  EXPECT_EQ(take_frames(*heavy_).size(), 0);
+  cluster.run_for(200ms);
+  EXPECT_EQ(take_frames(*heavy_).size(), 200 - database.held_writes.size());
+  finish_writes(replication::Outcome::kSuccess);
+  EXPECT_EQ(count_results(await_frames(*heavy_)), 128);
+}
+
+// A driver without a further host would fail the call, whose first attempt is about to succeed.
+TEST_F(AdmissionControlTest, RetryThatItsReplicaRefusesIsAnsweredAfterADelay) {
+  database.holds_writes = database.is_request_late = database.is_request_retry = true;
+  database.advance_time(1s);
+  heavy_->receive_bytes(encode_inserts("heavy", 1, 1), Admission::kAccept, cluster.get_time() - 100ms);
+  cluster.run_for(10ms);
+  finish_writes(replication::Outcome::kOverloaded);
+  cluster.run_for(500ms);
+  EXPECT_EQ(take_frames(*heavy_).size(), 0);
+  EXPECT_EQ(await_frames(*heavy_).at(0).get_error_code(), ErrorCode::kOverloaded);
 }
 
 TEST_F(AdmissionControlTest, RequestsThatPassALateOneAndWaitForItDoNotBlockIt) {

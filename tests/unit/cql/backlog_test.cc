@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "cql/scheduling/backlog_monitor.h"
 #include "cql/scheduling/scheduled_request.h"
@@ -113,16 +114,25 @@ TEST_F(BacklogTest, RequestsAreRefusedWithoutEffectAtTheAgeLimit) {
 }
 
 TEST_F(BacklogTest, OpenLoopKeepsTheCapacityWithAShortQueueAndFastRefusals) {
-  const Totals transient = run_open_loop(3s, 3 * kCapacityPerTick);
+  const Totals transient = run_open_loop(3500ms, 3 * kCapacityPerTick);
   EXPECT_LT(transient.max_success_latency, 2s);
   const Totals totals = run_open_loop(10s, 3 * kCapacityPerTick);
   EXPECT_GE(totals.success_count, 10 * kCapacity * 99 / 100);
-  EXPECT_LE(totals.max_success_latency, BacklogMonitor::kMaxSheddingDelay + 2 * kTick);
-  EXPECT_LE(totals.max_refusal_latency, BacklogMonitor::kMaxSheddingDelay + 2 * kTick);
+  EXPECT_LE(totals.max_success_latency, 2 * BacklogMonitor::kTargetDelay + 2 * kTick);
+  EXPECT_LE(totals.max_refusal_latency, kTick);
 
   // After the overload, a burst may wait again.
   run_open_loop(1500ms, kCapacityPerTick / 2);
   EXPECT_EQ(run_closed_loop(5s, 3000).refusal_count, 0);
+}
+
+TEST_F(BacklogTest, ExcessOfABurstIsRefusedOnArrival) {
+  int tick_count = 0;
+  const auto get_send_count = [&] { return tick_count++ % 10 == 0 ? 30 * kCapacityPerTick : 0; };
+  run_client(5s, get_send_count);
+  const Totals totals = run_client(5s, get_send_count);
+  EXPECT_GE(totals.success_count, 5 * kCapacity * 9 / 10);
+  EXPECT_LE(totals.max_refusal_latency, kTick);
 }
 
 TEST_F(BacklogTest, SheddingRefusesNoRequestOfAnotherTenantOnTheSameConnection) {
@@ -201,12 +211,102 @@ TEST(BacklogMonitorTest, DetectsAnOpenLoopWhoseBacklogIsInItsSocket) {
     for (Duration elapsed{}; elapsed < 5s; elapsed += 1ms) {
       const Duration send_offset = is_open_loop ? elapsed / 3 : std::max<Duration>(elapsed - 4s, 0s);
       monitor.record_arrival(start_time + send_offset);
-      monitor.update_state(elapsed - send_offset, start_time + elapsed);
+      if (monitor.needs_sample(start_time + elapsed)) monitor.add_sample(elapsed - send_offset, start_time + elapsed);
       monitor.record_answer();
       has_shed |= monitor.is_shedding(start_time + elapsed);
     }
     EXPECT_EQ(has_shed, is_open_loop);
   }
+}
+
+// Each read takes 400 ms of one connection's requests.
+TEST(BacklogMonitorTest, DetectsAnOpenLoopWhoseConnectionsAreReadInTurn) {
+  constexpr int kConnectionCount = 4;
+  constexpr int kReadCount = 300;
+  BacklogMonitor monitor;
+  const MonotonicTime start_time{1h};
+  std::deque<Duration> queue;
+  std::array<Duration, kConnectionCount> send_offsets{};
+  size_t read_count = 0;
+  Duration elapsed{};
+  for (; !monitor.is_shedding(start_time + elapsed) && elapsed < 10s; elapsed += 1ms) {
+    if (queue.empty()) {
+      Duration& send_offset = send_offsets[read_count++ % kConnectionCount];
+      for (int index = 0; index < kReadCount && send_offset <= elapsed; ++index) {
+        monitor.record_arrival(start_time + queue.emplace_back(send_offset));
+        send_offset += 1333us;
+      }
+    }
+    if (queue.empty()) continue;
+    if (monitor.needs_sample(start_time + elapsed)) monitor.add_sample(elapsed - queue.front(), start_time + elapsed);
+    queue.pop_front();
+    monitor.record_answer();
+  }
+  EXPECT_LT(elapsed, 5s);
+}
+
+class ManyTenantsTest : public testing::Test, public SessionHarness {
+ protected:
+  explicit ManyTenantsTest(SessionOptions options = {}) : SessionHarness(std::move(options)) {}
+
+  // Returns an insert into the new tenant's table.
+  std::string create_tenant(Session& session, int index) {
+    std::string insert = fmt::format("INSERT INTO k{}.items (id) VALUES (1)", index);
+    for (const std::string& text : {fmt::format("CREATE KEYSPACE k{}", index),
+                                    fmt::format("CREATE TABLE k{}.items (id int PRIMARY KEY)", index), insert}) {
+      EXPECT_EQ(run_request(session, Opcode::kQuery, encode_query_body(text)).opcode, Opcode::kResult) << text;
+    }
+    return insert;
+  }
+};
+
+class ManySlowTenantsTest : public ManyTenantsTest {
+ protected:
+  ManySlowTenantsTest() : ManyTenantsTest({.tenant_quotas = {.max_requests_per_second = 10}}) {}
+};
+
+// One request in each of a tenant's four lanes would wait for 400 ms.
+TEST_F(ManySlowTenantsTest, ExcessIsRefusedOnArrival) {
+  constexpr int kTenantCount = 80;
+  std::array<std::unique_ptr<Session>, 4> sessions;
+  for (std::unique_ptr<Session>& session : sessions) session = open_session();
+  std::string frames;
+  for (int tenant = 0; tenant < kTenantCount; ++tenant) {
+    frames += encode_request(static_cast<StreamId>(tenant), Opcode::kQuery,
+                             encode_query_body(create_tenant(*sessions[0], tenant)));
+  }
+  size_t delayed_refusal_count = 0;
+  for (int step = 0; step < 250; ++step) {
+    Session& session = *sessions[step % sessions.size()];
+    for (const TestFrame& frame : take_frames(session))
+      delayed_refusal_count += step >= 200 && frame.opcode != Opcode::kResult ? 1 : 0;
+    session.receive_bytes(frames);
+    take_frames(session);
+    cluster.run_for(20ms);
+  }
+  EXPECT_EQ(delayed_refusal_count, 0);
+}
+
+TEST_F(ManyTenantsTest, EachWaitingTenantIsServedInEveryRound) {
+  constexpr int kTenantCount = 20;
+  constexpr int kRequestCount = 200;
+  const std::unique_ptr<Session> session = open_session();
+  std::string frames;
+  for (int tenant = 0; tenant < kTenantCount; ++tenant) {
+    const std::string insert = create_tenant(*session, tenant);
+    for (int index = 0; index < kRequestCount; ++index) {
+      frames += encode_request(static_cast<StreamId>(tenant * kRequestCount + index), Opcode::kQuery,
+                               encode_query_body(insert));
+    }
+  }
+  session->receive_bytes(frames);
+  const std::vector<TestFrame> responses = await_frames(*session);
+  ASSERT_EQ(responses.size(), kTenantCount * kRequestCount);
+  // The budget of one iteration starts on arrival, and that of another in the first round.
+  std::set<int> served_tenants;
+  for (const TestFrame& frame : std::span(responses).first(2 * 256))
+    served_tenants.insert(frame.stream_id / kRequestCount);
+  EXPECT_EQ(served_tenants.size(), kTenantCount);
 }
 
 }  // namespace

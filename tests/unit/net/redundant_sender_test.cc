@@ -39,6 +39,7 @@ class SimulatedPath final : private Scheduler {
     now_ = end_time;
   }
 
+  RedundantSender& get_sender() { return sender_; }
   uint64_t generate_random() override { return random_(); }
 
   double loss_probability = 0;
@@ -215,6 +216,21 @@ TEST(RedundantSenderTest, RarelyUsedStreamSendsNoEmptyDatagrams) {
   SimulatedPath path(1);
   for (int index = 0; index < 300; ++index) path.write_bytes(100, index % 2 == 0 ? 20ms : 400ms);
   EXPECT_LE(path.datagram_count, 300);
+}
+
+// K806.
+TEST(RedundantSenderTest, DeferredDatagramsBeginWithALossOrAHighRate) {
+  for (const bool has_loss : {false, true}) {
+    SimulatedPath path(1);
+    path.get_sender().defer_initial_datagrams();
+    for (int index = 0; index < 1000; ++index) path.write_bytes(100, index % 4 == 0 ? 97ms : 1ms);
+    EXPECT_EQ(path.datagram_count, 0);
+    if (has_loss) path.get_sender().record_losses(1);
+    for (int index = 0; index < 200; ++index) path.write_bytes(100, has_loss ? 25ms : 5ms);
+    EXPECT_GT(path.datagram_count, 100);
+    path.advance_time(1s);
+    EXPECT_EQ(path.delivered, path.written);
+  }
 }
 
 TEST(RedundantSenderTest, OneBurstOfLossDoesNotFillTheBudget) {

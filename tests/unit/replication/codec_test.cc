@@ -23,7 +23,9 @@ TEST(CodecTest, RoundTripsListsAndRejectsEveryTruncation) {
   encode_body(bytes, original);
   ReadRequestMessage decoded;
   ASSERT_TRUE(decode_body(bytes, decoded));
-  EXPECT_EQ(decoded.tie_fields(), original.tie_fields());
+  EXPECT_EQ(std::tie(decoded.request_id, decoded.floor, decoded.probed, decoded.request),
+            std::tie(original.request_id, original.floor, original.probed, original.request));
+  EXPECT_FALSE(decoded.mode || decoded.committed || decoded.floor_age_millis || decoded.regional);
   for (size_t size_bytes = 0; size_bytes < bytes.size(); ++size_bytes) {
     ReadRequestMessage truncated;
     EXPECT_FALSE(decode_body(std::string_view(bytes).substr(0, size_bytes), truncated)) << size_bytes;

@@ -62,13 +62,17 @@ func (c *checker) reportViolation(rule Rule, cell string, operations ...*history
 
 // getSettledTime returns the time after which a write that starts wins over write.
 func (c *checker) getSettledTime(write *history.Operation) int64 {
-	return c.getSettledTimeWithDelta(write, maxDelta)
+	return c.getSettledTimeFrom(write, math.MinInt64)
 }
 
-func (c *checker) getSettledTimeWithDelta(write *history.Operation, delta int64) int64 {
+// getSettledTimeFrom is getSettledTime for a later write whose timestamp passes the open attempts only at passTime.
+func (c *checker) getSettledTimeFrom(write *history.Operation, passTime int64) int64 {
 	times := []int64{math.MaxInt64}
 	if len(write.Attempts) > 0 {
-		times = append(times, write.Attempts[len(write.Attempts)-1].StampTime+delta)
+		if lastTime := write.Attempts[len(write.Attempts)-1].StampTime + maxDelta; lastTime > passTime {
+			passTime = lastTime
+		}
+		times = append(times, passTime)
 	}
 	if !write.IsResent() {
 		times = append(times, write.GetAcknowledgementTime())
@@ -90,8 +94,8 @@ func (c *checker) mayBeBackdated(write *history.Operation) bool {
 	return write.HasFaultyClock || len(write.Attempts) > 0 && write.Attempts[0].End >= c.wallClockFaultTime
 }
 
-// hasOpenAttempt reports whether a timestamp of write may first take effect after startTime.
-func (c *checker) hasOpenAttempt(write *history.Operation, startTime int64) bool {
+// getOpenStampTimes returns the timestamps of write that may first take effect after startTime.
+func (c *checker) getOpenStampTimes(write *history.Operation, startTime int64) map[int64]bool {
 	isOpenByStampTime := map[int64]bool{}
 	for _, attempt := range write.Attempts {
 		if attempt.Outcome != history.Refused {
@@ -99,25 +103,29 @@ func (c *checker) hasOpenAttempt(write *history.Operation, startTime int64) bool
 		}
 	}
 	if readTime, wasRead := c.readTimes[write]; wasRead && readTime < startTime && len(isOpenByStampTime) == 1 {
-		return false
+		return nil
 	}
 	for _, attempt := range write.Attempts {
 		if attempt.Outcome == history.Succeeded && attempt.End < startTime {
 			delete(isOpenByStampTime, attempt.StampTime)
 		}
 	}
-	return len(isOpenByStampTime) > 0
+	return isOpenByStampTime
 }
 
 // isOlder reports whether second certainly wins over first.
 func (c *checker) isOlder(first, second *history.Operation) bool {
 	firstTime := c.writeTimes[first]
-	delta := maxDelta
+	passTime := int64(math.MinInt64)
 	// K295: against an attempt that is still on its way, δ is the difference of the two clients' clocks.
-	if second.ClockLag > delta && second.ClockLag <= maxClockLag && c.hasOpenAttempt(first, second.Start) {
-		delta = second.ClockLag
+	if second.ClockLag > maxDelta && second.ClockLag <= maxClockLag {
+		for stampTime := range c.getOpenStampTimes(first, second.Start) {
+			if stampTime+second.ClockLag > passTime {
+				passTime = stampTime + second.ClockLag
+			}
+		}
 	}
-	return c.getSettledTimeWithDelta(first, delta) < second.Start || firstTime != 0 && firstTime < c.writeTimes[second]
+	return c.getSettledTimeFrom(first, passTime) < second.Start || firstTime != 0 && firstTime < c.writeTimes[second]
 }
 
 func setsCell(write *history.Operation, cell string) bool {

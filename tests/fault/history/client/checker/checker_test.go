@@ -138,6 +138,8 @@ func TestClockLagExcusesOnlyOpenAttemptWithLaterTimestamp(t *testing.T) {
 	refused := &history.Attempt{Outcome: history.Refused}
 	finished := &history.Attempt{Outcome: history.Succeeded, End: startTime - 1}
 	restamped := &history.Attempt{Outcome: history.Unknown, StampTime: 1}
+	finishedRetry := &history.Attempt{Outcome: history.Succeeded, StampTime: maxDelta, End: maxDelta + 1}
+	refusedRetry := &history.Attempt{Outcome: history.Refused, StampTime: maxDelta}
 	for _, test := range []struct {
 		name                      string
 		attempts                  []*history.Attempt
@@ -151,6 +153,8 @@ func TestClockLagExcusesOnlyOpenAttemptWithLaterTimestamp(t *testing.T) {
 		{"finished attempts", []*history.Attempt{finished, refused}, startTime + 1, false, true},
 		{"open repetition of a finished attempt", []*history.Attempt{finished, open}, startTime + 1, false, true},
 		{"open attempt with another timestamp", []*history.Attempt{finished, restamped}, startTime + 1, false, false},
+		{"finished retry with a later timestamp", []*history.Attempt{open, finishedRetry}, startTime - 1, false, true},
+		{"refused retry with a later timestamp", []*history.Attempt{open, refusedRetry}, startTime - 1, false, true},
 		{"open attempts that a read has returned", []*history.Attempt{open, open}, startTime + 1, true, true},
 	} {
 		delayed := &operation{Outcome: history.Unknown, Attempts: test.attempts}
