@@ -33,12 +33,12 @@ std::span<const FeatureDefinition> get_known_features() {
       FeatureDefinition{.name = "uncalibrated_timestamps", .first_format = kFormat5, .first_release = "0.6"},
       FeatureDefinition{.name = "repeated_attempts", .first_format = kFormat5, .first_release = "0.6"},
       FeatureDefinition{.name = "keyspace_history", .first_format = kFormat5, .first_release = "0.6"},
-      FeatureDefinition{.name = "change_feed", .first_format = kFormat5, .first_release = "0.6"},
       FeatureDefinition{.name = "lease_witnesses", .first_format = kFormat5, .first_release = "0.6"},
       FeatureDefinition{.name = "write_barriers", .first_format = kFormat5, .first_release = "0.6"},
       FeatureDefinition{.name = "secondary_indexes", .first_format = kFormat5, .first_release = "0.6"},
       FeatureDefinition{.name = "counters", .first_format = kFormat5, .first_release = "0.6"},
       FeatureDefinition{.name = "explicit_timestamps", .first_format = kFormat5, .first_release = "0.6"},
+      FeatureDefinition{.name = "format_6_messages", .first_format = kFormat6, .first_release = "0.7"},
   };
   return kFeatures;
 }

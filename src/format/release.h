@@ -10,9 +10,9 @@ namespace tidemark::format {
 using FormatVersion = uint32_t;
 
 // This binary's entry in releases.toml.
-inline constexpr std::string_view kReleaseName = "0.6";
+inline constexpr std::string_view kReleaseName = "0.7";
 inline constexpr FormatVersion kOldestFormat = 1;
-inline constexpr FormatVersion kNewestFormat = 5;
+inline constexpr FormatVersion kNewestFormat = 6;
 
 // Adds compact records, compressed transfers and the format flag of peer frames.
 inline constexpr FormatVersion kCompactFormat = 2;
@@ -29,9 +29,12 @@ inline constexpr FormatVersion kFormat4 = 4;
 // Adds the stored and wire encodings of release 0.6, which get_known_features lists.
 inline constexpr FormatVersion kFormat5 = 5;
 
+// Adds the stored and wire encodings of release 0.7, which get_known_features lists.
+inline constexpr FormatVersion kFormat6 = 6;
+
 // The oldest format that a cluster of this release may have active. Older formats are only decoded: their bytes survive
 // finalization, and a member that has missed it writes them until it hears of it.
-inline constexpr FormatVersion kOldestActiveFormat = kFormat4;
+inline constexpr FormatVersion kOldestActiveFormat = kFormat5;
 
 constexpr bool is_format_supported(FormatVersion format) { return format >= kOldestFormat && format <= kNewestFormat; }
 
