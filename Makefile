@@ -60,12 +60,7 @@ unit-test: packages configure
 	cd bench/loadgen && go test ./...
 	cd tests/fault/history/client && go test ./...
 
-# An S3 server for the tests. Maven is installed with the driver clients.
-build/s3proxy/s3proxy-jar-with-dependencies.jar: | driver-clients
-	mvn --quiet --batch-mode dependency:copy -Dartifact=org.gaul:s3proxy:3.0.0:jar:jar-with-dependencies \
-	  -Dmdep.stripVersion -DoutputDirectory=$(@D)
-
-cluster-test: fault-tools loadgen driver-clients previous-releases python-environment build/s3proxy/s3proxy-jar-with-dependencies.jar
+cluster-test: fault-tools loadgen driver-clients previous-releases python-environment
 	scripts/install_packages.sh chromium chromium-sandbox
 	scripts/run_cluster_tests.sh $(PYTEST_WORKERS) $(PYTEST_ARGUMENTS)
 

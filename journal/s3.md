@@ -1,5 +1,7 @@
 # S3 and encryption
 
+The feature was reverted before any release had it, because release 0.7 only fixes bugs. Commit `e0997a60` has its code and tests.
+
 ## Problem
 
 A backup or archive needed a mounted directory. The code assumed what S3 lacks: appends, truncation, renames and `flock`.

@@ -1,8 +1,11 @@
 #include "backup/archive_store.h"
 
 #include <absl/time/time.h>
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
+#include <filesystem>
 #include <set>
 
 #include "backup/compression.h"
@@ -11,6 +14,8 @@
 
 namespace tidemark::backup {
 namespace {
+
+using storage::get_posix_file_system;
 
 constexpr uint32_t kFormatVersion = 1;
 // No keyspace's name has a hyphen.
@@ -23,6 +28,18 @@ std::string get_series_directory(const Series& series) {
 
 absl::Status make_object_error(const std::string& name, std::string_view problem) {
   return absl::DataLossError(fmt::format("the archive is damaged: {} {}", name, problem));
+}
+
+absl::Status create_durable_directory(const std::string& path) {
+  if (std::error_code error; std::filesystem::exists(path, error)) return absl::OkStatus();
+  TIDEMARK_RETURN_IF_ERROR(get_posix_file_system().create_directory(path));
+  return get_posix_file_system().sync_directory(path + "/..");
+}
+
+// Returns no names if `path` is missing or a file.
+absl::StatusOr<std::vector<std::string>> list_names(const std::string& path) {
+  if (std::error_code error; !std::filesystem::is_directory(path, error)) return std::vector<std::string>();
+  return get_posix_file_system().list_directory(path);
 }
 
 }  // namespace
@@ -40,33 +57,37 @@ std::string format_time(ClockMicros micros) {
                           absl::UTCTimeZone());
 }
 
-absl::StatusOr<bool> ArchiveStore::is_archive(const Directory& directory) { return directory.has_entry(kLabelName); }
+bool ArchiveStore::is_archive(const std::string& directory) {
+  return has_entry(get_posix_file_system(), directory, kLabelName).value_or(false);
+}
 
-absl::StatusOr<std::unique_ptr<VolumeLock>> ArchiveStore::open_for_writing(const std::string& cluster_id) const {
-  TIDEMARK_RETURN_IF_ERROR(directory_.volume->create_directory(directory_.path));
-  TIDEMARK_ASSIGN_OR_RETURN(const auto keyspace_names, list_keyspace_names());
-  TIDEMARK_ASSIGN_OR_RETURN(bool has_label, is_archive(directory_));
-  if (!has_label && !keyspace_names.empty()) {
-    return absl::FailedPreconditionError(
-        fmt::format("the directory {:?} is neither empty nor an archive", directory_.path));
+absl::StatusOr<net::FileDescriptor> ArchiveStore::open_for_writing(const std::string& cluster_id) const {
+  TIDEMARK_RETURN_IF_ERROR(create_durable_directory(directory_));
+  net::FileDescriptor lock(::open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_valid() || ::flock(lock.get_value(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return absl::ErrnoToStatus(errno, "cannot lock " + directory_);
+    return absl::FailedPreconditionError(fmt::format("another command is writing {:?}", directory_));
   }
-  TIDEMARK_ASSIGN_OR_RETURN(auto lock, directory_.lock_directory(fmt::format("{}.lock", kLabelName)));
-  TIDEMARK_ASSIGN_OR_RETURN(has_label, is_archive(directory_));
-  if (!has_label) {
+  if (!is_archive(directory_)) {
+    TIDEMARK_ASSIGN_OR_RETURN(const auto names, list_names(directory_));
+    if (!std::ranges::all_of(names,
+                             [](const auto& name) { return name.starts_with(kLabelName) || name == "lost+found"; }))
+      return absl::FailedPreconditionError(
+          fmt::format("the directory {:?} is neither empty nor an archive", directory_));
     ArchiveLabel label;
     label.set_format_version(kFormatVersion);
     label.set_cluster_id(cluster_id);
-    TIDEMARK_RETURN_IF_ERROR(ArchiveStore(directory_).write_message(kLabelName, label, Precondition::kAbsent));
+    TIDEMARK_RETURN_IF_ERROR(ArchiveStore(directory_).write_message(kLabelName, label));
   }
   TIDEMARK_ASSIGN_OR_RETURN(const ArchiveLabel label, read_label());
   if (label.cluster_id() == cluster_id) return lock;
   return absl::FailedPreconditionError(
-      fmt::format("{:?} is the archive of cluster {}, not of {}", directory_.path, label.cluster_id(), cluster_id));
+      fmt::format("{:?} is the archive of cluster {}, not of {}", directory_, label.cluster_id(), cluster_id));
 }
 
 absl::StatusOr<ArchiveLabel> ArchiveStore::read_label() const {
-  TIDEMARK_ASSIGN_OR_RETURN(const bool has_label, is_archive(directory_));
-  if (!has_label) return absl::NotFoundError(fmt::format("{:?} is no result of `tidemark archive`", directory_.path));
+  if (!is_archive(directory_))
+    return absl::NotFoundError(fmt::format("{:?} is no result of `tidemark archive`", directory_));
   ArchiveLabel label;
   TIDEMARK_RETURN_IF_ERROR(read_message(kLabelName, label));
   if (label.format_version() == kFormatVersion) return label;
@@ -74,45 +95,34 @@ absl::StatusOr<ArchiveLabel> ArchiveStore::read_label() const {
                                                    label.format_version(), kFormatVersion));
 }
 
-absl::StatusOr<std::vector<std::string>> ArchiveStore::list_names(const std::string& name) const {
-  return directory_.volume->list_names(directory_.get_path(name));
-}
-
-absl::StatusOr<std::vector<std::string>> ArchiveStore::list_keyspace_names() const {
-  TIDEMARK_ASSIGN_OR_RETURN(auto names, directory_.volume->list_names(directory_.path));
-  std::erase_if(names, [](const std::string& name) { return name.starts_with(kLabelName) || name == "lost+found"; });
-  return names;
-}
-
 absl::StatusOr<std::vector<Series>> ArchiveStore::list_series(const std::string& keyspace_name) const {
+  TIDEMARK_RETURN_IF_ERROR(read_label().status());
+  TIDEMARK_ASSIGN_OR_RETURN(const auto keyspace_names, list_names(directory_));
   std::vector<Series> all_series;
-  if (keyspace_name.find_first_of("./") != std::string::npos) return all_series;
-  TIDEMARK_ASSIGN_OR_RETURN(const auto series_names, list_names(keyspace_name));
-  for (const std::string& series_name : series_names) {
-    const std::string path = fmt::format("{}/{}", keyspace_name, series_name);
-    Series series;
-    if (const absl::Status status = read_message(path + "/" + kHeadName, series); !status.ok()) {
-      TIDEMARK_ASSIGN_OR_RETURN(const auto object_names, list_names(path));
+  for (const std::string& name : keyspace_names) {
+    if (keyspace_name.empty() ? name == "lost+found" : name != keyspace_name) continue;
+    TIDEMARK_ASSIGN_OR_RETURN(const auto series_names, list_names(directory_ + "/" + name));
+    for (const std::string& series_name : series_names) {
+      const std::string path = fmt::format("{}/{}", name, series_name);
+      TIDEMARK_ASSIGN_OR_RETURN(const auto object_names, list_names(directory_ + "/" + path));
       // A crash has interrupted its creation or its removal.
       if (std::ranges::all_of(object_names, [](const std::string& object) { return object.ends_with(".tmp"); }))
         continue;
-      return status;
+      Series& series = all_series.emplace_back();
+      TIDEMARK_RETURN_IF_ERROR(read_message(path + "/" + kHeadName, series));
+      if (get_series_directory(series) != path) return make_object_error(path + "/" + kHeadName, "is misplaced");
     }
-    if (get_series_directory(series) != path) return make_object_error(path + "/" + kHeadName, "is misplaced");
-    all_series.push_back(std::move(series));
   }
   return all_series;
 }
 
 absl::Status ArchiveStore::write_series(const Series& series) {
-  for (const std::string& name : {series.keyspace().name(), get_series_directory(series)})
-    TIDEMARK_RETURN_IF_ERROR(directory_.volume->create_directory(directory_.get_path(name)));
-  return write_message(get_series_directory(series) + "/" + kHeadName, series, Precondition::kUnchanged);
+  TIDEMARK_RETURN_IF_ERROR(create_durable_directory(directory_ + "/" + series.keyspace().name()));
+  TIDEMARK_RETURN_IF_ERROR(create_durable_directory(directory_ + "/" + get_series_directory(series)));
+  return write_message(get_series_directory(series) + "/" + kHeadName, series);
 }
 
-absl::Status ArchiveStore::write_object(const ArchiveObject& object) {
-  return write_message(object.name(), object, Precondition::kAbsent);
-}
+absl::Status ArchiveStore::write_object(const ArchiveObject& object) { return write_message(object.name(), object); }
 
 absl::StatusOr<ArchiveObject> ArchiveStore::read_object(const std::string& name) const {
   ArchiveObject object;
@@ -131,10 +141,10 @@ absl::Status ArchiveStore::remove_unused_objects(const Series& series) const {
   const uint64_t first_index = series.base_copies().empty() ? 0 : series.base_copies(0).first_segment_index();
   for (uint64_t index = first_index; index < series.segment_count(); ++index)
     used_names.insert(get_segment_name(series, index));
-  TIDEMARK_ASSIGN_OR_RETURN(const auto names, list_names(path));
+  TIDEMARK_ASSIGN_OR_RETURN(const auto names, list_names(directory_ + "/" + path));
   for (const std::string& name : names) {
     if (used_names.contains(fmt::format("{}/{}", path, name))) continue;
-    TIDEMARK_RETURN_IF_ERROR(directory_.volume->remove_entry(fmt::format("{}/{}/{}", directory_.path, path, name)));
+    TIDEMARK_RETURN_IF_ERROR(get_posix_file_system().remove_entry(fmt::format("{}/{}/{}", directory_, path, name)));
   }
   return absl::OkStatus();
 }
@@ -145,22 +155,22 @@ absl::Status ArchiveStore::remove_series(const Series& series) const {
   empty.clear_base_copies();
   empty.clear_segment_count();
   TIDEMARK_RETURN_IF_ERROR(remove_unused_objects(empty));
-  return directory_.volume->remove_entry(directory_.get_path(get_series_directory(series)));
+  return get_posix_file_system().remove_entry(directory_ + "/" + get_series_directory(series));
 }
 
-absl::Status ArchiveStore::write_message(const std::string& name, const google::protobuf::MessageLite& message,
-                                         Precondition precondition) {
+absl::Status ArchiveStore::write_message(const std::string& name, const google::protobuf::MessageLite& message) {
   const std::string bytes = message.SerializeAsString();
   if (bytes.size() > kMaxBlockBytes)
     return absl::OutOfRangeError(
         fmt::format("{} has {} bytes, above the limit of {}", name, bytes.size(), kMaxBlockBytes));
   const std::string contents = storage::add_checksum(compress_bytes(bytes));
   written_bytes_ += contents.size();
-  return directory_.volume->write_file(directory_.get_path(name), contents, precondition);
+  const std::filesystem::path path = directory_ + "/" + name;
+  return replace_file(get_posix_file_system(), path.parent_path(), path.filename(), contents);
 }
 
 absl::Status ArchiveStore::read_message(const std::string& name, google::protobuf::MessageLite& message) const {
-  const auto frame = directory_.read_checksummed_file(name);
+  const auto frame = read_checksummed_file(get_posix_file_system(), directory_ + "/" + name);
   if (absl::IsNotFound(frame.status())) return make_object_error(name, "is missing");
   if (absl::IsDataLoss(frame.status())) return make_object_error(name, "does not match its checksum");
   TIDEMARK_RETURN_IF_ERROR(frame.status());

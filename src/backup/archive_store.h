@@ -1,4 +1,4 @@
-// The objects of an archive (docs/formats/archive.md). All methods block and are thread-safe.
+// The objects of an archive, in a directory (docs/formats/archive.md). All methods block and are thread-safe.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "backup/archive.pb.h"
-#include "backup/volume.h"
 #include "base/ids.h"
+#include "net/file_descriptor.h"
 
 namespace tidemark::backup {
 
@@ -22,18 +22,14 @@ std::string format_time(ClockMicros micros);
 
 class ArchiveStore {
  public:
-  explicit ArchiveStore(Directory directory) : directory_(std::move(directory)) {}
+  explicit ArchiveStore(std::string directory) : directory_(std::move(directory)) {}
 
-  static absl::StatusOr<bool> is_archive(const Directory& directory);
+  static bool is_archive(const std::string& directory);
 
-  // Creates the archive if the directory is missing or empty, and excludes other writers until the result is destroyed.
-  [[nodiscard]] absl::StatusOr<std::unique_ptr<VolumeLock>> open_for_writing(const std::string& cluster_id) const;
+  // Creates the archive if the directory is missing or empty, and excludes other writers until the result is closed.
+  [[nodiscard]] absl::StatusOr<net::FileDescriptor> open_for_writing(const std::string& cluster_id) const;
 
-  // Fails unless the directory is an archive that this release reads.
-  [[nodiscard]] absl::StatusOr<ArchiveLabel> read_label() const;
-
-  [[nodiscard]] absl::StatusOr<std::vector<std::string>> list_keyspace_names() const;
-  // The caller has read the label.
+  // Of every keyspace if `keyspace_name` is empty.
   [[nodiscard]] absl::StatusOr<std::vector<Series>> list_series(const std::string& keyspace_name) const;
 
   // Durably replaces the head, which makes the objects that it counts a part of the archive. Precedes the first object.
@@ -50,12 +46,11 @@ class ArchiveStore {
   [[nodiscard]] uint64_t get_written_bytes() const { return written_bytes_; }
 
  private:
-  absl::Status write_message(const std::string& name, const google::protobuf::MessageLite& message,
-                             Precondition precondition);
+  absl::Status write_message(const std::string& name, const google::protobuf::MessageLite& message);
   absl::Status read_message(const std::string& name, google::protobuf::MessageLite& message) const;
-  [[nodiscard]] absl::StatusOr<std::vector<std::string>> list_names(const std::string& name) const;
+  [[nodiscard]] absl::StatusOr<ArchiveLabel> read_label() const;
 
-  Directory directory_;
+  std::string directory_;
   std::atomic<uint64_t> written_bytes_ = 0;
 };
 

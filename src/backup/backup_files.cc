@@ -1,6 +1,8 @@
 #include "backup/backup_files.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include "backup/required_format.h"
 #include "backup/store.h"
@@ -11,6 +13,8 @@
 namespace tidemark::backup {
 namespace {
 
+using storage::get_posix_file_system;
+
 constexpr uint32_t kFormatVersion = 1;
 // Release 0.4 would restore the columns with derived ids as empty.
 constexpr uint32_t kDerivedIdFormatVersion = 2;
@@ -18,28 +22,23 @@ constexpr uint32_t kDerivedIdFormatVersion = 2;
 constexpr uint32_t kFormat5SchemaVersion = 3;
 constexpr const char* kManifestName = "manifest";
 constexpr const char* kPlanName = "plan";
-constexpr const char* kTemporaryName = "unfinished";
 
-Directory get_temporary_directory(const Directory& directory) {
-  return {directory.volume, directory.get_path(kTemporaryName)};
-}
+std::string get_temporary_directory(const std::string& directory) { return directory + "/unfinished"; }
 
 std::string get_store_list_name(uint64_t snapshot_id) { return fmt::format("stores-{:016x}", snapshot_id); }
 
-absl::Status write_message(const Directory& directory, const std::string& name,
-                           const google::protobuf::MessageLite& message,
-                           Precondition precondition = Precondition::kAbsent) {
-  return directory.volume->write_file(directory.get_path(name), storage::add_checksum(message.SerializeAsString()),
-                                      precondition);
+absl::Status write_message(const std::string& directory, const std::string& name,
+                           const google::protobuf::MessageLite& message) {
+  return replace_file(get_posix_file_system(), directory, name, storage::add_checksum(message.SerializeAsString()));
 }
 
 template <typename Message>
-absl::StatusOr<Message> read_message(const Directory& directory, const std::string& name) {
-  const auto payload = directory.read_checksummed_file(name);
+absl::StatusOr<Message> read_message(const std::string& path) {
+  const auto payload = read_checksummed_file(get_posix_file_system(), path);
   if (absl::IsDataLoss(payload.status())) return make_damage_error(std::string(payload.status().message()));
   TIDEMARK_RETURN_IF_ERROR(payload.status());
   Message message;
-  if (!message.ParseFromString(*payload)) return make_damage_error(directory.get_path(name) + " is malformed");
+  if (!message.ParseFromString(*payload)) return make_damage_error(path + " is malformed");
   return message;
 }
 
@@ -49,40 +48,42 @@ absl::Status make_damage_error(const std::string& detail) {
   return absl::DataLossError("the backup is damaged: " + detail);
 }
 
-absl::StatusOr<std::unique_ptr<InputFile>> open_backup_file(const Directory& directory, const std::string& name) {
-  auto file = directory.volume->open_file(directory.get_path(name));
-  if (absl::IsNotFound(file.status())) return make_damage_error(directory.get_path(name) + " is missing");
-  return file;
-}
-
-absl::Status create_backup_directory(const Directory& directory, const BackupPlan& plan, const StoreSelection& stores) {
-  TIDEMARK_RETURN_IF_ERROR(directory.volume->create_directory(directory.path));
-  TIDEMARK_ASSIGN_OR_RETURN(const auto names, directory.volume->list_names(directory.path));
+absl::Status create_backup_directory(const std::string& directory, const BackupPlan& plan,
+                                     const StoreSelection& stores) {
+  storage::FileSystem& file_system = get_posix_file_system();
+  TIDEMARK_RETURN_IF_ERROR(file_system.create_directory(directory));
+  TIDEMARK_ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
   if (!names.empty()) {
     return absl::FailedPreconditionError(
-        fmt::format("the directory {:?} is not empty; --resume continues an interrupted backup", directory.path));
+        fmt::format("the directory {:?} is not empty; --resume continues an interrupted backup", directory));
   }
-  const Directory temporary_directory = get_temporary_directory(directory);
-  TIDEMARK_RETURN_IF_ERROR(directory.volume->create_directory(temporary_directory.path));
+  const std::string temporary_directory = get_temporary_directory(directory);
+  TIDEMARK_RETURN_IF_ERROR(file_system.create_directory(temporary_directory));
   StoresReply store_list;
   for (const auto& [store_name, store] : stores) *store_list.add_stores() = store;
   TIDEMARK_RETURN_IF_ERROR(
       write_message(temporary_directory, get_store_list_name(plan.snapshot().snapshot_id()), store_list));
-  return write_message(temporary_directory, kPlanName, plan);
+  TIDEMARK_RETURN_IF_ERROR(write_message(temporary_directory, kPlanName, plan));
+  TIDEMARK_RETURN_IF_ERROR(file_system.sync_directory(directory));
+  return file_system.sync_directory(directory + "/..");
 }
 
-absl::StatusOr<std::unique_ptr<VolumeLock>> lock_unfinished_backup(const Directory& directory) {
-  TIDEMARK_ASSIGN_OR_RETURN(const bool has_plan, get_temporary_directory(directory).has_entry(kPlanName));
-  if (!has_plan) return absl::NotFoundError(fmt::format("{:?} holds no unfinished backup", directory.path));
-  return directory.lock_directory(fmt::format("{}/lock", kTemporaryName));
+absl::StatusOr<net::FileDescriptor> lock_unfinished_backup(const std::string& directory) {
+  const std::string path = get_temporary_directory(directory) + "/lock";
+  net::FileDescriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (file.is_valid() && ::flock(file.get_value(), LOCK_EX | LOCK_NB) == 0) return file;
+  if (errno == ENOENT) return absl::NotFoundError(fmt::format("{:?} holds no unfinished backup", directory));
+  if (errno == EWOULDBLOCK)
+    return absl::FailedPreconditionError(fmt::format("another command is writing {:?}", directory));
+  return absl::ErrnoToStatus(errno, "cannot lock " + path);
 }
 
-absl::StatusOr<BackupPlan> read_plan(const Directory& directory) {
-  return read_message<BackupPlan>(get_temporary_directory(directory), kPlanName);
+absl::StatusOr<BackupPlan> read_plan(const std::string& directory) {
+  return read_message<BackupPlan>(get_temporary_directory(directory) + "/" + kPlanName);
 }
 
-absl::StatusOr<StoreSelection> read_selected_stores(const Directory& directory, uint64_t snapshot_id) {
-  TIDEMARK_ASSIGN_OR_RETURN(const auto store_list, read_message<StoresReply>(get_temporary_directory(directory),
+absl::StatusOr<StoreSelection> read_selected_stores(const std::string& directory, uint64_t snapshot_id) {
+  TIDEMARK_ASSIGN_OR_RETURN(const auto store_list, read_message<StoresReply>(get_temporary_directory(directory) + "/" +
                                                                              get_store_list_name(snapshot_id)));
   StoreSelection stores;
   for (const Store& store : store_list.stores()) stores.emplace(get_store_name(store), store);
@@ -90,28 +91,28 @@ absl::StatusOr<StoreSelection> read_selected_stores(const Directory& directory, 
 }
 
 std::string get_staging_directory(const std::string& directory, uint32_t node_id) {
-  return fmt::format("{}/node-{}", get_temporary_directory(directory).path, node_id);
+  return fmt::format("{}/node-{}", get_temporary_directory(directory), node_id);
 }
 
-absl::Status write_manifest(const Directory& directory, Manifest manifest) {
+absl::Status write_manifest(const std::string& directory, Manifest manifest) {
   const bool has_derived_ids = std::ranges::any_of(manifest.schema().tables(), catalog::has_derived_attribute_ids);
   manifest.set_format_version(has_derived_ids ? kDerivedIdFormatVersion : kFormatVersion);
   if (!find_format_5_feature(manifest.schema()).empty()) manifest.set_format_version(kFormat5SchemaVersion);
-  TIDEMARK_RETURN_IF_ERROR(directory.volume->sync_directory(directory.path));
-  return write_message(directory, kManifestName, manifest, Precondition::kNone);
+  TIDEMARK_RETURN_IF_ERROR(get_posix_file_system().sync_directory(directory));
+  return write_message(directory, kManifestName, manifest);
 }
 
-absl::Status remove_temporary_files(const Directory& directory) {
-  return directory.volume->remove_entry(directory.get_path(kTemporaryName));
+absl::Status remove_temporary_files(const std::string& directory) {
+  return get_posix_file_system().remove_entry(get_temporary_directory(directory));
 }
 
-absl::StatusOr<Manifest> read_manifest(const Directory& directory) {
-  TIDEMARK_ASSIGN_OR_RETURN(const bool is_complete, directory.has_entry(kManifestName));
+absl::StatusOr<Manifest> read_manifest(const std::string& directory) {
+  TIDEMARK_ASSIGN_OR_RETURN(const bool is_complete, has_entry(get_posix_file_system(), directory, kManifestName));
   if (!is_complete) {
     return absl::NotFoundError(
-        fmt::format("{:?} has no manifest: it is not a backup, or the backup was interrupted", directory.path));
+        fmt::format("{:?} has no manifest: it is not a backup, or the backup was interrupted", directory));
   }
-  TIDEMARK_ASSIGN_OR_RETURN(Manifest manifest, read_message<Manifest>(directory, kManifestName));
+  TIDEMARK_ASSIGN_OR_RETURN(Manifest manifest, read_message<Manifest>(directory + "/" + kManifestName));
   if (manifest.format_version() >= kFormatVersion && manifest.format_version() <= kFormat5SchemaVersion)
     return manifest;
   return absl::FailedPreconditionError(

@@ -11,7 +11,7 @@ constexpr size_t kMaxStoresPerRequest = 2000;
 
 }  // namespace
 
-ShardCopier::ShardCopier(const Directory& directory, const StoresRequest& source, const StoresReply& listing,
+ShardCopier::ShardCopier(const std::string& directory, const StoresRequest& source, const StoresReply& listing,
                          const StoreSelection& selected_stores)
     : source_(source), writer_(directory, source.shard()) {
   for (const Store& store : listing.stores()) {

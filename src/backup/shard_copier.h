@@ -10,7 +10,7 @@ namespace tidemark::backup {
 class ShardCopier {
  public:
   // Copies those stores of `listing`, the reply to `source`, that are in `selected_stores`.
-  ShardCopier(const Directory& directory, const StoresRequest& source, const StoresReply& listing,
+  ShardCopier(const std::string& directory, const StoresRequest& source, const StoresReply& listing,
               const StoreSelection& selected_stores);
 
   [[nodiscard]] bool is_exhausted() const { return progress_.store_index >= stores_.size(); }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include "backup/backup_files.h"
@@ -11,29 +12,48 @@
 namespace tidemark::backup {
 namespace {
 
+using storage::get_posix_file_system;
+
 constexpr size_t kBlockHeaderBytes = sizeof(uint32_t) + sizeof(uint64_t);
 
-std::string get_shard_name(uint32_t shard) { return fmt::format("shard-{:03}.rows", shard); }
+std::string get_shard_path(const std::string& directory, uint32_t shard) {
+  return fmt::format("{}/shard-{:03}.rows", directory, shard);
+}
 
 // Chaining makes the last checksum cover the whole file and the order of its blocks.
 uint64_t compute_checksum(std::string_view payload, uint64_t previous_checksum) {
   return XXH3_64bits_withSeed(payload.data(), payload.size(), previous_checksum);
 }
 
-absl::Status check_size(InputFile& file, const std::string& path, uint64_t expected_bytes) {
-  TIDEMARK_ASSIGN_OR_RETURN(const uint64_t size_bytes, file.get_size());
+absl::StatusOr<std::string> read_bytes(storage::File& file, uint64_t offset, size_t size_bytes) {
+  std::string bytes(size_bytes, '\0');
+  TIDEMARK_ASSIGN_OR_RETURN(const size_t read_count, file.read_at(offset, bytes));
+  bytes.resize(read_count);
+  return bytes;
+}
+
+absl::StatusOr<std::unique_ptr<storage::File>> open_shard_file(const std::string& path) {
+  auto file = get_posix_file_system().open_file(path, storage::OpenMode::kRead);
+  if (absl::IsNotFound(file.status())) return make_damage_error(path + " is missing");
+  return file;
+}
+
+absl::Status check_size(const std::string& path, uint64_t expected_bytes) {
+  TIDEMARK_ASSIGN_OR_RETURN(const auto file, open_shard_file(path));
+  TIDEMARK_ASSIGN_OR_RETURN(const uint64_t size_bytes, file->get_size());
   if (size_bytes == expected_bytes) return absl::OkStatus();
   return make_damage_error(fmt::format("{} has {} bytes instead of {}", path, size_bytes, expected_bytes));
 }
 
-absl::Status read_blocks(InputFile& file, const std::string& path, FilePosition position, const FilePosition& end,
+absl::Status read_blocks(const std::string& path, FilePosition position, const FilePosition& end,
                          absl::FunctionRef<absl::Status(RowBlock)> consume_block) {
+  TIDEMARK_ASSIGN_OR_RETURN(const auto file, open_shard_file(path));
   while (position.offset < end.offset) {
-    TIDEMARK_ASSIGN_OR_RETURN(const std::string header, file.read_bytes(position.offset, kBlockHeaderBytes));
+    TIDEMARK_ASSIGN_OR_RETURN(const std::string header, read_bytes(*file, position.offset, kBlockHeaderBytes));
     ByteReader reader(header);
     const uint64_t payload_bytes = std::min<uint64_t>(reader.read_fixed<uint32_t>(), end.offset - position.offset);
     TIDEMARK_ASSIGN_OR_RETURN(const std::string payload,
-                              file.read_bytes(position.offset + kBlockHeaderBytes, payload_bytes));
+                              read_bytes(*file, position.offset + kBlockHeaderBytes, payload_bytes));
     position.checksum = compute_checksum(payload, position.checksum);
     RowBlock block;
     if (payload.size() != payload_bytes || reader.read_fixed<uint64_t>() != position.checksum ||
@@ -51,7 +71,7 @@ absl::Status read_blocks(InputFile& file, const std::string& path, FilePosition 
 absl::Status move_private_file(const std::string& source_path, const std::string& target_path) {
   if (::chmod(source_path.c_str(), S_IRUSR | S_IWUSR) != 0)
     return absl::ErrnoToStatus(errno, "cannot change the mode of " + source_path);
-  return storage::get_posix_file_system().rename_entry(source_path, target_path);
+  return get_posix_file_system().rename_entry(source_path, target_path);
 }
 
 }  // namespace
@@ -59,9 +79,10 @@ absl::Status move_private_file(const std::string& source_path, const std::string
 absl::Status ShardFileWriter::append_block(const RowBlock& block) {
   if (block.table_ids().empty()) return absl::OkStatus();
   if (file_ == nullptr) {
-    Volume& volume = *directory_.volume;
-    TIDEMARK_RETURN_IF_ERROR(volume.remove_entry(directory_.get_path(get_index_name(shard_))));
-    TIDEMARK_ASSIGN_OR_RETURN(file_, volume.create_file(directory_.get_path(get_shard_name(shard_))));
+    const std::string path = get_shard_path(directory_, shard_);
+    TIDEMARK_RETURN_IF_ERROR(get_posix_file_system().remove_entry(directory_ + "/" + get_index_name(shard_)));
+    TIDEMARK_RETURN_IF_ERROR(get_posix_file_system().remove_entry(path));
+    TIDEMARK_ASSIGN_OR_RETURN(file_, get_posix_file_system().open_file(path, storage::OpenMode::kWrite));
   }
   const std::string payload = block.SerializeAsString();
   const FilePosition start = position_;
@@ -77,7 +98,7 @@ absl::Status ShardFileWriter::append_block(const RowBlock& block) {
   std::string bytes;
   append_fixed(bytes, static_cast<uint32_t>(payload.size()));
   append_fixed(bytes, position_.checksum);
-  return file_->append_bytes(bytes.append(payload));
+  return file_->write_at(start.offset, bytes.append(payload));
 }
 
 absl::Status ShardFileWriter::truncate_file(const FilePosition& position) {
@@ -86,33 +107,34 @@ absl::Status ShardFileWriter::truncate_file(const FilePosition& position) {
   for (IndexEntry& entry : index_) {
     if (entry.end.offset > position.offset) entry.end = position;
   }
-  return file_ == nullptr ? absl::OkStatus() : file_->truncate_file(position.offset);
+  const std::string path = get_shard_path(directory_, shard_);
+  if (file_ == nullptr || ::truncate(path.c_str(), static_cast<off_t>(position.offset)) == 0) return absl::OkStatus();
+  return absl::ErrnoToStatus(errno, "cannot truncate " + path);
 }
 
 absl::Status ShardFileWriter::sync_blocks() { return file_ == nullptr ? absl::OkStatus() : file_->sync_contents(); }
 
 absl::StatusOr<ShardFile> ShardFileWriter::finish_files() {
   if (index_.empty()) {
-    TIDEMARK_RETURN_IF_ERROR(directory_.volume->remove_entry(directory_.get_path(get_shard_name(shard_))));
+    TIDEMARK_RETURN_IF_ERROR(get_posix_file_system().remove_entry(get_shard_path(directory_, shard_)));
     return ShardFile();
   }
   TIDEMARK_RETURN_IF_ERROR(sync_blocks());
   return write_index(directory_, shard_, index_);
 }
 
-std::optional<ShardFile> find_finished_file(const Directory& directory, uint32_t shard) {
+std::optional<ShardFile> find_finished_file(const std::string& directory, uint32_t shard) {
   const absl::StatusOr<ShardFile> description = read_file_description(directory, shard);
-  if (!description.ok()) return std::nullopt;
-  const auto file = open_backup_file(directory, get_shard_name(shard));
-  if (file.ok() && check_size(**file, get_shard_name(shard), description->size_bytes()).ok()) return *description;
+  if (description.ok() && check_size(get_shard_path(directory, shard), description->size_bytes()).ok())
+    return *description;
   return std::nullopt;
 }
 
 absl::Status move_shard_files(const std::string& source_directory, const std::string& target_directory,
                               const ShardFile& description) {
   const uint32_t shard = description.shard();
-  const std::string shard_suffix = "/" + get_shard_name(shard);
-  absl::Status status = move_private_file(source_directory + shard_suffix, target_directory + shard_suffix);
+  absl::Status status =
+      move_private_file(get_shard_path(source_directory, shard), get_shard_path(target_directory, shard));
   if (absl::IsNotFound(status)) {
     const auto ignore_block = [](const RowBlock& /*block*/) { return absl::OkStatus(); };
     status = read_shard_file(target_directory, description, std::nullopt, ignore_block).status();
@@ -122,18 +144,15 @@ absl::Status move_shard_files(const std::string& source_directory, const std::st
   return move_private_file(source_directory + index_suffix, target_directory + index_suffix);
 }
 
-absl::StatusOr<uint64_t> read_shard_file(const Directory& directory, const ShardFile& description,
+absl::StatusOr<uint64_t> read_shard_file(const std::string& directory, const ShardFile& description,
                                          const TableSelection& tables,
                                          absl::FunctionRef<absl::Status(RowBlock)> consume_block) {
-  const std::string path = directory.get_path(get_shard_name(description.shard()));
+  const std::string path = get_shard_path(directory, description.shard());
   absl::StatusOr<std::vector<IndexEntry>> entries;
   if (tables) entries = find_index_entries(directory, description, *tables);
-  if (entries.ok() && entries->empty()) return 0;
-  TIDEMARK_ASSIGN_OR_RETURN(const auto file, open_backup_file(directory, get_shard_name(description.shard())));
   if (!entries.ok()) {
-    TIDEMARK_RETURN_IF_ERROR(check_size(*file, path, description.size_bytes()));
-    TIDEMARK_RETURN_IF_ERROR(
-        read_blocks(*file, path, {}, {description.size_bytes(), description.checksum()}, consume_block));
+    TIDEMARK_RETURN_IF_ERROR(check_size(path, description.size_bytes()));
+    TIDEMARK_RETURN_IF_ERROR(read_blocks(path, {}, {description.size_bytes(), description.checksum()}, consume_block));
     return description.size_bytes();
   }
   uint64_t size_bytes = 0;
@@ -141,7 +160,7 @@ absl::StatusOr<uint64_t> read_shard_file(const Directory& directory, const Shard
   for (const IndexEntry& entry : *entries) {
     // Entries overlap where a node of release 0.3 has put several tables into one block.
     if (entry.start.offset > position.offset) position = entry.start;
-    TIDEMARK_RETURN_IF_ERROR(read_blocks(*file, path, position, entry.end, consume_block));
+    TIDEMARK_RETURN_IF_ERROR(read_blocks(path, position, entry.end, consume_block));
     size_bytes += entry.end.offset - position.offset;
     position = entry.end;
   }

@@ -14,7 +14,7 @@ namespace tidemark::backup {
 // Must not be used after an error.
 class ShardFileWriter {
  public:
-  ShardFileWriter(Directory directory, uint32_t shard) : directory_(std::move(directory)), shard_(shard) {}
+  ShardFileWriter(std::string directory, uint32_t shard) : directory_(std::move(directory)), shard_(shard) {}
 
   // Ignores a block without rows. The first other one creates the file, or replaces it. Table ids must ascend.
   absl::Status append_block(const RowBlock& block);
@@ -30,17 +30,17 @@ class ShardFileWriter {
   absl::StatusOr<ShardFile> finish_files();
 
  private:
-  Directory directory_;
+  std::string directory_;
   uint32_t shard_;
   FilePosition position_;
   std::vector<IndexEntry> index_;
-  std::unique_ptr<OutputFile> file_;
+  std::unique_ptr<storage::File> file_;
 };
 
 // Returns nullopt unless `directory` holds the finished files of `shard`.
-std::optional<ShardFile> find_finished_file(const Directory& directory, uint32_t shard);
+std::optional<ShardFile> find_finished_file(const std::string& directory, uint32_t shard);
 
-// Moves finished files between local directories. It can be repeated if it was interrupted.
+// Moves finished files. It can be repeated if it was interrupted.
 absl::Status move_shard_files(const std::string& source_directory, const std::string& target_directory,
                               const ShardFile& description);
 
@@ -50,7 +50,7 @@ using TableSelection = std::optional<std::vector<uint64_t>>;
 // Passes each block of `tables` to `consume_block` once its checksum has matched, and stops at the first error. Without
 // an intact index it passes all blocks. Returns their size, or DataLoss, naming the file, if one is missing or differs
 // from `description`.
-absl::StatusOr<uint64_t> read_shard_file(const Directory& directory, const ShardFile& description,
+absl::StatusOr<uint64_t> read_shard_file(const std::string& directory, const ShardFile& description,
                                          const TableSelection& tables,
                                          absl::FunctionRef<absl::Status(RowBlock)> consume_block);
 

@@ -9,6 +9,7 @@
 #include "backup/backup_files.h"
 #include "base/bytes.h"
 #include "base/status_macros.h"
+#include "storage/file_system.h"
 
 namespace tidemark::backup {
 namespace {
@@ -39,11 +40,12 @@ ShardFile describe_file(uint32_t shard, const IndexEntry& last_entry, uint64_t e
 
 class IndexReader {
  public:
-  IndexReader(const Directory& directory, uint32_t shard)
-      : path_(directory.get_path(get_index_name(shard))), file_(open_backup_file(directory, get_index_name(shard))) {}
+  IndexReader(const std::string& directory, uint32_t shard)
+      : path_(directory + "/" + get_index_name(shard)),
+        file_(storage::get_posix_file_system().open_file(path_, storage::OpenMode::kRead)) {}
 
   absl::StatusOr<uint64_t> count_entries() {
-    TIDEMARK_RETURN_IF_ERROR(file_.status());
+    TIDEMARK_RETURN_IF_ERROR(get_open_status());
     TIDEMARK_ASSIGN_OR_RETURN(const uint64_t size_bytes, (*file_)->get_size());
     if (size_bytes == 0 || size_bytes % kEntryBytes != 0) return make_damage_error(path_ + " is truncated");
     return size_bytes / kEntryBytes;
@@ -51,13 +53,15 @@ class IndexReader {
 
   // Only the last entry can be read without `file_checksum`, which it contains.
   absl::StatusOr<IndexEntry> read_entry(uint64_t entry_index, std::optional<uint64_t> file_checksum) {
-    TIDEMARK_RETURN_IF_ERROR(file_.status());
-    TIDEMARK_ASSIGN_OR_RETURN(const std::string bytes, (*file_)->read_bytes(entry_index * kEntryBytes, kEntryBytes));
+    TIDEMARK_RETURN_IF_ERROR(get_open_status());
+    std::string bytes(kEntryBytes, '\0');
+    TIDEMARK_ASSIGN_OR_RETURN(const size_t read_count, (*file_)->read_at(entry_index * kEntryBytes, bytes));
     ByteReader reader(bytes);
     const auto read_field = [&] { return reader.read_fixed<uint64_t>(); };
     const IndexEntry entry{
         read_field(), {read_field(), read_field(), read_field()}, {read_field(), read_field(), read_field()}};
-    if (bytes != encode_entry(entry, file_checksum.value_or(entry.end.checksum), entry_index)) {
+    if (read_count != kEntryBytes ||
+        bytes != encode_entry(entry, file_checksum.value_or(entry.end.checksum), entry_index)) {
       return make_damage_error(fmt::format("{}: checksum mismatch at offset {}", path_, entry_index * kEntryBytes));
     }
     return entry;
@@ -77,32 +81,36 @@ class IndexReader {
   }
 
  private:
+  [[nodiscard]] absl::Status get_open_status() const {
+    return absl::IsNotFound(file_.status()) ? make_damage_error(path_ + " is missing") : file_.status();
+  }
+
   std::string path_;
-  absl::StatusOr<std::unique_ptr<InputFile>> file_;
+  absl::StatusOr<std::unique_ptr<storage::File>> file_;
 };
 
 }  // namespace
 
 std::string get_index_name(uint32_t shard) { return fmt::format("index-{:03}", shard); }
 
-absl::StatusOr<ShardFile> write_index(const Directory& directory, uint32_t shard, std::span<const IndexEntry> entries) {
+absl::StatusOr<ShardFile> write_index(const std::string& directory, uint32_t shard,
+                                      std::span<const IndexEntry> entries) {
   ShardFile description = describe_file(shard, entries.back(), entries.size());
   std::string bytes;
   for (size_t index = 0; index < entries.size(); ++index)
     bytes += encode_entry(entries[index], description.checksum(), index);
-  TIDEMARK_RETURN_IF_ERROR(
-      directory.volume->write_file(directory.get_path(get_index_name(shard)), bytes, Precondition::kNone));
+  TIDEMARK_RETURN_IF_ERROR(replace_file(storage::get_posix_file_system(), directory, get_index_name(shard), bytes));
   return description;
 }
 
-absl::StatusOr<ShardFile> read_file_description(const Directory& directory, uint32_t shard) {
+absl::StatusOr<ShardFile> read_file_description(const std::string& directory, uint32_t shard) {
   IndexReader reader(directory, shard);
   TIDEMARK_ASSIGN_OR_RETURN(const uint64_t entry_count, reader.count_entries());
   TIDEMARK_ASSIGN_OR_RETURN(const IndexEntry last_entry, reader.read_entry(entry_count - 1, std::nullopt));
   return describe_file(shard, last_entry, entry_count);
 }
 
-absl::StatusOr<std::vector<IndexEntry>> find_index_entries(const Directory& directory, const ShardFile& description,
+absl::StatusOr<std::vector<IndexEntry>> find_index_entries(const std::string& directory, const ShardFile& description,
                                                            std::span<const uint64_t> table_ids) {
   if (description.index_entry_count() == 0) return absl::NotFoundError("the backup has no index");
   std::vector<IndexEntry> entries;
@@ -112,7 +120,7 @@ absl::StatusOr<std::vector<IndexEntry>> find_index_entries(const Directory& dire
   return entries;
 }
 
-absl::Status verify_index(const Directory& directory, const ShardFile& description) {
+absl::Status verify_index(const std::string& directory, const ShardFile& description) {
   IndexReader reader(directory, description.shard());
   for (uint64_t index = 0; index < description.index_entry_count(); ++index) {
     TIDEMARK_RETURN_IF_ERROR(reader.read_entry(index, description.checksum()).status());

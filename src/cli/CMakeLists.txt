@@ -1,4 +1,4 @@
-tidemark_add_module(cli tidemark_server CURL::libcurl)
+tidemark_add_module(cli tidemark_server)
 
 # `tidemark local` preloads this library into its nodes, which may be other binaries, so it uses no sanitizer.
 add_library(slow_disk MODULE slow_disk/main.cc)

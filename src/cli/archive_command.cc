@@ -81,7 +81,6 @@ absl::Status check_keyspace(ArchiveSource& source, const std::string& name) {
 
 absl::Status run_archive(Options options) {
   ::umask(S_IRWXG | S_IRWXO);  // The files hold the tenants' data.
-  TIDEMARK_RETURN_IF_ERROR(open_directory(options.transfer));
   const TransferOptions& transfer = options.transfer;
   options.archiver.keyspace_name = transfer.keyspace_name;
   options.archiver.thread_count = transfer.concurrency;
@@ -113,7 +112,7 @@ void add_archive_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "archive", "Copy the keyspaces that have history_retention_seconds, and then their history, until stopped");
   add_transfer_options(command, options->transfer);
-  command.get_option("--dir")->description("The directory of the archive, or s3://BUCKET/PREFIX");
+  command.get_option("--dir")->description("The directory of the archive");
   command.add_flag("--once", options->runs_once, "Return when every write before the start is archived");
   command
       .add_option("--base-interval-seconds", options->archiver.base_interval_seconds,

@@ -83,10 +83,7 @@ absl::StatusOr<backup::Manifest> finish_backup(ClusterClient& client, const Opti
   return std::move(manifest);
 }
 
-absl::Status create_backup(Options options) {
-  if (options.writes_on_nodes && is_s3_url(options.transfer.directory.path))
-    return absl::InvalidArgumentError("--on-nodes needs a shared directory, and is not offered for S3");
-  TIDEMARK_RETURN_IF_ERROR(open_directory(options.transfer));
+absl::Status create_backup(const Options& options) {
   ::umask(S_IRWXG | S_IRWXO);  // The files hold the tenants' data and password hashes.
   const MonotonicTime start_time = std::chrono::steady_clock::now();
   TIDEMARK_ASSIGN_OR_RETURN(const auto client, ClusterClient::create_client(options.transfer));

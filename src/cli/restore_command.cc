@@ -81,7 +81,7 @@ std::string make_restore_id(const Options& options, const backup::Manifest& mani
 
 // Sets the size in `report` to that of the selected blocks.
 absl::Status verify_files(const Options& options, const backup::Manifest& manifest, backup::Report& report) {
-  const backup::Directory& directory = options.transfer.directory;
+  const std::string& directory = options.transfer.directory;
   const backup::TableSelection tables = list_selected_tables(options, manifest);
   const auto ignore_block = [](const backup::RowBlock& /*block*/) { return absl::OkStatus(); };
   std::atomic<uint64_t> total_bytes = 0;
@@ -217,11 +217,10 @@ absl::Status restore_archive(Options options) {
   return status;
 }
 
-absl::Status run_restore(Options options) {
-  TIDEMARK_RETURN_IF_ERROR(open_directory(options.transfer));
+absl::Status run_restore(const Options& options) {
   if (!options.time_text.empty()) return restore_archive(options);
-  TIDEMARK_ASSIGN_OR_RETURN(const bool is_archive, backup::ArchiveStore::is_archive(options.transfer.directory));
-  if (is_archive) return absl::InvalidArgumentError("the directory is an archive, so --keyspace and --at are required");
+  if (backup::ArchiveStore::is_archive(options.transfer.directory))
+    return absl::InvalidArgumentError("the directory is an archive, so --keyspace and --at are required");
   if (options.verifies_only && !(options.transfer.keyspace_name.empty() && options.table_names.empty()))
     return absl::InvalidArgumentError("--verify-only excludes --keyspace and --table, except for an archive");
   return restore_backup(options);

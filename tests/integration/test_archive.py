@@ -146,7 +146,7 @@ def test_bad_arguments_are_refused(
     cases: list[tuple[list[object], str]] = [
         (["restore", "--dir", archive.directory, "--keyspace", "shop", "--at", "2030-01-31 09:30"], "RFC 3339"),
         (["restore", "--dir", tmp_path, "--keyspace", "shop", "--at", format_time(time.time())], "no result of"),
-        (["archive", "--dir", "gs://bucket/prefix"], "neither a directory nor an s3:// URL"),
+        (["archive", "--dir", "s3://bucket/prefix"], "S3 storage is not supported"),
     ]
     for arguments, message in cases:
         result = run_tidemark(*arguments, *admin, check=False)

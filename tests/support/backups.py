@@ -12,13 +12,13 @@ from support.cluster import BINARY, LocalCluster
 
 
 def run_transfer(
-    cluster: LocalCluster, command: str, directory: Path | str, *arguments: object, index: int = 0
+    cluster: LocalCluster, command: str, directory: Path, *arguments: object, index: int = 0
 ) -> dict[str, Any]:
     """Runs `command`, which is "backup" or "restore", and returns its report."""
     return json.loads(cluster.run_admin(command, "--dir", directory, "--json", *arguments, index=index).stdout)
 
 
-def read_refusal(cluster: LocalCluster, command: str, directory: Path | str, *arguments: object) -> str:
+def read_refusal(cluster: LocalCluster, command: str, directory: Path, *arguments: object) -> str:
     """Runs a `command` that must fail, and returns its message."""
     result = cluster.run_admin(command, "--dir", directory, *arguments, check=False)
     assert result.returncode > 0, result

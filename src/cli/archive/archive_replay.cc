@@ -258,7 +258,6 @@ class Replay {
 
 absl::Status replay_archive(ReplayOptions options, const std::string& output_directory) {
   const backup::ArchiveStore archive(options.archive_directory);
-  TIDEMARK_RETURN_IF_ERROR(archive.read_label().status());
   TIDEMARK_ASSIGN_OR_RETURN(const Series series, select_series(archive, options));
   backup::Manifest manifest;
   TIDEMARK_ASSIGN_OR_RETURN(*manifest.mutable_schema(),

@@ -6,13 +6,12 @@
 #include <set>
 #include <string>
 
-#include "backup/volume.h"
 #include "base/ids.h"
 
 namespace tidemark::cli {
 
 struct ReplayOptions {
-  backup::Directory archive_directory;
+  std::string archive_directory;
   std::string keyspace_name;
   std::set<std::string> table_names;  // Empty: all.
   ClockMicros time_micros = 0;

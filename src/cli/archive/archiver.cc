@@ -180,26 +180,11 @@ absl::StatusOr<ArchiveProgress> Archiver::run_round() {
 }
 
 absl::Status Archiver::load_series() {
-  std::vector<std::string> names{options_.keyspace_name};
-  if (options_.keyspace_name.empty()) {
-    TIDEMARK_ASSIGN_OR_RETURN(names, store_.list_keyspace_names());
-  }
-  std::vector<std::vector<Series>> keyspaces(names.size());
-  const auto load_keyspace = [&](size_t index) -> absl::Status {
-    TIDEMARK_ASSIGN_OR_RETURN(keyspaces[index], store_.list_series(names[index]));
-    for (const Series& series : keyspaces[index]) {
-      // In an object store, this makes a delayed write of an earlier archiver fail, which would count other objects.
-      if (series.end_reason().empty()) TIDEMARK_RETURN_IF_ERROR(store_.write_series(series));
-      TIDEMARK_RETURN_IF_ERROR(store_.remove_unused_objects(series));
-    }
-    return absl::OkStatus();
-  };
-  TIDEMARK_RETURN_IF_ERROR(run_parallel_steps("Reading heads", names.size(), options_.thread_count, load_keyspace));
-  for (std::vector<Series>& all_series : keyspaces) {
-    for (Series& series : all_series) {
-      const uint64_t keyspace_id = series.keyspace().keyspace_id();
-      (series.end_reason().empty() ? open_series_[keyspace_id] : ended_series_.emplace_back()) = std::move(series);
-    }
+  TIDEMARK_ASSIGN_OR_RETURN(std::vector<Series> all_series, store_.list_series(options_.keyspace_name));
+  for (Series& series : all_series) {
+    TIDEMARK_RETURN_IF_ERROR(store_.remove_unused_objects(series));
+    const uint64_t keyspace_id = series.keyspace().keyspace_id();
+    (series.end_reason().empty() ? open_series_[keyspace_id] : ended_series_.emplace_back()) = std::move(series);
   }
   return absl::OkStatus();
 }

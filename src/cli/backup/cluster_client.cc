@@ -1,7 +1,6 @@
 #include "cli/backup/cluster_client.h"
 
 #include <absl/algorithm/container.h>
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <optional>
@@ -9,8 +8,6 @@
 #include <tuple>
 
 #include "backup/timeouts.h"
-#include "cli/s3/object_volume.h"
-#include "cli/s3/s3_client.h"
 #include "server/admin/cluster_status.h"
 
 namespace tidemark::cli {
@@ -29,11 +26,11 @@ ClockMicros count_micros(Duration duration) {
 
 void add_transfer_options(CLI::App& command, TransferOptions& options) {
   add_admin_options(command, options.admin);
-  command.add_option("--dir", options.directory.path, "The directory of the backup, or s3://BUCKET/PREFIX")->required();
-  command
-      .add_option("--encryption-key-file", options.encryption_key_path,
-                  "The objects in S3 are encrypted with the 64 hexadecimal digits of this file")
-      ->check(CLI::ExistingFile);
+  command.add_option("--dir", options.directory, "The directory of the backup")
+      ->required()
+      ->check([](const std::string& path) {
+        return path.starts_with("s3://") ? "S3 storage is not supported; give a directory" : "";
+      });
   command.add_option("--keyspace", options.keyspace_name, "Only this keyspace (case-sensitive, without quotes)")
       ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
   command.add_option("--concurrency", options.concurrency, "Shards in progress at a time")
@@ -41,25 +38,6 @@ void add_transfer_options(CLI::App& command, TransferOptions& options) {
       ->capture_default_str();
   command.add_option("--retry-seconds", options.retry_seconds, "How long a failing request is repeated")
       ->capture_default_str();
-}
-
-bool is_s3_url(const std::string& path) { return absl::StartsWithIgnoreCase(path, std::string(kS3Scheme)); }
-
-absl::Status open_directory(TransferOptions& options) {
-  ObjectVolumeOptions volume{.url = options.directory.path};
-  if (!is_s3_url(volume.url)) {
-    if (absl::StrContains(volume.url, "://"))
-      return absl::InvalidArgumentError(fmt::format("--dir {:?} is neither a directory nor an s3:// URL", volume.url));
-    if (options.encryption_key_path.empty()) return absl::OkStatus();
-    return absl::InvalidArgumentError("--encryption-key-file needs an s3:// URL; a directory is not encrypted");
-  }
-  if (volume.url.size() > kS3Scheme.size() && volume.url.ends_with('/')) volume.url.pop_back();
-  if (!options.encryption_key_path.empty()) {
-    TIDEMARK_ASSIGN_OR_RETURN(volume.codec, ObjectCodec::load_key_file(options.encryption_key_path));
-  }
-  TIDEMARK_ASSIGN_OR_RETURN(auto store, create_s3_client(volume.url, std::chrono::seconds(options.retry_seconds)));
-  options.directory = create_object_directory(std::move(store), std::move(volume));
-  return absl::OkStatus();
 }
 
 absl::StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::create_client(const TransferOptions& options) {

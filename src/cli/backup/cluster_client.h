@@ -7,7 +7,6 @@
 #include <set>
 #include <string>
 
-#include "backup/volume.h"
 #include "base/ids.h"
 #include "base/mutex.h"
 #include "cli/admin_client.h"
@@ -19,8 +18,7 @@ namespace tidemark::cli {
 // The options that `backup` and `restore` share.
 struct TransferOptions {
   AdminOptions admin;
-  backup::Directory directory;
-  std::string encryption_key_path;
+  std::string directory;
   std::string keyspace_name;
   size_t concurrency = 16;
   uint32_t retry_seconds = 60;
@@ -28,11 +26,6 @@ struct TransferOptions {
 
 // `options` must outlive parsing.
 void add_transfer_options(CLI::App& command, TransferOptions& options);
-
-bool is_s3_url(const std::string& path);
-
-// Gives options.directory the volume that its parsed path names.
-absl::Status open_directory(TransferOptions& options);
 
 // The nodes that may serve a request.
 struct RequestTarget {

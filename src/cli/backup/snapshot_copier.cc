@@ -14,7 +14,7 @@ struct ShardTask {
   ClusterClient& client;
   RequestTarget target;
   uint64_t snapshot_id;
-  const backup::Directory& directory;
+  const std::string& directory;
   absl::FunctionRef<void(uint64_t)> report_row_count;
 };
 
@@ -38,7 +38,7 @@ absl::StatusOr<backup::ShardFile> write_shard_on_node(const ShardTask& task, con
   backup::FileRequest request;
   request.set_shard(task.target.shard);
   request.set_snapshot_id(task.snapshot_id);
-  request.set_directory(std::filesystem::absolute(task.directory.path).string());
+  request.set_directory(std::filesystem::absolute(task.directory).string());
   backup::FileReply reply;
   while (!reply.has_file()) {
     TIDEMARK_ASSIGN_OR_RETURN(reply,
@@ -46,8 +46,8 @@ absl::StatusOr<backup::ShardFile> write_shard_on_node(const ShardTask& task, con
     task.report_row_count(reply.row_count());
   }
   if (reply.file().size_bytes() > 0) {
-    const std::string staging_directory = backup::get_staging_directory(task.directory.path, reply.node_id());
-    const absl::Status status = backup::move_shard_files(staging_directory, task.directory.path, reply.file());
+    const std::string staging_directory = backup::get_staging_directory(task.directory, reply.node_id());
+    const absl::Status status = backup::move_shard_files(staging_directory, task.directory, reply.file());
     // A node writes its file once. An interrupted run without --on-nodes may have replaced it after it was moved.
     if (absl::IsDataLoss(status)) return download_shard(task, stores);
     TIDEMARK_RETURN_IF_ERROR(status);

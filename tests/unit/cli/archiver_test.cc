@@ -8,8 +8,6 @@
 #include "batch/batch_writer.h"
 #include "catalog/descriptor_records.h"
 #include "cli/archive/archive_replay.h"
-#include "cli/s3/object_volume.h"
-#include "memory_object_store.h"
 #include "model/history.h"
 #include "model/mutation.h"
 #include "model/mutation_extensions.h"
@@ -193,12 +191,8 @@ class ArchiverTest : public testing::Test {
   void restart_archiver(ArchiverOptions options = {.thread_count = 1}) { archiver_.emplace(cluster_, store_, options); }
 
   absl::StatusOr<Keys> restore_keys(ClockMicros time_micros) {
-    return restore_keys(time_micros, directory_.get_path());
-  }
-
-  static absl::StatusOr<Keys> restore_keys(ClockMicros time_micros, const backup::Directory& archive) {
     const test::TemporaryDirectory output;
-    TIDEMARK_RETURN_IF_ERROR(replay_archive({archive, "shop", {}, time_micros, 1}, output.get_path()));
+    TIDEMARK_RETURN_IF_ERROR(replay_archive({directory_.get_path(), "shop", {}, time_micros, 1}, output.get_path()));
     const backup::Manifest manifest = backup::read_manifest(output.get_path()).value();
     if (manifest.schema().tables().empty()) return absl::NotFoundError("no table");
     Keys keys;
@@ -233,7 +227,7 @@ class ArchiverTest : public testing::Test {
   FakeCluster cluster_;
   test::TemporaryDirectory directory_;
   backup::ArchiveStore store_{directory_.get_path()};
-  std::unique_ptr<backup::VolumeLock> lock_ = store_.open_for_writing("cluster").value();
+  net::FileDescriptor lock_ = store_.open_for_writing("cluster").value();
   std::optional<Archiver> archiver_{std::in_place, cluster_, store_, ArchiverOptions{.thread_count = 1}};
 };
 
@@ -278,26 +272,6 @@ TEST_F(ArchiverTest, FailedRoundIsRepeated) {
   restart_archiver();
   run_rounds(1);
   EXPECT_EQ(restore_keys(time_micros).value(), keys);
-}
-
-TEST_F(ArchiverTest, DelayedHeadOfEarlierArchiverCountsNoObjectOfItsSuccessor) {
-  const auto objects = std::make_shared<MemoryObjectStore>();
-  const backup::Directory directory = create_object_directory(objects, {"s3://b"});
-  backup::ArchiveStore store(directory);
-  ASSERT_TRUE(store.open_for_writing("cluster").ok());
-  archiver_.emplace(cluster_, store, ArchiverOptions{.thread_count = 1});
-  run_rounds(1);
-  const ClockMicros time_micros = write_row("a");
-  objects->delayed_suffix = "head";
-  ASSERT_FALSE(archiver_->run_round().ok());
-
-  archiver_.emplace(cluster_, store, ArchiverOptions{.thread_count = 1});
-  cluster_.before_read = [&, write = objects->delayed_write](const backup::ArchiveReadRequest& /*request*/) {
-    EXPECT_FALSE(write());
-    return absl::OkStatus();
-  };
-  run_rounds(1);
-  EXPECT_EQ(restore_keys(time_micros, directory).value(), Keys({"a"}));
 }
 
 TEST_F(ArchiverTest, SlowBaseCopyBesideWritesAndPurgesIsExact) {
