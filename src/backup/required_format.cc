@@ -8,13 +8,10 @@ std::string find_format_5_feature(const Schema& schema) {
   for (const catalog::KeyspaceDescriptor& keyspace : schema.keyspaces()) {
     if (keyspace.options().history_retention_seconds() != 0)
       return fmt::format("keyspace {} has history_retention_seconds", keyspace.name());
-    if (keyspace.options().max_stored_bytes() != 0)
-      return fmt::format("keyspace {} has max_stored_bytes", keyspace.name());
   }
   for (const catalog::TableDescriptor& table : schema.tables()) {
     // That includes every table with counters or a backfill mode.
     if (table.has_cassandra_conversions()) return fmt::format("table {} was created in format 5", table.name());
-    if (table.options().change_feed().ttl_seconds() != 0) return fmt::format("table {} has cdc", table.name());
     if (!table.indexes().empty()) return fmt::format("table {} has an index", table.name());
   }
   return "";

@@ -19,7 +19,6 @@ enum class Protocol : uint8_t {
   kShutdownToken = 7,
   kMemberToken = 8,
   kVerifiedPasswords = 11,
-  kTrace = 20,
 };
 
 // Each channel has its own connection, so that bulk transfers do not delay live traffic.

@@ -21,12 +21,10 @@ Edit make_keyspace_edit(EventMessage::Change change, const KeyspaceDescriptor& k
   return make_event_edit(change, EventMessage::TARGET_KEYSPACE, keyspace.keyspace_id());
 }
 
-absl::Status check_option_format(const Context& context, const KeyspaceOptions& options) {
-  const char* name = options.history_retention_seconds() != 0 ? "history_retention_seconds"
-                     : options.max_stored_bytes() != 0        ? "max_stored_bytes"
-                                                              : nullptr;
-  if (name == nullptr || context.environment.format_gate.is_active(format::kFormat5)) return absl::OkStatus();
-  return absl::InvalidArgumentError(std::string(name) + " needs format 5; run 'tidemark upgrade finalize' first");
+absl::Status check_history_format(const Context& context, const KeyspaceOptions& options) {
+  if (options.history_retention_seconds() == 0 || context.environment.format_gate.is_active(format::kFormat5))
+    return absl::OkStatus();
+  return absl::InvalidArgumentError("history_retention_seconds needs format 5; run 'tidemark upgrade finalize' first");
 }
 
 // Always writes a new revision, so that no proposal from before the keyspace's drop can still take effect.
@@ -88,7 +86,7 @@ void run_creation(Context& context, const KeyspaceCreation& creation, ChangeCall
         if (is_visible(current))
           return skip_or_fail(creation.conditional, make_already_exists_error(key), kCreationRecordingInterval);
         if (current.state() != OBJECT_STATE_ABSENT || creation.needs_reservation(current)) return Edit{};
-        TIDEMARK_RETURN_IF_ERROR(check_option_format(context, creation.definition->options()));
+        TIDEMARK_RETURN_IF_ERROR(check_history_format(context, creation.definition->options()));
         current = *creation.definition;
         // The history lacks the rows that a restore writes.
         if (get_restore_mark(current.options()).phase != RestorePhase::kNone)
@@ -229,7 +227,7 @@ void alter_keyspace(Context& context, const std::string& keyspace_name, uint64_t
     KeyspaceOptions& options = *keyspace.mutable_options();
     const uint32_t previous_seconds = options.history_retention_seconds();
     TIDEMARK_RETURN_IF_ERROR(editor(options));
-    TIDEMARK_RETURN_IF_ERROR(check_option_format(context, options));
+    TIDEMARK_RETURN_IF_ERROR(check_history_format(context, options));
     if (options.history_retention_seconds() != previous_seconds)
       options.set_history_change_count(options.history_change_count() + 1);
     Edit edit = make_keyspace_edit(EventMessage::CHANGE_UPDATED, keyspace);

@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "catalog/backfill_mode.h"
-#include "catalog/change_feed.h"
 #include "catalog/counter_tables.h"
 #include "catalog/definition_copies.h"
 #include "catalog/index_operations.h"
@@ -150,15 +149,12 @@ absl::StatusOr<Edit> edit_new_table(Context& context, const TableDescriptor& def
     copy_value_encodings(definition, table);
     // A backup has neither tombstones nor write times.
     if (table.options().keeps_tombstones()) table.mutable_options()->clear_keeps_tombstones();
-    // The feed would lack the restored rows.
-    if (table.options().has_change_feed()) table.mutable_options()->clear_change_feed();
   } else {
     TIDEMARK_RETURN_IF_ERROR(validate_attributes(context.environment, keyspace, table, 0));
     table.set_unmaps_addresses(true);
     table.set_has_cassandra_conversions(has_format_5);
   }
   TIDEMARK_RETURN_IF_ERROR(check_counter_table(table, is_counter_table(table)));
-  TIDEMARK_RETURN_IF_ERROR(update_change_feed(context.environment, /*previous_ttl_seconds=*/0, table));
   if (is_counter_table(table) && !has_format_5)
     return absl::FailedPreconditionError("counter columns need format 5; run 'tidemark upgrade finalize' first");
   if (table.options().keeps_tombstones() && !has_format_5) {
@@ -421,8 +417,6 @@ void add_attributes(Context& context, const TableReference& reference, std::vect
         if (table.attributes_size() == previous_count) return Edit{.enforcement = {table.table_id()}};
         TIDEMARK_RETURN_IF_ERROR(validate_attributes(context.environment, keyspace, table, previous_count));
         TIDEMARK_RETURN_IF_ERROR(check_counter_table(table, is_counter_store(get_store_name(table))));
-        TIDEMARK_RETURN_IF_ERROR(
-            update_change_feed(context.environment, table.options().change_feed().ttl_seconds(), table));
         for (int index = previous_count; index < table.attributes_size(); ++index) {
           table.mutable_attributes(index)->set_attribute_id(derive_attribute_id(table, table.attributes(index)));
         }
@@ -443,14 +437,12 @@ void alter_table(Context& context, const TableReference& reference, Editor<Table
   const auto needs_release = std::make_shared<bool>(false);
   update_descriptor<TableDescriptor>(
       context, make_table_key(reference),
-      [&context, reference, needs_release, editor = std::move(editor)](
-          TableDescriptor& table, const RegisterRecord& parent) -> absl::StatusOr<Edit> {
+      [reference, needs_release, editor = std::move(editor)](TableDescriptor& table,
+                                                             const RegisterRecord& parent) -> absl::StatusOr<Edit> {
         TIDEMARK_RETURN_IF_ERROR(resolve_reference(reference, table, parent).status());
         const uint32_t previous_ttl_seconds = table.options().default_ttl_seconds();
-        const uint32_t previous_feed_seconds = table.options().change_feed().ttl_seconds();
         TIDEMARK_ASSIGN_OR_RETURN(*needs_release, edit_table_options(table, editor));
         TIDEMARK_RETURN_IF_ERROR(check_counter_table(table, is_counter_store(get_store_name(table))));
-        TIDEMARK_RETURN_IF_ERROR(update_change_feed(context.environment, previous_feed_seconds, table));
         return make_alteration_edit(table, table.options().default_ttl_seconds() != previous_ttl_seconds);
       },
       [&context, needs_release, on_done = std::move(on_done)](const UpdatedTable& result) mutable {

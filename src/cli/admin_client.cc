@@ -150,16 +150,12 @@ void print_json(const google::protobuf::Message& message) {
 }
 
 void print_table(const std::vector<std::vector<std::string>>& rows) {
-  const auto escape_cell = [](const std::string& cell) {
-    // Quotes stay as they are, so that a key can be pasted into a statement.
-    return absl::StrReplaceAll(absl::Utf8SafeCEscape(cell), {{R"(\\)", R"(\\)"}, {R"(\')", "'"}, {R"(\")", R"(")"}});
-  };
   std::vector<std::string> lines(rows.size());
   for (size_t column = 0; column < rows.front().size(); ++column) {
     size_t width = 0;
-    for (const auto& row : rows) width = std::max(width, escape_cell(row[column]).size());
+    for (const auto& row : rows) width = std::max(width, absl::Utf8SafeCEscape(row[column]).size());
     for (size_t index = 0; index < rows.size(); ++index) {
-      lines[index] += fmt::format("{:<{}}  ", escape_cell(rows[index][column]), width);
+      lines[index] += fmt::format("{:<{}}  ", absl::Utf8SafeCEscape(rows[index][column]), width);
     }
   }
   for (const std::string& line : lines) fmt::print("{}\n", std::string(absl::StripTrailingAsciiWhitespace(line)));

@@ -27,15 +27,12 @@ int run_command_line(int argument_count, char** arguments) {
   add_local_command(app);
   add_init_command(app);
   add_status_command(app);
-  add_diagnose_command(app);
-  add_usage_command(app);
   add_node_command(app);
   add_region_command(app);
   add_verify_command(app);
   add_recover_command(app);
   add_upgrade_command(app);
   add_compact_command(app);
-  add_erase_command(app);
   add_repair_command(app);
   add_backup_command(app);
   add_archive_command(app);

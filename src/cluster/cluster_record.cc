@@ -202,12 +202,6 @@ std::array<std::string, 3> list_addresses(const Member& member) {
   return {member.cql_address(), member.peer_address(), member.admin_address()};
 }
 
-bool has_dns_name(const Member& member) {
-  return std::ranges::any_of(list_addresses(member), [](const std::string& text) {
-    return is_dns_name(parse_address(text).value_or(Address()));
-  });
-}
-
 std::vector<NodeId> make_node_ids(const google::protobuf::RepeatedField<uint32_t>& values) {
   std::vector<NodeId> node_ids;
   for (const uint32_t value : values) node_ids.push_back(NodeId{value});

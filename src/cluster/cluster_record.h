@@ -53,7 +53,6 @@ std::vector<NodeId> list_members(const ClusterRecord& record, RegionIndex region
 std::set<NodeId> list_required_members(const ClusterRecord& record);
 
 std::array<std::string, 3> list_addresses(const Member& member);
-bool has_dns_name(const Member& member);
 
 std::vector<NodeId> make_node_ids(const google::protobuf::RepeatedField<uint32_t>& values);
 

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
-#include "format/release.h"
 
 namespace tidemark::cluster {
 namespace {
@@ -28,9 +27,6 @@ absl::Status register_member(ClusterRecord& record, Member member) {
         fmt::format("node_id {} belongs to a member with another region or other addresses (peer address {})",
                     member.node_id(), existing->peer_address()));
   }
-  if (has_dns_name(member) && record.active_format() < format::kFormat5)
-    return absl::FailedPreconditionError(
-        "a DNS name as a member's address needs format 5; run 'tidemark upgrade finalize' first");
   member.set_state(Member::SPARE);
   *record.add_members() = std::move(member);
   absl::c_sort(*record.mutable_members(),

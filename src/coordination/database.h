@@ -13,13 +13,6 @@
 
 namespace tidemark::coordination {
 
-struct ClosedReadResult {
-  // kTimeout: no reachable replica has closed the requested time.
-  replication::Outcome outcome = replication::Outcome::kUnavailable;
-  ClockMicros closed_micros = 0;  // `rows` include every write with a version up to this.
-  std::string rows;
-};
-
 // What statements need from the node, bound to one event loop. Each callback runs exactly once, on that loop, possibly
 // inside the call.
 class Database {
@@ -78,10 +71,6 @@ class Database {
   // `request` is an encoded ReadRequest.
   virtual void read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
                          Callback<replication::ReadResult> on_done) = 0;
-
-  // As read_rows, from a replica whose closed timestamp has reached `min_closed_micros`. Waits a few seconds for that.
-  virtual void read_closed_rows(ShardId shard_id, ClockMicros min_closed_micros, std::string request,
-                                Callback<ClosedReadResult> on_done) = 0;
 
   // The time at which reads evaluate TTL expiry and now(), or nullopt while the clock is not synchronized.
   virtual std::optional<ClockMicros> read_clock() = 0;

@@ -3,7 +3,6 @@
 #include "base/callback_prefetch.h"
 #include "base/counter.h"
 #include "clock/timeouts.h"
-#include "coordination/closed_read.h"
 #include "coordination/conflict_search.h"
 #include "model/token.h"
 #include "replication/environment.h"
@@ -266,13 +265,6 @@ void NodeDatabase::rule_out_overwrites(batch::Part part, replication::ReadLevel 
 void NodeDatabase::rule_out_store_writes(const StoreName& store_name, ClockMicros start_micros,
                                          Callback<bool> on_done) {
   coordination::rule_out_store_writes(environment_.shard_client, store_name, start_micros, std::move(on_done));
-}
-
-void NodeDatabase::read_closed_rows(ShardId shard_id, ClockMicros min_closed_micros, std::string request,
-                                    Callback<ClosedReadResult> on_done) {
-  start_coroutine(coordination::read_closed_rows(environment_.scheduler, environment_.shard_client, environment_.region,
-                                                 shard_id, min_closed_micros, std::move(request)),
-                  std::move(on_done));
 }
 
 void NodeDatabase::read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,

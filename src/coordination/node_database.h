@@ -48,8 +48,6 @@ class NodeDatabase final : public Database {
   void rule_out_store_writes(const StoreName& store_name, ClockMicros start_micros, Callback<bool> on_done) override;
   void read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
                  Callback<replication::ReadResult> on_done) override;
-  void read_closed_rows(ShardId shard_id, ClockMicros min_closed_micros, std::string request,
-                        Callback<ClosedReadResult> on_done) override;
   void discard_write(clock::AssignedVersion assigned, Callback<replication::WriteResult> on_done) override;
   [[nodiscard]] MonotonicTime get_hardware_time() const override { return environment_.clock.get_hardware_time(); }
   [[nodiscard]] clock::ClockReference read_clock_reference() const override;

@@ -173,9 +173,6 @@ class DataDirectoryImpl final : public DataDirectory {
   [[nodiscard]] absl::StatusOr<bool> has_lost_data() const override { return layout_.has_lost_contents(); }
   absl::Status protect_lost_data() override { return layout_.protect_lost_contents(); }
 
-  void retire_log_segments() override { log_->retire_segments(); }
-  [[nodiscard]] absl::StatusOr<bool> has_retired_log_files() const override { return log_->has_retired_files(); }
-
   void remove_lost_data() override {
     lost_data_removal_ = std::async(std::launch::async, [this] {
       const absl::Status status = layout_.remove_lost_contents();

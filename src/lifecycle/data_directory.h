@@ -100,10 +100,6 @@ class DataDirectory {
   // Durably marks the log, journal and row store as lost, so that the next open_directory sets them aside. Blocks.
   virtual absl::Status mark_lost(const std::string& reason) = 0;
 
-  // As in storage::ThreadedLog.
-  virtual void retire_log_segments() = 0;
-  [[nodiscard]] virtual absl::StatusOr<bool> has_retired_log_files() const = 0;
-
   // Whether anything has been set aside. Blocks.
   [[nodiscard]] virtual absl::StatusOr<bool> has_lost_data() const = 0;
 

@@ -39,8 +39,8 @@ ApplyResult JournaledStore::apply_mutation(ShardId shard_id, std::string_view mu
   } else if (header) {
     notify_observers([&](StoreObserver& observer) { observer.handle_user_mutation(shard_id, mutation); });
     // Also for a fenced store, since another replica may have applied the mutation before the fence.
-    derive_history_mutations(mutation,
-                             [&](std::string_view entry) { apply_user_mutation(shard_id, kHistoryStore, entry); });
+    if (const std::optional<std::string> history = make_history_mutation(mutation))
+      apply_user_mutation(shard_id, kHistoryStore, *history);
     return apply_user_mutation(shard_id, header->store_name, mutation);
   }
   return store_.apply_mutation(shard_id, mutation);

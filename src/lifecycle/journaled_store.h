@@ -69,11 +69,6 @@ class JournaledStore final : public storage::StoreHandle {
   void reclaim_store(ShardId shard_id, const StoreName& store_name) override {
     store_.reclaim_store(shard_id, store_name);
   }
-  void remove_local_keys(ShardId shard_id, KeySelector select_keys, Callback<bool> on_done) override {
-    store_.remove_local_keys(shard_id, std::move(select_keys), std::move(on_done));
-  }
-  void sweep_indexes(ShardId shard_id) override { store_.sweep_indexes(shard_id); }
-  [[nodiscard]] bool is_scanning_indexes(ShardId shard_id) override { return store_.is_scanning_indexes(shard_id); }
   void pin_shard(ShardId shard_id, Callback<std::unique_ptr<storage::PinnedShard>> on_done) override {
     store_.pin_shard(shard_id, std::move(on_done));
   }

@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include "model/big_endian.h"
-#include "model/feed_entry.h"
 #include "model/mutation.h"
 #include "model/mutation_extensions.h"
 
@@ -38,17 +37,6 @@ std::optional<std::string> make_history_mutation(std::string_view mutation, Hist
   const std::string changes = make_guarded_header(mutation, {}).append(extensions.tagged_operations);
   const Version version = read_mutation_header(mutation).value_or(MutationHeader{}).version;
   return make_history_mutation(*extensions.history_tag, version, kind, changes);
-}
-
-void derive_history_mutations(std::string_view mutation, absl::FunctionRef<void(std::string_view)> consume_mutation) {
-  const MutationExtensions extensions = read_mutation_extensions(mutation);
-  if (extensions.history_tag) consume_mutation(make_history_mutation(mutation).value_or(""));
-  const auto add_to_feed = [&](std::string_view change) {
-    if (const std::optional<std::string> entry = make_feed_mutation(change)) consume_mutation(*entry);
-  };
-  // A decision holds several conditional writes, each with its own version and tags.
-  if (!extensions.attachment.empty()) return split_mutation(mutation, add_to_feed);
-  if (extensions.feed_retention_seconds != 0) add_to_feed(mutation);
 }
 
 std::string make_history_bound(ClockMicros clock_micros) {

@@ -2,8 +2,6 @@
 // (docs/formats/archive.md). Since format 5.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <optional>
 #include <string>
 #include <string_view>
@@ -41,10 +39,6 @@ std::string make_history_mutation(const HistoryTag& tag, const Version& version,
 
 // Returns the mutation that records the well-formed `mutation`, or nullopt, in constant time, if it has no tag.
 std::optional<std::string> make_history_mutation(std::string_view mutation, HistoryKind kind = HistoryKind::kMutation);
-
-// Yields all that a replica adds to kHistoryStore for the well-formed `mutation`: its entries in the history and in the
-// change feed.
-void derive_history_mutations(std::string_view mutation, absl::FunctionRef<void(std::string_view)> consume_mutation);
 
 // The clustering keys of the entries with at least this clock reading are not below the result, and all others are.
 std::string make_history_bound(ClockMicros clock_micros);

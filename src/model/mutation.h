@@ -25,9 +25,6 @@ class MutationBuilder {
   // Makes replicas copy the mutation to their history (model/history.h). Must precede every change.
   void keep_history(uint64_t keyspace_id, uint32_t retention_seconds);
 
-  // The same for the table's change feed (model/feed_entry.h). Follows keep_history.
-  void keep_feed(uint32_t retention_seconds);
-
   // The later changes get this explicit timestamp, or the mutation's version again. Their TTLs and list keys still
   // derive from that version. The next change of a row must begin it. Requires format 5.
   void set_timestamp(std::optional<ClockMicros> timestamp_micros);
@@ -104,9 +101,6 @@ using RecordConsumer =
 
 // Whether a store can apply `mutation`. Encodes no record, so it is cheap enough for every replicated write.
 [[nodiscard]] bool is_well_formed_mutation(std::string_view mutation);
-
-// The inverse of append_mutation, for a well-formed `mutation`. Calls `consume_part` once for each version.
-void split_mutation(std::string_view mutation, absl::FunctionRef<void(std::string_view part)> consume_part);
 
 // A superset of the cells that a mutation changes within its partition. Equal on all nodes.
 struct ChangedCells {

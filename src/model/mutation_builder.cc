@@ -32,10 +32,6 @@ void MutationBuilder::keep_history(uint64_t keyspace_id, uint32_t retention_seco
   append_varint(bytes_, retention_seconds);
 }
 
-void MutationBuilder::keep_feed(uint32_t retention_seconds) {
-  append_operation(bytes_, MutationOperation::kKeepFeed, retention_seconds);
-}
-
 void MutationBuilder::set_timestamp(std::optional<ClockMicros> timestamp_micros) {
   append_operation(bytes_, MutationOperation::kSetTimestamp);
   append_varint(bytes_, timestamp_micros ? *timestamp_micros + 1 : 0);

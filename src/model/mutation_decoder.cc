@@ -69,19 +69,6 @@ class MutationDecoder {
     return reader_.is_ok();
   }
 
-  // Returns the operations up to the next kSetVersion, and moves to that.
-  std::string_view skip_version() {
-    const std::string_view operations = reader_.get_remaining();
-    while (!reader_.is_at_end() && reader_.get_remaining()[0] != static_cast<char>(MutationOperation::kSetVersion))
-      decode_operation(static_cast<MutationOperation>(reader_.read_fixed<uint8_t>()));
-    return operations.substr(0, operations.size() - reader_.get_remaining().size());
-  }
-
-  // Follows skip_version. Returns an empty view at the end.
-  std::string_view read_next_version() {
-    return reader_.is_at_end() ? std::string_view() : reader_.read_bytes(1 + kVersionBytes).substr(1);
-  }
-
  private:
   // Returns the version with which a change at `version` is stored.
   [[nodiscard]] Version get_stored_version(const Version& version, bool is_tombstone) const {
@@ -122,8 +109,6 @@ class MutationDecoder {
         return;
       case MutationOperation::kKeepHistory:
         reader_.read_fixed<uint64_t>();
-        [[fallthrough]];
-      case MutationOperation::kKeepFeed:
         read_number(UINT32_MAX);
         return;
       case MutationOperation::kAttachment:
@@ -325,16 +310,6 @@ bool expand_mutation(std::string_view mutation, RecordConsumer consume_record, S
 
 bool is_well_formed_mutation(std::string_view mutation) {
   return decode_mutation(mutation, nullptr, kPlainStoreFormat);
-}
-
-void split_mutation(std::string_view mutation, absl::FunctionRef<void(std::string_view part)> consume_part) {
-  DecodingBuffers buffers;
-  MutationDecoder decoder(mutation, nullptr, kPlainStoreFormat, buffers);
-  const std::string_view first_operations = decoder.skip_version();
-  const std::string_view header = mutation.substr(0, first_operations.data() - mutation.data());
-  consume_part(mutation.substr(0, header.size() + first_operations.size()));
-  for (std::string_view version; !(version = decoder.read_next_version()).empty();)
-    consume_part(std::string(version).append(header.substr(kVersionBytes)).append(decoder.skip_version()));
 }
 
 MutationSummary summarize_mutation(std::string_view mutation) {

@@ -79,11 +79,6 @@ MutationExtensions read_mutation_extensions(std::string_view mutation) {
   if (operation == MutationOperation::kKeepHistory) {
     extensions.history_tag = {reader.read_fixed<uint64_t>(), static_cast<uint32_t>(reader.read_varint())};
     extensions.tagged_operations = reader.get_remaining();
-    operation = reader.read_fixed<MutationOperation>();
-  }
-  if (operation == MutationOperation::kKeepFeed) {
-    extensions.feed_retention_seconds = static_cast<uint32_t>(reader.read_varint());
-    extensions.tagged_operations = reader.get_remaining();
   }
   return extensions;
 }

@@ -35,8 +35,7 @@ struct MutationExtensions {
   std::string_view attachment;
   bool has_explicit_timestamps = false;
   std::optional<HistoryTag> history_tag;
-  uint32_t feed_retention_seconds = 0;  // Zero without the tag of a change feed.
-  std::string_view tagged_operations;   // Those that follow the tags.
+  std::string_view tagged_operations;  // Those that follow the tag.
 };
 
 // Takes constant time.

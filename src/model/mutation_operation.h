@@ -28,7 +28,6 @@ enum class MutationOperation : uint8_t {
   kBeginVersionedStaticRow = 19,
   // Since format 5.
   kKeepHistory = 25,
-  kKeepFeed = 26,
   kSetTimestamp = 31,
 };
 

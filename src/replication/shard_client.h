@@ -56,16 +56,8 @@ struct ReadResult {
 };
 
 // Selects the ShardService on the replica. The values are part of the wire format.
-enum class ServiceId : uint8_t {
-  kPaxos = 0,
-  kCatalog = 1,
-  kScrub = 2,
-  kBatch = 3,
-  kSerial = 4,
-  kQuota = 5,
-  kClosedRead = 6
-};
-inline constexpr size_t kServiceCount = 7;
+enum class ServiceId : uint8_t { kPaxos = 0, kCatalog = 1, kScrub = 2, kBatch = 3, kSerial = 4, kQuota = 5 };
+inline constexpr size_t kServiceCount = 6;
 
 struct CallRequest {
   RegionIndex replica = 0;

@@ -4,9 +4,7 @@
 #include <set>
 
 #include "base/loop_assignment.h"
-#include "base/status_macros.h"
 #include "cluster/move_planner.h"
-#include "net/host_resolver.h"
 
 namespace tidemark::server {
 namespace {
@@ -46,37 +44,19 @@ std::set<NodeId> list_joining_members(const cluster::ClusterRecord& record, cons
   return node_ids;
 }
 
-absl::StatusOr<std::string> find_cql_host(const cluster::Address& address, bool is_up) {
-  return net::find_cached_host(address.host, std::chrono::seconds(is_up ? 30 : 5));
-}
-
 }  // namespace
 
-absl::StatusOr<net::SocketAddress> resolve_address(const cluster::Address& address) {
-  TIDEMARK_ASSIGN_OR_RETURN(const std::string host, net::resolve_host(address.host));
-  return net::SocketAddress::parse_address(host, address.port);
+net::SocketAddress make_socket_address(const cluster::Address& address) {
+  return net::SocketAddress::parse_address(address.host, address.port).value();
 }
 
-absl::flat_hash_map<NodeId, net::PeerAddress> make_peer_addresses(const cluster::ClusterRecord& record) {
-  absl::flat_hash_map<NodeId, net::PeerAddress> addresses;
+absl::flat_hash_map<NodeId, net::SocketAddress> make_peer_addresses(const cluster::ClusterRecord& record) {
+  absl::flat_hash_map<NodeId, net::SocketAddress> addresses;
   for (const cluster::Member& member : record.members()) {
-    const cluster::Address address = cluster::parse_address(member.peer_address()).value();
-    addresses.emplace(NodeId{member.node_id()}, net::PeerAddress{address.host, address.port});
-    // So that the first connection finds an address.
-    net::find_cached_host(address.host, std::chrono::hours(1)).IgnoreError();
+    addresses.emplace(NodeId{member.node_id()},
+                      make_socket_address(cluster::parse_address(member.peer_address()).value()));
   }
   return addresses;
-}
-
-std::map<NodeId, std::string> find_named_hosts(const cluster::ClusterRecord& record,
-                                               const std::function<bool(NodeId)>& is_up) {
-  std::map<NodeId, std::string> hosts;
-  for (const cluster::Member& member : record.members()) {
-    const cluster::Address address = cluster::parse_address(member.cql_address()).value();
-    const NodeId node_id{member.node_id()};
-    if (is_dns_name(address)) hosts[node_id] = find_cql_host(address, is_up(node_id)).value_or("");
-  }
-  return hosts;
 }
 
 std::shared_ptr<const cql::Topology> make_topology(const cluster::ClusterRecord& record, NodeId local_node_id,
@@ -93,11 +73,9 @@ std::shared_ptr<const cql::Topology> make_topology(const cluster::ClusterRecord&
         NodeId{member.node_id()} != local_node_id)
       continue;
     const cluster::Address address = cluster::parse_address(member.cql_address()).value();
-    const absl::StatusOr<std::string> host = find_cql_host(address, is_up(NodeId{member.node_id()}));
-    if (!host.ok() && NodeId{member.node_id()} != local_node_id) continue;
     topology->nodes.push_back({.node_id = NodeId{member.node_id()},
                                .region = static_cast<RegionIndex>(member.region()),
-                               .cql_host = host.value_or("0.0.0.0"),
+                               .cql_host = address.host,
                                .cql_port = address.port,
                                .is_up = is_up(NodeId{member.node_id()}),
                                .rack = member.rack()});

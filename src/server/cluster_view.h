@@ -9,23 +9,17 @@
 #include "cluster/address.h"
 #include "cluster/cluster_record.h"
 #include "cql/session/topology.h"
-#include "net/peer/peer_directory.h"
+#include "net/socket_address.h"
 
 // Derives what other modules need from a valid cluster record.
 namespace tidemark::server {
 
-// Blocks for a DNS name.
-absl::StatusOr<net::SocketAddress> resolve_address(const cluster::Address& address);
+net::SocketAddress make_socket_address(const cluster::Address& address);
 
-absl::flat_hash_map<NodeId, net::PeerAddress> make_peer_addresses(const cluster::ClusterRecord& record);
-
-// The numeric CQL host of each member that has a DNS name, as far as it is known. Does not block, and refreshes the
-// names for later calls.
-std::map<NodeId, std::string> find_named_hosts(const cluster::ClusterRecord& record,
-                                               const std::function<bool(NodeId)>& is_up);
+absl::flat_hash_map<NodeId, net::SocketAddress> make_peer_addresses(const cluster::ClusterRecord& record);
 
 // Drivers read a node's tokens only once, so the result omits a node until it has received its replicas. A node of
-// `previous`, which is null at start-up, remains. Another node is also omitted until its DNS name is resolved.
+// `previous`, which is null at start-up, remains.
 std::shared_ptr<const cql::Topology> make_topology(const cluster::ClusterRecord& record, NodeId local_node_id,
                                                    const std::function<bool(NodeId)>& is_up,
                                                    const cql::Topology* previous = nullptr);

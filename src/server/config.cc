@@ -98,8 +98,6 @@ void read_cluster(ConfigTable& root, Config& config) {
     members.push_back(read_member(member, regions));
   }
   config.initial_format = table.read_integer("initial_format", 1, format::kNewestFormat, config.initial_format);
-  if (config.initial_format < format::kFormat5 && std::ranges::any_of(members, cluster::has_dns_name))
-    table.report_error("initial_format", "must be at least 5 if a member's address is a DNS name");
   // Without the key, the configuration must have the hash that it had in releases whose default was the oldest format.
   auto record =
       cluster::create_founding_record(std::move(name), {regions[0], regions[1], regions[2]}, std::move(members),
@@ -202,10 +200,6 @@ void read_security(ConfigTable& root, const std::string& path, Config& config) {
                   read_path(tls, "private_key_file", path)};
   }
   read_admin_tokens(root, config.admin_tokens);
-  // Without a token, an admin endpoint refuses requests that name it by DNS.
-  const cluster::Member* member = cluster::find_member(config.founding_record, config.node_id);
-  if (!root.has_key("admin") && cluster::has_dns_name(member != nullptr ? *member : config.advertised_member))
-    root.report_error("admin", "is required, because the node has a DNS name");
   for (const Address& listener : {config.cql_address, config.peer_address, config.admin_address}) {
     if (is_loopback(listener)) continue;
     for (const std::string_view key : {"authentication", "tls", "admin"}) {

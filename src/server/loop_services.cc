@@ -1,6 +1,5 @@
 #include "server/loop_services.h"
 
-#include "base/loop_assignment.h"
 #include "cluster/founding.h"
 #include "model/store_name.h"
 #include "server/cluster_view.h"
@@ -108,9 +107,7 @@ LoopServices::LoopServices(const SharedServices& shared, net::EventLoop& event_l
                [&owners = shared.shard_owners](MonotonicTime end_time) {
                  for (const coordination::ShardOwner& owner : owners) owner.loop->enable_preemption(end_time);
                },
-           .report_demand = std::bind_front(&coordination::QuotaService::report_demand, &statements.quota_service),
-           .transport = &shared.network.get_transport(loop_index),
-           .loop_shard_id = list_loop_shards(loop_index, shared.config.loop_count).front()},
+           .report_demand = std::bind_front(&coordination::QuotaService::report_demand, &statements.quota_service)},
           make_topology(record, shared.config.node_id, [](NodeId) { return true; })),
       clients(loop, session_host, shared.client_tls_context, shared.max_client_count,
               shared.memory_plan.connection_bytes) {

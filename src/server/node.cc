@@ -159,7 +159,6 @@ absl::Status run_node(const Config& config) {
   if (absl::IsDataLoss(status)) status = restart_with_empty_disk(*node, std::string(status.message()));
   if (absl::IsAborted(status)) status = restart_process();
   if (status.ok()) {
-    node->save_statistics();
     node->get_data_directory().prepare_exit();
     node->deposit_shutdown_token();
     spdlog::info("stopped");

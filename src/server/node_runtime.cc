@@ -65,8 +65,7 @@ absl::StatusOr<std::unique_ptr<NodeRuntime>> NodeRuntime::open_runtime(const Con
   const cluster::ClusterRecord& record = plan.record;
   TIDEMARK_RETURN_IF_ERROR(run_interruptible_step([&] { return node->open_data_directory(plan); }));
   // Only a check: until the node is ready, clients get a refused connection and use another node.
-  TIDEMARK_ASSIGN_OR_RETURN(node->cql_listen_address_, resolve_address(config.cql_address));
-  TIDEMARK_RETURN_IF_ERROR(net::open_listening_socket(node->cql_listen_address_).status());
+  TIDEMARK_RETURN_IF_ERROR(net::open_listening_socket(make_socket_address(config.cql_address)).status());
   TIDEMARK_RETURN_IF_ERROR(node->open_network(record));
   TIDEMARK_RETURN_IF_ERROR(node->create_loop_services(record));
   TIDEMARK_RETURN_IF_ERROR(node->create_cluster_services(record));
@@ -111,11 +110,10 @@ absl::Status NodeRuntime::open_network(const cluster::ClusterRecord& record) {
   std::vector<net::EventLoop*> loops(loops_.size());
   std::transform(loops_.begin(), loops_.end(), loops.begin(), [](const auto& loop) { return loop.get(); });
   loops.push_back(control_loop_.get());
-  TIDEMARK_ASSIGN_OR_RETURN(const net::SocketAddress listen_address, resolve_address(config_.peer_address));
   const net::PeerIdentity identity{
       .cluster_id = record.cluster_id(),
       .node_id = config_.node_id,
-      .listen_address = listen_address,
+      .listen_address = make_socket_address(config_.peer_address),
       .tls_context = security_->get_peer_context(),
       .get_manifest = [this] { return data_directory_->get_manifest(); },
       .on_unsupported_format = [this](const absl::Status& failure) { stop_signal_.report_failure(failure); },
@@ -275,7 +273,6 @@ void NodeRuntime::connect_peers() {
     update_peer_addresses();
     network_->start_accepting();
     membership_->start_gossip();
-    poll_dns_names();
     rebalancer_->start_rounds();
     server_replacer_->start_rounds();
     mark_exchange_->start_rounds();
@@ -299,7 +296,8 @@ void NodeRuntime::start_replay() {
 }
 
 absl::Status NodeRuntime::start_accepting_clients() {
-  TIDEMARK_ASSIGN_OR_RETURN(net::FileDescriptor socket, net::open_listening_socket(cql_listen_address_));
+  TIDEMARK_ASSIGN_OR_RETURN(net::FileDescriptor socket,
+                            net::open_listening_socket(make_socket_address(config_.cql_address)));
   loops_.front()->run_task_and_wait([&] {
     client_listener_ =
         std::make_unique<net::Listener>(*loops_.front(), std::move(socket),
@@ -370,10 +368,6 @@ void NodeRuntime::handle_message(const net::IncomingMessage& message) {
     case Protocol::kMemberToken:
       if (message.loop_index == 0) member_tokens_->handle_message(message.sender_id, message.payload);
       break;
-    case Protocol::kTrace:
-      services_[message.loop_index]->session_host.handle_trace_message(message.sender_id, message.shard_id,
-                                                                       message.payload);
-      break;
     default:  // Of a later release.
       break;
   }
@@ -395,16 +389,9 @@ void NodeRuntime::activate_format(format::FormatVersion format, Task on_done) {
 }
 
 void NodeRuntime::update_peer_addresses() {
-  absl::flat_hash_map<NodeId, net::PeerAddress> addresses = adopted_addresses_;
+  absl::flat_hash_map<NodeId, net::SocketAddress> addresses = adopted_addresses_;
   addresses.merge(make_peer_addresses(membership_->get_record()));
   network_->get_directory().set_addresses(std::move(addresses));
-}
-
-void NodeRuntime::poll_dns_names() {
-  auto hosts =
-      find_named_hosts(membership_->get_record(), [this](NodeId node_id) { return membership_->is_live(node_id); });
-  if (std::exchange(named_hosts_, hosts) != hosts) handle_membership_change();
-  loops_.front()->schedule_task(std::chrono::seconds(hosts.empty() ? 10 : 1), [this] { poll_dns_names(); });
 }
 
 // Does not wait for the record to be durable, so that a node with a full disk still reaches replicas that have moved.

@@ -47,8 +47,6 @@ class NodeRuntime {
   absl::Status start_accepting_clients();
   void stop_accepting_clients();
 
-  void save_statistics() { admin_server_->save_statistics(); }
-
   // Lets the next boot prove that the disk is current. Call after DataDirectory::prepare_exit.
   void deposit_shutdown_token();
 
@@ -74,7 +72,6 @@ class NodeRuntime {
   void handle_membership_change();
   void update_routes(const cluster::ClusterRecord& adopted_record);
   void update_peer_addresses();
-  void poll_dns_names();
   void handle_member_start(NodeId node_id);
   void visit_replica_statuses(const cluster::ReplicaStatusVisitor& visitor);
   void measure_disk_usage(Callback<cluster::DiskUsage> on_done);
@@ -83,7 +80,6 @@ class NodeRuntime {
   const Config& config_;
   const MemoryPlan memory_plan_;
   StopSignal& stop_signal_;
-  net::SocketAddress cql_listen_address_;
   std::unique_ptr<NodeSecurity> security_;
   std::vector<std::unique_ptr<net::EventLoop>> loops_;
   std::unique_ptr<net::EventLoop> control_loop_;  // Runs the clock and the control connections, and no request.
@@ -109,12 +105,11 @@ class NodeRuntime {
 
   // Used on the first loop.
   std::unique_ptr<cluster::Membership> membership_;
-  absl::flat_hash_map<NodeId, net::PeerAddress> adopted_addresses_;  // Of the newest record, durable or not.
+  absl::flat_hash_map<NodeId, net::SocketAddress> adopted_addresses_;  // Of the newest record, durable or not.
   std::unique_ptr<clock::ServerReplacer> server_replacer_;
   std::unique_ptr<cluster::Rebalancer> rebalancer_;
   std::shared_ptr<catalog::NodeCache> catalog_cache_;
   std::shared_ptr<const cql::Topology> topology_;  // The latest that was shown to drivers.
-  std::map<NodeId, std::string> named_hosts_;
   std::unique_ptr<cluster::MarkExchange> mark_exchange_;
   std::unique_ptr<cluster::TokenExchange> token_exchange_;
   std::unique_ptr<PasswordExchange> password_exchange_;

@@ -68,7 +68,6 @@ StatementServices::StatementServices(const StatementEnvironment& environment)
   shard_host.register_service(replication::ServiceId::kQuota, quota_service);
   shard_host.register_service(replication::ServiceId::kBatch, intent_resolver);
   shard_host.register_service(replication::ServiceId::kSerial, serial_service);
-  shard_host.register_service(replication::ServiceId::kClosedRead, closed_read_service);
   shard_host.register_intent_source(serial_service);
   shard_host.register_barrier_source(serial_service.get_barrier_source());
 }

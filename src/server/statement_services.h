@@ -4,7 +4,6 @@
 
 #include "batch/intent_resolver.h"
 #include "catalog/catalog_host.h"
-#include "coordination/closed_read.h"
 #include "coordination/node_database.h"
 #include "coordination/quota_service.h"
 #include "coordination/successor_finder.h"
@@ -40,7 +39,6 @@ struct StatementServices {
 
   std::unique_ptr<catalog::CatalogHost> catalog_host;
   coordination::QuotaService quota_service;
-  coordination::ClosedReadService closed_read_service;
   coordination::SuccessorFinder successor_finder;
   coordination::NodeDatabase database;
   batch::IntentResolver intent_resolver;

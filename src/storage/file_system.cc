@@ -55,10 +55,6 @@ std::string add_checksum(std::string_view payload) {
 
 absl::StatusOr<std::string> read_checksummed_file(FileSystem& file_system, const std::string& path) {
   TIDEMARK_ASSIGN_OR_RETURN(const std::string contents, read_file(file_system, path));
-  return remove_checksum(contents, path);
-}
-
-absl::StatusOr<std::string> remove_checksum(std::string_view contents, const std::string& path) {
   ByteReader reader(contents);
   const auto checksum = reader.read_fixed<uint64_t>();
   const std::string_view payload = reader.read_sized();

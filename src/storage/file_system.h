@@ -101,8 +101,7 @@ absl::Status replace_file(FileSystem& file_system, const std::string& directory,
 // Prefixes `payload` with its checksum and size.
 std::string add_checksum(std::string_view payload);
 
-// Return the payload of add_checksum's result, ignoring trailing bytes, or DataLoss naming `path`.
-absl::StatusOr<std::string> remove_checksum(std::string_view contents, const std::string& path);
+// Returns the payload of add_checksum's result, ignoring trailing bytes, or DataLoss naming `path`.
 absl::StatusOr<std::string> read_checksummed_file(FileSystem& file_system, const std::string& path);
 
 // Returns `contents`, the result of reading `path`, with DataLoss in place of a read error. For a file that can be

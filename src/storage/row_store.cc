@@ -1,12 +1,8 @@
 #include "storage/row_store.h"
 
-#include <set>
-
 #include "base/status_macros.h"
-#include "storage/engine/engine_errors.h"
 #include "storage/engine/engine_handle.h"
 #include "storage/engine/engine_source.h"
-#include "storage/file_system.h"
 #include "storage/rows/shard_scan.h"
 
 namespace tidemark::storage {
@@ -42,39 +38,6 @@ class EngineRowStore final : public RowStore {
 
   absl::Status compact_shards(ShardId first_id, ShardId last_id) override {
     return engine_->compact_range(get_shard_range(first_id).start, get_shard_range(last_id).end);
-  }
-
-  absl::Status rewrite_files(absl::FunctionRef<bool()> should_wait) override {
-    using Properties = rocksdb::DB::Properties;
-    rocksdb::DB& database = engine_->get_database();
-    const uint64_t sequence = database.GetLatestSequenceNumber();
-    while (get_property(Properties::kNumSnapshots) > 0 &&
-           get_property(Properties::kOldestSnapshotSequence) < sequence) {
-      if (!should_wait()) return absl::CancelledError("an earlier snapshot is still in use");
-    }
-    // A file that another compaction moves to the last level meanwhile still has its deletion markers.
-    rocksdb::CompactRangeOptions options;
-    options.exclusive_manual_compaction = false;
-    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
-    return convert_engine_status(database.CompactRange(options, nullptr, nullptr));
-  }
-
-  [[nodiscard]] absl::StatusOr<std::vector<std::string>> list_unused_files() const override {
-    TIDEMARK_ASSIGN_OR_RETURN(auto names, get_posix_file_system().list_directory(engine_->get_options().directory));
-    std::vector<rocksdb::LiveFileMetaData> live_files;
-    engine_->get_database().GetLiveFilesMetaData(&live_files);
-    std::set<std::string> live_names;
-    for (const rocksdb::LiveFileMetaData& file : live_files) live_names.insert(file.relative_filename);
-    std::erase_if(names, [&](const std::string& name) {
-      return name.ends_with(".sst") ? live_names.contains(name) : !name.starts_with("STAGED-");
-    });
-    return names;
-  }
-
-  [[nodiscard]] uint64_t estimate_file_bytes(const KeyRange& range) const override {
-    const rocksdb::Range keys(range.start, range.end);
-    uint64_t size_bytes = 0;
-    return engine_->get_database().GetApproximateSizes(&keys, 1, &size_bytes).ok() ? size_bytes : 0;
   }
 
   [[nodiscard]] double get_write_pressure() const override {

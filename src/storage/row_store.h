@@ -94,16 +94,6 @@ class RowStore {
   // use.
   virtual absl::Status compact_shards(ShardId first_id, ShardId last_id) = 0;
 
-  // Rewrites every table file, so that none of the new ones holds a removed key or a covered cell. Blocks, at first
-  // until the snapshots that precede the call are released or `should_wait` returns false, which yields Cancelled.
-  virtual absl::Status rewrite_files(absl::FunctionRef<bool()> should_wait) = 0;
-
-  // The sorted names of the table files on the disk that are not part of the current state. Blocks.
-  [[nodiscard]] virtual absl::StatusOr<std::vector<std::string>> list_unused_files() const = 0;
-
-  // About how many bytes of the table files hold the keys of `range`. May read index blocks.
-  [[nodiscard]] virtual uint64_t estimate_file_bytes(const KeyRange& range) const = 0;
-
   // From 0 while flushes and compactions keep up, to 1 when the store is about to refuse writes. The caller slows its
   // clients down accordingly. Zero on a full disk, which slower writes would not remedy. Does not block.
   [[nodiscard]] virtual double get_write_pressure() const = 0;

@@ -66,16 +66,6 @@ class StoreHandle : public ReplicaStore {
   virtual void compute_digest(ShardId shard_id, DigestRequest request,
                               Callback<absl::StatusOr<DigestResult>> on_done) = 0;
 
-  // Runs `select_keys` on another thread, on all earlier writes of the shard, and removes those keys before any later
-  // write. They must be local to the replica. `on_done` receives whether `select_keys` has succeeded.
-  using KeySelector = absl::AnyInvocable<absl::StatusOr<std::vector<std::string>>(RecordSource&)>;
-  virtual void remove_local_keys(ShardId shard_id, KeySelector select_keys, Callback<bool> on_done) = 0;
-
-  // Starts to remove all stale entries of the shard's secondary indexes. A sweep that is running only continues.
-  virtual void sweep_indexes(ShardId shard_id) = 0;
-  // Whether a secondary index of the shard is being built or swept completely.
-  [[nodiscard]] virtual bool is_scanning_indexes(ShardId shard_id) = 0;
-
   virtual DamageRepair& get_damage_repair() = 0;
 };
 

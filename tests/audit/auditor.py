@@ -22,7 +22,6 @@ from audit.workloads import (
     counters,
     defaults,
     delays,
-    feeds,
     indexes,
     large_rows,
     rows,
@@ -74,7 +73,6 @@ class Auditor:
         self._clients: dict[tuple[str, Credentials], Client] = {}
         self._threads: list[threading.Thread] = []
         self._is_stopping = threading.Event()
-        self._feeds: list[feeds.FeedConsumer] = []
         self._archives: list[archives.ArchiveWorkload] = []
 
     def start_workloads(self, has_history: bool = False) -> None:
@@ -95,17 +93,12 @@ class Auditor:
         self._start_table_workloads(TABLE_WORKLOADS)
 
     def start_feature_workloads(self) -> None:
-        """Adds indexes, counters, change feeds and USING TIMESTAMP, which need a finalized upgrade."""
+        """Adds indexes, counters and USING TIMESTAMP, which need a finalized upgrade."""
         for tenant in self.tenants:
             table, options = f"{tenant.name}.backfills", "WITH tombstone_gc = {'mode': 'disabled'}"
             self._run_onboarding_statements([f"CREATE TABLE IF NOT EXISTS {table} {DEFINITION} {options}"])
             tenant.backfill_table = table
             choose_client = partial(self._choose_client, tenant.credentials)
-            table, options = f"{tenant.name}.feeds", "WITH cdc = {'enabled': true}"
-            self._run_onboarding_statements([f"CREATE TABLE IF NOT EXISTS {table} {DEFINITION} {options}"])
-            tenant.feed_table = table
-            self._feeds.append(feeds.FeedConsumer(self.history, choose_client, table))
-            self._start_thread(self._feeds[-1].run_round)
             self._start_thread(partial(indexes.change_index, choose_client, tenant))
             for _ in range(2):
                 self._start_thread(partial(indexes.look_up_rows, self.history, choose_client, tenant))
@@ -127,23 +120,10 @@ class Auditor:
             self._archives.append(workload)
             self._start_thread(workload.run_round)
 
-    def start_usage_reports(self, run_admin: backups.RunAdmin) -> None:
-        def run_round(generator: random.Random) -> None:
-            report = backups.record_command(self.history, run_admin, "usage")
-            report.subject = " ".join(tenant.name for tenant in self.tenants)
-            self._is_stopping.wait(generator.uniform(0.2, 5))
-
-        self._start_thread(run_round)
-
     def restore_archives(self) -> None:
         with ThreadPoolExecutor(TENANT_COUNT) as executor:
             generators = [random.Random(self._generator.random()) for _ in self._archives]
             list(executor.map(archives.ArchiveWorkload.run_final_round, self._archives, generators))
-
-    def finish_feeds(self) -> None:
-        """Follows the last call of read_final_state."""
-        with ThreadPoolExecutor(TENANT_COUNT) as executor:
-            list(executor.map(feeds.FeedConsumer.run_final_round, self._feeds))
 
     def start_backups(self, run_admin: backups.RunAdmin, directory: Path) -> None:
         def run_round(generator: random.Random) -> None:

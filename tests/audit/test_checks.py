@@ -65,11 +65,6 @@ def make_lookup(start: float, write_id: int, values: dict[Cell, int], host: str 
     return make_operation("lookup", start, host, detail=Lookup("status", -write_id, -write_id, rows))
 
 
-def make_usage(start: float, write_count: int) -> Operation:
-    keyspace = {"name": "firm", "read_count": 0, "write_count": write_count}
-    return make_operation("usage", start, subject="firm", detail={"keyspaces": [keyspace]})
-
-
 FIRST, SECOND = make_write(1, 0, STATUS), make_write(2, 1, STATUS)
 UNKNOWN_SECOND = replace(SECOND, outcome=Outcome.UNKNOWN)
 CONCURRENT = [make_write(1, 0, STATUS, WEIGHT), make_write(2, 0, STATUS, WEIGHT)]
@@ -84,7 +79,6 @@ SERIAL_READ = make_access("serial_read", 1, detail=[-1])
 DEFAULTS = [make_access("set_default", revision, detail=revision) for revision in (1, 2)]
 INCREMENTS = [make_write(index + 1, index, Cell(0, "parcels", index)) for index in range(2)]
 HIGH_BACKFILL, LOW_BACKFILL = replace(FIRST, explicit_timestamp=20), replace(SECOND, explicit_timestamp=10)
-FEED_WINDOW = make_access("feed_window", 2, detail=[(0, 100, -1)])
 LAST_RESTORE = make_operation("last_restore", 1, outcome=Outcome.UNKNOWN)
 NO_CLOCK = replace(SECOND, outcome=Outcome.REFUSED, error="The node's clock is not synchronized with its peers")
 
@@ -489,10 +483,6 @@ CASES: dict[str, tuple[str, list[Operation], list[Operation], list[Operation]]] 
         [],
         [make_operation("note", 0, statement="running `tidemark recover`")],
     ),
-    "usage falls": ("usage", [FIRST, make_usage(1, 1)], [make_usage(2, 0)], [make_usage(2, 1)]),
-    "write counts twice in the usage": ("usage", [FIRST], [make_usage(1, 2)], [make_usage(1, 1)]),
-    "feed repeats a write": ("change feed", [FIRST, FEED_WINDOW], [replace(FEED_WINDOW, start=3)], []),
-    "feed has a refused write": ("change feed", [FEED_WINDOW], [replace(FIRST, outcome=Outcome.REFUSED)], [FIRST]),
     "owner is refused": ("P8 lost permission", [], [replace(FIRST, outcome=Outcome.UNAUTHORIZED)], [FIRST]),
     "server error": ("unexpected error", [], [replace(FIRST, outcome=Outcome.UNEXPECTED)], [FIRST]),
 }

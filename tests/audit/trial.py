@@ -65,7 +65,6 @@ def audit_cluster(
         if has_features:
             auditor.start_feature_workloads()
             auditor.start_archives(run_admin, cluster.directory / "archives")
-            auditor.start_usage_reports(run_admin)
 
     target.wait_until_recovered()
     options = {"rate": rate, "records": rate * 15, "duration": "2h", "request_timeout": "10s", "stage_timeout": "1m"}
@@ -81,7 +80,6 @@ def audit_cluster(
         violations = check_final_state(auditor, stop_time)
         if has_features:
             auditor.restore_archives()
-            auditor.finish_feeds()
             violations = check_history(auditor.history)
         # The load generator does not follow membership changes, after which it may be unable to read its data back.
         load_report = load.wait_for_report(check=False)

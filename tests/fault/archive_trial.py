@@ -1,4 +1,4 @@
-"""Checks restores at random times and the change feed after kills, partitions, moves and rolling restarts."""
+"""Checks restores at random times after kills, partitions, moves and rolling restarts."""
 
 import argparse
 import itertools
@@ -6,7 +6,6 @@ import random
 import tempfile
 import threading
 import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -19,7 +18,6 @@ from cassandra.protocol import ErrorMessage
 
 from support.archives import Tables, create_keyspace, read_tables, restore_tables
 from support.backups import run_transfer, start_admin_command
-from support.change_feed import Change, FeedConsumer
 from support.cluster import LocalCluster, open_cluster
 from support.releases import wait_until_stoppable
 from support.shard_requests import wait_until_healthy
@@ -62,13 +60,13 @@ class Writer:
         assert latest == {number % KEY_COUNT: number for number in sorted(numbers)}
 
 
-def inject_faults(cluster: LocalCluster, consumer: FeedConsumer) -> None:
+def inject_faults(cluster: LocalCluster, directory: Path) -> None:
     """Runs one round. Each of the first three nodes holds replicas of its own region."""
     index = random.randrange(3)
     print(f"Killing node {index}", flush=True)
     cluster.kill_nodes(index)
-    outage_seconds = time.time()
-    wait_until(lambda: consumer.get_position_seconds() > outage_seconds, "the feed advances without that node", 120)
+    # It returns once the history has advanced without that node.
+    cluster.run_admin("archive", "--dir", directory, "--once", index=(index + 1) % 3)
     cluster.restart_nodes(index)
     wait_until_healthy(cluster)
     index = random.randrange(3)
@@ -86,15 +84,6 @@ def inject_faults(cluster: LocalCluster, consumer: FeedConsumer) -> None:
     wait_until_healthy(cluster)
 
 
-def check_feed(changes: list[Change], final_numbers: set[int]) -> None:
-    """A batch that the driver repeats through another node is another change, with the same timestamp."""
-    assert {change["number"] for change in changes} == final_numbers
-    assert max(Counter((change["cdc$stream_id"], change["cdc$time"]) for change in changes).values()) == 1
-    for key in range(KEY_COUNT):
-        numbers = [change["number"] for change in changes if change["key"] == key]
-        assert numbers == sorted(numbers)
-
-
 def run_trial(cluster: LocalCluster, directory: Path, round_count: int, restore_count: int) -> None:
     cluster.start(node_count=3, loop_count=1)
     # The default policy would stay in one region, whose only node is killed.
@@ -104,35 +93,25 @@ def run_trial(cluster: LocalCluster, directory: Path, round_count: int, restore_
     )
     create_keyspace(session, "shop")
     session.execute("CREATE TABLE shop.events (number int PRIMARY KEY)")
-    session.execute("CREATE TABLE shop.latest (key int PRIMARY KEY, number int) WITH cdc = {'enabled': true}")
+    session.execute("CREATE TABLE shop.latest (key int PRIMARY KEY, number int)")
     writer = Writer(session)
-    consumer = FeedConsumer(session, "shop.latest", time.time() - 1)
-
-    def consume_changes() -> None:
-        while not writer.stop_event.wait(0.5):
-            consumer.advance_cursors()
 
     with ThreadPoolExecutor() as executor, start_admin_command(cluster, "archive", "--dir", directory) as archiver:
-        tasks = [executor.submit(writer.write_batches), executor.submit(consume_changes)]
+        task = executor.submit(writer.write_batches)
         try:
             wait_until(lambda: writer.acknowledgement_seconds, "the first batch is acknowledged")
             wait_until((directory / "tidemark-archive").exists, "the archiver has found the other nodes")
             first_seconds = time.time()
             for _ in range(round_count):
-                inject_faults(cluster, consumer)
+                inject_faults(cluster, directory.with_name("outage_archive"))
             last_seconds = time.time()
         finally:
             writer.stop_event.set()
-            for task in tasks:
-                task.result()
+            task.result()
         assert archiver.poll() is None, archiver.communicate()[0]
-    end_seconds = time.time() + 1
     run_transfer(cluster, "archive", directory, "--once")
-    consumer.read_until(end_seconds)
     session = cluster.connect_node(0)
     final_numbers = {int(row["number"]) for row in read_tables(session, "shop")["events"]}
-    check_feed(consumer.changes, final_numbers)
-    print(f"The feed has {len(consumer.changes)} changes of {len(final_numbers)} batches", flush=True)
     for _ in range(restore_count):
         seconds = random.uniform(first_seconds, last_seconds)
         writer.check_state(restore_tables(cluster, session, directory, "shop", seconds), seconds, final_numbers)

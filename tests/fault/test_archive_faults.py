@@ -6,9 +6,6 @@ import threading
 import time
 from pathlib import Path
 
-import pytest
-from cassandra import InvalidRequest
-
 from fault.archive_trial import Writer
 from support.archives import create_keyspace, format_time, read_tables, restore_tables
 from support.backups import read_refusal, run_transfer, start_admin_command
@@ -69,9 +66,6 @@ def test_recovery_ends_the_series(new_cluster: LocalCluster, tmp_path: Path) -> 
     create_keyspace(session, "shop")
     session.execute("CREATE TABLE shop.events (number int PRIMARY KEY)")
     session.execute("INSERT INTO shop.events (number) VALUES (1)")
-    session.execute(f"CREATE KEYSPACE feeds WITH replication = {REPLICATION}")
-    session.execute("CREATE TABLE feeds.items (k int PRIMARY KEY) WITH cdc = {'enabled': true}")
-    session.execute("CREATE TABLE feeds.later (k int PRIMARY KEY)")
     earlier_seconds = time.time()
     run_transfer(cluster, "archive", directory, "--once")
     gap_seconds = time.time()
@@ -92,13 +86,3 @@ def test_recovery_ends_the_series(new_cluster: LocalCluster, tmp_path: Path) -> 
         assert len(restore_tables(cluster, session, directory, "shop", seconds)["events"]) == row_count
     error = read_refusal(cluster, "restore", directory, "--keyspace", "shop", "--at", format_time(gap_seconds))
     assert "is outside the archive" in error and "`tidemark recover` has changed the cluster" in error
-    with pytest.raises(InvalidRequest, match="the cluster was recovered"):
-        session.execute("SELECT * FROM feeds.items_scylla_cdc_log")
-    for value in ("false", "true"):
-        session.execute(f"ALTER TABLE feeds.items WITH cdc = {{'enabled': {value}}}")
-    assert not list(session.execute("SELECT * FROM feeds.items_scylla_cdc_log"))
-    # K980: the recovery cannot know that it has lost no ALTER TABLE.
-    session.execute("ALTER TABLE feeds.later WITH cdc = {'enabled': true}")
-    window = f'"cdc$time" > minTimeuuid({int(gap_seconds * 1000)})'
-    with pytest.raises(InvalidRequest, match="cdc was disabled"):
-        session.execute(f"SELECT * FROM feeds.later_scylla_cdc_log WHERE {window} ALLOW FILTERING")

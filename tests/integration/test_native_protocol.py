@@ -72,6 +72,7 @@ def test_handshake_errors_leave_the_connection_usable(new_client: NativeClient) 
         (Opcode.QUERY, encode_long_string(LOCAL_QUERY) + b"\x00\x63\x00", 0, "Unknown consistency level 99"),
         (Opcode.QUERY, encode_query(b"SELECT '\xff' FROM system.local"), 0, "UTF-8"),
         (Opcode.QUERY, encode_query(""), 0, "a statement"),
+        (Opcode.QUERY, encode_query(LOCAL_QUERY), TRACING, "tracing is not supported"),
         (Opcode.QUERY, b"\x00\x09", CUSTOM_PAYLOAD, "Malformed custom payload"),
         (Opcode.QUERY, b"\x00\x00\x00\x10garbage", COMPRESSED, "not valid LZ4"),
         (Opcode.QUERY, b"\x7f\x00\x00\x00garbage", COMPRESSED, "above the limit"),

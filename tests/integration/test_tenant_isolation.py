@@ -16,15 +16,7 @@ from support.native_client import ErrorCode, NativeClient, Opcode, Response, enc
 from support.tenants import Tenant, create_tenant
 from support.waiting import wait_until
 
-SYSTEM_KEYSPACES = {
-    "system",
-    "system_auth",
-    "system_distributed",
-    "system_schema",
-    "system_traces",
-    "system_views",
-    "system_virtual_schema",
-}
+SYSTEM_KEYSPACES = {"system", "system_auth", "system_schema", "system_virtual_schema"}
 
 
 @pytest.fixture(scope="module")

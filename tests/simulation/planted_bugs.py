@@ -52,7 +52,6 @@ class PlantedBug:
 
 
 HISTORY_SCENARIO = "cql --with history,truncate,conditions --without format4"
-FEED_SCENARIO = "cql --with feed,conditions,faults"
 INDEX_SCENARIO = "cql --with indexes,lists --without format4"
 INDEX_TESTS = ScriptedTests("SecondaryIndexTest.*", "tests/unit/storage_test")
 
@@ -147,20 +146,6 @@ PLANTED_BUGS = [
         "if (operation == MutationOperation::kKeepHistory)",
         "if (operation == MutationOperation::kKeepHistory && extensions.attachment.empty())",
         HISTORY_SCENARIO,
-    ),
-    PlantedBug(
-        "reading a window of a feed before it is closed",
-        "src/coordination/closed_read.cc",
-        "closed_micros < min_closed_micros",
-        "false",
-        FEED_SCENARIO,
-    ),
-    PlantedBug(
-        "keeping conditional writes out of the feed",
-        "src/model/history.cc",
-        "return split_mutation(mutation, add_to_feed);",
-        "return;",
-        FEED_SCENARIO,
     ),
     PlantedBug(
         "removing a generation without a notice",

@@ -76,12 +76,6 @@ absl::Status KeyspaceImport::read_target_schema() {
         "the import has ended",
         keyspace_name));
   }
-  for (const catalog::TableDescriptor& table : schema.tables()) {
-    if (table.options().change_feed().ttl_seconds() == 0) continue;
-    return absl::FailedPreconditionError(fmt::format(
-        "table {:?} has cdc, and its feed would lack the imported rows; disable it until the import has ended",
-        table.name()));
-  }
   schema_ = std::move(schema);
   return absl::OkStatus();
 }

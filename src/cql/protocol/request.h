@@ -15,11 +15,13 @@
 // Decoders of request bodies. Results refer to the body. Malformed input yields kProtocolError.
 namespace tidemark::cql {
 
+using ValueList = absl::InlinedVector<Value, 16>;
+
 // A QUERY or EXECUTE message. Not copyable, because `options` refers to `values` and `value_names`.
 struct StatementMessage {
   std::string_view statement;  // The text, or the prepared id.
   QueryOptions options;
-  absl::InlinedVector<Value, 16> values;
+  ValueList values;
   std::vector<std::string_view> value_names;
 
   StatementMessage() = default;
@@ -66,13 +68,6 @@ std::optional<int64_t> peek_timestamp(Opcode opcode, std::string_view body);
 // These return the id at the start of an EXECUTE body or the text of a QUERY, or an empty view if it is truncated.
 std::string_view peek_prepared_id(std::string_view body);
 std::string_view peek_query_text(std::string_view body);
-
-// Returns whether the first entry of a BATCH body is prepared, and the body from that entry's id or text on.
-inline std::pair<bool, std::string_view> peek_first_entry(std::string_view body) {
-  constexpr size_t kEntryKindOffset = 3;  // After the kind of the batch and its entry count.
-  if (body.size() <= kEntryKindOffset) return {};
-  return {body[kEntryKindOffset] != 0, body.substr(kEntryKindOffset + 1)};
-}
 
 // Decodes a SASL PLAIN token; a malformed one yields kBadCredentials.
 absl::StatusOr<Credentials> decode_auth_response(std::string_view body);

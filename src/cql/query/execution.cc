@@ -46,11 +46,8 @@ ResultCoroutine Execution::run_attempts([[maybe_unused]] std::unique_ptr<Executi
     if (!restart_) break;
     const Restart restart = *std::exchange(restart_, std::nullopt);
     status = co_await prepare_restart(restart);
-    if (work_.is_traced) work_.trace_event(describe_restart(restart));
   }
   if (!status.ok()) result = finish_failure(std::move(status));
-  if (!statements_.empty() && statements_.front().plan != nullptr)
-    work_.describe_execution(*statements_.front().plan, statements_.front().values, !result.ok());
   if (statements_.size() > kMaxLoopStatementCount)
     co_await work_.run_computation(/*needs_worker=*/true, [&] { statements_.clear(); });
   co_return result;
@@ -91,15 +88,6 @@ absl::Status Execution::bind_plans() {
       planned_tables_.push_back(table.cached_table.get());
       TIDEMARK_RETURN_IF_ERROR(StatementPlanner::retain_table(work_, table));
     }
-    for (const WritePlan& write : bound.plan->writes) {
-      if (write.schema->is_over_storage_quota && write.kind != WriteKind::kDelete) [[unlikely]] {
-        // This node may have missed the end of the excess.
-        return handle_error(make_unknown_name_error(
-            "Keyspace {} exceeds its storage quota, max_stored_bytes; the write was not executed. DELETE, TRUNCATE "
-            "and DROP still work",
-            write.schema->keyspace));
-      }
-    }
     for (size_t index = 0; index < bound.values.size(); ++index) {
       if (!bound.values[index].is_present()) continue;
       const ColumnSpecification& column = bound.plan->bind_columns[index];
@@ -110,12 +98,6 @@ absl::Status Execution::bind_plans() {
     }
   }
   return absl::OkStatus();
-}
-
-const char* Execution::describe_restart(Restart restart) {
-  if (restart == Restart::kWithNewPlans) return "Reloaded the table and the role; starting again";
-  if (restart == Restart::kAfterClockWait) return "Waited for the clock; starting again";
-  return restart == Restart::kAfterMemoryWait ? "Waited for memory; starting again" : "Starting again";
 }
 
 Coroutine<absl::Status> Execution::prepare_restart(Restart restart) {

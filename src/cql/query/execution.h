@@ -75,7 +75,6 @@ class Execution {
   absl::Status copy_entries(absl::Span<BatchEntry> entries);
   // Adopts the statements' plans, and validates the values against them.
   absl::Status bind_plans();
-  static const char* describe_restart(Restart restart);
   Coroutine<absl::Status> prepare_restart(Restart restart);
   Coroutine<absl::Status> update_plans(bool is_strong);
   Coroutine<absl::Status> refresh_plans();

@@ -1,7 +1,6 @@
 #include "cql/query/mutation_set.h"
 
 #include "cql/error.h"
-#include "cql/feed/log_table.h"
 #include "cql/query/limits.h"
 #include "cql/types/json.h"
 #include "model/explicit_timestamp.h"
@@ -236,8 +235,6 @@ std::optional<ClockMicros> MutationSet::evaluate_timestamp(const WritePlan& plan
   if (!versions_) return refuse_value(make_invalid_error("Cannot provide custom timestamp for conditional BATCH"));
   const Value value = evaluator_.evaluate_expression(*plan.timestamp);  // NOLINT(bugprone-unchecked-optional-access)
   if (value.is_unset()) return std::nullopt;
-  // A consumer applies the changes in the order of their requests.
-  if (table.change_feed) return refuse_value(make_unsupported_error("USING TIMESTAMP on a table with cdc"));
   if (value.bytes.size() != sizeof(int64_t)) return refuse_value(make_invalid_error("Invalid null value of timestamp"));
   const auto timestamp_micros = decode_number<int64_t>(value.bytes);
   const auto version_micros = static_cast<int64_t>(versions_->assigned.clock_micros);
@@ -271,7 +268,6 @@ PartitionWrite& MutationSet::find_partition(const TableSchema& schema, std::stri
   }
   MutationBuilder builder(store_name, key);
   if (schema.history_retention_seconds != 0) builder.keep_history(schema.keyspace_id, schema.history_retention_seconds);
-  if (schema.change_feed) builder.keep_feed(schema.change_feed->get_retention_seconds());
   return partitions_.emplace_back(PartitionWrite{store_name, std::move(key), std::move(builder), versions_});
 }
 

@@ -3,7 +3,6 @@
 #include "base/prefetch.h"
 #include "base/status_macros.h"
 #include "cql/error.h"
-#include "cql/feed/feed_reader.h"
 #include "cql/query/execution.h"
 #include "cql/query/index_selection.h"
 #include "cql/query/outcome_error.h"
@@ -67,11 +66,6 @@ class SelectExecution final : public Execution {
 
   [[nodiscard]] const StatementPlan& get_plan() const { return *statements_[0].plan; }
   [[nodiscard]] const SelectPlan& get_select() const { return *get_plan().select; }
-
-  // The rows come from no store of the table, and need no snapshot.
-  [[nodiscard]] bool has_derived_rows() const {
-    return get_select().schema->is_virtual || get_select().schema->is_feed_log;
-  }
 
   ResultCoroutine run_attempt() override {
     TIDEMARK_CO_RETURN_IF_ERROR(create_evaluator());
@@ -148,9 +142,6 @@ class SelectExecution final : public Execution {
     if (result.rows == kOversizedResult) co_return handle_oversized_row();
     result_bytes_ -= result.rows.size();
     current_rows_ = std::exchange(result.rows, {});
-    if (get_select().schema->is_feed_log) [[unlikely]] {
-      TIDEMARK_CO_RETURN_IF_ERROR(co_await decode_changes());
-    }
     builder_->reserve_rows(current_rows_.size());
     ReadResultReader reader(current_rows_);
     unread_count_ = reader.get_row_count();
@@ -174,18 +165,6 @@ class SelectExecution final : public Execution {
       task_work_bytes_ = 0;
     }
     co_return finish_source(reader);
-  }
-
-  // Replaces the changes in current_rows_ with the rows of the log table.
-  Coroutine<absl::Status> decode_changes() {
-    const bool is_costly = current_rows_.size() > kWorkBytesPerTask;
-    if (!is_costly) charge_work(current_rows_.size());
-    absl::StatusOr<std::string> rows;
-    co_await work_.run_computation(is_costly, [&] {
-      rows = decode_feed_changes(get_plan().tables[0], request_.ranges, start_position_, current_rows_);
-    });
-    TIDEMARK_CO_ASSIGN_OR_RETURN(current_rows_, std::move(rows));
-    co_return absl::OkStatus();
   }
 
   absl::Status create_evaluator() {
@@ -294,14 +273,14 @@ class SelectExecution final : public Execution {
   // A scan is a strong read.
   [[nodiscard]] bool is_serial() const {
     return (consistency_ == Consistency::kSerial || consistency_ == Consistency::kLocalSerial) && !sources_.is_scan() &&
-           !has_derived_rows();
+           !get_select().schema->is_virtual;
   }
 
   [[nodiscard]] bool needs_version() const override { return is_serial(); }
 
   // A round of reads then costs a round trip between regions, whereas reading a source again does not.
   [[nodiscard]] bool probes_each_round() const {
-    return get_read_level() == replication::ReadLevel::kStrong && !is_serial() && !has_derived_rows();
+    return get_read_level() == replication::ReadLevel::kStrong && !is_serial() && !get_select().schema->is_virtual;
   }
 
   absl::Status check_resume_position() {
@@ -393,15 +372,6 @@ class SelectExecution final : public Execution {
             store_result({result.outcome, std::move(result.rows)}, destination);
           }));
     }
-    if (get_select().schema->is_feed_log) [[unlikely]] {
-      work_.charge_cost(kRangeReadCost);
-      return start_coroutine(
-          read_feed_changes(context_, get_plan().tables[0], sources_.get_shard(index), request_, consistency_),
-          reads_.make_callback([this, &destination](absl::StatusOr<ReadResult> result) {
-            evaluator_->record_error(result.status());
-            if (result.ok()) store_result(*std::move(result), destination);
-          }));
-    }
     if (!get_select().schema->is_virtual) {
       auto on_done = reads_.make_callback([this, &destination](ReadResult result) {
         if (reads_.has_waiter()) {
@@ -441,11 +411,6 @@ class SelectExecution final : public Execution {
   }
 
   void store_result(ReadResult result, ReadResult& destination) {
-    if (work_.is_traced && result.replica_id != NodeId{}) [[unlikely]] {
-      work_.trace_event(fmt::format("Read {} rows, {} bytes, from node {}",
-                                    ReadResultReader(result.rows).get_row_count(), result.rows.size(),
-                                    to_underlying(result.replica_id)));
-    }
     charge_rows(result.rows);
     result_bytes_ += result.rows.size();
     lacks_memory_ = lacks_memory_ || !try_reserving(0);
@@ -526,7 +491,8 @@ class SelectExecution final : public Execution {
   // Returns the token of the partition in which the current result stops, if that has to be read again.
   [[nodiscard]] std::optional<tidemark::Token> find_incomplete_token(const ReadResultReader& reader) const {
     const std::optional<tidemark::Token> token = get_position_token(reader.get_resume_position());
-    if (!token || has_derived_rows() || reader.get_snapshot_id() != 0 || should_end_early()) return std::nullopt;
+    if (!token || get_select().schema->is_virtual || reader.get_snapshot_id() != 0 || should_end_early())
+      return std::nullopt;
     if (builder_->returns_every_row() && unread_count_ >= builder_->get_read_row_limit()) return std::nullopt;
     if (!has_whole_budget_ || !has_started_at(*token)) return token;
     if (requests_snapshot()) return std::nullopt;  // The replica runs release 0.5, which keeps none.
@@ -551,7 +517,7 @@ class SelectExecution final : public Execution {
   // Follows a read that has stopped inside a partition, and whose rows the page already has.
   absl::StatusOr<Progress> continue_partition() {
     restart_token_.reset();
-    if (needs_snapshot_ || has_derived_rows() || should_end_early())
+    if (needs_snapshot_ || get_select().schema->is_virtual || should_end_early())
       return try_end_early() ? Progress::kPageFull : Progress::kSameSource;
     if (builder_->returns_every_row() && builder_->can_end_early() && current_rows_.size() >= kReadBudgetBytes &&
         builder_->has_rows()) {

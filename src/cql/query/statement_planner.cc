@@ -7,7 +7,6 @@
 #include "catalog/missing_table.h"
 #include "catalog/restore_mark.h"
 #include "cql/error.h"
-#include "cql/feed/log_table.h"
 #include "cql/query/counter_rules.h"
 #include "cql/query/limits.h"
 #include "cql/query/outcome_error.h"
@@ -32,20 +31,6 @@ absl::Status convert_load_error(const absl::Status& error) {
   return make_unavailable_error(Consistency::kQuorum, std::string(error.message()));
 }
 
-// Yields the table whose change feed has the log table `name`, or else the table with that name.
-Coroutine<absl::StatusOr<catalog::TablePointer>> load_log_table(catalog::TableLookup& catalog, QualifiedName name,
-                                                                catalog::Freshness freshness) {
-  std::string_view table_name = get_logged_table_name(name.name);
-  const auto start_load = [&](auto on_done) {
-    catalog.load_table(name.keyspace, table_name, freshness, std::move(on_done));
-  };
-  const auto table = co_await await_callback<absl::StatusOr<catalog::TablePointer>>(start_load);
-  if (!table.ok() && !absl::IsNotFound(table.status())) co_return table;
-  if (table.ok() && static_cast<const TableSchema*>((*table)->compiled_schema.get())->change_feed) co_return table;
-  table_name = name.name;
-  co_return co_await await_callback<absl::StatusOr<catalog::TablePointer>>(start_load);
-}
-
 void load_table(QueryContext& context, WorkScheduler& work, const TableAccess& access, size_t index,
                 catalog::Freshness freshness, TableLoads& loads) {
   const QualifiedName& name = access.table;
@@ -58,24 +43,22 @@ void load_table(QueryContext& context, WorkScheduler& work, const TableAccess& a
     }
     return;
   }
-  auto on_loaded = loads.group.make_callback([&context, &work, &loads, &name, index, keyspace_id = access.keyspace_id](
-                                                 absl::StatusOr<catalog::TablePointer> table) {
-    loads.has_same_keyspaces &= table.ok() ? (*table)->keyspace->descriptor.keyspace_id() == keyspace_id
-                                           : catalog::has_keyspace_id(table.status(), keyspace_id);
-    if (table.ok() && loads.status.ok()) {
-      auto schema = std::static_pointer_cast<const TableSchema>((*table)->compiled_schema);
-      if (schema->name != name.name) schema = {schema, &schema->change_feed->log_schema};
-      loads.plan->tables[index] = {std::move(schema), *table};
-      loads.status = StatementPlanner::retain_table(work, loads.plan->tables[index]);
-      if (!loads.status.ok()) loads.plan->tables[index] = {};
-      context.planned_schemas.add_descriptor(table->get(), (*table)->size_bytes);
-      context.planned_schemas.add_descriptor((*table)->keyspace.get(), (*table)->keyspace->size_bytes);
-    }
-    loads.status.Update(convert_load_error(table.status()));
-  });
-  if (!get_logged_table_name(name.name).empty())
-    return start_coroutine(load_log_table(context.catalog, name, freshness), std::move(on_loaded));
-  context.catalog.load_table(name.keyspace, name.name, freshness, std::move(on_loaded));
+  context.catalog.load_table(
+      name.keyspace, name.name, freshness,
+      loads.group.make_callback([&context, &work, &loads, index,
+                                 keyspace_id = access.keyspace_id](absl::StatusOr<catalog::TablePointer> table) {
+        loads.has_same_keyspaces &= table.ok() ? (*table)->keyspace->descriptor.keyspace_id() == keyspace_id
+                                               : catalog::has_keyspace_id(table.status(), keyspace_id);
+        if (table.ok() && loads.status.ok()) {
+          auto schema = std::static_pointer_cast<const TableSchema>((*table)->compiled_schema);
+          loads.plan->tables[index] = {std::move(schema), *table};
+          loads.status = StatementPlanner::retain_table(work, loads.plan->tables[index]);
+          if (!loads.status.ok()) loads.plan->tables[index] = {};
+          context.planned_schemas.add_descriptor(table->get(), (*table)->size_bytes);
+          context.planned_schemas.add_descriptor((*table)->keyspace.get(), (*table)->keyspace->size_bytes);
+        }
+        loads.status.Update(convert_load_error(table.status()));
+      }));
 }
 
 TermCompiler make_compiler(StatementPlan& plan, size_t table_index) {
@@ -86,7 +69,6 @@ TermCompiler make_compiler(StatementPlan& plan, size_t table_index) {
 
 // A keyspace is loading from its creation on, so a cached descriptor that permits writes is never too old for this.
 absl::Status check_writable(const PlannedTable& table) {
-  if (table.schema->is_feed_log) return make_invalid_error("{} is a change feed, and is read-only", table.schema->name);
   if (!table.cached_table ||
       get_restore_mark(table.cached_table->keyspace->descriptor.options()).phase != catalog::RestorePhase::kLoading) {
     return absl::OkStatus();
@@ -108,9 +90,7 @@ bool StatementPlanner::has_current_plan(QueryContext& context, const Statement& 
   return statement.plan_ &&
          std::all_of(statement.plan_->tables.begin(), statement.plan_->tables.end(), [&](const PlannedTable& table) {
            if (!table.cached_table) return true;
-           const TableSchema& schema = *table.schema;
-           const catalog::TablePointer* cached = context.catalog.find_table(
-               schema.keyspace, schema.is_feed_log ? get_logged_table_name(schema.name) : schema.name);
+           const catalog::TablePointer* cached = context.catalog.find_table(table.schema->keyspace, table.schema->name);
            return cached != nullptr && *cached == table.cached_table;
          });
 }
@@ -163,8 +143,6 @@ absl::Status StatementPlanner::build_plan(const Statement& statement, StatementP
   if (syntax.select) {
     TermCompiler compiler = make_compiler(plan, 0);
     TIDEMARK_ASSIGN_OR_RETURN(plan.select, plan_select(*syntax.select, compiler, plan.result_columns));
-    if (plan.select->is_reversed && plan.select->schema->is_feed_log)
-      return make_unsupported_error("Reading a change feed in descending order");
     for (const ColumnSpecification& column : plan.result_columns) {
       TIDEMARK_RETURN_IF_ERROR(plan.size.add_type(*column.type, column.name));
     }

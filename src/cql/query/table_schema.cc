@@ -9,7 +9,6 @@
 #include "catalog/descriptors.pb.h"
 #include "catalog/recovery_ids.h"
 #include "cql/error.h"
-#include "cql/feed/log_table.h"
 #include "cql/query/type_resolver.h"
 #include "model/secondary_index.h"
 
@@ -88,7 +87,6 @@ absl::StatusOr<std::shared_ptr<const TableSchema>> TableSchema::create_schema(
       .generation_start_micros = catalog::find_generation_start(table).value_or(0),
       .is_truncated = table.generation_start().is_truncation(),
       .is_in_backfill_mode = table.options().keeps_tombstones(),
-      .is_over_storage_quota = keyspace.options().is_over_storage_quota(),
       .conversion_rules = table.has_cassandra_conversions() ? ConversionRules::kFormat5
                           : table.unmaps_addresses()        ? ConversionRules::kFormat4
                                                             : ConversionRules::kFormat1};
@@ -122,10 +120,6 @@ absl::StatusOr<std::shared_ptr<const TableSchema>> TableSchema::create_schema(
     schema.secondary_indexes.push_back(
         {.column_index = static_cast<uint16_t>(column - schema.columns.begin()), .source = get_term_source(index)});
     if (!index.definition().empty()) schema.secondary_indexes.back().index_id = compute_index_id(index.definition());
-  }
-  if (has_change_feed(table)) {
-    TIDEMARK_ASSIGN_OR_RETURN(schema.change_feed, compile_change_feed(keyspace, table, schema.columns));
-    schema.size_bytes = schema.change_feed->log_schema.size_bytes;
   }
   return index_columns(std::move(schema));
 }

@@ -22,8 +22,6 @@ class TableDescriptor;
 
 namespace tidemark::cql {
 
-struct ChangeFeed;
-
 // In the order of SELECT *.
 enum class ColumnKind : uint8_t { kPartitionKey, kClustering, kStatic, kRegular };
 
@@ -63,15 +61,12 @@ struct TableSchema {
   ClockMicros generation_start_micros = 0;  // Of the creation or the last truncation; zero if it was not recorded.
   bool is_truncated = false;                // A truncation began the generation.
   bool is_virtual = false;
-  bool is_feed_log = false;            // It is the ChangeFeed::log_schema of another table.
-  bool is_in_backfill_mode = false;    // It takes explicit timestamps of any age.
-  bool is_over_storage_quota = false;  // Its keyspace accepts no write but DELETE.
+  bool is_in_backfill_mode = false;  // It takes explicit timestamps of any age.
   ConversionRules conversion_rules = ConversionRules::kFormat1;
   bool has_clustering_scales = false;  // A clustering column has_key_scales.
   // The partition key, the clustering columns, the static columns, then the regular columns.
   std::vector<Column> columns;
   std::vector<SecondaryIndex> secondary_indexes;
-  std::shared_ptr<const ChangeFeed> change_feed;  // Null unless it is enabled.
   size_t partition_key_count = 0;
   size_t clustering_count = 0;
   size_t static_count = 0;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/status/statusor.h>
-#include <absl/types/span.h>
 
 #include <cstdint>
 #include <set>
@@ -16,9 +15,7 @@
 
 namespace tidemark::cql {
 
-struct StatementPlan;
 struct TableSchema;
-struct Value;
 
 // Decides when and where the work of one request runs, so that a costly request cannot occupy its event loop. Called
 // on that loop. A cost unit is about the work of one small write.
@@ -57,13 +54,6 @@ class WorkScheduler {
 
   // For statistics: the first partition that a statement reads or writes.
   virtual void sample_partition(const TableSchema& /*table*/, std::string_view /*partition_key*/) {}
-  // For statistics: the first statement of an execution that has ended, and one value for each of its markers.
-  virtual void describe_execution(const StatementPlan& /*plan*/, absl::Span<const Value> /*values*/,
-                                  bool /*has_failed*/) {}
-
-  // Adds an event to the request's trace. Requires is_traced.
-  virtual void trace_event(std::string_view /*activity*/) {}
-  bool is_traced = false;
 
   // Whether the request has waited for worker threads for so long that its client may have given up.
   [[nodiscard]] virtual bool is_expired() const = 0;

@@ -81,7 +81,9 @@ struct Tenant {
   uint64_t write_position = 0;  // Advances by the bytes of each write that AdmissionControl paces.
   ResponseEstimate unprepared_response;
   TenantCounters counters;
-  TenantActivity recent_activity;  // Since the previous TrafficSample.
+  // Since the previous TrafficSample.
+  uint64_t recent_request_count = 0;
+  uint64_t recent_failure_count = 0;
 };
 
 // Returns `defaults`, overridden by the quotas that `role` sets.

@@ -121,10 +121,7 @@ absl::Status apply_ignored_option(const std::string& name, const Term& value, ca
   const IgnoredOption* option = find_ignored_option(name);
   if (option == nullptr) return make_unknown_property_error(name);
   TIDEMARK_RETURN_IF_ERROR(encode_option_value(*option, value).status());
-  if (name == "cdc" && *parse_flag(name, value))
-    return make_unsupported_error("Change data capture from the commit log", "use cdc = {'enabled': true}");
-  if (name == "cdc" && options.change_feed().ttl_seconds() != 0)
-    return make_value_error(name, value, "{'enabled': false} to disable the change feed");
+  if (name == "cdc" && *parse_flag(name, value)) return make_unsupported_error("Change data capture");
   (*options.mutable_ignored_options())[name] = format_option_value(value);
   return absl::OkStatus();
 }
@@ -137,50 +134,6 @@ absl::StatusOr<bool> parse_tombstone_gc(std::string_view name, const Term& value
   if (entries.size() == 1 && (mode == "disabled" || mode == "timeout" || mode == "repair" || mode == "immediate"))
     return mode == "disabled";
   return make_value_error(name, value, "{'mode': 'disabled'} or {'mode': 'timeout'}");
-}
-
-// The option and its keys are ScyllaDB's.
-absl::Status apply_feed_option(std::string_view name, const Term& value, catalog::TableOptions& options) {
-  constexpr uint32_t kDefaultTtlSeconds = 86400;
-  TIDEMARK_ASSIGN_OR_RETURN(const TextMap entries, parse_text_map(name, value));
-  uint32_t ttl_seconds =
-      options.change_feed().ttl_seconds() != 0 ? options.change_feed().ttl_seconds() : kDefaultTtlSeconds;
-  std::optional<bool> is_enabled;
-  for (const auto& [key, text] : entries) {
-    bool flag = false;
-    const bool is_flag = absl::SimpleAtob(text, &flag);
-    if (key == "enabled" && is_flag) {
-      is_enabled = flag;
-    } else if (key == "ttl") {
-      if (absl::SimpleAtoi(text, &ttl_seconds) && ttl_seconds >= kMinHistorySeconds &&
-          ttl_seconds <= kMaxHistorySeconds)
-        continue;
-      return make_value_error(name, value, fmt::format("a ttl from {} to {}", kMinHistorySeconds, kMaxHistorySeconds));
-    } else if (key == "preimage" || key == "postimage" || key == "delta") {
-      if (key == "delta" ? text == "full" : is_flag && !flag) continue;
-      return make_unsupported_error(fmt::format("cdc with {} = {}", key, quote_string(text)));
-    } else {
-      return make_value_error(name, value, "'enabled': true or false, and optionally 'ttl'");
-    }
-  }
-  if (!is_enabled) return make_value_error(name, value, "'enabled': true or false, and optionally 'ttl'");
-  if (*is_enabled || options.has_change_feed())
-    options.mutable_change_feed()->set_ttl_seconds(*is_enabled ? ttl_seconds : 0);
-  return absl::OkStatus();
-}
-
-// ScyllaDB's libraries read the options from this extension. Its counts and sizes are little-endian.
-std::string encode_feed_extensions(const catalog::TableOptions& options) {
-  const TextMap entries = list_feed_options(options);
-  std::string extension;
-  append_fixed(extension, static_cast<uint32_t>(entries.size()));
-  for (const auto& [key, text] : entries) {
-    for (const std::string& field : {key, text}) {
-      append_fixed(extension, static_cast<uint32_t>(field.size()));
-      extension += field;
-    }
-  }
-  return encode_map(TextMap{{"cdc", extension}});
 }
 
 absl::Status check_replication(const TextMap& replication) {
@@ -214,8 +167,6 @@ absl::StatusOr<TextMap> parse_text_map(std::string_view name, const Term& value)
 absl::Span<const IgnoredOption> get_ignored_options() { return kIgnoredOptions; }
 
 std::string encode_ignored_option(const IgnoredOption& option, const catalog::TableOptions& options) {
-  if (options.change_feed().ttl_seconds() != 0 && std::string_view(option.name) == "extensions")
-    return encode_feed_extensions(options);
   const auto encode_text = [](const IgnoredOption& encoded_option, std::string_view text) {
     return encode_option_value(encoded_option, parse_stored_option(encoded_option, text));
   };
@@ -239,14 +190,6 @@ TextMap format_ignored_options(const catalog::TableOptions& options) {
       literals[name] = format_option_value(parse_stored_option(*option, text));
   }
   return literals;
-}
-
-TextMap list_feed_options(const catalog::TableOptions& options) {
-  return {{"delta", "full"},
-          {"enabled", "true"},
-          {"postimage", "false"},
-          {"preimage", "false"},
-          {"ttl", std::to_string(options.change_feed().ttl_seconds())}};
 }
 
 TextMap get_replication(const Topology& topology) {
@@ -281,11 +224,6 @@ absl::Status apply_keyspace_properties(const Properties& properties, const Topol
     } else if (name == kMaxTablesProperty) {
       TIDEMARK_ASSIGN_OR_RETURN(const uint64_t count, parse_count(name, value, std::numeric_limits<uint32_t>::max()));
       options.set_max_table_count(static_cast<uint32_t>(count));
-    } else if (name == kMaxStoredBytesProperty) {
-      TIDEMARK_ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_count(name, value, INT64_MAX));
-      // A higher quota admits writes until the next measurement.
-      if (size_bytes == 0 || size_bytes > options.max_stored_bytes()) options.clear_is_over_storage_quota();
-      options.set_max_stored_bytes(size_bytes);
     } else if (name == kHistoryProperty) {
       const uint64_t seconds = parse_count(name, value, kMaxHistorySeconds).value_or(1);
       if (seconds != 0 && seconds < kMinHistorySeconds) {
@@ -317,8 +255,6 @@ absl::Status apply_table_properties(const Properties& properties, catalog::Table
     } else if (name == "tombstone_gc") {
       TIDEMARK_ASSIGN_OR_RETURN(const bool is_disabled, parse_tombstone_gc(name, value));
       options.set_keeps_tombstones(is_disabled);
-    } else if (name == "cdc" && !is_constant(value)) {
-      TIDEMARK_RETURN_IF_ERROR(apply_feed_option(name, value, options));
     } else {
       TIDEMARK_RETURN_IF_ERROR(apply_ignored_option(name, value, options));
       ignored_names.push_back(name);

@@ -17,7 +17,6 @@ namespace tidemark::cql {
 using TextMap = std::map<std::string, std::string>;
 
 inline constexpr const char* kMaxTablesProperty = "max_tables";
-inline constexpr const char* kMaxStoredBytesProperty = "max_stored_bytes";
 inline constexpr const char* kHistoryProperty = "history_retention_seconds";
 
 // A storage option of Cassandra's that is accepted and reported back, but has no effect.
@@ -55,8 +54,5 @@ TextMap format_role_quotas(const catalog::RoleQuotas& quotas);
 
 // Parses the value of the property `name`.
 absl::StatusOr<TextMap> parse_text_map(std::string_view name, const Term& value);
-
-// Returns the entries of the option `cdc` of a table whose change feed is enabled.
-TextMap list_feed_options(const catalog::TableOptions& options);
 
 }  // namespace tidemark::cql

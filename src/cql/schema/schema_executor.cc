@@ -1,7 +1,6 @@
 #include "cql/schema/schema_executor.h"
 
 #include "cql/error.h"
-#include "cql/feed/log_table.h"
 #include "cql/protocol/response.h"
 #include "cql/schema/authorization.h"
 #include "cql/schema/catalog_error.h"
@@ -29,25 +28,11 @@ using Target = SchemaEvent::Target;
 
 absl::Status read_keyspace_properties(SchemaOperation& operation, const Properties& properties,
                                       catalog::KeyspaceOptions& options) {
-  for (const char* quota_name : {kMaxTablesProperty, kMaxStoredBytesProperty}) {
-    if (properties.contains(quota_name) && !operation.role->descriptor.is_superuser())
-      return make_error(ErrorCode::kUnauthorized, fmt::format("Only superusers may set {}", quota_name));
+  if (properties.contains(kMaxTablesProperty) && !operation.role->descriptor.is_superuser()) {
+    return make_error(ErrorCode::kUnauthorized, fmt::format("Only superusers may set {}", kMaxTablesProperty));
   }
   operation.warnings.clear();
   return apply_keyspace_properties(properties, *operation.topology, options, operation.warnings);
-}
-
-// The log table of a change feed would hide a table with its name, which an earlier release may have created.
-void check_log_name(SchemaOperation& operation, const QualifiedName& table, const Properties& properties,
-                    StatusCallback on_done) {
-  if (!properties.contains("cdc") || properties.at("cdc").kind != TermKind::kMap) return on_done(absl::OkStatus());
-  const std::string name = table.name + std::string(kLogTableSuffix);
-  operation.catalog.load_table(
-      table.keyspace, name, Freshness::kStrong,
-      [name, on_done = std::move(on_done)](const absl::StatusOr<catalog::TablePointer>& log) mutable {
-        if (log.ok()) return on_done(make_invalid_error("cdc needs the name of the existing table {}", name));
-        on_done(absl::IsNotFound(log.status()) ? absl::OkStatus() : log.status());
-      });
 }
 
 ResultCoroutine execute_statement(const OperationPointer& operation, const UseKeyspace& statement) {
@@ -63,7 +48,7 @@ ResultCoroutine execute_statement(const OperationPointer& operation, const Creat
   KeyspaceDescriptor keyspace;
   keyspace.set_name(statement.keyspace);
   absl::Status status = validate_object_name("Keyspace", statement.keyspace);
-  if (is_system_keyspace(statement.keyspace)) status.Update(make_system_keyspace_error(statement.keyspace));
+  if (is_reserved_keyspace(statement.keyspace)) status.Update(make_system_keyspace_error(statement.keyspace));
   status.Update(read_keyspace_properties(*operation, statement.properties, *keyspace.mutable_options()));
   if (!status.ok()) co_return status;
   const absl::StatusOr<KeyspacePointer> root = co_await authorize_keyspace(
@@ -105,8 +90,6 @@ ResultCoroutine execute_statement(const OperationPointer& operation, const DropK
 }
 
 ResultCoroutine execute_statement(const OperationPointer& operation, const CreateTable& statement) {
-  if (!get_logged_table_name(statement.table.name).empty())
-    co_return make_invalid_error("Table names that end with {} are reserved for change feeds", kLogTableSuffix);
   catalog::TableOptions options;
   TIDEMARK_CO_RETURN_IF_ERROR(apply_table_properties(statement.properties, options, operation->warnings));
   const auto create_table = [operation, &statement, options](const KeyspaceDescriptor& keyspace,
@@ -114,13 +97,8 @@ ResultCoroutine execute_statement(const OperationPointer& operation, const Creat
     absl::StatusOr<catalog::TableDescriptor> table = build_table(statement, keyspace);
     if (!table.ok()) return on_done(table.status());
     *table->mutable_options() = options;
-    check_log_name(*operation, statement.table, statement.properties,
-                   [operation, &statement, table = *std::move(table),
-                    on_done = std::move(on_done)](const absl::Status& status) mutable {
-                     if (!status.ok()) return on_done(status);
-                     operation->catalog.create_table(std::move(table), statement.conditional, std::move(on_done),
-                                                     operation->catalog_statement);
-                   });
+    operation->catalog.create_table(*std::move(table), statement.conditional, std::move(on_done),
+                                    operation->catalog_statement);
   };
   // A strong read of the keyspace would add a WAN round trip to every CREATE TABLE.
   const SchemaChange change{.event = make_event(Change::kCreated, Target::kTable, statement.table),
@@ -147,19 +125,14 @@ ResultCoroutine execute_statement(const OperationPointer& operation, const Alter
     operation->warnings.clear();
     return apply_table_properties(statement.properties, options, operation->warnings);
   };
-  const auto alter_table = [operation, &statement, edit_options](const KeyspaceDescriptor& keyspace,
-                                                                 ChangeCallback on_done) {
-    check_log_name(*operation, statement.table, statement.properties,
-                   [=, reference = make_reference(keyspace, statement.table),
-                    on_done = std::move(on_done)](const absl::Status& status) mutable {
-                     if (!status.ok()) return on_done(status);
-                     operation->catalog.alter_table(reference, edit_options, std::move(on_done),
-                                                    operation->catalog_statement);
-                   });
-  };
   return run_change(operation, {.event = make_event(Change::kUpdated, Target::kTable, statement.table),
                                 .if_exists = statement.conditional,
-                                .apply_change = alter_table});
+                                .apply_change = [operation, &statement, edit_options](
+                                                    const KeyspaceDescriptor& keyspace, ChangeCallback on_done) {
+                                  operation->catalog.alter_table(make_reference(keyspace, statement.table),
+                                                                 edit_options, std::move(on_done),
+                                                                 operation->catalog_statement);
+                                }});
 }
 
 ResultCoroutine execute_statement(const OperationPointer& operation, const TruncateTable& statement) {

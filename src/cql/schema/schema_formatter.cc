@@ -32,8 +32,6 @@ std::string format_create_keyspace(const catalog::KeyspaceDescriptor& keyspace, 
   if (keyspace.options().has_max_table_count()) {
     text += fmt::format(" AND {} = {}", kMaxTablesProperty, keyspace.options().max_table_count());
   }
-  if (const uint64_t size_bytes = keyspace.options().max_stored_bytes(); size_bytes != 0)
-    text += fmt::format(" AND {} = {}", kMaxStoredBytesProperty, size_bytes);
   if (const uint32_t seconds = keyspace.options().history_retention_seconds(); seconds != 0)
     text += fmt::format(" AND {} = {}", kHistoryProperty, seconds);
   return text + ";";
@@ -74,8 +72,6 @@ std::string format_create_table(const catalog::TableDescriptor& table) {
   options["comment"] = quote_string(table.options().comment());
   options["default_time_to_live"] = std::to_string(table.options().default_ttl_seconds());
   if (table.options().keeps_tombstones()) options["tombstone_gc"] = "{'mode': 'disabled'}";
-  if (table.options().change_feed().ttl_seconds() != 0)
-    options["cdc"] = format_text_map(list_feed_options(table.options()));
   std::vector<std::string> clauses;
   if (!clustering_order.empty())
     clauses.push_back(fmt::format("CLUSTERING ORDER BY ({})", fmt::join(clustering_order, ", ")));

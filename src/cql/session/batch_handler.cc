@@ -91,10 +91,7 @@ class BatchCompiler {
       return status_.Update(
           make_invalid_error("Invalid statement in batch: only UPDATE, INSERT and DELETE statements are allowed"));
     }
-    if (index == 0) {
-      request_.client->record_statement(statement);
-      request_.keyspace_id = statement.keyspace_id;
-    }
+    if (index == 0) request_.client->record_statement(statement);
     const BatchMessage::Entry& entry = message_.entries[index];
     if (entry.is_prepared) add_prepared_size(statement);
     entries_[index] = {statement.dml,

@@ -6,30 +6,12 @@
 #include "cql/error.h"
 #include "cql/protocol/request.h"
 #include "cql/protocol/response.h"
-#include "cql/query/plan.h"
 #include "cql/schema/authorization.h"
 #include "cql/schema/catalog_error.h"
 #include "cql/session/client_state.h"
-#include "cql/session/request_description.h"
 #include "cql/session/request_recorder.h"
 
 namespace tidemark::cql {
-namespace {
-
-constexpr Duration kWorkerTimePerCostUnit = std::chrono::microseconds(10);
-
-std::string describe_replicas(const Topology& topology, const TableSchema& table, std::string_view partition_key) {
-  const auto shard = to_underlying(get_partition_shard(partition_key));
-  std::vector<std::string> replicas;
-  for (size_t region = 0; region < kReplicaCount; ++region) {
-    replicas.push_back(
-        fmt::format("{} ({})", to_underlying(topology.shard_replicas[shard][region]), topology.region_names[region]));
-  }
-  return fmt::format("Sending the request for {}.{}, {}, to shard {} on nodes {}", table.keyspace, table.name,
-                     format_partition_key(table, partition_key), shard, fmt::join(replicas, ", "));
-}
-
-}  // namespace
 
 ClientRequest::ClientRequest(std::shared_ptr<ClientState> client_state, const FrameHeader& header,
                              std::string_view body)
@@ -49,12 +31,6 @@ ClientRequest::ClientRequest(std::shared_ptr<ClientState> client_state, const Fr
   client->pending_bytes += get_size_bytes();
 }
 
-void ClientRequest::start_trace() {
-  retain_body();
-  trace_ = std::make_unique<RequestTrace>(*this);
-  is_traced = true;
-}
-
 void ClientRequest::record_role_revision() {
   role_revision_ = {client->role->descriptor.role_id(), client->role->revision};
 }
@@ -62,13 +38,11 @@ void ClientRequest::record_role_revision() {
 void ClientRequest::set_statement(CompiledPointer compiled) {
   statement = std::move(compiled);
   profile = &statement->profile;
-  keyspace_id = statement->keyspace_id;
   may_be_write = statement->dml != nullptr && !statement->dml->is_select();
 }
 
 void ClientRequest::set_footprint(Footprint footprint) {
   has_footprint_ = true;
-  is_conditional = footprint.is_conditional && keyspace_id != 0;
   has_short_deadline_ = footprint.is_conditional || footprint.changes_schema;
   has_several_steps = has_short_deadline_ || opcode == Opcode::kBatch;
   client->sequencer.set_footprint(sequence_id_, std::move(footprint));
@@ -84,7 +58,6 @@ void ClientRequest::run_in_order(Stage stage, Task step) {
     return step();
   }
   retain_body();
-  if (is_traced) trace_event("Waiting for an earlier request of the connection");
   client->sequencer.try_start_stage(sequence_id_, stage, bind_to_step([this, stage, step = std::move(step)]() mutable {
                                       run_in_order(stage, std::move(step));
                                     }));
@@ -141,7 +114,6 @@ void ClientRequest::handle_dequeue() {
   queue_delay_ = resumption_time_ - arrival_time;
   tenant->account->queued_bytes -= get_size_bytes();
   client->remove_queued_request(get_size_bytes());
-  if (is_traced) trace_event("Left the queue of the tenant " + tenant->name);
 }
 
 void ClientRequest::send_refusal() {
@@ -183,35 +155,10 @@ absl::StatusOr<Duration> ClientRequest::check_timestamp(bool is_write) {
 
 void ClientRequest::prefetch_state() const { prefetch_objects(*this, *sequence_id_); }
 
-void ClientRequest::charge_cost(int64_t cost) {
-  charged_cost_ += cost;
-  client->loop.tenant_scheduler.charge_cost(*tenant, cost);
-}
+void ClientRequest::charge_cost(int64_t cost) { client->loop.tenant_scheduler.charge_cost(*tenant, cost); }
 
 void ClientRequest::sample_partition(const TableSchema& table, std::string_view partition_key) {
-  if (is_traced) [[unlikely]] {
-    trace_event(describe_replicas(*client->loop.topology, table, partition_key));
-  }
-  if (partition_key_.empty()) partition_key_.assign(partition_key.begin(), partition_key.end());
-}
-
-void ClientRequest::describe_execution(const StatementPlan& plan, absl::Span<const Value> values, bool has_failed) {
-  TrafficSampler& sampler = client->loop.traffic_sampler;
-  const uint32_t sample_weight = sampler.draw_sample_weight();
-  const bool is_slow = (has_failed || client->loop.scheduler.get_time() - arrival_time >= kSlowRequestThreshold) &&
-                       sampler.accepts_slow_request(*client->select_tenant(statement.get()));
-  if ((sample_weight == 0 && !is_slow && !is_traced) || plan.tables.empty()) [[likely]] {
-    return;
-  }
-  const TableSchema& table = *plan.tables.front().schema;
-  details = std::make_unique<RequestDetails>(RequestDetails{table.keyspace + "." + table.name, {}, sample_weight});
-  if (const std::string_view key(partition_key_.data(), partition_key_.size()); !key.empty()) {
-    details->token = compute_token(key);
-    details->partition_key = format_partition_key(table, key);
-  }
-  if (is_slow || is_traced) details->values = format_bound_values(plan, values);
-  if (!is_traced || has_failed || plan.select) return;
-  trace_event(is_conditional ? "A quorum has decided the conditional write" : "Two replicas have synced the write");
+  if (std::exchange(is_sampled, false)) client->loop.hot_key_sampler.count_partition(table, partition_key);
 }
 
 bool ClientRequest::has_credit() const { return tenant->credit > 0; }
@@ -230,9 +177,6 @@ void ClientRequest::run_on_worker(Task computation, Task on_done) {
       },
       [this, run_time, queue_time = client->loop.scheduler.get_time(), on_done = std::move(on_done)]() mutable {
         worker_delay_ += client->loop.scheduler.get_time() - queue_time - *run_time;
-        charged_cost_ += *run_time / kWorkerTimePerCostUnit;
-        if (is_traced)
-          trace_event(fmt::format("Computed for {} us on a worker thread", *run_time / std::chrono::microseconds(1)));
         client->loop.admission.end_computation(*this);
         on_done();
       });
@@ -281,10 +225,7 @@ void ClientRequest::finish_request(const absl::Status& status, size_t response_b
     definition_permits_.clear();
     loop.memory_queue.schedule_retry();
   }
-  if (tenant != nullptr) record_request(*this, status, now - arrival_time, response_bytes, loop.statistics);
-  if (is_traced) [[unlikely]] {
-    trace_->finish_trace(status, response_bytes);
-  }
+  if (tenant != nullptr) record_request(*this, status, now - arrival_time, loop.statistics);
   client->pending_bytes -= get_size_bytes();
   RequestSequencer::Result result;
   if (statement != nullptr && statement->schema_statement != nullptr) {
@@ -299,7 +240,7 @@ void ClientRequest::finish_request(const absl::Status& status, size_t response_b
 void ClientRequest::send_response(Opcode response_opcode, std::string_view body,
                                   absl::Span<const std::string> warnings) {
   finish_request(absl::OkStatus(), body.size());
-  client->send_frame(stream_id, response_opcode, body, warnings, get_trace_id());
+  client->send_frame(stream_id, response_opcode, body, warnings);
 }
 
 void ClientRequest::send_error(const absl::Status& error) { send_encoded_error(error, encode_error(error)); }
@@ -310,7 +251,7 @@ void ClientRequest::send_encoded_error(const absl::Status& error, std::string_vi
     return send_delayed_refusal(error);
   }
   finish_request(error, 0);
-  client->send_frame(stream_id, Opcode::kError, body, {}, get_trace_id());
+  client->send_frame(stream_id, Opcode::kError, body);
 }
 
 void ClientRequest::send_delayed_refusal(const absl::Status& error) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
 #include <absl/types/span.h>
 
 #include <functional>
@@ -15,8 +14,6 @@
 #include "cql/session/compiled_statement.h"
 #include "cql/session/request_sequencer.h"
 #include "cql/session/request_stamper.h"
-#include "cql/session/request_trace.h"
-#include "cql/session/statistics.h"
 
 namespace tidemark::cql {
 
@@ -29,10 +26,6 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
 
   // `body` is borrowed until retain_body() is called.
   ClientRequest(std::shared_ptr<ClientState> client_state, const FrameHeader& header, std::string_view body);
-
-  // For a statement with the tracing flag. Its response then has the id of its trace.
-  void start_trace();
-  void trace_event(std::string_view activity) override { trace_->add_event(std::string(activity)); }
 
   // Call before the statement is authorized.
   void record_role_revision();
@@ -49,9 +42,6 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
 
   // Fails if the footprint is that of a conditional write or a schema change, and the request was queued for too long.
   [[nodiscard]] absl::Status check_queue_delay() const;
-
-  [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }
-  [[nodiscard]] uint64_t get_charged_cost() const { return charged_cost_; }
 
   [[nodiscard]] MonotonicTime estimate_send_time() const override;
   void handle_enqueue() override;
@@ -79,7 +69,6 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
   void prefetch_state() const override;
   void charge_cost(int64_t cost) override;
   void sample_partition(const TableSchema& table, std::string_view partition_key) override;
-  void describe_execution(const StatementPlan& plan, absl::Span<const Value> values, bool has_failed) override;
   [[nodiscard]] bool has_credit() const override;
   void schedule_step(Task step) override;
   void run_on_worker(Task computation, Task on_done) override;
@@ -108,16 +97,13 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
   std::optional<IncrementId> request_id;
   CompiledPointer statement;  // Of a QUERY or EXECUTE, once it is known.
   PreparedId prepared_id{};   // Of an EXECUTE.
-  uint64_t keyspace_id = 0;   // Of the first table, once it is known.
-  bool is_conditional = false;
-  std::unique_ptr<RequestDetails> details;  // Only if the request is sampled, slow, failed or traced.
+  bool is_sampled = false;    // See HotKeySampler::select_statement.
 
  private:
   static constexpr int kMaxRetryCount = 3;
 
   [[nodiscard]] const RequestSequencer::Context& get_context() const;
   [[nodiscard]] std::shared_ptr<TenantMemory> get_tenant_memory() const override;
-  [[nodiscard]] std::string_view get_trace_id() const { return is_traced ? trace_->get_id() : std::string_view(); }
   Task bind_to_step(Task task);
   void finish_request(const absl::Status& status, size_t response_bytes);
 
@@ -130,9 +116,6 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
   Duration processing_time_{};     // Up to its latest enqueuing.
   ObjectRevision role_revision_;   // At most the revision that authorized the request.
   Duration worker_delay_{};        // The total wait of its computations, without the time that they ran.
-  std::unique_ptr<RequestTrace> trace_;
-  uint64_t charged_cost_ = 0;
-  absl::InlinedVector<char, 24> partition_key_;  // Of sample_partition.
   size_t compiled_bytes_ = 0;
   size_t type_bytes_ = 0;  // The part of compiled_bytes_ that admission cannot foresee from the text.
   MemoryPermit permit_;

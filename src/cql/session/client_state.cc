@@ -32,11 +32,9 @@ constexpr size_t kMaxDelayedRefusalCount = 2048;
 }  // namespace
 
 void ClientState::send_frame(StreamId stream_id, Opcode opcode, std::string_view body,
-                             absl::Span<const std::string> warnings, std::string_view trace_id) {
+                             absl::Span<const std::string> warnings) {
   if (is_closed()) return;
-  const size_t frame_offset = begin_frame(
-      output_, stream_id, opcode, (warnings.empty() ? 0 : kWarningFlag) | (trace_id.empty() ? 0 : kTracingFlag));
-  if (!trace_id.empty()) output_.append(trace_id);
+  const size_t frame_offset = begin_frame(output_, stream_id, opcode, warnings.empty() ? 0 : kWarningFlag);
   if (!warnings.empty()) append_string_list(output_, warnings);
   output_.append(body);
   finish_frame(output_, frame_offset, is_lz4_enabled);
@@ -95,7 +93,6 @@ void ClientState::close_connection() {
   stale_ids.clear_refusals();
   on_change_ = nullptr;
   loop.event_publisher.remove_subscription(*this);
-  if (role != nullptr) loop.node.client_registry.remove_client(*this);
   if (connection_account_ != nullptr) --connection_account_->connection_count;
 }
 

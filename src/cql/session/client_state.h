@@ -24,8 +24,8 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   ClientState(LoopState& loop_state, Task on_change) : loop(loop_state), on_change_(std::move(on_change)) {}
 
   // Appends a response or an event to the output, unless the connection is closed.
-  void send_frame(StreamId stream_id, Opcode opcode, std::string_view body, absl::Span<const std::string> warnings = {},
-                  std::string_view trace_id = {});
+  void send_frame(StreamId stream_id, Opcode opcode, std::string_view body,
+                  absl::Span<const std::string> warnings = {});
   // Appends a complete `frame` whose stream id is replaced.
   void send_prebuilt_frame(StreamId stream_id, std::string_view frame);
   // Sends `error` once a speculative attempt on another node has had time to succeed. A driver that has no host left
@@ -86,12 +86,9 @@ class ClientState final : public std::enable_shared_from_this<ClientState>, priv
   LoopState& loop;
   RequestStamper stamper{loop.database, loop.read_wall_clock};
   RequestSequencer sequencer;
-  MonotonicTime arrival_time;               // Of the bytes that are being handled, on the hardware clock.
-  std::atomic<uint64_t> request_count = 0;  // Of statements.
+  MonotonicTime arrival_time;  // Of the bytes that are being handled, on the hardware clock.
   HandshakeState handshake_state = HandshakeState::kAwaitingStartup;
   std::string address;
-  std::string driver_name;
-  std::string driver_version;
   DriverProfile driver;
   bool is_lz4_enabled = false;
   bool has_failed = false;   // Further input is ignored, and the connection closes.

@@ -20,7 +20,6 @@ struct CompiledStatement {
   std::shared_ptr<Statement> dml;
   std::shared_ptr<const SchemaStatement> schema_statement;
   std::shared_ptr<Tenant> keyspace_tenant;  // Of the first table; null for other statements.
-  uint64_t keyspace_id = 0;                 // Of that table.
   StatementProfile profile;
   size_t text_bytes = 0;
   size_t term_count = 0;  // Estimated from the text.

@@ -129,7 +129,8 @@ absl::Status unwrap_body(const ClientState& client, const FrameHeader& header, s
   if ((header.flags & kCustomPayloadFlag) != 0) {
     TIDEMARK_ASSIGN_OR_RETURN(body, read_custom_payload(body, request_id));
   }
-  return absl::OkStatus();
+  return is_statement(header.opcode) && (header.flags & kTracingFlag) != 0 ? make_unsupported_error("Query tracing")
+                                                                           : absl::OkStatus();
 }
 
 void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std::string_view body,
@@ -155,11 +156,6 @@ void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std:
     case Opcode::kRegister:
       return handle_register(*request);
     default:
-      // Only this thread writes the count.
-      client->request_count.store(client->request_count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
-      if ((header.flags & kTracingFlag) != 0) [[unlikely]] {
-        request->start_trace();
-      }
       if (admission == Admission::kAcceptDated)
         admission = request->stamp.has_timestamp() ? Admission::kAccept : Admission::kRefuseLater;
       if (admission == Admission::kAccept) {

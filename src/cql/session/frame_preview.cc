@@ -42,7 +42,13 @@ const std::shared_ptr<Tenant>& select_prepared_tenant(ClientState& client, std::
 const std::shared_ptr<Tenant>& preview_tenant(ClientState& client, Opcode opcode, std::string_view body) {
   if (client.role_tenant != nullptr) return client.role_tenant;
   bool is_prepared = opcode == Opcode::kExecute;
-  if (opcode == Opcode::kBatch) std::tie(is_prepared, body) = peek_first_entry(body);
+  if (opcode == Opcode::kBatch) {
+    // The kind of the batch and its entry count precede the kind of the first entry.
+    constexpr size_t kEntryKindOffset = 3;
+    if (body.size() <= kEntryKindOffset) return client.select_tenant(nullptr);
+    is_prepared = body[kEntryKindOffset] != 0;
+    body.remove_prefix(kEntryKindOffset + 1);
+  }
   return is_prepared ? select_prepared_tenant(client, peek_prepared_id(body))
                      : select_text_tenant(client, peek_query_text(body), client.sequencer.get_keyspace());
 }

@@ -7,7 +7,6 @@
 #include "cql/protocol/request.h"
 #include "cql/schema/catalog_error.h"
 #include "cql/session/client_state.h"
-#include "cql/session/request_description.h"
 
 namespace tidemark::cql {
 namespace {
@@ -17,7 +16,6 @@ using catalog::RolePointer;
 // gocql 1.x accepts only authenticators that it knows by name.
 constexpr std::string_view kAuthenticatorName = "org.apache.cassandra.auth.PasswordAuthenticator";
 constexpr size_t kMaxLoggedReasonBytes = 512;
-constexpr size_t kMaxDriverTextBytes = 64;
 // Far above any role's name and password.
 constexpr size_t kMaxQueuedLoginBytes = 2048;
 
@@ -34,8 +32,6 @@ absl::Status apply_startup_options(std::string_view body, ClientState& client) {
                       fmt::format("Unknown compression algorithm '{}': only lz4 is supported", compression));
   }
   client.is_lz4_enabled = !compression.empty();
-  client.driver_name = truncate_text(options["DRIVER_NAME"], kMaxDriverTextBytes);
-  client.driver_version = truncate_text(options["DRIVER_VERSION"], kMaxDriverTextBytes);
   client.driver = find_driver_profile(options["DRIVER_NAME"], std::string(options["DRIVER_VERSION"]));
   return absl::OkStatus();
 }
@@ -52,11 +48,6 @@ void refuse_login(ClientRequest& request, std::string_view role_name, const absl
   request.send_error(error);
 }
 
-void complete_handshake(ClientState& client) {
-  client.handshake_state = HandshakeState::kReady;
-  if (!client.is_closed()) client.loop.node.client_registry.add_client(client);
-}
-
 void accept_login(ClientRequest& request, RolePointer role) {
   ClientState& client = *request.client;
   client.set_role(std::move(role));
@@ -67,7 +58,7 @@ void accept_login(ClientRequest& request, RolePointer role) {
                    fmt::format("Role {} has reached its quota of max_connections={} on this node",
                                client.role->descriptor.name(), client.role_tenant->quotas.max_connections)));
   }
-  complete_handshake(client);
+  client.handshake_state = HandshakeState::kReady;
   std::string body;
   append_value(body, Value::make_null());
   request.send_response(Opcode::kAuthSuccess, body);
@@ -129,7 +120,7 @@ void handle_startup(ClientRequest& request) {
     return request.send_response(Opcode::kAuthenticate, body);
   }
   client.set_role(client.loop.node.superuser);
-  complete_handshake(client);
+  client.handshake_state = HandshakeState::kReady;
   request.send_response(Opcode::kReady, {});
 }
 

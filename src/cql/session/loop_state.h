@@ -9,14 +9,13 @@
 #include "cql/query/query_engine.h"
 #include "cql/scheduling/admission_control.h"
 #include "cql/scheduling/tenant_scheduler.h"
-#include "cql/session/client_registry.h"
 #include "cql/session/compiled_statement.h"
 #include "cql/session/event_publisher.h"
+#include "cql/session/hot_key_sampler.h"
 #include "cql/session/password_service.h"
 #include "cql/session/request_recorder.h"
 #include "cql/session/retained_definitions.h"
 #include "cql/session/session.h"
-#include "cql/session/trace_store.h"
 
 namespace tidemark::cql {
 
@@ -35,8 +34,6 @@ struct NodeState {
   // Lets every loop execute a statement that was prepared on one.
   Mutex sources_mutex;
   PreparedCache<std::shared_ptr<const StatementSource>> statement_sources ABSL_GUARDED_BY(sources_mutex);
-  TraceStore trace_store;
-  ClientRegistry client_registry;
   PasswordService password_service;
 };
 
@@ -80,15 +77,14 @@ struct LoopState {
   std::shared_ptr<Mailbox> mailbox;
   std::shared_ptr<const Topology> topology;
   coordination::Database& database;
+  HotKeySampler hot_key_sampler{scheduler};
   QueryEngine engine;
   PreparedCache<CompiledPointer> prepared_statements;
   AdmissionControl admission;
   TenantScheduler tenant_scheduler;
   EventPublisher event_publisher;
-  TraceFetcher trace_fetcher;
   TrafficSampler traffic_sampler;
-  KeyspaceCounts keyspace_counts;  // Since SessionHost::take_keyspace_counts.
-  SessionStatistics statistics;    // Without the parts that the members above keep.
+  SessionStatistics statistics;  // Without the parts that the members above keep.
   MemoryQueue memory_queue{scheduler, node.memory, std::bind_front(&Mailbox::post_task, mailbox)};
   RetainedDefinitions retained_definitions{node.memory};
 };

@@ -50,8 +50,7 @@ LoopState::LoopState(NodeState& node_state, SessionEnvironment environment,
       tenant_scheduler(scheduler, admission, node.tenant_accounts, node.options.tenant_quotas,
                        std::move(environment.get_node_load), std::move(environment.enable_preemption),
                        std::move(environment.run_on_worker), std::move(environment.report_demand),
-                       run_statement_request),
-      trace_fetcher(node.trace_store, scheduler, environment.transport, environment.loop_shard_id) {
+                       run_statement_request) {
   ++node.loop_count;
   for (const std::shared_ptr<const TableSchema>& table : get_system_table_schemas())
     engine.register_virtual_table(table);
@@ -88,10 +87,6 @@ void SessionHost::publish_node_start(NodeId node_id) {
   }
 }
 
-void SessionHost::handle_trace_message(NodeId sender_id, ShardId shard_id, std::string_view payload) {
-  state_->trace_fetcher.handle_message(sender_id, shard_id, payload);
-}
-
 void SessionHost::start_draining() { state_->tenant_scheduler.start_draining(); }
 
 bool SessionHost::lacks_output_memory() const {
@@ -106,12 +101,11 @@ SessionStatistics SessionHost::get_statistics() const {
   SessionStatistics statistics = state_->statistics;
   statistics.prepared_bytes = state_->prepared_statements.get_size_bytes();
   statistics.tenants = state_->tenant_scheduler.get_tenant_counters();
+  statistics.hot_keys = state_->hot_key_sampler.get_hot_keys();
   return statistics;
 }
 
 TrafficSample SessionHost::take_traffic_sample() { return state_->traffic_sampler.take_sample(); }
-
-KeyspaceCounts SessionHost::take_keyspace_counts() { return std::exchange(state_->keyspace_counts, {}); }
 
 Session::Session(SessionHost& host, Task on_change, std::string client_address)
     : client_(std::make_shared<ClientState>(*host.state_, std::move(on_change))) {

@@ -7,7 +7,6 @@
 
 #include "base/ids.h"
 #include "base/scheduler.h"
-#include "base/transport.h"
 #include "cql/scheduling/node_load.h"
 #include "cql/scheduling/rate_quota.h"
 #include "cql/session/session_options.h"
@@ -65,9 +64,6 @@ struct SessionEnvironment {
   RateQuota::DemandReporter report_demand = [](const auto& /*demand*/, auto /*on_share*/) {};
   // Reads the wall clock of this node; null selects that of the operating system.
   std::function<ClockMicros()> read_wall_clock;
-  // For the traces of other nodes; may be null. `loop_shard_id` is any shard of this loop.
-  Transport* transport = nullptr;
-  ShardId loop_shard_id{};
 };
 
 // What the sessions of one event loop share: compiled statements, tenant queues and event subscriptions. Used on that
@@ -83,9 +79,6 @@ class SessionHost {
   // Sends an UP event for a node that has begun to accept clients, so that drivers reconnect at once.
   void publish_node_start(NodeId node_id);
 
-  // For Protocol::kTrace.
-  void handle_trace_message(NodeId sender_id, ShardId shard_id, std::string_view payload);
-
   // As TenantScheduler::start_draining.
   void start_draining();
 
@@ -93,9 +86,7 @@ class SessionHost {
   [[nodiscard]] bool lacks_output_memory() const;
 
   [[nodiscard]] SessionStatistics get_statistics() const;
-  // Each returns what has been counted since its previous call.
   TrafficSample take_traffic_sample();
-  KeyspaceCounts take_keyspace_counts();
 
  private:
   friend class Session;

@@ -9,7 +9,6 @@
 #include "cql/schema/statement_log.h"
 #include "cql/session/batch_handler.h"
 #include "cql/session/frame_preview.h"
-#include "cql/session/session_row_provider.h"
 #include "cql/session/statement_store.h"
 #include "cql/system/system_row_provider.h"
 
@@ -151,7 +150,11 @@ absl::StatusOr<ResultCoroutine> create_dml_execution(ClientRequest& request) {
   if (request.opcode == Opcode::kQuery || (statement.has_growing_result && !client.driver.is_result_metadata_fixed))
     options.skip_metadata = false;
   options.accepts_empty_pages = client.driver.accepts_empty_pages;
-  if (statement.is_system_read) options.virtual_rows = create_row_provider(request);
+  if (statement.is_system_read) {
+    options.virtual_rows = std::make_shared<SystemRowProvider>(client.loop.catalog, client.loop.database, request,
+                                                               client.role, client.loop.topology);
+  }
+  request.is_sampled = statement.keyspace_tenant != nullptr && client.loop.hot_key_sampler.select_statement();
   return client.loop.engine.execute_statement(request, statement.dml, options);
 }
 
@@ -169,7 +172,6 @@ Coroutine<absl::Status> compile_request(ClientRequest& request) {
   }
   if (!statement.ok()) co_return statement.status();
   request.set_statement(*std::move(statement));
-  if (request.is_traced) request.trace_event("Compiled the statement");
   if (!request.may_be_write) request.client->loop.admission.release_write_window(request);
   request.client->record_statement(*request.statement);
   co_return absl::OkStatus();

@@ -104,7 +104,6 @@ Coroutine<absl::Status> authorize_with_latest_role(ClientState& client, const Co
 
 void set_keyspace_tenant(ClientState& client, CompiledStatement& statement) {
   if (statement.dml == nullptr || statement.is_system_read || statement.dml->get_accesses().empty()) return;
-  statement.keyspace_id = statement.dml->get_accesses().front().keyspace_id;
   statement.keyspace_tenant = client.loop.tenant_scheduler.get_tenant(
       get_keyspace_tenant_name(statement.dml->get_accesses().front().table.keyspace));
 }

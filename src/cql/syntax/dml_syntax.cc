@@ -84,8 +84,6 @@ class DmlParser {
     if (cursor_.accept_keyword("limit")) select.limit = parse_integer_or_marker();
     select.allows_filtering = cursor_.accept_keyword("allow");
     if (select.allows_filtering) cursor_.expect_keyword("filtering");
-    // ScyllaDB's hint, which its change feed libraries send.
-    if (cursor_.accept_keyword("bypass")) cursor_.expect_keyword("cache");
   }
 
   void parse_group_by(SelectSyntax& select) {

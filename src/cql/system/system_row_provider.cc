@@ -9,7 +9,6 @@
 #include "cql/schema/catalog_reader.h"
 #include "cql/schema/index_definition.h"
 #include "cql/schema/options.h"
-#include "cql/system/feed_tables.h"
 #include "cql/system/index_progress.h"
 #include "cql/system/size_estimator.h"
 #include "cql/system/system_tables.h"
@@ -145,7 +144,6 @@ bool lists_catalog(std::string_view table_name) {
 }
 
 void SystemRowProvider::read_virtual_rows(const VirtualRead& read, Callback<absl::StatusOr<VirtualRows>> on_done) {
-  if (read.table->keyspace == "system_distributed") return on_done(VirtualRows{make_stream_rows(read.table->name)});
   const RowAppender append_rows = find_row_appender(read.table->name);
   if (read.table->keyspace == "system_virtual_schema" || !lists_catalog(read.table->name)) {
     return on_done(read.table->keyspace == "system" ? VirtualRows{make_topology_rows(read.table->name, *topology_)}
@@ -165,8 +163,7 @@ void SystemRowProvider::read_virtual_rows(const VirtualRead& read, Callback<absl
   } else if (needs_tables && read.key_values[1] && read.key_values[1]->size() == 1) {
     request.table_name = read.key_values[1]->front();
   }
-  const bool lists_logs = append_rows == append_table_rows || append_rows == append_column_rows;
-  start_coroutine((lists_logs ? read_schema_with_logs : read_schema)(catalog_, role_, std::move(request)),
+  start_coroutine(read_schema(catalog_, role_, std::move(request)),
                   [append_rows, topology = topology_, &database = database_, &work = work_, table = read.table,
                    on_done = std::move(on_done)](const absl::StatusOr<SchemaPage>& page) mutable {
                     if (!page.ok()) return on_done(convert_catalog_error(page.status()));

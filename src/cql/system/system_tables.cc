@@ -10,16 +10,15 @@
 namespace tidemark::cql {
 namespace {
 
-constexpr auto kSystemKeyspaceNames =
-    std::to_array<std::string_view>({"system", "system_auth", "system_distributed", "system_schema", "system_traces",
-                                     "system_views", "system_virtual_schema"});
+constexpr std::array<std::string_view, 4> kSystemKeyspaceNames = {"system", "system_auth", "system_schema",
+                                                                  "system_virtual_schema"};
+constexpr std::array<std::string_view, 3> kOtherReservedNames = {"system_distributed", "system_traces", "system_views"};
 
 constexpr std::string_view kColumnsDefinition =
     "(keyspace_name text, table_name text, column_name text, clustering_order text, column_name_bytes blob, kind text, "
     "position int, type text, PRIMARY KEY (keyspace_name, table_name, column_name))";
 
-// The row builders in topology_rows.cc, system_row_provider.cc, request_trace.cc and client_registry.cc follow these
-// column orders.
+// The row builders in topology_rows.cc and system_row_provider.cc follow these column orders.
 std::vector<std::string> list_definitions() {
   std::string option_columns = "comment text, default_time_to_live int, id uuid";
   for (const IgnoredOption& option : get_ignored_options())
@@ -45,10 +44,6 @@ std::vector<std::string> list_definitions() {
       "system.table_estimates (keyspace_name text, table_name text, range_type text, range_start text, range_end text, "
       "mean_partition_size bigint, partitions_count bigint, "
       "PRIMARY KEY (keyspace_name, table_name, range_type, range_start, range_end))",
-      "system_distributed.cdc_generation_timestamps (key text, time timestamp, expired timestamp, PRIMARY KEY (key, "
-      "time))",
-      "system_distributed.cdc_streams_descriptions_v2 (time timestamp, range_end bigint, streams frozen<set<blob>>, "
-      "PRIMARY KEY (time, range_end))",
       fmt::format(
           "system_schema.aggregates (keyspace_name text, aggregate_name text, {}, final_func text, initcond "
           "text, state_func text, state_type text, PRIMARY KEY (keyspace_name, aggregate_name, argument_types))",
@@ -62,7 +57,6 @@ std::vector<std::string> list_definitions() {
       "options frozen<map<text, text>>, PRIMARY KEY (keyspace_name, table_name, index_name))",
       "system_schema.keyspaces (keyspace_name text PRIMARY KEY, durable_writes boolean, "
       "replication frozen<map<text, text>>)",
-      "system_schema.scylla_keyspaces (keyspace_name text PRIMARY KEY, initial_tablets int)",
       fmt::format("system_schema.tables (keyspace_name text, table_name text, flags frozen<set<text>>, {}, "
                   "generation_start timestamp, PRIMARY KEY (keyspace_name, table_name))",
                   option_columns),
@@ -73,12 +67,6 @@ std::vector<std::string> list_definitions() {
       fmt::format("system_schema.views (keyspace_name text, view_name text, base_table_id uuid, base_table_name text, "
                   "include_all_columns boolean, where_clause text, {}, PRIMARY KEY (keyspace_name, view_name))",
                   option_columns),
-      "system_traces.events (session_id uuid, event_id timeuuid, activity text, source inet, source_elapsed int, "
-      "source_port int, thread text, PRIMARY KEY (session_id, event_id))",
-      "system_traces.sessions (session_id uuid PRIMARY KEY, client inet, command text, coordinator inet, "
-      "coordinator_port int, duration int, parameters frozen<map<text, text>>, request text, started_at timestamp)",
-      "system_views.clients (address inet, port int, connection_stage text, driver_name text, driver_version text, "
-      "protocol_version int, request_count bigint, username text, PRIMARY KEY (address, port))",
       fmt::format("system_virtual_schema.columns {}", kColumnsDefinition),
       "system_virtual_schema.keyspaces (keyspace_name text PRIMARY KEY)",
       "system_virtual_schema.tables (keyspace_name text, table_name text, comment text, "
@@ -128,6 +116,11 @@ const SystemSchema& get_system_schema() {
 
 bool is_system_keyspace(std::string_view name) {
   return std::find(kSystemKeyspaceNames.begin(), kSystemKeyspaceNames.end(), name) != kSystemKeyspaceNames.end();
+}
+
+bool is_reserved_keyspace(std::string_view name) {
+  return is_system_keyspace(name) ||
+         std::find(kOtherReservedNames.begin(), kOtherReservedNames.end(), name) != kOtherReservedNames.end();
 }
 
 absl::Status make_system_keyspace_error(std::string_view name) {

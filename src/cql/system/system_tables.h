@@ -13,6 +13,9 @@ namespace tidemark::cql {
 // Whether `name` is one of get_system_keyspaces().
 bool is_system_keyspace(std::string_view name);
 
+// Whether CREATE KEYSPACE refuses `name`, because drivers or Cassandra's tools give it a meaning.
+bool is_reserved_keyspace(std::string_view name);
+
 absl::Status make_system_keyspace_error(std::string_view name);
 
 const std::vector<KeyspaceContents>& get_system_keyspaces();

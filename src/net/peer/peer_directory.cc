@@ -3,22 +3,20 @@
 #include <fmt/format.h>
 
 #include "base/status_macros.h"
-#include "net/host_resolver.h"
 #include "net/peer/hello.pb.h"
 
 namespace tidemark::net {
 
-void PeerDirectory::set_addresses(absl::flat_hash_map<NodeId, PeerAddress> addresses) {
+void PeerDirectory::set_addresses(absl::flat_hash_map<NodeId, SocketAddress> addresses) {
   const MutexLock lock(mutex_);
   addresses_.swap(addresses);
 }
 
-absl::StatusOr<SocketAddress> PeerDirectory::find_address(NodeId node_id) const {
+std::optional<SocketAddress> PeerDirectory::find_address(NodeId node_id) const {
   const MutexLock lock(mutex_);
   const auto entry = addresses_.find(node_id);
-  if (entry == addresses_.end()) return absl::NotFoundError("the node's address is unknown");
-  TIDEMARK_ASSIGN_OR_RETURN(const std::string host, find_cached_host(entry->second.host));
-  return SocketAddress::parse_address(host, entry->second.port);
+  if (entry == addresses_.end()) return std::nullopt;
+  return entry->second;
 }
 
 Hello PeerDirectory::make_hello(NodeId recipient_id) const {

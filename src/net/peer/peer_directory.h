@@ -4,6 +4,7 @@
 #include <absl/status/status.h>
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -36,11 +37,6 @@ struct PeerIdentity {
   size_t max_queued_bytes = size_t{64} << 20;
 };
 
-struct PeerAddress {
-  std::string host;  // Numeric, or a DNS name.
-  uint16_t port = 0;
-};
-
 // What the transports of all event loops share: this node's identity and its peers' addresses. Thread-safe.
 class PeerDirectory {
  public:
@@ -49,10 +45,9 @@ class PeerDirectory {
   [[nodiscard]] const PeerIdentity& get_identity() const { return identity_; }
 
   // Replaces all addresses. Applies to later connection attempts.
-  void set_addresses(absl::flat_hash_map<NodeId, PeerAddress> addresses);
+  void set_addresses(absl::flat_hash_map<NodeId, SocketAddress> addresses);
 
-  // Does not block. Each call also refreshes a DNS name, for later attempts.
-  [[nodiscard]] absl::StatusOr<SocketAddress> find_address(NodeId node_id) const;
+  [[nodiscard]] std::optional<SocketAddress> find_address(NodeId node_id) const;
 
   [[nodiscard]] Hello make_hello(NodeId recipient_id) const;
 
@@ -63,7 +58,7 @@ class PeerDirectory {
  private:
   const PeerIdentity identity_;
   mutable Mutex mutex_;
-  absl::flat_hash_map<NodeId, PeerAddress> addresses_ ABSL_GUARDED_BY(mutex_);
+  absl::flat_hash_map<NodeId, SocketAddress> addresses_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace tidemark::net

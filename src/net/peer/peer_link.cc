@@ -96,8 +96,9 @@ void PeerLink::dial_peer() {
 
 absl::Status PeerLink::open_connection() {
   const PeerIdentity& identity = environment_.directory.get_identity();
-  TIDEMARK_ASSIGN_OR_RETURN(const SocketAddress address, environment_.directory.find_address(node_id_));
-  TIDEMARK_ASSIGN_OR_RETURN(FileDescriptor socket, open_connecting_socket(identity.listen_address, address));
+  const std::optional<SocketAddress> address = environment_.directory.find_address(node_id_);
+  if (!address) return absl::NotFoundError("the node's address is unknown");
+  TIDEMARK_ASSIGN_OR_RETURN(FileDescriptor socket, open_connecting_socket(identity.listen_address, *address));
   auto tls = identity.tls_context != nullptr ? identity.tls_context->create_session(TlsRole::kClient) : nullptr;
   dialling_ = connections_.emplace_back(std::make_unique<PeerConnection>(std::move(socket), std::move(tls))).get();
   dialling_->attach_to_loop(environment_.loop, *this);
@@ -109,10 +110,10 @@ void PeerLink::send_hello(PeerConnection& connection) {
   Hello hello = environment_.directory.make_hello(node_id_);
   hello.set_loop_index(environment_.loop_index);
   hello.set_channel(to_underlying(channel_));
-  const absl::StatusOr<SocketAddress> address = environment_.directory.find_address(node_id_);
+  const std::optional<SocketAddress> address = environment_.directory.find_address(node_id_);
   if (channel_ == LinkChannel::kBulk) {
     connection.prefer_throughput();
-  } else if (address.ok()) {
+  } else if (address) {
     connection.offer_datagrams(environment_.datagram_socket, *address, hello);
   }
   if (channel_ == LinkChannel::kBulk) connection.segment_output();

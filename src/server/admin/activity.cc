@@ -1,5 +1,7 @@
 #include "server/admin/activity.h"
 
+#include <fmt/chrono.h>
+
 #include "server/admin/loop_call.h"
 
 namespace tidemark::server {
@@ -32,6 +34,21 @@ ActivityReport collect_activity(const NodeHandles& node) {
   ActivityReport report;
   for (size_t kind = 0; kind < cql::kRequestKindNames.size(); ++kind) {
     add_histogram(cql::kRequestKindNames[kind], statistics.latencies[kind], report);
+  }
+  for (const cql::SlowRequest& request : statistics.slow_requests) {
+    ActivityReport::SlowRequest& entry = *report.add_slow_requests();
+    entry.set_end_time(fmt::format("{:%FT%TZ}", fmt::gmtime(request.end_time)));
+    entry.set_latency_millis(request.latency / std::chrono::milliseconds(1));
+    entry.set_kind(cql::kRequestKindNames[to_underlying(request.kind)]);
+    entry.set_tenant(request.tenant_name);
+    entry.set_table(request.table_name);
+    entry.set_has_failed(request.has_failed);
+  }
+  for (const cql::HotKey& key : statistics.hot_keys) {
+    ActivityReport::HotKey& entry = *report.add_hot_keys();
+    entry.set_table(key.table_name);
+    entry.set_token(key.token);
+    entry.set_requests_per_second(key.requests_per_second);
   }
   return report;
 }

@@ -20,9 +20,6 @@ class AdminServer {
 
   // Waits for the requests in progress and joins the threads. Destroy the server before the loops stop.
   virtual ~AdminServer() = default;
-
-  // Writes what the node has counted to its state files, as happens every few seconds. Blocks.
-  virtual void save_statistics() = 0;
 };
 
 }  // namespace tidemark::server

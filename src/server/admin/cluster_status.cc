@@ -21,6 +21,30 @@ namespace {
 constexpr int kQuorumSize = 2;
 constexpr size_t kBusiestTenantCount = 8;
 
+void copy_report(const NodeReport& report, bool is_node_isolated, NodeStatus& node) {
+  node.set_state(is_node_isolated ? kIsolatedState : report.unready_reason().empty() ? kServingState : kUnreadyState);
+  node.set_detail(is_node_isolated ? "the other replicas cannot reach it" : report.unready_reason());
+  node.set_release(report.release());
+  node.set_newest_format(report.newest_format());
+  node.set_active_format(report.active_format());
+  node.set_is_rollback_possible(report.is_rollback_possible());
+  if (report.has_clock_uncertainty_micros()) {
+    node.set_clock_uncertainty_micros(report.clock_uncertainty_micros());
+    node.set_wall_clock_offset_seconds(report.wall_clock_offset_seconds());
+  }
+  if (report.has_traffic()) *node.mutable_traffic() = summarize_traffic(report.traffic());
+  if (const std::optional<double> millis = compute_sync_millis(report.traffic())) node.set_sync_millis(*millis);
+  node.set_is_refusing_connections(report.traffic().connection_refusal_count() > 0);
+  if (report.has_certificate_expiry_time()) node.set_certificate_expiry_time(report.certificate_expiry_time());
+  node.set_damaged_range_count(report.damaged_range_count());
+  if (report.has_free_disk_bytes()) node.set_free_disk_bytes(report.free_disk_bytes());
+  node.set_store_bytes(report.store_bytes());
+  node.set_is_log_overloaded(report.is_log_overloaded());
+  node.set_is_log_damaged(report.is_log_damaged());
+  node.set_required_format(report.required_format());
+  node.set_is_time_service_failing(report.is_time_service_failing());
+}
+
 // A spare has copies only if a recovery has lost its addition. They count before they are known to conflict.
 bool has_unmerged_copies(const cluster::Member& member, const NodeReport& report) {
   using replication::ReplicaPhase;
@@ -190,30 +214,6 @@ std::string get_finalize_blocker(const UpgradeStatus& upgrade, const std::vector
 }
 
 }  // namespace
-
-void copy_report(const NodeReport& report, bool is_node_isolated, NodeStatus& node) {
-  node.set_state(is_node_isolated ? kIsolatedState : report.unready_reason().empty() ? kServingState : kUnreadyState);
-  node.set_detail(is_node_isolated ? "the other replicas cannot reach it" : report.unready_reason());
-  node.set_release(report.release());
-  node.set_newest_format(report.newest_format());
-  node.set_active_format(report.active_format());
-  node.set_is_rollback_possible(report.is_rollback_possible());
-  if (report.has_clock_uncertainty_micros()) {
-    node.set_clock_uncertainty_micros(report.clock_uncertainty_micros());
-    node.set_wall_clock_offset_seconds(report.wall_clock_offset_seconds());
-  }
-  if (report.has_traffic()) *node.mutable_traffic() = summarize_traffic(report.traffic());
-  if (const std::optional<double> millis = compute_sync_millis(report.traffic())) node.set_sync_millis(*millis);
-  node.set_is_refusing_connections(report.traffic().connection_refusal_count() > 0);
-  if (report.has_certificate_expiry_time()) node.set_certificate_expiry_time(report.certificate_expiry_time());
-  node.set_damaged_range_count(report.damaged_range_count());
-  if (report.has_free_disk_bytes()) node.set_free_disk_bytes(report.free_disk_bytes());
-  node.set_store_bytes(report.store_bytes());
-  node.set_is_log_overloaded(report.is_log_overloaded());
-  node.set_is_log_damaged(report.is_log_damaged());
-  node.set_required_format(report.required_format());
-  node.set_is_time_service_failing(report.is_time_service_failing());
-}
 
 ClusterStatus summarize_cluster(const cluster::ClusterRecord& record, NodeId reporting_node_id,
                                 const std::vector<absl::StatusOr<NodeReport>>& reports, uint32_t finished_move_count) {

@@ -10,9 +10,6 @@
 
 namespace tidemark::server {
 
-// Sets the fields of `node` that follow from its own report.
-void copy_report(const NodeReport& report, bool is_node_isolated, NodeStatus& node);
-
 // `reports` is in the order of record.members(). The replicas of an isolated node do not count as voting.
 // `finished_move_count` is that of the current rebalance.
 ClusterStatus summarize_cluster(const cluster::ClusterRecord& record, NodeId reporting_node_id,

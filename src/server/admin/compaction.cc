@@ -13,8 +13,6 @@ namespace {
 // Keeps a request well within the client's timeout.
 constexpr uint64_t kBytesPerRequest = uint64_t{4} << 30;
 
-}  // namespace
-
 void flush_loops(const NodeHandles& node) {
   for (size_t index = 0; index < node.loops.size(); ++index) {
     wait_for_callback<bool>(node.loops[index].loop, [&node, index](Callback<bool> on_done) {
@@ -23,6 +21,8 @@ void flush_loops(const NodeHandles& node) {
     });
   }
 }
+
+}  // namespace
 
 absl::StatusOr<CompactReply> compact_shards(const NodeHandles& node, const CompactRequest& request) {
   const size_t first_shard = request.first_shard();

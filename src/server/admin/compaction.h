@@ -7,9 +7,6 @@
 
 namespace tidemark::server {
 
-// Blocks until everything that was applied before the call is in table files.
-void flush_loops(const NodeHandles& node);
-
 // Rewrites this node's table files for the shards from request.first_shard on, as many as hold about 4 GiB. A request
 // for shard 0 flushes first. Blocks. Returns InvalidArgument if first_shard is not a shard id.
 absl::StatusOr<CompactReply> compact_shards(const NodeHandles& node, const CompactRequest& request);

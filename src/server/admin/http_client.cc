@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
@@ -12,7 +11,6 @@
 #include <memory>
 
 #include "base/status_macros.h"
-#include "net/host_resolver.h"
 #include "net/tls.h"
 #include "server/admin/http_stream.h"
 
@@ -45,30 +43,17 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     parser_.body_limit(kMaxHttpBodyBytes);
     buffer_.reserve(kHttpReadBytes);
     remaining_time_ = call.timeout;
-    unresolved_address_ = call.address;
-    try_connecting();
+    stream_.get_tcp_stream().async_connect(
+        asio::ip::tcp::endpoint(asio::ip::make_address(call.address.host), call.address.port),
+        make_handler(&Exchange::start_handshake));
   }
 
   void handle_tick() {
     remaining_time_ -= kTickInterval;
-    if (unresolved_address_) return try_connecting();
     if (has_timed_out()) stream_.get_tcp_stream().close();
   }
 
  private:
-  void try_connecting() {
-    const absl::StatusOr<std::string> host = net::find_cached_host(unresolved_address_->host);
-    if (absl::IsNotFound(host.status()) && !has_timed_out()) return;
-    const uint16_t port = std::exchange(unresolved_address_, std::nullopt)->port;
-    if (host.ok()) {
-      return stream_.get_tcp_stream().async_connect(asio::ip::tcp::endpoint(asio::ip::make_address(*host), port),
-                                                    make_handler(&Exchange::start_handshake));
-    }
-    asio::post(stream_.get_executor(), [self = shared_from_this(), status = host.status()] {
-      self->on_done_(absl::UnavailableError(status.message()));
-    });
-  }
-
   [[nodiscard]] bool has_timed_out() const { return remaining_time_ < Duration::zero(); }
 
   // Calls `step` unless the operation failed.
@@ -103,7 +88,6 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   HttpStream stream_;
-  std::optional<cluster::Address> unresolved_address_;
   Duration remaining_time_{};
   Callback<absl::StatusOr<std::string>> on_done_;
   http::request<http::string_body> request_;

@@ -72,7 +72,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
     const std::string target(header.target());
     request_ = {.method = std::string(header.method_string()),
                 .path = target.substr(0, target.find('?')),
-                .query = target.substr(std::min(target.find('?'), target.size() - 1) + 1),
                 .client_address = net::format_remote_address(stream_.get_tcp_stream().socket().native_handle()),
                 .host = std::string(header[http::field::host]),
                 .authorization = std::string(header[http::field::authorization]),
@@ -127,9 +126,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     response_.set(http::field::content_type, response.content_type);
     response_.set(http::field::cache_control, "no-store");
     response_.set("X-Content-Type-Options", "nosniff");
-    response_.set("Content-Security-Policy",
-                  "default-src 'none'; style-src 'unsafe-inline'; script-src 'self'; connect-src 'self'; "
-                  "form-action 'self'; base-uri 'none'; frame-ancestors 'none'");
+    response_.set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; frame-ancestors 'none'");
     if (response_.result() == http::status::unauthorized) {
       response_.set(http::field::www_authenticate, R"(Basic realm="Tidemark")");
     }
@@ -217,9 +214,8 @@ class Server final : public HttpServer {
 absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::start_server(const cluster::Address& address,
                                                                      const net::TlsContext* tls_context,
                                                                      HttpHandler handler, BodyLimiter body_limiter) {
-  TIDEMARK_ASSIGN_OR_RETURN(const net::SocketAddress socket_address, resolve_address(address));
-  TIDEMARK_ASSIGN_OR_RETURN(net::FileDescriptor socket, net::open_listening_socket(socket_address));
-  const tcp protocol = socket_address.get_family() == AF_INET6 ? tcp::v6() : tcp::v4();
+  TIDEMARK_ASSIGN_OR_RETURN(net::FileDescriptor socket, net::open_listening_socket(make_socket_address(address)));
+  const tcp protocol = asio::ip::make_address(address.host).is_v6() ? tcp::v6() : tcp::v4();
   return std::make_unique<Server>(protocol, std::move(socket), tls_context, std::move(handler),
                                   std::move(body_limiter));
 }

@@ -14,8 +14,7 @@ namespace tidemark::server {
 
 struct HttpRequest {
   std::string method;
-  std::string path;   // Without the query.
-  std::string query;  // After the question mark.
+  std::string path;  // Without the query.
   std::string client_address;
   // Header values; empty if absent.
   std::string host;

@@ -137,9 +137,7 @@ void add_message_metrics(MetricList& metrics) {
 void add_request_metrics(const cql::SessionStatistics& statistics, MetricList& metrics) {
   metrics.add_gauge("client_connections", "Open CQL connections.", statistics.connection_count);
   metrics.add_gauge("prepared_bytes", "The memory of prepared statements.", statistics.prepared_bytes);
-  metrics.begin_family("request_duration_seconds",
-                       "From a request's arrival to its response, without waits for a rate quota.",
-                       MetricType::Histogram);
+  metrics.begin_family("request_duration_seconds", "From a request's arrival to its response.", MetricType::Histogram);
   for (size_t kind = 0; kind < cql::kRequestKindNames.size(); ++kind) {
     metrics.add_histogram(statistics.latencies[kind], {{"kind", cql::kRequestKindNames[kind]}});
   }

@@ -23,10 +23,7 @@
 namespace tidemark::server {
 
 class ClientConnections;
-class ClusterHistory;
-class NodeHistory;
 class NodeMonitor;
-class RequestLedger;
 
 // The objects of one event loop. They are used on that loop only.
 struct LoopHandles {
@@ -61,11 +58,7 @@ struct NodeHandles {
   std::shared_ptr<std::map<uint32_t, cluster::Member>> applicants =
       std::make_shared<std::map<uint32_t, cluster::Member>>();
   std::shared_ptr<SnapshotLeases> backup_snapshots = std::make_shared<SnapshotLeases>();
-  // Set by the AdminServer.
-  std::shared_ptr<const NodeMonitor> monitor;
-  std::shared_ptr<NodeHistory> node_history;
-  std::shared_ptr<ClusterHistory> cluster_history;
-  std::shared_ptr<RequestLedger> request_ledger;
+  std::shared_ptr<const NodeMonitor> monitor;  // Set by the AdminServer.
 };
 
 }  // namespace tidemark::server

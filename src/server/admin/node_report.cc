@@ -11,6 +11,7 @@
 #include "server/admin/loop_call.h"
 #include "server/admin/member_calls.h"
 #include "server/status/node_monitor.h"
+#include "server/status/traffic.h"
 #include "storage/file_system.h"
 
 namespace tidemark::server {
@@ -146,6 +147,23 @@ ClusterStatus collect_cluster_status(const NodeHandles& node) {
     }
   }
   return summarize_cluster(record, node.config.node_id, reports, node.monitor->count_finished_moves(record));
+}
+
+TrafficHistory collect_traffic_history(const NodeHandles& node, const ClusterStatus& status) {
+  std::vector<HttpCall> calls;
+  for (const NodeStatus& member : status.nodes()) {
+    if (member.has_traffic())
+      calls.push_back({cluster::parse_address(member.admin_address()).value(), "/v1/node/history"});
+  }
+  TrafficHistory sum;
+  for (const absl::StatusOr<std::string>& body : call_members(node, std::move(calls))) {
+    TrafficHistory history;
+    if (!body.ok() || !history.ParseFromString(*body)) continue;
+    while (sum.windows_size() < history.windows_size()) sum.add_windows();
+    for (int index = 0; index < history.windows_size(); ++index)
+      add_traffic(history.windows(index), *sum.mutable_windows(index));
+  }
+  return sum;
 }
 
 }  // namespace tidemark::server

@@ -26,4 +26,7 @@ HttpCall make_member_call(const cluster::Member& member, std::string path);
 // Asks all members for their reports, concurrently.
 ClusterStatus collect_cluster_status(const NodeHandles& node);
 
+// Sums the histories of the members that report their traffic in `status`.
+TrafficHistory collect_traffic_history(const NodeHandles& node, const ClusterStatus& status);
+
 }  // namespace tidemark::server

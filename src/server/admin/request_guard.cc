@@ -13,7 +13,7 @@ namespace {
 
 constexpr auto kReadOnlyPaths =
     std::to_array<std::string_view>({"/", "/health", "/ready", "/metrics", "/v1/status", "/v1/rebalance", "/v1/record",
-                                     "/v1/identity", "/v1/usage", "/v1/node", "/v1/diagnosis", "/v1/node/activity"});
+                                     "/v1/identity", "/v1/node", "/v1/node/history", "/v1/node/activity"});
 
 std::string get_presented_token(const std::string& authorization) {
   std::string value = authorization.substr(authorization.find(' ') + 1);
@@ -37,16 +37,12 @@ bool is_same_token(const std::string& presented, const std::string& token) {
 
 }  // namespace
 
-bool has_read_only_token(const HttpRequest& request, const AdminTokens& tokens) {
-  return !tokens.token.empty() && is_same_token(get_presented_token(request.authorization), tokens.read_only_token);
-}
-
 std::optional<HttpResponse> check_request(const HttpRequest& request, const AdminTokens& tokens,
                                           const std::string& member_token) {
   const std::string presented = get_presented_token(request.authorization);
   if (tokens.token.empty()) {
     if (!is_loopback_host(request.host)) return HttpResponse{403, "the Host header must name a loopback address\n"};
-  } else if (has_read_only_token(request, tokens)) {
+  } else if (is_same_token(presented, tokens.read_only_token)) {
     if (request.method != "GET" || std::ranges::count(kReadOnlyPaths, request.path) == 0)
       return HttpResponse{403, "the read-only token does not permit this request\n"};
   } else if (!is_same_token(presented, tokens.token) && !is_same_token(presented, tokens.alternate_token) &&

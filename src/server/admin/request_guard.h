@@ -8,9 +8,6 @@
 
 namespace tidemark::server {
 
-// Such a request must not receive keys or values.
-bool has_read_only_token(const HttpRequest& request, const AdminTokens& tokens);
-
 // Returns the response that refuses `request`, or nullopt if it may proceed.
 //
 // With `tokens`, the request must present one of them or `member_token`, as a bearer token or as the password of basic

@@ -8,7 +8,6 @@
 #include "catalog/recovery_ids.h"
 #include "catalog/restore_mark.h"
 #include "cluster/record_shard.h"
-#include "model/feed_entry.h"
 #include "model/mutation.h"
 #include "server/recovery/lost_types.h"
 
@@ -49,9 +48,6 @@ class CatalogPlanner {
         skip_fenced_generations(key, has_keyspace ? keyspace_revision : 0, *table);
         if (has_keyspace) restore_columns(keyspace, record.revision(), *table);
         if (has_lost_change) end_backfill_mode(key, *table);
-        // A lost change may have enabled the feed, so its next enabling follows a gap.
-        if ((has_lost_change || plan_.may_lack_writes()) && table->options().change_feed().start_micros() == 0)
-          table->mutable_options()->mutable_change_feed()->set_start_micros(1);
         if (registers_.contains(make_descriptor_key(DescriptorKind::kKeyspace, key.partition)))
           table->set_keyspace_revision(revision);
         record.set_value(table->SerializeAsString());
@@ -88,13 +84,6 @@ class CatalogPlanner {
     for (const StoreName& store : stores) {
       if (!are_all_listed || table_ids.contains(store.table_id)) plan_.add_mutations(make_fence_mutation(store));
     }
-  }
-
-  // A consumer may have read lost changes, or have passed the versions of those that a merged copy adds.
-  void invalidate_feeds() {
-    if (catalog_.max_feed_start_micros == 0) return;
-    plan_.add_mutations(make_feed_loss_mutation(catalog_.max_feed_start_micros));
-    notes_.insert("Change feeds may be incomplete. Their reads fail until cdc is disabled and enabled again.");
   }
 
  private:
@@ -174,7 +163,6 @@ void continue_catalog(const SurvivingCatalog& catalog, const std::vector<const C
     if (static_cast<ShardId>(plan.shard_id()) == cluster::get_record_shard()) planner.continue_cluster_register();
   }
   planner.restore_fences(returning_copies);
-  if (plan.may_lack_writes() || !plan.merged_node_ids().empty()) planner.invalidate_feeds();
 }
 
 }  // namespace tidemark::server

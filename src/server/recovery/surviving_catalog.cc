@@ -50,11 +50,6 @@ bool includes_revision(const catalog::RegisterRecord& record, uint64_t revision)
 void SurvivingCatalog::add_copy(const CopyCatalog& copy) {
   copies.at(copy.shard_id()).push_back(&copy);
   add_registers(copy, registers[copy.shard_id()]);
-  for (const auto& [key, record] : registers[copy.shard_id()]) {
-    const std::optional<catalog::TableDescriptor> table = parse_visible_table(key, record);
-    if (!table || table->options().change_feed().ttl_seconds() == 0) continue;
-    max_feed_start_micros = std::max<ClockMicros>(max_feed_start_micros, table->options().change_feed().start_micros());
-  }
   for (const backup::Store& store : copy.fenced_stores()) fenced_stores.insert(get_store_name(store));
   for (const auto& [object_id, revision] : copy.floors()) change_revisions[object_id].insert(revision);
   for (const CopyCatalog::Definition& definition : copy.definitions()) {

@@ -44,7 +44,6 @@ struct SurvivingCatalog {
   std::array<std::vector<const CopyCatalog*>, kShardCount> copies;  // By shard id.
   std::array<Registers, kShardCount> registers;                     // By shard id.
   std::set<StoreName> fenced_stores;
-  ClockMicros max_feed_start_micros = 0;  // Of all enabled change feeds.
   // By object id: the revisions of its floors and definition copies.
   std::map<uint64_t, std::set<uint64_t>> change_revisions;
   // By object id, revision and subject: serialized definition copies.

@@ -14,11 +14,21 @@ namespace tidemark::server {
 namespace {
 
 constexpr double kUnavailableFailurePercent = 25;
-// See is_disk_slow.
+// A node is slow if its p99 exceeds its region's median by both this factor and this margin.
+constexpr double kSlowNodeFactor = 2;
+constexpr double kSlowNodeMarginMillis = 50;
+// A disk is slow if its mean sync takes kSlowSyncMillis, or both the minimum and this multiple of the cluster's median.
 constexpr double kSlowSyncMillis = 250;
 constexpr double kMinOutlierSyncMillis = 25;
 constexpr double kOutlierSyncFactor = 5;
 constexpr size_t kMaxListedCount = 12;
+
+std::string format_list(std::vector<std::string> items) {
+  const size_t omitted_count = items.size() - std::min(items.size(), kMaxListedCount);
+  items.resize(items.size() - omitted_count);
+  return fmt::format("{}{}", fmt::join(items, ", "),
+                     omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
+}
 
 // Adds one problem for each region that has nodes for which `describe_node` returns a text.
 template <typename Describer>
@@ -61,16 +71,20 @@ void add_link_problems(ClusterStatus& status) {
   }
 }
 
-void mark_slow_disks(ClusterStatus& status) {
-  std::vector<double> sync_millis;
+void add_slow_nodes(ClusterStatus& status, std::string_view title, double (Traffic::*get_p99_millis)() const) {
+  std::map<std::string, std::vector<double>> values_by_region;
   for (const NodeStatus& node : status.nodes()) {
-    if (node.has_sync_millis()) sync_millis.push_back(node.sync_millis());
+    if (const double millis = (node.traffic().*get_p99_millis)(); millis > 0)
+      values_by_region[node.region()].push_back(millis);
   }
-  const double median_millis = compute_median(std::move(sync_millis));
-  for (NodeStatus& node : *status.mutable_nodes())
-    node.set_has_slow_disk(is_disk_slow(node.sync_millis(), median_millis));
-  add_node_problems(status, kSlowDiskTitle, [median_millis](const NodeStatus& node) {
-    return node.has_slow_disk() ? describe_slow_disk(node.sync_millis(), median_millis) : "";
+  for (auto& [region, values] : values_by_region) absl::c_sort(values);
+  add_node_problems(status, title, [&](const NodeStatus& node) -> std::string {
+    const double millis = (node.traffic().*get_p99_millis)();
+    if (millis == 0 || node.state() != kServingState) return "";
+    const std::vector<double>& values = values_by_region.at(node.region());
+    const double median = values[(values.size() - 1) / 2];
+    if (millis <= std::max(kSlowNodeFactor * median, median + kSlowNodeMarginMillis)) return "";
+    return fmt::format("p99 {:.0f} ms; the region's median is {:.0f} ms", millis, median);
   });
 }
 
@@ -78,63 +92,54 @@ std::string describe_failures(const Traffic& traffic) {
   return fmt::format("{:.0f}% of requests fail, mostly with {}", traffic.failure_percent(), traffic.main_error());
 }
 
-struct NodeRule {
-  const char* title;
-  std::string (*describe_node)(const NodeStatus& node);  // Empty unless the node has the problem.
-};
-
-std::string select_text(bool condition, const char* text) { return condition ? text : ""; }
-
-// Each needs only the node's own report. Causes precede their symptoms.
-constexpr auto kNodeRules = std::to_array<NodeRule>({
-    {kUnreadyTitle, [](const NodeStatus& node) { return node.state() == kUnreadyState ? node.detail() : ""; }},
-    {kRefusingDiskTitle,
-     [](const NodeStatus& node) {
-       return select_text(node.is_log_overloaded(), "its log or row store refuses writes");
-     }},
-    {"Refusing connections",
-     [](const NodeStatus& node) {
-       return select_text(
-           node.is_refusing_connections(),
-           "it lacks file descriptors or memory for them; raise the open file limit or memory_limit_mib");
-     }},
-    {"Failing time server",
-     [](const NodeStatus& node) {
-       return select_text(node.is_time_server() && node.is_time_service_failing() && node.state() == kServingState,
-                          "its leases lapse; check its disk");
-     }},
-    {"Damaged data",
-     [](const NodeStatus& node) {
-       return node.damaged_range_count() > 0
-                  ? fmt::format("{} ranges await repair; see `tidemark repair`", node.damaged_range_count())
-                  : "";
-     }},
-    {"Lagging",
-     [](const NodeStatus& node) {
-       return node.lag_millis() > kMaxHealthyLagMillis ? format_lag(node.lag_millis()) + " behind" : "";
-     }},
-    {kFailingRequestsTitle,
-     [](const NodeStatus& node) {
-       return has_frequent_failures(node.traffic()) ? describe_failures(node.traffic()) : "";
-     }},
-    {kSlowWritesTitle,
-     [](const NodeStatus& node) {
-       return node.traffic().has_slow_writes() ? fmt::format("p99 {:.0f} ms", node.traffic().write_p99_millis()) : "";
-     }},
-    {kSlowReadsTitle,
-     [](const NodeStatus& node) {
-       return node.traffic().has_slow_reads() ? fmt::format("p99 {:.0f} ms", node.traffic().read_p99_millis()) : "";
-     }},
-});
+void add_slow_disks(ClusterStatus& status) {
+  std::vector<double> sync_millis;
+  for (const NodeStatus& node : status.nodes()) {
+    if (node.has_sync_millis()) sync_millis.push_back(node.sync_millis());
+  }
+  if (sync_millis.empty()) return;
+  absl::c_sort(sync_millis);
+  const double median = sync_millis[(sync_millis.size() - 1) / 2];
+  add_node_problems(status, "Slow disk", [median](const NodeStatus& node) -> std::string {
+    if (node.sync_millis() < std::clamp(kOutlierSyncFactor * median, kMinOutlierSyncMillis, kSlowSyncMillis)) return "";
+    return fmt::format("a sync takes {:.0f} ms; the cluster's median is {:.1f} ms", node.sync_millis(), median);
+  });
+}
 
 void add_problems(ClusterStatus& status) {
-  for (const auto& [state, title] : {std::pair(kDownState, "Down"), {kIsolatedState, "Cut off"}}) {
+  for (const auto& [state, title] :
+       {std::pair(kDownState, "Down"), {kIsolatedState, "Cut off"}, {kUnreadyState, "Not ready"}}) {
     add_node_problems(status, title,
                       [state = state](const NodeStatus& node) { return node.state() == state ? node.detail() : ""; });
   }
   add_link_problems(status);
-  mark_slow_disks(status);
-  for (const NodeRule& rule : kNodeRules) add_node_problems(status, rule.title, rule.describe_node);
+  add_slow_disks(status);
+  add_node_problems(status, "Refusing connections", [](const NodeStatus& node) -> std::string {
+    return node.is_refusing_connections()
+               ? "it lacks file descriptors or memory for them; raise the open file limit or memory_limit_mib"
+               : "";
+  });
+  add_node_problems(status, "Failing requests", [](const NodeStatus& node) {
+    return has_frequent_failures(node.traffic()) ? describe_failures(node.traffic()) : "";
+  });
+  add_node_problems(status, "Disk full or too slow", [](const NodeStatus& node) -> std::string {
+    return node.is_log_overloaded() ? "its log or row store refuses writes" : "";
+  });
+  add_node_problems(status, "Failing time server", [](const NodeStatus& node) -> std::string {
+    return node.is_time_server() && node.is_time_service_failing() && node.state() == kServingState
+               ? "its leases lapse; check its disk"
+               : "";
+  });
+  add_node_problems(status, "Damaged data", [](const NodeStatus& node) {
+    return node.damaged_range_count() > 0
+               ? fmt::format("{} ranges await repair; see `tidemark repair`", node.damaged_range_count())
+               : "";
+  });
+  add_node_problems(status, "Lagging", [](const NodeStatus& node) {
+    return node.lag_millis() > kMaxHealthyLagMillis ? format_lag(node.lag_millis()) + " behind" : "";
+  });
+  add_slow_nodes(status, "Slow writes", &Traffic::write_p99_millis);
+  add_slow_nodes(status, "Slow reads", &Traffic::read_p99_millis);
   add_node_problems(status, "Certificate expires", [&](const NodeStatus& node) {
     const std::chrono::duration<double> remaining(node.certificate_expiry_time() - status.collection_time());
     return node.has_certificate_expiry_time() && remaining < kCertificateWarningPeriod
@@ -175,9 +180,6 @@ std::pair<const char*, std::string> assess_health(const ClusterStatus& status) {
     return {kDegraded, fmt::format("Degraded: node {} refuses connections for lack of file descriptors or memory.",
                                    refusing->node_id())};
   }
-  if (status.traffic().has_slow_writes())
-    return {kDegraded,
-            fmt::format("Degraded: writes are slow, with a p99 of {:.0f} ms.", status.traffic().write_p99_millis())};
   if (status.max_lag_millis() > kMaxHealthyLagMillis) {
     return {kCatchingUp, fmt::format("Catching up: a replica is {} behind, and other regions may serve its reads.",
                                      format_lag(status.max_lag_millis()))};
@@ -194,35 +196,6 @@ void diagnose_cluster(ClusterStatus& status) {
   status.set_summary(std::move(summary));
 }
 
-std::vector<std::pair<const char*, std::string>> list_node_problems(const NodeStatus& node) {
-  std::vector<std::pair<const char*, std::string>> problems;
-  for (const NodeRule& rule : kNodeRules) {
-    if (std::string detail = rule.describe_node(node); !detail.empty())
-      problems.emplace_back(rule.title, std::move(detail));
-  }
-  return problems;
-}
-
-double compute_median(std::vector<double> values) {
-  absl::c_sort(values);
-  return values.empty() ? 0 : values[(values.size() - 1) / 2];
-}
-
-bool is_disk_slow(double sync_millis, double median_millis) {
-  return sync_millis >= std::clamp(kOutlierSyncFactor * median_millis, kMinOutlierSyncMillis, kSlowSyncMillis);
-}
-
-std::string describe_slow_disk(double sync_millis, double median_millis) {
-  return fmt::format("a sync takes {:.0f} ms; the cluster's median is {:.1f} ms", sync_millis, median_millis);
-}
-
-std::string format_list(std::vector<std::string> items) {
-  const size_t omitted_count = items.size() - std::min(items.size(), kMaxListedCount);
-  items.resize(items.size() - omitted_count);
-  return fmt::format("{}{}", fmt::join(items, ", "),
-                     omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "");
-}
-
 std::string format_lag(uint32_t lag_millis) {
   const uint32_t seconds = lag_millis / 1000;
   if (seconds < 2) return fmt::format("{} ms", lag_millis);
@@ -232,10 +205,6 @@ std::string format_lag(uint32_t lag_millis) {
 
 std::string format_unix_time(double unix_seconds) {
   return fmt::format("{:%F %T} UTC", fmt::gmtime(static_cast<std::time_t>(unix_seconds)));
-}
-
-std::string format_clock_time(double unix_seconds) {
-  return fmt::format("{:%T}", fmt::gmtime(static_cast<std::time_t>(unix_seconds)));
 }
 
 uint32_t count_remaining_moves(const ClusterStatus& status) {

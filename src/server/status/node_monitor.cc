@@ -8,7 +8,6 @@
 #include "net/listener.h"
 #include "server/client_connections.h"
 #include "server/status/applied_history.h"
-#include "server/status/node_history.h"
 #include "server/status/traffic.h"
 #include "server/status/traffic_timeline.h"
 #include "storage/log/threaded_log.h"
@@ -96,13 +95,12 @@ class NodeMonitor::LoopSampler {
 
   [[nodiscard]] net::EventLoop& get_loop() const { return handles_.loop; }
 
-  void take_sample(TrafficTimeline& timeline, NodeHistory& history) {
+  void take_sample(TrafficTimeline& timeline) {
     const MonotonicTime now = handles_.loop.get_time();
-    cql::TrafficSample traffic = handles_.session_host.take_traffic_sample();
+    const cql::TrafficSample traffic = handles_.session_host.take_traffic_sample();
     TrafficCounts counts = traffic.request_count > 0 ? convert_sample(traffic) : TrafficCounts();
     counts.set_connection_refusal_count(handles_.clients.is_full() ? 1 : 0);
     timeline.add_sample(now, counts);
-    history.add_sample(now, std::move(counts), std::move(traffic));
     for (const ReplicaStatus& status : handles_.shard_host.get_replica_statuses()) {
       if (status.phase == ReplicaPhase::kActive) sample_replica(status, now);
     }
@@ -193,16 +191,11 @@ NodeMonitor::NodeMonitor(const NodeHandles& node)
   };
   for (const LoopHandles& handles : node.loops) {
     const auto& sampler = samplers_.emplace_back(std::make_shared<LoopSampler>(handles));
-    start_sampling(handles.loop, [sampler, timeline = timeline_, history = node.node_history] {
-      sampler->take_sample(*timeline, *history);
-    });
+    start_sampling(handles.loop, [sampler, timeline = timeline_] { sampler->take_sample(*timeline); });
   }
   net::EventLoop& loop = node.loops.front().loop;
-  start_sampling(loop, [&loop, sampler = ResourceSampler(node.data_directory), timeline = timeline_,
-                        history = node.node_history]() mutable {
-    TrafficCounts counts = sampler.take_sample();
-    timeline->add_sample(loop.get_time(), counts);
-    history->add_sample(loop.get_time(), std::move(counts), {});
+  start_sampling(loop, [&loop, sampler = ResourceSampler(node.data_directory), timeline = timeline_]() mutable {
+    timeline->add_sample(loop.get_time(), sampler.take_sample());
   });
   start_sampling(loop, [&loop, &membership = node.membership, baseline = move_baseline_] {
     baseline->take_sample(membership.get_record(), loop.get_time());
@@ -218,6 +211,10 @@ void NodeMonitor::describe_node(const cluster::ClusterRecord& record, NodeReport
     sampler->get_loop().run_task_and_wait([&] { sampler->describe_replicas(record, member->region(), report, links); });
   }
   for (auto& [node_id, link] : links) *report.add_links() = std::move(link);
+}
+
+TrafficHistory NodeMonitor::get_traffic_history() const {
+  return timeline_->get_history(std::chrono::steady_clock::now());
 }
 
 uint32_t NodeMonitor::count_finished_moves(const cluster::ClusterRecord& record) const {

@@ -14,12 +14,13 @@ class TrafficTimeline;
 // lag and the progress of moves. The methods are thread-safe, and block on the loops.
 class NodeMonitor {
  public:
-  // Passes the traffic to node.node_history. What `node` refers to must outlive the loops' last tasks. The monitor need
-  // not.
+  // What `node` refers to must outlive the loops' last tasks. The monitor need not.
   explicit NodeMonitor(const NodeHandles& node);
 
   // Adds the replicas, links and traffic. `report` has its node_id.
   void describe_node(const cluster::ClusterRecord& record, NodeReport& report) const;
+
+  [[nodiscard]] TrafficHistory get_traffic_history() const;
 
   // The replicas that have changed their node since this node last saw no move for a while.
   [[nodiscard]] uint32_t count_finished_moves(const cluster::ClusterRecord& record) const;

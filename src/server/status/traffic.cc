@@ -28,16 +28,6 @@ std::optional<double> compute_p99_millis(const BucketCounts& counts) {
   return lower_micros / 1e3;
 }
 
-bool has_slow_requests(const BucketCounts& counts) {
-  const auto& bounds = cql::LatencyHistogram::kBoundsMicros;
-  const auto first_slow_index = std::min<ptrdiff_t>(
-      counts.size(),
-      std::ranges::upper_bound(bounds, cql::kSlowRequestThreshold / std::chrono::microseconds(1)) - bounds.begin());
-  const uint64_t slow_count = std::reduce(counts.begin() + first_slow_index, counts.end());
-  return std::cmp_greater_equal(slow_count, kTrafficWindow.count()) &&
-         100 * slow_count > std::reduce(counts.begin(), counts.end());
-}
-
 double compute_rate(uint64_t count) { return static_cast<double>(count) / kTrafficWindow.count(); }
 
 }  // namespace
@@ -104,8 +94,6 @@ Traffic summarize_traffic(const TrafficCounts& counts) {
     traffic.set_failure_percent(100 * traffic.failures_per_second() / traffic.requests_per_second());
   if (const auto millis = compute_p99_millis(counts.read_latency_counts())) traffic.set_read_p99_millis(*millis);
   if (const auto millis = compute_p99_millis(counts.write_latency_counts())) traffic.set_write_p99_millis(*millis);
-  traffic.set_has_slow_reads(has_slow_requests(counts.read_latency_counts()));
-  traffic.set_has_slow_writes(has_slow_requests(counts.write_latency_counts()));
   return traffic;
 }
 

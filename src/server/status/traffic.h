@@ -15,11 +15,6 @@ TrafficCounts convert_sample(const cql::TrafficSample& sample);
 
 void add_traffic(const TrafficCounts& counts, TrafficCounts& sum);
 
-// Returns the full names that an operator may mean by `name`: itself, "role:NAME" and "keyspace:NAME".
-inline std::vector<std::string> list_tenant_aliases(const std::string& name) {
-  return {name, "role:" + name, "keyspace:" + name};
-}
-
 // Returns at most `max_count` tenants, the busiest first.
 std::vector<TenantTraffic> list_busiest_tenants(const TrafficCounts& counts, size_t max_count);
 

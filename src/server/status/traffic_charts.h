@@ -2,13 +2,12 @@
 
 #include <string>
 
-#include "server/status/history.pb.h"
+#include "server/status/status.pb.h"
 
 namespace tidemark::server {
 
-// Returns four HTML panels, each with a current figure and an SVG chart: request rate, failures, p99 latency and the
-// slowest node's sync latency.
-std::string render_traffic_charts(const ClusterStatus& status, const Diagnosis& diagnosis);
+// Returns three HTML panels, each with a current figure and an SVG chart: request rate, failures and p99 latency.
+std::string render_traffic_charts(const Traffic& current, const TrafficHistory& history);
 
 // Three significant digits, with a suffix from a thousand: "0.42", "87.5", "12.3k".
 std::string format_number(double value);

@@ -13,26 +13,46 @@ int64_t get_second(MonotonicTime time) { return time.time_since_epoch() / std::c
 
 }  // namespace
 
-void TrafficTimeline::add_sample(MonotonicTime now, const TrafficCounts& counts) {
+void TrafficTimeline::add_sample(MonotonicTime now, TrafficCounts counts) {
   const int64_t second = get_second(now);
+  const auto add_to = [&](Samples& samples, int64_t retained_seconds) {
+    add_traffic(counts, samples[second]);
+    samples.erase(samples.begin(), samples.lower_bound(second - retained_seconds));
+  };
   const MutexLock lock(mutex_);
-  add_traffic(counts, samples_[second]);
-  samples_.erase(samples_.begin(), samples_.lower_bound(second - kWindowSeconds));
+  add_to(recent_samples_, kWindowSeconds);
+  counts.clear_tenants();
+  add_to(samples_without_tenants_, kWindowCount * kWindowSeconds);
+}
+
+TrafficCounts TrafficTimeline::sum_window(const Samples& samples, int64_t last_second) {
+  TrafficCounts sum;
+  const auto end = samples.upper_bound(last_second);
+  for (auto sample = samples.upper_bound(last_second - kWindowSeconds); sample != end; ++sample)
+    add_traffic(sample->second, sum);
+  return sum;
 }
 
 TrafficCounts TrafficTimeline::get_latest_window(MonotonicTime now) const {
-  const int64_t last_second = get_second(now - kSampleMargin);
-  TrafficCounts counts;
   MutexLock lock(mutex_);
-  const auto end = samples_.upper_bound(last_second);
-  for (auto sample = samples_.upper_bound(last_second - kWindowSeconds); sample != end; ++sample)
-    add_traffic(sample->second, counts);
+  TrafficCounts counts = sum_window(recent_samples_, get_second(now - kSampleMargin));
   lock.unlock();
   const std::vector<TenantTraffic> tenants = list_busiest_tenants(counts, SIZE_MAX);
   for (size_t index = cql::TrafficSample::kMaxTenantCount; index < tenants.size(); ++index) {
     counts.mutable_tenants()->erase(tenants[index].tenant());
   }
   return counts;
+}
+
+TrafficHistory TrafficTimeline::get_history(MonotonicTime now) const {
+  TrafficHistory history;
+  for (int64_t second = get_second(now - kSampleMargin); history.windows_size() < kWindowCount;
+       second -= kWindowSeconds) {
+    const MutexLock lock(mutex_);  // For one window at a time, because event loops wait for it.
+    if (samples_without_tenants_.empty() || second < samples_without_tenants_.begin()->first) break;
+    *history.add_windows() = sum_window(samples_without_tenants_, second);
+  }
+  return history;
 }
 
 }  // namespace tidemark::server

@@ -160,27 +160,18 @@ void IndexSet::finish_lookups(ResolvedLookups lookups) {
 }
 
 void IndexSet::poll_shard(ShardId shard_id) {
-  if (storage_.get_time() >= load_shard(shard_id).sweep_time) sweep_shard(shard_id);
-  schedule_step({});
-}
-
-void IndexSet::sweep_shard(ShardId shard_id) {
   Shard& shard = load_shard(shard_id);
-  shard.sweep_time = storage_.get_time() + kSweepInterval;
-  for (auto& [table_id, table] : shard.tables) {
-    for (IndexState& state : table.indexes) {
-      if (state.is_suspended) rebuild_index(state);
-      // After a restart, change_count lacks the earlier changes, so even an index that seems empty is swept.
-      if (state.is_built) add_pass(state.index, Kind::kSweep);
+  if (const MonotonicTime now = storage_.get_time(); now >= shard.sweep_time) {
+    shard.sweep_time = now + kSweepInterval;
+    for (auto& [table_id, table] : shard.tables) {
+      for (IndexState& state : table.indexes) {
+        if (state.is_suspended) rebuild_index(state);
+        // After a restart, change_count lacks the earlier changes, so even an index that seems empty is swept.
+        if (state.is_built) add_pass(state.index, Kind::kSweep);
+      }
     }
   }
-}
-
-bool IndexSet::is_scanning(ShardId shard_id) const {
-  return std::ranges::any_of(passes_, [shard_id](const auto& entry) {
-    const Kind kind = std::get<Kind>(entry.first);
-    return std::get<ShardId>(entry.first) == shard_id && (kind == Kind::kBackfill || kind == Kind::kSweep);
-  });
+  schedule_step({});
 }
 
 void IndexSet::handle_reclaimed_store(ShardId shard_id, const StoreName& store_name) {

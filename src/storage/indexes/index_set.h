@@ -60,10 +60,6 @@ class IndexSet {
   // Called periodically. Resumes the passes that could not run, and starts those that are due.
   void poll_shard(ShardId shard_id);
 
-  // As StoreHandle::sweep_indexes and is_scanning_indexes.
-  void sweep_shard(ShardId shard_id);
-  [[nodiscard]] bool is_scanning(ShardId shard_id) const;
-
   // Each follows the change of the shard's records that it names.
   void handle_reclaimed_store(ShardId shard_id, const StoreName& store_name);
   void handle_cleared_shard(ShardId shard_id);

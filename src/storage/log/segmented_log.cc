@@ -167,23 +167,9 @@ absl::Status SegmentedLog::release_before(LogPosition position) {
   return store_changed_control();
 }
 
-absl::Status SegmentedLog::retire_segments() {
-  TIDEMARK_RETURN_IF_ERROR(seal_last_group());
-  retired_position_ = storage::get_end_position(control_) + 1;
-  TIDEMARK_RETURN_IF_ERROR(start_segment(0));
-  return store_changed_control();
-}
-
-absl::StatusOr<bool> SegmentedLog::has_retired_files() const {
-  TIDEMARK_ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(directory_));
-  return std::ranges::any_of(names, [end_name = get_segment_name(retired_position_)](const std::string& name) {
-    return name.starts_with(kSegmentNamePrefix) && name < end_name;
-  });
-}
-
 std::optional<Segment> SegmentedLog::take_newest_spare() {
   const MutexLock lock(mutex_);
-  if (spare_segments_.empty() || spare_segments_.back().base_position < retired_position_) return std::nullopt;
+  if (spare_segments_.empty()) return std::nullopt;
   const Segment spare = spare_segments_.back();
   spare_segments_.pop_back();
   return spare;
@@ -193,9 +179,8 @@ absl::Status SegmentedLog::remove_spare_segments(size_t kept_count) {
   std::vector<Segment> removed_segments;
   {
     const MutexLock lock(mutex_);
-    const auto first_kept = std::find_if(
-        spare_segments_.end() - static_cast<ptrdiff_t>(std::min(kept_count, spare_segments_.size())),
-        spare_segments_.end(), [this](const Segment& spare) { return spare.base_position >= retired_position_; });
+    const auto first_kept =
+        spare_segments_.end() - static_cast<ptrdiff_t>(std::min(kept_count, spare_segments_.size()));
     removed_segments.assign(spare_segments_.begin(), first_kept);
     spare_segments_.erase(spare_segments_.begin(), first_kept);
   }

@@ -52,12 +52,7 @@ class SegmentedLog {
   absl::Status release_before(LogPosition position);
   [[nodiscard]] bool has_segment_before(LogPosition position) const;
 
-  // Writer. Continues in a new file. The earlier ones are retired: none is reused after its release.
-  absl::Status retire_segments();
-  // Whether a retired segment still has a file.
-  [[nodiscard]] absl::StatusOr<bool> has_retired_files() const;
-
-  // Removes the retired spare files, and the oldest others, which tend to be the smallest, until `kept_count` remain.
+  // Removes the oldest spare files, which tend to be the smallest, until `kept_count` remain.
   absl::Status remove_spare_segments(size_t kept_count);
 
   // As Log::read_batches. A chunk has at least one batch unless it is the end.
@@ -97,7 +92,6 @@ class SegmentedLog {
   std::vector<Segment> spare_segments_ ABSL_GUARDED_BY(mutex_);
   std::atomic<LogPosition> begin_position_ = 0;
   std::atomic<LogPosition> end_position_ = 0;
-  std::atomic<LogPosition> retired_position_ = 0;             // Above the base of exactly the retired segments.
   mutable std::atomic<LogPosition> damage_end_position_ = 0;  // Of the last gap that a read has found.
 
   // The writer's state.

@@ -117,17 +117,6 @@ void ThreadedLog::stop_writer() {
 
 Log& ThreadedLog::get_handle(size_t loop_index) { return *handles_.at(loop_index); }
 
-void ThreadedLog::retire_segments() {
-  MutexLock lock(mutex_);
-  should_retire_ = true;
-  work_signal_.unlock_and_notify(lock);
-}
-
-absl::StatusOr<bool> ThreadedLog::has_retired_files() const {
-  if (should_retire_) return true;
-  return log_->has_retired_files();
-}
-
 SyncStatistics ThreadedLog::get_sync_statistics() const {
   const Duration time = sync_time_;
   return {sync_count_, time < Duration::zero() ? time + std::chrono::steady_clock::now().time_since_epoch() : time};
@@ -170,11 +159,7 @@ void ThreadedLog::run_writer() {
     const bool is_committed = commit_group();
     // Also runs on a full disk, where it provides the spare segments that let the commit proceed.
     const bool is_released = check_disk_write(log_->release_before(release_position));
-    // A group that has failed must be repeated at the same position.
-    const bool retires = is_committed && should_retire_;
-    const bool is_retired = retires && check_disk_write(log_->retire_segments());
-    if (is_retired) should_retire_ = false;
-    set_disk_full(!is_committed || !is_released || retires != is_retired);
+    set_disk_full(!is_committed || !is_released);
   }
   if (!is_disk_full_) check_disk_write(log_->seal_last_group());
 }
@@ -194,7 +179,7 @@ bool ThreadedLog::wait_for_work() {
 
 MonotonicTime ThreadedLog::get_work_deadline(MonotonicTime idle_time) const {
   if (is_disk_full_) return idle_time + kFullDiskRetryInterval;
-  if (requested_release_ != 0 || should_retire_) return idle_time;
+  if (requested_release_ != 0) return idle_time;
   return std::min(commit_deadline_.load(), log_->is_sealed() ? MonotonicTime::max() : idle_time + kSealDelay);
 }
 

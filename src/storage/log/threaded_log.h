@@ -37,11 +37,6 @@ class ThreadedLog {
 
   Log& get_handle(size_t loop_index);
 
-  // Makes the writer call SegmentedLog::retire_segments. Thread-safe.
-  void retire_segments();
-  // Whether that call is pending, or a file from before it remains. Thread-safe. Blocks.
-  [[nodiscard]] absl::StatusOr<bool> has_retired_files() const;
-
   [[nodiscard]] SyncStatistics get_sync_statistics() const;
 
   // Finishes the group in progress and seals it. No later batch becomes durable. The loops may still be running.
@@ -74,8 +69,7 @@ class ThreadedLog {
   const std::unique_ptr<SegmentedLog> log_;
   std::vector<std::unique_ptr<Handle>> handles_;
   std::atomic<size_t> queued_bytes_ = 0;
-  std::atomic<bool> should_retire_ = false;  // Set under mutex_.
-  std::atomic<bool> is_disk_full_ = false;   // The writer's last attempt failed.
+  std::atomic<bool> is_disk_full_ = false;  // The writer's last attempt failed.
   std::atomic<FreeSpace> free_space_ = FreeSpace::kSufficient;
   // Written by the writer only. During a sync, its start time is subtracted from the total, which is then negative.
   std::atomic<Duration> sync_time_{};

@@ -187,18 +187,6 @@ void MergingStore::merge_indexed_record(ShardId shard_id, const StoreName& store
                !is_purged_store(store_name) ? kNeverPurged : get_purge_index_time(key, record, purge_interval_micros_));
 }
 
-void MergingStore::remove_local_keys(ShardId shard_id, KeySelector select_keys, Callback<bool> on_done) {
-  auto step = [select_keys = std::move(select_keys)](
-                  RecordSource& source) mutable -> absl::StatusOr<std::vector<RecordReplacement>> {
-    TIDEMARK_ASSIGN_OR_RETURN(std::vector<std::string> keys, select_keys(source));
-    std::vector<RecordReplacement> removals;
-    for (std::string& key : keys) removals.push_back({.key = std::move(key)});
-    return removals;
-  };
-  if (can_run_index_step(shard_id)) return run_index_step(shard_id, std::move(step), std::move(on_done));
-  schedule_index_task({}, [on_done = std::move(on_done)]() mutable { on_done(false); });
-}
-
 void MergingStore::index_record(ShardId shard_id, const StoreName& store_name, RecordKind kind, std::string_view key,
                                 ClockMicros index_time) {
   if (kind == RecordKind::kPartitionTombstones) handle_partition_tombstones(shard_id, store_name, key);

@@ -32,9 +32,6 @@ class MergingStore : public StoreHandle, protected DamageRepair, private IndexSt
   [[nodiscard]] bool may_lack_fences(ShardId shard_id) const override;
   [[nodiscard]] bool is_shard_damaged(ShardId shard_id) const override;
   void accept_damage(ShardId shard_id, Task on_done) override;
-  void remove_local_keys(ShardId shard_id, KeySelector select_keys, Callback<bool> on_done) override;
-  void sweep_indexes(ShardId shard_id) override { indexes_->sweep_shard(shard_id); }
-  [[nodiscard]] bool is_scanning_indexes(ShardId shard_id) override { return indexes_->is_scanning(shard_id); }
   DamageRepair& get_damage_repair() override { return *this; }
 
  protected:

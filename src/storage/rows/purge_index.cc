@@ -50,23 +50,6 @@ std::string make_sweep_marker_key(ShardId shard_id, const StoreName& store_name)
   return make_store_prefix(shard_id, kSweepMarkerStore) + make_store_prefix(shard_id, store_name);
 }
 
-absl::StatusOr<std::vector<std::string>> find_orphaned_entries(RecordSource& source, KeyRange& range) {
-  std::vector<std::string> keys;
-  TIDEMARK_RETURN_IF_ERROR(
-      source.scan_records(range, ScanDirection::kAscending, [&](std::string_view key, std::string_view /*record*/) {
-        keys.emplace_back(key);
-        return keys.size() < kMaxSeekCount;
-      }));
-  std::string next_start = keys.size() < kMaxSeekCount ? range.end : get_next_key(keys.back());
-  std::vector<std::string> orphaned_keys;
-  for (std::string& key : keys) {
-    TIDEMARK_ASSIGN_OR_RETURN(const std::string_view record, source.get_record(read_indexed_key(key)));
-    if (record.empty()) orphaned_keys.push_back(std::move(key));
-  }
-  range.start = std::move(next_start);
-  return orphaned_keys;
-}
-
 absl::StatusOr<std::vector<std::string>> IndexSweep::run_step(RecordSource& source) {
   if (store_prefixes_.empty()) TIDEMARK_RETURN_IF_ERROR(load_markers(source));
   std::vector<std::string> keys;

@@ -29,10 +29,6 @@ std::string_view read_indexed_key(std::string_view index_key);
 // The key of an empty record, which states that the index may still list records of the fenced `store_name`.
 std::string make_sweep_marker_key(ShardId shard_id, const StoreName& store_name);
 
-// Returns the keys of the first few entries of `range` whose records no longer exist, and advances `range` past the
-// examined ones. Such an entry holds a deleted row's key until the row would have expired.
-absl::StatusOr<std::vector<std::string>> find_orphaned_entries(RecordSource& source, KeyRange& range);
-
 // Removes the index entries from `start_time` on of the stores that have a sweep marker, and then those markers. It
 // costs the removed entries, plus a seek for each index time and marker; other stores' entries are skipped.
 class IndexSweep {

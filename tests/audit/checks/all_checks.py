@@ -1,6 +1,6 @@
 """Runs every check. journal/black-box-audit.md maps the promises to their rules."""
 
-from audit.checks import access, archives, conditional, delays, feeds, indexes, nodes, rows, schema, usage
+from audit.checks import access, archives, conditional, delays, indexes, nodes, rows, schema
 from audit.history import Operation, Violation
 
 CHECKS = [
@@ -10,8 +10,6 @@ CHECKS = [
     rows.check_outages,
     indexes.check_lookups,
     archives.check_final_restores,
-    feeds.check_feed_changes,
-    usage.check_usage,
     schema.check_racing_definitions,
     schema.check_invalid_answers,
     schema.check_defaults,

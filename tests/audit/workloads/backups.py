@@ -20,11 +20,9 @@ RunAdmin = Callable[..., subprocess.CompletedProcess[str]]
 
 
 def record_command(history: list[Operation], run_admin: RunAdmin, kind: str, *arguments: object) -> Operation:
-    """The command `usage` has no retries."""
-    arguments += () if kind == "usage" else ("--retry-seconds", 15)
     operation = Operation(kind, "admin")
     try:
-        operation.detail = json.loads(run_admin(kind, *arguments, "--json").stdout)
+        operation.detail = json.loads(run_admin(kind, *arguments, "--retry-seconds", 15, "--json").stdout)
         operation.outcome = Outcome.SUCCESS
     except RuntimeError as error:
         operation.error = str(error)[-400:]

@@ -23,8 +23,7 @@ class Tenant:
     added_columns: list[str] = field(default_factory=list)
     # Whether the keyspace has had a history since its creation.
     has_history: bool = False
-    # These exist once the feature workloads have started. The first two have the columns of the other tables.
-    feed_table: str | None = None
+    # These exist once the feature workloads have started. The first has the columns of the other tables.
     backfill_table: str | None = None
     counter_table: str | None = None
     choice_counter: "itertools.count[int]" = field(default_factory=itertools.count)
@@ -35,15 +34,13 @@ class Tenant:
 
     @property
     def permanent_tables(self) -> list[str]:
-        feature_tables = filter(None, [self.feed_table, self.backfill_table, self.counter_table])
+        feature_tables = filter(None, [self.backfill_table, self.counter_table])
         return [f"{self.name}.shipments", f"{self.name}.invoices", *feature_tables]
 
     def choose_table(self, generator: random.Random) -> str:
         churn_table = self.churn_table
         if churn_table and generator.random() < 0.15:
             return churn_table
-        if self.feed_table and generator.random() < 0.15:
-            return self.feed_table
         if self.backfill_table and generator.random() < 0.1:
             return self.backfill_table
         return self.permanent_tables[generator.random() < 0.2]

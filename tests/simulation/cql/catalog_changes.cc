@@ -68,9 +68,7 @@ Change make_creation(Table& table) {
   return {
       fmt::format("CREATE TABLE IF NOT EXISTS {} (k int, c int, {}, PRIMARY KEY (k, c)){}", table.get_qualified_name(),
                   table.has_counters ? "a counter, b counter" : "a int, b int, l list<int>",
-                  table.is_in_backfill_mode ? " WITH tombstone_gc = {'mode': 'disabled'}"
-                  : table.has_feed          ? " WITH cdc = {'enabled': true}"
-                                            : ""),
+                  table.is_in_backfill_mode ? " WITH tombstone_gc = {'mode': 'disabled'}" : ""),
       &table,
       std::nullopt,
       {{&table.exists, true}}};
@@ -116,7 +114,6 @@ void create_catalog(Workload& workload) {
     for (const char* table_name : {"stable", "changing"}) {
       Table& table = history.tables.emplace_back(Table{keyspace, table_name, has_counters});
       table.is_in_backfill_mode = !has_counters && workload.draw_feature(Feature::kExplicitTimestamps, 0.5);
-      table.has_feed = !has_counters && workload.features.contains(Feature::kFeed);
       changes.push_back(make_creation(table));
       if (!has_counters && workload.draw_feature(Feature::kIndexes, 0.6))
         std::ranges::copy(make_index_changes(table, /*is_creation=*/true), std::back_inserter(changes));

@@ -20,7 +20,6 @@ enum class Feature : uint8_t {
   kAlter,
   kIndexes,  // Not with kFormat4.
   kHistory,  // Not with kFormat4.
-  kFeed,     // Only on request. Not with kFormat4 or kExplicitTimestamps.
   kRoles,
   kPipelining,
   kPrepared,
@@ -48,7 +47,6 @@ inline const std::map<std::string, Feature> kFeaturesByName{{"conditions", Featu
                                                             {"alter", Feature::kAlter},
                                                             {"indexes", Feature::kIndexes},
                                                             {"history", Feature::kHistory},
-                                                            {"feed", Feature::kFeed},
                                                             {"roles", Feature::kRoles},
                                                             {"pipelining", Feature::kPipelining},
                                                             {"prepared", Feature::kPrepared},

@@ -37,7 +37,6 @@ struct Table {
   std::string name;
   bool has_counters = false;
   bool is_in_backfill_mode = false;
-  bool has_feed = false;
   CatalogFlag exists{true};
   CatalogFlag has_added_column{false};
   CatalogFlag has_indexes{false};  // On `a` and on `l`.

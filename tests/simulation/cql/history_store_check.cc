@@ -54,7 +54,7 @@ void HistoryStoreCheck::read_replica(Node& node, ShardId shard_id, Callback<Samp
         if (!chunk.ok()) return;
         const auto records = storage::decode_chunk(sample.shard_id, chunk->data);
         for (const storage::ChunkRecord& record : records.value()) {
-          if (record.parsed_key.store_name == kHistoryStore && record.parsed_key.partition_key == kHistoryPartitionKey)
+          if (record.parsed_key.store_name == kHistoryStore)
             sample.entries.emplace(record.parsed_key.clustering_key, record.record);
         }
         on_done(std::move(sample));

@@ -28,9 +28,7 @@ constexpr int32_t kNoMetadataFlag = 0x04;
 
 constexpr int32_t kRowsResult = 2;
 constexpr int32_t kPreparedResult = 4;
-constexpr uint16_t kTimeuuidType = 0x0f;
 constexpr uint16_t kListType = 0x20;
-constexpr uint16_t kMapType = 0x21;
 
 const std::map<Consistency, std::string> kConsistencyNames{{Consistency::kQuorum, "QUORUM"},
                                                            {Consistency::kLocalQuorum, "LOCAL_QUORUM"},
@@ -79,10 +77,8 @@ std::vector<Column> read_columns(ByteReader& reader, int32_t flags, int32_t colu
       read_string(reader);
       read_string(reader);
     }
-    std::string name = read_string(reader);
-    const auto type = read_number<uint16_t>(reader);
-    columns.push_back({std::move(name), type == kListType, type == kTimeuuidType || type > kListType});
-    if (type >= kListType) reader.read_bytes(sizeof(uint16_t) * (type == kMapType ? 2 : 1));
+    columns.push_back({read_string(reader), read_number<uint16_t>(reader) == kListType});
+    if (columns.back().is_list) read_number<uint16_t>(reader);
   }
   return columns;
 }
@@ -95,11 +91,10 @@ void read_metadata(ByteReader& reader, const std::vector<Column>& prepared_colum
   if (std::ssize(response.columns) != column_count) reader.set_failed();
 }
 
-Value decode_value(std::string_view bytes, const Column& column) {
-  if (bytes.empty() || column.is_opaque) return {bytes.begin(), bytes.end()};
+Value decode_value(std::string_view bytes, bool is_list) {
+  if (bytes.empty()) return {};
   if (bytes.size() == 1) return {bytes[0]};
-  if (!column.is_list)
-    return {bytes.size() == 8 ? cql::decode_number<int64_t>(bytes) : cql::decode_number<int32_t>(bytes)};
+  if (!is_list) return {bytes.size() == 8 ? cql::decode_number<int64_t>(bytes) : cql::decode_number<int32_t>(bytes)};
   ByteReader reader(bytes);
   Value elements(read_number<int32_t>(reader));
   for (int64_t& element : elements) element = cql::decode_number<int32_t>(cql::read_value(reader).bytes);
@@ -121,7 +116,7 @@ void read_result(ByteReader& reader, const std::vector<Column>& prepared_columns
   response.rows.resize(read_number<int32_t>(reader));
   for (ResultRow& row : response.rows) {
     for (const Column& column : response.columns)
-      row[column.name] = decode_value(cql::read_value(reader).bytes, column);
+      row[column.name] = decode_value(cql::read_value(reader).bytes, column.is_list);
   }
   if (!reader.is_at_end()) reader.set_failed();
 }

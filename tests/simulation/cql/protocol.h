@@ -42,7 +42,6 @@ struct Request {
 struct Column {
   std::string name;
   bool is_list = false;
-  bool is_opaque = false;  // Its Value has one element for each byte.
 };
 
 struct PreparedStatement {

@@ -6,7 +6,6 @@
 #include "simulation/cql/data_check.h"
 #include "simulation/cql/episode.h"
 #include "simulation/cql/error_check.h"
-#include "simulation/cql/feed_check.h"
 #include "simulation/cql/history_store_check.h"
 #include "simulation/cql/read_generator.h"
 #include "simulation/fault_injector.h"
@@ -29,13 +28,9 @@ constexpr Duration kExpiryTime = 7s;
 Features draw_features(Simulator& simulator, const FeatureSelection& selection) {
   Features features = selection.required;
   for (const auto& [name, feature] : kFeaturesByName) {
-    if (feature == Feature::kFeed) continue;
     const bool is_rare =
         feature == Feature::kFormat4 || feature == Feature::kDiskLoss || feature == Feature::kClockErrors;
     if (simulator.draw_chance(is_rare ? 0.3 : 0.6) && !selection.excluded.contains(feature)) features.insert(feature);
-  }
-  if (features.contains(Feature::kFeed)) {
-    for (const Feature feature : {Feature::kFormat4, Feature::kExplicitTimestamps}) features.erase(feature);
   }
   if (features.contains(Feature::kFormat4)) {
     for (const Feature feature :
@@ -112,14 +107,12 @@ class Scenario {
     if (simulator_.draw_chance(0.7))
       simulator_.run_until([this] { return promises_.first_epoch_time <= simulator_.get_time(); }, 5s);
     if (workload_.features.contains(Feature::kHistory)) history_store_check_.emplace(cluster_);
-    if (workload_.features.contains(Feature::kFeed)) feed_check_.emplace(servers_, workload_);
     workload_.add_clients();
     wait_for_connections();
     run_episodes();
     promises_.convergence_time = simulator_.get_time();
     read_from_all_nodes();
     if (history_store_check_) history_store_check_->check_history();
-    if (feed_check_) feed_check_->check_feeds();
     start_episode(workload_, /*is_sequential=*/true);
     wait_until_idle();
     check_data(workload_.history, promises_, simulator_);
@@ -225,7 +218,6 @@ class Scenario {
   Promises promises_;
   std::optional<FaultInjector> fault_injector_;
   std::optional<HistoryStoreCheck> history_store_check_;
-  std::optional<FeedCheck> feed_check_;
 };
 
 }  // namespace

@@ -23,13 +23,5 @@ TEST(CqlScenarioTest, SeedReplaysExactly) {
   for (uint64_t seed = 1; seed <= 20; ++seed) ASSERT_EQ(record_run(seed), record_run(seed)) << "seed=" << seed;
 }
 
-TEST(CqlScenarioTest, FeedsHaveEveryChange) {
-  spdlog::set_level(spdlog::level::off);
-  for (uint64_t seed = 1; seed <= 60; ++seed) {
-    Simulator simulator(seed);
-    EXPECT_NO_THROW(run_cql_scenario(simulator, {.required = {Feature::kFeed}})) << "seed=" << seed;
-  }
-}
-
 }  // namespace
 }  // namespace tidemark::simulation::application

@@ -119,16 +119,6 @@ TEST_F(RebalanceTest, SpareTakesOnlyReplicasOfExpiredMember) {
   EXPECT_FALSE(change_members(record_, {NodeId{2}}, {}).ok());
 }
 
-TEST_F(RebalanceTest, DnsNameNeedsFormat5) {
-  create_cluster(3, 0);
-  Member member = test::make_members(4).back();
-  member.set_cql_address("db4.example.com:9042");
-  record_.set_active_format(format::kFormat4);
-  EXPECT_THAT(std::string(register_member(record_, member).message()), HasSubstr("needs format 5"));
-  record_.set_active_format(format::kFormat5);
-  EXPECT_TRUE(register_member(record_, member).ok());
-}
-
 TEST_F(RebalanceTest, OutageStartsNoCopy) {
   create_cluster(9, 3);
   expire_nodes({NodeId{1}, NodeId{4}});

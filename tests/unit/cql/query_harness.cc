@@ -5,7 +5,6 @@
 #include "base/check.h"
 #include "base/status_macros.h"
 #include "cql/types/json.h"
-#include "model/history.h"
 #include "model/mutation.h"
 
 namespace tidemark::cql {
@@ -92,13 +91,7 @@ void QueryHarness::define_table(const std::string& name, const std::vector<std::
   table.mutable_generation_start()->set_is_truncation(latest_tables_.contains(name));
   table.set_store_format(store_name.format);
   table.mutable_options()->set_keeps_tombstones(keeps_tombstones);
-  *table.mutable_options()->mutable_change_feed() = change_feed;
   for (const std::string& column : columns) add_attribute(table, column);
-  for (catalog::Attribute& attribute : *table.mutable_attributes()) {
-    for (const catalog::UserType& type : keyspace_.user_types()) {
-      if (attribute.cql_type() == type.name()) attribute.add_user_type_names(type.name());
-    }
-  }
   const auto keyspace = std::make_shared<catalog::CachedKeyspace>();
   keyspace->descriptor = keyspace_;
   const auto cached = std::make_shared<catalog::CachedTable>();
@@ -212,7 +205,7 @@ void QueryHarness::write_mutation(const clock::AssignedVersion& /*assigned*/, Sh
   ++write_count;
   if (holds_writes) return held_writes.push_back(std::move(on_done));
   if (const auto result = take_result(); result.outcome != Outcome::kSuccess) return on_done(result);
-  on_done({apply_mutation(shard_id, mutation) == ApplyResult::kApplied ? Outcome::kSuccess : Outcome::kFenced});
+  on_done({store_.apply_mutation(shard_id, mutation) == ApplyResult::kApplied ? Outcome::kSuccess : Outcome::kFenced});
 }
 
 void QueryHarness::write_batch(const clock::AssignedVersion& /*assigned*/, std::vector<batch::Part> parts,
@@ -221,7 +214,7 @@ void QueryHarness::write_batch(const clock::AssignedVersion& /*assigned*/, std::
   for (const batch::Part& part : parts) {
     if (store_.is_fenced(part.shard_id, part.mutation)) return on_done({Outcome::kFenced});
   }
-  for (const batch::Part& part : parts) apply_mutation(part.shard_id, part.mutation);
+  for (const batch::Part& part : parts) store_.apply_mutation(part.shard_id, part.mutation);
   on_done({Outcome::kSuccess});
 }
 
@@ -239,21 +232,6 @@ void QueryHarness::read_rows(ShardId shard_id, replication::ReadLevel level, std
   });
   if (read_delay == Duration{}) return on_done(std::move(result));
   schedule_task(read_delay, [on_done = std::move(on_done), result]() mutable { on_done(result); });
-}
-
-void QueryHarness::read_closed_rows(ShardId shard_id, ClockMicros min_closed_micros, std::string request,
-                                    Callback<coordination::ClosedReadResult> on_done) {
-  const ClockMicros closed_micros = read_clock().value() - closed_timestamp_lag / std::chrono::microseconds(1);
-  if (closed_micros < min_closed_micros) return on_done({Outcome::kTimeout, closed_micros});
-  read_rows(shard_id, replication::ReadLevel::kLocal, std::move(request),
-            [closed_micros, on_done = std::move(on_done)](const replication::ReadResult& result) mutable {
-              on_done({result.outcome, closed_micros, result.rows});
-            });
-}
-
-ApplyResult QueryHarness::apply_mutation(ShardId shard_id, std::string_view mutation) {
-  derive_history_mutations(mutation, [&](std::string_view entry) { store_.apply_mutation(shard_id, entry); });
-  return store_.apply_mutation(shard_id, mutation);
 }
 
 const catalog::TablePointer* QueryHarness::find_table(std::string_view /*keyspace_name*/, std::string_view table_name) {

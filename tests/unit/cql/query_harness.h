@@ -89,11 +89,6 @@ class QueryHarness : public Scheduler,
   void read_rows(ShardId shard_id, replication::ReadLevel level, std::string request,
                  Callback<replication::ReadResult> on_done) override;
 
-  void read_closed_rows(ShardId shard_id, ClockMicros min_closed_micros, std::string request,
-                        Callback<coordination::ClosedReadResult> on_done) override;
-  // As a replica does.
-  ApplyResult apply_mutation(ShardId shard_id, std::string_view mutation);
-
   const catalog::TablePointer* find_table(std::string_view keyspace_name, std::string_view table_name) override;
   void load_table(std::string_view keyspace_name, std::string_view table_name, catalog::Freshness freshness,
                   catalog::ResultCallback<catalog::TablePointer> on_done) override;
@@ -131,9 +126,7 @@ class QueryHarness : public Scheduler,
   bool is_request_retry = false;            // See RequestStart::is_retry.
   ClockMicros generation_start_micros = 0;  // Of the tables that are defined next.
   bool keeps_tombstones = false;            // Likewise.
-  catalog::ChangeFeed change_feed;          // Likewise.
-  Duration closed_timestamp_lag = std::chrono::seconds(10);
-  Duration read_delay{};  // Zero answers inside the call.
+  Duration read_delay{};                    // Zero answers inside the call.
   // The results of the next reads and writes. Any but kSuccess leaves the store unchanged.
   std::deque<replication::WriteResult> forced_results;
   // While set, writes have no effect, and their callbacks are kept.

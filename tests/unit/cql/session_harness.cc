@@ -94,10 +94,6 @@ std::vector<TestFrame> SessionHarness::take_frames(Session& session) {
     TIDEMARK_CHECK(reader.is_ok(), "frame {} is truncated", frames.size() - 1);
     if ((header.flags & kCompressedFlag) != 0)
       frames.back().body = decompress_body(frames.back().body, kMaxRequestBytes).value();
-    constexpr size_t kTraceIdBytes = 16;
-    if ((header.flags & kTracingFlag) == 0) continue;
-    TIDEMARK_CHECK(frames.back().body.size() >= kTraceIdBytes, "frame {} has a truncated trace id", frames.size() - 1);
-    frames.back().body.erase(0, kTraceIdBytes);
   }
   return frames;
 }

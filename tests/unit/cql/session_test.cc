@@ -8,7 +8,6 @@
 #include "cql/protocol/response.h"
 #include "cql/scheduling/overload_pacer.h"
 #include "cql/session/prepared_cache.h"
-#include "cql/session/request_description.h"
 #include "cql/syntax/lexer.h"
 #include "cql/system/token_ring.h"
 #include "model/token.h"
@@ -337,33 +336,15 @@ TEST_F(SessionTest, StatisticsNameTheHotKeyAndTheSlowRequest) {
   cluster.run_for(10s);
   database.run_task();
 
-  const TrafficSample sample = host.take_traffic_sample();
-  const PartitionSample& hot_partition =
-      sample.partitions.at({"heavy.items", compute_token(encode_number<int32_t>(0))});
-  EXPECT_EQ(hot_partition.key, "id = 0");
-  EXPECT_NEAR(hot_partition.request_count, 5000, 2500);
-  EXPECT_LT(sample.partitions.size(), 400);
-  ASSERT_FALSE(sample.slow_requests.empty());
-  const SlowRequest& request = sample.slow_requests.back();
-  EXPECT_EQ(request.statement, "SELECT * FROM light.items WHERE id = ?");
-  EXPECT_EQ(request.details.partition_key, "id = 1");
-  EXPECT_EQ(request.latency, 10s);
   const SessionStatistics statistics = merge_statistics({host.get_statistics(), {}});
+  ASSERT_EQ(statistics.hot_keys.size(), 1);
+  EXPECT_EQ(statistics.hot_keys[0].table_name, "heavy.items");
+  EXPECT_EQ(statistics.hot_keys[0].token, compute_token(encode_number<int32_t>(0)));
+  EXPECT_NEAR(statistics.hot_keys[0].requests_per_second, 500, 200);
+  ASSERT_FALSE(statistics.slow_requests.empty());
+  EXPECT_EQ(statistics.slow_requests[0].table_name, "light.items");
+  EXPECT_EQ(statistics.slow_requests[0].latency, 10s);
   EXPECT_EQ(statistics.tenants.at("keyspace:heavy").request_counts[to_underlying(RequestKind::kWrite)], 5000);
-}
-
-TEST(RequestDescriptionTest, RedactionLeavesNoConstantOrComment) {
-  EXPECT_EQ(redact_statement("ALTER ROLE a /* secret */ WITH PASSWORD = 'se''cret' AND LOGIN = true"),
-            "ALTER ROLE a WITH PASSWORD = ? AND LOGIN = ?");
-  EXPECT_EQ(redact_statement("UPDATE t SET \"V\" = {$$secret$$: 0xff}, d = 1h WHERE k = -1.5"),
-            "UPDATE t SET \"V\" = {?: ?}, d = ? WHERE k = ?");
-  for (const std::string& value : {std::string("'secret"), "'secret" + std::string(20'000, 'x') + "'"})
-    EXPECT_THAT(redact_statement("INSERT INTO t (k) VALUES (" + value), testing::Not(testing::HasSubstr("secret")));
-}
-
-TEST(RequestDescriptionTest, TruncatedTextIsValidUtf8) {
-  EXPECT_EQ(truncate_text("a\u00e9b", 2), "a...");
-  EXPECT_EQ(truncate_text("a\xff"), "a\\xff");
 }
 
 TEST(StatisticsTest, MergeKeepsOnlyTheBusiestTenants) {

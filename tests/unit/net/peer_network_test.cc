@@ -44,8 +44,7 @@ class TestNode {
 
   void set_peer(NodeId node_id, const TestNode& peer) { set_peer_address(node_id, peer.identity_.listen_address); }
   void set_peer_address(NodeId node_id, const SocketAddress& address) {
-    network_->get_directory().set_addresses(
-        {{node_id, {address.format_address().substr(0, address.format_address().rfind(':')), address.get_port()}}});
+    network_->get_directory().set_addresses({{node_id, address}});
   }
 
   // Retries while the link is down, which a loaded machine can cause.

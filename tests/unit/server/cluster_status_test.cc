@@ -152,7 +152,7 @@ TEST(ClusterStatusTest, FailuresSetTheHealthAndPermitStoppingOnlyTheirNode) {
   }
 }
 
-TEST(ClusterStatusTest, SlowDiskSlowWritesAndRefusedConnectionsDegradeTheHealth) {
+TEST(ClusterStatusTest, SlowDiskAndRefusedConnectionsDegradeTheHealth) {
   Reports cluster(9);
   TrafficCounts& traffic = *cluster.reports[4]->mutable_traffic();
   traffic.set_sync_count(10);
@@ -161,22 +161,6 @@ TEST(ClusterStatusTest, SlowDiskSlowWritesAndRefusedConnectionsDegradeTheHealth)
   traffic.clear_sync_micros();
   traffic.set_connection_refusal_count(1);
   EXPECT_THAT(cluster.get_status().summary(), HasSubstr("Degraded: node 5 refuses connections"));
-  cql::TrafficSample sample{.request_count = 100};
-  sample.latency_counts[to_underlying(cql::RequestKind::kWrite)][20] = 100;  // From 1 to 2 s.
-  traffic = convert_sample(sample);
-  EXPECT_THAT(cluster.get_status().summary(), HasSubstr("Degraded: writes are slow, with a p99 of 1990 ms"));
-}
-
-TEST(ClusterStatusTest, StrongReadsAndConditionalWritesRaiseNoAlarm) {
-  Reports cluster(45);
-  for (auto& report : cluster.reports) {
-    cql::TrafficSample sample{.request_count = 1000};
-    sample.latency_counts[to_underlying(cql::RequestKind::kRead)][0] = 900;
-    sample.latency_counts[to_underlying(cql::RequestKind::kRead)][14] = report->node_id() % 7 == 0 ? 50 : 0;
-    sample.latency_counts[to_underlying(cql::RequestKind::kConditional)][19] = 50;
-    *report->mutable_traffic() = convert_sample(sample);
-  }
-  EXPECT_THAT(cluster.get_status().problems(), testing::IsEmpty());
 }
 
 TEST(ClusterStatusTest, ProgressOfJoinKeepsItsTotalAndNamesTheNodeThatIsDown) {
@@ -244,6 +228,7 @@ TEST(TrafficTimelineTest, SumsTheLoopsOfEachWindowAndForgetsOldOnes) {
   EXPECT_EQ(traffic.failure_percent(), 2);
   EXPECT_NEAR(traffic.write_p99_millis(), 1.5, 0.01);
   EXPECT_FALSE(traffic.has_read_p99_millis());
+  EXPECT_EQ(timeline.get_history(now).windows_size(), TrafficTimeline::kWindowCount);
   EXPECT_EQ(timeline.get_latest_window(now + 2 * kTrafficWindow).request_count(), 0);
 }
 
@@ -270,17 +255,12 @@ TEST(StatusPageTest, EscapesEveryString) {
   cluster.reports[5]->set_unready_reason(hostile);
   cluster.reports[42] = absl::UnavailableError(hostile);
   (*cluster.reports[0]->mutable_traffic()->mutable_tenants())[hostile].set_request_count(1);
-  Diagnosis diagnosis;
-  diagnosis.mutable_tenant()->set_name(hostile);
-  diagnosis.add_hot_partitions()->set_key(hostile);
-  diagnosis.add_costly_statements()->set_statement(hostile);
-  diagnosis.add_slow_requests()->set_values(hostile);
-  diagnosis.add_slow_requests()->set_tenant(hostile);
-  diagnosis.add_hot_partitions()->set_table(hostile);
-  diagnosis.add_slow_requests()->set_table(hostile);
-  diagnosis.add_problems()->set_title(hostile);
-  const std::string page = render_status_page(cluster.get_status(), diagnosis, {});
-  EXPECT_THAT(page, testing::Not(HasSubstr("<script>")));
+  ActivityReport activity;
+  activity.add_hot_keys()->set_table(hostile);
+  activity.add_slow_requests()->set_table(hostile);
+  activity.add_slow_requests()->set_tenant(hostile);
+  const std::string page = render_status_page(cluster.get_status(), {}, activity);
+  EXPECT_THAT(page, testing::Not(HasSubstr("<script")));
   EXPECT_THAT(page, HasSubstr("<h1>&quot;&#39;&gt;&lt;script&gt;alert(1)&lt;/script&gt;&amp;</h1>"));
 }
 

@@ -42,15 +42,6 @@ TEST(ConfigTest, AppliesDefaults) {
   EXPECT_FALSE(config.session.is_authentication_enabled);
 }
 
-TEST(ConfigTest, DnsNamesNeedFormat5AndSecurity) {
-  const std::string text = replace_text("127.0.0.2", "db.example.com");
-  const std::string security = std::string(kAuthentication) + kTls + kAdmin;
-  EXPECT_EQ(parse_text(text + security).value().peer_address, (Address{"db.example.com", 2}));
-  EXPECT_THAT(get_error(text), HasSubstr("because the node has a DNS name"));
-  EXPECT_THAT(get_error(absl::StrReplaceAll(text, {{"[cluster]", "[cluster]\ninitial_format = 4"}}) + security),
-              HasSubstr("must be at least 5"));
-}
-
 TEST(ConfigTest, DerivesLoopCountFromDedicatedCores) {
   const Config config = parse_text("dedicated_cores = [5, 2, 3]\n" + std::string(kMinimalConfig)).value();
   EXPECT_EQ(config.dedicated_cores, (std::vector{5, 2, 3}));
@@ -82,7 +73,7 @@ TEST(ConfigTest, ErrorIsOneLineThatNamesKey) {
       {replace_text("node_id = 2\n", "node_id = 4\n"), R"("node_id" is 4, which is not in cluster.members)"},
       {replace_text(", \"europe\"]", "]"), R"("cluster.regions" must name exactly three regions)"},
       {replace_text("region = \"west\"", "region = \"West\""), R"(is "West", which is not in cluster.regions)"},
-      {replace_text("127.0.0.2:2", "db 2:7000"), R"("cluster.members.peer_address" is invalid: "db 2:7000")"},
+      {replace_text("127.0.0.2:2", "db2:7000"), R"("cluster.members.peer_address" is invalid: "db2:7000")"},
       {replace_text("127.0.0.2:2", "0.0.0.0:2"), "0.0.0.0:2 cannot be dialed"},
       {minimal + "seeds = ['127.0.0.1:3']", R"("cluster.name" cannot be combined with cluster.seeds)"},
       {minimal + "[tls]\nca_file = 'ca.pem'", R"("tls.certificate_file" is required)"},

@@ -370,32 +370,5 @@ TEST(SegmentedLogCrashTest, DoesNotTrustCachedDataAfterSyncFailedDuringEarlierRe
   });
 }
 
-TEST_F(SegmentedLogTest, RetiredSegmentsAreRemovedInsteadOfReused) {
-  append_groups(30);
-  ASSERT_TRUE(log->release_before(log->get_end_position() / 2).ok());
-  const DurableMark mark{boot_id, log->get_end_position()};
-  ASSERT_TRUE(log->retire_segments().ok());
-  ASSERT_TRUE(log->remove_spare_segments(100).ok());
-  EXPECT_TRUE(log->has_retired_files().value());
-  ASSERT_TRUE(log->release_before(log->get_end_position()).ok());
-  const BatchMap old_batches = std::exchange(expected, {});
-  append_groups(8, 10);
-  ASSERT_TRUE(log->remove_spare_segments(100).ok());
-  EXPECT_FALSE(log->has_retired_files().value());
-  const std::vector<std::string> names = disk.list_directory(kDirectory).value();
-  for (const std::string& name : names) {
-    const std::string contents = read_file(disk, std::string(kDirectory) + "/" + name).value();
-    for (const auto& [position, batch] : old_batches)
-      EXPECT_TRUE(batch.size() < 100 || contents.find(batch.substr(0, 100)) == std::string::npos) << name;
-  }
-  EXPECT_EQ(read_all(*log).value(), expected);
-
-  ASSERT_TRUE(log->retire_segments().ok());
-  ASSERT_TRUE(log->release_before(log->get_end_position()).ok());
-  ASSERT_TRUE(reopen_log().ok());
-  EXPECT_THAT(read_all(*log).value(), IsEmpty());
-  EXPECT_TRUE(log->contains_mark(mark));
-}
-
 }  // namespace
 }  // namespace tidemark::storage
