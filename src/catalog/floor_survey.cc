@@ -10,7 +10,7 @@ namespace tidemark::catalog {
 
 void survey_floor(const Environment& environment, const Notification& notification, const ObjectRevision& floor,
                   Callback<PendingTableIds> on_done) {
-  if (!environment.format_gate.is_active(format::kFormat5)) return on_done(std::nullopt);
+  if (!environment.format_gate.is_active(format::kFormat6)) return on_done(std::nullopt);
   struct Survey {
     std::string request;
     std::set<uint64_t> table_ids;

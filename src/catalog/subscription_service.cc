@@ -43,6 +43,8 @@ void SubscriptionService::handle_call(replication::LocalReplica& replica, NodeId
   }
   if (request.has_written_after_micros())
     return reply(encode_tables(replica.list_tables_written_after(request.written_after_micros())));
+  if (request.has_lists_pending_tables())
+    return reply(encode_tables(list_pending_tables_ ? std::optional(list_pending_tables_()) : std::nullopt));
   if (request.has_survey()) {
     const FloorSurvey& survey = request.survey();
     const ObjectRevision floor{survey.object_id(), survey.revision()};

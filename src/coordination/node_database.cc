@@ -231,8 +231,11 @@ Coroutine<serial::SerialResult> NodeDatabase::decide_request(serial::RequestTime
   serial::SerialResult result;
   if (request.needs_idle_partition) {
     const MonotonicTime start_time = environment_.scheduler.get_time();
-    result = co_await await_callback<serial::SerialResult>(
-        [&](auto on_done) { client.run_request(shard_id, request, times, std::move(on_done)); });
+    result.is_busy = !environment_.format_gate.is_active(format::kFormat6);
+    if (!result.is_busy) {
+      result = co_await await_callback<serial::SerialResult>(
+          [&](auto on_done) { client.run_request(shard_id, request, times, std::move(on_done)); });
+    }
     if (result.is_busy) {
       // A write that the first attempt has preempted needs time too.
       const Duration age = std::min(environment_.scheduler.get_time() - start_time, serial::kSettlementDelay / 2);

@@ -38,7 +38,10 @@ std::span<const FeatureDefinition> get_known_features() {
       FeatureDefinition{.name = "secondary_indexes", .first_format = kFormat5, .first_release = "0.6"},
       FeatureDefinition{.name = "counters", .first_format = kFormat5, .first_release = "0.6"},
       FeatureDefinition{.name = "explicit_timestamps", .first_format = kFormat5, .first_release = "0.6"},
-      FeatureDefinition{.name = "format_6_messages", .first_format = kFormat6, .first_release = "0.7"},
+      FeatureDefinition{.name = "regional_probes", .first_format = kFormat6, .first_release = "0.7"},
+      FeatureDefinition{.name = "retry_checks", .first_format = kFormat6, .first_release = "0.7"},
+      FeatureDefinition{.name = "floor_surveys", .first_format = kFormat6, .first_release = "0.7"},
+      FeatureDefinition{.name = "idle_queries", .first_format = kFormat6, .first_release = "0.7"},
   };
   return kFeatures;
 }

@@ -48,6 +48,7 @@ enum class MessageType : uint8_t {
   kGrantRevocationReply = 53,
   kOpenWritesQuery = 54,
   kOpenWritesReply = 55,
+  kRetryCheck = 56,  // Since format 6. A kLateWriteCheck that the RetryGate may refuse.
 };
 
 using RequestId = uint64_t;
@@ -116,9 +117,8 @@ struct WriteRequestMessage {
 // See WriteRequest::max_visible_micros. It is answered with a WriteReplyMessage.
 struct LateWriteCheckMessage {
   ClockMicros max_visible_micros = 0;
-  bool is_retry = false;
   WriteRequestMessage write;
-  TIDEMARK_FIELDS(max_visible_micros, is_retry, write)
+  TIDEMARK_FIELDS(max_visible_micros, write)
 };
 
 enum class WriteState : uint8_t {
@@ -244,7 +244,7 @@ enum class ReadMode : uint8_t {
   kReportsLeases = 4,    // Since release 0.6, for an empty request. Release 0.5 treats it as kPlain.
 };
 
-// Since format 5. Asks a remote replica which of its entries a regional read in `region` must reflect; see
+// Since format 6. Asks a remote replica which of its entries a regional read in `region` must reflect; see
 // journal/regional-probes.md. The reply omits the region's hedged writes that arrived less than `min_age_micros` ago.
 struct RegionalProbe {
   RegionIndex region = 0;

@@ -21,7 +21,7 @@ struct SerialRequest {
   Version start_version;
   // Of a read: each write that started before this time is applied before the read, or never.
   ClockMicros fence_micros = 0;
-  // Of a read, in format 5: it has not waited for kSettlementDelay, and fails with is_busy if it has to.
+  // Of a read: it has not waited for kSettlementDelay, and fails with is_busy if it has to.
   bool needs_idle_partition = false;
 };
 

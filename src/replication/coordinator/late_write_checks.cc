@@ -36,11 +36,11 @@ bool WriteCoordinator::send_check(RequestId id, Write& write, RegionIndex region
   const WriteRequest& request = write.request;
   if (region != context_.region && request.mutation.size() > kMaxRemoteCheckBytes) return false;
   const LateWriteCheckMessage message{
-      request.max_visible_micros,
-      request.is_retry,
-      {id, 0, ReplyMode::kNone, request.version_micros, request.mutation, context_.region}};
+      request.max_visible_micros, {id, 0, ReplyMode::kNone, request.version_micros, request.mutation, context_.region}};
   const NodeId replica_id = shards_[to_underlying(write.shard_id)].select_route(context_, region);
-  if (!context_.send_message(replica_id, write.shard_id, MessageType::kLateWriteCheck, message)) return false;
+  const bool is_gated = request.is_retry && context_.format_gate.is_active(format::kFormat6);
+  const MessageType type = is_gated ? MessageType::kRetryCheck : MessageType::kLateWriteCheck;
+  if (!context_.send_message(replica_id, write.shard_id, type, message)) return false;
   write.open_attempts |= uint64_t{1} << region;
   return true;
 }

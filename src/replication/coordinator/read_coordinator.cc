@@ -56,7 +56,7 @@ void ReadCoordinator::start_read(ShardId shard_id, ReadLevel level, std::string 
   read.was_sent_directly = is_direct;
   raise_vector(read.floor, positions);
   if (level == ReadLevel::kStrong) return start_probing(id, read);
-  read.is_regional = context_.format_gate.is_active(format::kFormat5);
+  read.is_regional = context_.format_gate.is_active(format::kFormat6);
   if (level != ReadLevel::kUnprobed && shard.needs_probe()) {
     const bool is_floor_lost = shard.probe_demand > shard.satisfied_probe_demand;
     if (!shard.receipt_floor.is_empty() && shard.receipt_floor.list_vectors().empty()) return start_probing(id, read);

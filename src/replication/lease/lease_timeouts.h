@@ -9,6 +9,9 @@ inline constexpr Duration kMaxLeaseDuration = std::chrono::seconds(1);
 
 // A regional read reflects the writes of other regions that were committed this long ago. Part of the protocol.
 inline constexpr Duration kMaxForeignWriteLag = std::chrono::seconds(3);
+// The same for a read under a lease. A coordinator of release 0.6 waits no longer than this.
+inline constexpr Duration kMaxLeasedWriteLag = std::chrono::seconds(2);
+static_assert(kMaxLeasedWriteLag <= kMaxForeignWriteLag);
 
 // How long a loop keeps its leases after a regional read, and after a write.
 inline constexpr Duration kReadDemandDuration = std::chrono::hours(1);

@@ -70,7 +70,7 @@ bool ReadLease::is_valid(MonotonicTime now, const Vector& applied) {
   for (const Renewal& renewal : renewals_) {
     if (!renewal.is_complete(applied)) continue;
     expiry_time_ = std::max(expiry_time_, renewal.expiry_time);
-    max_expiry_time_ = std::max(max_expiry_time_, renewal.start_time + kMaxForeignWriteLag);
+    max_expiry_time_ = std::max(max_expiry_time_, renewal.start_time + kMaxLeasedWriteLag);
   }
   return now < expiry_time_;
 }

@@ -30,7 +30,7 @@ class ReadLease {
 
   [[nodiscard]] bool is_valid(MonotonicTime now, const Vector& applied);
   // Call after is_valid has failed. `applied_for_region` skips the entries of other regions' coordinators. That is
-  // permitted above the grants' published vectors, and within kMaxForeignWriteLag of a renewal that skipped none.
+  // permitted above the grants' published vectors, and within kMaxLeasedWriteLag of a renewal that skipped none.
   [[nodiscard]] bool is_valid_for_region(MonotonicTime now, const Vector& applied, const Vector& applied_for_region);
 
   // Keeps the latest complete renewal for covers_time, however many unanswered ones follow it.

@@ -21,7 +21,7 @@ class Origin {
   explicit Origin(ReplicaState& state) : state_(state), context_(state.context) {}
 
   void handle_write(NodeId sender_id, const WriteRequestMessage& request, bool is_batch_part);
-  void check_late_write(NodeId sender_id, const LateWriteCheckMessage& check);
+  void check_late_write(NodeId sender_id, const LateWriteCheckMessage& check, bool is_retry);
   void handle_acknowledgement(const AcknowledgementMessage& acknowledgement);
 
   // See LocalReplica::find_stream_position.

@@ -13,14 +13,14 @@ constexpr size_t kMaxRepeatedAttemptsPerEntry = 4;
 
 }  // namespace
 
-void Origin::check_late_write(NodeId sender_id, const LateWriteCheckMessage& check) {
+void Origin::check_late_write(NodeId sender_id, const LateWriteCheckMessage& check, bool is_retry) {
   const WriteRequestMessage& request = check.write;
   const Requester requester{sender_id, request.request_id, request.coordinator_region};
   const auto send_state = [&](WriteState state, Sequence sequence = 0) {
     send_write_reply(state_, requester, {.state = state, .region = context_.region, .sequence = sequence});
   };
   const std::chrono::microseconds age(check.max_visible_micros - request.version_micros);
-  if (check.is_retry && request.coordinator_region == context_.region &&
+  if (is_retry && request.coordinator_region == context_.region &&
       !context_.retry_gate.try_admit_retry(age, context_.scheduler.get_time())) {
     return send_state(WriteState::kOverloaded);
   }

@@ -140,8 +140,9 @@ void Replica::handle_message(NodeId sender_id, MessageType type, std::string_vie
         origin_.handle_write(sender_id, write, type == MessageType::kBatchPartRequest);
       });
     case MessageType::kLateWriteCheck:
-      return decode_and_handle<LateWriteCheckMessage>(body,
-                                                      [&](auto& check) { origin_.check_late_write(sender_id, check); });
+    case MessageType::kRetryCheck:
+      return decode_and_handle<LateWriteCheckMessage>(
+          body, [&](auto& check) { origin_.check_late_write(sender_id, check, type == MessageType::kRetryCheck); });
     case MessageType::kAppend:
       return decode_and_handle<AppendMessage>(body, [&](const AppendMessage& append) {
         if (append.header.region < kReplicaCount) followers_[append.header.region].handle_append(append);

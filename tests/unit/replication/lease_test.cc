@@ -92,7 +92,7 @@ TEST(ReadLeaseTest, SkipsEntriesOfOtherRegionsOnlyBrieflyAndAboveThePublishedVec
   ReadLease lease;
   lease.start_renewal(1, kEpoch, {}, kStart, 700ms);
   lease.record_reply({1, 1, false, kEpoch, {}});
-  const MonotonicTime end_time = kStart + kMaxForeignWriteLag;
+  const MonotonicTime end_time = kStart + kMaxLeasedWriteLag;
   lease.start_renewal(2, kEpoch, {}, end_time - 200ms, 700ms);
   lease.record_reply({2, 1, false, kEpoch, {0, 5, 0}, Vector{0, 3, 0}});
   EXPECT_FALSE(lease.is_valid(end_time - 1ms, {0, 3, 0}));
