@@ -12,8 +12,15 @@ constexpr size_t kMaxRunningCount = 32;
 }  // namespace
 
 void FenceQueue::write_fence(uint64_t keyspace_id, std::string mutation, StatusCallback on_done) {
+  auto send_requests = [this, mutation = std::move(mutation)](StatusCallback on_written) mutable {
+    write_to_all_shards(environment_, std::move(mutation), std::move(on_written));
+  };
+  run_fence(keyspace_id, std::move(send_requests), std::move(on_done));
+}
+
+void FenceQueue::run_fence(uint64_t keyspace_id, Callback<StatusCallback> send_requests, StatusCallback on_done) {
   queues_[keyspace_id].push_back(
-      {std::move(mutation), environment_.scheduler.get_time() + kBroadcastTimeout, std::move(on_done)});
+      {std::move(send_requests), environment_.scheduler.get_time() + kBroadcastTimeout, std::move(on_done)});
   start_fences();
 }
 
@@ -35,12 +42,11 @@ void FenceQueue::start_fences() {
       continue;
     }
     ++running_count_;
-    write_to_all_shards(environment_, std::move(fence.mutation),
-                        [this, on_done = std::move(fence.on_done)](const absl::Status& status) mutable {
-                          --running_count_;
-                          on_done(status);
-                          start_fences();
-                        });
+    fence.send_requests([this, on_done = std::move(fence.on_done)](const absl::Status& status) mutable {
+      --running_count_;
+      on_done(status);
+      start_fences();
+    });
   }
 }
 

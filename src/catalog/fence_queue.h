@@ -9,20 +9,23 @@
 
 namespace tidemark::catalog {
 
-// Bounds the fences that one event loop writes at once, since each is a write to every shard. Keyspaces are served
+// Bounds the fences that one event loop writes at once, since each sends requests to every shard. Keyspaces are served
 // round-robin.
 class FenceQueue {
  public:
   // `environment` and the queue must outlive the scheduler's last task.
   explicit FenceQueue(const Environment& environment) : environment_(environment) {}
 
-  // `mutation` is a drop fence, or the floor of a write block.
-  // Yields the result of write_to_all_shards, or Unavailable after waiting for kBroadcastTimeout.
+  // Yields the result of `send_requests`, which counts as one fence until then, or Unavailable after waiting for
+  // kBroadcastTimeout.
+  void run_fence(uint64_t keyspace_id, Callback<StatusCallback> send_requests, StatusCallback on_done);
+
+  // The same for write_to_all_shards.
   void write_fence(uint64_t keyspace_id, std::string mutation, StatusCallback on_done);
 
  private:
   struct WaitingFence {
-    std::string mutation;
+    Callback<StatusCallback> send_requests;
     MonotonicTime deadline;
     StatusCallback on_done;
   };

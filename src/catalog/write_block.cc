@@ -7,6 +7,7 @@
 
 #include "catalog/floor_survey.h"
 #include "catalog/paxos/paxos_timeouts.h"
+#include "catalog/shard_broadcast.h"
 
 namespace tidemark::catalog {
 namespace {
@@ -188,19 +189,21 @@ void enforce_write_block(Context& context, const RegisterKey& key, uint64_t keys
                             on_step(absl::OkStatus());
                           });
     }
-    context.fence_queue.write_fence(keyspace_id, make_floor_mutation(floor),
-                                    [=, &context, on_step = std::move(on_step)](const absl::Status& status) mutable {
-                                      if (!status.ok()) return on_step(status);
-                                      choose_removal_time(context.environment, statement, stopped, list_stores,
-                                                          std::move(on_step));
-                                    });
+    write_to_all_shards(context.environment, make_floor_mutation(floor),
+                        [=, &context, on_step = std::move(on_step)](const absl::Status& status) mutable {
+                          if (!status.ok()) return on_step(status);
+                          choose_removal_time(context.environment, statement, stopped, list_stores, std::move(on_step));
+                        });
   };
-  run_steps(
-      2, 2, start_step,
-      [&environment, statement, stopped, report_result = std::move(report_result)](const absl::Status& status) mutable {
-        status.ok() ? check_removal_time(environment, statement, stopped, std::move(report_result))
-                    : report_result(status);
-      });
+  // The survey and the check send five times as many requests as the floor, so they share its slot of the queue.
+  const auto send_requests = [&environment, statement, stopped, start_step](StatusCallback on_checked) {
+    run_steps(
+        2, 2, start_step,
+        [&environment, statement, stopped, on_checked = std::move(on_checked)](const absl::Status& status) mutable {
+          status.ok() ? check_removal_time(environment, statement, stopped, std::move(on_checked)) : on_checked(status);
+        });
+  };
+  context.fence_queue.run_fence(keyspace_id, send_requests, std::move(report_result));
 }
 
 }  // namespace tidemark::catalog

@@ -50,6 +50,8 @@ class ScheduledRequest {
   virtual void handle_dequeue() = 0;
   // Answers with kOverloaded. The request has not started.
   virtual void send_refusal() = 0;
+  // Such a request stays in its queue however old it is.
+  [[nodiscard]] virtual bool is_topology_query() const { return false; }
 
   const MonotonicTime arrival_time;
   const void* connection_id = nullptr;

@@ -282,8 +282,9 @@ void TenantScheduler::serve_queue(Tenant& tenant, int64_t end_cost, MonotonicTim
     const ScheduledRequest& next = tenant.queue.get_next_request();
     const Duration delay = now - next.arrival_time;
     // The replicas soon forget the attempt that a retry could join, and it would then need a search.
-    const bool is_expired = now - next.send_time > kMaxRequestAge || delay > max_delay ||
+    const bool is_overdue = now - next.send_time > kMaxRequestAge || delay > max_delay ||
                             (next.is_late && next.is_retry && delay > kMaxQueueDelay);
+    const bool is_expired = is_overdue && (is_draining_ || !next.is_topology_query());
     if (!is_expired && !admit_request(next, now)) {
       // Another lane may have room. A whole rotation restores the order.
       if (!has_turn(tenant) || has_room(admission_, next, now)) return;

@@ -9,6 +9,7 @@
 #include "cql/schema/authorization.h"
 #include "cql/schema/catalog_error.h"
 #include "cql/session/client_state.h"
+#include "cql/session/frame_preview.h"
 #include "cql/session/request_recorder.h"
 
 namespace tidemark::cql {
@@ -115,6 +116,8 @@ void ClientRequest::handle_dequeue() {
   tenant->account->queued_bytes -= get_size_bytes();
   client->remove_queued_request(get_size_bytes());
 }
+
+bool ClientRequest::is_topology_query() const { return cql::is_topology_query(opcode, get_body()); }
 
 void ClientRequest::send_refusal() {
   static const absl::Status kError =

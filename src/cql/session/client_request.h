@@ -47,6 +47,7 @@ class ClientRequest final : public ScheduledRequest, public WorkScheduler, priva
   void handle_enqueue() override;
   void handle_dequeue() override;
   void send_refusal() override;
+  [[nodiscard]] bool is_topology_query() const override;
 
   // Whether a statement whose table changed between its compilation and its execution may be compiled again.
   bool allow_retry() { return ++retry_count_ <= kMaxRetryCount; }

@@ -51,7 +51,7 @@ bool shed_statement(ClientState& client, const FrameHeader& header, std::string_
   }
   const std::shared_ptr<Tenant> tenant = preview_tenant(client, header.opcode, body);
   const bool is_late = client.stamper.is_probably_late(peek_timestamp(header.opcode, body), client.arrival_time);
-  if (!scheduler.shed_request(*tenant, &client, is_late)) return false;
+  if (!scheduler.shed_request(*tenant, &client, is_late) || is_topology_query(header.opcode, body)) return false;
   static const std::string kFrame = [] {
     std::string frame;
     const size_t frame_offset = begin_frame(frame, 0, Opcode::kError, 0);
@@ -158,6 +158,7 @@ void dispatch_frame(const ClientPointer& client, const FrameHeader& header, std:
     default:
       if (admission == Admission::kAcceptDated)
         admission = request->stamp.has_timestamp() ? Admission::kAccept : Admission::kRefuseLater;
+      if (admission == Admission::kRefuseLater && request->is_topology_query()) admission = Admission::kAccept;
       if (admission == Admission::kAccept) {
         submit_statement_request(request);
         // The next frame may conflict with a request that is queued, or whose statements are not yet parsed.

@@ -53,6 +53,13 @@ const std::shared_ptr<Tenant>& preview_tenant(ClientState& client, Opcode opcode
                      : select_text_tenant(client, peek_query_text(body), client.sequencer.get_keyspace());
 }
 
+bool is_topology_query(Opcode opcode, std::string_view body) {
+  if (opcode != Opcode::kQuery) return false;
+  // A write to that keyspace is refused, and a batch that begins with one is refused whole.
+  const std::optional<QualifiedName> table = find_table_name(peek_query_text(body));
+  return table && table->keyspace == "system";
+}
+
 Footprint preview_footprint(const ClientRequest& request) {
   Footprint footprint;
   if (request.opcode == Opcode::kExecute) {

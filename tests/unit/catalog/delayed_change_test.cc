@@ -238,7 +238,7 @@ TEST_F(DelayedChangeTest, ConcurrentTruncationsAllSucceed) {
 
 class DrainTest : public CatalogTest {
  protected:
-  DrainTest() : CatalogTest({}, format::kFormat5) {}
+  DrainTest() : CatalogTest({}, format::kNewestFormat) {}
 
   void SetUp() override {
     CatalogTest::SetUp();

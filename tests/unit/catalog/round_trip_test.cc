@@ -8,7 +8,7 @@ using absl::StatusCode;
 
 class RoundTripTest : public CatalogTest {
  protected:
-  RoundTripTest() : CatalogTest({}, format::kFormat5) {}
+  RoundTripTest() : CatalogTest({}, format::kNewestFormat) {}
 
   void SetUp() override {
     CatalogTest::SetUp();
