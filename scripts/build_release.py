@@ -47,11 +47,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     selection = parser.add_mutually_exclusive_group(required=True)
     selection.add_argument("--release", choices=commits)
-    selection.add_argument("--previous", action="store_true", help="build the predecessor of the newest release")
+    selection.add_argument("--previous", action="store_true", help="build the releases that the upgrade tests run")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
-    name = list(commits)[-2] if arguments.previous else arguments.release
-    build_release(name, resolve_commit(name, commits[name]), arguments.jobs)
+    names = [arguments.release]
+    if arguments.previous:
+        # Data of each earlier format starts from the last release that runs in that format.
+        names = sorted({*{number: entry["name"] for entry in releases[:-1] for number in entry["formats"]}.values()})
+    for name in names:
+        build_release(name, resolve_commit(name, commits[name]), arguments.jobs)
 
 
 if __name__ == "__main__":

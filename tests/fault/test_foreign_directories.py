@@ -7,7 +7,7 @@ from pathlib import Path
 
 from support.cluster import BINARY, LocalCluster
 from support.recovery import check_all_nodes, read_refusal, replace_directory, write_sample_rows
-from support.releases import finalize_upgrade, read_tree, start_old_cluster
+from support.releases import read_tree, start_old_cluster, upgrade_to_old_format
 from support.row_writer import RowWriter
 from support.waiting import wait_until
 
@@ -104,7 +104,7 @@ def test_upgraded_cluster_tells_foreign_directory_from_member_that_was_down(
     for pattern in ("*/*/stamp", "*/state/cluster-record"):
         for path in tmp_path.glob(pattern):
             path.unlink()
-    finalize_upgrade(cluster, "--down-node", 1, index=1)
+    upgrade_to_old_format(cluster, 0)
     cluster.restart_nodes(1, 2, binary=BINARY)
 
     cluster.restore_disk(0, tmp_path / "foreign")

@@ -10,7 +10,7 @@ from cassandra.cluster import Session
 from support.backups import run_transfer
 from support.cluster import BINARY, LocalCluster
 from support.large_rows import MIB, check_peak_memory, create_keyspace, execute_with_retries
-from support.releases import check_logs, finalize_upgrade, start_old_cluster
+from support.releases import check_logs, finalize_upgrade, start_old_cluster, upgrade_to_old_format
 from support.row_writer import SMALL_MEMORY_MIB
 
 pytestmark = pytest.mark.measures_resources
@@ -56,7 +56,7 @@ def replace_by_backup(cluster: LocalCluster, session: Session, directory: Path) 
 def test_row_of_66_mib_of_format_2_stays_usable(new_cluster: LocalCluster, tmp_path: Path) -> None:
     start_old_cluster(new_cluster, initial_format=2, node_count=6, memory_mib=2048)
     grow_map(new_cluster.connect_node(0), 66)
-    finalize_upgrade(new_cluster)
+    upgrade_to_old_format(new_cluster)
     new_cluster.stop()
     new_cluster.start(binary=BINARY, memory_mib=SMALL_MEMORY_MIB)
 

@@ -6,6 +6,7 @@ import pytest
 
 from support.cluster import LocalCluster
 from support.purging import DELETED_ROW_COUNT, count_purged_rows, execute_for_all_rows
+from support.releases import NEW_FORMAT, OLD_FORMAT
 from support.row_writer import (
     KEYSPACE,
     SMALL_MEMORY_MIB,
@@ -18,7 +19,9 @@ from support.waiting import wait_until
 FILLER_BYTES = 100_000
 
 
-@pytest.mark.parametrize(("misses_deletes", "initial_format"), [(False, 5), (True, 4), (True, 5)])
+@pytest.mark.parametrize(
+    ("misses_deletes", "initial_format"), [(False, NEW_FORMAT), (True, OLD_FORMAT), (True, NEW_FORMAT)]
+)
 def test_deleted_rows_stay_deleted_after_the_purge(
     new_cluster: LocalCluster, misses_deletes: bool, initial_format: int
 ) -> None:
@@ -50,15 +53,12 @@ def test_deleted_rows_stay_deleted_after_the_purge(
         for _ in range(35):
             filler.write_rows(session, 20)
             time.sleep(1)
-        if initial_format == 4:
-            assert count_purged_rows(cluster, 0) == 0
-        else:
-            wait_for_purge([0, 1])
+        wait_for_purge([0, 1])
         cluster.restart_nodes(2)
         cluster.verify_replicas()
 
-    # In format 5, the returning node is rebuilt from replicas without the tombstones.
-    wait_for_purge([0, 1] if misses_deletes and initial_format == 5 else [0, 1, 2])
+    # The returning node is rebuilt from replicas without the tombstones.
+    wait_for_purge([0, 1] if misses_deletes else [0, 1, 2])
     cluster.close_sessions()
     cluster.kill_nodes(0, 1, 2)
     cluster.restart_nodes(0, 1, 2)

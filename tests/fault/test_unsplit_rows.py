@@ -9,7 +9,7 @@ from cassandra.protocol import OverloadedErrorMessage
 
 from support.cluster import BINARY, LocalCluster
 from support.large_rows import check_peak_memory, create_keyspace, execute_with_retries
-from support.releases import check_logs, finalize_upgrade, start_old_cluster
+from support.releases import check_logs, finalize_upgrade, start_old_cluster, upgrade_to_old_format
 from support.row_writer import SMALL_MEMORY_MIB, make_value
 
 ELEMENT_BYTES = 10_000
@@ -47,7 +47,7 @@ def test_list_above_the_memory_limit_of_format_2_is_read_in_slices(new_cluster: 
                     session.execute(append, [make_elements(start_index, 100)])
                 break
     new_cluster.verify_replicas()
-    finalize_upgrade(new_cluster)
+    upgrade_to_old_format(new_cluster)
     new_cluster.stop()
     new_cluster.start(binary=BINARY, memory_mib=SMALL_MEMORY_MIB)
 

@@ -124,13 +124,10 @@ def test_restored_counters_continue_from_their_sums(
     shared_cluster.verify_replicas()
 
 
-def test_counters_need_format_5_and_the_permission_to_modify(new_cluster: LocalCluster) -> None:
-    new_cluster.start(auth=True, config={"cluster.initial_format": 4})
+def test_counters_need_the_permission_to_modify(new_cluster: LocalCluster) -> None:
+    new_cluster.start(auth=True)
     session = new_cluster.connect_node(0)
     session.execute(f"CREATE KEYSPACE shop WITH replication = {REPLICATION}")
-    with pytest.raises(InvalidRequest, match="counter columns need format 5"):
-        session.execute(f"CREATE TABLE shop.{TABLE}")
-    new_cluster.run_admin("upgrade", "finalize")
     session.execute(f"CREATE TABLE shop.{TABLE}")
     session.execute("CREATE ROLE reader WITH PASSWORD = 'password' AND LOGIN = true")
     session.execute("GRANT SELECT ON KEYSPACE shop TO reader")

@@ -10,7 +10,7 @@ from cassandra.protocol import ConfigurationException
 from cassandra.query import UNSET_VALUE, BatchStatement
 
 from support.backups import run_transfer
-from support.cluster import REPLICATION, LocalCluster
+from support.cluster import LocalCluster
 from support.rows import read_rows
 
 COLUMNS = "(k int PRIMARY KEY, v int, w int, l list<int>)"
@@ -106,17 +106,3 @@ def test_mode_outlasts_a_truncation_but_not_its_end_or_a_restore(
         with pytest.raises(InvalidRequest, match="Only CREATE TABLE"):
             session.execute(f"ALTER TABLE {name}.backfill WITH {BACKFILL_MODE}")
     shared_cluster.verify_replicas()
-
-
-def test_clause_and_mode_need_format_5(new_cluster: LocalCluster) -> None:
-    new_cluster.start(config={"cluster.initial_format": 4})
-    session = new_cluster.connect_node(0)
-    session.execute(f"CREATE KEYSPACE shop WITH replication = {REPLICATION}")
-    session.execute(f"CREATE TABLE shop.ordinary {COLUMNS}")
-    for text in (
-        f"CREATE TABLE shop.backfill {COLUMNS} WITH {BACKFILL_MODE}",
-        f"INSERT INTO shop.ordinary (k) VALUES (1) USING TIMESTAMP {time.time_ns() // 1000}",
-    ):
-        with pytest.raises(InvalidRequest, match=r"(tombstone_gc|USING TIMESTAMP).* needs format 5"):
-            session.execute(text)
-    assert read_rows(session, "SELECT k FROM shop.ordinary") == []

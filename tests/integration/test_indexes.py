@@ -6,9 +6,8 @@ from cassandra.cluster import Session
 from cassandra.protocol import SyntaxException
 from cassandra.query import SimpleStatement
 
-from support.cluster import REPLICATION, LocalCluster
+from support.cluster import LocalCluster
 from support.indexes import wait_until_built
-from support.releases import finalize_upgrade, start_unfinalized_cluster
 from support.rows import read_rows
 from support.tenants import create_tenant
 from support.waiting import wait_until
@@ -195,18 +194,3 @@ def test_index_statements_need_the_alter_permission(new_cluster: LocalCluster) -
         with pytest.raises(Unauthorized):
             session.execute(text)
     assert list_index_names(session, tenant.name) == ["t_v_idx"]
-
-
-def test_index_and_long_table_name_are_refused_before_finalization(new_cluster: LocalCluster) -> None:
-    start_unfinalized_cluster(new_cluster)
-    session = new_cluster.connect_node(0)
-    session.execute(f"CREATE KEYSPACE acme WITH replication = {REPLICATION}")
-    session.execute("CREATE TABLE acme.t (k int PRIMARY KEY, v int)")
-    with pytest.raises(InvalidRequest, match="secondary index needs format 5"):
-        session.execute("CREATE INDEX IF NOT EXISTS ON acme.t (v)")
-    assert list_index_names(session, "acme") == []
-    with pytest.raises(InvalidRequest, match="more than 48 characters needs format 5"):
-        session.execute(f"CREATE TABLE acme.{'t' * 49} (k int PRIMARY KEY)")
-    finalize_upgrade(new_cluster)
-    session.execute("CREATE INDEX ON acme.t (v)")
-    assert list_index_names(session, "acme") == ["t_v_idx"]

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from support.cluster import BINARY, LocalCluster, run_tidemark
 from support.item_table import create_item_table
-from support.releases import finalize_upgrade, start_old_cluster
+from support.releases import start_old_cluster
 from support.shard_requests import list_unreadable_keys, read_rebalance_status, write_all_shards
 from support.waiting import wait_until
 
@@ -55,16 +55,15 @@ def test_drivers_and_commands_report_racks(new_cluster: LocalCluster, tmp_path: 
     assert (region, rack) in {(node.region, rack) for node, rack in zip(cluster.nodes, expected_racks, strict=False)}
 
 
-def test_racks_take_effect_at_finalization(new_cluster: LocalCluster) -> None:
+def test_racks_take_effect_at_a_restart(new_cluster: LocalCluster) -> None:
     cluster = new_cluster
     start_old_cluster(cluster, loop_count=1)
-    for node in cluster.nodes:
-        set_rack(cluster, node.index, f"r{node.index}")
-    cluster.restart_nodes(0, 1, 2, binary=BINARY)
     assert read_driver_racks(cluster, 0) == ["rack1"] * 3
     assert "RACK" not in cluster.run_admin("status").stdout
+    for node in cluster.nodes:
+        set_rack(cluster, node.index, f"r{node.index}")
 
-    finalize_upgrade(cluster)
+    cluster.restart_nodes(0, 1, 2, binary=BINARY)
 
     wait_until(lambda: read_driver_racks(cluster, 0) == ["r0", "r1", "r2"], "drivers see the racks")
 

@@ -17,18 +17,19 @@ NEW_FORMAT = RELEASES[-1]["formats"][-1]
 OLD_FORMAT = RELEASES[-2]["formats"][-1]
 
 
-def get_old_binary() -> Path:
-    """Fails unless the binary of PREVIOUS_RELEASE was built from the commit that releases.toml names."""
-    directory = ROOT_DIRECTORY / "build/releases" / PREVIOUS_RELEASE
-    is_built = (directory / "tidemark").exists() and (directory / "commit").read_text() == RELEASES[-2]["commit"]
-    assert is_built, f"the binary of release {PREVIOUS_RELEASE} is missing or outdated: run `make previous-releases`"
+def get_old_binary(active_format: int = OLD_FORMAT) -> Path:
+    """Of the last earlier release that runs in `active_format`. Fails unless it was built from its commit."""
+    release = next(release for release in reversed(RELEASES[:-1]) if active_format in release["formats"])
+    directory = ROOT_DIRECTORY / "build/releases" / release["name"]
+    is_built = (directory / "tidemark").exists() and (directory / "commit").read_text() == release["commit"]
+    assert is_built, f"the binary of release {release['name']} is missing or outdated: run `make previous-releases`"
     return directory / "tidemark"
 
 
 def start_old_cluster(cluster: LocalCluster, initial_format: int = OLD_FORMAT, **options: Any) -> None:
-    """Founds the cluster with PREVIOUS_RELEASE. `options` are those of LocalCluster.start."""
+    """Founds the cluster with get_old_binary(initial_format). `options` are those of LocalCluster.start."""
     config = {"cluster.initial_format": initial_format, **options.pop("config", {})}
-    cluster.start(binary=get_old_binary(), config=config, **options)
+    cluster.start(binary=get_old_binary(initial_format), config=config, **options)
 
 
 def start_unfinalized_cluster(cluster: LocalCluster, **options: Any) -> None:
@@ -92,9 +93,20 @@ def check_logs(cluster: LocalCluster, expected_error: str | None = None) -> None
         assert not errors, f"node {node.index} logged an error: {errors[0]}"
 
 
+def upgrade_to_old_format(cluster: LocalCluster, *down_indexes: int, **options: Any) -> None:
+    """Takes a cluster from any earlier format to OLD_FORMAT. `options` are those of LocalCluster.restart_nodes."""
+    indexes = [node.index for node in cluster.nodes if node.index not in down_indexes]
+    flags = [f"--down-node={cluster.nodes[index].node_id}" for index in down_indexes]
+    finalize_upgrade(cluster, *flags, index=indexes[0])
+    while (active_format := read_active_format(cluster, indexes[0])) < OLD_FORMAT:
+        cluster.close_sessions()
+        cluster.restart_nodes(*indexes, binary=get_old_binary(active_format), **options)
+        finalize_upgrade(cluster, *flags, index=indexes[0])
+
+
 def upgrade_from_old_format(cluster: LocalCluster) -> None:
-    """Takes a cluster of the previous release from any format to this release, as docs/upgrade.md says."""
-    finalize_upgrade(cluster)
+    """Takes a cluster from any earlier format to this release, as docs/upgrade.md says."""
+    upgrade_to_old_format(cluster)
     cluster.close_sessions()
     cluster.restart_nodes(*(node.index for node in cluster.nodes), binary=BINARY)
 

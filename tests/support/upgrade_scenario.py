@@ -19,6 +19,7 @@ from support.releases import (
     read_upgrade_status,
     replace_binary,
     start_old_cluster,
+    upgrade_to_old_format,
 )
 from support.schema_workload import SchemaWorkload
 from support.waiting import wait_until
@@ -47,7 +48,8 @@ class UpgradeScenario:
         start_old_cluster(cluster, initial_format=1)
         self._workload = SchemaWorkload(cluster)
         self._workload.write_rows(self._workload.add_table(0), 0)
-        finalize_upgrade(cluster)
+        self._workload.add_converted_key(0)
+        upgrade_to_old_format(cluster)
 
     def run_scenario(self, phases: list[Phase]) -> None:
         self._workload.change_tables([0])

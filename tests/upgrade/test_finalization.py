@@ -18,7 +18,7 @@ from support.releases import (
 from support.schema_workload import SchemaWorkload
 from support.waiting import wait_until
 
-FEATURE_MESSAGE = f'required feature "uncalibrated_timestamps" needs release {NEW_RELEASE}'
+FEATURE_MESSAGE = f'required feature "regional_probes" needs release {NEW_RELEASE}'
 
 
 def read_refusal(config_file: Path) -> str:

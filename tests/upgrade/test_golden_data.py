@@ -19,6 +19,7 @@ from support.releases import (
     check_old_format_is_refused,
     finalize_upgrade,
     get_old_binary,
+    upgrade_to_old_format,
 )
 from support.stamped_client import get_wall_micros
 from support.waiting import wait_until
@@ -55,9 +56,14 @@ def start_after_outage(
     return clock.make_environment()
 
 
+def get_starting_binary(cluster: LocalCluster) -> Path:
+    manifest = json.loads((cluster.directory / "node0/data/manifest.json").read_text())
+    return get_old_binary(manifest["active_format"])
+
+
 def start_after_short_outage(cluster: LocalCluster, config: Mapping[str, object]) -> dict[str, str]:
     """After a minute, the nodes need no operator."""
-    return start_after_outage(cluster, config, get_old_binary(), 60)
+    return start_after_outage(cluster, config, get_starting_binary(cluster), 60)
 
 
 def start_with_confirmation(cluster: LocalCluster, start_nodes: Callable[[], dict[str, str]]) -> dict[str, str]:
@@ -80,7 +86,7 @@ def start_with_confirmation(cluster: LocalCluster, start_nodes: Callable[[], dic
 
 def start_at_current_time(cluster: LocalCluster, config: Mapping[str, object]) -> dict[str, str]:
     def start_nodes() -> dict[str, str]:
-        cluster.start(binary=get_old_binary(), config=config)
+        cluster.start(binary=get_starting_binary(cluster), config=config)
         return {}
 
     return start_with_confirmation(cluster, start_nodes)
@@ -117,7 +123,7 @@ def test_golden_data_is_readable_before_and_after_conversion(
     if release != PREVIOUS_RELEASE:
         check_old_format_is_refused(cluster, 0)
         cluster.restart_nodes(0, environment=environment)
-        finalize_upgrade(cluster)
+        upgrade_to_old_format(cluster, environment=environment)
     cluster.restart_nodes(0, 1, 2, binary=BINARY, environment=environment)
     check_answers(cluster, credentials, expected["answers"], read_wall_offset(environment))
     check_logs(cluster, expected_error)

@@ -19,6 +19,7 @@ from support.releases import (
     read_active_format,
     start_old_cluster,
     upgrade_from_old_format,
+    upgrade_to_old_format,
 )
 from support.rolls import run_roll
 from support.waiting import wait_until
@@ -53,7 +54,9 @@ def test_cluster_in_old_format_is_refused_until_previous_release_has_finalized_i
     check_logs(cluster)
 
 
-@pytest.mark.parametrize(("initial_format", "active_format"), [(1, OLD_FORMAT), (2, NEW_FORMAT), (3, NEW_FORMAT)])
+@pytest.mark.parametrize(
+    ("initial_format", "active_format"), [(1, OLD_FORMAT), (2, NEW_FORMAT), (3, NEW_FORMAT), (4, OLD_FORMAT)]
+)
 def test_directory_that_missed_the_finalization_catches_up(
     new_cluster: LocalCluster, initial_format: int, active_format: int
 ) -> None:
@@ -61,7 +64,7 @@ def test_directory_that_missed_the_finalization_catches_up(
     start_old_cluster(cluster, initial_format)
     writer = write_sample_rows(cluster)
     cluster.kill_nodes(2)
-    finalize_upgrade(cluster, "--down-node", 3)
+    upgrade_to_old_format(cluster, 2)
     if active_format == NEW_FORMAT:
         cluster.restart_nodes(0, 1, binary=BINARY)
         finalize_upgrade(cluster, "--down-node", 3)
@@ -95,7 +98,7 @@ def test_directory_that_missed_the_finalization_during_a_disk_renewal_is_kept(ne
     for stamp_file in saved_directory.glob("*/stamp"):
         shutil.copyfile(stamp_file, directory / stamp_file.parent.name / "stamp")
     cluster.heal_partitions()
-    finalize_upgrade(cluster, "--down-node", 2)
+    upgrade_to_old_format(cluster, 1)
 
     cluster.restart_nodes(1, binary=BINARY)
     check_all_nodes(cluster, writer)

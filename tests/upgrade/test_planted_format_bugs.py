@@ -36,7 +36,7 @@ def test_feature_without_its_gate_is_caught(new_cluster: LocalCluster, tmp_path:
 
 def test_early_activation_of_new_format_is_caught(new_cluster: LocalCluster, tmp_path: Path) -> None:
     bug = PlantedBug(
-        "format 5 at the start",
+        "the new format at the start",
         "src/server/node_runtime.cc",
         "activate_format(format::kOldestActiveFormat)",
         "activate_format(format::kNewestFormat)",

@@ -7,7 +7,7 @@ from support.cluster import LocalCluster
 from support.item_table import run_statement
 from support.promises import check_promise
 from support.release_clusters import start_release_cluster, switch_release
-from support.releases import finalize_upgrade
+from support.releases import finalize_upgrade, upgrade_to_old_format
 
 
 @pytest.mark.usefixtures("keyspace")
@@ -58,14 +58,16 @@ def test_keys_of_previous_release_stay_reachable(new_cluster: LocalCluster) -> N
         return [(number.hex(), amount, day) for number, amount, day in rows]
 
     earlier_key = [("ffc00000", "1.50", "1960-05-01")]
-    start_release_cluster(new_cluster)
+    start_release_cluster(new_cluster, initial_format=4)
     create_table("old", 0)
+    upgrade_to_old_format(new_cluster)
     switch_release(new_cluster, 1)
     create_table("mixed", 1)
-    for table in ("old", "mixed"):
-        check_promise([read_key(table, index) for index in (0, 1)], [earlier_key] * 2, f"{table} on both releases")
+    expected_keys = {"old": earlier_key, "mixed": [("7fc00000", "1.5", "1960-05-02")]}
+    for table, expected in expected_keys.items():
+        check_promise([read_key(table, index) for index in (0, 1)], [expected] * 2, f"{table} on both releases")
     switch_release(new_cluster, 0, 2)
     finalize_upgrade(new_cluster)
     create_table("new", 0)
-    keys = [read_key(table, 0) for table in ("old", "mixed", "new")]
-    check_promise(keys, [earlier_key, earlier_key, [("7fc00000", "1.5", "1960-05-02")]], "the keys in format 5")
+    expected_keys["new"] = expected_keys["mixed"]
+    check_promise({table: read_key(table, 0) for table in expected_keys}, expected_keys, "the keys after finalization")

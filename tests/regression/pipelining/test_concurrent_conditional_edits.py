@@ -5,13 +5,14 @@ import time
 from support.cluster import LocalCluster
 from support.item_table import open_calibrated_client, run_statement, start_item_cluster
 from support.promises import check_promise
+from support.releases import OLD_FORMAT
 from support.stamped_client import get_outcome
 
 TRIAL_COUNT = 5
 
 
 def test_concurrent_edits_with_common_cell_are_applied(new_cluster: LocalCluster) -> None:
-    start_item_cluster(new_cluster, wan="reference", config={"cluster.initial_format": 4})
+    start_item_cluster(new_cluster, wan="reference", config={"cluster.initial_format": OLD_FORMAT})
     columns = "id int, c int, l list<int>, s int static, v int, PRIMARY KEY (id, c)"
     run_statement(new_cluster, 0, f"CREATE TABLE IF NOT EXISTS app.lists ({columns})")
     expected_outcomes = [[(True,)]] * 3

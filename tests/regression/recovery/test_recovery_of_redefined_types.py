@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.cluster import BINARY, LocalCluster
+from support.cluster import LocalCluster
 from support.item_table import run_statement, try_statement
 from support.promises import check_promise
 from support.recovery_accidents import (
@@ -13,8 +13,6 @@ from support.recovery_accidents import (
     select_partition_keys,
     stop_lagging_node,
 )
-from support.release_clusters import switch_release
-from support.releases import OLD_FORMAT, get_old_binary
 from support.stamped_statements import CREATE_KEYSPACE
 
 
@@ -54,26 +52,6 @@ def test_field_has_no_value_of_another_field(
     run_statement(cluster, 0, addition)
 
     check_promise(run_statement(cluster, 0, f"SELECT total.tax FROM {keyspace}.t WHERE id = {key}"), [(7,)], "tax")
-
-
-def test_column_that_release_0_5_added_is_not_reused(new_cluster: LocalCluster) -> None:
-    """Release 0.5 stores no definition copy of a column, like a coordinator that fails."""
-    cluster = new_cluster
-    keyspace, key = start_keyspace_cluster(cluster, {"cluster.initial_format": OLD_FORMAT})
-    addition = f"ALTER TABLE {keyspace}.t ADD IF NOT EXISTS total frozen<price>"
-    run_statement(cluster, 1, f"CREATE TABLE IF NOT EXISTS {keyspace}.t (id int PRIMARY KEY)")
-    switch_release(cluster, 4, binary=get_old_binary())
-    stop_lagging_node(cluster)
-    run_statement(cluster, 4, f"CREATE TYPE IF NOT EXISTS {keyspace}.price (net int, tax int)")
-    run_statement(cluster, 4, addition)
-    run_statement(cluster, 4, f"INSERT INTO {keyspace}.t (id, total) VALUES ({key}, {{net: 100, tax: 7}})")
-    cluster.restart_nodes(4, wait=False, binary=BINARY)
-    recover_after_two_lost_disks(cluster)
-
-    run_statement(cluster, 0, f"CREATE TYPE IF NOT EXISTS {keyspace}.price (tax int, net int)")
-    run_statement(cluster, 0, addition)
-
-    check_promise(run_statement(cluster, 0, f"SELECT total.tax FROM {keyspace}.t WHERE id = {key}"), [(None,)], "tax")
 
 
 @pytest.mark.parametrize("has_dropped_table", [False, True], ids=["unused type", "type of dropped table"])

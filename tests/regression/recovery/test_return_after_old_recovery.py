@@ -1,4 +1,4 @@
-"""K494: a copy whose only further writes are rows is merged, also after a recovery of release 0.5 (RECOVER.3)."""
+"""K494: a copy whose only further writes are rows is merged after a recovery by the previous release (RECOVER.3)."""
 
 import pytest
 
@@ -19,7 +19,7 @@ def return_after_old_recovery(cluster: LocalCluster) -> None:
     arguments = ("recover", "--yes", "--admin", cluster.nodes[0].admin_url)
     wait_until(
         lambda: run_tidemark(*arguments, binary=get_old_binary(), check=False).returncode == 0,
-        "release 0.5 has recovered the cluster",
+        "the previous release has recovered the cluster",
     )
     run_statement(cluster, 0, ADD_COLUMN % "later")
     cluster.restart_nodes(0, 2, wait=False, binary=BINARY)

@@ -9,7 +9,7 @@ from support.item_table import run_statement, start_item_cluster
 from support.promises import check_promise
 from support.recovery import read_refusal
 from support.recovery_accidents import poll_result, stop_lagging_node, write_items
-from support.releases import NEW_FORMAT, OLD_FORMAT, get_old_binary
+from support.releases import NEW_FORMAT, NEW_RELEASE, OLD_FORMAT, get_old_binary
 from support.shard_requests import write_all_shards
 from support.waiting import wait_until
 
@@ -63,7 +63,9 @@ def test_resumed_node_with_lost_finalization_meets_no_rolled_back_node(new_clust
     cluster.pause_nodes(1)
     recover_beside_paused_node(cluster)
     cluster.kill_nodes(2)
-    check_promise("0.6" in read_refusal(cluster, 2, get_old_binary()), True, "release 0.5 names the one that it needs")
+    check_promise(
+        NEW_RELEASE in read_refusal(cluster, 2, get_old_binary()), True, "the old release names the one that it needs"
+    )
     cluster.restart_nodes(2, wait=False)
 
     cluster.resume_nodes(1)

@@ -26,7 +26,7 @@ READER = ("reader", "golden-reader-password")
 TWENTY_YEARS_SECONDS = 630_720_000
 
 SCHEMA = [
-    f"CREATE KEYSPACE golden WITH replication = {REPLICATION}",
+    f"CREATE KEYSPACE golden WITH replication = {REPLICATION} AND history_retention_seconds = 3600",
     "USE golden",
     f"CREATE ROLE reader WITH LOGIN = true AND PASSWORD = '{READER[1]}'",
     "GRANT SELECT ON KEYSPACE golden TO reader",
@@ -35,6 +35,9 @@ SCHEMA = [
     "counts map<text, int>, origin address, PRIMARY KEY (stream, position)) WITH comment = 'golden'",
     "CREATE TABLE large (key int PRIMARY KEY, parts map<int, text>)",
     "CREATE TABLE truncated (key int PRIMARY KEY)",
+    "CREATE INDEX ON events (body)",
+    "CREATE TABLE totals (key int PRIMARY KEY, total counter)",
+    "CREATE TABLE backfill (key int PRIMARY KEY, value int) WITH tombstone_gc = {'mode': 'disabled'}",
     *(
         f"CREATE TABLE type_{number} (k int, a {cql_type}, d {cql_type}, v {cql_type}, PRIMARY KEY (k, a, d)) "
         "WITH CLUSTERING ORDER BY (a ASC, d DESC)"
@@ -69,6 +72,8 @@ def write_round(session: Session, number: int) -> None:
         # This row is split into fragments.
         *(f"UPDATE large SET parts[{index}] = '{str(number) * 30_000}' WHERE key = 0" for index in range(number, 12)),
         f"DELETE parts[{5 + number}] FROM large WHERE key = 0",
+        f"UPDATE totals SET total = total + {number + 1} WHERE key IN (0, {number + 1})",
+        f"INSERT INTO backfill (key, value) VALUES (0, {number}) USING TIMESTAMP {10 - number}",
         "TRUNCATE truncated",
         f"INSERT INTO truncated (key) VALUES ({number})",
         "DROP TABLE IF EXISTS recreated",
@@ -95,10 +100,13 @@ def main() -> None:
             "large",
             "truncated",
             "recreated",
+            "totals",
+            "backfill",
             *(f"type_{number}" for number in range(len(ORDERED_VALUES))),
         ]
         queries = [f"SELECT JSON * FROM golden.{table}" for table in tables]
         queries.append("SELECT JSON stream, position, WRITETIME(body) FROM golden.events")
+        queries.append("SELECT JSON stream, position FROM golden.events WHERE body = 'conditional'")
         answers = {query: [row[0] for row in read_rows(session, query)] for query in queries}
         cluster.kill_nodes(0, 1, 2)
         expected = {"config": CONFIG, "reader": READER, "answers": answers}
