@@ -27,7 +27,7 @@ def summarize_cost(phase: dict[str, Any]) -> dict[str, Any]:
 def main() -> None:
     parser = create_parser(__doc__, "cost")
     add_cluster_arguments(parser)
-    parser.add_argument("--old-binary", type=Path, help="also measure this one, such as build/releases/0.5/tidemark")
+    parser.add_argument("--old-binary", type=Path, help="also measure this one, such as build/releases/0.6/tidemark")
     parser.add_argument("--rates", type=int, nargs="+", default=[3600, 120_000], help="requests/s")
     parser.add_argument("--duration", type=int, default=15, help="measured seconds per rate")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each binary, each on a new cluster")

@@ -75,7 +75,7 @@ def main() -> None:
     parser.add_argument("--binary", default="build/release/tidemark")
     parser.add_argument("--cql-port", type=int, default=9042, help="the next two ports are used too")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a top-level key in TOML")
-    parser.add_argument("--initial-format", type=int, help="default: the newest; release 0.5 needs 4")
+    parser.add_argument("--initial-format", type=int, help="default: the newest; release 0.6 needs 5")
     parser.add_argument("--ca-directory", type=Path, help="has the ca.pem and ca.key to use; default: a new CA")
     arguments = parser.parse_args()
 

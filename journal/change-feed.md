@@ -3,7 +3,7 @@
 ## Problem
 
 A tenant could not feed a search index or webhooks. ScyllaDB's log table has readers in every language, but it only assumes that 30 s suffice for a window.
-Here the closed timestamp can prove it. The [manual](../docs/change-feed.md) has the result. Except where a figure is given, an option was rejected by reasoning.
+Here the closed timestamp can prove it. The feature is [reverted](reverted-features.md). Except where a figure is given, an option was rejected by reasoning.
 
 ## Where the changes live
 
