@@ -77,19 +77,6 @@ class AbsentReplicaTest : public SerialCluster {
   }
 };
 
-class Format4AbsentReplicaTest : public AbsentReplicaTest {
-  [[nodiscard]] format::FormatVersion get_format() const override { return format::kFormat4; }
-};
-
-TEST_F(Format4AbsentReplicaTest, NeitherClosesNorPurges) {
-  const ClockMicros delete_micros = delete_key_without_europe();
-  pass_log_cap();
-  simulator_.run_for(30s);
-  EXPECT_FALSE(wait_until_closed({1}, delete_micros));
-  EXPECT_FALSE(get_status(1).holders[kEurope].is_vacant());
-  expect_deleted_key_after_return();
-}
-
 TEST_F(AbsentReplicaTest, ClosesButKeepsTombstonesBelowLogCap) {
   const ClockMicros delete_micros = delete_key_without_europe();
   EXPECT_TRUE(wait_until_closed({1, 2}, delete_micros));

@@ -31,9 +31,9 @@ SCRIPTED = ScriptedTests("DiskEvidenceTest.*:ForgottenVoteTest.*:ShutdownTokenTe
 ORPHANED_ENTRIES = ScriptedTests("OrphanedEntryTest.*")
 SEALS = ScriptedTests("*SealTest.*")
 BARRIERS = ScriptedTests("All/BarrierTest.*")
-BARRIER_SCENARIO = "cql --with conditions,lists,list_edits,faults --without format4"
-COUNTER_SCENARIO = "cql --with counters,retries,equal_calls --without format4"
-TIMESTAMP_SCENARIO = "cql --with explicit_timestamps,clock_errors --without format4,counters,faults"
+BARRIER_SCENARIO = "cql --with conditions,lists,list_edits,faults"
+COUNTER_SCENARIO = "cql --with counters,retries,equal_calls"
+TIMESTAMP_SCENARIO = "cql --with explicit_timestamps,clock_errors --without counters,faults"
 WITNESSES = ScriptedTests("RegionalFailoverTest.*ServesNoStaleRead")
 ROUND_TRIPS = ScriptedTests("RoundTripTest.*", "tests/unit/catalog_test")
 ABSENCE = ScriptedTests("*Absent*")
@@ -51,8 +51,8 @@ class PlantedBug:
     scenario: str | ScriptedTests = "replication"
 
 
-HISTORY_SCENARIO = "cql --with history,truncate,conditions --without format4"
-INDEX_SCENARIO = "cql --with indexes,lists --without format4"
+HISTORY_SCENARIO = "cql --with history,truncate,conditions"
+INDEX_SCENARIO = "cql --with indexes,lists"
 INDEX_TESTS = ScriptedTests("SecondaryIndexTest.*", "tests/unit/storage_test")
 
 PLANTED_BUGS = [
@@ -167,7 +167,7 @@ PLANTED_BUGS = [
         "src/model/write_conflict.cc",
         "if (is_conditional_ || is_ballot_version(version)) return false;",
         "if (is_conditional_) return false;",
-        "cql --with conditions,faults --without format4",
+        "cql --with conditions,faults",
     ),
     PlantedBug(
         "taking a stalled attempt on another connection for a successor",
@@ -432,21 +432,21 @@ PLANTED_BUGS = [
         "src/replication/replica/recent_writes.cc",
         "related.has_later_write = true;",
         "",
-        "cql --with equal_calls --without faults,format4",
+        "cql --with equal_calls --without faults",
     ),
     PlantedBug(
         "acknowledging a repeated attempt before the first one has committed",
         "src/replication/replica/origin_repeats.cc",
         "repeated_attempts_.emplace(sequence, requester);",
         "send_write_reply(state_, requester, {.region = context_.region});",
-        "cql --with retries,faults --without format4",
+        "cql --with retries,faults",
     ),
     PlantedBug(
         "clearing a late write beside a concurrent one",
         "src/replication/replica/recent_writes.cc",
         "related.has_concurrent_write |=",
         "related.has_concurrent_write &=",
-        "cql --with clock_errors --without faults,format4",
+        "cql --with clock_errors --without faults",
     ),
     PlantedBug(
         "clearing a late write by the home replica alone",
@@ -767,7 +767,7 @@ PLANTED_BUGS = [
         "src/serial/reservation_client.cc",
         "request_.raises_barrier && !has_sealed_stream_ && promises_.empty()",
         "true",
-        "cql --with lists,list_edits,format4",
+        "cql --with lists,list_edits,faults",
     ),
     PlantedBug(
         "a proposer that ignores accepted values",

@@ -271,7 +271,7 @@ class BarrierTest : public ReservationTest {
   std::optional<Outcome> deletion_outcome_;
 };
 
-INSTANTIATE_TEST_SUITE_P(All, BarrierTest, testing::Values(format::kFormat5));
+INSTANTIATE_TEST_SUITE_P(All, BarrierTest, list_active_formats());
 
 // K441
 TEST_P(BarrierTest, WriteAtIsolatedOriginNeverTakesEffect) {
@@ -423,18 +423,6 @@ TEST_P(BarrierTest, ConditionalWriteUndoesNoLaterWriteInRamp) {
     EXPECT_EQ(result.outcome, ramp_micros == 0 ? Outcome::kSuccess : Outcome::kTimeout);
     EXPECT_EQ(read_value(1, *read.partition_key, replication::ReadLevel::kStrong).value.has_value(), ramp_micros != 0);
   }
-}
-
-class Format4BarrierTest : public BarrierTest {};
-
-INSTANTIATE_TEST_SUITE_P(All, Format4BarrierTest, testing::Values(format::kFormat4));
-
-TEST_P(Format4BarrierTest, WriteAtIsolatedOriginIsNotAcknowledged) {
-  start_isolated_deletion();
-  ASSERT_TRUE(ship_order().is_applied);
-  cluster_.network.unblock_all();
-  simulator_.run_for(5s);
-  EXPECT_EQ(deletion_outcome_, Outcome::kTimeout);
 }
 
 }  // namespace

@@ -18,8 +18,8 @@ enum class Feature : uint8_t {
   kTruncate,
   kDrop,
   kAlter,
-  kIndexes,  // Not with kFormat4.
-  kHistory,  // Not with kFormat4.
+  kIndexes,
+  kHistory,
   kRoles,
   kPipelining,
   kPrepared,
@@ -27,11 +27,11 @@ enum class Feature : uint8_t {
   kEqualCalls,  // A call has the statement and the timestamp of an earlier one, as after a step of its clock.
   kClockErrors,
   kNoTimestamps,
-  kCounters,            // In the second keyspace. Not with kFormat4.
-  kExplicitTimestamps,  // Not with kFormat4.
+  kCounters,  // In the second keyspace.
+  kExplicitTimestamps,
   kFaults,
   kDiskLoss,  // With moves of replicas. Needs kFaults.
-  kFormat4,   // With a finalization in most runs.
+  kFormat5,   // With a finalization in most runs.
 };
 using Features = std::set<Feature>;
 
@@ -58,6 +58,6 @@ inline const std::map<std::string, Feature> kFeaturesByName{{"conditions", Featu
                                                             {"explicit_timestamps", Feature::kExplicitTimestamps},
                                                             {"faults", Feature::kFaults},
                                                             {"disk_loss", Feature::kDiskLoss},
-                                                            {"format4", Feature::kFormat4}};
+                                                            {"format5", Feature::kFormat5}};
 
 }  // namespace tidemark::simulation::application

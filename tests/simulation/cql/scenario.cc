@@ -29,13 +29,8 @@ Features draw_features(Simulator& simulator, const FeatureSelection& selection) 
   Features features = selection.required;
   for (const auto& [name, feature] : kFeaturesByName) {
     const bool is_rare =
-        feature == Feature::kFormat4 || feature == Feature::kDiskLoss || feature == Feature::kClockErrors;
+        feature == Feature::kFormat5 || feature == Feature::kDiskLoss || feature == Feature::kClockErrors;
     if (simulator.draw_chance(is_rare ? 0.3 : 0.6) && !selection.excluded.contains(feature)) features.insert(feature);
-  }
-  if (features.contains(Feature::kFormat4)) {
-    for (const Feature feature :
-         {Feature::kIndexes, Feature::kCounters, Feature::kExplicitTimestamps, Feature::kHistory})
-      features.erase(feature);
   }
   return features;
 }
@@ -84,13 +79,13 @@ class Scenario {
         workload_(servers_, std::move(features)),
         promises_{.has_faults = workload_.features.contains(Feature::kFaults),
                   .max_round_trip = std::ranges::max(round_trips),
-                  .has_barriers = !workload_.features.contains(Feature::kFormat4),
+                  .has_barriers = true,
                   .has_distant_region = std::ranges::max(round_trips) > 150ms,
-                  .max_clock_lead = workload_.features.contains(Feature::kFormat4) ? 0ms : 700ms,
+                  .max_clock_lead = 700ms,
                   .relies_on_connection_order = workload_.features.contains(Feature::kPipelining)} {
     cluster_.network.set_round_trips(round_trips);
     for (const auto& node : cluster_.nodes) {
-      node->format_gate.advance_format(workload_.features.contains(Feature::kFormat4) ? format::kFormat4
+      node->format_gate.advance_format(workload_.features.contains(Feature::kFormat5) ? format::kFormat5
                                                                                       : format::kNewestFormat);
       // The clock needs the node's region to tell the local time server from the remote ones.
       if (const uint32_t node_id = to_underlying(node->get_id()); node_id > kReplicaCount)
