@@ -206,7 +206,10 @@ class SchemaReader {
   }
 
   void add_table(Candidate& candidate, TableDescriptor table) const {
-    if (!is_visible(table.keyspace_id())) return;
+    // The end of the page must never advance, since the tables behind it have been discarded.
+    const bool is_after_end =
+        table.keyspace_name() == page_.next_keyspace_name && table.name() >= page_.next_table_name;
+    if (is_after_end || !is_visible(table.keyspace_id())) return;
     candidate.size_bytes += table.ByteSizeLong();
     candidate.contents.tables.push_back(std::move(table));
   }
