@@ -317,6 +317,19 @@ def test_connection_quota(shared_cluster: LocalCluster, session: Session, other:
         wait_until(lambda: log_in(stack), "the closed connections are released")
 
 
+def test_connections_of_dropped_role_do_not_count_for_its_successor(
+    shared_cluster: LocalCluster, session: Session
+) -> None:
+    """F25."""
+    tenant = create_tenant(session, max_connections=1)
+    with NativeClient(shared_cluster.nodes[1]) as old_client:
+        assert old_client.start_session(tenant.credentials).opcode == Opcode.AUTH_SUCCESS
+        session.execute(f"DROP ROLE {tenant.name}")
+        options = "LOGIN = true AND OPTIONS = {'max_connections': 1}"
+        session.execute(f"CREATE ROLE {tenant.name} WITH PASSWORD = 'new password' AND {options}")
+        assert can_log_in(shared_cluster, (tenant.name, "new password"))
+
+
 def test_rate_quota(session: Session, client: NativeClient, tenant: Tenant) -> None:
     max_rate, request_count = 5, 200
     session.execute(f"ALTER ROLE {tenant.name} WITH OPTIONS = {{'max_requests_per_second': {max_rate}}}")

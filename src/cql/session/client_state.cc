@@ -28,6 +28,11 @@ constexpr Duration kStalledFrameTimeout = std::chrono::seconds(15);
 // Covers a write whose coordinator first waits for the stalled replica.
 constexpr Duration kRefusalDelay = std::chrono::seconds(1);
 constexpr size_t kMaxDelayedRefusalCount = 2048;
+constexpr const char* kDroppedRolesTenantName = "dropped roles";
+
+bool is_role_dropped(const catalog::RoleDescriptor& role, const absl::StatusOr<catalog::RolePointer>& latest) {
+  return latest.ok() ? (*latest)->descriptor.role_id() != role.role_id() : absl::IsNotFound(latest.status());
+}
 
 }  // namespace
 
@@ -120,6 +125,9 @@ void ClientState::refresh_role(Callback<absl::Status> on_done) {
                           on_done = std::move(on_done)](const absl::StatusOr<catalog::RolePointer>& latest) mutable {
                            const absl::Status status = check_role_current(self->role->descriptor, latest);
                            if (status.ok()) self->set_role(*latest);
+                           // Its refused requests must not use the quotas of a later role with its name.
+                           if (is_role_dropped(self->role->descriptor, latest))
+                             self->role_tenant = self->loop.tenant_scheduler.get_tenant(kDroppedRolesTenantName);
                            on_done(status);
                          });
 }
@@ -132,11 +140,14 @@ void ClientState::abort_handshake() {
 
 bool ClientState::reserve_connection() {
   if (role_tenant == nullptr || is_closed()) return true;
-  if (++role_tenant->account->connection_count > role_tenant->quotas.max_connections) {
-    --role_tenant->account->connection_count;
+  // By id, because the connections of a dropped role with the same name may still be open.
+  std::shared_ptr<TenantAccount> account =
+      loop.node.tenant_accounts.get_account(fmt::format("role id:{}", role->descriptor.role_id()));
+  if (++account->connection_count > role_tenant->quotas.max_connections) {
+    --account->connection_count;
     return false;
   }
-  connection_account_ = role_tenant->account;
+  connection_account_ = std::move(account);
   return true;
 }
 
